@@ -1,0 +1,59 @@
+//! What the log hands to the application, and what it needs back.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::Location;
+
+/// An entry's place in the log, the same on every replica. Later positions compare greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Position {
+    /// The term of the leader that appended the entry.
+    pub term: u64,
+    /// Increases along the log. The machine sees gaps, where a new leader marked its term.
+    pub index: u64,
+}
+
+impl fmt::Display for Position {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "entry {} of term {}", self.index, self.term)
+    }
+}
+
+/// An entry that a majority holds durably, and this replica too.
+#[derive(Clone, Debug)]
+pub struct Committed {
+    pub position: Position,
+    pub payload: Bytes,
+    /// Where this replica's [`Bodies`](crate::Bodies) keep the payload, for good.
+    pub location: Location,
+}
+
+/// The machine's durable state after the entry at `position`, as immutable files.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Checkpoint {
+    pub position: Position,
+    /// A peer receives each under its file name, so the names must differ.
+    pub files: Vec<PathBuf>,
+}
+
+/// The application behind the log. Calls come one at a time, and an error stops the replica.
+pub trait Machine: Send + 'static {
+    /// Takes the next entry. Waiting here slows proposals, never heartbeats or elections.
+    fn apply(&mut self, entry: Committed) -> impl Future<Output = anyhow::Result<()>> + Send;
+
+    /// Returns once every entry taken so far has had its effect. Called before the status turns
+    /// to `serving` or `leading`.
+    fn settle(&mut self) -> impl Future<Output = anyhow::Result<()>> + Send;
+
+    /// Replaces the whole state by a peer's checkpoint, whose checked and synced files are in
+    /// `staging` and may be moved away. The switch must be atomic, and durable on return.
+    fn install(
+        &mut self,
+        position: Position,
+        staging: &Path,
+    ) -> impl Future<Output = anyhow::Result<Checkpoint>> + Send;
+}

@@ -1,0 +1,59 @@
+//! What a replica knows about its own part in the cluster.
+
+use std::fmt;
+
+/// A replica's place in the cluster's fixed list, from 0.
+pub type ReplicaIndex = u32;
+
+/// How far a replica is through the rejoin gate.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Phase {
+    /// Asking the others what it may have forgotten, and handling no Raft traffic.
+    #[default]
+    Silent,
+    /// Following a leader without a vote, until its log has caught up.
+    Held,
+    /// Catching up from a peer, because there is no leader.
+    Copying,
+    /// A full member.
+    Open,
+}
+
+impl fmt::Display for Phase {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Silent => "silent",
+            Self::Held => "held",
+            Self::Copying => "copying",
+            Self::Open => "open",
+        })
+    }
+}
+
+/// Changes only when one of its fields does, so it is cheap to watch.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    pub phase: Phase,
+    /// The replicas whose answer or log the gate is waiting for.
+    pub waiting_for: Vec<ReplicaIndex>,
+    pub term: u64,
+    pub leader: Option<ReplicaIndex>,
+    /// This replica leads `term`, and its machine has settled every entry of earlier terms.
+    pub leading: bool,
+    /// Clients may be answered: the gate is open, the machine has caught up since the start, and
+    /// the replica is in touch with a leader or, as leader, with a majority.
+    pub serving: bool,
+    /// Damage that was repaired at the start, which an operator should hear of.
+    pub alarms: Vec<String>,
+}
+
+/// Figures that change with every entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// Entries appended since the log began, purged ones included.
+    pub appended: u64,
+    /// How many of those are known to be committed.
+    pub committed: u64,
+    /// Bytes proposed or appended that the machine has not taken yet.
+    pub backlog_bytes: u64,
+}
