@@ -1,0 +1,45 @@
+//! The `tally` program: one subcommand for each role and tool.
+
+mod process;
+mod serve;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use tally_node::Role;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A payments ledger on the edge-execution design.
+#[derive(Parser)]
+#[command(name = "tally", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Check that a node's folder can be opened.
+    Check(serve::Args),
+}
+
+async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Check(args) => serve::run(Role::Replica, args, async |_, _| Ok(())).await,
+    }
+}
+
+fn main() -> ExitCode {
+    let command = Cli::parse().command;
+    process::raise_open_file_limit();
+    match process::block_on(run(command)) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Runs one server role from its folder.
+
+use std::{net::SocketAddr, path::PathBuf};
+
+use anyhow::{Result, ensure};
+use tally_node::{NodeFolder, Role, logs, monitor};
+use tokio_util::sync::CancellationToken;
+
+use crate::process;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's folder, as made by `tally init`.
+    #[arg(long)]
+    dir: PathBuf,
+    /// Serve metrics and status here instead of at the address in node.toml.
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
+    /// Serve no metrics or status, as when many provers share one folder on one machine.
+    #[arg(long, conflicts_with = "metrics")]
+    no_metrics: bool,
+    /// Exit when standard input closes, so that a supervisor's death leaves nothing behind.
+    #[arg(long)]
+    supervised: bool,
+}
+
+pub async fn run(
+    role: Role,
+    args: Args,
+    node: impl AsyncFnOnce(NodeFolder, CancellationToken) -> Result<()>,
+) -> Result<()> {
+    logs::init("info,openraft=warn");
+    if args.supervised {
+        exit_with_supervisor();
+    }
+    abort_on_panic();
+    let shutdown = process::shutdown_token()?;
+    let folder = NodeFolder::open(&args.dir)?;
+    let peer = folder.peer();
+    ensure!(
+        peer.role == role,
+        "{} is the folder of {peer}, not of a {role}",
+        args.dir.display()
+    );
+    if let Some(address) = args
+        .metrics
+        .or(folder.config.metrics)
+        .filter(|_| !args.no_metrics)
+    {
+        let (listener, tls) = (tally_node::bind(address)?, folder.tls.clone());
+        tokio::spawn(async move {
+            if let Err(error) = monitor::serve(listener, &tls).await {
+                tracing::error!(error = format!("{error:#}"), "the metrics port stopped");
+            }
+        });
+    }
+    tracing::info!(node = %peer, version = env!("CARGO_PKG_VERSION"), "starting");
+    node(folder, shutdown).await?;
+    tracing::info!(node = %peer, "stopped");
+    Ok(())
+}
+
+/// The supervisor holds the other end of standard input, which closes however it dies.
+fn exit_with_supervisor() {
+    std::thread::spawn(|| {
+        let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+        std::process::exit(1);
+    });
+}
+
+/// A node that lost one task would look alive and do half its job; a dead one is failed over.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}

@@ -1,0 +1,71 @@
+//! `node.toml`: what a node is, where it listens and whom it dials.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Peer, Role};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub version: u32,
+    pub role: Role,
+    pub index: u32,
+    /// The gRPC port of a replica, gateway or dispatcher.
+    pub listen: Option<SocketAddr>,
+    /// Serves `/metrics` and `/status`: over plain HTTP on loopback, else over mutual TLS.
+    pub metrics: Option<SocketAddr>,
+    /// The `host:port` at which this node dials each replica, by index.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replicas: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub dispatchers: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gateways: Vec<String>,
+    pub prover: Option<ProverConfig>,
+    /// Settings that only this role understands: see [`NodeFolder::settings`](crate::NodeFolder).
+    #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
+    pub settings: toml::Table,
+}
+
+impl NodeConfig {
+    pub const VERSION: u32 = 1;
+
+    pub fn new(peer: Peer) -> Self {
+        Self {
+            version: Self::VERSION,
+            role: peer.role,
+            index: peer.index,
+            listen: None,
+            metrics: None,
+            replicas: Vec::new(),
+            dispatchers: Vec::new(),
+            gateways: Vec::new(),
+            prover: None,
+            settings: toml::Table::new(),
+        }
+    }
+
+    pub fn peer(&self) -> Peer {
+        Peer::new(self.role, self.index)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProverConfig {
+    /// Proofs made at once.
+    pub slots: u32,
+    pub mode: ProveMode,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ProveMode {
+    /// Does the work that genesis fixes.
+    #[default]
+    Burn,
+    /// Holds the slot on a timer. Only a network whose genesis allows it accepts such proofs.
+    Hold,
+}

@@ -1,0 +1,172 @@
+//! A node's folder: its settings, the network's genesis, its own secrets and its data.
+
+use std::{
+    fs::{File, TryLockError},
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::de::DeserializeOwned;
+use tokio::net::TcpListener;
+use tonic::transport::Channel;
+use zeroize::Zeroizing;
+
+use crate::{NodeConfig, Peer, ProverConfig, Role, Tls, files};
+
+const CONFIG: &str = "node.toml";
+const AUTHORITY_CERTIFICATE: &str = "ca.pem";
+const CERTIFICATE: &str = "cert.pem";
+const SECRETS: &str = "secrets";
+const TLS_KEY: &str = "tls.key";
+const DATA: &str = "data";
+/// Beside the data rather than in it, so that emptying the data does not drop the lock.
+const LOCK: &str = "lock";
+
+#[derive(Clone, Debug)]
+pub struct NodeFolder {
+    pub config: NodeConfig,
+    pub tls: Tls,
+    path: PathBuf,
+    _lock: Option<Arc<File>>,
+}
+
+impl NodeFolder {
+    /// Opens the folder to run its node. Replicas and scalers keep data, so theirs is locked to
+    /// this process until the last clone is dropped. Any number of provers may share one folder.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self> {
+        let mut folder = Self::inspect(path)?;
+        if matches!(folder.config.role, Role::Replica | Role::Scaler) {
+            folder._lock = Some(Arc::new(lock(&folder.path)?));
+            files::create_private_dir(&folder.data_dir())?;
+        }
+        Ok(folder)
+    }
+
+    /// Reads the folder without taking its lock.
+    pub fn inspect(path: impl AsRef<Path>) -> Result<Self> {
+        let path = std::path::absolute(path)?;
+        let config = read_config(&path)?;
+        let tls = Tls::from_pem(
+            &files::read_text(&path.join(AUTHORITY_CERTIFICATE))?,
+            &files::read_text(&path.join(CERTIFICATE))?,
+            &Zeroizing::new(files::read_text(&path.join(SECRETS).join(TLS_KEY))?),
+        )
+        .with_context(|| format!("cannot load the TLS identity in {}", path.display()))?;
+        ensure!(
+            tls.peer() == config.peer(),
+            "{CONFIG} in {} is for {}, but the certificate there is for {}",
+            path.display(),
+            config.peer(),
+            tls.peer()
+        );
+        Ok(Self {
+            config,
+            tls,
+            path,
+            _lock: None,
+        })
+    }
+
+    /// Writes a new folder, to which the caller then adds the role's secrets.
+    pub fn create(path: &Path, config: NodeConfig, tls: Tls) -> Result<Self> {
+        files::create_private_dir(&path.join(SECRETS))?;
+        files::write_public(&path.join(AUTHORITY_CERTIFICATE), tls.authority_pem())?;
+        files::write_public(&path.join(CERTIFICATE), tls.certificate_pem())?;
+        files::write_secret(&path.join(SECRETS).join(TLS_KEY), tls.key_pem())?;
+        let folder = Self {
+            config,
+            tls,
+            path: std::path::absolute(path)?,
+            _lock: None,
+        };
+        folder.save_config()?;
+        Ok(folder)
+    }
+
+    pub fn save_config(&self) -> Result<()> {
+        files::write_public(&self.path.join(CONFIG), toml::to_string(&self.config)?)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn peer(&self) -> Peer {
+        self.config.peer()
+    }
+
+    /// Everything that the node writes. Deleting it gives an empty node with the same identity.
+    pub fn data_dir(&self) -> PathBuf {
+        self.path.join(DATA)
+    }
+
+    pub fn listen_address(&self) -> Result<SocketAddr> {
+        self.config
+            .listen
+            .with_context(|| format!("{CONFIG} has no `listen` address"))
+    }
+
+    /// Listens on the node's gRPC port.
+    pub fn bind(&self) -> Result<TcpListener> {
+        crate::bind(self.listen_address()?)
+    }
+
+    /// A new link to each replica, by index.
+    pub fn replica_channels(&self) -> Result<Vec<Channel>> {
+        self.tls.channels(Role::Replica, &self.config.replicas)
+    }
+
+    /// A new link to each dispatcher, by index.
+    pub fn dispatcher_channels(&self) -> Result<Vec<Channel>> {
+        self.tls
+            .channels(Role::Dispatcher, &self.config.dispatchers)
+    }
+
+    pub fn prover(&self) -> Result<ProverConfig> {
+        self.config
+            .prover
+            .with_context(|| format!("{CONFIG} has no [prover] table"))
+    }
+
+    /// The role's own `[settings]` table, which is empty if absent.
+    pub fn settings<T: DeserializeOwned>(&self) -> Result<T> {
+        let settings = self.config.settings.clone().try_into();
+        settings.with_context(|| format!("bad [settings] in {}", self.path.join(CONFIG).display()))
+    }
+}
+
+fn read_config(folder: &Path) -> Result<NodeConfig> {
+    let path = folder.join(CONFIG);
+    let text = files::read_text(&path).with_context(|| {
+        format!(
+            "{} is not a node folder from `tally init`",
+            folder.display()
+        )
+    })?;
+    let config: NodeConfig =
+        toml::from_str(&text).with_context(|| format!("{} is not valid", path.display()))?;
+    ensure!(
+        config.version == NodeConfig::VERSION,
+        "{} has version {}, and this program reads version {}",
+        path.display(),
+        config.version,
+        NodeConfig::VERSION
+    );
+    Ok(config)
+}
+
+fn lock(folder: &Path) -> Result<File> {
+    let path = folder.join(LOCK);
+    let file = File::create(&path).with_context(|| format!("cannot open {}", path.display()))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => {
+            bail!("{} is in use by another process", folder.display())
+        }
+        Err(TryLockError::Error(error)) => {
+            Err(error).with_context(|| format!("cannot lock {}", path.display()))
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! The read-only HTTP port of every node: `/metrics` and `/status`.
+
+use std::net::SocketAddr;
+
+use anyhow::Result;
+use axum::{Json, Router, http::header::CONTENT_TYPE, routing::get, serve::Listener};
+use tokio::{net::TcpListener, sync::mpsc};
+
+use crate::{
+    Role, Tls,
+    listener::{self, Admit, Connection},
+    metrics, status,
+};
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const READERS: [Role; 2] = [Role::Monitor, Role::Operator];
+
+/// Serves for ever: plain HTTP on a loopback address, and mutual TLS on any other.
+pub async fn serve(listener: TcpListener, tls: &Tls) -> Result<()> {
+    if listener.local_addr()?.ip().is_loopback() {
+        Ok(axum::serve(listener, routes()).await?)
+    } else {
+        serve_mutual_tls(listener, tls).await
+    }
+}
+
+/// Serves for ever, to monitors and operators only.
+pub async fn serve_mutual_tls(listener: TcpListener, tls: &Tls) -> Result<()> {
+    let address = listener.local_addr()?;
+    let connections = listener::accept(listener, tls, Admit::Roles(READERS.into()), b"http/1.1")?;
+    Ok(axum::serve(
+        TlsListener {
+            address,
+            connections,
+        },
+        routes(),
+    )
+    .await?)
+}
+
+fn routes() -> Router {
+    Router::new()
+        .route(
+            "/metrics",
+            get(async || ([(CONTENT_TYPE, OPEN_METRICS)], render_metrics())),
+        )
+        .route("/status", get(async || Json(status::current())))
+}
+
+/// Copies the status into gauges first, so that alerts see what `tally status` sees.
+fn render_metrics() -> String {
+    let status = status::current();
+    metrics::gauge("ready", "1 if the node is doing its job").set(status.ready.into());
+    metrics::gauge("leader", "1 if the node is the leading replica").set(status.leader.into());
+    metrics::gauge("alarm", "1 if an operator must look").set(status.alarm.is_some().into());
+    metrics::gauge(
+        "waiting_for",
+        "Replicas that this one must hear from before it can serve",
+    )
+    .set(status.waiting_for.len() as i64);
+    if let Some(height) = status.height {
+        metrics::gauge("height", "The highest block that the node knows").set(height as i64);
+    }
+    metrics::render()
+}
+
+struct TlsListener {
+    address: SocketAddr,
+    connections: mpsc::Receiver<Connection>,
+}
+
+impl Listener for TlsListener {
+    type Io = Connection;
+    type Addr = SocketAddr;
+
+    async fn accept(&mut self) -> (Connection, SocketAddr) {
+        let Some(connection) = self.connections.recv().await else {
+            return std::future::pending().await;
+        };
+        let address = connection.caller.address;
+        (connection, address)
+    }
+
+    fn local_addr(&self) -> std::io::Result<SocketAddr> {
+        Ok(self.address)
+    }
+}

@@ -1,0 +1,45 @@
+//! What the process says about itself at `/status`.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct NodeStatus {
+    /// Doing its job now: a replica serves, a gateway can reach the ledger, a prover is connected.
+    pub ready: bool,
+    /// A word or two for people, such as `leader`, `held` or `draining`.
+    pub state: String,
+    /// The highest block that this node knows.
+    pub height: Option<u64>,
+    /// This replica leads.
+    pub leader: bool,
+    /// The replicas, by index, that this one must hear from before it can serve.
+    pub waiting_for: Vec<u32>,
+    /// Why an operator must look at this node.
+    pub alarm: Option<String>,
+    /// Anything else that the role reports, as a JSON object.
+    pub details: serde_json::Value,
+}
+
+type Source = Arc<dyn Fn() -> NodeStatus + Send + Sync>;
+
+static SOURCE: Mutex<Option<Source>> = Mutex::new(None);
+
+/// Sets the function that answers `/status`, in place of any earlier one. It must not block.
+pub fn publish(source: impl Fn() -> NodeStatus + Send + Sync + 'static) {
+    *SOURCE.lock() = Some(Arc::new(source));
+}
+
+pub fn current() -> NodeStatus {
+    let source = SOURCE.lock().clone();
+    match source {
+        Some(source) => source(),
+        None => NodeStatus {
+            state: "starting".to_owned(),
+            ..NodeStatus::default()
+        },
+    }
+}
