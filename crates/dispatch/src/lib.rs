@@ -1,0 +1,3 @@
+//! The proving pool's dispatcher.
+
+pub mod machine;

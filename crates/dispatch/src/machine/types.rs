@@ -1,0 +1,210 @@
+//! What goes into the state machine and what comes out.
+
+use std::hash::Hash;
+use std::ops::{Index, IndexMut};
+use std::time::Duration;
+
+/// Time since an epoch that all dispatchers share. It never moves backward on one of them.
+pub type Time = Duration;
+
+/// One connection of a prover. The caller chooses it, and never uses it for another connection.
+pub type ProverId = u64;
+
+/// A statement with one witness for it. The dispatcher never looks inside; clones must be cheap.
+pub trait Job: Clone {
+    /// Equal for all copies of a job.
+    type Id: Copy + Eq + Hash;
+    /// Whoever waits for the answer to one request.
+    type Caller;
+    type Proof: Clone;
+    /// Why a prover refused a witness.
+    type Fault: Clone;
+
+    fn id(&self) -> Self::Id;
+
+    /// Whether a copy of this job also carries the same witness.
+    fn same_witness(&self, _copy: &Self) -> bool {
+        true
+    }
+
+    /// The memory that the job takes.
+    fn bytes(&self) -> usize {
+        0
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Class {
+    Payment,
+    /// Consumes notes and makes none.
+    Claim,
+}
+
+impl Class {
+    pub const ALL: [Self; 2] = [Self::Payment, Self::Claim];
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct ByClass<T> {
+    pub payments: T,
+    pub claims: T,
+}
+
+impl<T> Index<Class> for ByClass<T> {
+    type Output = T;
+
+    fn index(&self, class: Class) -> &T {
+        match class {
+            Class::Payment => &self.payments,
+            Class::Claim => &self.claims,
+        }
+    }
+}
+
+impl<T> IndexMut<Class> for ByClass<T> {
+    fn index_mut(&mut self, class: Class) -> &mut T {
+        match class {
+            Class::Payment => &mut self.payments,
+            Class::Claim => &mut self.claims,
+        }
+    }
+}
+
+/// Who stands in line. Rebuilding a witness changes none of this, and a commit changes the nonce,
+/// so a place outlives any number of witnesses but buys only one transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Applicant {
+    /// A 64-bit digest of the account id.
+    pub account: u64,
+    pub nonce: u64,
+    pub class: Class,
+}
+
+/// A place in line. The shell signs it on the way out and checks it on the way in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ticket {
+    pub applicant: Applicant,
+    /// When the applicant first asked. Earlier places are served first.
+    pub place: Time,
+    /// Before this, the ticket is good only for a slot that would otherwise idle.
+    pub come_back: Time,
+}
+
+pub struct Request<J: Job> {
+    pub job: J,
+    pub caller: J::Caller,
+    pub applicant: Applicant,
+    /// How long until the transaction expires.
+    pub time_left: Duration,
+    /// How long the phone would take to prove it, if it can.
+    pub own_proof: Option<Duration>,
+    pub ticket: Option<Ticket>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Cause {
+    /// Others are ahead. Come back with the ticket and a fresh witness.
+    Busy,
+    /// The phone's own proof would be ready before the pool's.
+    FasterOnDevice,
+    /// No prover is connected to this dispatcher.
+    NoProvers,
+    /// The transaction would expire before a proof could commit. Rebuild it.
+    TooLate,
+    /// The account has too many jobs here, or the job too many callers.
+    AccountLimit,
+    /// Several provers died or hung on this witness.
+    GivenUp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Refusal {
+    pub cause: Cause,
+    pub retry_after: Duration,
+    /// How long until the pool would have the proof, at its present size.
+    pub expected_wait: Duration,
+    pub ticket: Option<Ticket>,
+}
+
+/// Where a proved job's time went.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stages {
+    /// From the applicant's first request to the one that was admitted.
+    pub admission: Duration,
+    /// From admission to the first slot.
+    pub queue: Duration,
+    /// From the first slot to a checked proof, second attempts included.
+    pub proof: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Dismissal {
+    /// It was draining and holds no more jobs.
+    Drained,
+    /// It returned a proof that does not verify for its job.
+    BadProof,
+    /// It held a job far past its lease.
+    Hung,
+}
+
+/// Each request gets exactly one of `Proved`, `Refused` and `BadWitness`, unless its caller left.
+pub enum Output<J: Job> {
+    Assign {
+        prover: ProverId,
+        job: J,
+    },
+    /// `stages` is set for one caller of each proof, so that copies are measured once.
+    Proved {
+        caller: J::Caller,
+        proof: J::Proof,
+        stages: Option<Stages>,
+    },
+    Refused {
+        caller: J::Caller,
+        refusal: Refusal,
+    },
+    BadWitness {
+        caller: J::Caller,
+        fault: J::Fault,
+    },
+    /// The dispatcher has forgotten this prover: close its stream.
+    Dismiss {
+        prover: ProverId,
+        why: Dismissal,
+    },
+}
+
+/// Totals since the dispatcher started. Rates are differences between two readings.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Counters {
+    /// Transactions that asked for a proof, refused ones included, each counted once.
+    pub offered: ByClass<u64>,
+    /// Refusals of every cause, repeats included.
+    pub refusals: u64,
+    pub proofs_made: u64,
+    /// Proofs that came second, after their deadline, or with nobody waiting.
+    pub proofs_wasted: u64,
+    /// Attempts started because an earlier one was lost or slow.
+    pub second_attempts: u64,
+    pub bad_witnesses: u64,
+    pub bad_proofs: u64,
+    pub given_up: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Figures {
+    pub counters: Counters,
+    /// Provers that take jobs: connected, not draining and not past a lease.
+    pub provers_serving: u32,
+    pub slots_serving: u32,
+    /// Slots that hold a job, on any prover.
+    pub slots_busy: u32,
+    /// Admitted jobs that wait for a slot.
+    pub queued: ByClass<u64>,
+    /// Ticket holders who are expected back.
+    pub in_line: ByClass<u64>,
+    /// What a newcomer would be quoted.
+    pub expected_wait: ByClass<Duration>,
+    /// The recent time from handing out a job to getting its proof.
+    pub proof_time: Duration,
+}
