@@ -1,1 +1,50 @@
-//! What every party agrees on.
+//! What every party agrees on: the public types, their bytes, their hashes and the Merkle proofs
+//! over them. Nothing here can see a balance or an amount. `docs/protocol.md` defines the same
+//! bytes in prose.
+
+mod batch;
+mod block;
+mod credential;
+mod entry;
+mod genesis;
+mod hash;
+mod header;
+mod ids;
+mod keys;
+pub mod list_tree;
+mod outcome;
+pub mod sparse;
+mod state_proof;
+mod statement;
+pub mod testing;
+mod wire;
+
+pub use batch::{Batch, MAX_BATCH_BYTES};
+pub use block::{Block, BlockError, JudgedEntry};
+pub use credential::{Credential, Grant};
+pub use entry::{Directive, Entry, SignedDirective, entries_hash};
+pub use genesis::{FundedAccount, Funding, Genesis, GenesisError, Parameters};
+pub use hash::{Hash, Hasher, Namespace, hash_pair, hash_pairs};
+pub use header::{Attestation, CheckedHeader, Header, HeaderChecker, HeaderError, SignedHeader};
+pub use ids::{AccountId, NetworkId, Nullifier, Tag, TxId};
+pub use keys::{PublicKey, SealingKey, Signature, SignatureBatch, SigningKey};
+pub use list_tree::ListTree;
+pub use outcome::{CheckedReceipt, Never, NeverReason, Outcome, Receipt, ReceiptError, Rejection};
+pub use state_proof::{
+    AccountLeaf, AccountProof, BlockPath, NotePath, NullifierProof, ProofError, era_leaf,
+    spent_leaf,
+};
+pub use statement::{
+    MAX_NOTES, MAX_RECORD_BYTES, MAX_SEALED_NOTE_BYTES, MAX_STATEMENT_BYTES, Output, Statement,
+    StatementFields, Supply,
+};
+pub use wire::{DecodeError, decode, encode};
+
+/// The version of the rules and of every hashed or signed structure.
+pub const VERSION: u8 = 1;
+
+/// A transaction may be in blocks `reference + 1` to `reference + LIFETIME_BLOCKS`.
+pub const LIFETIME_BLOCKS: u64 = 60;
+
+/// What an account's commitment is before its first transaction.
+pub const EMPTY_COMMITMENT: Hash = Hash::ZERO;

@@ -1,0 +1,65 @@
+use borsh::{BorshDeserialize, BorshSerialize};
+use tally_protocol::{
+    AccountId, EMPTY_COMMITMENT, FundedAccount, Hash, Namespace, NetworkId, PublicKey,
+};
+
+use crate::Salt;
+
+/// An account's private state.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AccountState {
+    pub owner: PublicKey,
+    pub nonce: u64,
+    pub balance: u64,
+    pub salt: Salt,
+}
+
+impl AccountState {
+    /// The state of an account that the ledger does not hold yet.
+    pub fn unopened(first_owner: PublicKey) -> Self {
+        Self::funded(first_owner, 0)
+    }
+
+    /// The state of an account that genesis lists. Its balance is public, so it has no salt.
+    pub fn funded(first_owner: PublicKey, opening_balance: u64) -> Self {
+        Self {
+            owner: first_owner,
+            nonce: 0,
+            balance: opening_balance,
+            salt: Salt::default(),
+        }
+    }
+
+    pub fn genesis_row(
+        network: &NetworkId,
+        first_owner: PublicKey,
+        opening_balance: u64,
+    ) -> FundedAccount {
+        let account = AccountId::derive(network, &first_owner);
+        FundedAccount {
+            account,
+            commitment: Self::funded(first_owner, opening_balance).commitment(&account),
+        }
+    }
+
+    pub fn is_unopened(&self) -> bool {
+        self.nonce == 0 && self.balance == 0
+    }
+
+    pub fn commitment(&self, account: &AccountId) -> Hash {
+        if self.is_unopened() {
+            EMPTY_COMMITMENT
+        } else {
+            Namespace::AccountState.hash(&(account, self))
+        }
+    }
+}
+
+/// Leaves out the balance and the salt, so that no log can hold them.
+impl std::fmt::Debug for AccountState {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("AccountState")
+            .field("nonce", &self.nonce)
+            .finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,78 @@
+use std::{fmt, str::FromStr};
+
+use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tally_protocol::{AccountId, NetworkId, SealingKey, Tag, VERSION, decode, encode};
+
+const PREFIX: Hrp = Hrp::parse_unchecked("tally");
+
+/// Where to send money. Its text form is Bech32m and starts with `tally1`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Address {
+    /// `NetworkId::prefix`.
+    pub network: [u8; 4],
+    pub account: AccountId,
+    pub sealing_key: SealingKey,
+    pub tag: Tag,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum AddressError {
+    #[error("not a Tally address: it must start with \"tally1\"")]
+    NotAnAddress,
+    #[error("the address is mistyped or cut short: its checksum does not match")]
+    Mistyped,
+    #[error("the address is of a version that this program does not know")]
+    UnknownVersion,
+    #[error("the address belongs to another network")]
+    WrongNetwork,
+}
+
+impl Address {
+    /// Parses text as a person gives it, and refuses another network's address.
+    pub fn parse(network: &NetworkId, text: &str) -> Result<Self, AddressError> {
+        let address: Self = text.parse()?;
+        address.check_network(network)?;
+        Ok(address)
+    }
+
+    pub fn check_network(&self, network: &NetworkId) -> Result<(), AddressError> {
+        if self.network == network.prefix() {
+            Ok(())
+        } else {
+            Err(AddressError::WrongNetwork)
+        }
+    }
+}
+
+impl FromStr for Address {
+    type Err = AddressError;
+
+    fn from_str(text: &str) -> Result<Self, AddressError> {
+        // Spreadsheets and phones capitalize the first letter, which Bech32 would refuse.
+        let text = text.trim().to_ascii_lowercase();
+        if !text.starts_with("tally1") {
+            return Err(AddressError::NotAnAddress);
+        }
+        let checked =
+            CheckedHrpstring::new::<Bech32m>(&text).map_err(|_| AddressError::Mistyped)?;
+        let bytes: Vec<u8> = checked.byte_iter().collect();
+        match decode("address", &bytes) {
+            Ok((VERSION, address)) if checked.hrp() == PREFIX => Ok(address),
+            _ => Err(AddressError::UnknownVersion),
+        }
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        bech32::encode_to_fmt::<Bech32m, _>(f, PREFIX, &encode(&(VERSION, self)))
+            .map_err(|_| fmt::Error)
+    }
+}
+
+impl serde::Serialize for Address {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}

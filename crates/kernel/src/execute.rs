@@ -1,0 +1,204 @@
+//! The rules of a transaction.
+
+use bytes::Bytes;
+use tally_proof::{Effort, Prover};
+use tally_protocol::{
+    AccountId, BlockPath, DecodeError, Genesis, Header, Nullifier, ProofError, Statement, Supply,
+    TxId,
+};
+
+use crate::{AddressError, InputNote, MAX_MEMO_BYTES, Note, SealError, Witness};
+
+/// No message holds an amount, since a prover's refusal passes through the gateway.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum KernelError {
+    #[error("the account's owner did not sign this transaction")]
+    NotSignedByOwner,
+    #[error("the witness does not match the statement's {0}")]
+    Mismatch(&'static str),
+    #[error("an account is opened by consuming a note")]
+    OpensWithNothing,
+    #[error(transparent)]
+    NotInChain(#[from] ProofError),
+    #[error("a consumed note belongs to another account, or cannot be reclaimed yet")]
+    AnothersNote,
+    #[error("a note must hold an amount of at least 1")]
+    EmptyNote,
+    #[error("a memo may have at most {MAX_MEMO_BYTES} bytes")]
+    MemoTooLong,
+    #[error("a reclaimable note must name the paying account as its sender")]
+    WrongSender,
+    #[error("only the issuer mints and redeems")]
+    NotIssuer,
+    #[error("overdraft: the account does not hold enough")]
+    Overdraft,
+    #[error("overflow: the balance would pass 2^64 - 1")]
+    Overflow,
+    #[error("value is not conserved")]
+    NotConserved,
+    #[error(transparent)]
+    Statement(#[from] DecodeError),
+    #[error(transparent)]
+    Address(#[from] AddressError),
+    #[error(transparent)]
+    Seal(#[from] SealError),
+}
+
+/// A transaction that the kernel has accepted.
+#[derive(Debug, Clone, Copy)]
+pub struct Executed(TxId);
+
+impl Executed {
+    pub fn prove(self, prover: &Prover, effort: Effort) -> Bytes {
+        prover.prove(self.0, effort)
+    }
+}
+
+pub fn execute(
+    genesis: &Genesis,
+    statement: &Statement,
+    witness: &Witness,
+) -> Result<Executed, KernelError> {
+    let Witness {
+        old,
+        new,
+        reference,
+        blocks,
+        inputs,
+        outputs,
+        signature,
+    } = witness;
+    let account = statement.account();
+
+    if !old.owner.signed(&statement.id().into(), signature) {
+        return Err(KernelError::NotSignedByOwner);
+    }
+    matches(
+        old.commitment(&account) == statement.old_commitment(),
+        "old commitment",
+    )?;
+    matches(
+        new.commitment(&account) == statement.new_commitment(),
+        "new commitment",
+    )?;
+    matches(
+        old.nonce.checked_add(1) == Some(new.nonce) && new.nonce == statement.nonce(),
+        "nonce",
+    )?;
+    if old.is_unopened() {
+        // The empty commitment names no owner, so the id must.
+        if AccountId::derive(&genesis.network(), &old.owner) != account {
+            return Err(KernelError::NotSignedByOwner);
+        }
+        if inputs.is_empty() && !matches!(statement.supply(), Supply::Mint(_)) {
+            return Err(KernelError::OpensWithNothing);
+        }
+    }
+    matches(
+        reference.hash() == statement.reference_hash()
+            && reference.height == statement.reference_height(),
+        "reference block",
+    )?;
+
+    matches(blocks.len() <= inputs.len(), "nullifiers")?;
+    blocks.iter().try_for_each(|block| block.check(reference))?;
+    let nullifiers = nullifiers(genesis, &account, reference, blocks, inputs)?;
+    matches(statement.nullifiers().eq(nullifiers), "nullifiers")?;
+
+    outputs
+        .iter()
+        .try_for_each(|note| check_output(&account, note))?;
+    let commitments = statement.outputs().map(|output| output.commitment);
+    matches(
+        commitments.eq(outputs.iter().map(Note::commitment)),
+        "output notes",
+    )?;
+
+    if new_balance(
+        genesis,
+        &account,
+        old.balance,
+        statement.supply(),
+        inputs,
+        outputs,
+    )? != new.balance
+    {
+        return Err(KernelError::NotConserved);
+    }
+    Ok(Executed(statement.id()))
+}
+
+/// Each position comes from the note's path, never from the witness's word.
+pub(crate) fn nullifiers(
+    genesis: &Genesis,
+    account: &AccountId,
+    reference: &Header,
+    blocks: &[BlockPath],
+    inputs: &[InputNote],
+) -> Result<Vec<Nullifier>, KernelError> {
+    let nullifier = |InputNote { note, path }: &InputNote| {
+        let found = blocks.binary_search_by_key(&path.height, |block| block.header.height);
+        let block = &blocks[found.map_err(|_| ProofError("a note's block is missing"))?];
+        let position = path.check(&block.header, &note.commitment())?;
+        if !note.may_be_consumed_by(account, reference.height) {
+            return Err(KernelError::AnothersNote);
+        }
+        Ok(note.nullifier(genesis, position))
+    };
+    inputs.iter().map(nullifier).collect()
+}
+
+pub(crate) fn check_output(account: &AccountId, note: &Note) -> Result<(), KernelError> {
+    if note.amount == 0 {
+        Err(KernelError::EmptyNote)
+    } else if note.memo.len() > MAX_MEMO_BYTES {
+        Err(KernelError::MemoTooLong)
+    } else if note
+        .reclaim
+        .is_some_and(|reclaim| reclaim.sender != *account)
+    {
+        Err(KernelError::WrongSender)
+    } else {
+        Ok(())
+    }
+}
+
+pub(crate) fn new_balance<'a>(
+    genesis: &Genesis,
+    account: &AccountId,
+    balance: u64,
+    supply: Supply,
+    inputs: &[InputNote],
+    outputs: impl IntoIterator<Item = &'a Note>,
+) -> Result<u64, KernelError> {
+    let issued = match supply {
+        Supply::Unchanged => 0,
+        _ if *account != genesis.issuer_account() => return Err(KernelError::NotIssuer),
+        Supply::Mint(amount) => i128::from(amount),
+        Supply::Redeem(amount) => -i128::from(amount),
+    };
+    let received: i128 = inputs
+        .iter()
+        .map(|input| i128::from(input.note.amount))
+        .sum();
+    let sent: i128 = outputs
+        .into_iter()
+        .map(|note| i128::from(note.amount))
+        .sum();
+    let balance = i128::from(balance) + issued + received - sent;
+    balance.try_into().map_err(|_| {
+        if balance < 0 {
+            KernelError::Overdraft
+        } else {
+            KernelError::Overflow
+        }
+    })
+}
+
+fn matches(holds: bool, field: &'static str) -> Result<(), KernelError> {
+    if holds {
+        Ok(())
+    } else {
+        Err(KernelError::Mismatch(field))
+    }
+}

@@ -1,0 +1,83 @@
+use std::time::{Duration, Instant};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tally_protocol::{Credential, Genesis, Hash, Namespace, Signature, SigningKey, TxId, encode};
+
+/// What one proof takes, in CPU or on a timer.
+pub const PROOF_TIME: Duration = Duration::from_millis(200);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Effort {
+    /// The genesis amount of real computation.
+    Work,
+    /// No computation: the caller holds its slot on a timer instead. Only for load tests.
+    Timer,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Proof {
+    pub credential: Credential,
+    pub effort: Effort,
+    pub result: Hash,
+    pub signature: Signature,
+}
+
+pub(crate) fn proof_digest(id: TxId, effort: Effort, result: &Hash) -> Hash {
+    Namespace::Proof.hash(&(id, effort, result))
+}
+
+#[derive(Debug)]
+pub struct Prover {
+    key: SigningKey,
+    credential: Credential,
+    work_rounds: u64,
+}
+
+impl Prover {
+    pub fn new(genesis: &Genesis, key: SigningKey, credential: Credential) -> Self {
+        Self {
+            key,
+            credential,
+            work_rounds: genesis.parameters().work_rounds,
+        }
+    }
+
+    /// Vouches that the kernel accepted this transaction, so the product calls it only through the
+    /// kernel's `Executed::prove`. With `Effort::Work` it blocks for about `PROOF_TIME`.
+    pub fn prove(&self, id: TxId, effort: Effort) -> Bytes {
+        let result = match effort {
+            Effort::Work => work(id.into(), self.work_rounds),
+            Effort::Timer => Hash::ZERO,
+        };
+        let signature = self.key.sign(&proof_digest(id, effort, &result));
+        encode(&Proof {
+            credential: self.credential,
+            effort,
+            result,
+            signature,
+        })
+        .into()
+    }
+}
+
+/// A chain of hashes: more cores cannot shorten it.
+fn work(seed: Hash, rounds: u64) -> Hash {
+    (0..rounds).fold(seed, |link, _| Namespace::Work.hash(&link))
+}
+
+/// The `work_rounds` that take `PROOF_TIME` on this machine.
+pub fn calibrate() -> u64 {
+    // Samples are far shorter than a time slice, so the median one ran undisturbed.
+    const SAMPLE_ROUNDS: u64 = 4096;
+    const SAMPLES: usize = 201;
+    let mut samples: Vec<Duration> = (0..SAMPLES)
+        .map(|_| {
+            let start = Instant::now();
+            std::hint::black_box(work(std::hint::black_box(Hash::ZERO), SAMPLE_ROUNDS));
+            start.elapsed()
+        })
+        .collect();
+    samples.sort_unstable();
+    (PROOF_TIME.div_duration_f64(samples[SAMPLES / 2]) * SAMPLE_ROUNDS as f64) as u64
+}

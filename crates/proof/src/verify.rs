@@ -1,0 +1,212 @@
+use std::{collections::HashSet, ops::Deref};
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use tally_protocol::{
+    Batch, Credential, DecodeError, Entry, Genesis, Grant, Hash, PublicKey, Signature,
+    SignatureBatch, Statement, decode,
+};
+
+use crate::{
+    Effort,
+    fold::BatchProof,
+    prove::{Proof, proof_digest},
+};
+
+/// Past this many, the memory of checked credentials starts again.
+const REMEMBERED_CREDENTIALS: usize = 1 << 16;
+/// Fewer signatures than this are cheaper to check one by one.
+const SMALLEST_SIGNATURE_BATCH: usize = 3;
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum VerifyError {
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+    #[error("the proof's key is unknown: this network's authority did not certify it")]
+    UnknownKey,
+    #[error("the proof's key is not certified for this")]
+    WrongGrant,
+    #[error("this network does not accept timer proofs")]
+    TimerNotAllowed,
+    #[error("the proof does not hold for this statement")]
+    Forged,
+    #[error("the directive is not signed by this network's authority")]
+    ForgedDirective,
+}
+
+/// A statement whose proof holds. Whether its key is revoked is for the ledger to say.
+#[derive(Debug, Clone)]
+pub struct Proved {
+    statement: Statement,
+    prover: PublicKey,
+}
+
+impl Proved {
+    pub fn statement(&self) -> &Statement {
+        &self.statement
+    }
+
+    pub fn prover(&self) -> &PublicKey {
+        &self.prover
+    }
+}
+
+/// A log entry whose batch proof or authority's signature holds.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct CheckedEntry(Entry);
+
+impl CheckedEntry {
+    pub fn into_inner(self) -> Entry {
+        self.0
+    }
+}
+
+impl Deref for CheckedEntry {
+    type Target = Entry;
+
+    fn deref(&self) -> &Entry {
+        &self.0
+    }
+}
+
+#[derive(Debug)]
+pub struct Verifier {
+    genesis: Genesis,
+    issued: RwLock<HashSet<Credential>>,
+}
+
+/// All that is left to check of a proof once its credential has passed.
+struct Signed {
+    /// Among the proofs that are checked together.
+    index: usize,
+    key: PublicKey,
+    digest: Hash,
+    signature: Signature,
+}
+
+impl Verifier {
+    pub fn new(genesis: Genesis) -> Self {
+        Self {
+            genesis,
+            issued: RwLock::default(),
+        }
+    }
+
+    pub fn verify(&self, statement: Statement, proof: &[u8]) -> Result<Proved, VerifyError> {
+        self.verify_all([(statement, proof)])
+            .pop()
+            .expect("one result for one proof")
+    }
+
+    /// One result for each proof, in order. A few hundred at once cost the least each, and a bad
+    /// one fails alone.
+    pub fn verify_all<'a>(
+        &self,
+        proofs: impl IntoIterator<Item = (Statement, &'a [u8])>,
+    ) -> Vec<Result<Proved, VerifyError>> {
+        let mut signatures = Vec::new();
+        let mut results: Vec<_> = (proofs.into_iter().enumerate())
+            .map(|(index, (statement, proof))| {
+                let Proof {
+                    credential,
+                    effort,
+                    result,
+                    signature,
+                } = self.admit(&statement, proof)?;
+                let digest = proof_digest(statement.id(), effort, &result);
+                signatures.push(Signed {
+                    index,
+                    key: credential.key,
+                    digest,
+                    signature,
+                });
+                Ok(Proved {
+                    statement,
+                    prover: credential.key,
+                })
+            })
+            .collect();
+        find_forged(&signatures, &mut |index| {
+            results[index] = Err(VerifyError::Forged)
+        });
+        results
+    }
+
+    /// Decodes and checks a log entry's bytes.
+    pub fn verify_entry_bytes(&self, bytes: Bytes) -> Result<CheckedEntry, VerifyError> {
+        self.verify_entry(Entry::decode(&self.genesis.network(), bytes)?)
+    }
+
+    pub fn verify_entry(&self, entry: Entry) -> Result<CheckedEntry, VerifyError> {
+        match &entry {
+            Entry::Batch(batch) => self.verify_batch(batch)?,
+            Entry::Directive(signed) if !signed.is_issued_by(&self.genesis) => {
+                return Err(VerifyError::ForgedDirective);
+            }
+            Entry::Directive(_) | Entry::Seal { .. } => {}
+        }
+        Ok(CheckedEntry(entry))
+    }
+
+    fn verify_batch(&self, batch: &Batch) -> Result<(), VerifyError> {
+        let BatchProof {
+            credential,
+            signature,
+        } = decode("batch proof", batch.proof())?;
+        self.check_issued(&credential)?;
+        if credential.grant != Grant::Gateway || credential.key != *batch.gateway() {
+            return Err(VerifyError::WrongGrant);
+        }
+        credential
+            .key
+            .signed(&batch.digest(), &signature)
+            .then_some(())
+            .ok_or(VerifyError::Forged)
+    }
+
+    fn admit(&self, statement: &Statement, proof: &[u8]) -> Result<Proof, VerifyError> {
+        let proof: Proof = decode("proof", proof)?;
+        self.check_issued(&proof.credential)?;
+        if ![Grant::Prover, Grant::Device(statement.account())].contains(&proof.credential.grant) {
+            return Err(VerifyError::WrongGrant);
+        }
+        if proof.effort == Effort::Timer && !self.genesis.parameters().allow_timer_proofs {
+            return Err(VerifyError::TimerNotAllowed);
+        }
+        Ok(proof)
+    }
+
+    fn check_issued(&self, credential: &Credential) -> Result<(), VerifyError> {
+        if self.issued.read().contains(credential) {
+            return Ok(());
+        }
+        if !credential.is_issued_by(&self.genesis) {
+            return Err(VerifyError::UnknownKey);
+        }
+        let mut issued = self.issued.write();
+        if issued.len() >= REMEMBERED_CREDENTIALS {
+            issued.clear();
+        }
+        issued.insert(*credential);
+        Ok(())
+    }
+}
+
+fn find_forged(signatures: &[Signed], report: &mut impl FnMut(usize)) {
+    if signatures.len() < SMALLEST_SIGNATURE_BATCH {
+        let forged = signatures
+            .iter()
+            .filter(|one| !one.key.signed(&one.digest, &one.signature));
+        return forged.for_each(|one| report(one.index));
+    }
+    let mut batch = SignatureBatch::default();
+    for one in signatures {
+        batch.add(&one.key, &one.digest, &one.signature);
+    }
+    if !batch.all_valid() {
+        // Eighths, not halves: a flood of forgeries then costs two more passes, not seven.
+        for part in signatures.chunks(signatures.len().div_ceil(8)) {
+            find_forged(part, report);
+        }
+    }
+}

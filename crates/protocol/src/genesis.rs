@@ -1,0 +1,193 @@
+//! What a network starts from. Whoever holds this can check every answer of that network.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccountId, Hash, Header, ListTree, Namespace, NetworkId, PublicKey, SealingKey, VERSION,
+    entries_hash, era_leaf,
+};
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    pub version: u8,
+    /// When the network was made: block 0's time, in ms since 1970.
+    pub time_ms: u64,
+    /// Certifies and revokes the keys that prove and fold.
+    pub authority: PublicKey,
+    /// The first owner key of the account that mints and redeems.
+    pub issuer: PublicKey,
+    /// Witnesses are sealed to this key.
+    pub pool: SealingKey,
+    /// Each replica's attestation key, by index.
+    pub replicas: Vec<PublicKey>,
+    pub block_interval_ms: u32,
+    /// Note positions in an era.
+    pub era_size: u64,
+    /// SHA-256 rounds in one proof.
+    pub work_rounds: u64,
+    /// Whether a proof that held its slot on a timer counts. Only for load tests.
+    pub allow_timer_proofs: bool,
+}
+
+impl Parameters {
+    pub const DEFAULT_BLOCK_INTERVAL_MS: u32 = 250;
+    pub const DEFAULT_ERA_SIZE: u64 = 1 << 24;
+
+    pub fn network(&self) -> NetworkId {
+        NetworkId(Namespace::Network.hash(self).0)
+    }
+}
+
+/// The accounts that exist at block 0, each with nonce 0 and the same balance.
+///
+/// They are apart from the parameters because an account's id depends on the network's.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Funding {
+    pub accounts: u64,
+    pub opening_balance: u64,
+    pub account_root: Hash,
+}
+
+impl Funding {
+    pub const NONE: Self = Self {
+        accounts: 0,
+        opening_balance: 0,
+        account_root: Hash::ZERO,
+    };
+}
+
+/// One row of the list that `Funding::account_root` covers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C)]
+pub struct FundedAccount {
+    pub account: AccountId,
+    pub commitment: Hash,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum GenesisError {
+    #[error("genesis has protocol version {0}, and this program knows version {VERSION}")]
+    UnknownVersion(u8),
+    #[error("a network has 3 or 5 replicas, each with its own key")]
+    Replicas,
+    #[error("{0} must be above 0")]
+    Zero(&'static str),
+    #[error("the funded accounts together hold more than 2^64 - 1")]
+    SupplyOverflow,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "GenesisFile")]
+pub struct Genesis {
+    parameters: Parameters,
+    funding: Funding,
+    #[serde(skip)]
+    network: NetworkId,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct GenesisFile {
+    parameters: Parameters,
+    funding: Funding,
+}
+
+impl TryFrom<GenesisFile> for Genesis {
+    type Error = GenesisError;
+
+    fn try_from(file: GenesisFile) -> Result<Self, GenesisError> {
+        Self::new(file.parameters, file.funding)
+    }
+}
+
+impl Genesis {
+    pub fn new(parameters: Parameters, funding: Funding) -> Result<Self, GenesisError> {
+        if parameters.version != VERSION {
+            return Err(GenesisError::UnknownVersion(parameters.version));
+        }
+        let keys = &parameters.replicas;
+        if !matches!(keys.len(), 3 | 5) || (1..keys.len()).any(|i| keys[..i].contains(&keys[i])) {
+            return Err(GenesisError::Replicas);
+        }
+        if parameters.block_interval_ms == 0 {
+            return Err(GenesisError::Zero("block_interval_ms"));
+        }
+        if parameters.era_size == 0 {
+            return Err(GenesisError::Zero("era_size"));
+        }
+        funding
+            .accounts
+            .checked_mul(funding.opening_balance)
+            .ok_or(GenesisError::SupplyOverflow)?;
+        Ok(Self {
+            network: parameters.network(),
+            parameters,
+            funding,
+        })
+    }
+
+    pub fn parameters(&self) -> &Parameters {
+        &self.parameters
+    }
+
+    pub fn funding(&self) -> &Funding {
+        &self.funding
+    }
+
+    pub fn network(&self) -> NetworkId {
+        self.network
+    }
+
+    pub fn issuer_account(&self) -> AccountId {
+        AccountId::derive(&self.network, &self.parameters.issuer)
+    }
+
+    pub fn replica_count(&self) -> usize {
+        self.parameters.replicas.len()
+    }
+
+    pub fn majority(&self) -> usize {
+        self.replica_count() / 2 + 1
+    }
+
+    pub fn block_interval(&self) -> Duration {
+        Duration::from_millis(self.parameters.block_interval_ms.into())
+    }
+
+    pub fn era_of(&self, position: u64) -> u32 {
+        (position / self.parameters.era_size)
+            .try_into()
+            .unwrap_or(u32::MAX)
+    }
+
+    /// How many nullifier trees a header covers, given the position that the next note will take.
+    pub fn era_count(&self, next_position: u64) -> u64 {
+        u64::from(self.era_of(next_position)) + 1
+    }
+
+    /// Block 0. It is the only header that needs no attestations.
+    pub fn header(&self) -> Header {
+        Header {
+            version: VERSION,
+            network: self.network,
+            parent: Namespace::Genesis.hash(&(&self.parameters, &self.funding)),
+            height: 0,
+            time_ms: self.parameters.time_ms,
+            first_position: 0,
+            note_count: 0,
+            transaction_count: 0,
+            supply: self.funding.accounts * self.funding.opening_balance,
+            account_root: self.funding.account_root,
+            nullifier_root: ListTree::new(vec![era_leaf(&Hash::ZERO)]).root(),
+            note_root: Hash::ZERO,
+            transaction_root: Hash::ZERO,
+            chain_root: Hash::ZERO,
+            entries_hash: entries_hash(&self.network, []),
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! What became of a transaction.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    CheckedHeader, Hash, HeaderChecker, HeaderError, Nullifier, SignedHeader, TxId, list_tree,
+};
+
+/// Proves, offline, that a transaction is committed.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Receipt {
+    pub block: SignedHeader,
+    /// Among the block's accepted transactions.
+    pub index: u32,
+    pub path: Vec<Hash>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ReceiptError {
+    #[error(transparent)]
+    Header(#[from] HeaderError),
+    #[error("the receipt is not for this transaction")]
+    OtherTransaction,
+}
+
+impl Receipt {
+    pub fn height(&self) -> u64 {
+        self.block.header.height
+    }
+
+    pub fn check(self, headers: &HeaderChecker, id: TxId) -> Result<CheckedReceipt, ReceiptError> {
+        let Self { block, index, path } = self;
+        let header = headers.check(block)?;
+        let count = header.transaction_count.into();
+        if !list_tree::includes(
+            &header.transaction_root,
+            count,
+            index.into(),
+            &id.into(),
+            &path,
+        ) {
+            return Err(ReceiptError::OtherTransaction);
+        }
+        Ok(CheckedReceipt {
+            id,
+            header,
+            index,
+            path,
+        })
+    }
+}
+
+/// A receipt that has been checked for one transaction.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct CheckedReceipt {
+    id: TxId,
+    header: CheckedHeader,
+    index: u32,
+    path: Vec<Hash>,
+}
+
+impl CheckedReceipt {
+    pub fn id(&self) -> TxId {
+        self.id
+    }
+
+    pub fn header(&self) -> &CheckedHeader {
+        &self.header
+    }
+
+    /// The receipt to keep: its attestations are ones that were really checked.
+    pub fn to_receipt(&self) -> Receipt {
+        Receipt {
+            block: self.header.signed().clone(),
+            index: self.index,
+            path: self.path.clone(),
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Outcome {
+    Committed(Box<Receipt>),
+    Never(Never),
+    /// Not in any block up to `height`, and it still could be in a later one.
+    Pending {
+        height: u64,
+    },
+}
+
+/// The transaction is in no block up to `height`, and no later block can hold it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Never {
+    pub height: u64,
+    pub reason: NeverReason,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum NeverReason {
+    #[error("the chain has passed its expiry")]
+    Expired,
+    #[error("another transaction took its nonce")]
+    NonceTaken,
+    #[error("another transaction spent its note {0}")]
+    NoteSpent(Nullifier),
+    #[error("it builds on a state that the account does not have")]
+    WrongState,
+    #[error("its reference block is not in this chain")]
+    UnknownReference,
+}
+
+/// Why one block passed over one copy of a transaction. It is not an outcome: a second copy of a
+/// committed transaction is rejected too, and a copy with another proof may yet be accepted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("its reference block is not in this chain")]
+    UnknownReference,
+    #[error("it has expired")]
+    Expired,
+    #[error("the key that proved it is revoked")]
+    RevokedProver,
+    #[error("the gateway that folded it is revoked")]
+    RevokedGateway,
+    #[error("its nonce or old commitment is not the account's current one")]
+    StaleAccount,
+    #[error("a note that it consumes is spent")]
+    NoteSpent,
+    #[error("a nullifier names an era that has not begun")]
+    UnknownEra,
+    #[error("only the issuer mints and redeems, and the supply must stay within 0 to 2^64 - 1")]
+    Supply,
+}

@@ -1,0 +1,334 @@
+//! The public part of a transaction.
+
+use bytes::{BufMut, Bytes};
+
+use crate::{
+    AccountId, DecodeError, Hash, LIFETIME_BLOCKS, Namespace, NetworkId, Nullifier, Tag, TxId,
+    VERSION, wire::Cursor,
+};
+
+/// The most notes that one transaction consumes, and the most that it makes.
+pub const MAX_NOTES: usize = 1024;
+pub const MAX_SEALED_NOTE_BYTES: usize = 512;
+/// Room to list `MAX_NOTES` made notes in full and as many consumed.
+pub const MAX_RECORD_BYTES: usize = 896 << 10;
+pub const MAX_STATEMENT_BYTES: usize = 1536 << 10;
+
+// Where the fixed fields start.
+const ACCOUNT: usize = 5;
+const NONCE: usize = ACCOUNT + 32;
+const OLD_COMMITMENT: usize = NONCE + 8;
+const NEW_COMMITMENT: usize = OLD_COMMITMENT + 32;
+const REFERENCE_HEIGHT: usize = NEW_COMMITMENT + 32;
+const REFERENCE_HASH: usize = REFERENCE_HEIGHT + 8;
+const LIFETIME: usize = REFERENCE_HASH + 32;
+const SUPPLY: usize = LIFETIME + 1;
+
+/// A public change to the money in circulation. Only the issuer makes one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Default)]
+pub enum Supply {
+    #[default]
+    Unchanged,
+    Mint(u64),
+    Redeem(u64),
+}
+
+impl Supply {
+    /// `None` if the result does not fit.
+    pub fn apply_to(self, total: u64) -> Option<u64> {
+        match self {
+            Self::Unchanged => Some(total),
+            Self::Mint(amount) => total.checked_add(amount),
+            Self::Redeem(amount) => total.checked_sub(amount),
+        }
+    }
+
+    fn read(cursor: &mut Cursor) -> Result<Self, DecodeError> {
+        let supply = match cursor.u8()? {
+            0 => Self::Unchanged,
+            1 => Self::Mint(cursor.u64()?),
+            2 => Self::Redeem(cursor.u64()?),
+            _ => return Err(cursor.malformed("unknown kind of supply change")),
+        };
+        if matches!(supply, Self::Mint(0) | Self::Redeem(0)) {
+            return Err(cursor.malformed("it mints or redeems nothing"));
+        }
+        Ok(supply)
+    }
+}
+
+/// A note as the ledger holds it. `Output<&[u8]>` borrows from a statement.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Output<Sealed = Vec<u8>> {
+    pub commitment: Hash,
+    pub tag: Tag,
+    pub sealed: Sealed,
+}
+
+impl<'a> Output<&'a [u8]> {
+    fn read(cursor: &mut Cursor<'a>) -> Result<Self, DecodeError> {
+        let (commitment, tag, length) =
+            (Hash(cursor.array()?), Tag(cursor.array()?), cursor.u16()?);
+        DecodeError::check_limit("a sealed note's size", length, MAX_SEALED_NOTE_BYTES)?;
+        Ok(Self {
+            commitment,
+            tag,
+            sealed: cursor.take(length)?,
+        })
+    }
+
+    pub fn to_owned(self) -> Output {
+        Output {
+            commitment: self.commitment,
+            tag: self.tag,
+            sealed: self.sealed.to_vec(),
+        }
+    }
+}
+
+/// A statement being put together.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct StatementFields {
+    pub account: AccountId,
+    /// The account's nonce after this transaction: 1 for its first.
+    pub nonce: u64,
+    pub old_commitment: Hash,
+    pub new_commitment: Hash,
+    pub reference_height: u64,
+    pub reference_hash: Hash,
+    /// The last block that may hold the transaction.
+    pub expiry: u64,
+    pub supply: Supply,
+    pub nullifiers: Vec<Nullifier>,
+    pub outputs: Vec<Output>,
+    pub record: Vec<u8>,
+}
+
+impl StatementFields {
+    pub fn encode(&self, network: &NetworkId) -> Result<Statement, DecodeError> {
+        check_counts(self.nullifiers.len(), self.outputs.len())?;
+        let lifetime = self
+            .expiry
+            .checked_sub(self.reference_height)
+            .and_then(|n| n.try_into().ok());
+        let sealed_bytes: usize = self
+            .outputs
+            .iter()
+            .map(|output| 42 + output.sealed.len())
+            .sum();
+        let mut bytes = Vec::with_capacity(
+            SUPPLY
+                + 13
+                + Nullifier::BYTES * self.nullifiers.len()
+                + sealed_bytes
+                + self.record.len(),
+        );
+        bytes.put_u8(VERSION);
+        bytes.put_slice(&network.prefix());
+        bytes.put_slice(&self.account.0);
+        bytes.put_u64_le(self.nonce);
+        bytes.put_slice(&self.old_commitment.0);
+        bytes.put_slice(&self.new_commitment.0);
+        bytes.put_u64_le(self.reference_height);
+        bytes.put_slice(&self.reference_hash.0);
+        bytes.put_u8(lifetime.ok_or_else(bad_expiry)?);
+        match self.supply {
+            Supply::Unchanged => bytes.put_u8(0),
+            Supply::Mint(amount) => bytes.extend([1].into_iter().chain(amount.to_le_bytes())),
+            Supply::Redeem(amount) => bytes.extend([2].into_iter().chain(amount.to_le_bytes())),
+        }
+        bytes.put_u16_le(self.nullifiers.len() as u16);
+        bytes.put_u16_le(self.outputs.len() as u16);
+        for nullifier in &self.nullifiers {
+            bytes.put_u32_le(nullifier.era);
+            bytes.put_slice(&nullifier.digest.0);
+        }
+        for Output {
+            commitment,
+            tag,
+            sealed,
+        } in &self.outputs
+        {
+            DecodeError::check_limit("a sealed note's size", sealed.len(), MAX_SEALED_NOTE_BYTES)?;
+            bytes.put_slice(&commitment.0);
+            bytes.put_slice(&tag.0);
+            bytes.put_u16_le(sealed.len() as u16);
+            bytes.put_slice(sealed);
+        }
+        bytes.put_slice(&self.record);
+        Statement::decode(network, bytes.into())
+    }
+}
+
+/// A well-formed statement of this network, read in place from its bytes.
+///
+/// Its counts and sizes are within the limits, its nullifiers are distinct, and its expiry is 1 to
+/// `LIFETIME_BLOCKS` blocks after its reference block.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Statement {
+    bytes: Bytes,
+    id: TxId,
+    nullifiers_at: u8,
+    nullifier_count: u16,
+    output_count: u16,
+    record_at: u32,
+}
+
+impl Statement {
+    pub fn decode(network: &NetworkId, bytes: Bytes) -> Result<Self, DecodeError> {
+        DecodeError::check_limit("the statement's size", bytes.len(), MAX_STATEMENT_BYTES)?;
+        let mut cursor = Cursor::new("statement", &bytes);
+        cursor.version()?;
+        if cursor.array()? != network.prefix() {
+            return Err(DecodeError::WrongNetwork);
+        }
+        cursor.take(REFERENCE_HEIGHT - ACCOUNT)?;
+        let (reference, _, lifetime) = (cursor.u64()?, cursor.take(32)?, cursor.u8()?.into());
+        if !(1..=LIFETIME_BLOCKS).contains(&lifetime) || reference.checked_add(lifetime).is_none() {
+            return Err(bad_expiry());
+        }
+        Supply::read(&mut cursor)?;
+        let (nullifier_count, output_count) = (cursor.u16()?, cursor.u16()?);
+        check_counts(nullifier_count, output_count)?;
+        let nullifiers_at = bytes.len() - cursor.rest().len();
+        if has_repeat(
+            cursor
+                .take(nullifier_count * Nullifier::BYTES)?
+                .as_chunks()
+                .0,
+        ) {
+            return Err(cursor.malformed("it consumes the same note twice"));
+        }
+        for _ in 0..output_count {
+            Output::read(&mut cursor)?;
+        }
+        DecodeError::check_limit("the record's size", cursor.rest().len(), MAX_RECORD_BYTES)?;
+        let mut hasher = Namespace::Statement.hasher();
+        hasher.bytes(&network.0);
+        hasher.bytes(&bytes);
+        Ok(Self {
+            id: TxId(hasher.finish().0),
+            nullifiers_at: nullifiers_at as u8,
+            nullifier_count: nullifier_count as u16,
+            output_count: output_count as u16,
+            record_at: (bytes.len() - cursor.rest().len()) as u32,
+            bytes,
+        })
+    }
+
+    pub fn id(&self) -> TxId {
+        self.id
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn account(&self) -> AccountId {
+        AccountId(self.array(ACCOUNT))
+    }
+
+    /// The account's nonce after this transaction.
+    pub fn nonce(&self) -> u64 {
+        u64::from_le_bytes(self.array(NONCE))
+    }
+
+    pub fn old_commitment(&self) -> Hash {
+        Hash(self.array(OLD_COMMITMENT))
+    }
+
+    pub fn new_commitment(&self) -> Hash {
+        Hash(self.array(NEW_COMMITMENT))
+    }
+
+    pub fn reference_height(&self) -> u64 {
+        u64::from_le_bytes(self.array(REFERENCE_HEIGHT))
+    }
+
+    pub fn reference_hash(&self) -> Hash {
+        Hash(self.array(REFERENCE_HASH))
+    }
+
+    /// The last block that may hold the transaction.
+    pub fn expiry(&self) -> u64 {
+        self.reference_height() + u64::from(self.bytes[LIFETIME])
+    }
+
+    pub fn supply(&self) -> Supply {
+        Supply::read(&mut Cursor::new("statement", &self.bytes[SUPPLY..]))
+            .expect("checked in decode")
+    }
+
+    pub fn nullifiers(&self) -> impl ExactSizeIterator<Item = Nullifier> + Clone + '_ {
+        let packed = &self.bytes[self.nullifiers_at.into()..self.outputs_at()];
+        packed.as_chunks().0.iter().map(Nullifier::from_bytes)
+    }
+
+    pub fn outputs(&self) -> impl ExactSizeIterator<Item = Output<&[u8]>> {
+        let mut cursor = Cursor::new("statement", &self.bytes[self.outputs_at()..]);
+        (0..self.output_count).map(move |_| Output::read(&mut cursor).expect("checked in decode"))
+    }
+
+    pub fn record(&self) -> &[u8] {
+        &self.bytes[self.record_at as usize..]
+    }
+
+    /// A claim only consumes notes. The pool lets claims wait behind everything else.
+    pub fn is_claim(&self) -> bool {
+        self.output_count == 0 && self.nullifier_count > 0 && self.supply() == Supply::Unchanged
+    }
+
+    pub fn to_fields(&self) -> StatementFields {
+        StatementFields {
+            account: self.account(),
+            nonce: self.nonce(),
+            old_commitment: self.old_commitment(),
+            new_commitment: self.new_commitment(),
+            reference_height: self.reference_height(),
+            reference_hash: self.reference_hash(),
+            expiry: self.expiry(),
+            supply: self.supply(),
+            nullifiers: self.nullifiers().collect(),
+            outputs: self.outputs().map(Output::to_owned).collect(),
+            record: self.record().to_vec(),
+        }
+    }
+
+    fn outputs_at(&self) -> usize {
+        usize::from(self.nullifiers_at) + Nullifier::BYTES * usize::from(self.nullifier_count)
+    }
+
+    fn array<const N: usize>(&self, at: usize) -> [u8; N] {
+        *self.bytes[at..].first_chunk().expect("checked in decode")
+    }
+}
+
+impl std::fmt::Debug for Statement {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            f,
+            "Statement({} of {:.16}, nonce {})",
+            self.id,
+            self.account(),
+            self.nonce()
+        )
+    }
+}
+
+fn check_counts(nullifiers: usize, outputs: usize) -> Result<(), DecodeError> {
+    DecodeError::check_limit("the number of notes consumed", nullifiers, MAX_NOTES)?;
+    DecodeError::check_limit("the number of notes made", outputs, MAX_NOTES)
+}
+
+fn bad_expiry() -> DecodeError {
+    let why = format!("the expiry must be 1 to {LIFETIME_BLOCKS} blocks after the reference block");
+    DecodeError::malformed("statement", why)
+}
+
+fn has_repeat(nullifiers: &[[u8; Nullifier::BYTES]]) -> bool {
+    nullifiers.len() > 1 && {
+        let mut sorted: Vec<_> = nullifiers.iter().collect();
+        sorted.sort_unstable();
+        sorted.windows(2).any(|pair| pair[0] == pair[1])
+    }
+}
