@@ -1,0 +1,215 @@
+//! The files of a checkpoint: written once, versioned, and named after their checksum.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+const MAGIC: &[u8; 12] = b"tally-ledger";
+const VERSION: u32 = 1;
+pub(crate) const PREAMBLE_BYTES: usize = MAGIC.len() + size_of::<u32>();
+pub(crate) const UNFINISHED: &str = "unfinished";
+
+/// Syncing as we go keeps a large file from queueing ahead of the Raft log's own syncs.
+const SYNC_BYTES: usize = 4 << 20;
+
+/// Why the state could not be read from disk, or written to it.
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    #[error("{}: {cause}", path.display())]
+    Io { path: PathBuf, cause: io::Error },
+    #[error("{} is damaged: {problem}", path.display())]
+    Damaged {
+        path: PathBuf,
+        problem: &'static str,
+    },
+    #[error("{} has format version {found}, and this program reads {VERSION}", path.display())]
+    UnknownVersion { path: PathBuf, found: u32 },
+    #[error("{} belongs to another network", path.display())]
+    OtherNetwork { path: PathBuf },
+    #[error("the state at height {height} is older than the checkpoint at height {latest}")]
+    Superseded { height: u64, latest: u64 },
+}
+
+impl StorageError {
+    pub(crate) fn io(path: &Path) -> impl Fn(io::Error) -> Self {
+        move |cause| match cause.kind() {
+            io::ErrorKind::UnexpectedEof => Self::damaged(path, "it is cut short"),
+            _ => Self::Io {
+                path: path.to_owned(),
+                cause,
+            },
+        }
+    }
+
+    pub(crate) fn damaged(path: &Path, problem: &'static str) -> Self {
+        Self::Damaged {
+            path: path.to_owned(),
+            problem,
+        }
+    }
+}
+
+/// One finished file. Two files with the same name have the same bytes, on any replica.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FileInfo {
+    pub name: String,
+    pub bytes: u64,
+    /// CRC-32 of the whole file.
+    pub checksum: u32,
+}
+
+pub(crate) struct FileWriter {
+    file: File,
+    path: PathBuf,
+    stem: String,
+    pending: Vec<u8>,
+    written: u64,
+    checksum: crc32fast::Hasher,
+}
+
+impl FileWriter {
+    pub fn create(dir: &Path, stem: String) -> Result<Self, StorageError> {
+        let path = dir.join(format!("{stem}.{UNFINISHED}"));
+        let file = File::create(&path).map_err(StorageError::io(&path))?;
+        let pending = [&MAGIC[..], &VERSION.to_le_bytes()].concat();
+        Ok(Self {
+            file,
+            path,
+            stem,
+            pending,
+            written: 0,
+            checksum: crc32fast::Hasher::new(),
+        })
+    }
+
+    /// Appends what `encode` pushes, and returns the offset at which it starts.
+    pub fn append(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> Result<u64, StorageError> {
+        let offset = self.written + self.pending.len() as u64;
+        encode(&mut self.pending);
+        if self.pending.len() >= SYNC_BYTES {
+            self.sync()?;
+        }
+        Ok(offset)
+    }
+
+    /// Syncs the file and gives it its name. The name is durable after `sync_dir`.
+    pub fn finish(mut self, extension: &str) -> Result<FileInfo, StorageError> {
+        self.sync()?;
+        let checksum = self.checksum.finalize();
+        let name = format!("{}-{checksum:08x}.{extension}", self.stem);
+        fs::rename(&self.path, self.path.with_file_name(&name))
+            .map_err(StorageError::io(&self.path))?;
+        Ok(FileInfo {
+            name,
+            bytes: self.written,
+            checksum,
+        })
+    }
+
+    fn sync(&mut self) -> Result<(), StorageError> {
+        self.file
+            .write_all(&self.pending)
+            .and_then(|()| self.file.sync_data())
+            .map_err(StorageError::io(&self.path))?;
+        self.checksum.update(&self.pending);
+        self.written += self.pending.len() as u64;
+        self.pending.clear();
+        Ok(())
+    }
+}
+
+/// Reads a file from start to end. What it returns is known to be sound only after `finish`.
+pub(crate) struct FileReader {
+    file: File,
+    path: PathBuf,
+    remaining: u64,
+    checksum: crc32fast::Hasher,
+    expected: u32,
+}
+
+impl FileReader {
+    pub fn open(dir: &Path, info: &FileInfo) -> Result<Self, StorageError> {
+        let path = dir.join(&info.name);
+        let file = File::open(&path).map_err(StorageError::io(&path))?;
+        if file.metadata().map_err(StorageError::io(&path))?.len() != info.bytes {
+            return Err(StorageError::damaged(&path, "its length is wrong"));
+        }
+        let checksum = crc32fast::Hasher::new();
+        let mut reader = Self {
+            file,
+            path,
+            remaining: info.bytes,
+            checksum,
+            expected: info.checksum,
+        };
+        let preamble = reader.next(PREAMBLE_BYTES)?;
+        match preamble
+            .strip_prefix(MAGIC)
+            .and_then(|rest| rest.try_into().ok())
+        {
+            Some(version) if u32::from_le_bytes(version) == VERSION => Ok(reader),
+            Some(version) => {
+                // A flipped bit here is damage, which can be repaired, and not a newer format.
+                let path = reader.path.clone();
+                reader.finish()?;
+                Err(StorageError::UnknownVersion {
+                    path,
+                    found: u32::from_le_bytes(version),
+                })
+            }
+            None => Err(StorageError::damaged(
+                &reader.path,
+                "it is not a ledger file",
+            )),
+        }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// The next `limit` bytes, or all that remain.
+    pub fn next(&mut self, limit: usize) -> Result<Vec<u8>, StorageError> {
+        let mut bytes = vec![0; self.remaining.min(limit as u64) as usize];
+        self.file
+            .read_exact(&mut bytes)
+            .map_err(StorageError::io(&self.path))?;
+        self.checksum.update(&bytes);
+        self.remaining -= bytes.len() as u64;
+        Ok(bytes)
+    }
+
+    /// Reads whatever remains, and checks the checksum.
+    pub fn finish(mut self) -> Result<(), StorageError> {
+        while !self.next(SYNC_BYTES)?.is_empty() {}
+        if self.checksum.finalize() != self.expected {
+            return Err(StorageError::damaged(&self.path, "its checksum is wrong"));
+        }
+        Ok(())
+    }
+
+    /// For reads at random, which must bring their own checksums.
+    pub fn into_parts(self) -> (File, PathBuf) {
+        (self.file, self.path)
+    }
+}
+
+pub(crate) fn sync_dir(dir: &Path) -> Result<(), StorageError> {
+    File::open(dir)
+        .and_then(|dir| dir.sync_all())
+        .map_err(StorageError::io(dir))
+}
+
+/// A tree is saved as a stack of files, each of which amends those before it. Returns how many of
+/// them stay when `new_bytes` are added: the rest are folded into the new file. Sizes then halve
+/// along the stack, so it stays short and each byte is rewritten only a few times.
+pub(crate) fn files_to_keep(sizes: &[u64], mut new_bytes: u64) -> usize {
+    let mut keep = sizes.len();
+    while keep > 0 && sizes[keep - 1] <= new_bytes.saturating_mul(2) {
+        keep -= 1;
+        new_bytes += sizes[keep];
+    }
+    keep
+}

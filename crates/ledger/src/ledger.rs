@@ -1,0 +1,321 @@
+//! The state machine: from genesis or a checkpoint, one block at a time.
+
+use std::slice;
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use tally_protocol::{
+    AccountLeaf, Entry, FundedAccount, Funding, Genesis, Header, ListTree, Statement, VERSION,
+    entries_hash,
+};
+
+use crate::judge::{Judge, Verdict};
+use crate::leaves::Account;
+use crate::manifest::SavedEra;
+use crate::tree::{LEAVES_PER_LOAD, Tree};
+use crate::view::{State, Summary, era_roots};
+use crate::{Checkpoint, StorageError, View, workers};
+
+/// Cloning is cheap, and the clone goes its own way.
+#[derive(Clone, Debug)]
+pub struct Ledger {
+    view: View,
+    /// The height of the checkpoint whose files the old eras read from.
+    adopted: u64,
+}
+
+/// What one block came to.
+#[derive(Clone, Debug)]
+pub struct Applied {
+    pub header: Header,
+    /// For each entry, one verdict for each of its statements.
+    pub verdicts: Vec<Vec<Verdict>>,
+    /// The accepted transactions' ids.
+    pub transactions: ListTree,
+    /// The commitments of the notes that they made.
+    pub notes: ListTree,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ApplyError {
+    #[error(
+        "blocks from {height} on follow the rules of version {version}, and this program knows \
+         version {VERSION}: upgrade it"
+    )]
+    UnknownRules { version: u8, height: u64 },
+    #[error("block {0} holds more transactions or notes than a header can count")]
+    TooLarge(u64),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FundingError {
+    #[error("an account is funded twice")]
+    Repeated,
+    #[error("the funded accounts are not the ones that genesis names")]
+    Mismatch,
+}
+
+/// What genesis must say of these accounts, which may come in any order.
+pub fn funding(funded: Vec<FundedAccount>, opening_balance: u64) -> Result<Funding, FundingError> {
+    let accounts = funded.len() as u64;
+    let account_root = funded_tree(funded)?.root();
+    Ok(Funding {
+        accounts,
+        opening_balance,
+        account_root,
+    })
+}
+
+impl Ledger {
+    /// The state at block 0. The funded accounts may come in any order.
+    pub fn from_genesis(
+        genesis: Genesis,
+        funded: Vec<FundedAccount>,
+    ) -> Result<Self, FundingError> {
+        let count = funded.len() as u64;
+        let accounts = funded_tree(funded)?;
+        if (count, accounts.root()) != (genesis.funding().accounts, genesis.funding().account_root)
+        {
+            return Err(FundingError::Mismatch);
+        }
+        let eras = vec![Tree::default()];
+        let (summary, era_roots) = (Summary::genesis(&genesis), era_roots(&eras));
+        let state = State {
+            genesis: Arc::new(genesis),
+            summary,
+            accounts,
+            eras,
+            era_roots,
+        };
+        Ok(Self {
+            view: View(Arc::new(state)),
+            adopted: 0,
+        })
+    }
+
+    /// Reads the accounts and the recent eras into memory, and checks both roots.
+    pub fn from_checkpoint(
+        genesis: Genesis,
+        checkpoint: &Checkpoint,
+    ) -> Result<Self, StorageError> {
+        let (dir, manifest) = (checkpoint.dir(), checkpoint.manifest());
+        let summary = manifest.summary.clone();
+        if summary.header.network != genesis.network() {
+            return Err(StorageError::OtherNetwork {
+                path: checkpoint.path(),
+            });
+        }
+        let load_era = |saved: &SavedEra| match saved {
+            SavedEra::Resident(runs) => Tree::load_runs(dir, runs),
+            SavedEra::OnDisk(pages) => Tree::open_pages(dir, pages),
+        };
+        let (accounts, eras) = workers::run(|| {
+            rayon::join(
+                || Tree::load_runs(dir, &manifest.accounts),
+                || {
+                    manifest
+                        .eras
+                        .par_iter()
+                        .map(load_era)
+                        .collect::<Result<Vec<_>, _>>()
+                },
+            )
+        });
+        let (accounts, eras) = (accounts?, eras?);
+        let era_roots = era_roots(&eras);
+        if accounts.root() != summary.header.account_root
+            || era_roots.root() != summary.header.nullifier_root
+        {
+            return Err(StorageError::damaged(
+                &checkpoint.path(),
+                "its trees have other roots",
+            ));
+        }
+        let state = State {
+            genesis: Arc::new(genesis),
+            summary,
+            accounts,
+            eras,
+            era_roots,
+        };
+        Ok(Self {
+            view: View(Arc::new(state)),
+            adopted: checkpoint.height(),
+        })
+    }
+
+    /// The state after the latest block. Clone it to keep it.
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
+    /// Judges the batches and directives that were ordered since the last seal, and seals them at
+    /// `time_ms`. The caller has checked the batches' proofs. An error changes nothing.
+    pub fn apply(&mut self, entries: &[Entry], time_ms: u64) -> Result<Applied, ApplyError> {
+        let parent = &*self.view.0;
+        let height = parent.summary.header.height + 1;
+        let version = parent.summary.directives.version_at(height);
+        if version != VERSION {
+            return Err(ApplyError::UnknownRules { version, height });
+        }
+        let (state, applied) = workers::run(|| next_block(parent, entries, time_ms))?;
+        self.view = View(Arc::new(state));
+        Ok(applied)
+    }
+
+    /// Frees the memory of old eras that `checkpoint`, one of this ledger's own, now holds on disk.
+    /// Call it after each [`Checkpoints::write`](crate::Checkpoints::write). No answer changes.
+    pub fn adopt(&mut self, checkpoint: &Checkpoint) -> Result<(), StorageError> {
+        let (state, height) = (&*self.view.0, checkpoint.height());
+        if !(self.adopted..=self.view.height()).contains(&height) {
+            return Ok(());
+        }
+        let mut eras = state.eras.clone();
+        workers::run(|| {
+            eras.par_iter_mut()
+                .zip(&checkpoint.manifest().eras)
+                .try_for_each(|(era, saved)| {
+                    if let SavedEra::OnDisk(pages) = saved
+                        && !era.reads_from(pages)
+                    {
+                        *era = era.evict(&Tree::open_pages(checkpoint.dir(), pages)?, height)?;
+                    }
+                    Ok::<_, StorageError>(())
+                })
+        })?;
+        self.view = View(Arc::new(State {
+            genesis: state.genesis.clone(),
+            summary: state.summary.clone(),
+            accounts: state.accounts.clone(),
+            eras,
+            era_roots: state.era_roots.clone(),
+        }));
+        self.adopted = height;
+        Ok(())
+    }
+}
+
+fn next_block(
+    parent: &State,
+    entries: &[Entry],
+    time_ms: u64,
+) -> Result<(State, Applied), ApplyError> {
+    let previous = &parent.summary.header;
+    let height = previous.height + 1;
+    let mut judge = Judge::new(parent, entries)?;
+    let verdicts: Vec<_> = entries.iter().map(|entry| judge.entry(entry)).collect();
+
+    let (mut accounts, mut eras) = (parent.accounts.clone(), parent.eras.clone());
+    let ((accounts_written, eras_written), (transactions, notes)) = rayon::join(
+        || {
+            rayon::join(
+                || {
+                    judge
+                        .accounts
+                        .commit(slice::from_mut(&mut accounts), height)
+                },
+                || judge.nullifiers.commit(&mut eras, height),
+            )
+        },
+        || list_trees(entries, &verdicts),
+    );
+    accounts_written.and(eras_written)?;
+
+    let count = |list: &ListTree| {
+        list.leaves()
+            .len()
+            .try_into()
+            .map_err(|_| ApplyError::TooLarge(height))
+    };
+    let (transaction_count, note_count): (u32, u32) = (count(&transactions)?, count(&notes)?);
+    let first_position = previous.next_position();
+    let era_count = parent
+        .genesis
+        .era_count(first_position + u64::from(note_count));
+    eras.resize_with(era_count as usize, Tree::default);
+    let era_roots = era_roots(&eras);
+    let header = Header {
+        version: VERSION,
+        network: previous.network,
+        parent: previous.hash(),
+        height,
+        time_ms: time_ms.max(previous.time_ms),
+        first_position,
+        note_count,
+        transaction_count,
+        supply: judge.supply,
+        account_root: accounts.root(),
+        nullifier_root: era_roots.root(),
+        note_root: notes.root(),
+        transaction_root: transactions.root(),
+        chain_root: parent.summary.chain.root(),
+        entries_hash: entries_hash(&previous.network, entries),
+    };
+    let mut summary = parent.summary.clone().followed_by(header.clone());
+    summary.directives = judge.directives;
+    let state = State {
+        genesis: parent.genesis.clone(),
+        summary,
+        accounts,
+        eras,
+        era_roots,
+    };
+    Ok((
+        state,
+        Applied {
+            header,
+            verdicts,
+            transactions,
+            notes,
+        },
+    ))
+}
+
+/// The trees of the accepted transactions and of their notes.
+fn list_trees(entries: &[Entry], verdicts: &[Vec<Verdict>]) -> (ListTree, ListTree) {
+    let accepted = || {
+        let judged = entries
+            .iter()
+            .flat_map(Entry::statements)
+            .zip(verdicts.iter().flatten());
+        judged
+            .filter(|(_, verdict)| verdict.is_ok())
+            .map(|(statement, _)| statement)
+    };
+    rayon::join(
+        || ListTree::new(accepted().map(|statement| statement.id().into()).collect()),
+        || {
+            let outputs = accepted().flat_map(Statement::outputs);
+            ListTree::new(outputs.map(|output| output.commitment).collect())
+        },
+    )
+}
+
+fn funded_tree(mut funded: Vec<FundedAccount>) -> Result<Tree<Account>, FundingError> {
+    workers::run(|| {
+        funded.par_sort_unstable_by(|a, b| a.account.cmp(&b.account));
+        if !funded.is_sorted_by(|a, b| a.account < b.account) {
+            return Err(FundingError::Repeated);
+        }
+        let opening = |&FundedAccount {
+                           account,
+                           commitment,
+                       }| Account {
+            id: account.0,
+            state: AccountLeaf {
+                commitment,
+                nonce: 0,
+                height: 0,
+            },
+        };
+        let mut tree = Tree::default();
+        for rows in funded.chunks(LEAVES_PER_LOAD) {
+            let leaves: Vec<_> = rows.iter().map(opening).collect();
+            tree.insert(&leaves)
+                .expect("a new tree is wholly in memory");
+        }
+        Ok(tree)
+    })
+}

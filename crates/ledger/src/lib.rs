@@ -1,0 +1,24 @@
+//! The ledger: one deterministic function from ordered entries to headers, and the state behind it.
+//!
+//! [`Ledger::apply`] judges a whole block and yields a new [`View`]. Views are immutable and share
+//! their structure, so readers and [`Checkpoints::write`] hold one as long as they like without
+//! delaying the next block. Nothing here checks a batch's proof, reads a clock or opens a socket.
+
+mod checkpoint;
+mod directives;
+mod file;
+mod judge;
+mod leaves;
+mod ledger;
+mod manifest;
+mod touched;
+mod tree;
+mod view;
+mod workers;
+
+pub use checkpoint::{Checkpoints, DEFAULT_RESIDENT_ERAS};
+pub use file::StorageError;
+pub use judge::Verdict;
+pub use ledger::{Applied, ApplyError, FundingError, Ledger, funding};
+pub use manifest::Checkpoint;
+pub use view::{Outlook, View};

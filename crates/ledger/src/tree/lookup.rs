@@ -1,0 +1,84 @@
+//! Reading one key with its proof, or many keys at once.
+
+use tally_protocol::Hash;
+
+use super::pages::Files;
+use super::{Key, Leaf, Node, Subtree, Tree, side};
+use crate::StorageError;
+
+/// Where the path of a key ends: at its own leaf, at another key's, or at nothing.
+pub(crate) struct Path<L> {
+    /// From the root down.
+    pub siblings: Vec<Hash>,
+    pub end: Option<L>,
+}
+
+impl<L: Leaf> Tree<L> {
+    pub fn get(&self, key: &Key) -> Result<Option<L>, StorageError> {
+        self.root.get(key, 0, &self.files)
+    }
+
+    pub fn path(&self, key: &Key) -> Result<Path<L>, StorageError> {
+        let mut siblings = Vec::with_capacity(32);
+        let end = self.root.prove(key, &mut siblings, &self.files)?;
+        Ok(Path { siblings, end })
+    }
+
+    /// Looks up each key in its tree. The descents go in step, so that their cache misses overlap.
+    pub fn get_each<'a>(
+        wanted: impl Iterator<Item = (&'a Self, &'a Key)>,
+        found: &mut [Option<L>],
+    ) -> Result<(), StorageError> {
+        let mut cursors: Vec<_> = wanted
+            .map(|(tree, key)| (tree, key, &tree.root, 0))
+            .collect();
+        let mut descending = true;
+        while std::mem::take(&mut descending) {
+            for (_, key, at, depth) in &mut cursors {
+                if let Node::Fork(children) = &at.node {
+                    *at = &children[side(key, *depth)];
+                    *depth += 1;
+                    descending = true;
+                }
+            }
+        }
+        for ((tree, key, at, depth), found) in cursors.into_iter().zip(found) {
+            *found = at.get(key, depth, &tree.files)?;
+        }
+        Ok(())
+    }
+}
+
+impl<L: Leaf> Subtree<L> {
+    fn get(&self, key: &Key, depth: usize, files: &Files) -> Result<Option<L>, StorageError> {
+        match &self.node {
+            Node::Empty => Ok(None),
+            Node::Bucket(bucket) => Ok(bucket.get(key).copied()),
+            Node::Fork(children) => children[side(key, depth)].get(key, depth + 1, files),
+            Node::Stored(page) => page
+                .load::<L>(self.hash, depth, files)?
+                .get(key, depth, files),
+        }
+    }
+
+    fn prove(
+        &self,
+        key: &Key,
+        siblings: &mut Vec<Hash>,
+        files: &Files,
+    ) -> Result<Option<L>, StorageError> {
+        let depth = siblings.len();
+        match &self.node {
+            Node::Empty => Ok(None),
+            Node::Bucket(bucket) => Ok(bucket.prove(key, siblings)),
+            Node::Fork(children) => {
+                let taken = side(key, depth);
+                siblings.push(children[1 - taken].hash);
+                children[taken].prove(key, siblings, files)
+            }
+            Node::Stored(page) => page
+                .load::<L>(self.hash, depth, files)?
+                .prove(key, siblings, files),
+        }
+    }
+}

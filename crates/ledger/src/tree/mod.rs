@@ -1,0 +1,143 @@
+//! A sparse Merkle tree whose clones share structure, so that freezing it costs nothing.
+//!
+//! The root depends on the contents alone. The layout is ours: binary forks above, small sorted
+//! buckets below, and any subtree may stay on disk until a key in it is needed.
+
+mod bucket;
+mod insert;
+mod lookup;
+mod pages;
+mod runs;
+
+use std::sync::Arc;
+
+use tally_protocol::Hash;
+use tally_protocol::sparse::{Key, goes_right};
+
+use bucket::Bucket;
+pub(crate) use pages::{PAGES_EXTENSION, SavedPages};
+use pages::{PageFile, PageRef};
+pub(crate) use runs::{RUN_EXTENSION, Run};
+
+/// Leaves inserted at a time while loading: enough to keep the workers busy, in about 20 MB.
+pub(crate) const LEAVES_PER_LOAD: usize = 1 << 18;
+
+/// What a tree holds under one key.
+pub(crate) trait Leaf: Copy + Send + Sync + 'static {
+    /// The length of what `encode` appends.
+    const BYTES: usize;
+
+    fn key(&self) -> &Key;
+    /// The height of the block that wrote it.
+    fn height(&self) -> u64;
+    fn hash(&self) -> Hash;
+    fn encode(&self, out: &mut Vec<u8>);
+    /// `bytes` is `BYTES` long.
+    fn decode(bytes: &[u8]) -> Self;
+}
+
+#[derive(Clone)]
+pub(crate) struct Tree<L> {
+    root: Subtree<L>,
+    /// The files that `Node::Stored` points into, oldest first.
+    files: Arc<[Arc<PageFile>]>,
+}
+
+/// Invariant: a subtree is a fork exactly when it has more than `bucket::CAPACITY` leaves.
+#[derive(Clone)]
+struct Subtree<L> {
+    hash: Hash,
+    /// The greatest height among its leaves, which lets a checkpoint skip what has not changed.
+    newest: u64,
+    node: Node<L>,
+}
+
+#[derive(Clone)]
+enum Node<L> {
+    Empty,
+    Fork(Arc<[Subtree<L>; 2]>),
+    Bucket(Bucket<L>),
+    Stored(PageRef),
+}
+
+impl<L: Leaf> Default for Tree<L> {
+    fn default() -> Self {
+        Self {
+            root: Subtree::EMPTY,
+            files: Arc::new([]),
+        }
+    }
+}
+
+impl<L: Leaf> Tree<L> {
+    pub fn root(&self) -> Hash {
+        self.root.hash
+    }
+
+    /// The greatest height among the leaves, or `None` if there are none.
+    pub fn newest(&self) -> Option<u64> {
+        (!matches!(self.root.node, Node::Empty)).then_some(self.root.newest)
+    }
+
+    /// Visits, in key order, the leaves in memory that were written at `height` or later.
+    fn visit_since<E>(
+        &self,
+        height: u64,
+        visit: &mut impl FnMut(&L) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.root.visit_since(height, visit)
+    }
+}
+
+impl<L: Leaf> Subtree<L> {
+    const EMPTY: Self = Self {
+        hash: Hash::ZERO,
+        newest: 0,
+        node: Node::Empty,
+    };
+
+    fn fork(children: [Self; 2]) -> Self {
+        let (hash, newest) = summarize(&children);
+        Self {
+            hash,
+            newest,
+            node: Node::Fork(Arc::new(children)),
+        }
+    }
+
+    fn visit_since<E>(
+        &self,
+        height: u64,
+        visit: &mut impl FnMut(&L) -> Result<(), E>,
+    ) -> Result<(), E> {
+        match &self.node {
+            _ if self.newest < height => Ok(()),
+            Node::Empty | Node::Stored(_) => Ok(()),
+            Node::Fork(children) => children
+                .iter()
+                .try_for_each(|child| child.visit_since(height, visit)),
+            Node::Bucket(bucket) => bucket
+                .leaves()
+                .filter(|leaf| leaf.height() >= height)
+                .try_for_each(visit),
+        }
+    }
+}
+
+/// The hash and newest height of the fork over these children.
+fn summarize<L>([left, right]: &[Subtree<L>; 2]) -> (Hash, u64) {
+    (
+        tally_protocol::hash_pair(&left.hash, &right.hash),
+        left.newest.max(right.newest),
+    )
+}
+
+/// Which child of a node at `depth` holds `key`.
+fn side(key: &Key, depth: usize) -> usize {
+    usize::from(goes_right(key, depth))
+}
+
+/// How many of `items`, sorted and all below one node at `depth`, belong to its left child.
+fn left_count<T>(items: &[T], depth: usize, key: impl Fn(&T) -> &Key) -> usize {
+    items.partition_point(|item| side(key(item), depth) == 0)
+}

@@ -1,0 +1,297 @@
+//! Trees that live on disk, in pages that are read when a key needs them.
+//!
+//! A page is one bucket, or a few levels of forks that point to further pages. Saving writes only
+//! the pages that are in memory, to a new file whose pointers reach back into the older ones.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tally_protocol::Hash;
+
+use super::bucket::Slot;
+use super::{Leaf, Node, Subtree, Tree};
+use crate::file::{FileInfo, FileReader, FileWriter, StorageError, files_to_keep};
+
+pub(crate) const PAGES_EXTENSION: &str = "pages";
+
+const FORK_LEVELS_PER_PAGE: usize = 4;
+const BUCKET_PAGE: u8 = 0;
+const FORK_PAGE: u8 = 1;
+
+/// Above this depth, the two halves of an eviction go to different threads.
+const PARALLEL_DEPTH: usize = 6;
+
+pub(super) type Files = [Arc<PageFile>];
+
+pub(super) struct PageFile {
+    file: File,
+    path: PathBuf,
+    info: FileInfo,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct PageRef {
+    /// An index into the tree's stack of files.
+    file: u8,
+    offset: u64,
+    len: u16,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+struct Pointer {
+    hash: Hash,
+    newest: u64,
+    page: PageRef,
+}
+
+/// The body of a fork page.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+enum Branch {
+    Empty,
+    Fork(Box<[Branch; 2]>),
+    Elsewhere(Pointer),
+}
+
+/// All that is needed to open a tree on disk.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SavedPages {
+    root: Pointer,
+    pub files: Vec<FileInfo>,
+}
+
+impl<L: Leaf> Tree<L> {
+    /// Opens the files but reads no page: each is checked when it is used.
+    pub fn open_pages(dir: &Path, saved: &SavedPages) -> Result<Self, StorageError> {
+        let open = |info: &FileInfo| {
+            let (file, path) = FileReader::open(dir, info)?.into_parts();
+            Ok(Arc::new(PageFile {
+                file,
+                path,
+                info: info.clone(),
+            }))
+        };
+        let files = saved.files.iter().map(open).collect::<Result<_, _>>()?;
+        Ok(Self {
+            root: Branch::Elsewhere(saved.root).into_subtree(),
+            files,
+        })
+    }
+
+    pub fn is_on_disk(&self) -> bool {
+        !self.files.is_empty()
+    }
+
+    pub fn reads_from(&self, saved: &SavedPages) -> bool {
+        self.files.iter().map(|file| &file.info).eq(&saved.files)
+    }
+
+    /// Saves a tree that is not empty, building on those of its files that are still `available`.
+    pub fn save_pages(
+        &self,
+        mut out: FileWriter,
+        available: &[FileInfo],
+    ) -> Result<SavedPages, StorageError> {
+        let usable = self
+            .files
+            .iter()
+            .take_while(|file| available.contains(&file.info));
+        let sizes: Vec<u64> = usable.map(|file| file.info.bytes).collect();
+        let keep = files_to_keep(&sizes, self.root.bytes_in_memory());
+        let mut writer = PageWriter {
+            out: &mut out,
+            files: &self.files,
+            keep: keep as u8,
+        };
+        let root = writer.page(&self.root, 0)?;
+        let mut files: Vec<_> = self.files[..keep]
+            .iter()
+            .map(|file| file.info.clone())
+            .collect();
+        files.push(out.finish(PAGES_EXTENSION)?);
+        Ok(SavedPages { root, files })
+    }
+
+    /// This tree, with whatever has not changed since `height` left to `saved`, which is the same
+    /// tree as it was at that height.
+    pub fn evict(&self, saved: &Self, height: u64) -> Result<Self, StorageError> {
+        let root = self.root.evict(&saved.root, height, 0, &saved.files)?;
+        Ok(Self {
+            root,
+            files: saved.files.clone(),
+        })
+    }
+}
+
+impl<L: Leaf> Subtree<L> {
+    /// Roughly what saving the part that is in memory would write.
+    fn bytes_in_memory(&self) -> u64 {
+        let pointer = size_of::<Pointer>() as u64;
+        match &self.node {
+            Node::Empty => 0,
+            Node::Stored(_) => pointer,
+            Node::Bucket(bucket) => pointer + (bucket.leaves().len() * L::BYTES) as u64,
+            Node::Fork(children) => children.iter().map(Self::bytes_in_memory).sum(),
+        }
+    }
+
+    fn evict(
+        &self,
+        saved: &Self,
+        height: u64,
+        depth: usize,
+        files: &Files,
+    ) -> Result<Self, StorageError> {
+        if self.newest <= height {
+            return Ok(saved.clone());
+        }
+        match (&self.node, &saved.node) {
+            (Node::Fork(_), Node::Stored(page)) => {
+                self.evict(&page.load(saved.hash, depth, files)?, height, depth, files)
+            }
+            (Node::Fork(ours), Node::Fork(theirs)) => {
+                let evict = |side: usize| ours[side].evict(&theirs[side], height, depth + 1, files);
+                let (left, right) = if depth < PARALLEL_DEPTH {
+                    rayon::join(|| evict(0), || evict(1))
+                } else {
+                    (evict(0), evict(1))
+                };
+                Ok(Self {
+                    node: Node::Fork(Arc::new([left?, right?])),
+                    ..*self
+                })
+            }
+            // It was at most a bucket then and has changed since, so all of it is in memory.
+            _ => Ok(self.clone()),
+        }
+    }
+}
+
+impl PageRef {
+    /// Reads the subtree at `depth`, which its parent says has `hash`.
+    pub(super) fn load<L: Leaf>(
+        self,
+        hash: Hash,
+        depth: usize,
+        files: &Files,
+    ) -> Result<Subtree<L>, StorageError> {
+        let Some(PageFile { file, path, .. }) = files.get(usize::from(self.file)).map(Arc::as_ref)
+        else {
+            return Err(StorageError::damaged(
+                Path::new("an era"),
+                "a page points to no file",
+            ));
+        };
+        let mut page = vec![0; usize::from(self.len)];
+        file.read_exact_at(&mut page, self.offset)
+            .map_err(StorageError::io(path))?;
+        decode(&page, depth)
+            .filter(|subtree| subtree.hash == hash)
+            .ok_or_else(|| StorageError::damaged(path, "a page fails its checksum or its hash"))
+    }
+}
+
+fn decode<L: Leaf>(page: &[u8], depth: usize) -> Option<Subtree<L>> {
+    let (body, checksum) = page.split_last_chunk()?;
+    if crc32fast::hash(body) != u32::from_le_bytes(*checksum) {
+        return None;
+    }
+    match body.split_first()? {
+        (&BUCKET_PAGE, leaves) => {
+            let leaves = leaves.chunks_exact(L::BYTES).map(L::decode);
+            Some(Subtree::from_slots(
+                &mut leaves.map(Slot::new).collect::<Vec<_>>(),
+                depth,
+            ))
+        }
+        (&FORK_PAGE, branch) => Some(borsh::from_slice::<Branch>(branch).ok()?.into_subtree()),
+        _ => None,
+    }
+}
+
+impl Branch {
+    fn into_subtree<L: Leaf>(self) -> Subtree<L> {
+        match self {
+            Self::Empty => Subtree::EMPTY,
+            Self::Fork(children) => Subtree::fork(children.map(Self::into_subtree)),
+            Self::Elsewhere(Pointer { hash, newest, page }) => Subtree {
+                hash,
+                newest,
+                node: Node::Stored(page),
+            },
+        }
+    }
+}
+
+struct PageWriter<'a> {
+    out: &'a mut FileWriter,
+    files: &'a Files,
+    /// Pages in this many of the oldest files stay where they are. The new file comes next.
+    keep: u8,
+}
+
+impl PageWriter<'_> {
+    /// Children are written before their parent, so the last pages of a path lie close together.
+    fn page<L: Leaf>(&mut self, tree: &Subtree<L>, depth: usize) -> Result<Pointer, StorageError> {
+        let page = match &tree.node {
+            Node::Stored(page) if page.file < self.keep => *page,
+            Node::Stored(page) => {
+                return self.page(&page.load::<L>(tree.hash, depth, self.files)?, depth);
+            }
+            Node::Empty => self.append(BUCKET_PAGE, |_| {})?,
+            Node::Bucket(bucket) => self.append(BUCKET_PAGE, |out| {
+                bucket.leaves().for_each(|leaf| leaf.encode(out))
+            })?,
+            Node::Fork(children) => {
+                let fork = self.fork(children, depth)?;
+                self.append(FORK_PAGE, |out| {
+                    fork.serialize(out).expect("a Vec takes any bytes")
+                })?
+            }
+        };
+        Ok(Pointer {
+            hash: tree.hash,
+            newest: tree.newest,
+            page,
+        })
+    }
+
+    fn fork<L: Leaf>(
+        &mut self,
+        [left, right]: &[Subtree<L>; 2],
+        depth: usize,
+    ) -> Result<Branch, StorageError> {
+        let depth = depth + 1;
+        let mut branch = |child: &Subtree<L>| match &child.node {
+            Node::Empty => Ok(Branch::Empty),
+            Node::Fork(children) if !depth.is_multiple_of(FORK_LEVELS_PER_PAGE) => {
+                self.fork(children, depth)
+            }
+            _ => self.page(child, depth).map(Branch::Elsewhere),
+        };
+        Ok(Branch::Fork(Box::new([branch(left)?, branch(right)?])))
+    }
+
+    fn append(
+        &mut self,
+        kind: u8,
+        body: impl FnOnce(&mut Vec<u8>),
+    ) -> Result<PageRef, StorageError> {
+        let mut len = 0;
+        let offset = self.out.append(|out| {
+            let start = out.len();
+            out.push(kind);
+            body(out);
+            let checksum = crc32fast::hash(&out[start..]);
+            out.extend(checksum.to_le_bytes());
+            len = u16::try_from(out.len() - start).expect("a page has at most 16 entries");
+        })?;
+        Ok(PageRef {
+            file: self.keep,
+            offset,
+            len,
+        })
+    }
+}

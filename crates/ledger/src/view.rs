@@ -1,0 +1,216 @@
+//! The state at one sealed height, and the questions that it answers.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::{fmt, mem};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tally_protocol::list_tree::Frontier;
+use tally_protocol::sparse::SparseProof;
+use tally_protocol::{
+    AccountId, AccountLeaf, AccountProof, Genesis, Hash, Header, LIFETIME_BLOCKS, ListTree,
+    NeverReason, Nullifier, NullifierProof, PublicKey, Statement, era_leaf,
+};
+
+use crate::directives::Directives;
+use crate::judge::current_state;
+use crate::leaves::{Account, Spent};
+use crate::tree::Tree;
+use crate::{StorageError, workers};
+
+/// The whole state after one block. It never changes, and cloning it is cheap.
+///
+/// Questions about nullifiers of an old era read a few pages from disk, and fail if one is damaged.
+#[derive(Clone)]
+pub struct View(pub(crate) Arc<State>);
+
+pub(crate) struct State {
+    pub genesis: Arc<Genesis>,
+    pub summary: Summary,
+    pub accounts: Tree<Account>,
+    /// One tree for each era that has begun.
+    pub eras: Vec<Tree<Spent>>,
+    pub era_roots: ListTree,
+}
+
+/// The state apart from its trees.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Summary {
+    pub header: Header,
+    /// The hashes of the blocks that a live transaction can refer to, this one first.
+    recent: VecDeque<Hash>,
+    /// Every header's hash, this one's included.
+    pub chain: Frontier,
+    pub directives: Arc<Directives>,
+}
+
+/// What the state alone says of a transaction.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outlook {
+    /// It is in no block so far, and a later one could hold it.
+    Possible,
+    /// It is in one of these blocks, or else another transaction took its nonce.
+    NonceUsed { blocks: RangeInclusive<u64> },
+    /// It is in no block, and never will be.
+    Never(NeverReason),
+}
+
+impl View {
+    pub fn genesis(&self) -> &Genesis {
+        &self.0.genesis
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.0.summary.header
+    }
+
+    pub fn height(&self) -> u64 {
+        self.header().height
+    }
+
+    pub fn header_hash(&self) -> Hash {
+        self.0.summary.recent[0]
+    }
+
+    /// The list of header hashes 0 to this height, whose root is the next header's `chain_root`.
+    pub fn chain(&self) -> &Frontier {
+        &self.0.summary.chain
+    }
+
+    pub fn is_revoked(&self, key: &PublicKey) -> bool {
+        self.0.summary.directives.is_revoked(key)
+    }
+
+    pub fn account(&self, id: &AccountId) -> Option<AccountLeaf> {
+        let account = self.0.accounts.get(&id.0).expect(ACCOUNTS_ARE_IN_MEMORY);
+        account.map(|account| account.state)
+    }
+
+    pub fn account_proof(&self, id: &AccountId) -> AccountProof {
+        let path = self.0.accounts.path(&id.0).expect(ACCOUNTS_ARE_IN_MEMORY);
+        let leaf = path.end.map(|account| (account.id, account.state));
+        AccountProof(SparseProof {
+            siblings: path.siblings,
+            leaf,
+        })
+    }
+
+    /// The block that spent the note, if any has.
+    pub fn spent_at(&self, nullifier: &Nullifier) -> Result<Option<u64>, StorageError> {
+        let Some(era) = self.0.eras.get(nullifier.era as usize) else {
+            return Ok(None);
+        };
+        Ok(era.get(&nullifier.digest.0)?.map(|spent| spent.height))
+    }
+
+    pub fn nullifier_proof(&self, nullifier: &Nullifier) -> Result<NullifierProof, StorageError> {
+        let index = nullifier.era as usize;
+        let Some(era) = self.0.eras.get(index) else {
+            let in_era = SparseProof {
+                siblings: Vec::new(),
+                leaf: None,
+            };
+            return Ok(NullifierProof {
+                in_era,
+                era_path: Vec::new(),
+            });
+        };
+        let path = era.path(&nullifier.digest.0)?;
+        let leaf = path.end.map(|spent| (spent.digest, spent.height));
+        Ok(NullifierProof {
+            in_era: SparseProof {
+                siblings: path.siblings,
+                leaf,
+            },
+            era_path: self.0.era_roots.path(index),
+        })
+    }
+
+    /// `Never` holds at every later height too. Revocation plays no part, since another key can
+    /// prove the same statement.
+    pub fn outlook(&self, statement: &Statement) -> Result<Outlook, StorageError> {
+        let account = current_state(self.0.accounts.get(&statement.account().0)?.as_ref());
+        if account.nonce >= statement.nonce() {
+            return Ok(where_nonce_went(statement, &account));
+        }
+        for nullifier in statement.nullifiers() {
+            if self.spent_at(&nullifier)?.is_some() {
+                return Ok(Outlook::Never(NeverReason::NoteSpent(nullifier)));
+            }
+        }
+        let is_next = account.nonce + 1 == statement.nonce();
+        let reference = self.0.summary.recent_hash(statement.reference_height());
+        Ok(if self.height() >= statement.expiry() {
+            Outlook::Never(NeverReason::Expired)
+        } else if reference.is_some_and(|hash| hash != statement.reference_hash()) {
+            Outlook::Never(NeverReason::UnknownReference)
+        } else if is_next && account.commitment != statement.old_commitment() {
+            Outlook::Never(NeverReason::WrongState)
+        } else {
+            Outlook::Possible
+        })
+    }
+}
+
+const ACCOUNTS_ARE_IN_MEMORY: &str = "the account tree never reads the disk";
+
+/// Narrows down the blocks that could hold a statement whose nonce the account has reached.
+fn where_nonce_went(statement: &Statement, account: &AccountLeaf) -> Outlook {
+    let mut first = statement.reference_height() + 1;
+    let last = statement.expiry().min(account.height);
+    let was_latest = account.nonce == statement.nonce();
+    if was_latest {
+        first = first.max(account.height);
+    }
+    if first > last || (was_latest && account.commitment != statement.new_commitment()) {
+        return Outlook::Never(NeverReason::NonceTaken);
+    }
+    Outlook::NonceUsed {
+        blocks: first..=last,
+    }
+}
+
+impl fmt::Debug for View {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "View(block {}, {})", self.height(), self.header_hash())
+    }
+}
+
+impl Summary {
+    pub fn genesis(genesis: &Genesis) -> Self {
+        let header = genesis.header();
+        let (recent, chain, directives) = Default::default();
+        Self {
+            header: header.clone(),
+            recent,
+            chain,
+            directives,
+        }
+        .followed_by(header)
+    }
+
+    pub fn followed_by(mut self, header: Header) -> Self {
+        let hash = header.hash();
+        self.recent.truncate(LIFETIME_BLOCKS as usize - 1);
+        self.recent.push_front(hash);
+        self.chain.push(hash);
+        Self { header, ..self }
+    }
+
+    /// `None` for a block that is yet to come, or too old for any live transaction to refer to.
+    pub fn recent_hash(&self, height: u64) -> Option<Hash> {
+        let age = self.header.height.checked_sub(height)?;
+        self.recent.get(usize::try_from(age).ok()?).copied()
+    }
+}
+
+pub(crate) fn era_roots(eras: &[Tree<Spent>]) -> ListTree {
+    ListTree::new(eras.iter().map(|era| era_leaf(&era.root())).collect())
+}
+
+impl Drop for State {
+    fn drop(&mut self) {
+        workers::sweep((mem::take(&mut self.accounts), mem::take(&mut self.eras)));
+    }
+}

@@ -1,0 +1,40 @@
+//! The threads that the ledger computes on.
+
+use std::num::NonZero;
+use std::sync::LazyLock;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::thread;
+
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+/// More threads shorten a block very little, and their spinning takes time from the other roles.
+const MAX_WORKERS: usize = 8;
+
+/// Past this many values waiting to be freed, whoever drops the next one frees it.
+const MAX_UNSWEPT: usize = 16;
+
+/// Runs `work`, and the parallel steps inside it, on the ledger's own pool.
+pub(crate) fn run<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+        let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        ThreadPoolBuilder::new()
+            .num_threads(cores.min(MAX_WORKERS))
+            .thread_name(|index| format!("ledger-{index}"))
+            .build()
+            .expect("the system has threads to spare")
+    });
+    POOL.install(work)
+}
+
+/// Frees `garbage` on another thread. The nodes that one large block replaced take tens of
+/// milliseconds to free, and the last to hold them may be a reader or the commit path.
+pub(crate) fn sweep(garbage: impl Send + 'static) {
+    static SWEEPER: LazyLock<SyncSender<Box<dyn Send>>> = LazyLock::new(|| {
+        let (sender, receiver) = sync_channel(MAX_UNSWEPT);
+        // Without the thread the channel is closed, and callers free their own garbage.
+        let sweeper = thread::Builder::new().name("ledger-sweep".into());
+        _ = sweeper.spawn(move || receiver.into_iter().for_each(drop));
+        sender
+    });
+    _ = SWEEPER.try_send(Box::new(garbage));
+}
