@@ -8,9 +8,20 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use serde::{Serialize, de::DeserializeOwned};
+use zeroize::Zeroizing;
 
 pub fn read_text(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let text = Zeroizing::new(read_text(path)?);
+    serde_json::from_str(&text).with_context(|| format!("{} is not valid", path.display()))
+}
+
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    write_public(path, serde_json::to_string_pretty(value)? + "\n")
 }
 
 pub fn write_public(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
@@ -43,4 +54,10 @@ fn replace(path: &Path, contents: &[u8], mode: u32) -> Result<()> {
         File::open(dir)?.sync_all()
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn check_version(path: &Path, found: u32, known: u32) -> Result<()> {
+    let path = path.display();
+    anyhow::ensure!(found == known, "{path} has version {found}, and this program reads version {known}");
+    Ok(())
 }

@@ -9,13 +9,16 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::de::DeserializeOwned;
+use tally_protocol::{Credential, FundedAccount, Genesis, SealingKey, SigningKey};
 use tokio::net::TcpListener;
 use tonic::transport::Channel;
 use zeroize::Zeroizing;
 
-use crate::{NodeConfig, Peer, ProverConfig, Role, Tls, files};
+use crate::{NodeConfig, Peer, ProverConfig, Role, Secret, SecretName, Tls, files, funded};
 
 const CONFIG: &str = "node.toml";
+const GENESIS: &str = "genesis.json";
+const CREDENTIAL: &str = "credential.json";
 const AUTHORITY_CERTIFICATE: &str = "ca.pem";
 const CERTIFICATE: &str = "cert.pem";
 const SECRETS: &str = "secrets";
@@ -28,6 +31,7 @@ const LOCK: &str = "lock";
 pub struct NodeFolder {
     pub config: NodeConfig,
     pub tls: Tls,
+    genesis: Genesis,
     path: PathBuf,
     _lock: Option<Arc<File>>,
 }
@@ -61,23 +65,20 @@ impl NodeFolder {
             config.peer(),
             tls.peer()
         );
-        Ok(Self {
-            config,
-            tls,
+        Ok(Self { config, tls, genesis: files::read_json(&path.join(GENESIS))?,
             path,
             _lock: None,
         })
     }
 
     /// Writes a new folder, to which the caller then adds the role's secrets.
-    pub fn create(path: &Path, config: NodeConfig, tls: Tls) -> Result<Self> {
+    pub fn create(path: &Path, config: NodeConfig, tls: Tls, genesis: Genesis) -> Result<Self> {
         files::create_private_dir(&path.join(SECRETS))?;
         files::write_public(&path.join(AUTHORITY_CERTIFICATE), tls.authority_pem())?;
+        files::write_json(&path.join(GENESIS), &genesis)?;
         files::write_public(&path.join(CERTIFICATE), tls.certificate_pem())?;
         files::write_secret(&path.join(SECRETS).join(TLS_KEY), tls.key_pem())?;
-        let folder = Self {
-            config,
-            tls,
+        let folder = Self { config, tls, genesis,
             path: std::path::absolute(path)?,
             _lock: None,
         };
@@ -95,6 +96,71 @@ impl NodeFolder {
 
     pub fn peer(&self) -> Peer {
         self.config.peer()
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// The accounts of block 0, sorted by id. Replicas and the operator hold the list.
+    pub fn funded_accounts(&self) -> Result<Vec<FundedAccount>> {
+        funded::read(&self.path.join(funded::FILE_NAME), &self.genesis)
+    }
+
+    /// A replica's attestation key, or the key with which a gateway folds or a prover proves.
+    pub fn signing_key(&self) -> Result<SigningKey> {
+        let key = self.secret(SecretName::Signing)?.signing_key();
+        let expected = if self.config.role == Role::Replica {
+            let replicas = &self.genesis.parameters().replicas;
+            replicas.get(self.config.index as usize).copied()
+        } else {
+            Some(self.credential()?.key)
+        };
+        ensure!(
+            expected == Some(key.public()),
+            "the signing key in {} is not that of {} in this network",
+            self.path.display(),
+            self.peer()
+        );
+        Ok(key)
+    }
+
+    /// The authority's certification of a gateway's or prover's signing key.
+    pub fn credential(&self) -> Result<Credential> {
+        let path = self.path.join(CREDENTIAL);
+        let credential: Credential = files::read_json(&path)?;
+        let genuine = credential.is_issued_by(&self.genesis);
+        ensure!(genuine, "{} was not issued by this network's authority", path.display());
+        Ok(credential)
+    }
+
+    pub fn save_credential(&self, credential: &Credential) -> Result<()> {
+        files::write_json(&self.path.join(CREDENTIAL), credential)
+    }
+
+    /// The X25519 secret with which a prover opens witnesses.
+    pub fn pool_secret(&self) -> Result<Secret> {
+        let secret = self.secret(SecretName::Pool)?;
+        let matches = SealingKey::from_secret(&secret) == self.genesis.parameters().pool;
+        ensure!(matches, "the pool key in {} is not this network's", self.path.display());
+        Ok(secret)
+    }
+
+    /// The key that all dispatchers share, so that each honours the others' tickets.
+    pub fn ticket_key(&self) -> Result<Secret> {
+        self.secret(SecretName::Ticket)
+    }
+
+    pub fn secret(&self, name: SecretName) -> Result<Secret> {
+        Secret::read(&self.secret_path(name.file_name()))
+    }
+
+    pub fn save_secret(&self, name: SecretName, secret: &Secret) -> Result<()> {
+        secret.write(&self.secret_path(name.file_name()))
+    }
+
+    pub fn secret_path(&self, file_name: &str) -> PathBuf {
+        self.path.join(SECRETS).join(file_name)
     }
 
     /// Everything that the node writes. Deleting it gives an empty node with the same identity.
@@ -147,13 +213,7 @@ fn read_config(folder: &Path) -> Result<NodeConfig> {
     })?;
     let config: NodeConfig =
         toml::from_str(&text).with_context(|| format!("{} is not valid", path.display()))?;
-    ensure!(
-        config.version == NodeConfig::VERSION,
-        "{} has version {}, and this program reads version {}",
-        path.display(),
-        config.version,
-        NodeConfig::VERSION
-    );
+    files::check_version(&path, config.version, NodeConfig::VERSION)?;
     Ok(config)
 }
 

@@ -2,20 +2,27 @@
 
 mod certificates;
 mod channel;
+mod client_file;
 mod config;
 pub mod files;
 mod folder;
+pub mod funded;
 mod listener;
 pub mod logs;
 pub mod metrics;
 pub mod monitor;
 mod role;
+mod scrape;
+pub use scrape::Scraper;
+mod secret;
 mod server;
 pub mod status;
 pub mod testing;
 
 pub use certificates::{CertificateAuthority, Tls};
 pub use channel::{public_channel, public_endpoint};
+pub use client_file::ClientFile;
+pub use secret::{CertifiedKey, Secret, SecretName};
 pub use config::{NodeConfig, ProveMode, ProverConfig};
 pub use folder::NodeFolder;
 pub use listener::{Caller, bind};
