@@ -1,7 +1,9 @@
 //! The `tally` program: one subcommand for each role and tool.
 
+mod init;
 mod process;
 mod serve;
+mod status;
 
 use std::process::ExitCode;
 
@@ -22,12 +24,18 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Make a network: genesis, keys and a folder for each node.
+    Init(init::Args),
+    /// Show what every node of a network is doing.
+    Status(status::Args),
     /// Check that a node's folder can be opened.
     Check(serve::Args),
 }
 
 async fn run(command: Command) -> Result<()> {
     match command {
+        Command::Init(args) => init::run(args),
+        Command::Status(args) => status::run(args).await,
         Command::Check(args) => serve::run(Role::Replica, args, async |_, _| Ok(())).await,
     }
 }

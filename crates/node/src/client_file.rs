@@ -26,10 +26,18 @@ impl ClientFile {
 
     /// `path` is the file, or a folder that holds it.
     pub fn read(path: &Path) -> Result<Self> {
-        let path = if path.is_dir() { path.join(Self::FILE_NAME) } else { path.to_owned() };
+        let path = if path.is_dir() {
+            path.join(Self::FILE_NAME)
+        } else {
+            path.to_owned()
+        };
         let file: Self = files::read_json(&path)?;
         files::check_version(&path, file.version, Self::VERSION)?;
-        ensure!(!file.gateways.is_empty(), "{} lists no gateway", path.display());
+        ensure!(
+            !file.gateways.is_empty(),
+            "{} lists no gateway",
+            path.display()
+        );
         Ok(file)
     }
 
@@ -39,6 +47,9 @@ impl ClientFile {
 
     /// A new link to each gateway. Call it inside a Tokio runtime.
     pub fn channels(&self) -> Result<Vec<Channel>> {
-        self.gateways.iter().map(|address| public_channel(&self.authority_pem, address)).collect()
+        self.gateways
+            .iter()
+            .map(|address| public_channel(&self.authority_pem, address))
+            .collect()
     }
 }

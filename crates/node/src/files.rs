@@ -58,6 +58,9 @@ fn replace(path: &Path, contents: &[u8], mode: u32) -> Result<()> {
 
 pub fn check_version(path: &Path, found: u32, known: u32) -> Result<()> {
     let path = path.display();
-    anyhow::ensure!(found == known, "{path} has version {found}, and this program reads version {known}");
+    anyhow::ensure!(
+        found == known,
+        "{path} has version {found}, and this program reads version {known}"
+    );
     Ok(())
 }

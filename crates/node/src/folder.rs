@@ -65,7 +65,10 @@ impl NodeFolder {
             config.peer(),
             tls.peer()
         );
-        Ok(Self { config, tls, genesis: files::read_json(&path.join(GENESIS))?,
+        Ok(Self {
+            config,
+            tls,
+            genesis: files::read_json(&path.join(GENESIS))?,
             path,
             _lock: None,
         })
@@ -78,7 +81,10 @@ impl NodeFolder {
         files::write_json(&path.join(GENESIS), &genesis)?;
         files::write_public(&path.join(CERTIFICATE), tls.certificate_pem())?;
         files::write_secret(&path.join(SECRETS).join(TLS_KEY), tls.key_pem())?;
-        let folder = Self { config, tls, genesis,
+        let folder = Self {
+            config,
+            tls,
+            genesis,
             path: std::path::absolute(path)?,
             _lock: None,
         };
@@ -130,7 +136,11 @@ impl NodeFolder {
         let path = self.path.join(CREDENTIAL);
         let credential: Credential = files::read_json(&path)?;
         let genuine = credential.is_issued_by(&self.genesis);
-        ensure!(genuine, "{} was not issued by this network's authority", path.display());
+        ensure!(
+            genuine,
+            "{} was not issued by this network's authority",
+            path.display()
+        );
         Ok(credential)
     }
 
@@ -142,7 +152,11 @@ impl NodeFolder {
     pub fn pool_secret(&self) -> Result<Secret> {
         let secret = self.secret(SecretName::Pool)?;
         let matches = SealingKey::from_secret(&secret) == self.genesis.parameters().pool;
-        ensure!(matches, "the pool key in {} is not this network's", self.path.display());
+        ensure!(
+            matches,
+            "the pool key in {} is not this network's",
+            self.path.display()
+        );
         Ok(secret)
     }
 

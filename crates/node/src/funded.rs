@@ -13,7 +13,10 @@ const TAG: &[u8] = b"tally funded v1\n";
 
 pub fn write(path: &Path, accounts: &[FundedAccount]) -> Result<()> {
     let rows = bytemuck::cast_slice(accounts);
-    files::write_public(path, [TAG, rows, &crc32fast::hash(rows).to_le_bytes()].concat())
+    files::write_public(
+        path,
+        [TAG, rows, &crc32fast::hash(rows).to_le_bytes()].concat(),
+    )
 }
 
 /// Needs no file if genesis funds nobody.
@@ -32,6 +35,9 @@ pub fn read(path: &Path, genesis: &Genesis) -> Result<Vec<FundedAccount>> {
         .ok()
         .filter(|_| crc32fast::hash(rows) == u32::from_le_bytes(*checksum))
         .with_context(|| format!("{name} is damaged: copy it from another replica"))?;
-    ensure!(accounts.len() as u64 == expected, "{name} belongs to another network");
+    ensure!(
+        accounts.len() as u64 == expected,
+        "{name} belongs to another network"
+    );
     Ok(accounts.to_vec())
 }

@@ -28,7 +28,9 @@ impl Scraper {
 
     /// `plain` is for a node that listens on loopback.
     pub async fn status(&self, node: Peer, address: &str, plain: bool) -> Result<NodeStatus> {
-        Ok(serde_json::from_str(&self.get(node, address, plain, "/status").await?)?)
+        Ok(serde_json::from_str(
+            &self.get(node, address, plain, "/status").await?,
+        )?)
     }
 
     pub async fn get(&self, node: Peer, address: &str, plain: bool, path: &str) -> Result<String> {
@@ -37,22 +39,42 @@ impl Scraper {
             if plain {
                 return get(socket, address, path).await;
             }
-            let stream = self.0.connect(node.server_name().try_into()?, socket).await?;
+            let stream = self
+                .0
+                .connect(node.server_name().try_into()?, socket)
+                .await?;
             get(stream, address, path).await
         };
-        tokio::time::timeout(TIMEOUT, exchange).await.ok().context("no answer")?
+        tokio::time::timeout(TIMEOUT, exchange)
+            .await
+            .ok()
+            .context("no answer")?
     }
 }
 
-async fn get(stream: impl AsyncRead + AsyncWrite + Unpin, host: &str, path: &str) -> Result<String> {
+async fn get(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    host: &str,
+    path: &str,
+) -> Result<String> {
     let (mut sender, connection) =
         hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
-    let request = Request::get(path).header(HOST, host).body(Empty::<Bytes>::new())?;
+    let request = Request::get(path)
+        .header(HOST, host)
+        .body(Empty::<Bytes>::new())?;
     let answer = async move {
         let response = sender.send_request(request).await?;
-        ensure!(response.status().is_success(), "{path} answered {}", response.status());
-        let body = Limited::new(response.into_body(), MAX_ANSWER_BYTES).collect().await;
-        Ok(String::from_utf8(body.map_err(anyhow::Error::from_boxed)?.to_bytes().into())?)
+        ensure!(
+            response.status().is_success(),
+            "{path} answered {}",
+            response.status()
+        );
+        let body = Limited::new(response.into_body(), MAX_ANSWER_BYTES)
+            .collect()
+            .await;
+        Ok(String::from_utf8(
+            body.map_err(anyhow::Error::from_boxed)?.to_bytes().into(),
+        )?)
     };
     tokio::join!(answer, connection).0
 }

@@ -99,6 +99,9 @@ impl CertifiedKey {
     }
 
     pub fn write(&self, path: &Path) -> Result<()> {
-        files::write_secret(path, Zeroizing::new(serde_json::to_string_pretty(self)?).as_bytes())
+        files::write_secret(
+            path,
+            Zeroizing::new(serde_json::to_string_pretty(self)?).as_bytes(),
+        )
     }
 }

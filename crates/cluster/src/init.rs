@@ -1,0 +1,152 @@
+//! Makes a new network: genesis, the operator's keys, and a folder for each node.
+
+use std::{
+    fs,
+    path::Path,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result, ensure};
+use tally_node::{
+    CertificateAuthority, NodeConfig, NodeFolder, Peer, ProveMode, ProverConfig, Role, Secret,
+    SecretName, files, funded,
+};
+use tally_protocol::{Funding, Genesis, Parameters, PublicKey, SealingKey, VERSION};
+
+use crate::{Funded, Layout, Operator, operator::CA_KEY};
+
+/// Given who dials, whom, and that node's real `host:port`, returns the address to dial.
+pub type Route = Box<dyn FnMut(Peer, Peer, &str) -> Result<String> + Send>;
+
+/// Everything about a new network but where its nodes run.
+pub struct NetworkSpec {
+    pub block_interval_ms: u32,
+    pub era_size: u64,
+    /// `None` measures how many rounds take 200 ms of CPU on this machine.
+    pub work_rounds: Option<u64>,
+    pub allow_timer_proofs: bool,
+    pub prover: ProverConfig,
+    /// The issuer's first owner key. `None` makes one and leaves it in the operator's folder.
+    pub issuer: Option<PublicKey>,
+    pub funded: Option<Funded>,
+    /// Each role's `[settings]` table.
+    pub settings: Vec<(Role, toml::Table)>,
+    /// Called once for each link between servers, to put a proxy on it.
+    pub route: Option<Route>,
+}
+
+impl Default for NetworkSpec {
+    fn default() -> Self {
+        Self {
+            block_interval_ms: Parameters::DEFAULT_BLOCK_INTERVAL_MS,
+            era_size: Parameters::DEFAULT_ERA_SIZE,
+            work_rounds: None,
+            allow_timer_proofs: false,
+            prover: ProverConfig {
+                slots: 4,
+                mode: ProveMode::Burn,
+            },
+            issuer: None,
+            funded: None,
+            settings: Vec::new(),
+            route: None,
+        }
+    }
+}
+
+/// Writes `client.json`, `operator/` and a folder such as `replica-0/` for each node into `dir`.
+pub fn init(dir: &Path, layout: Layout, mut spec: NetworkSpec) -> Result<Operator> {
+    check(dir, &layout, &spec)?;
+    let (authority, pool) = (Secret::generate(), Secret::generate());
+    let issuer = Secret::generate();
+    let attesters: Vec<_> = layout
+        .of(Role::Replica)
+        .map(|_| Secret::generate())
+        .collect();
+    let parameters = Parameters {
+        version: VERSION,
+        time_ms: SystemTime::now()
+            .duration_since(UNIX_EPOCH)?
+            .as_millis()
+            .try_into()?,
+        authority: authority.signing_key().public(),
+        issuer: spec.issuer.unwrap_or_else(|| issuer.signing_key().public()),
+        pool: SealingKey::from_secret(&pool),
+        replicas: attesters
+            .iter()
+            .map(|secret| secret.signing_key().public())
+            .collect(),
+        block_interval_ms: spec.block_interval_ms,
+        era_size: spec.era_size,
+        work_rounds: spec.work_rounds.unwrap_or_else(tally_proof::calibrate),
+        allow_timer_proofs: spec.allow_timer_proofs,
+    };
+    let (funding, rows) = match &spec.funded {
+        Some(funded) => funded.build(&parameters.network())?,
+        None => (Funding::NONE, Vec::new()),
+    };
+    let genesis = Genesis::new(parameters, funding)?;
+
+    fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    let ca = CertificateAuthority::generate()?;
+    let peer = Peer::new(Role::Operator, 0);
+    let path = dir.join(Operator::FOLDER);
+    let folder = NodeFolder::create(&path, NodeConfig::new(peer), ca.issue(peer, &[])?, genesis)?;
+    files::write_secret(&folder.secret_path(CA_KEY), ca.key_pem().as_bytes())?;
+    folder.save_secret(SecretName::Authority, &authority)?;
+    folder.save_secret(SecretName::Pool, &pool)?;
+    folder.save_secret(SecretName::Ticket, &Secret::generate())?;
+    if spec.issuer.is_none() {
+        folder.save_secret(SecretName::Issuer, &issuer)?;
+    }
+    funded::write(&path.join(funded::FILE_NAME), &rows)?;
+
+    let operator = Operator::create(folder, layout)?;
+    for place in &operator.layout().0 {
+        let mut config = operator.node_config(place.node, &mut spec.route)?;
+        config.prover = (place.node.role == Role::Prover).then_some(spec.prover);
+        let settings = spec
+            .settings
+            .iter()
+            .filter(|(role, _)| *role == place.node.role);
+        config
+            .settings
+            .extend(settings.flat_map(|(_, table)| table.clone()));
+        let node = operator.issue_folder(&dir.join(place.node.to_string()), config)?;
+        if place.node.role == Role::Replica {
+            let key = &attesters[place.node.index as usize];
+            node.save_secret(SecretName::Signing, key)?;
+        }
+    }
+    operator.save()?;
+    // Last, so that its presence means that the whole network was written.
+    operator
+        .client_file()
+        .write(&dir.join(tally_node::ClientFile::FILE_NAME))?;
+    Ok(operator)
+}
+
+fn check(dir: &Path, layout: &Layout, spec: &NetworkSpec) -> Result<()> {
+    let mut folders = layout.0.iter().map(|place| place.node.to_string());
+    let taken = dir.join(Operator::FOLDER).exists() || folders.any(|name| dir.join(name).exists());
+    ensure!(
+        !taken,
+        "{} already holds a network, whose keys this would destroy",
+        dir.display()
+    );
+    ensure!(
+        layout.of(Role::Gateway).count() > 0,
+        "a network needs a gateway"
+    );
+    ensure!(spec.prover.slots > 0, "a prover needs at least one slot");
+    ensure!(
+        spec.prover.mode == ProveMode::Burn || spec.allow_timer_proofs,
+        "provers may hold their slots on a timer only if genesis allows timer proofs"
+    );
+    let local = layout.0.iter().filter(|place| place.is_loopback()).count();
+    ensure!(
+        local == 0 || local == layout.0.len(),
+        "some hosts are loopback addresses, which the other hosts could not reach"
+    );
+    Ok(())
+}

@@ -1,0 +1,158 @@
+//! Which nodes a network has, and where each one listens.
+
+use std::{
+    collections::HashSet,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tally_node::{Peer, Role};
+
+/// How many nodes of each role a network has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    pub replicas: u32,
+    pub gateways: u32,
+    pub dispatchers: u32,
+    pub provers: u32,
+    pub scaler: bool,
+}
+
+impl Default for Shape {
+    fn default() -> Self {
+        Self {
+            replicas: 3,
+            gateways: 2,
+            dispatchers: 2,
+            provers: 2,
+            scaler: false,
+        }
+    }
+}
+
+impl Shape {
+    pub fn peers(&self) -> impl Iterator<Item = Peer> + use<> {
+        let counts = [
+            (Role::Replica, self.replicas),
+            (Role::Dispatcher, self.dispatchers),
+            (Role::Gateway, self.gateways),
+            (Role::Prover, self.provers),
+            (Role::Scaler, self.scaler.into()),
+        ];
+        counts
+            .into_iter()
+            .flat_map(|(role, count)| (0..count).map(move |i| Peer::new(role, i)))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Place {
+    pub node: Peer,
+    /// The name or IP address at which others reach the node.
+    pub host: String,
+    /// The gRPC port, for the roles that have one.
+    pub port: Option<u16>,
+    pub metrics_port: u16,
+}
+
+impl Place {
+    /// Takes one port from `next_port` for metrics, after one for gRPC if the role serves it.
+    pub fn new(node: Peer, host: &str, mut next_port: impl FnMut() -> Result<u16>) -> Result<Self> {
+        let is_name = |c: char| c.is_ascii_alphanumeric() || matches!(c, '.' | '-');
+        ensure!(
+            host.parse::<IpAddr>().is_ok() || (!host.is_empty() && host.chars().all(is_name)),
+            "{host:?} is not a host name or an IP address"
+        );
+        let serves = matches!(node.role, Role::Replica | Role::Gateway | Role::Dispatcher);
+        let port = serves.then(&mut next_port).transpose()?;
+        Ok(Self {
+            node,
+            host: host.to_owned(),
+            port,
+            metrics_port: next_port()?,
+        })
+    }
+
+    /// The gRPC `host:port`.
+    pub fn address(&self) -> Option<String> {
+        self.port.map(|port| self.join(port))
+    }
+
+    pub fn metrics_address(&self) -> String {
+        self.join(self.metrics_port)
+    }
+
+    pub fn is_loopback(&self) -> bool {
+        self.listen_on(0).ip().is_loopback()
+    }
+
+    /// A node on loopback stays there. Any other listens on every interface, because the address
+    /// that others dial is often not one that the machine itself holds.
+    pub(crate) fn listen_on(&self, port: u16) -> SocketAddr {
+        let ip = match self.host.parse::<IpAddr>() {
+            Ok(ip) if ip.is_loopback() => ip,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ if self.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        SocketAddr::new(ip, port)
+    }
+
+    fn join(&self, port: u16) -> String {
+        match self.host.parse::<IpAddr>() {
+            Ok(ip) => SocketAddr::new(ip, port).to_string(),
+            Err(_) => format!("{}:{port}", self.host),
+        }
+    }
+}
+
+/// The places of each role are in order of index.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Layout(pub Vec<Place>);
+
+impl Layout {
+    pub const DEFAULT_FIRST_PORT: u16 = 7400;
+
+    /// One node for each `(role, host)`. The ports on each host count up from `first_port`.
+    pub fn on_hosts<'a>(
+        nodes: impl IntoIterator<Item = (Role, &'a str)>,
+        first_port: u16,
+    ) -> Result<Self> {
+        let mut layout = Self::default();
+        for (role, host) in nodes {
+            layout.add(role, host, first_port)?;
+        }
+        Ok(layout)
+    }
+
+    /// Adds the next node of `role`, on the lowest ports from `first_port` that `host` has free.
+    pub fn add(&mut self, role: Role, host: &str, first_port: u16) -> Result<&Place> {
+        let neighbours = self.0.iter().filter(|place| place.host == host);
+        let taken: HashSet<_> = neighbours
+            .flat_map(|place| place.port.into_iter().chain([place.metrics_port]))
+            .collect();
+        let mut free = (first_port..=u16::MAX).filter(|port| !taken.contains(port));
+        let node = Peer::new(role, self.of(role).count() as u32);
+        let place = Place::new(node, host, || {
+            free.next().context("the ports run past 65535")
+        })?;
+        self.0.push(place);
+        Ok(&self.0[self.0.len() - 1])
+    }
+
+    pub fn of(&self, role: Role) -> impl Iterator<Item = &Place> {
+        self.0.iter().filter(move |place| place.node.role == role)
+    }
+
+    pub fn place(&self, node: Peer) -> Result<&Place> {
+        let place = self.0.iter().find(|place| place.node == node);
+        place.with_context(|| format!("the network has no {node}"))
+    }
+
+    pub fn addresses(&self, role: Role) -> Vec<String> {
+        self.of(role).filter_map(Place::address).collect()
+    }
+}

@@ -1,0 +1,16 @@
+//! Makes a network's keys and folders ([`init`]), and runs one as real processes on this machine
+//! ([`LocalCluster`]).
+
+mod funding;
+mod init;
+mod layout;
+mod local;
+mod operator;
+mod ports;
+mod process;
+
+pub use funding::Funded;
+pub use init::{NetworkSpec, Route, init};
+pub use layout::{Layout, Place, Shape};
+pub use local::{Exit, LocalCluster};
+pub use operator::Operator;

@@ -1,0 +1,356 @@
+//! A whole network as child processes on this machine's loopback.
+
+use std::{
+    collections::BTreeMap,
+    fmt, fs,
+    path::{Path, PathBuf},
+    process::ExitStatus,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use rustix::process::Signal;
+use tally_node::{ClientFile, NodeFolder, NodeStatus, Peer, Role};
+use tally_protocol::Genesis;
+
+use crate::{
+    Layout, NetworkSpec, Operator, Place, Shape, init,
+    ports::Reservations,
+    process::{Process, last_lines},
+};
+
+const POLL: Duration = Duration::from_millis(25);
+/// Allows for loading tens of millions of accounts on a busy machine.
+const READY_TIMEOUT: Duration = Duration::from_secs(180);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(30);
+/// After this a node that was asked to stop is killed.
+const STOP_TIMEOUT: Duration = Duration::from_secs(30);
+const LOG_LINES: usize = 10;
+
+/// A node that ended without being told to.
+#[derive(Clone, Debug)]
+pub struct Exit {
+    pub node: Peer,
+    pub status: ExitStatus,
+    pub log_tail: String,
+}
+
+impl fmt::Display for Exit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "{} ended by itself ({}). Its log ends:\n{}",
+            self.node, self.status, self.log_tail
+        )
+    }
+}
+
+/// Dropping it kills every node. All methods take `&self`, so tasks can share it in an `Arc`.
+pub struct LocalCluster {
+    program: PathBuf,
+    dir: PathBuf,
+    operator: Operator,
+    processes: Mutex<BTreeMap<Peer, Process>>,
+    exits: Mutex<Vec<Exit>>,
+    _ports: Reservations,
+}
+
+impl LocalCluster {
+    /// Makes a new network in `dir` on free ports, and starts nothing. `program` is `tally`.
+    pub fn create(program: &Path, dir: &Path, shape: Shape, spec: NetworkSpec) -> Result<Self> {
+        let mut ports = Reservations::default();
+        let place = |node| Place::new(node, "127.0.0.1", || ports.take_free_port());
+        let layout = Layout(shape.peers().map(place).collect::<Result<_>>()?);
+        Self::new(program, dir, init(dir, layout, spec)?, ports)
+    }
+
+    /// Takes over a network that was made in `dir` earlier, and starts nothing.
+    pub fn open(program: &Path, dir: &Path) -> Result<Self> {
+        let operator = Operator::open(dir)?;
+        let mut ports = Reservations::default();
+        for place in &operator.layout().0 {
+            for port in place.port.into_iter().chain([place.metrics_port]) {
+                // A port that is really taken is reported by the node that needs it.
+                let _ = ports.hold(place.listen_on(port));
+            }
+        }
+        Self::new(program, dir, operator, ports)
+    }
+
+    fn new(program: &Path, dir: &Path, operator: Operator, ports: Reservations) -> Result<Self> {
+        let dir = std::path::absolute(dir)?;
+        fs::create_dir_all(dir.join("logs"))?;
+        let (processes, exits) = Default::default();
+        Ok(Self {
+            program: program.to_owned(),
+            dir,
+            operator,
+            processes,
+            exits,
+            _ports: ports,
+        })
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub fn operator(&self) -> &Operator {
+        &self.operator
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        self.operator.genesis()
+    }
+
+    pub fn client_file(&self) -> ClientFile {
+        self.operator.client_file()
+    }
+
+    pub fn nodes(&self) -> Vec<Peer> {
+        self.operator
+            .layout()
+            .0
+            .iter()
+            .map(|place| place.node)
+            .collect()
+    }
+
+    pub fn nodes_of(&self, role: Role) -> Vec<Peer> {
+        self.operator
+            .layout()
+            .of(role)
+            .map(|place| place.node)
+            .collect()
+    }
+
+    pub fn folder_path(&self, node: Peer) -> PathBuf {
+        self.dir.join(node.to_string())
+    }
+
+    /// Change its `config` and call `save_config` to affect the node's next start.
+    pub fn folder(&self, node: Peer) -> Result<NodeFolder> {
+        NodeFolder::inspect(self.folder_path(node))
+    }
+
+    pub fn log_path(&self, node: Peer) -> PathBuf {
+        self.dir.join("logs").join(format!("{node}.log"))
+    }
+
+    /// Starts every node that is not running, and waits until all are ready.
+    pub async fn start_all(&self) -> Result<()> {
+        for node in self
+            .nodes()
+            .into_iter()
+            .filter(|&node| self.pid(node).is_none())
+        {
+            self.start(node)?;
+        }
+        self.wait_ready(&self.nodes()).await
+    }
+
+    /// Starts a node on whatever its disk holds, without waiting for it.
+    pub fn start(&self, node: Peer) -> Result<()> {
+        ensure!(self.pid(node).is_none(), "{node} is already running");
+        let (folder, log) = (self.folder_path(node), self.log_path(node));
+        let process = Process::spawn(&self.program, node, &folder, &log)?;
+        self.processes.lock().insert(node, process);
+        Ok(())
+    }
+
+    /// Fails at once if one of `nodes` is not running.
+    pub async fn wait_ready(&self, nodes: &[Peer]) -> Result<()> {
+        let deadline = Instant::now() + READY_TIMEOUT;
+        for &node in nodes {
+            loop {
+                let status = self.status(node).await;
+                self.ensure_running(nodes)?;
+                if status.as_ref().is_ok_and(|status| status.ready) {
+                    break;
+                }
+                if Instant::now() > deadline {
+                    let log = last_lines(&self.log_path(node), LOG_LINES);
+                    bail!("{node} did not become ready: {status:?}. Its log ends:\n{log}");
+                }
+                tokio::time::sleep(POLL).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// SIGKILL. Returns once the process is gone; does nothing if it already is.
+    pub fn kill(&self, node: Peer) {
+        self.reap();
+        let process = self.processes.lock().remove(&node);
+        drop(process);
+    }
+
+    /// Signals every node before waiting for any, as a blackout would.
+    pub fn kill_all(&self) {
+        self.reap();
+        let mut processes = std::mem::take(&mut *self.processes.lock());
+        for process in processes.values_mut() {
+            let _ = process.signal(Signal::KILL);
+        }
+    }
+
+    /// SIGSTOP: the node keeps its sockets and says nothing.
+    pub fn pause(&self, node: Peer) -> Result<()> {
+        self.with(node, |process| {
+            process.paused = true;
+            process.signal(Signal::STOP)
+        })
+    }
+
+    pub fn resume(&self, node: Peer) -> Result<()> {
+        self.with(node, |process| {
+            process.paused = false;
+            process.signal(Signal::CONT)
+        })
+    }
+
+    /// SIGTERM: the node drains and hands over. Fails unless it then exits cleanly.
+    pub async fn stop(&self, node: Peer) -> Result<()> {
+        self.resume(node)?;
+        self.with(node, |process| {
+            process.stopping = true;
+            process.signal(Signal::TERM)
+        })?;
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        let status = loop {
+            let status = self.with(node, |process| Ok(process.exit_status()))?;
+            if status.is_some() || Instant::now() > deadline {
+                break status;
+            }
+            tokio::time::sleep(POLL).await;
+        };
+        self.kill(node);
+        let log = || last_lines(&self.log_path(node), LOG_LINES);
+        let status =
+            status.with_context(|| format!("{node} did not stop. Its log ends:\n{}", log()))?;
+        ensure!(
+            status.success(),
+            "{node} stopped with {status}. Its log ends:\n{}",
+            log()
+        );
+        Ok(())
+    }
+
+    /// Stops every running node, each role before the ones that it depends on.
+    pub async fn stop_all(&self) -> Result<()> {
+        let mut results = Vec::new();
+        for role in [
+            Role::Scaler,
+            Role::Gateway,
+            Role::Prover,
+            Role::Dispatcher,
+            Role::Replica,
+        ] {
+            let running = self.pids().into_iter().map(|(node, _)| node);
+            let stops = running
+                .filter(|node| node.role == role)
+                .map(|node| self.stop(node));
+            results.extend(join_all(stops).await);
+        }
+        results.into_iter().collect()
+    }
+
+    /// A planned restart: stops the node, starts it, and waits until it is ready.
+    pub async fn restart(&self, node: Peer) -> Result<()> {
+        self.stop(node).await?;
+        self.start(node)?;
+        self.wait_ready(&[node]).await
+    }
+
+    /// Empties the disk of a node that is not running.
+    pub fn wipe(&self, node: Peer) -> Result<()> {
+        let folder = NodeFolder::open(self.folder_path(node))?;
+        fs::remove_dir_all(folder.data_dir()).with_context(|| format!("cannot wipe {node}"))
+    }
+
+    pub async fn status(&self, node: Peer) -> Result<NodeStatus> {
+        self.operator.status(node).await
+    }
+
+    /// The running, unpaused replica that says it leads. Of two, the one with the higher block.
+    pub async fn leader(&self) -> Option<Peer> {
+        let awake = |&node: &Peer| self.with(node, |p| Ok(!p.paused)).unwrap_or(false);
+        let replicas = self.nodes_of(Role::Replica).into_iter().filter(awake);
+        let ask = async |node| Some((node, self.status(node).await.ok()?));
+        let statuses = join_all(replicas.map(ask)).await.into_iter().flatten();
+        let leaders = statuses.filter(|(_, status)| status.leader);
+        leaders
+            .max_by_key(|(_, status)| status.height)
+            .map(|(node, _)| node)
+    }
+
+    pub async fn wait_for_leader(&self) -> Result<Peer> {
+        let deadline = Instant::now() + LEADER_TIMEOUT;
+        loop {
+            if let Some(leader) = self.leader().await {
+                return Ok(leader);
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "no replica leads after {LEADER_TIMEOUT:?}"
+            );
+            tokio::time::sleep(POLL).await;
+        }
+    }
+
+    /// `None` unless the node is running (or paused).
+    pub fn pid(&self, node: Peer) -> Option<u32> {
+        self.with(node, |process| Ok(process.id())).ok()
+    }
+
+    pub fn pids(&self) -> Vec<(Peer, u32)> {
+        self.reap();
+        self.processes
+            .lock()
+            .iter()
+            .map(|(&node, process)| (node, process.id()))
+            .collect()
+    }
+
+    /// Every node so far that ended without being killed or stopped, oldest first.
+    pub fn unordered_exits(&self) -> Vec<Exit> {
+        self.reap();
+        self.exits.lock().clone()
+    }
+
+    fn ensure_running(&self, nodes: &[Peer]) -> Result<()> {
+        let Some(&node) = nodes.iter().find(|&&node| self.pid(node).is_none()) else {
+            return Ok(());
+        };
+        match self.exits.lock().iter().rfind(|exit| exit.node == node) {
+            Some(exit) => bail!("{exit}"),
+            None => bail!("{node} is not running"),
+        }
+    }
+
+    fn with<T>(&self, node: Peer, act: impl FnOnce(&mut Process) -> Result<T>) -> Result<T> {
+        self.reap();
+        act(self
+            .processes
+            .lock()
+            .get_mut(&node)
+            .with_context(|| format!("{node} is not running"))?)
+    }
+
+    fn reap(&self) {
+        self.processes.lock().retain(|&node, process| {
+            let Some(status) = process.exit_status().filter(|_| !process.stopping) else {
+                return true;
+            };
+            let log_tail = last_lines(&self.log_path(node), LOG_LINES);
+            self.exits.lock().push(Exit {
+                node,
+                status,
+                log_tail,
+            });
+            false
+        });
+    }
+}

@@ -1,0 +1,191 @@
+//! The operator's folder: the authority's keys, and the list of the network's nodes.
+
+use std::{fs, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use tally_node::{
+    CertificateAuthority, CertifiedKey, ClientFile, NodeConfig, NodeFolder, NodeStatus, Peer, Role,
+    Scraper, Secret, SecretName, Tls, files, funded,
+};
+use tally_protocol::{Credential, Directive, Genesis, Grant, SignedDirective, SigningKey};
+use zeroize::Zeroizing;
+
+use crate::{Layout, Route};
+
+pub(crate) const CA_KEY: &str = "ca.key";
+const NODES: &str = "nodes.json";
+
+#[derive(Clone)]
+pub struct Operator {
+    folder: NodeFolder,
+    layout: Layout,
+    scraper: Scraper,
+}
+
+impl Operator {
+    pub const FOLDER: &str = "operator";
+
+    /// `dir` is the operator's folder, or the network's folder that holds it.
+    pub fn open(dir: &Path) -> Result<Self> {
+        let nested = dir.join(Self::FOLDER);
+        let folder = NodeFolder::inspect(if nested.is_dir() { &nested } else { dir })?;
+        let layout = files::read_json(&folder.path().join(NODES))?;
+        Self::create(folder, layout)
+    }
+
+    pub(crate) fn create(mut folder: NodeFolder, layout: Layout) -> Result<Self> {
+        folder.config.replicas = layout.addresses(Role::Replica);
+        folder.config.dispatchers = layout.addresses(Role::Dispatcher);
+        folder.config.gateways = layout.addresses(Role::Gateway);
+        Ok(Self {
+            scraper: Scraper::new(&folder.tls)?,
+            folder,
+            layout,
+        })
+    }
+
+    pub(crate) fn save(&self) -> Result<()> {
+        self.folder.save_config()?;
+        files::write_json(&self.folder.path().join(NODES), &self.layout)
+    }
+
+    /// Its TLS identity, and the real address of every replica, dispatcher and gateway.
+    pub fn folder(&self) -> &NodeFolder {
+        &self.folder
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        self.folder.genesis()
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    pub fn client_file(&self) -> ClientFile {
+        ClientFile {
+            version: ClientFile::VERSION,
+            genesis: self.genesis().clone(),
+            authority_pem: self.folder.tls.authority_pem().to_owned(),
+            gateways: self.layout.addresses(Role::Gateway),
+        }
+    }
+
+    pub fn authority(&self) -> Result<SigningKey> {
+        let key = self.folder.secret(SecretName::Authority)?.signing_key();
+        let genuine = key.public() == self.genesis().parameters().authority;
+        ensure!(
+            genuine,
+            "the authority key in {} is not this network's",
+            self.folder.path().display()
+        );
+        Ok(key)
+    }
+
+    /// Makes a new key that may prove or fold.
+    pub fn certify(&self, grant: Grant) -> Result<CertifiedKey> {
+        let secret = Secret::generate();
+        let (network, key) = (self.genesis().network(), secret.signing_key().public());
+        let credential = Credential::issue(&network, &self.authority()?, grant, key);
+        Ok(CertifiedKey { secret, credential })
+    }
+
+    pub fn sign(&self, directive: Directive) -> Result<SignedDirective> {
+        Ok(directive.sign(&self.genesis().network(), &self.authority()?))
+    }
+
+    /// Makes a new TLS identity.
+    pub fn identity(&self, peer: Peer) -> Result<Tls> {
+        let key = Zeroizing::new(files::read_text(&self.folder.secret_path(CA_KEY))?);
+        let ca = CertificateAuthority::from_pem(self.folder.tls.authority_pem(), &key)?;
+        let host = self.layout.place(peer).ok().map(|place| place.host.clone());
+        ca.issue(peer, host.as_slice())
+    }
+
+    pub async fn status(&self, node: Peer) -> Result<NodeStatus> {
+        let place = self.layout.place(node)?;
+        self.scraper
+            .status(node, &place.metrics_address(), place.is_loopback())
+            .await
+    }
+
+    /// The node's metrics, in the OpenMetrics text format.
+    pub async fn metrics(&self, node: Peer) -> Result<String> {
+        let place = self.layout.place(node)?;
+        self.scraper
+            .get(
+                node,
+                &place.metrics_address(),
+                place.is_loopback(),
+                "/metrics",
+            )
+            .await
+    }
+
+    /// Every node's status, asked for at once.
+    pub async fn statuses(&self) -> Vec<(Peer, Result<NodeStatus>)> {
+        let ask = async |node| (node, self.status(node).await);
+        futures::future::join_all(self.layout.0.iter().map(|place| place.node).map(ask)).await
+    }
+
+    /// Where `node` listens and whom it dials.
+    pub(crate) fn node_config(&self, node: Peer, route: &mut Option<Route>) -> Result<NodeConfig> {
+        let place = self.layout.place(node)?;
+        let mut dial = |role, needed: bool| -> Result<Vec<String>> {
+            let targets = self.layout.of(role).filter(|_| needed);
+            let addresses = targets.filter_map(|target| Some((target.node, target.address()?)));
+            addresses
+                .map(|(target, address)| match route {
+                    Some(route) if target != node => route(node, target, &address),
+                    _ => Ok(address),
+                })
+                .collect()
+        };
+        let role = node.role;
+        Ok(NodeConfig {
+            listen: place.port.map(|port| place.listen_on(port)),
+            metrics: Some(place.listen_on(place.metrics_port)),
+            replicas: dial(
+                Role::Replica,
+                matches!(role, Role::Replica | Role::Gateway | Role::Dispatcher),
+            )?,
+            dispatchers: dial(Role::Dispatcher, role != Role::Replica)?,
+            ..NodeConfig::new(node)
+        })
+    }
+
+    /// Writes a node's folder with new keys. A replica's attestation key is the caller's to add.
+    pub(crate) fn issue_folder(&self, path: &Path, config: NodeConfig) -> Result<NodeFolder> {
+        ensure!(!path.exists(), "{} already exists", path.display());
+        let peer = config.peer();
+        let node = NodeFolder::create(path, config, self.identity(peer)?, self.genesis().clone())?;
+        let share = |name| node.save_secret(name, &self.folder.secret(name)?);
+        let certify = |grant| {
+            let key = self.certify(grant)?;
+            node.save_secret(SecretName::Signing, &key.secret)?;
+            node.save_credential(&key.credential)
+        };
+        match peer.role {
+            Role::Replica => self.share_funded_accounts(path)?,
+            Role::Gateway => certify(Grant::Gateway)?,
+            Role::Dispatcher => share(SecretName::Ticket)?,
+            Role::Prover => {
+                certify(Grant::Prover)?;
+                share(SecretName::Pool)?;
+            }
+            Role::Scaler | Role::Operator | Role::Monitor => {}
+        }
+        Ok(node)
+    }
+
+    /// The list can be gigabytes and never changes, so it is linked where that is possible.
+    fn share_funded_accounts(&self, node: &Path) -> Result<()> {
+        let (from, to) = (
+            self.folder.path().join(funded::FILE_NAME),
+            node.join(funded::FILE_NAME),
+        );
+        fs::hard_link(&from, &to)
+            .or_else(|_| fs::copy(&from, &to).map(drop))
+            .with_context(|| format!("cannot copy {}", from.display()))
+    }
+}
