@@ -1,0 +1,83 @@
+"use strict";
+
+const REFRESH_MS = 1000;
+const $ = (id) => document.getElementById(id);
+const whole = (value) => (Number.isFinite(value) ? Math.round(value).toLocaleString("en") : "–");
+
+async function get(path) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(15_000) });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+// Cells are set as text, so nothing that a node or a user wrote is ever read as markup.
+function fill(body, rows, classOf = () => "") {
+  body.replaceChildren();
+  rows.forEach((cells, i) => {
+    const row = body.insertRow();
+    row.className = classOf(i);
+    for (const text of cells) row.insertCell().textContent = text;
+  });
+}
+
+function drawPlots(samples) {
+  const now = samples.at(-1)?.second ?? 0;
+  const line = (name, pick) => ({ name, points: samples.map((s) => [s.second - now, pick(s)]) });
+  const stages = ["admission", "queue", "proof", "batch", "commit"];
+  $("plots").replaceChildren();
+  for (const spec of [
+    {
+      title: "Rate",
+      unit: "transactions/s",
+      series: [line("committed", (s) => s.committed), line("offered to the pool", (s) => s.offered), line("refused", (s) => s.refused)],
+    },
+    {
+      title: "Offered load against the pool",
+      unit: "provers",
+      series: [
+        line("serving", (s) => s.provers_serving),
+        line("needed for the offered load", (s) => s.provers_needed),
+        line("joining", (s) => s.provers_joining),
+      ],
+    },
+    { title: "Wait, gateway to receipt", unit: "ms", series: [line("median", (s) => s.p50_ms), line("p99", (s) => s.p99_ms)] },
+    { title: "Mean wait by stage", unit: "ms", series: stages.map((stage, i) => line(stage, (s) => s.stage_ms[i])) },
+  ]) {
+    plot($("plots"), spec);
+  }
+}
+
+function show({ network, samples, nodes, blocks }) {
+  const latest = samples.at(-1) ?? {};
+  const well = (node) => node.ready && !node.alarm;
+  $("network").textContent = `network ${network.slice(0, 8)}`;
+  $("height").textContent = whole(blocks[0]?.height);
+  $("rate").textContent = whole(latest.committed);
+  $("wait").textContent = whole(latest.p99_ms);
+  $("provers").textContent = whole(latest.provers_serving);
+  $("ready").textContent = `${nodes.filter(well).length} of ${nodes.length}`;
+  drawPlots(samples);
+  fill($("nodes"), nodes.map((n) => [n.node, n.state, whole(n.height), n.remarks]), (i) => (well(nodes[i]) ? "" : "bad"));
+  const time = (ms) => new Date(ms).toISOString().slice(11, 23);
+  fill($("blocks"), blocks.map((b) => [b.height, time(b.time_ms), b.transactions, b.notes, b.hash.slice(0, 12)]));
+}
+
+async function refresh() {
+  try {
+    show(await get("api/overview"));
+    $("trouble").textContent = "";
+  } catch (error) {
+    $("trouble").textContent = `Not updating: ${error.message}`;
+  }
+  setTimeout(refresh, REFRESH_MS);
+}
+
+let latestLookUp = 0;
+$("look-up").addEventListener("submit", async (event) => {
+  event.preventDefault();
+  const mine = ++latestLookUp;
+  const rows = await get(`api/look-up?q=${encodeURIComponent($("query").value)}`).catch((error) => [["error", error.message]]);
+  if (mine === latestLookUp) fill($("found"), rows);
+});
+
+refresh();

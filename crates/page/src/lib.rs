@@ -1,0 +1,5 @@
+//! The read-only live page of a network. Everything it needs is built into the program.
+
+/// Defines `plot(parent, {title, unit, log, series, marks})`.
+pub const PLOT_JS: &str = include_str!("../assets/plot.js");
+pub const STYLE_CSS: &str = include_str!("../assets/style.css");
