@@ -1,0 +1,266 @@
+//! Times the state machine alone, on Linux: blocks, reads beside them, checkpoints and a restart.
+//!
+//! `cargo run --release -p tally-ledger --example measure -- --help`
+
+mod traffic;
+
+use std::error::Error;
+use std::path::PathBuf;
+use std::sync::RwLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use clap::Parser;
+use rand::prelude::*;
+use tally_ledger::{Checkpoints, DEFAULT_RESIDENT_ERAS, Ledger, View, funding};
+use tally_protocol::testing::TestNetwork;
+use tally_protocol::{Hash, Nullifier};
+
+use traffic::{Shape, Traffic};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
+
+#[derive(Parser)]
+struct Args {
+    #[arg(long, default_value_t = 3_000_000)]
+    accounts: usize,
+    /// Notes to spend before the timed blocks.
+    #[arg(long, default_value_t = 0)]
+    spent: u64,
+    /// Transactions in each timed block. One series of blocks is timed for each value.
+    #[arg(long, value_delimiter = ',', default_value = "4000,100000")]
+    sizes: Vec<usize>,
+    #[arg(long, default_value_t = 40)]
+    blocks: usize,
+    /// Shares of the timed claims that are spread over all eras. One series for each value.
+    #[arg(long, value_delimiter = ',', default_value = "0")]
+    old_shares: Vec<f64>,
+    /// Threads that ask for account proofs beside the timed blocks.
+    #[arg(long, default_value_t = 0)]
+    readers: usize,
+    /// An empty folder for checkpoints. Without it none is written, and all eras stay in memory.
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    #[arg(long, default_value_t = DEFAULT_RESIDENT_ERAS)]
+    resident_eras: usize,
+}
+
+struct Bench {
+    ledger: Ledger,
+    traffic: Traffic,
+    checkpoints: Option<Checkpoints>,
+}
+
+fn main() -> Result {
+    let args = Args::parse();
+    let traffic = Traffic::new(args.accounts);
+    let funding = funding(traffic.funded(), 1000)?;
+    let genesis = TestNetwork::new(3, |_| {}, |_| funding).genesis;
+    let (funded, started) = (traffic.funded(), Instant::now());
+    let ledger = Ledger::from_genesis(genesis.clone(), funded)?;
+    println!(
+        "genesis: {} accounts in {:.2?}, {}",
+        args.accounts,
+        started.elapsed(),
+        memory()
+    );
+    let checkpoints = args.dir.as_ref().map(Checkpoints::open).transpose()?;
+    let checkpoints = checkpoints.map(|open| open.with_resident_eras(args.resident_eras));
+    let mut bench = Bench {
+        ledger,
+        traffic,
+        checkpoints,
+    };
+
+    bench.spend(args.spent)?;
+    for &transactions in &args.sizes {
+        for &old_share in &args.old_shares {
+            bench.time_blocks(
+                &args,
+                Shape {
+                    transactions,
+                    notes: 1,
+                    old_share,
+                },
+            )?;
+            bench.checkpoint()?;
+        }
+    }
+    time_nullifier_proofs(bench.ledger.view())?;
+    if let Some(dir) = &args.dir {
+        drop(bench);
+        thread::sleep(Duration::from_secs(3));
+        let started = Instant::now();
+        let checkpoints = Checkpoints::open(dir)?;
+        let _ledger = Ledger::from_checkpoint(genesis, checkpoints.latest().ok_or("none saved")?)?;
+        println!("restart: {:.2?}", started.elapsed());
+    }
+    Ok(())
+}
+
+impl Bench {
+    fn spend(&mut self, notes: u64) -> Result {
+        let shape = Shape {
+            transactions: 1024,
+            notes: 1024,
+            old_share: 0.0,
+        };
+        let era_size = self.ledger.view().genesis().parameters().era_size;
+        while self.ledger.view().header().next_position() < notes {
+            let entries = self.traffic.block(self.ledger.view(), shape);
+            if self.ledger.apply(&entries, 0)?.header.next_position() % era_size == 0 {
+                self.checkpoint()?;
+            }
+        }
+        self.checkpoint()
+    }
+
+    fn time_blocks(&mut self, args: &Args, shape: Shape) -> Result {
+        let (published, done) = (
+            RwLock::new(self.ledger.view().clone()),
+            AtomicBool::new(false),
+        );
+        let read = || {
+            let (mut waits, mut rng) = (Vec::new(), rand::rng());
+            while !done.load(Ordering::Relaxed) {
+                let account = traffic::account(rng.random_range(0..args.accounts));
+                let started = Instant::now();
+                let view = published.read().expect("no panic").clone();
+                std::hint::black_box(view.account_proof(&account));
+                waits.push(started.elapsed());
+            }
+            waits
+        };
+        let cpu_before = ledger_cpu();
+        let (mut times, mut reads) = (Vec::new(), Vec::new());
+        thread::scope(|scope| {
+            let readers: Vec<_> = (0..args.readers).map(|_| scope.spawn(read)).collect();
+            for _ in 0..args.blocks {
+                let entries = self.traffic.block(self.ledger.view(), shape);
+                let started = Instant::now();
+                let applied = self.ledger.apply(&entries, 0).expect("the disk is sound");
+                *published.write().expect("no panic") = self.ledger.view().clone();
+                times.push(started.elapsed());
+                assert_eq!(
+                    applied.header.transaction_count as usize,
+                    shape.transactions
+                );
+            }
+            done.store(true, Ordering::Relaxed);
+            reads.extend(
+                readers
+                    .into_iter()
+                    .flat_map(|reader| reader.join().expect("no panic")),
+            );
+        });
+        let cpu = (ledger_cpu() - cpu_before) / args.blocks as u32;
+        let Shape {
+            transactions,
+            old_share,
+            ..
+        } = shape;
+        println!(
+            "blocks of {transactions}, old share {old_share}: {}; CPU {cpu:.1?} a block, {}",
+            spread(times),
+            memory()
+        );
+        if !reads.is_empty() {
+            println!(
+                "  {} account proofs beside them: {}",
+                reads.len(),
+                spread(reads)
+            );
+        }
+        Ok(())
+    }
+
+    fn checkpoint(&mut self) -> Result {
+        let Some(checkpoints) = &mut self.checkpoints else {
+            return Ok(());
+        };
+        let before = checkpoints
+            .latest()
+            .map(|latest| latest.files())
+            .unwrap_or_default();
+        let started = Instant::now();
+        let checkpoint = checkpoints.write(self.ledger.view(), Vec::new())?;
+        let written = started.elapsed();
+        self.ledger.adopt(&checkpoint)?;
+        let adopted = started.elapsed() - written;
+        checkpoints.prune()?;
+        let (mut new_bytes, mut all_bytes) = (0, 0);
+        for file in checkpoint.files() {
+            let bytes = fs::metadata(&file)?.len();
+            all_bytes += bytes;
+            new_bytes += if before.contains(&file) { 0 } else { bytes };
+        }
+        println!(
+            "  checkpoint at {} notes: wrote {} of {} MB in {written:.2?}, adopted in {adopted:.1?}, {}",
+            checkpoint.header().next_position(),
+            new_bytes >> 20,
+            all_bytes >> 20,
+            memory()
+        );
+        Ok(())
+    }
+}
+
+fn time_nullifier_proofs(view: &View) -> Result {
+    let mut times = Vec::new();
+    for _ in 0..10_000 {
+        let nullifier = Nullifier {
+            era: 0,
+            digest: Hash(rand::random()),
+        };
+        let started = Instant::now();
+        std::hint::black_box(view.nullifier_proof(&nullifier)?);
+        times.push(started.elapsed());
+    }
+    println!("proofs in era 0: {}", spread(times));
+    Ok(())
+}
+
+fn spread(mut times: Vec<Duration>) -> String {
+    times.sort_unstable();
+    let at = |percent: usize| times[(times.len() - 1) * percent / 100];
+    format!(
+        "median {:.1?}, p99 {:.1?}, worst {:.1?}",
+        at(50),
+        at(99),
+        at(100)
+    )
+}
+
+/// The time that the ledger's own threads have run, freeing old nodes included.
+fn ledger_cpu() -> Duration {
+    let thread_cpu = |task: fs::DirEntry| {
+        let read = |name| fs::read_to_string(task.path().join(name)).ok();
+        read("comm").filter(|name| name.starts_with("ledger-"))?;
+        Some(Duration::from_nanos(
+            read("schedstat")?.split(' ').next()?.parse().ok()?,
+        ))
+    };
+    fs::read_dir("/proc/self/task")
+        .into_iter()
+        .flatten()
+        .flatten()
+        .filter_map(thread_cpu)
+        .sum()
+}
+
+fn memory() -> String {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let megabytes = |field: &str| {
+        let line = status.lines().find_map(|line| line.strip_prefix(field))?;
+        Some(line.split_whitespace().next()?.parse::<u64>().ok()? >> 10)
+    };
+    let (now, peak) = (
+        megabytes("VmRSS:").unwrap_or(0),
+        megabytes("VmHWM:").unwrap_or(0),
+    );
+    format!("memory {now} MB (peak {peak})")
+}

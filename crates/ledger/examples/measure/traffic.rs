@@ -1,0 +1,106 @@
+//! Valid blocks of synthetic transactions.
+
+use rand::prelude::*;
+use rayon::prelude::*;
+use tally_ledger::View;
+use tally_protocol::testing::{key, opening_fields};
+use tally_protocol::{
+    AccountId, Batch, Entry, FundedAccount, Hash, Nullifier, Output, StatementFields, Tag,
+};
+
+const STATEMENTS_PER_BATCH: usize = 16;
+
+pub struct Traffic {
+    nonces: Vec<u32>,
+    rng: StdRng,
+}
+
+#[derive(Clone, Copy)]
+pub struct Shape {
+    pub transactions: usize,
+    /// Notes that each transaction consumes, and as many that it makes.
+    pub notes: usize,
+    /// The share of consumed notes that come from any era so far, and not from the newest.
+    pub old_share: f64,
+}
+
+pub fn account(index: usize) -> AccountId {
+    AccountId(SmallRng::seed_from_u64(index as u64).random())
+}
+
+fn commitment(nonce: u32) -> Hash {
+    Hash([nonce as u8; 32])
+}
+
+impl Traffic {
+    pub fn new(accounts: usize) -> Self {
+        Self {
+            nonces: vec![0; accounts],
+            rng: StdRng::seed_from_u64(1),
+        }
+    }
+
+    pub fn funded(&self) -> Vec<FundedAccount> {
+        let row = |index| FundedAccount {
+            account: account(index),
+            commitment: commitment(0),
+        };
+        (0..self.nonces.len()).into_par_iter().map(row).collect()
+    }
+
+    pub fn block(&mut self, view: &View, shape: Shape) -> Vec<Entry> {
+        let payers: Vec<(usize, u32, u64)> = (0..shape.transactions)
+            .map(|_| {
+                let payer = self.rng.random_range(0..self.nonces.len());
+                self.nonces[payer] += 1;
+                (payer, self.nonces[payer], self.rng.random())
+            })
+            .collect();
+        let (network, signer) = (view.genesis().network(), key(20).public());
+        let newest_era = view.genesis().era_of(view.header().next_position());
+        let template = opening_fields(account(0), view.header());
+        // With one note each way, this makes a statement of the real size, 490 bytes.
+        let sealed_bytes = if shape.notes == 1 { 110 } else { 0 };
+        let statement = |&(payer, nonce, seed): &(usize, u32, u64)| {
+            let mut rng = SmallRng::seed_from_u64(seed);
+            let nullifier = |_| {
+                let old = rng.random_bool(shape.old_share);
+                let era = if old {
+                    rng.random_range(0..=newest_era)
+                } else {
+                    newest_era
+                };
+                Nullifier {
+                    era,
+                    digest: Hash(rng.random()),
+                }
+            };
+            let note = Output {
+                commitment: Hash([7; 32]),
+                tag: Tag([0; 8]),
+                sealed: vec![0; sealed_bytes],
+            };
+            let fields = StatementFields {
+                account: account(payer),
+                nonce: nonce.into(),
+                old_commitment: commitment(nonce - 1),
+                new_commitment: commitment(nonce),
+                nullifiers: (0..shape.notes).map(nullifier).collect(),
+                outputs: vec![note; shape.notes],
+                record: vec![0; 147],
+                ..template.clone()
+            };
+            fields
+                .encode(&network)
+                .expect("the statement is within the limits")
+        };
+        let batch = |payers: &[_]| {
+            let statements: Vec<_> = payers.iter().map(statement).collect();
+            let proved = statements.iter().map(|statement| (statement, &signer));
+            let bytes = Batch::encode(&network, &signer, proved, |_| Vec::new());
+            Entry::decode(&network, bytes.expect("it fits")).expect("it was just encoded")
+        };
+        let per_batch = STATEMENTS_PER_BATCH * if shape.notes == 1 { 16 } else { 1 };
+        payers.par_chunks(per_batch).map(batch).collect()
+    }
+}
