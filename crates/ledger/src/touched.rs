@@ -4,10 +4,7 @@ use rayon::prelude::*;
 use tally_protocol::sparse::Key;
 
 use crate::StorageError;
-use crate::tree::{Leaf, Tree};
-
-/// Descents that go in step: enough to overlap their misses, few enough to share out disk reads.
-const KEYS_PER_TASK: usize = 64;
+use crate::tree::{Leaf, Tree, WALKS, prefix};
 
 /// A key, and the index of the tree that it belongs to.
 pub(crate) type Place = (u32, Key);
@@ -45,16 +42,15 @@ impl<L: Leaf> Touched<L> {
 
         let no_tree = Tree::default();
         let mut leaves = vec![None; places.len()];
-        (leaves
-            .par_chunks_mut(KEYS_PER_TASK)
-            .zip(places.par_chunks(KEYS_PER_TASK)))
-        .try_for_each(|(leaves, places)| {
-            let tree = |index: u32| trees.get(index as usize).unwrap_or(&no_tree);
-            Tree::get_each(
-                places.iter().map(|(index, key)| (tree(*index), key)),
-                leaves,
-            )
-        })?;
+        (leaves.par_chunks_mut(WALKS).zip(places.par_chunks(WALKS))).try_for_each(
+            |(leaves, places)| {
+                let tree = |index: u32| trees.get(index as usize).unwrap_or(&no_tree);
+                Tree::get_each(
+                    places.iter().map(|(index, key)| (tree(*index), key)),
+                    leaves,
+                )
+            },
+        )?;
         Ok(Self {
             places,
             leaves,
@@ -89,8 +85,4 @@ impl<L: Leaf> Touched<L> {
                 )
             })
     }
-}
-
-fn prefix(key: &Key) -> u64 {
-    u64::from_be_bytes(*key.first_chunk().expect("a key has 32 bytes"))
 }

@@ -211,6 +211,10 @@ pub(crate) fn era_roots(eras: &[Tree<Spent>]) -> ListTree {
 
 impl Drop for State {
     fn drop(&mut self) {
-        workers::sweep((mem::take(&mut self.accounts), mem::take(&mut self.eras)));
+        let (accounts, eras) = (mem::take(&mut self.accounts), mem::take(&mut self.eras));
+        workers::sweep(move || {
+            accounts.free();
+            eras.into_iter().for_each(Tree::free);
+        });
     }
 }

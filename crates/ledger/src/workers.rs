@@ -26,15 +26,16 @@ pub(crate) fn run<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     POOL.install(work)
 }
 
-/// Frees `garbage` on another thread. The nodes that one large block replaced take tens of
+/// Runs `free` on another thread. The nodes that one large block replaced take tens of
 /// milliseconds to free, and the last to hold them may be a reader or the commit path.
-pub(crate) fn sweep(garbage: impl Send + 'static) {
-    static SWEEPER: LazyLock<SyncSender<Box<dyn Send>>> = LazyLock::new(|| {
-        let (sender, receiver) = sync_channel(MAX_UNSWEPT);
-        // Without the thread the channel is closed, and callers free their own garbage.
+pub(crate) fn sweep(free: impl FnOnce() + Send + 'static) {
+    type Job = Box<dyn FnOnce() + Send>;
+    static SWEEPER: LazyLock<SyncSender<Job>> = LazyLock::new(|| {
+        let (sender, jobs) = sync_channel::<Job>(MAX_UNSWEPT);
         let sweeper = thread::Builder::new().name("ledger-sweep".into());
-        _ = sweeper.spawn(move || receiver.into_iter().for_each(drop));
+        _ = sweeper.spawn(move || jobs.into_iter().for_each(|free| free()));
         sender
     });
-    _ = SWEEPER.try_send(Box::new(garbage));
+    // A job that is refused is dropped here, and with it the garbage that it holds.
+    _ = SWEEPER.try_send(Box::new(free));
 }

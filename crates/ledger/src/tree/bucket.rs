@@ -1,10 +1,11 @@
 //! The bottom of the tree: a few sorted leaves in one allocation, with their inner hashes.
 
+use std::hint::black_box;
 use std::sync::Arc;
 
 use tally_protocol::{Hash, hash_pair};
 
-use super::{Key, Leaf, left_count, side};
+use super::{Key, Leaf, left_count, order, side};
 
 /// Larger buckets save forks, but a changed bucket is copied whole. Page files depend on this.
 pub(super) const CAPACITY: usize = 16;
@@ -46,13 +47,23 @@ impl<L: Leaf> Bucket<L> {
         self.leaves().find(|leaf| leaf.key() == key)
     }
 
+    pub fn load_count(&self) {
+        black_box(Arc::strong_count(&self.0));
+    }
+
+    pub fn load_into_cache(&self) {
+        for slot in self.0.iter() {
+            black_box((slot.leaf.key()[0], slot.leaf.height(), slot.changed));
+        }
+    }
+
     /// Appends the union with sorted `leaves`, which replace those with the same key.
     pub fn merge_into(&self, leaves: &[L], merged: &mut Vec<Slot<L>>) {
         let mut old = &self.0[..];
         for leaf in leaves {
             let before = old
                 .iter()
-                .take_while(|slot| slot.leaf.key() < leaf.key())
+                .take_while(|slot| order(slot.leaf.key(), leaf.key()).is_lt())
                 .count();
             merged.extend_from_slice(&old[..before]);
             merged.push(Slot::new(*leaf));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::bucket::{Bucket, CAPACITY, Slot};
 use super::pages::Files;
-use super::{Leaf, Node, Subtree, Tree, left_count, summarize};
+use super::{Leaf, Node, Subtree, Tree, WALKS, left_count, summarize};
 use crate::StorageError;
 
 /// With fewer leaves than this, handing half to another thread costs more than it saves.
@@ -53,6 +53,13 @@ impl<L: Leaf> Subtree<L> {
                 let children = Arc::make_mut(children);
                 let [left, right] = children;
                 let (for_left, for_right) = leaves.split_at(left_count(leaves, depth, L::key));
+                if leaves.len() > WALKS {
+                    for (child, leaves) in [(&*left, for_left), (&*right, for_right)] {
+                        if leaves.len() <= WALKS {
+                            child.load_paths(leaves, depth + 1);
+                        }
+                    }
+                }
                 if leaves.len() >= PARALLEL_LEAVES {
                     let (left, right) = rayon::join(
                         || left.insert(for_left, depth + 1, files, scratch),

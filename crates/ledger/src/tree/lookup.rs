@@ -2,6 +2,7 @@
 
 use tally_protocol::Hash;
 
+use super::overlap::{Walk, descend};
 use super::pages::Files;
 use super::{Key, Leaf, Node, Subtree, Tree, side};
 use crate::StorageError;
@@ -24,26 +25,25 @@ impl<L: Leaf> Tree<L> {
         Ok(Path { siblings, end })
     }
 
-    /// Looks up each key in its tree. The descents go in step, so that their cache misses overlap.
+    /// Looks up each of at most `WALKS` keys in its tree.
     pub fn get_each<'a>(
         wanted: impl Iterator<Item = (&'a Self, &'a Key)>,
         found: &mut [Option<L>],
     ) -> Result<(), StorageError> {
-        let mut cursors: Vec<_> = wanted
-            .map(|(tree, key)| (tree, key, &tree.root, 0))
-            .collect();
-        let mut descending = true;
-        while std::mem::take(&mut descending) {
-            for (_, key, at, depth) in &mut cursors {
-                if let Node::Fork(children) = &at.node {
-                    *at = &children[side(key, *depth)];
-                    *depth += 1;
-                    descending = true;
-                }
-            }
-        }
-        for ((tree, key, at, depth), found) in cursors.into_iter().zip(found) {
-            *found = at.get(key, depth, &tree.files)?;
+        let start = |(tree, key): (&'a Self, _)| {
+            (
+                tree,
+                Walk {
+                    key,
+                    at: &tree.root,
+                    depth: 0,
+                },
+            )
+        };
+        let (trees, mut walks): (Vec<_>, Vec<_>) = wanted.map(start).unzip();
+        descend(&mut walks, |_| {});
+        for ((tree, walk), found) in trees.into_iter().zip(walks).zip(found) {
+            *found = walk.at.get(walk.key, walk.depth, &tree.files)?;
         }
         Ok(())
     }

@@ -6,6 +6,7 @@
 mod bucket;
 mod insert;
 mod lookup;
+mod overlap;
 mod pages;
 mod runs;
 
@@ -15,6 +16,7 @@ use tally_protocol::Hash;
 use tally_protocol::sparse::{Key, goes_right};
 
 use bucket::Bucket;
+pub(crate) use overlap::WALKS;
 pub(crate) use pages::{PAGES_EXTENSION, SavedPages};
 use pages::{PageFile, PageRef};
 pub(crate) use runs::{RUN_EXTENSION, Run};
@@ -140,4 +142,13 @@ fn side(key: &Key, depth: usize) -> usize {
 /// How many of `items`, sorted and all below one node at `depth`, belong to its left child.
 fn left_count<T>(items: &[T], depth: usize, key: impl Fn(&T) -> &Key) -> usize {
     items.partition_point(|item| side(key(item), depth) == 0)
+}
+
+/// The same as `a.cmp(b)`, without a call into the C library for keys that differ early.
+pub(crate) fn order(a: &Key, b: &Key) -> std::cmp::Ordering {
+    prefix(a).cmp(&prefix(b)).then_with(|| a.cmp(b))
+}
+
+pub(crate) fn prefix(key: &Key) -> u64 {
+    u64::from_be_bytes(*key.first_chunk().expect("a key has 32 bytes"))
 }
