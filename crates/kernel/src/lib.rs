@@ -15,7 +15,7 @@ pub use draft::{Draft, Transaction};
 pub use execute::{Executed, KernelError, execute};
 pub use note::{MAX_MEMO_BYTES, Note, Reclaim};
 pub use seal::{SealError, SealingSecret};
-pub use witness::{InputNote, MAX_SEALED_WITNESS_BYTES, Witness};
+pub use witness::{InputNote, Witness};
 
 /// Enough randomness to keep a commitment from being guessed.
 pub type Salt = [u8; 16];

@@ -4,9 +4,6 @@ use tally_protocol::{BlockPath, Genesis, Header, NotePath, Signature, TxId, deco
 
 use crate::{AccountState, Note, SealError, SealingSecret, seal::seal};
 
-/// Holds the most notes in and out, with each consumed one from a different block.
-pub const MAX_SEALED_WITNESS_BYTES: usize = 3 << 20;
-
 const SEALED_WITNESS: &[u8] = b"tally1 sealed witness\n";
 
 /// What the kernel needs beside the statement. It gives no power to spend: the owner has signed

@@ -1,0 +1,19 @@
+use std::{env, error::Error, fs, path::PathBuf};
+
+fn main() -> Result<(), Box<dyn Error>> {
+    println!("cargo::rerun-if-changed=proto");
+    let compile = |files: &[&str]| protox::compile(files, ["proto"]).map_err(Box::new);
+    // Reflection describes only what the public port serves.
+    let public = prost::Message::encode_to_vec(&compile(&["tally/v1/public.proto"])?);
+    fs::write(
+        PathBuf::from(env::var("OUT_DIR")?).join("public.bin"),
+        public,
+    )?;
+    tonic_prost_build::configure()
+        .bytes(".")
+        .compile_fds(compile(&[
+            "tally/v1/public.proto",
+            "tally/v1/replica.proto",
+        ])?)?;
+    Ok(())
+}

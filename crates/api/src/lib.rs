@@ -1,0 +1,36 @@
+//! Tally's gRPC API. `pb` is the wire form; [`Request`] and [`Response`] are the same messages with
+//! their fields decoded, and nothing yet checked against a header.
+
+pub mod frames;
+mod refusal;
+mod request;
+mod response;
+pub mod serve;
+mod summary;
+
+pub use pb::{Refusal, call::Body as CallBody, refusal::Cause, reply::Body as ReplyBody};
+pub use request::{Call, Request};
+pub use response::{
+    AccountAnswer, Answer, BlockPage, CommittedTransaction, LedgerNote, NotesPage,
+    NullifiersAnswer, Response, TransactionsPage,
+};
+pub use summary::BlockSummary;
+
+pub mod pb {
+    tonic::include_proto!("tally.v1");
+}
+
+/// Describes the public API, for gRPC reflection.
+pub const PUBLIC_DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/public.bin"));
+
+/// No gRPC message is larger, in either direction.
+pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
+/// A page of entries or transactions ends once it holds this much.
+pub const PAGE_BYTES: usize = 2 << 20;
+/// The most notes, positions or nullifiers in one read.
+pub const MAX_ITEMS: usize = tally_protocol::MAX_NOTES;
+/// The longest that a read of an empty mailbox may wait.
+pub const MAX_WAIT_MS: u32 = 10_000;
+/// Holds the most notes in and out, with each consumed one from a different block.
+pub const MAX_SEALED_WITNESS_BYTES: usize = 3 << 20;
+pub const MAX_TICKET_BYTES: usize = 256;

@@ -1,0 +1,10 @@
+//! Connections to gateways or replicas. A [`Link`] multiplexes calls to one server, and a
+//! [`Client`] moves between several.
+
+mod failover;
+mod link;
+mod reads;
+
+pub use failover::Client;
+pub use link::{Link, Patience};
+pub use reads::{CheckedReader, ReadError};

@@ -1,0 +1,283 @@
+//! One session to one server, reopened whenever it breaks or goes silent.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use foldhash::HashMap;
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tally_api::{
+    CallBody, Cause, MAX_MESSAGE_BYTES, Refusal, ReplyBody, Request, Response, frames,
+    pb::{self, tally_client::TallyClient},
+};
+use tokio::{
+    sync::{Notify, mpsc, oneshot},
+    task::AbortHandle,
+    time::{MissedTickBehavior, interval, sleep, timeout},
+};
+use tonic::transport::Channel;
+
+const MAX_CALLS_IN_FLIGHT: usize = 1 << 18;
+const FIRST_RETRY: Duration = Duration::from_millis(25);
+const LONGEST_RETRY: Duration = Duration::from_millis(500);
+/// Silence is counted in this many checks, not by the clock, so that a client that was itself
+/// frozen does not blame the server.
+const CHECKS_OF_PATIENCE: u32 = 4;
+
+/// How long a link waits on a server that says nothing, not even to a ping.
+#[derive(Debug, Clone, Copy)]
+pub struct Patience {
+    pub silence: Duration,
+    /// A large call holds up the ping behind it, so it earns more time at this rate.
+    pub bytes_per_second: usize,
+    pub connect: Duration,
+}
+
+impl Patience {
+    /// Five slow mobile round trips.
+    pub const WALLET: Self = Self {
+        silence: Duration::from_secs(1),
+        bytes_per_second: 64 << 10,
+        connect: Duration::from_secs(20),
+    };
+    pub const SERVER: Self = Self {
+        silence: Duration::from_millis(400),
+        bytes_per_second: 16 << 20,
+        connect: Duration::from_secs(2),
+    };
+}
+
+type Completion = Box<dyn FnOnce(ReplyBody) + Send>;
+
+/// Clones share the session, which ends with the last of them.
+#[derive(Clone)]
+pub struct Link {
+    shared: Arc<Shared>,
+    _driver: Arc<AbortOnDrop>,
+}
+
+struct AbortOnDrop(AbortHandle);
+
+impl Drop for AbortOnDrop {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+#[derive(Default)]
+struct Shared {
+    state: Mutex<State>,
+    up: AtomicBool,
+    came_up: Notify,
+    became_busy: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// Present while a session is open. An item with no call is a ping.
+    queue: Option<mpsc::UnboundedSender<Option<pb::Call>>>,
+    last_id: u64,
+    in_flight: HashMap<u64, Completion>,
+    largest_unheard_call: usize,
+    last_failure: Option<String>,
+}
+
+impl Link {
+    /// Starts connecting in the background. Call it inside a Tokio runtime.
+    pub fn new(channel: Channel, patience: Patience) -> Self {
+        let shared = Arc::<Shared>::default();
+        let driver = tokio::spawn(keep_open(shared.clone(), channel, patience));
+        Self {
+            shared,
+            _driver: Arc::new(AbortOnDrop(driver.abort_handle())),
+        }
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.shared.up.load(Relaxed)
+    }
+
+    pub async fn wait_until_up(&self) {
+        loop {
+            let came_up = self.shared.came_up.notified();
+            if self.is_up() {
+                return;
+            }
+            came_up.await;
+        }
+    }
+
+    /// Why the link is down, once an attempt to connect has failed.
+    pub fn failure(&self) -> Option<String> {
+        self.shared.state.lock().last_failure.clone()
+    }
+
+    pub fn calls_in_flight(&self) -> usize {
+        self.shared.state.lock().in_flight.len()
+    }
+
+    /// Calls `done` exactly once, on the link's task, or at once if the link is down or full.
+    pub fn send(&self, body: CallBody, done: impl FnOnce(ReplyBody) + Send + 'static) {
+        let bytes = body.encoded_len();
+        let done: Completion = Box::new(done);
+        let mut guard = self.shared.state.lock();
+        let state = &mut *guard;
+        let refusal = match &state.queue {
+            _ if bytes > MAX_MESSAGE_BYTES * 3 / 4 => {
+                Refusal::new(Cause::TooLarge, "the request is over 6 MiB")
+            }
+            None => Refusal::new(
+                Cause::Unavailable,
+                state.last_failure.as_deref().unwrap_or("not connected yet"),
+            ),
+            Some(_) if state.in_flight.len() >= MAX_CALLS_IN_FLIGHT => Refusal::new(
+                Cause::Overloaded,
+                "too many calls are in flight on this link",
+            ),
+            Some(queue) => {
+                if state.in_flight.is_empty() {
+                    self.shared.became_busy.notify_one();
+                }
+                state.last_id += 1;
+                state.in_flight.insert(state.last_id, done);
+                state.largest_unheard_call = state.largest_unheard_call.max(bytes);
+                _ = queue.send(Some(pb::Call {
+                    id: state.last_id,
+                    body: Some(body),
+                }));
+                return;
+            }
+        };
+        drop(guard);
+        done(ReplyBody::Refusal(refusal));
+    }
+
+    pub async fn call_raw(&self, body: CallBody) -> ReplyBody {
+        let (sender, reply) = oneshot::channel();
+        self.send(body, |body| _ = sender.send(body));
+        reply.await.unwrap_or_else(|_| {
+            ReplyBody::Refusal(Refusal::new(Cause::Unavailable, "the link has closed"))
+        })
+    }
+
+    pub async fn call(&self, request: Request) -> Result<Response, Refusal> {
+        self.call_raw(request.into()).await.into_response()
+    }
+}
+
+async fn keep_open(shared: Arc<Shared>, channel: Channel, patience: Patience) {
+    let mut client = TallyClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+    let mut retry = FIRST_RETRY;
+    loop {
+        let failure = run_session(&shared, &mut client, patience).await;
+        tracing::debug!(failure, "session ended");
+        if shared.up.swap(false, Relaxed) {
+            retry = FIRST_RETRY;
+        }
+        let abandoned = {
+            let mut state = shared.state.lock();
+            state.queue = None;
+            state.last_failure = Some(failure.clone());
+            std::mem::take(&mut state.in_flight)
+        };
+        for done in abandoned.into_values() {
+            done(ReplyBody::Refusal(Refusal::new(
+                Cause::Unavailable,
+                &failure,
+            )));
+        }
+        // The jitter spreads out clients that all lost the same server.
+        sleep(retry.mul_f64(rand::random_range(0.5..1.5))).await;
+        retry = (retry * 2).min(LONGEST_RETRY);
+    }
+}
+
+/// Returns why the session ended.
+async fn run_session(
+    shared: &Shared,
+    client: &mut TallyClient<Channel>,
+    patience: Patience,
+) -> String {
+    let (queue, queued) = mpsc::unbounded_channel();
+    let calls = frames::pack(queued, |call| call).map(|calls| pb::Calls { calls });
+    let mut replies = match timeout(patience.connect, client.session(calls)).await {
+        Ok(Ok(response)) => response.into_inner(),
+        Ok(Err(status)) => return describe(&status),
+        Err(_) => return "the server did not answer a new connection".to_owned(),
+    };
+    {
+        let mut state = shared.state.lock();
+        (state.queue, state.last_failure) = (Some(queue.clone()), None);
+    }
+    shared.up.store(true, Relaxed);
+    shared.came_up.notify_waiters();
+
+    let period = patience.silence / CHECKS_OF_PATIENCE;
+    let mut checks = interval(period);
+    checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut silent_checks, mut busy) = (0, false);
+    loop {
+        tokio::select! {
+            biased;
+            frame = replies.message() => match frame {
+                Ok(Some(frame)) => {
+                    silent_checks = 0;
+                    complete(shared, frame.replies);
+                }
+                Ok(None) => return "the server closed the session".to_owned(),
+                Err(status) => return describe(&status),
+            },
+            () = shared.became_busy.notified(), if !busy => {
+                (silent_checks, busy) = (0, true);
+                checks.reset();
+            }
+            _ = checks.tick(), if busy => {
+                let state = shared.state.lock();
+                busy = !state.in_flight.is_empty();
+                let upload = state.largest_unheard_call as f64 / patience.bytes_per_second as f64;
+                if busy && period * silent_checks >= patience.silence + Duration::from_secs_f64(upload).saturating_sub(period) {
+                    return "the server has gone silent".to_owned();
+                }
+                silent_checks += 1;
+                if busy && silent_checks == 2 {
+                    _ = queue.send(None);
+                }
+            }
+        }
+    }
+}
+
+fn complete(shared: &Shared, replies: Vec<pb::Reply>) {
+    let completions: Vec<_> = {
+        let mut state = shared.state.lock();
+        state.largest_unheard_call = 0;
+        replies
+            .iter()
+            .map(|reply| state.in_flight.remove(&reply.id))
+            .collect()
+    };
+    for (reply, done) in replies.into_iter().zip(completions) {
+        let unknown = || {
+            ReplyBody::Refusal(Refusal::new(
+                Cause::Unavailable,
+                "the reply is of an unknown kind",
+            ))
+        };
+        if let Some(done) = done {
+            done(reply.body.unwrap_or_else(unknown));
+        }
+    }
+}
+
+/// A transport error names its real cause only at the end of its chain.
+fn describe(status: &tonic::Status) -> String {
+    let causes = std::iter::successors(std::error::Error::source(status), |error| error.source());
+    causes
+        .last()
+        .map_or_else(|| status.message().to_owned(), ToString::to_string)
+}
