@@ -153,11 +153,6 @@ impl From<Response> for ReplyBody {
                 more: page.more,
             }),
             Answer::Transactions(TransactionsPage { transactions, more }) => {
-                let to_wire =
-                    |CommittedTransaction { statement, receipt }| pb::CommittedTransaction {
-                        statement,
-                        receipt: to_bytes(&receipt),
-                    };
                 let transactions = transactions.into_iter().map(transaction_to_wire).collect();
                 Self::Transactions(pb::GetTransactionsResponse {
                     height,
