@@ -1,0 +1,73 @@
+# Run with: promtool test rules ops/alerts.test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a healthy network raises nothing
+    interval: 15s
+    input_series:
+      - { series: 'up{role="replica",instance="a"}', values: 1x100 }
+      - { series: 'up{role="replica",instance="b"}', values: 1x100 }
+      - { series: 'up{role="replica",instance="c"}', values: 1x100 }
+      - { series: 'tally_ready{role="replica",instance="a"}', values: 1x100 }
+      - { series: 'tally_ready{role="replica",instance="b"}', values: 1x100 }
+      - { series: 'tally_ready{role="replica",instance="c"}', values: 1x100 }
+      - { series: 'tally_height{role="replica",instance="a"}', values: 0+60x100 }
+      - { series: 'tally_height{role="replica",instance="b"}', values: 50+60x100 }
+      - { series: 'tally_alarm{role="replica",instance="a"}', values: 0x100 }
+      - { series: 'tally_waiting_for{role="replica",instance="a"}', values: 0x100 }
+      - { series: 'tally_blocks_missing{instance="a"}', values: 9000-10x100 }
+      - { series: 'tally_disk_free_bytes{instance="a"}', values: 900000-1x100 }
+      - { series: 'tally_disk_size_bytes{instance="a"}', values: 1000000x100 }
+      - { series: 'tally_ready{role="gateway",instance="g"}', values: 1x100 }
+      - { series: 'tally_receipt_seconds_bucket{le="0.8"}', values: 0+1000x100 }
+      - { series: 'tally_receipt_seconds_bucket{le="+Inf"}', values: 0+1001x100 }
+      - { series: tally_pool_slots, values: 8x100 }
+      - { series: tally_pool_offered_total, values: 0+1000x100 }
+      - { series: tally_pool_refused_total, values: 0+1x100 }
+      - { series: tally_pool_bad_proofs_total, values: 0x100 }
+      - { series: tally_provers_wanted, values: 2x100 }
+      - { series: tally_provers_max, values: 9x100 }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertstate="firing"})', eval_time: 24m, exp_samples: [] }
+
+  - name: each rule fires on the trouble that it names
+    interval: 15s
+    input_series:
+      - { series: 'up{role="replica",instance="a"}', values: 1x100 }
+      - { series: 'up{role="replica",instance="b"}', values: 1x100 }
+      - { series: 'up{role="replica",instance="c"}', values: 0x100 }
+      - { series: 'tally_ready{role="replica",instance="a"}', values: 1x100 }
+      - { series: 'tally_ready{role="replica",instance="b"}', values: 1x100 }
+      - { series: 'tally_height{role="replica",instance="a"}', values: 900x100 }
+      - { series: 'tally_height{role="replica",instance="b"}', values: 100x100 }
+      - { series: 'tally_alarm{role="replica",instance="a"}', values: 1x100 }
+      - { series: 'tally_waiting_for{role="replica",instance="b"}', values: 1x100 }
+      - { series: 'tally_blocks_missing{instance="a"}', values: 9000x100 }
+      - { series: 'tally_disk_free_bytes{instance="a"}', values: 900000-2000x100 }
+      - { series: 'tally_disk_size_bytes{instance="a"}', values: 1000000x100 }
+      - { series: 'tally_receipt_seconds_bucket{le="2.0"}', values: 0+1000x100 }
+      - { series: 'tally_receipt_seconds_bucket{le="+Inf"}', values: 0+1000x100 }
+      - { series: tally_pool_slots, values: 0x100 }
+      - { series: tally_pool_offered_total, values: 0+1000x100 }
+      - { series: tally_pool_refused_total, values: 0+100x100 }
+      - { series: tally_pool_bad_proofs_total, values: 0+1x100 }
+      - { series: tally_provers_wanted, values: 9x100 }
+      - { series: tally_provers_max, values: 9x100 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 24m
+        exp_samples:
+          - { labels: '{alertname="TallyNodeAlarm"}', value: 1 }
+          - { labels: '{alertname="TallyChainStalled"}', value: 1 }
+          - { labels: '{alertname="TallyNoSpareReplica"}', value: 1 }
+          - { labels: '{alertname="TallyReplicaWaiting"}', value: 1 }
+          - { labels: '{alertname="TallyReplicaLagging"}', value: 1 }
+          - { labels: '{alertname="TallyBlocksMissing"}', value: 1 }
+          - { labels: '{alertname="TallyDiskFilling"}', value: 1 }
+          - { labels: '{alertname="TallyNodeDown"}', value: 1 }
+          - { labels: '{alertname="TallyNoGateway"}', value: 1 }
+          - { labels: '{alertname="TallyNoProvers"}', value: 1 }
+          - { labels: '{alertname="TallyPaymentsSlow"}', value: 1 }
+          - { labels: '{alertname="TallyPoolOverloaded"}', value: 1 }
+          - { labels: '{alertname="TallyPoolAtMaximum"}', value: 1 }
+          - { labels: '{alertname="TallyBadProofs"}', value: 1 }

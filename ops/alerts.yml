@@ -1,0 +1,91 @@
+# Prometheus rules for a Tally network. docs/operations.md says what to do about each alert.
+# Every target needs a `role` label (replica, gateway, dispatcher, prover or scaler).
+groups:
+  - name: tally-ledger
+    rules:
+      - alert: TallyNodeAlarm
+        expr: tally_alarm == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} raised an alarm; `tally status` says why"
+      - alert: TallyChainStalled
+        expr: sum(changes(tally_height{role="replica"}[30s])) == 0 or absent(tally_height{role="replica"})
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: No block has been committed for 45 s
+      - alert: TallyNoSpareReplica
+        expr: (sum(tally_ready{role="replica"}) or vector(0)) <= floor(count(up{role="replica"}) / 2) + 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: Losing one more replica would stop the chain
+      - alert: TallyReplicaWaiting
+        expr: tally_waiting_for > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot rejoin until it hears from other replicas"
+      - alert: TallyReplicaLagging
+        expr: scalar(max(tally_height{role="replica"})) - tally_height{role="replica"} > 240
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is far behind the other replicas"
+      - alert: TallyBlocksMissing
+        expr: tally_blocks_missing > 0 and delta(tally_blocks_missing[10m]) >= 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} lacks old blocks and is not fetching them"
+      - alert: TallyDiskFilling
+        expr: >-
+          tally_disk_free_bytes / tally_disk_size_bytes < 0.1
+          or predict_linear(tally_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is close to a full disk"
+  - name: tally-service
+    rules:
+      - alert: TallyNodeDown
+        expr: up{role=~"replica|gateway|dispatcher|scaler"} == 0 or tally_ready{role!="prover"} == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is down or not ready"
+      - alert: TallyNoGateway
+        expr: absent(tally_ready{role="gateway"} == 1)
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: No gateway is serving wallets
+      - alert: TallyNoProvers
+        expr: absent(tally_pool_slots > 0)
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: No dispatcher has a prover
+      - alert: TallyPaymentsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(tally_receipt_seconds_bucket[1m]))) > 1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: The slowest 1% of transactions wait over 1 s at the gateway
+      - alert: TallyPoolOverloaded
+        expr: sum(rate(tally_pool_refused_total[1m])) > 0.01 * sum(rate(tally_pool_offered_total[1m]))
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: The pool has turned work away for longer than new provers take to join
+      - alert: TallyPoolAtMaximum
+        expr: tally_provers_wanted >= tally_provers_max
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: The scaler has no room left to grow the pool
+      - alert: TallyBadProofs
+        expr: increase(tally_pool_bad_proofs_total[5m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "A prover sent {{ $labels.instance }} a proof that does not verify"
