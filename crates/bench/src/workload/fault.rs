@@ -1,0 +1,55 @@
+//! One `[[fault]]` of a workload.
+
+use anyhow::{Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use super::{Amount, Share};
+
+#[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub at_s: Amount,
+    #[serde(rename = "role")]
+    pub target: Target,
+    pub action: Action,
+    pub share: Option<Share>,
+    pub for_s: Option<Amount>,
+}
+
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Target {
+    Leader,
+    Follower,
+    FrontDoor,
+    Coordinator,
+    Provers,
+    /// Every process at once. A file cannot name it: only `--blackouts` does.
+    #[serde(skip_deserializing)]
+    Everything,
+}
+
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    Kill,
+    Pause,
+    Partition,
+    WipeDisk,
+    OldDisk,
+}
+
+impl Fault {
+    pub(super) fn check(&self) -> Result<()> {
+        ensure!(
+            self.target == Target::Provers || self.share.is_none_or(|share| share.0 == 1.0),
+            "`share` is only for `provers`"
+        );
+        Ok(())
+    }
+}
