@@ -26,6 +26,15 @@ struct Cli {
 enum Command {
     /// Make a network: genesis, keys and a folder for each node.
     Init(init::Args),
+    /// Run a dispatcher, which shares proving jobs among the provers.
+    Dispatcher(serve::Args),
+    /// Run a prover.
+    Prover {
+        #[command(flatten)]
+        node: serve::Args,
+        #[command(flatten)]
+        prover: tally_prover::ProverArgs,
+    },
     /// Show what every node of a network is doing.
     Status(status::Args),
     /// Check that a node's folder can be opened.
@@ -35,6 +44,12 @@ enum Command {
 async fn run(command: Command) -> Result<()> {
     match command {
         Command::Init(args) => init::run(args),
+        Command::Dispatcher(args) => serve::run(Role::Dispatcher, args, tally_dispatch::run).await,
+        Command::Prover { node, prover } => {
+            let run =
+                async |folder, shutdown| tally_prover::run_with(prover, folder, shutdown).await;
+            serve::run(Role::Prover, node, run).await
+        }
         Command::Status(args) => status::run(args).await,
         Command::Check(args) => serve::run(Role::Replica, args, async |_, _| Ok(())).await,
     }

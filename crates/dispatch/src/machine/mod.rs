@@ -116,21 +116,15 @@ impl<J: Job> Dispatcher<J> {
     }
 
     pub fn figures(&self, now: Time) -> Figures {
-        fn by_class<T>(value: impl Fn(Class) -> T) -> ByClass<T> {
-            ByClass {
-                payments: value(Class::Payment),
-                claims: value(Class::Claim),
-            }
-        }
         let totals = self.provers.totals();
         Figures {
             counters: self.counters,
             provers_serving: totals.serving,
             slots_serving: totals.slots_serving,
             slots_busy: totals.slots_busy,
-            queued: by_class(|class| self.queue.census(class).total()),
-            in_line: by_class(|class| self.line.expected(class).total()),
-            expected_wait: by_class(|class| self.expected_wait(class, now)),
+            queued: ByClass::from_fn(|class| self.queue.census(class).total()),
+            in_line: ByClass::from_fn(|class| self.line.expected(class).total()),
+            expected_wait: ByClass::from_fn(|class| self.expected_wait(class, now)),
             proof_time: self.proof_time,
         }
     }
@@ -139,6 +133,11 @@ impl<J: Job> Dispatcher<J> {
     pub fn weight(&self) -> u32 {
         let totals = self.provers.totals();
         totals.slots_serving.max(totals.staying.min(1))
+    }
+
+    /// Whether every request has been answered.
+    pub fn is_idle(&self) -> bool {
+        self.jobs.is_empty()
     }
 
     /// How many jobs a prover holds, if it is connected.
@@ -167,18 +166,16 @@ impl<J: Job> Dispatcher<J> {
 
     /// A prover returned a proof that is known to be good: both steps below at once.
     pub fn handle_proof(&mut self, now: Time, prover: ProverId, id: J::Id, proof: J::Proof) {
-        if self.handle_returned(now, prover, id) {
+        if self.handle_returned(now, prover, id).is_some() {
             self.handle_checked(now, prover, id, Some(proof));
         }
     }
 
     /// A prover returned a proof. Its slot is refilled at once, without waiting for the check.
-    /// True if it did hold this job, and then `handle_checked` must follow.
+    /// Returns the job if the prover did hold it, and then `handle_checked` must follow.
     #[must_use]
-    pub fn handle_returned(&mut self, now: Time, prover: ProverId, id: J::Id) -> bool {
-        let Some(Lease { started, .. }) = self.provers.end_lease(prover, id) else {
-            return false;
-        };
+    pub fn handle_returned(&mut self, now: Time, prover: ProverId, id: J::Id) -> Option<J> {
+        let Lease { job, started, .. } = self.provers.end_lease(prover, id)?;
         // A prover that was frozen says little about how long proofs take.
         let took = (now - started).clamp(MIN_PROOF_TIME, self.lease_time() * 2);
         self.proof_time = (self.proof_time * (PROOF_TIME_SAMPLES - 1) + took) / PROOF_TIME_SAMPLES;
@@ -190,7 +187,7 @@ impl<J: Job> Dispatcher<J> {
             entry.waiting = Waiting::ForProver;
         }
         self.after_answer(now, prover);
-        true
+        Some(job)
     }
 
     /// The proof if it verifies for this very job, or `None`.
@@ -204,6 +201,7 @@ impl<J: Job> Dispatcher<J> {
         let Some(proof) = proof else {
             self.counters.bad_proofs += 1;
             self.dismiss(now, prover, Dismissal::BadProof);
+            self.excuse_attempt(id);
             self.attempt_failed(now, id);
             return self.fill_slots(now);
         };
@@ -240,9 +238,7 @@ impl<J: Job> Dispatcher<J> {
             return;
         };
         self.counters.bad_witnesses += 1;
-        if let Some(entry) = self.jobs.get_mut(&id) {
-            entry.attempts = entry.attempts.saturating_sub(1);
-        }
+        self.excuse_attempt(id);
         for caller in self.remove_waiters(id, |waiter| waiter.job.same_witness(&lease.job)) {
             self.outputs.push_back(Output::BadWitness {
                 caller,
@@ -379,6 +375,13 @@ impl<J: Job> Dispatcher<J> {
         {
             entry.waiting = Waiting::ForRetry;
             self.retries.push_back(id);
+        }
+    }
+
+    /// An attempt that ended with an answer is no sign that the witness kills provers.
+    fn excuse_attempt(&mut self, id: J::Id) {
+        if let Some(entry) = self.jobs.get_mut(&id) {
+            entry.attempts = entry.attempts.saturating_sub(1);
         }
     }
 

@@ -50,6 +50,15 @@ pub struct ByClass<T> {
     pub claims: T,
 }
 
+impl<T> ByClass<T> {
+    pub fn from_fn(value: impl Fn(Class) -> T) -> Self {
+        Self {
+            payments: value(Class::Payment),
+            claims: value(Class::Claim),
+        }
+    }
+}
+
 impl<T> Index<Class> for ByClass<T> {
     type Output = T;
 

@@ -1,0 +1,158 @@
+//! Figures and draining, for the scaler and the operator.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use tally_node::NodeFolder;
+use tokio::time::timeout;
+use tonic::transport::Channel;
+
+use crate::machine::{ByClass, Class, Counters, Figures, Time};
+use crate::wire::{self, admin_client::AdminClient};
+
+const FIGURES_TIMEOUT: Duration = Duration::from_secs(1);
+/// Longer than a dispatcher waits for a prover that hangs.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// One dispatcher's view of its part of the pool.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Report {
+    /// Since 1970. A new value means that the counters began again.
+    pub started_at: Time,
+    pub figures: Figures,
+    pub provers: Vec<wire::ProverFigures>,
+}
+
+#[derive(Clone)]
+pub struct PoolAdmin {
+    dispatchers: Vec<AdminClient<Channel>>,
+}
+
+impl PoolAdmin {
+    /// Needs the folder of a scaler or an operator. Links are made on first use.
+    pub fn connect(folder: &NodeFolder) -> Result<Self> {
+        Ok(Self::new(folder.dispatcher_channels()?))
+    }
+
+    pub fn new(dispatchers: Vec<Channel>) -> Self {
+        Self {
+            dispatchers: dispatchers.into_iter().map(AdminClient::new).collect(),
+        }
+    }
+
+    /// Each dispatcher's report by index, or `None` for one that did not answer within a second.
+    pub async fn figures(&self) -> Vec<Option<Report>> {
+        let ask = |mut dispatcher: AdminClient<Channel>| async move {
+            let call = dispatcher.get_figures(wire::GetFiguresRequest {});
+            Some(
+                timeout(FIGURES_TIMEOUT, call)
+                    .await
+                    .ok()?
+                    .ok()?
+                    .into_inner()
+                    .into(),
+            )
+        };
+        join_all(self.dispatchers.iter().cloned().map(ask)).await
+    }
+
+    /// Returns once the named prover holds no job at any dispatcher that can be reached. It gets
+    /// none for the next 60 s, and serves again after that unless it has been stopped.
+    pub async fn drain(&self, name: &str) -> Result<()> {
+        wire::check_name(name)?;
+        let ask = |mut dispatcher: AdminClient<Channel>| async move {
+            dispatcher
+                .drain(wire::DrainRequest {
+                    name: name.to_owned(),
+                })
+                .await
+        };
+        let replies = timeout(
+            DRAIN_TIMEOUT,
+            join_all(self.dispatchers.iter().cloned().map(ask)),
+        )
+        .await
+        .with_context(|| format!("{name} still holds a job after {DRAIN_TIMEOUT:?}"))?;
+        let errors: Vec<_> = replies
+            .iter()
+            .filter_map(|reply| reply.as_ref().err())
+            .collect();
+        ensure!(
+            errors.len() < replies.len(),
+            "no dispatcher could drain {name}: {errors:?}"
+        );
+        Ok(())
+    }
+}
+
+impl From<Report> for wire::Figures {
+    fn from(
+        Report {
+            started_at,
+            figures,
+            provers,
+        }: Report,
+    ) -> Self {
+        let counters = figures.counters;
+        let class = |class| wire::ClassFigures {
+            offered: counters.offered[class],
+            queued: figures.queued[class],
+            in_line: figures.in_line[class],
+            expected_wait_us: figures.expected_wait[class].as_micros() as u64,
+        };
+        Self {
+            started_at_ms: started_at.as_millis() as u64,
+            payments: Some(class(Class::Payment)),
+            claims: Some(class(Class::Claim)),
+            refusals: counters.refusals,
+            proofs_made: counters.proofs_made,
+            proofs_wasted: counters.proofs_wasted,
+            second_attempts: counters.second_attempts,
+            bad_witnesses: counters.bad_witnesses,
+            bad_proofs: counters.bad_proofs,
+            given_up: counters.given_up,
+            provers_serving: figures.provers_serving,
+            slots_serving: figures.slots_serving,
+            slots_busy: figures.slots_busy,
+            proof_time_us: figures.proof_time.as_micros() as u64,
+            provers,
+        }
+    }
+}
+
+impl From<wire::Figures> for Report {
+    fn from(wire: wire::Figures) -> Self {
+        let classes = ByClass {
+            payments: wire.payments.unwrap_or_default(),
+            claims: wire.claims.unwrap_or_default(),
+        };
+        let counters = Counters {
+            offered: ByClass::from_fn(|class| classes[class].offered),
+            refusals: wire.refusals,
+            proofs_made: wire.proofs_made,
+            proofs_wasted: wire.proofs_wasted,
+            second_attempts: wire.second_attempts,
+            bad_witnesses: wire.bad_witnesses,
+            bad_proofs: wire.bad_proofs,
+            given_up: wire.given_up,
+        };
+        let figures = Figures {
+            counters,
+            provers_serving: wire.provers_serving,
+            slots_serving: wire.slots_serving,
+            slots_busy: wire.slots_busy,
+            queued: ByClass::from_fn(|class| classes[class].queued),
+            in_line: ByClass::from_fn(|class| classes[class].in_line),
+            expected_wait: ByClass::from_fn(|class| {
+                Duration::from_micros(classes[class].expected_wait_us)
+            }),
+            proof_time: Duration::from_micros(wire.proof_time_us),
+        };
+        Self {
+            started_at: Time::from_millis(wire.started_at_ms),
+            figures,
+            provers: wire.provers,
+        }
+    }
+}

@@ -1,0 +1,7 @@
+//! The dispatcher's rules, in virtual time.
+
+mod admission;
+mod chaos;
+mod leases;
+mod overload;
+mod pool;

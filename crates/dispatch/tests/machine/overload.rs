@@ -1,0 +1,137 @@
+//! A crowd that offers twice what the pool can prove for a minute.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tally_dispatch::machine::*;
+
+use crate::pool::*;
+
+const SLOTS: u32 = 20;
+const RUSH: Duration = secs(60);
+/// 200 a second, against the slots' 100.
+const ARRIVALS_PER_STEP: usize = 2;
+
+#[derive(Default)]
+struct Person {
+    arrived: Time,
+    ticket: Option<Ticket>,
+    waited: Option<Duration>,
+}
+
+struct Outcome {
+    people: Vec<Person>,
+    counters: Counters,
+    idle_steps_in_rush: u32,
+}
+
+/// `next_try` says when a refused person, by number, tries again, if ever.
+fn rush(next_try: impl Fn(u64, &Refusal) -> Option<Duration>) -> Outcome {
+    let mut pool = Pool::new(SLOTS.into(), 1);
+    let (start, mut people, mut idle_steps_in_rush) = (pool.now, Vec::<Person>::new(), 0);
+    let mut returns = BTreeMap::<Time, Vec<u64>>::new();
+    let mut witnesses = 0;
+    while pool.now < start + RUSH * 3 {
+        let mut callers = Vec::new();
+        while let Some(due) = returns.first_entry().filter(|due| *due.key() <= pool.now) {
+            callers.extend(due.remove());
+        }
+        if pool.now < start + RUSH {
+            for _ in 0..ARRIVALS_PER_STEP {
+                callers.push(people.len() as u64);
+                people.push(Person {
+                    arrived: pool.now,
+                    ..Person::default()
+                });
+            }
+        }
+        for caller in callers {
+            witnesses += 1;
+            let ticket = people[caller as usize].ticket;
+            pool.ask(Request {
+                job: payment(witnesses).job,
+                ticket,
+                ..payment(caller)
+            });
+        }
+        let in_rush = (start + secs(1)..start + RUSH).contains(&pool.now);
+        idle_steps_in_rush += u32::from(in_rush && pool.figures().slots_busy < SLOTS);
+        pool.run(STEP);
+        for (caller, answer) in pool.answers.drain(..) {
+            let person = &mut people[caller as usize];
+            match answer {
+                Answer::Refused(refusal) => {
+                    person.ticket = refusal.ticket;
+                    if let Some(delay) = next_try(caller, &refusal) {
+                        returns.entry(pool.now + delay).or_default().push(caller);
+                    }
+                }
+                _ => person.waited = Some(pool.now - person.arrived),
+            }
+        }
+    }
+    Outcome {
+        people,
+        counters: pool.figures().counters,
+        idle_steps_in_rush,
+    }
+}
+
+#[test]
+fn everyone_is_served_nearly_in_order_with_no_waste_and_few_returns() {
+    let Outcome {
+        people,
+        counters,
+        idle_steps_in_rush,
+    } = rush(|_, told| Some(told.retry_after));
+    // In perfect order, the last to arrive waits as long as the rush lasted.
+    let longest = people
+        .iter()
+        .map(|person| person.waited.expect("served"))
+        .max()
+        .unwrap();
+    assert!(longest < RUSH + secs(3), "{longest:?}");
+    let count = people.len() as u64;
+    assert_eq!(
+        (counters.offered.payments, counters.proofs_made),
+        (count, count)
+    );
+    assert_eq!((counters.proofs_wasted, idle_steps_in_rush), (0, 0));
+    assert!(
+        counters.refusals < 3 * count,
+        "{} refusals",
+        counters.refusals
+    );
+}
+
+#[test]
+fn slots_stay_full_when_ticket_holders_never_return() {
+    let outcome = rush(|_, _| None);
+    assert_eq!(
+        (outcome.idle_steps_in_rush, outcome.counters.proofs_wasted),
+        (0, 0)
+    );
+}
+
+#[test]
+fn impatient_people_wait_as_long_as_patient_ones() {
+    let is_impatient = |number: u64| number.is_multiple_of(7);
+    let people = rush(|number, told| {
+        Some(if is_impatient(number) {
+            ms(100)
+        } else {
+            told.retry_after
+        })
+    })
+    .people;
+    let mean_wait = |impatient| {
+        let group = (0..)
+            .zip(&people)
+            .filter(|(number, _)| is_impatient(*number) == impatient);
+        let waits: Vec<_> = group
+            .map(|(_, person)| person.waited.expect("served"))
+            .collect();
+        waits.iter().sum::<Duration>().as_secs_f64() / waits.len() as f64
+    };
+    assert!(mean_wait(true) > 0.995 * mean_wait(false));
+}

@@ -1,0 +1,64 @@
+//! A prover node: it pulls jobs from a dispatcher, runs the kernel on each witness, and proves it.
+
+mod engine;
+mod host;
+mod node;
+mod nodes;
+mod session;
+
+use anyhow::Result;
+use tally_node::{NodeFolder, NodeStatus, status};
+use tokio_util::sync::CancellationToken;
+
+pub use engine::Engine;
+pub use host::Host;
+pub use node::Setup;
+pub use nodes::Nodes;
+
+#[derive(clap::Args, Default)]
+pub struct ProverArgs {
+    /// What the scaler calls this node. The default is the folder's, such as prover-0.
+    #[arg(long, env = "TALLY_PROVER_NAME")]
+    pub name: Option<String>,
+    /// Host many nodes, as told by lines on standard input: `start`, `drain`, `kill`, `pause` or
+    /// `resume`, then a name. For load tests.
+    #[arg(long, conflicts_with = "name")]
+    pub host: bool,
+}
+
+/// Proves until `shutdown`, then finishes the jobs in hand.
+pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
+    run_with(ProverArgs::default(), folder, shutdown).await
+}
+
+pub async fn run_with(
+    args: ProverArgs,
+    folder: NodeFolder,
+    shutdown: CancellationToken,
+) -> Result<()> {
+    let mut nodes = Nodes::new(Setup::from_folder(&folder)?);
+    let (setup, stopping) = (nodes.setup(), shutdown.clone());
+    status::publish(move || {
+        let connected = setup.connections() > 0;
+        let state = match (stopping.is_cancelled(), connected) {
+            (true, _) => "draining",
+            (false, true) => "serving",
+            (false, false) => "looking for a dispatcher",
+        };
+        let details = serde_json::json!({ "proofs_made": setup.engine().proofs_made() });
+        NodeStatus {
+            ready: connected,
+            state: state.to_owned(),
+            details,
+            ..NodeStatus::default()
+        }
+    });
+    if args.host {
+        host::obey_standard_input(&mut nodes, &shutdown).await?;
+    } else {
+        nodes.start(&args.name.unwrap_or_else(|| folder.peer().to_string()))?;
+        shutdown.cancelled().await;
+    }
+    nodes.drain_all().await;
+    Ok(())
+}
