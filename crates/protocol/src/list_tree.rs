@@ -30,6 +30,11 @@ impl ListTree {
         &self.levels[0]
     }
 
+    /// Node `i` of a level is the root of up to `1 << level` leaves, from `i << level` on.
+    pub fn level(&self, level: usize) -> &[Hash] {
+        &self.levels[level.min(self.levels.len() - 1)]
+    }
+
     pub fn root(&self) -> Hash {
         self.levels
             .last()
@@ -94,7 +99,8 @@ fn siblings(count: u64, index: u64) -> impl Iterator<Item = (u32, u64)> {
         .filter(move |(level, sibling)| *sibling <= last >> level)
 }
 
-fn join_peaks(peaks: &[Hash]) -> Hash {
+/// The root of a list, from the roots of its full subtrees, largest first.
+pub fn join_peaks(peaks: &[Hash]) -> Hash {
     peaks
         .iter()
         .rev()

@@ -66,6 +66,14 @@ pub struct Output<Sealed = Vec<u8>> {
 }
 
 impl<'a> Output<&'a [u8]> {
+    /// What precedes the sealed bytes in a statement.
+    pub const HEAD_BYTES: usize = 42;
+
+    /// Reads one output that was cut out of a statement's bytes.
+    pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        Self::read(&mut Cursor::new("output", bytes))
+    }
+
     fn read(cursor: &mut Cursor<'a>) -> Result<Self, DecodeError> {
         let (commitment, tag, length) =
             (Hash(cursor.array()?), Tag(cursor.array()?), cursor.u16()?);
@@ -114,7 +122,7 @@ impl StatementFields {
         let sealed_bytes: usize = self
             .outputs
             .iter()
-            .map(|output| 42 + output.sealed.len())
+            .map(|output| Output::HEAD_BYTES + output.sealed.len())
             .sum();
         let mut bytes = Vec::with_capacity(
             SUPPLY

@@ -1,0 +1,73 @@
+//! Steps that the archive's file formats share.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::Path,
+};
+
+pub const UNFINISHED: &str = "unfinished";
+pub const CHECKSUM_BYTES: usize = 4;
+
+/// Covers the place as well as the bytes, so that a misdirected write is caught.
+pub fn checksum(place: u64, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&place.to_le_bytes());
+    hasher.update(bytes);
+    hasher.finalize().to_le_bytes()
+}
+
+pub fn with_checksum(place: u64, mut bytes: Vec<u8>) -> Vec<u8> {
+    bytes.extend(checksum(place, &bytes));
+    bytes
+}
+
+/// Undoes [`with_checksum`], or gives `None` if the bytes have changed.
+pub fn checked(place: u64, bytes: &[u8]) -> Option<&[u8]> {
+    let (content, sum) = bytes.split_last_chunk()?;
+    (checksum(place, content) == *sum).then_some(content)
+}
+
+/// Durably gives a file that was written under a temporary name its real one.
+pub fn finish(file: &File, temporary: &Path, path: &Path) -> io::Result<()> {
+    file.sync_all()?;
+    fs::rename(temporary, path)?;
+    sync_parent(path)
+}
+
+pub fn sync_parent(path: &Path) -> io::Result<()> {
+    let parent = path.parent().ok_or(io::ErrorKind::InvalidInput)?;
+    File::open(parent)?.sync_all()
+}
+
+/// Adds the path to an error, keeping whether it means damage.
+pub fn naming(path: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| {
+        let message = format!("{}: {error}", path.display());
+        if is_damage(&error) {
+            damaged(message)
+        } else {
+            io::Error::new(error.kind(), message)
+        }
+    }
+}
+
+pub fn damaged(why: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, why.to_string())
+}
+
+/// Whether the data is lost, as opposed to out of reach for now.
+pub fn is_damage(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    let unreadable = io::Error::from(rustix::io::Errno::IO).kind();
+    [InvalidData, NotFound, UnexpectedEof, unreadable].contains(&error.kind())
+}
+
+/// A sound file of another version is left alone: it is not damage.
+pub fn check_version(found: u32, known: u32) -> io::Result<()> {
+    if found == known {
+        return Ok(());
+    }
+    let message = format!("it has format version {found}, and this program reads {known}");
+    Err(io::Error::new(io::ErrorKind::Unsupported, message))
+}

@@ -1,0 +1,20 @@
+//! Committed blocks, kept for good, and the indexes that answer from them.
+//!
+//! A block's entries stay where the log first wrote them. The archive adds an index for each block,
+//! the tree of header hashes and the mailbox index. It knows which blocks it lacks, and treats a
+//! damaged block as one more that it lacks. `docs/storage.md` defines the files.
+
+mod archive;
+mod block;
+mod catalog;
+mod chain;
+mod files;
+mod index;
+mod mailbox;
+mod slots;
+mod store;
+mod upkeep;
+
+pub use archive::{Archive, Limits};
+pub use block::{NewBlock, StoredBlock};
+pub use store::ReadError;

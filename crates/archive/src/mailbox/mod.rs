@@ -1,0 +1,228 @@
+//! The mailbox index: which positions hold notes with a given tag.
+//!
+//! Each block becomes a sorted run in memory. Those are written out together every few seconds,
+//! and neighbouring files are merged, so that there are only a few dozen however old the chain is.
+//! Runs cover stretches of the chain, so a reader skips every run before its cursor, and a stretch
+//! that no run covers is known to be missing.
+
+mod run;
+mod run_file;
+
+use std::{
+    cmp::Reverse,
+    fs, io,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use itertools::Itertools;
+use parking_lot::RwLock;
+use rangemap::RangeSet;
+pub use run::Run;
+use run::{Extent, Row, Rows};
+use run_file::RunFile;
+use tally_protocol::Tag;
+
+use crate::{ReadError, files, store::DamageLog};
+
+/// Files that are merged at once.
+const MERGED_RUNS: usize = 8;
+/// A merge is worth doing if it makes even its largest run this many times longer.
+const MERGE_GAIN: u64 = 3;
+/// Bounds the spare disk that a merge needs to 8 GB.
+const MAX_MERGED_ROWS: u64 = 1 << 29;
+
+pub struct Mailbox {
+    dir: PathBuf,
+    /// By rising height, with no overlap. Replaced whole, so that no reader holds the lock long.
+    runs: RwLock<Arc<[Arc<Run>]>>,
+    damage: Arc<DamageLog>,
+}
+
+impl Mailbox {
+    pub fn open(dir: &Path, damage: Arc<DamageLog>) -> io::Result<Self> {
+        fs::create_dir_all(dir).map_err(files::naming(dir))?;
+        files::sync_parent(dir)?;
+        let mut found = Vec::new();
+        for entry in fs::read_dir(dir)? {
+            let path = entry?.path();
+            match path.extension().and_then(|extension| extension.to_str()) {
+                Some(files::UNFINISHED) => fs::remove_file(&path)?,
+                Some(run_file::EXTENSION) => match RunFile::open(&path) {
+                    Ok(run) => found.push(run),
+                    Err(error) if files::is_damage(&error) => {
+                        damage.report(damage_message(&error));
+                        fs::remove_file(&path)?;
+                    }
+                    Err(error) => return Err(error),
+                },
+                _ => {}
+            }
+        }
+        // A kill after a merge leaves its inputs beside its output.
+        found.sort_by_key(|(extent, _)| (extent.heights.start, Reverse(extent.heights.end)));
+        let (mut runs, mut covered_to) = (Vec::new(), 0);
+        for (extent, file) in found {
+            if extent.heights.start < covered_to {
+                file.delete()?;
+            } else {
+                covered_to = extent.heights.end;
+                let rows = Rows::Disk(file);
+                runs.push(Arc::new(Run { extent, rows }));
+            }
+        }
+        Ok(Self {
+            dir: dir.to_owned(),
+            runs: RwLock::new(runs.into()),
+            damage,
+        })
+    }
+
+    pub fn runs(&self) -> Arc<[Arc<Run>]> {
+        self.runs.read().clone()
+    }
+
+    pub fn covered(&self) -> RangeSet<u64> {
+        let runs = self.runs();
+        runs.iter().map(|run| run.extent.heights.clone()).collect()
+    }
+
+    /// Does nothing if the run's blocks are indexed already.
+    pub fn add(&self, run: Run) {
+        self.replace(&[], run);
+    }
+
+    /// The first `limit` of these positions that hold a note with the tag.
+    pub fn find(
+        &self,
+        tag: Tag,
+        positions: Range<u64>,
+        limit: usize,
+    ) -> Result<Vec<u64>, ReadError> {
+        let runs = self.runs();
+        let skipped = runs.partition_point(|run| run.extent.positions.end <= positions.start);
+        let mut next_height = runs[..skipped]
+            .last()
+            .map_or(0, |run| run.extent.heights.end);
+        let (mut found, mut next) = (Vec::new(), positions.start);
+        let end = Row::new(tag, positions.end);
+        for run in &runs[skipped..] {
+            if next >= positions.end || found.len() >= limit || run.extent.positions.start > next {
+                break;
+            }
+            let mut search = || {
+                let rows = run.rows_from(Row::new(tag, next))?;
+                for row in rows.take(limit - found.len()) {
+                    match row? {
+                        row if row < end => found.push(row.position()),
+                        _ => break,
+                    }
+                }
+                Ok(())
+            };
+            search().map_err(|error| self.judge(run, error))?;
+            (next, next_height) = (run.extent.positions.end, run.extent.heights.end);
+        }
+        if next < positions.end && found.len() < limit {
+            return Err(ReadError::NotHereYet {
+                height: next_height,
+            });
+        }
+        Ok(found)
+    }
+
+    /// Writes out the runs that are in memory.
+    pub fn flush(&self) -> io::Result<()> {
+        let runs = self.runs();
+        let in_memory: Vec<_> = runs.iter().filter(|r| !r.is_on_disk()).cloned().collect();
+        in_memory
+            .chunk_by(|a, b| a.is_followed_by(b))
+            .try_for_each(|runs| self.merge(runs, &|| false))
+            .map_err(io::Error::other)
+    }
+
+    /// Merges the shortest stretch of files that is worth it. Returns whether there was one.
+    pub fn compact(&self, stopping: &dyn Fn() -> bool) -> Result<bool, ReadError> {
+        let runs = self.runs();
+        let whole = |runs: &[Arc<Run>]| runs[0].extent.through(&runs[runs.len() - 1].extent);
+        let worthwhile = runs.windows(MERGED_RUNS).filter(|window| {
+            let whole = whole(window);
+            let gains = |run: &Run| run.extent.blocks() * MERGE_GAIN <= whole.blocks();
+            whole.rows() <= MAX_MERGED_ROWS
+                && window.iter().all(|run| run.is_on_disk() && gains(run))
+                && window.is_sorted_by(|a, b| a.is_followed_by(b))
+        });
+        match worthwhile.min_by_key(|window| whole(window).blocks()) {
+            Some(window) => self.merge(window, stopping).map(|()| true),
+            None => Ok(false),
+        }
+    }
+
+    /// Puts one file in the place of consecutive runs, which need not have been added.
+    pub fn merge(&self, runs: &[Arc<Run>], stopping: &dyn Fn() -> bool) -> Result<(), ReadError> {
+        let (Some(first), Some(last)) = (runs.first(), runs.last()) else {
+            return Ok(());
+        };
+        let extent = first.extent.through(&last.extent);
+        let sources = runs.iter().map(|run| {
+            let rows = run.rows_from(Row::default());
+            let rows = rows.map_err(|error| self.judge(run, error))?;
+            Ok(rows.map(|row| row.map_err(|error| io::Error::other(self.judge(run, error)))))
+        });
+        let sources: Vec<_> = sources.collect::<Result<_, ReadError>>()?;
+        let errors_first = |a: &io::Result<Row>, b: &io::Result<Row>| match (a, b) {
+            (Ok(a), Ok(b)) => a < b,
+            (a, _) => a.is_err(),
+        };
+        let rows = sources.into_iter().kmerge_by(errors_first);
+        let rows = rows.map(|row| match stopping() {
+            true => Err(io::ErrorKind::Interrupted.into()),
+            false => row,
+        });
+        let rows = Rows::Disk(RunFile::write(&self.dir, &extent, rows)?);
+        self.replace(runs, Run { extent, rows });
+        runs.iter().for_each(|run| delete(run));
+        Ok(())
+    }
+
+    fn replace(&self, old: &[Arc<Run>], new: Run) {
+        let mut runs = self.runs.write();
+        let is_kept = |run: &&Arc<Run>| !old.iter().any(|old| Arc::ptr_eq(old, run));
+        let mut kept: Vec<_> = runs.iter().filter(is_kept).cloned().collect();
+        let heights = &new.extent.heights;
+        let at = kept.partition_point(|run| run.extent.heights.end <= heights.start);
+        if (kept.get(at)).is_none_or(|next| next.extent.heights.start >= heights.end) {
+            kept.insert(at, Arc::new(new));
+            *runs = kept.into();
+        }
+    }
+
+    /// A damaged run is dropped, which leaves its blocks to be indexed again.
+    fn judge(&self, run: &Arc<Run>, error: io::Error) -> ReadError {
+        if !files::is_damage(&error) {
+            return error.into();
+        }
+        let mut runs = self.runs.write();
+        if let Some(at) = runs.iter().position(|other| Arc::ptr_eq(other, run)) {
+            delete(run);
+            *runs = [&runs[..at], &runs[at + 1..]].concat().into();
+            self.damage.report(damage_message(&error));
+        }
+        ReadError::NotHereYet {
+            height: run.extent.heights.start,
+        }
+    }
+}
+
+fn damage_message(error: &io::Error) -> String {
+    format!("part of the mailbox index was damaged, and is rebuilt from the blocks: {error}")
+}
+
+fn delete(run: &Run) {
+    if let Rows::Disk(file) = &run.rows
+        && let Err(error) = file.delete()
+    {
+        tracing::warn!(%error, "a spare file stays until the next start");
+    }
+}

@@ -1,0 +1,91 @@
+//! A sparse file of numbered slots of one size, each with its own checksum.
+
+use std::{
+    fs::File,
+    io,
+    marker::PhantomData,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::files::{self, CHECKSUM_BYTES};
+
+const VERSION: u32 = 1;
+/// The version and its checksum.
+const PREAMBLE_BYTES: usize = 8;
+const PREAMBLE_PLACE: u64 = u64::MAX;
+
+/// A value whose Borsh bytes always have the same length.
+pub trait Slot: BorshSerialize + BorshDeserialize {
+    const BYTES: usize;
+}
+
+pub struct Slots<T> {
+    file: File,
+    path: PathBuf,
+    value: PhantomData<fn(T) -> T>,
+}
+
+impl<T: Slot> Slots<T> {
+    const STRIDE: usize = T::BYTES + CHECKSUM_BYTES;
+
+    pub fn open(path: &Path) -> io::Result<Self> {
+        Ok(Self {
+            file: open_versioned(path).map_err(files::naming(path))?,
+            path: path.to_owned(),
+            value: PhantomData,
+        })
+    }
+
+    /// `None` for a slot that was never written, or is torn or damaged.
+    pub fn read(&self, number: u64) -> io::Result<Option<T>> {
+        let mut bytes = vec![0; Self::STRIDE];
+        match self.file.read_exact_at(&mut bytes, Self::offset(number)) {
+            Ok(()) => Ok(files::checked(number, &bytes)
+                .filter(|content| content.iter().any(|byte| *byte != 0))
+                .and_then(|content| borsh::from_slice(content).ok())),
+            Err(error) if files::is_damage(&error) => Ok(None),
+            Err(error) => Err(files::naming(&self.path)(error)),
+        }
+    }
+
+    /// Durable after [`Self::sync`].
+    pub fn write(&self, number: u64, value: &T) -> io::Result<()> {
+        let bytes = files::with_checksum(number, borsh::to_vec(value)?);
+        debug_assert_eq!(bytes.len(), Self::STRIDE);
+        let written = self.file.write_all_at(&bytes, Self::offset(number));
+        written.map_err(files::naming(&self.path))
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync_data().map_err(files::naming(&self.path))
+    }
+
+    /// No slot from this number on has been written.
+    pub fn end(&self) -> io::Result<u64> {
+        let length = self.file.metadata()?.len();
+        Ok(length.saturating_sub(PREAMBLE_BYTES as u64) / Self::STRIDE as u64)
+    }
+
+    fn offset(number: u64) -> u64 {
+        PREAMBLE_BYTES as u64 + number * Self::STRIDE as u64
+    }
+}
+
+fn open_versioned(path: &Path) -> io::Result<File> {
+    let mut options = File::options();
+    let file = options.read(true).write(true).create(true).open(path)?;
+    let mut preamble = [0; PREAMBLE_BYTES];
+    file.read_at(&mut preamble, 0)?;
+    if let Some(version) = files::checked(PREAMBLE_PLACE, &preamble) {
+        files::check_version(borsh::from_slice(version)?, VERSION)?;
+    } else {
+        let preamble = files::with_checksum(PREAMBLE_PLACE, borsh::to_vec(&VERSION)?);
+        file.write_all_at(&preamble, 0)?;
+        file.sync_all()?;
+        files::sync_parent(path)?;
+    }
+    Ok(file)
+}
