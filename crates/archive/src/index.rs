@@ -152,7 +152,8 @@ impl Layout {
 
 pub fn build(block: &NewBlock) -> io::Result<(Bytes, Layout)> {
     let header = &block.header;
-    let (mut entries, mut accepted) = (Vec::with_capacity(block.entries.len()), Vec::new());
+    let mut entries = Vec::with_capacity(block.entries.len());
+    let mut accepted: Vec<u8> = Vec::new();
     let mut transactions = Vec::with_capacity(header.transaction_count as usize);
     let mut accounts = Vec::with_capacity(header.transaction_count as usize);
     let mut notes = Vec::with_capacity(header.note_count as usize);
