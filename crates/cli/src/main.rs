@@ -1,6 +1,9 @@
 //! The `tally` program: one subcommand for each role and tool.
 
+mod credential;
 mod init;
+mod look_up;
+mod page;
 mod process;
 mod serve;
 mod status;
@@ -37,8 +40,16 @@ enum Command {
     },
     /// Show what every node of a network is doing.
     Status(status::Args),
-    /// Check that a node's folder can be opened.
-    Check(serve::Args),
+    /// Serve a network's read-only live page.
+    Page(page::Args),
+    /// Show a block, checked against its block proof.
+    Block(look_up::BlockArgs),
+    /// Show what the ledger holds of an account, or a checked proof that it holds nothing.
+    Account(look_up::AccountArgs),
+    /// Show whether a note is spent, with a checked proof either way.
+    Nullifier(look_up::NullifierArgs),
+    /// Issue, list and revoke prover, device and gateway credentials.
+    Credential(credential::Args),
 }
 
 async fn run(command: Command) -> Result<()> {
@@ -51,7 +62,11 @@ async fn run(command: Command) -> Result<()> {
             serve::run(Role::Prover, node, run).await
         }
         Command::Status(args) => status::run(args).await,
-        Command::Check(args) => serve::run(Role::Replica, args, async |_, _| Ok(())).await,
+        Command::Page(args) => page::run(args).await,
+        Command::Block(args) => look_up::block(args).await,
+        Command::Account(args) => look_up::account(args).await,
+        Command::Nullifier(args) => look_up::nullifier(args).await,
+        Command::Credential(args) => credential::run(args).await,
     }
 }
 

@@ -54,6 +54,9 @@ pub async fn run(
             }
         });
     }
+    if role == Role::Replica {
+        tokio::spawn(monitor::watch_disk(folder.data_dir()));
+    }
     tracing::info!(node = %peer, version = env!("CARGO_PKG_VERSION"), "starting");
     node(folder, shutdown).await?;
     tracing::info!(node = %peer, "stopped");

@@ -123,24 +123,27 @@ impl Layout {
     ) -> Result<Self> {
         let mut layout = Self::default();
         for (role, host) in nodes {
-            layout.add(role, host, first_port)?;
+            layout.add(
+                Peer::new(role, layout.of(role).count() as u32),
+                host,
+                first_port,
+            )?;
         }
         Ok(layout)
     }
 
-    /// Adds the next node of `role`, on the lowest ports from `first_port` that `host` has free.
-    pub fn add(&mut self, role: Role, host: &str, first_port: u16) -> Result<&Place> {
+    /// Adds `node` on the lowest ports from `first_port` that `host` has free.
+    pub fn add(&mut self, node: Peer, host: &str, first_port: u16) -> Result<()> {
         let neighbours = self.0.iter().filter(|place| place.host == host);
         let taken: HashSet<_> = neighbours
             .flat_map(|place| place.port.into_iter().chain([place.metrics_port]))
             .collect();
         let mut free = (first_port..=u16::MAX).filter(|port| !taken.contains(port));
-        let node = Peer::new(role, self.of(role).count() as u32);
         let place = Place::new(node, host, || {
             free.next().context("the ports run past 65535")
         })?;
         self.0.push(place);
-        Ok(&self.0[self.0.len() - 1])
+        Ok(())
     }
 
     pub fn of(&self, role: Role) -> impl Iterator<Item = &Place> {

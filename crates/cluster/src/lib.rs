@@ -1,6 +1,7 @@
 //! Makes a network's keys and folders ([`init`]), and runs one as real processes on this machine
 //! ([`LocalCluster`]).
 
+mod credentials;
 mod funding;
 mod init;
 mod layout;
@@ -8,9 +9,12 @@ mod local;
 mod operator;
 mod ports;
 mod process;
+mod report;
 
+pub use credentials::Issued;
 pub use funding::Funded;
 pub use init::{NetworkSpec, Route, init};
 pub use layout::{Layout, Place, Shape};
 pub use local::{Exit, LocalCluster};
 pub use operator::Operator;
+pub use report::NodeReport;

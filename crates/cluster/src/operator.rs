@@ -3,6 +3,7 @@
 use std::{fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
+use tally_client::{CheckedReader, Client};
 use tally_node::{
     CertificateAuthority, CertifiedKey, ClientFile, NodeConfig, NodeFolder, NodeStatus, Peer, Role,
     Scraper, Secret, SecretName, Tls, files, funded,
@@ -10,7 +11,7 @@ use tally_node::{
 use tally_protocol::{Credential, Directive, Genesis, Grant, SignedDirective, SigningKey};
 use zeroize::Zeroizing;
 
-use crate::{Layout, Route};
+use crate::{Layout, NodeReport, Route};
 
 pub(crate) const CA_KEY: &str = "ca.key";
 const NODES: &str = "nodes.json";
@@ -123,9 +124,23 @@ impl Operator {
     }
 
     /// Every node's status, asked for at once.
-    pub async fn statuses(&self) -> Vec<(Peer, Result<NodeStatus>)> {
-        let ask = async |node| (node, self.status(node).await);
+    pub async fn reports(&self) -> Vec<NodeReport> {
+        let ask = async |node| NodeReport::new(node, self.status(node).await);
         futures::future::join_all(self.layout.0.iter().map(|place| place.node).map(ask)).await
+    }
+
+    /// Reads the chain through the gateways, as a wallet would. Call it inside a Tokio runtime.
+    pub fn reader(&self) -> Result<CheckedReader> {
+        let client = Client::to_gateways(
+            self.folder.tls.authority_pem(),
+            &self.folder.config.gateways,
+        )?;
+        Ok(CheckedReader::new(client, self.genesis().clone()))
+    }
+
+    /// The folder that holds the operator's.
+    pub fn network_dir(&self) -> &Path {
+        self.folder.path().parent().unwrap_or(self.folder.path())
     }
 
     /// Where `node` listens and whom it dials.
@@ -162,6 +177,7 @@ impl Operator {
         let share = |name| node.save_secret(name, &self.folder.secret(name)?);
         let certify = |grant| {
             let key = self.certify(grant)?;
+            self.register(peer.to_string(), &key.credential)?;
             node.save_secret(SecretName::Signing, &key.secret)?;
             node.save_credential(&key.credential)
         };

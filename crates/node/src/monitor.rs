@@ -1,6 +1,6 @@
 //! The read-only HTTP port of every node: `/metrics` and `/status`.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use axum::{Json, Router, http::header::CONTENT_TYPE, routing::get, serve::Listener};
@@ -13,6 +13,7 @@ use crate::{
 };
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const DISK_CHECK: Duration = Duration::from_secs(10);
 const READERS: [Role; 2] = [Role::Monitor, Role::Operator];
 
 /// Serves for ever: plain HTTP on a loopback address, and mutual TLS on any other.
@@ -36,6 +37,25 @@ pub async fn serve_mutual_tls(listener: TcpListener, tls: &Tls) -> Result<()> {
         routes(),
     )
     .await?)
+}
+
+/// Keeps gauges of the room left on the disk that holds `dir` up to date, for ever.
+pub async fn watch_disk(dir: PathBuf) {
+    let free = metrics::gauge(
+        "disk_free_bytes",
+        "Room left on the disk that holds the data",
+    );
+    let size = metrics::gauge(
+        "disk_size_bytes",
+        "The size of the disk that holds the data",
+    );
+    loop {
+        if let Ok(disk) = rustix::fs::statvfs(&dir) {
+            free.set((disk.f_bavail * disk.f_frsize) as i64);
+            size.set((disk.f_blocks * disk.f_frsize) as i64);
+        }
+        tokio::time::sleep(DISK_CHECK).await;
+    }
 }
 
 fn routes() -> Router {

@@ -70,13 +70,15 @@ impl History {
     /// `readings` holds the nodes that answered at `now`.
     pub fn handle_readings(&mut self, now: Duration, readings: BTreeMap<Peer, Reading>) {
         if let Some((then, earlier)) = self.last.take().filter(|(then, _)| *then < now) {
-            let grown = |(node, reading): (&Peer, &Reading)| Some(reading.since(earlier.get(node)?));
+            let grown =
+                |(node, reading): (&Peer, &Reading)| Some(reading.since(earlier.get(node)?));
             let growth: Vec<_> = readings.iter().filter_map(grown).collect();
             let levels: Vec<_> = readings.values().cloned().collect();
             if self.samples.len() == KEPT_SAMPLES {
                 self.samples.pop_front();
             }
-            self.samples.push_back(sample(now, now - then, &levels, &growth));
+            self.samples
+                .push_back(sample(now, now - then, &levels, &growth));
         }
         self.last = Some((now, readings));
     }
@@ -90,7 +92,12 @@ fn sample(now: Duration, span: Duration, levels: &[Reading], growth: &[Reading])
         Some(offered? * PROOF_TIME.as_secs_f64() / slots_each)
     };
     let stage_ms = |stage: Stage| {
-        let part = |part| sum(growth, &format!("stage_seconds_{part}{{stage=\"{}\"}}", stage.name()));
+        let part = |part| {
+            sum(
+                growth,
+                &format!("stage_seconds_{part}{{stage=\"{}\"}}", stage.name()),
+            )
+        };
         Some(1000.0 * part("sum")? / part("count").filter(|&count| count > 0.0)?)
     };
     Sample {
@@ -108,12 +115,17 @@ fn sample(now: Duration, span: Duration, levels: &[Reading], growth: &[Reading])
 }
 
 fn sum(readings: &[Reading], name: &str) -> Option<f64> {
-    readings.iter().filter_map(|reading| reading.get(name)).reduce(|a, b| a + b)
+    readings
+        .iter()
+        .filter_map(|reading| reading.get(name))
+        .reduce(|a, b| a + b)
 }
 
 /// Every replica counts the same transactions. The median ignores one that is catching up.
 fn committed(growth: &[Reading]) -> Option<f64> {
-    let counts = growth.iter().filter_map(|node| node.get("transactions_committed_total"));
+    let counts = growth
+        .iter()
+        .filter_map(|node| node.get("transactions_committed_total"));
     let mut counts: Vec<f64> = counts.collect();
     counts.sort_by(f64::total_cmp);
     counts.get(counts.len().checked_sub(1)? / 2).copied()
@@ -123,17 +135,33 @@ fn committed(growth: &[Reading]) -> Option<f64> {
 fn wait_ms(growth: &[Reading], quantile: f64) -> Option<f64> {
     let names = growth.iter().flat_map(|reading| reading.0.keys());
     let bucket = |name: &String| {
-        let bound = name.strip_prefix("receipt_seconds_bucket{le=\"")?.split('"').next()?;
+        let bound = name
+            .strip_prefix("receipt_seconds_bucket{le=\"")?
+            .split('"')
+            .next()?;
         Some((bound.parse::<f64>().ok()?, sum(growth, name)?))
     };
     let mut buckets: Vec<_> = names.filter_map(bucket).collect();
     buckets.sort_by(|a, b| a.0.total_cmp(&b.0));
-    let rank = quantile * buckets.last().map(|&(_, total)| total).filter(|&total| total > 0.0)?;
+    let rank = quantile
+        * buckets
+            .last()
+            .map(|&(_, total)| total)
+            .filter(|&total| total > 0.0)?;
     let reached = buckets.iter().position(|&(_, count)| count >= rank)?;
-    let (low, below) = reached.checked_sub(1).map_or((0.0, 0.0), |before| buckets[before]);
+    let (low, below) = reached
+        .checked_sub(1)
+        .map_or((0.0, 0.0), |before| buckets[before]);
     let (high, within) = buckets[reached];
     let share = (rank - below) / (within - below);
-    Some(1000.0 * if high.is_finite() { low + share * (high - low) } else { low })
+    Some(
+        1000.0
+            * if high.is_finite() {
+                low + share * (high - low)
+            } else {
+                low
+            },
+    )
 }
 
 #[cfg(test)]
@@ -143,7 +171,9 @@ mod tests {
     fn last_sample(rounds: &[&[(Peer, &str)]]) -> Sample {
         let mut history = History::default();
         for (round, nodes) in (0..).zip(rounds) {
-            let readings = nodes.iter().map(|&(node, text)| (node, Reading::parse(text)));
+            let readings = nodes
+                .iter()
+                .map(|&(node, text)| (node, Reading::parse(text)));
             history.handle_readings(Duration::from_secs(2 * round), readings.collect());
         }
         history.samples().back().unwrap().clone()
@@ -165,7 +195,10 @@ mod tests {
         let [a, b] = [0, 1].map(Peer::dispatcher);
         let sample = last_sample(&[
             &[(a, "tally_pool_offered_total 500")],
-            &[(a, "tally_pool_offered_total 20"), (b, "tally_pool_offered_total 9000")],
+            &[
+                (a, "tally_pool_offered_total 20"),
+                (b, "tally_pool_offered_total 9000"),
+            ],
         ]);
         assert_eq!(sample.offered, Some(10.0));
     }
@@ -178,8 +211,10 @@ mod tests {
         (0..2).for_each(|_| waits.observe(1.2));
         Stage::Proof.observe(Duration::from_millis(200));
         let gateway = Peer::gateway(0);
-        let sample =
-            last_sample(&[&[(gateway, &before)], &[(gateway, &tally_node::metrics::render())]]);
+        let sample = last_sample(&[
+            &[(gateway, &before)],
+            &[(gateway, &tally_node::metrics::render())],
+        ]);
         assert_eq!(sample.p50_ms.map(f64::round), Some(451.0));
         assert_eq!(sample.p99_ms.map(f64::round), Some(1250.0));
         assert_eq!(sample.stage_ms, [None, None, Some(200.0), None, None]);

@@ -1,5 +1,12 @@
 //! The read-only live page of a network. Everything it needs is built into the program.
 
+mod history;
+mod server;
+pub mod views;
+mod watch;
+
+pub use server::serve;
+
 /// Defines `plot(parent, {title, unit, log, series, marks})`.
 pub const PLOT_JS: &str = include_str!("../assets/plot.js");
 pub const STYLE_CSS: &str = include_str!("../assets/style.css");

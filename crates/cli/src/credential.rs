@@ -1,0 +1,172 @@
+//! `tally credential`: issue, list and revoke keys on a running network.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use tally_cluster::{Layout, NetworkSpec, Operator};
+use tally_node::{ClientFile, Peer, ProverConfig, Role};
+use tally_page::views::parse_account;
+use tally_protocol::Grant;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The network's folder, or the operator's.
+    #[arg(long, global = true, default_value = ".")]
+    dir: PathBuf,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Make a new key and certify it. No running node needs to be told.
+    #[command(subcommand)]
+    Issue(Kind),
+    /// Show every key issued so far, and whether the ledger has revoked it.
+    List,
+    /// Order a revocation through the ledger, and wait until a block holds it. This is final.
+    Revoke {
+        /// A name from `list`, such as prover-1, or a public key.
+        name_or_key: String,
+    },
+}
+
+#[derive(clap::Subcommand)]
+enum Kind {
+    /// A folder for `tally prover`.
+    Prover {
+        #[command(flatten)]
+        node: NewNode,
+        /// Proofs that it makes at once: one for each of its cores.
+        #[arg(long, default_value_t = NetworkSpec::default().prover.slots, value_parser = clap::value_parser!(u32).range(1..))]
+        slots: u32,
+    },
+    /// A folder for `tally gateway`.
+    Gateway(NewNode),
+    /// A key file with which one account's device proves for itself.
+    Device {
+        /// The account's id or address.
+        #[arg(long)]
+        account: String,
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// A folder for Prometheus, `tally status` and `tally page`, which can only read.
+    Monitor {
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+struct NewNode {
+    /// Where the node will run.
+    #[arg(long)]
+    host: String,
+    /// It takes the lowest ports from this one that the network does not use on that host.
+    #[arg(long, default_value_t = Layout::DEFAULT_FIRST_PORT, value_parser = clap::value_parser!(u16).range(1..))]
+    first_port: u16,
+    /// Where to write its folder [default: beside the operator's]
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let mut operator = Operator::open(&args.dir)?;
+    match args.command {
+        Command::Issue(kind) => issue(&mut operator, kind),
+        Command::List => list(&operator).await,
+        Command::Revoke { name_or_key } => revoke(&mut operator, &name_or_key).await,
+    }
+}
+
+fn issue(operator: &mut Operator, kind: Kind) -> Result<()> {
+    let (role, node, prover) = match kind {
+        Kind::Prover { node, slots } => (
+            Role::Prover,
+            node,
+            Some(ProverConfig {
+                slots,
+                mode: Default::default(),
+            }),
+        ),
+        Kind::Gateway(node) => (Role::Gateway, node, None),
+        Kind::Device { account, out } => {
+            let account = parse_account(&operator.genesis().network(), &account)?;
+            let name = operator.issue_device(account, &out)?;
+            println!("Issued {name} for account {account} in {}.", out.display());
+            return Ok(());
+        }
+        Kind::Monitor { out } => {
+            operator.issue_monitor(&out)?;
+            println!("Issued a monitor's folder in {}.", out.display());
+            return Ok(());
+        }
+    };
+    let out = node.out.as_deref();
+    let folder = operator.issue_node(role, &node.host, node.first_port, prover, out)?;
+    let path = folder.path().display();
+    println!(
+        "Issued {}. On {}, run: tally {role} --dir {path}",
+        folder.peer(),
+        node.host
+    );
+    if role == Role::Gateway {
+        refresh_client_file(operator)?;
+    }
+    Ok(())
+}
+
+async fn list(operator: &Operator) -> Result<()> {
+    let revoked = operator.revoked().await;
+    for line in operator.issued()? {
+        let state = match &revoked {
+            Ok((_, keys)) if keys.contains(&line.key) => "revoked",
+            Ok(_) => "valid",
+            Err(_) => "unknown",
+        };
+        let scope = match line.grant {
+            Grant::Device(account) => format!(" for account {account}"),
+            Grant::Prover | Grant::Gateway => String::new(),
+        };
+        println!("{:<12} {state:<8} {}{scope}", line.name, line.key);
+    }
+    revoked
+        .map(drop)
+        .context("cannot tell which keys are revoked")
+}
+
+async fn revoke(operator: &mut Operator, name_or_key: &str) -> Result<()> {
+    let mut issued = operator.issued()?.into_iter();
+    let given_key = name_or_key.parse().ok();
+    let line = issued.find(|line| line.name == name_or_key || Some(line.key) == given_key);
+    let key = line
+        .as_ref()
+        .map(|line| line.key)
+        .or(given_key)
+        .with_context(|| {
+            format!("{name_or_key:?} is neither a public key nor a name in `tally credential list`")
+        })?;
+    let height = operator.revoke(key).await?;
+    let name = line.map_or("a key that is not in the register".to_owned(), |line| {
+        line.name
+    });
+    println!("Revoked {name} ({key}) as of block {height}.");
+    if let Ok(node) = name.parse::<Peer>() {
+        operator.forget(node)?;
+        if node.role == Role::Gateway {
+            refresh_client_file(operator)?;
+        }
+    }
+    Ok(())
+}
+
+fn refresh_client_file(operator: &Operator) -> Result<()> {
+    let path = operator.network_dir().join(ClientFile::FILE_NAME);
+    operator.client_file().write(&path)?;
+    println!(
+        "The list of gateways changed: give wallets the new {}.",
+        path.display()
+    );
+    Ok(())
+}

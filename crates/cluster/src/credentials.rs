@@ -1,0 +1,176 @@
+//! Issuing and revoking credentials on a running network.
+
+use std::{
+    collections::BTreeSet,
+    fs::File,
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures::future::select_ok;
+use serde::{Deserialize, Serialize};
+use tally_api::{
+    BlockSummary, MAX_MESSAGE_BYTES,
+    pb::{FollowRequest, OrderRequest, replica_client::ReplicaClient},
+};
+use tally_node::{NodeConfig, NodeFolder, Peer, ProverConfig, Role, files};
+use tally_protocol::{AccountId, Credential, Directive, Entry, Grant, PublicKey};
+use tokio::time::{sleep, timeout};
+
+use crate::Operator;
+
+const REGISTER: &str = "issued.json";
+/// Outlasts several elections.
+const REVOKE_TIMEOUT: Duration = Duration::from_secs(30);
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// One line of the operator's register, which is how a stolen machine's key is found again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Issued {
+    /// A node such as `prover-3`, or `device-N`.
+    pub name: String,
+    pub grant: Grant,
+    pub key: PublicKey,
+}
+
+impl Operator {
+    pub fn issued(&self) -> Result<Vec<Issued>> {
+        let path = self.folder().path().join(REGISTER);
+        if path.exists() {
+            files::read_json(&path)
+        } else {
+            Ok(Vec::new())
+        }
+    }
+
+    pub(crate) fn register(&self, name: String, credential: &Credential) -> Result<()> {
+        let mut issued = self.issued()?;
+        issued.push(Issued {
+            name,
+            grant: credential.grant,
+            key: credential.key,
+        });
+        files::write_json(&self.folder().path().join(REGISTER), &issued)
+    }
+
+    /// Writes to `out` a key with which one account's device proves for itself.
+    pub fn issue_device(&self, account: AccountId, out: &Path) -> Result<String> {
+        let _lock = self.lock()?;
+        ensure!(!out.exists(), "{} already exists", out.display());
+        let devices = self
+            .issued()?
+            .into_iter()
+            .filter(|line| matches!(line.grant, Grant::Device(_)));
+        let name = format!("device-{}", devices.count());
+        let key = self.certify(Grant::Device(account))?;
+        self.register(name.clone(), &key.credential)?;
+        key.write(out)?;
+        Ok(name)
+    }
+
+    /// Adds a gateway or a prover on `host` to the network, and writes its folder to `out`, or
+    /// else beside the operator's.
+    pub fn issue_node(
+        &mut self,
+        role: Role,
+        host: &str,
+        first_port: u16,
+        prover: Option<ProverConfig>,
+        out: Option<&Path>,
+    ) -> Result<NodeFolder> {
+        ensure!(
+            matches!(role, Role::Gateway | Role::Prover),
+            "the set of {role}s is fixed"
+        );
+        let _lock = self.lock()?;
+        let mut layout = Self::open(self.folder().path())?.layout().clone();
+        // Indexes are never used twice, so that a name in the register means one key.
+        let earlier = self
+            .issued()?
+            .into_iter()
+            .filter_map(|line| line.name.parse::<Peer>().ok());
+        let node = Peer::new(
+            role,
+            earlier.filter(|peer| peer.role == role).count() as u32,
+        );
+        layout.add(node, host, first_port)?;
+        let grown = Self::create(self.folder().clone(), layout)?;
+        let config = NodeConfig {
+            prover,
+            ..grown.node_config(node, &mut None)?
+        };
+        let beside = self.network_dir().join(node.to_string());
+        let folder = grown.issue_folder(out.unwrap_or(&beside), config)?;
+        grown.save()?;
+        *self = grown;
+        Ok(folder)
+    }
+
+    /// Writes a folder that can read every node's status and metrics, and do nothing else.
+    pub fn issue_monitor(&self, out: &Path) -> Result<()> {
+        let folder = self.issue_folder(out, NodeConfig::new(Peer::new(Role::Monitor, 0)))?;
+        Self::create(folder, self.layout().clone())?.save()
+    }
+
+    /// Drops a gateway or a prover from the list of nodes.
+    pub fn forget(&mut self, node: Peer) -> Result<()> {
+        let _lock = self.lock()?;
+        let mut layout = Self::open(self.folder().path())?.layout().clone();
+        layout.0.retain(|place| place.node != node);
+        *self = Self::create(self.folder().clone(), layout)?;
+        self.save()
+    }
+
+    /// Orders the revocation through the ledger. Returns a height from which it holds.
+    pub async fn revoke(&self, key: PublicKey) -> Result<u64> {
+        let entry = Entry::Directive(self.sign(Directive::Revoke(key))?).to_bytes();
+        let replicas = self.folder().replica_channels()?;
+        let deadline = Instant::now() + REVOKE_TIMEOUT;
+        loop {
+            let trouble = match self.revoked().await {
+                Ok((height, revoked)) if revoked.contains(&key) => return Ok(height),
+                Ok(_) => anyhow!("no block holds it yet"),
+                Err(error) => error,
+            };
+            if Instant::now() > deadline {
+                bail!("the revocation is not confirmed, and is safe to repeat: {trouble:#}");
+            }
+            // Only the leader takes it. Whether it did is read from the chain, above.
+            let order = |channel: &tonic::transport::Channel| {
+                let (mut replica, entry) = (ReplicaClient::new(channel.clone()), entry.clone());
+                Box::pin(async move { replica.order(OrderRequest { entry }).await })
+            };
+            let _ = timeout(CALL_TIMEOUT, select_ok(replicas.iter().map(order))).await;
+            sleep(2 * self.genesis().block_interval()).await;
+        }
+    }
+
+    /// The newest height, and every key revoked up to it.
+    pub async fn revoked(&self) -> Result<(u64, BTreeSet<PublicKey>)> {
+        let ask = |channel| {
+            Box::pin(async move {
+                let mut replica =
+                    ReplicaClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+                let mut feed = replica.follow(FollowRequest {}).await?.into_inner();
+                let summary =
+                    BlockSummary::try_from(feed.message().await?.context("the feed ended")?)?;
+                let header = summary.header.check(self.genesis())?;
+                anyhow::Ok((header.height, summary.revoked.into_iter().collect()))
+            })
+        };
+        let replicas = self.folder().replica_channels()?;
+        let answer = timeout(CALL_TIMEOUT, select_ok(replicas.into_iter().map(ask))).await;
+        Ok(answer
+            .context("no replica answered")?
+            .context("no replica answered")?
+            .0)
+    }
+
+    /// Keeps two commands from losing each other's changes to the register and the list of nodes.
+    fn lock(&self) -> Result<File> {
+        let folder = File::open(self.folder().path())?;
+        folder.lock()?;
+        Ok(folder)
+    }
+}

@@ -1,0 +1,53 @@
+//! One node's line in `tally status` and on the live page.
+
+use anyhow::Result;
+use serde::Serialize;
+use tally_node::{NodeStatus, Peer};
+
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeReport {
+    pub node: Peer,
+    #[serde(flatten)]
+    pub status: NodeStatus,
+    /// Its alarm, whom it waits for, or why it did not answer.
+    pub remarks: String,
+}
+
+impl NodeReport {
+    pub fn new(node: Peer, answer: Result<NodeStatus>) -> Self {
+        match answer {
+            Ok(status) => Self {
+                node,
+                remarks: remarks(&status),
+                status,
+            },
+            Err(error) => Self {
+                node,
+                status: NodeStatus {
+                    state: "unreachable".to_owned(),
+                    ..NodeStatus::default()
+                },
+                remarks: format!("{error:#}"),
+            },
+        }
+    }
+
+    pub fn is_well(&self) -> bool {
+        self.status.ready && self.status.alarm.is_none()
+    }
+}
+
+fn remarks(status: &NodeStatus) -> String {
+    let awaited = status
+        .waiting_for
+        .iter()
+        .map(|&index| Peer::replica(index).to_string());
+    let awaited = awaited.collect::<Vec<_>>().join(", ");
+    let alarm = status.alarm.as_ref().map(|alarm| format!("ALARM: {alarm}"));
+    let waiting = (!awaited.is_empty()).then(|| format!("waiting for {awaited}"));
+    alarm
+        .into_iter()
+        .chain(waiting)
+        .collect::<Vec<_>>()
+        .join("; ")
+}

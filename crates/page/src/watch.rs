@@ -1,0 +1,113 @@
+//! Polls the network once a second, however many people have the page open.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde_json::{Value, json};
+use tally_client::CheckedReader;
+use tally_cluster::{NodeReport, Operator};
+use tally_protocol::Hash;
+use tokio::time::{MissedTickBehavior, interval, timeout};
+
+use crate::history::{History, Reading};
+
+const PERIOD: Duration = Duration::from_secs(1);
+const BLOCKS_SHOWN: u64 = 12;
+
+#[derive(Serialize)]
+struct BlockRow {
+    height: u64,
+    time_ms: u64,
+    transactions: u32,
+    notes: u32,
+    hash: Hash,
+}
+
+#[derive(Default)]
+struct Seen {
+    history: History,
+    nodes: Vec<NodeReport>,
+    /// Newest first.
+    blocks: VecDeque<BlockRow>,
+}
+
+pub struct Watcher {
+    operator: Operator,
+    pub reader: CheckedReader,
+    seen: Mutex<Seen>,
+}
+
+impl Watcher {
+    pub fn new(operator: Operator, reader: CheckedReader) -> Self {
+        Self {
+            operator,
+            reader,
+            seen: Mutex::default(),
+        }
+    }
+
+    pub fn overview(&self) -> Value {
+        let seen = self.seen.lock();
+        json!({
+            "network": self.operator.genesis().network(),
+            "samples": seen.history.samples(),
+            "nodes": seen.nodes,
+            "blocks": seen.blocks,
+        })
+    }
+
+    pub async fn run(&self) {
+        let start = Instant::now();
+        let mut ticks = interval(PERIOD);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            ticks.tick().await;
+            let blocks = timeout(PERIOD, self.read_blocks());
+            // If no gateway answers, the blocks stand still and the table of nodes says why.
+            let _ = tokio::join!(self.read_nodes(start.elapsed()), blocks);
+        }
+    }
+
+    async fn read_nodes(&self, now: Duration) {
+        let read = async |node| {
+            Some((
+                node,
+                Reading::parse(&self.operator.metrics(node).await.ok()?),
+            ))
+        };
+        let nodes = self.operator.layout().0.iter().map(|place| place.node);
+        let (readings, reports) = tokio::join!(join_all(nodes.map(read)), self.operator.reports());
+        let mut seen = self.seen.lock();
+        seen.history
+            .handle_readings(now, readings.into_iter().flatten().collect());
+        seen.nodes = reports;
+    }
+
+    async fn read_blocks(&self) -> anyhow::Result<()> {
+        let tip = self.reader.tip().await?.height;
+        let next = self
+            .seen
+            .lock()
+            .blocks
+            .front()
+            .map_or(0, |block| block.height + 1);
+        for height in next.max((tip + 1).saturating_sub(BLOCKS_SHOWN))..=tip {
+            let header = self.reader.header(height).await?;
+            let blocks = &mut self.seen.lock().blocks;
+            blocks.truncate(BLOCKS_SHOWN as usize - 1);
+            blocks.push_front(BlockRow {
+                height,
+                time_ms: header.time_ms,
+                transactions: header.transaction_count,
+                notes: header.note_count,
+                hash: header.hash(),
+            });
+        }
+        Ok(())
+    }
+}
