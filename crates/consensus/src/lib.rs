@@ -1,10 +1,39 @@
-//! A durable replicated log of opaque bytes.
+//! A durable replicated log of opaque bytes, which stays right when a minority of replicas comes
+//! back with an old or empty disk.
+//!
+//! Raft is openraft, unmodified ([`raft`]). In front of it stands the rejoin [`gate`]. Behind it,
+//! the [`log`] keeps each payload once, in [`Bodies`], and the [`feeder`] hands committed entries
+//! to the application's [`Machine`]. `docs/replication.md` gives the rules.
+#![allow(rustdoc::private_intra_doc_links)]
 
 mod bodies;
+mod config;
+mod consensus;
+mod disk;
+mod feeder;
 mod files;
+mod gate;
+mod grpc;
+mod halt;
+mod log;
 mod machine;
+mod node;
+mod proposal;
+mod raft;
+mod serve;
 mod status;
+mod transport;
+mod upkeep;
+mod watched;
+
+mod wire {
+    tonic::include_proto!("tally.replication.v1");
+}
 
 pub use bodies::{Bodies, BodyWriter, Location};
+pub use config::{Config, MAX_PAYLOAD_BYTES};
+pub use consensus::Consensus;
+pub use grpc::Service;
 pub use machine::{Checkpoint, Committed, Machine, Position};
+pub use proposal::{Proposal, ProposeError};
 pub use status::{Phase, Progress, ReplicaIndex, Status};

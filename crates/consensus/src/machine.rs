@@ -9,11 +9,24 @@ use bytes::Bytes;
 use crate::Location;
 
 /// An entry's place in the log, the same on every replica. Later positions compare greater.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    prost::Message,
+)]
 pub struct Position {
     /// The term of the leader that appended the entry.
+    #[prost(uint64, tag = "1")]
     pub term: u64,
     /// Increases along the log. The machine sees gaps, where a new leader marked its term.
+    #[prost(uint64, tag = "2")]
     pub index: u64,
 }
 

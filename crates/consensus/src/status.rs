@@ -54,6 +54,8 @@ pub struct Progress {
     pub appended: u64,
     /// How many of those are known to be committed.
     pub committed: u64,
+    /// How many of those have left the log, because a checkpoint covers them.
+    pub purged: u64,
     /// Bytes proposed or appended that the machine has not taken yet.
     pub backlog_bytes: u64,
 }

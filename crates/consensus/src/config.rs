@@ -1,0 +1,76 @@
+//! Settings, limits and timing.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::ReplicaIndex;
+
+/// The longest payload that may be proposed.
+pub const MAX_PAYLOAD_BYTES: usize = 16 << 20;
+/// Entries are read, sent and synced in groups of this size, or singly if they are longer.
+pub(crate) const BATCH_BYTES: u64 = 4 << 20;
+pub(crate) const MAX_REPLICAS: u32 = 5;
+
+pub(crate) const HEARTBEAT: Duration = Duration::from_millis(50);
+/// A follower campaigns after the longer time-out (the leader's lease) plus a draw between the
+/// two: 450 to 600 ms of silence, or nine missed heartbeats, which leaves time to seal a block
+/// within a second of the leader's death.
+pub(crate) const ELECTION_TIMEOUT_MIN: Duration = Duration::from_millis(150);
+pub(crate) const ELECTION_TIMEOUT_MAX: Duration = Duration::from_millis(300);
+/// After this long without word, a leader counts as gone.
+pub(crate) const LEADER_SILENCE: Duration = ELECTION_TIMEOUT_MAX.saturating_mul(2);
+/// A replica serves clients through an election, but not much longer without a majority.
+pub(crate) const CUT_OFF_AFTER: Duration = Duration::from_millis(1500);
+/// The deadline of a small call: a poll, a vote or a heartbeat.
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The deadline for each batch of entries, which allows for a disk or link of 1 MB/s.
+pub(crate) const BATCH_TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Which replica this is.
+    pub index: ReplicaIndex,
+    /// How many there are. It never changes.
+    pub replicas: u32,
+    /// Holds the log's index and checkpoints on their way in. It must be on the same file system
+    /// as the machine's checkpoints.
+    pub folder: PathBuf,
+    /// How much log to keep before the checkpoint, so that a follower that was briefly away needs
+    /// no checkpoint. The default is over two minutes at 15,000 transactions a second.
+    pub retained_bytes: u64,
+    /// Proposals are refused while the machine is this far behind them. The default is two thirds
+    /// of a second at 200 MB/s.
+    pub max_backlog_bytes: u64,
+}
+
+impl Config {
+    pub fn new(index: ReplicaIndex, replicas: u32, folder: impl Into<PathBuf>) -> Self {
+        Self {
+            index,
+            replicas,
+            folder: folder.into(),
+            retained_bytes: 1 << 30,
+            max_backlog_bytes: 128 << 20,
+        }
+    }
+
+    pub(crate) fn validate(&self) -> anyhow::Result<()> {
+        let Self {
+            index, replicas, ..
+        } = *self;
+        anyhow::ensure!(
+            replicas % 2 == 1 && replicas <= MAX_REPLICAS,
+            "a cluster has 1, 3 or 5 replicas, not {replicas}"
+        );
+        anyhow::ensure!(
+            index < replicas,
+            "there is no replica {index} among {replicas}"
+        );
+        Ok(())
+    }
+
+    pub(crate) fn peers(&self) -> impl Iterator<Item = ReplicaIndex> + use<> {
+        let index = self.index;
+        (0..self.replicas).filter(move |peer| *peer != index)
+    }
+}

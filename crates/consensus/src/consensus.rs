@@ -1,0 +1,154 @@
+//! The handle that a replica holds.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use bytes::Bytes;
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::sync::watch;
+use tokio::time::timeout;
+use tonic::transport::Channel;
+
+use crate::disk::FileDisk;
+use crate::grpc::{self, Peers};
+use crate::log::{LogState, next_index};
+use crate::node::{Node, Surroundings};
+use crate::wire::Standing;
+use crate::{
+    Bodies, Checkpoint, Config, Machine, Progress, Proposal, ProposeError, ReplicaIndex, Service,
+    Status, proposal,
+};
+
+/// An ordinary election would be over by then.
+const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long to wait for a better successor than the first that answers.
+const SUCCESSOR_GRACE: Duration = Duration::from_millis(20);
+
+/// One replica of the log. Cheap to clone. It runs until [`stop`](Self::stop), or until it fails.
+#[derive(Clone)]
+pub struct Consensus(pub(crate) Arc<Node>);
+
+impl Consensus {
+    /// Opens the log and starts rejoining the cluster in the background.
+    ///
+    /// `machine` must stand at `checkpoint`, and gets every entry after it. `dial` is called
+    /// several times for each peer, and must make a new, lazy connection each time.
+    pub async fn start(
+        config: Config,
+        bodies: Bodies,
+        dial: impl Fn(ReplicaIndex) -> anyhow::Result<Channel>,
+        checkpoint: Option<Checkpoint>,
+        machine: impl Machine,
+    ) -> anyhow::Result<Self> {
+        config.validate()?;
+        let transport = Arc::new(Peers::new(&config, dial)?);
+        let (folder, replicas) = (config.folder.clone(), config.replicas);
+        let position = checkpoint.as_ref().map(|checkpoint| checkpoint.position);
+        let open = move || {
+            let opened = FileDisk::open(&folder, replicas, bodies, position)?;
+            grpc::clear_staging(&folder)?;
+            anyhow::Ok(opened)
+        };
+        let (disk, recovered) = tokio::task::spawn_blocking(open).await??;
+        let surroundings = Surroundings {
+            nonce: rand::random(),
+            transport,
+            disk: Arc::new(disk),
+            recovered,
+        };
+        Node::start(config, surroundings, checkpoint, machine).map(Self)
+    }
+
+    /// What the other replicas call. Admit nobody else to it.
+    pub fn service(&self) -> Service {
+        grpc::service(self.0.clone())
+    }
+
+    pub fn status(&self) -> watch::Receiver<Status> {
+        self.0.status.subscribe()
+    }
+
+    pub fn progress(&self) -> Progress {
+        let backlog_bytes = proposal::backlog_bytes(&self.0);
+        let log = self.0.log.state.get();
+        Progress {
+            appended: next_index(log.last()),
+            committed: next_index(log.committed),
+            purged: next_index(log.purged),
+            backlog_bytes,
+        }
+    }
+
+    /// Appends `payload` in `term` or not at all, after every earlier call's and without waiting
+    /// for them. Refused unless the status says `leading` in that term.
+    pub fn propose(&self, term: u64, payload: Bytes) -> Result<Proposal, ProposeError> {
+        proposal::propose(&self.0, term, payload)
+    }
+
+    /// Reports a durable checkpoint, so that the log before it can go. The files of earlier ones
+    /// may be deleted as soon as this returns. One older than the newest is ignored.
+    pub fn checkpointed(&self, checkpoint: Checkpoint) {
+        self.0.log.state.update(|log| {
+            if Some(checkpoint.position) > log.checkpointed() {
+                log.checkpoint = Some(checkpoint);
+            }
+        });
+    }
+
+    /// Before a planned stop: never campaigns again and, if leading, passes the lead on.
+    pub async fn hand_over(&self) {
+        let node = &self.0;
+        node.member.lock().handing_over = true;
+        node.refresh_status();
+        let Ok(raft) = node.raft() else { return };
+        raft.runtime_config().elect(false);
+        let Some(term) = node.led_term().filter(|_| node.config.replicas > 1) else {
+            return;
+        };
+
+        let handed_over = timeout(HAND_OVER_TIMEOUT, async {
+            let successor = self.successor().await.context("no other replica is open")?;
+            raft.trigger().transfer_leader(successor).await?;
+            let replaced = |log: &LogState| log.vote.term > term && log.vote.won;
+            node.log.state.wait_until(replaced).await;
+            anyhow::Ok(())
+        });
+        if let Err(error) = handed_over
+            .await
+            .unwrap_or_else(|elapsed| Err(elapsed.into()))
+        {
+            tracing::warn!("could not hand over the lead: {error:#}");
+        }
+        node.refresh_status();
+    }
+
+    /// The open follower with the longest log, among those that answer promptly.
+    async fn successor(&self) -> Option<ReplicaIndex> {
+        let candidate = async |peer| {
+            let report = self.0.poll(peer).await.ok()?;
+            (report.standing() == Standing::Open).then_some((report.last, peer))
+        };
+        let polls: FuturesUnordered<_> = self.0.config.peers().map(candidate).collect();
+        let mut candidates = polls.filter_map(std::future::ready);
+        let mut best = candidates.next().await?;
+        while let Ok(Some(other)) = timeout(SUCCESSOR_GRACE, candidates.next()).await {
+            best = best.max(other);
+        }
+        Some(best.1)
+    }
+
+    /// Resolves if the disk or the machine fails. The replica has then stopped answering, and the
+    /// process should exit with this error.
+    pub async fn failed(&self) -> anyhow::Error {
+        match self.0.halt.halted().await {
+            Some(cause) => anyhow!("{cause}"),
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Stops every task, drops the machine and releases the folder.
+    pub async fn stop(&self) {
+        self.0.stop().await;
+    }
+}

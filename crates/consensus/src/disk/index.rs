@@ -1,0 +1,218 @@
+//! The vote, and each entry's position and location, in raft-log's checksummed chunks.
+
+use std::cmp::Ordering;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use raft_log::api::raft_log_writer::RaftLogWriter;
+use raft_log::codeq::{Decode, Encode};
+use raft_log::{RaftLog, chunked_wal};
+
+use super::repair;
+use crate::log::{OnDurable, Recovered, Vote, next_index};
+use crate::{Location, Position, files};
+
+const VERSION: u32 = 1;
+/// About 80,000 entries. A chunk is deleted once all of them are purged.
+const CHUNK_BYTES: usize = 4 << 20;
+
+pub struct Index(RaftLog<Records>);
+
+impl Index {
+    pub fn open(folder: &Path, replicas: u32, alarms: &mut Vec<String>) -> anyhow::Result<Self> {
+        let chunks = folder.join("index");
+        files::create_folder(&chunks)?;
+        let wal = chunked_wal::Config {
+            chunk_max_size: Some(CHUNK_BYTES),
+            read_buffer_size: Some(CHUNK_BYTES),
+            // Writes arrive already grouped.
+            flush_batch_wait: Some(Duration::ZERO),
+            ..chunked_wal::Config::new(chunks.to_str().context("the path is not UTF-8")?)
+        };
+        alarms.extend(repair::cut_torn_tail(&wal, &folder.join("damaged"))?);
+        // `LogState` is the cache.
+        let config = raft_log::Config {
+            wal,
+            log_cache_max_items: Some(0),
+            ..Default::default()
+        };
+        let mut index = Self(RaftLog::open(Arc::new(config))?);
+
+        match &index.0.log_state().user_data {
+            None => drop(index.0.save_user_data(Some(Borsh((VERSION, replicas))))?),
+            Some(Borsh((version, made_for))) => {
+                ensure!(
+                    *version == VERSION,
+                    "it has format {version}, and this program {VERSION}"
+                );
+                ensure!(
+                    *made_for == replicas,
+                    "it belongs to {made_for} replicas, not {replicas}"
+                );
+            }
+        }
+        Ok(index)
+    }
+
+    /// Syncs first: what a killed process wrote may be readable without being durable.
+    pub fn recover(&mut self) -> io::Result<Recovered> {
+        let (done, synced) = std::sync::mpsc::channel();
+        self.sync(vec![Completion::new(Box::new(move |result| {
+            drop(done.send(result))
+        }))])?;
+        synced.recv().map_err(io::Error::other)??;
+
+        let state = self.0.log_state();
+        Ok(Recovered {
+            vote: state.vote().map(|vote| vote.0.0),
+            purged: state.purged().map(|purged| purged.0),
+            entries: self.entries()?,
+            alarms: Vec::new(),
+        })
+    }
+
+    pub fn entries(&self) -> io::Result<Vec<(Position, Option<Location>)>> {
+        let first = next_index(self.0.log_state().purged().map(|purged| purged.0));
+        let check = |(index, record): (u64, io::Result<(Borsh<Position>, Borsh<_>)>)| {
+            let (Borsh(position), Borsh(location)) = record?;
+            match position.index == index {
+                true => Ok((position, location)),
+                false => Err(files::damaged(format!(
+                    "the log's index lacks entry {index}"
+                ))),
+            }
+        };
+        (first..)
+            .zip(self.0.read(first, u64::MAX))
+            .map(check)
+            .collect()
+    }
+
+    pub fn save_vote(&mut self, vote: Vote) -> io::Result<()> {
+        self.0.save_vote(Borsh(ByTerm(vote))).map(drop)
+    }
+
+    pub fn append(&mut self, position: Position, location: Option<Location>) -> io::Result<()> {
+        self.0
+            .append([(Borsh(position), Borsh(location))])
+            .map(drop)
+    }
+
+    pub fn truncate(&mut self, from: u64) -> io::Result<()> {
+        self.0.truncate(from).map(drop)
+    }
+
+    pub fn purge(&mut self, through: Position) -> io::Result<()> {
+        self.0.purge(Borsh(through)).map(drop)
+    }
+
+    /// Starts a sync, and leaves it to finish the completions.
+    pub fn sync(&mut self, completions: Vec<Completion>) -> io::Result<()> {
+        self.0.flush(true, Some(Group(completions)))
+    }
+}
+
+/// Reports a write's fate exactly once: as a failure, if nothing else is said.
+pub struct Completion {
+    on_durable: Option<OnDurable>,
+    pub locations: Vec<Option<Location>>,
+}
+
+impl Completion {
+    pub fn new(on_durable: OnDurable) -> Self {
+        Self {
+            on_durable: Some(on_durable),
+            locations: Vec::new(),
+        }
+    }
+
+    pub fn fail(mut self, error: &io::Error) {
+        self.finish(Err(io::Error::new(error.kind(), error.to_string())));
+    }
+
+    fn finish(&mut self, result: io::Result<()>) {
+        if let Some(on_durable) = self.on_durable.take() {
+            on_durable(result.map(|()| std::mem::take(&mut self.locations)));
+        }
+    }
+}
+
+impl Drop for Completion {
+    fn drop(&mut self) {
+        if self.on_durable.is_some() {
+            self.finish(Err(io::Error::other("the index's writer has stopped")));
+        }
+    }
+}
+
+pub struct Group(Vec<Completion>);
+
+impl raft_log::Callback for Group {
+    fn send(self, synced: io::Result<()>) {
+        for mut completion in self.0 {
+            match &synced {
+                Ok(()) => completion.finish(Ok(())),
+                Err(error) => completion.fail(error),
+            }
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Records;
+
+impl raft_log::Types for Records {
+    type LogId = Borsh<Position>;
+    type LogPayload = Borsh<Option<Location>>;
+    type Vote = Borsh<ByTerm>;
+    type Callback = Group;
+    /// The format's version, and the number of replicas.
+    type UserData = Borsh<(u32, u32)>;
+
+    fn log_index(position: &Self::LogId) -> u64 {
+        position.0.index
+    }
+
+    fn payload_size(_: &Self::LogPayload) -> u64 {
+        size_of::<Location>() as u64
+    }
+}
+
+/// raft-log refuses a vote that is lower than the last. Within a term, Raft judges that.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ByTerm(Vote);
+
+impl PartialEq for ByTerm {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.term == other.0.term
+    }
+}
+
+impl Eq for ByTerm {}
+
+impl PartialOrd for ByTerm {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        self.0.term.partial_cmp(&other.0.term)
+    }
+}
+
+/// Gives raft-log our encoding.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Borsh<T>(T);
+
+impl<T: BorshSerialize> Encode for Borsh<T> {
+    fn encode<W: io::Write>(&self, mut writer: W) -> io::Result<usize> {
+        let bytes = borsh::to_vec(&self.0)?;
+        writer.write_all(&bytes).map(|()| bytes.len())
+    }
+}
+
+impl<T: BorshDeserialize> Decode for Borsh<T> {
+    fn decode<R: io::Read>(mut reader: R) -> io::Result<Self> {
+        T::deserialize_reader(&mut reader).map(Self)
+    }
+}

@@ -1,0 +1,154 @@
+//! The log on real files: payloads in [`Bodies`], and their order in a raft-log index.
+//!
+//! One thread writes and syncs a group of payloads, then hands their locations to the index, whose
+//! own thread syncs them while the next group is written. So the index never names a payload that
+//! is not durable.
+
+mod index;
+mod repair;
+
+use std::io;
+use std::path::Path;
+use std::sync::mpsc;
+use std::thread::{self, JoinHandle};
+
+use anyhow::Context;
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+
+use self::index::{Completion, Index};
+use crate::config::BATCH_BYTES;
+use crate::log::{Disk, Entry, OnDurable, Recovered, Write};
+use crate::{Bodies, BodyWriter, Location, Position};
+
+/// The most payload that one sync covers, so that a backlog is acknowledged in steps.
+const GROUP_BYTES: u64 = 4 * BATCH_BYTES;
+
+type Queued = (Write, Completion);
+
+pub struct FileDisk {
+    bodies: Bodies,
+    /// Bounded by what feeds it: the leader's backlog limit, or a follower's 64 open appends.
+    writer: Mutex<Option<(mpsc::Sender<Queued>, JoinHandle<()>)>>,
+}
+
+impl FileDisk {
+    /// Opens the log, checks every payload in it, and repairs what a peer can replace. Blocks.
+    pub fn open(
+        folder: &Path,
+        replicas: u32,
+        bodies: Bodies,
+        checkpoint: Option<Position>,
+    ) -> anyhow::Result<(Self, Recovered)> {
+        let mut alarms = Vec::new();
+        let mut index = Index::open(folder, replicas, &mut alarms)
+            .with_context(|| format!("cannot open the log in {}", folder.display()))?;
+        repair::drop_damaged_bodies(&mut index, &bodies, checkpoint, &mut alarms)?;
+        let recovered = Recovered {
+            alarms,
+            ..index.recover()?
+        };
+
+        let (queue, queued) = mpsc::channel();
+        let body_writer = bodies.writer();
+        let thread = thread::Builder::new()
+            .name("log-writer".into())
+            .spawn(move || write_groups(&queued, body_writer, index))?;
+        Ok((
+            Self {
+                bodies,
+                writer: Mutex::new(Some((queue, thread))),
+            },
+            recovered,
+        ))
+    }
+}
+
+impl Disk for FileDisk {
+    fn submit(&self, write: Write, on_durable: OnDurable) {
+        // A completion that is dropped reports a failure.
+        let completion = Completion::new(on_durable);
+        let queue = self.writer.lock().as_ref().map(|(queue, _)| queue.clone());
+        drop(queue.map(|queue| queue.send((write, completion))));
+    }
+
+    fn read(&self, locations: Vec<Location>) -> BoxFuture<'static, io::Result<Vec<Bytes>>> {
+        let bodies = self.bodies.clone();
+        let read = move || {
+            locations
+                .into_iter()
+                .map(|location| bodies.read(location))
+                .collect()
+        };
+        async move { tokio::task::spawn_blocking(read).await? }.boxed()
+    }
+
+    fn close(&self) -> BoxFuture<'static, ()> {
+        let thread = self.writer.lock().take().map(|(_queue, thread)| thread);
+        tokio::task::spawn_blocking(move || thread.map(JoinHandle::join))
+            .map(drop)
+            .boxed()
+    }
+}
+
+/// Ends at the first failure: after a failed sync, a later one proves nothing.
+fn write_groups(queued: &mpsc::Receiver<Queued>, mut bodies: BodyWriter, mut index: Index) {
+    while let Ok(first) = queued.recv() {
+        let (mut writes, mut completions, mut bytes) = (Vec::new(), Vec::new(), 0);
+        for (write, completion) in [first].into_iter().chain(queued.try_iter()) {
+            bytes += payloads(&write)
+                .map(|payload| payload.len() as u64)
+                .sum::<u64>();
+            writes.push(write);
+            completions.push(completion);
+            if bytes >= GROUP_BYTES {
+                break;
+            }
+        }
+        if let Err(error) = write_group(&writes, &mut completions, &mut bodies, &mut index) {
+            completions
+                .into_iter()
+                .for_each(|completion| completion.fail(&error));
+            return;
+        }
+        if index.sync(completions).is_err() {
+            return;
+        }
+    }
+}
+
+fn write_group(
+    writes: &[Write],
+    completions: &mut [Completion],
+    bodies: &mut BodyWriter,
+    index: &mut Index,
+) -> io::Result<()> {
+    let all_payloads: Vec<_> = writes.iter().flat_map(payloads).collect();
+    let mut locations = bodies.write(&all_payloads)?.into_iter();
+    for (write, completion) in writes.iter().zip(completions) {
+        match write {
+            Write::Vote(vote) => index.save_vote(*vote)?,
+            Write::Truncate(from) => index.truncate(*from)?,
+            Write::Purge(position) => index.purge(*position)?,
+            Write::Append(entries) => {
+                for Entry { position, payload } in entries {
+                    let location = payload.as_ref().and_then(|_| locations.next());
+                    index.append(*position, location)?;
+                    completion.locations.push(location);
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+fn payloads(write: &Write) -> impl Iterator<Item = &Bytes> {
+    let entries = if let Write::Append(entries) = write {
+        &entries[..]
+    } else {
+        &[]
+    };
+    entries.iter().filter_map(|entry| entry.payload.as_ref())
+}

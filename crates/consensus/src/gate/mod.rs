@@ -1,0 +1,283 @@
+//! The rejoin gate. Raft assumes that a replica never forgets, but one restored from a backup has,
+//! and cannot tell. So every start counts as a possible rollback, and the replica gets its vote
+//! back only once it holds whatever it may have promised.
+//!
+//! [`Gate`] is the rule, with no I/O. [`shell`] carries out its actions.
+
+pub mod ballot;
+pub mod copy;
+pub mod shell;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::config::{CALL_TIMEOUT, LEADER_SILENCE};
+use crate::wire::{Report, Standing};
+use crate::{Phase, Position, ReplicaIndex};
+
+/// How often a round asks again.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A round that is not complete by then is given up, along with its ageing answers.
+const ROUND_PATIENCE: Duration = CALL_TIMEOUT.saturating_mul(2);
+/// Of five replicas, this many that are not silent can vouch for a leader in one round.
+const VOUCHING_PEERS: usize = 3;
+
+/// Numbers the rounds of one process, so that an answer counts only for the round that asked.
+pub type RoundId = u64;
+
+/// This replica's own log, as it stands.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Own {
+    pub term: u64,
+    /// Includes entries that are not flushed yet.
+    pub last: Option<Position>,
+    pub flushed: Option<Position>,
+    pub leader_heard_at: Option<Instant>,
+}
+
+/// Each must be finished before the next is begun.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    /// Send a poll, without waiting for the answer.
+    Poll { round: RoundId, peer: ReplicaIndex },
+    /// Stop Raft.
+    Silence,
+    /// Persist the term, never again vote at or below it, and start Raft without a vote.
+    Hold { term: u64 },
+    /// Copy the log that `source` reported, then call [`Gate::handle_copy_ended`].
+    Copy {
+        source: ReplicaIndex,
+        report: Report,
+    },
+    /// Let Raft vote and campaign.
+    Open,
+}
+
+struct Round {
+    id: RoundId,
+    started_at: Instant,
+    asked_at: Option<Instant>,
+    answers: BTreeMap<ReplicaIndex, Report>,
+    /// In round two, the answers of round one.
+    first: Option<BTreeMap<ReplicaIndex, Report>>,
+}
+
+/// What the last complete poll found.
+#[derive(Clone, Copy)]
+struct Bounds {
+    term: u64,
+    floor: Option<Position>,
+}
+
+pub struct Gate {
+    peers: Vec<ReplicaIndex>,
+    phase: Phase,
+    round: Option<Round>,
+    rounds_started: RoundId,
+    bounds: Option<Bounds>,
+    /// Each peer's latest answer, less those that a copy has been tried from.
+    sources: BTreeMap<ReplicaIndex, Report>,
+    copying_from: Option<ReplicaIndex>,
+    /// When a poll last found a leader, which has not yet had time to call.
+    leader_reported_at: Option<Instant>,
+    actions: VecDeque<Action>,
+}
+
+impl Gate {
+    pub fn new(peers: impl IntoIterator<Item = ReplicaIndex>) -> Self {
+        Self {
+            peers: peers.into_iter().collect(),
+            phase: Phase::Silent,
+            round: None,
+            rounds_started: 0,
+            bounds: None,
+            sources: BTreeMap::new(),
+            copying_from: None,
+            leader_reported_at: None,
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// The peers that have not answered, or whose log this replica needs.
+    pub fn waiting_for(&self) -> Vec<ReplicaIndex> {
+        let floor = self.bounds.and_then(|bounds| bounds.floor);
+        let awaited = |peer: &ReplicaIndex| match (&self.round, self.phase) {
+            (_, Phase::Open) => false,
+            (_, Phase::Copying) => self.copying_from == Some(*peer),
+            (Some(round), _) => !round.answers.contains_key(peer),
+            (None, _) => self
+                .sources
+                .get(peer)
+                .is_some_and(|report| report.last >= floor),
+        };
+        self.peers.iter().copied().filter(awaited).collect()
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// Call this often, and after every other `handle_`, once all actions are done.
+    pub fn handle_tick(&mut self, now: Instant, own: Own) {
+        if self
+            .round
+            .as_ref()
+            .is_some_and(|round| now >= round.started_at + ROUND_PATIENCE)
+        {
+            self.abandon_round();
+        }
+        match (self.phase, self.bounds) {
+            (Phase::Silent, None) if self.round.is_none() => self.start_round(now, None),
+            (Phase::Held, Some(bounds)) => self.advance_held(now, own, bounds.floor),
+            _ => {}
+        }
+        self.advance_round(now, own);
+    }
+
+    pub fn handle_report(&mut self, round: RoundId, peer: ReplicaIndex, report: Report) {
+        let Some(round) = self.round.as_mut().filter(|current| current.id == round) else {
+            return;
+        };
+        let first = round.first.as_ref().and_then(|first| first.get(&peer));
+        if first.is_some_and(|first| first.nonce != report.nonce) {
+            // It restarted between the rounds, and may have forgotten what it did between them.
+            return self.abandon_round();
+        }
+        round.answers.insert(peer, report);
+        self.sources.insert(peer, report);
+    }
+
+    /// Whether the copy finished or was aborted, the log shows how far it got.
+    pub fn handle_copy_ended(&mut self) {
+        self.copying_from = None;
+        self.hold_again();
+    }
+
+    fn advance_held(&mut self, now: Instant, own: Own, floor: Option<Position>) {
+        let leader_seen_at = own.leader_heard_at.max(self.leader_reported_at);
+        if own.flushed >= floor {
+            self.round = None;
+            self.phase = Phase::Open;
+            self.actions.push_back(Action::Open);
+        } else if leader_seen_at.is_some_and(|seen_at| now < seen_at + LEADER_SILENCE) {
+            self.round = None;
+        } else if self.round.is_none() && own.last < floor {
+            match self.take_source(own, floor) {
+                Some((source, report)) => {
+                    self.phase = Phase::Copying;
+                    self.copying_from = Some(source);
+                    self.actions
+                        .extend([Action::Silence, Action::Copy { source, report }]);
+                }
+                // Whoever set the floor may have lost it since.
+                None => self.start_round(now, None),
+            }
+        }
+    }
+
+    fn take_source(&mut self, own: Own, floor: Option<Position>) -> Option<(ReplicaIndex, Report)> {
+        // A log never holds an entry from a term above its owner's.
+        let usable = |last: Position| Some(last) >= floor && last.term <= own.term;
+        let sources = self
+            .sources
+            .iter()
+            .filter(|(_, report)| report.last.is_some_and(usable));
+        let source = *sources.max_by_key(|(_, report)| report.last)?.0;
+        self.sources.remove_entry(&source)
+    }
+
+    fn advance_round(&mut self, now: Instant, own: Own) {
+        let Some(mut round) = self.round.take() else {
+            return;
+        };
+        let complete = round.answers.len() == self.peers.len();
+        if complete && round.first.is_some() {
+            let floor = round
+                .answers
+                .values()
+                .filter_map(|report| report.last)
+                .max();
+            self.conclude(now, own, &round, floor);
+        } else if let Some(leader) = self.vouched_leader(&round) {
+            self.conclude(now, own, &round, leader.last);
+        } else if complete {
+            // A peer can answer and only then acknowledge an entry that our forgotten
+            // acknowledgement commits. A second round, begun after the first, sees that entry.
+            if self.phase != Phase::Silent {
+                self.phase = Phase::Silent;
+                self.actions.push_back(Action::Silence);
+            }
+            self.start_round(now, Some(round.answers));
+            self.advance_round(now, own);
+        } else {
+            if round
+                .asked_at
+                .is_none_or(|asked_at| now >= asked_at + POLL_INTERVAL)
+            {
+                round.asked_at = Some(now);
+                let poll = |peer: &ReplicaIndex| Action::Poll {
+                    round: round.id,
+                    peer: *peer,
+                };
+                self.actions.extend(self.peers.iter().map(poll));
+            }
+            self.round = Some(round);
+        }
+    }
+
+    /// The shortcut that keeps one dead replica of five from shutting restarted ones out. It is
+    /// safe only because elections among five recheck their voters: see [`ballot`].
+    fn vouched_leader(&self, round: &Round) -> Option<Report> {
+        let running = || {
+            round
+                .answers
+                .values()
+                .filter(|r| r.standing() != Standing::Silent)
+        };
+        if self.bounds.is_some() || running().count() < VOUCHING_PEERS {
+            return None;
+        }
+        let term = running().map(|report| report.term).max()?;
+        running()
+            .find(|report| report.standing() == Standing::Leader && report.term == term)
+            .copied()
+    }
+
+    fn conclude(&mut self, now: Instant, own: Own, round: &Round, floor: Option<Position>) {
+        let reports = || round.answers.values();
+        let term = reports().map(|report| report.term).fold(own.term, u64::max);
+        let led = reports().any(|r| r.standing() == Standing::Leader && r.term == term);
+        self.leader_reported_at = led.then_some(now);
+        self.bounds = Some(Bounds { term, floor });
+        self.hold_again();
+    }
+
+    /// An incomplete poll changes nothing.
+    fn abandon_round(&mut self) {
+        self.round = None;
+        if self.phase == Phase::Silent {
+            self.hold_again();
+        }
+    }
+
+    fn hold_again(&mut self) {
+        if let Some(Bounds { term, .. }) = self.bounds {
+            self.phase = Phase::Held;
+            self.actions.push_back(Action::Hold { term });
+        }
+    }
+
+    fn start_round(&mut self, now: Instant, first: Option<BTreeMap<ReplicaIndex, Report>>) {
+        self.rounds_started += 1;
+        let (id, answers) = (self.rounds_started, BTreeMap::new());
+        self.round = Some(Round {
+            id,
+            started_at: now,
+            asked_at: None,
+            answers,
+            first,
+        });
+    }
+}

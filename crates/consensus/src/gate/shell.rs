@@ -1,0 +1,69 @@
+//! Runs the [`Gate`] until it opens.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{Instant, sleep};
+
+use super::{Action, Gate, Own, copy};
+use crate::Phase;
+use crate::log::Vote;
+use crate::node::Node;
+
+/// How often the gate looks at the log and the clock.
+const TICK: Duration = Duration::from_millis(10);
+
+pub async fn rejoin(node: Arc<Node>) -> anyhow::Result<()> {
+    let mut gate = Gate::new(node.config.peers());
+    let mut polls = FuturesUnordered::new();
+    loop {
+        // The gate must see the log as its earlier actions left it.
+        let action = gate.poll_action().or_else(|| {
+            gate.handle_tick(Instant::now(), own(&node));
+            gate.poll_action()
+        });
+        node.member.lock().waiting_for = gate.waiting_for();
+        match action {
+            Some(Action::Poll { round, peer }) => {
+                let node = &node;
+                polls.push(async move { (round, peer, node.poll(peer).await) });
+            }
+            Some(Action::Silence) => node.stop_raft().await,
+            Some(Action::Hold { term }) => {
+                if term > node.log.state.get().vote.term {
+                    node.log.save_vote(Vote::for_nobody(term)).await?;
+                }
+                node.start_raft(term).await?;
+            }
+            Some(Action::Copy { source, report }) => {
+                node.member.lock().phase = Phase::Copying;
+                if let Err(error) = copy::copy_log(&node, source, report).await {
+                    tracing::info!(source, "stopped copying the log: {error:#}");
+                }
+                gate.handle_copy_ended();
+            }
+            Some(Action::Open) => return node.open(),
+            None => tokio::select! {
+                biased;
+                Some((round, peer, answer)) = polls.next() => {
+                    if let Ok(report) = answer {
+                        gate.handle_report(round, peer, report);
+                    }
+                }
+                () = sleep(TICK) => {}
+            },
+        }
+    }
+}
+
+fn own(node: &Node) -> Own {
+    let leader_heard_at = node.member.lock().leader_heard_at;
+    let log = node.log.state.get();
+    Own {
+        term: log.vote.term,
+        last: log.last(),
+        flushed: log.flushed(),
+        leader_heard_at,
+    }
+}

@@ -1,0 +1,193 @@
+//! Fetches a checkpoint's files into the staging folder.
+//!
+//! Nothing in that folder is trusted or needed: a crash at any step leaves only litter. Files that
+//! a broken transfer completed, or that this replica's own checkpoint has, are not sent again.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use tokio::sync::{Mutex, OwnedMutexGuard, mpsc};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::{Client, brief, send};
+use crate::transport::Staged;
+use crate::wire::{CheckpointRequest, FileDigest, checkpoint_part::Kind};
+use crate::{Position, files};
+
+const FOLDER: &str = "staging";
+/// Long enough for the sender to checksum a file of many gigabytes that it need not send.
+const PART_TIMEOUT: Duration = Duration::from_secs(120);
+/// Syncing as it goes keeps one huge flush from stalling the log on the same disk.
+const SYNC_BYTES: u64 = 16 << 20;
+
+pub fn clear_staging(log_folder: &Path) -> io::Result<()> {
+    let folder = log_folder.join(FOLDER);
+    match fs::remove_dir_all(&folder) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(files::naming(&folder, error)),
+        _ => Ok(()),
+    }
+}
+
+#[derive(Clone)]
+pub struct Staging(Arc<Mutex<PathBuf>>);
+
+impl Staging {
+    pub fn new(log_folder: &Path) -> Self {
+        Self(Arc::new(Mutex::new(log_folder.join(FOLDER))))
+    }
+
+    pub async fn fetch(self, mut client: Client, own: Vec<PathBuf>) -> anyhow::Result<Staged> {
+        // The lock travels with the blocking work, which outlives this future if that is dropped.
+        let folder = self.0.lock_owned().await;
+        let (held, folder) = spawn_blocking(move || (prepare(&folder, &own), folder)).await?;
+        let request = client.fetch_checkpoint(CheckpointRequest { held: held? });
+        let mut incoming = timeout(PART_TIMEOUT, request)
+            .await?
+            .map_err(brief)?
+            .into_inner();
+
+        let (parts, mut queued) = mpsc::channel(send::QUEUED_PARTS);
+        let writer = spawn_blocking(move || {
+            (
+                receive(&folder, std::iter::from_fn(|| queued.blocking_recv())),
+                folder,
+            )
+        });
+        while let Some(part) = timeout(PART_TIMEOUT, incoming.message())
+            .await?
+            .map_err(brief)?
+        {
+            if parts
+                .send(part.kind.context("an empty part")?)
+                .await
+                .is_err()
+            {
+                break;
+            }
+        }
+        drop(parts);
+        let (position, folder) = writer.await?;
+        Ok(Staged {
+            position: position?,
+            folder: folder.clone(),
+            _claim: Box::new(Claim(Some(folder))),
+        })
+    }
+}
+
+/// Removes what the machine leaves behind, and only then lets the next transfer in.
+struct Claim(Option<OwnedMutexGuard<PathBuf>>);
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        if let (Some(folder), Ok(runtime)) = (self.0.take(), tokio::runtime::Handle::try_current())
+        {
+            runtime.spawn_blocking(move || fs::remove_dir_all(&*folder));
+        }
+    }
+}
+
+/// Links `own` files in, and lists what the folder holds.
+fn prepare(folder: &Path, own: &[PathBuf]) -> anyhow::Result<Vec<FileDigest>> {
+    files::create_folder(folder)?;
+    for (path, name) in own
+        .iter()
+        .filter_map(|path| Some((path, path.file_name()?)))
+    {
+        // A file that cannot be linked is simply sent.
+        _ = fs::hard_link(path, folder.join(name));
+    }
+    let digest = |entry: io::Result<fs::DirEntry>| {
+        let (name, file) = send::open(&entry?.path())?;
+        send::digest(&name, &file, |_| Ok(()))
+    };
+    fs::read_dir(folder)?.map(digest).collect()
+}
+
+/// On success the folder holds exactly the checkpoint's files, synced.
+fn receive(folder: &Path, mut parts: impl Iterator<Item = Kind>) -> anyhow::Result<Position> {
+    let mut received = BTreeSet::new();
+    let position = loop {
+        let path = match parts.next().context("the transfer broke off")? {
+            Kind::Keep(digest) => path_in(folder, &digest.name)?,
+            Kind::Begin(name) => receive_file(folder, name, &mut parts)?,
+            Kind::Complete(position) => break position,
+            Kind::Data(_) | Kind::End(_) => bail!("a part belongs to no file"),
+        };
+        File::open(&path)
+            .and_then(|file| file.sync_all())
+            .map_err(|e| files::naming(&path, e))?;
+        received.insert(path);
+    };
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        if !received.contains(&path) {
+            fs::remove_file(path)?;
+        }
+    }
+    files::sync_folder(folder)?;
+    Ok(position)
+}
+
+fn receive_file(
+    folder: &Path,
+    name: String,
+    parts: &mut impl Iterator<Item = Kind>,
+) -> anyhow::Result<PathBuf> {
+    let path = path_in(folder, &name)?;
+    // It may be a link to a file of the live checkpoint, which must not be written through.
+    _ = fs::remove_file(&path);
+    let written = write_file(&path, name, parts);
+    if written.is_err() {
+        // After a failed sync, what can be read back says nothing about the disk.
+        _ = fs::remove_file(&path);
+    }
+    written.with_context(|| format!("cannot receive {}", path.display()))?;
+    Ok(path)
+}
+
+fn write_file(
+    path: &Path,
+    name: String,
+    parts: &mut impl Iterator<Item = Kind>,
+) -> anyhow::Result<()> {
+    let mut file = File::create_new(path)?;
+    let (mut length, mut synced, mut checksum) = (0, 0, crc32fast::Hasher::new());
+    loop {
+        match parts.next() {
+            Some(Kind::Data(data)) => {
+                file.write_all(&data)?;
+                checksum.update(&data);
+                length += data.len() as u64;
+                if length - synced >= SYNC_BYTES {
+                    file.sync_data()?;
+                    synced = length;
+                }
+            }
+            Some(Kind::End(sent)) => {
+                let received = FileDigest {
+                    name,
+                    length,
+                    crc32: checksum.finalize(),
+                };
+                ensure!(received == sent, "it fails its checksum");
+                return Ok(file.sync_all()?);
+            }
+            _ => bail!("the transfer broke off"),
+        }
+    }
+}
+
+fn path_in(folder: &Path, name: &str) -> anyhow::Result<PathBuf> {
+    ensure!(
+        Path::new(name).file_name() == Some(name.as_ref()),
+        "{name:?} is not a file name"
+    );
+    Ok(folder.join(name))
+}

@@ -1,0 +1,281 @@
+//! What one replica's tasks share.
+
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use futures::FutureExt;
+use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+use tokio_util::task::TaskTracker;
+
+use crate::config::{CALL_TIMEOUT, CUT_OFF_AFTER, LEADER_SILENCE};
+use crate::feeder::Feeder;
+use crate::gate::ballot::Ballot;
+use crate::halt::Halt;
+use crate::log::{Disk, Log, Recovered};
+use crate::proposal::Proposals;
+use crate::raft::{Instance, Raft};
+use crate::transport::{Staged, Transport};
+use crate::watched::Watched;
+use crate::wire::{Empty, Report, reply, request};
+use crate::{Checkpoint, Config, Machine, Phase, ReplicaIndex, Status, gate, upkeep};
+
+/// Everything outside the process: real, or simulated.
+pub struct Surroundings {
+    pub nonce: u64,
+    pub transport: Arc<dyn Transport>,
+    pub disk: Arc<dyn Disk>,
+    pub recovered: Recovered,
+}
+
+/// This replica's part in the cluster. Lock it before the log's state, never after.
+#[derive(Default)]
+pub struct Member {
+    pub phase: Phase,
+    /// Present while held or open.
+    instance: Option<Instance>,
+    /// It may have voted in any term up to this one, and forgotten.
+    pub fence: u64,
+    pub waiting_for: Vec<ReplicaIndex>,
+    pub leader_heard_at: Option<Instant>,
+    /// When it last heard from a majority as leader, or from a leader that had.
+    pub majority_heard_at: Option<Instant>,
+    /// The machine has passed a ReadIndex barrier since the start.
+    pub caught_up: bool,
+    /// The last term that it led and settled the machine for.
+    pub settled_term: Option<u64>,
+    pub handing_over: bool,
+}
+
+pub struct Node {
+    pub config: Config,
+    /// Tells this process from every other that ran as this replica.
+    pub nonce: u64,
+    pub log: Log,
+    pub feeder: Feeder,
+    pub transport: Arc<dyn Transport>,
+    pub member: Mutex<Member>,
+    pub ballot: Watched<Ballot>,
+    pub proposals: Proposals,
+    pub status: watch::Sender<Status>,
+    pub halt: Halt,
+    tasks: TaskTracker,
+}
+
+impl Node {
+    pub fn start(
+        config: Config,
+        surroundings: Surroundings,
+        checkpoint: Option<Checkpoint>,
+        machine: impl Machine,
+    ) -> anyhow::Result<Arc<Self>> {
+        let Surroundings {
+            nonce,
+            transport,
+            disk,
+            mut recovered,
+        } = surroundings;
+        let alarms = std::mem::take(&mut recovered.alarms);
+        alarms
+            .iter()
+            .for_each(|alarm| tracing::error!(alarm, "repaired a damaged log"));
+        let halt = Halt::default();
+        let log = Log::new(config.index, disk, recovered, checkpoint, halt.clone())?;
+        let (feeder, feed) = Feeder::new(log.clone(), machine);
+        let (proposals, queued) = Proposals::new();
+        let node = Arc::new(Self {
+            config,
+            nonce,
+            log,
+            feeder,
+            transport,
+            member: Mutex::default(),
+            ballot: Watched::default(),
+            proposals,
+            status: watch::Sender::new(Status {
+                alarms,
+                ..Status::default()
+            }),
+            halt,
+            tasks: TaskTracker::new(),
+        });
+        node.spawn(feed);
+        node.spawn(queued.submit(node.clone()));
+        node.spawn(gate::shell::rejoin(node.clone()));
+        node.spawn(upkeep::publish_status(node.clone()));
+        node.spawn(upkeep::catch_up(node.clone()));
+        node.spawn(upkeep::settle_when_elected(node.clone()));
+        node.spawn(upkeep::purge(node.clone()));
+        node.tasks.spawn(node.clone().wind_down());
+        node.tasks.close();
+        Ok(node)
+    }
+
+    /// Stops every task and releases the disk.
+    pub async fn stop(&self) {
+        self.halt.stop();
+        self.tasks.wait().await;
+        // The gate may have started one just as the replica halted.
+        self.stop_raft().await;
+        self.log.close().await;
+    }
+
+    /// Runs `task` until the replica halts. Its failure halts the replica.
+    fn spawn(&self, task: impl Future<Output = anyhow::Result<()>> + Send + 'static) {
+        let halt = self.halt.clone();
+        self.tasks.spawn(async move {
+            match halt
+                .unless_halted(AssertUnwindSafe(task).catch_unwind())
+                .await
+            {
+                Some(Ok(Err(error))) => halt.fail(error),
+                Some(Err(_)) => halt.fail("a task panicked"),
+                Some(Ok(Ok(()))) | None => {}
+            }
+        });
+    }
+
+    async fn wind_down(self: Arc<Self>) {
+        self.halt.halted().await;
+        self.refresh_status();
+        self.stop_raft().await;
+    }
+
+    /// Starts Raft, held.
+    pub async fn start_raft(self: &Arc<Self>, fence: u64) -> anyhow::Result<()> {
+        let instance = Instance::start(self).await.context("cannot start Raft")?;
+        let mut member = self.member.lock();
+        member.instance = Some(instance);
+        member.fence = member.fence.max(fence);
+        member.phase = Phase::Held;
+        Ok(())
+    }
+
+    pub async fn stop_raft(&self) {
+        let instance = {
+            let mut member = self.member.lock();
+            member.phase = Phase::Silent;
+            member.instance.take()
+        };
+        if let Some(instance) = instance {
+            instance.stop().await;
+        }
+    }
+
+    pub fn open(&self) -> anyhow::Result<()> {
+        let raft = self.raft()?;
+        let mut member = self.member.lock();
+        member.phase = Phase::Open;
+        raft.runtime_config().elect(!member.handing_over);
+        tracing::info!("the rejoin gate is open");
+        Ok(())
+    }
+
+    /// Raft, unless the replica is silent.
+    pub fn raft(&self) -> anyhow::Result<Raft> {
+        let member = self.member.lock();
+        let instance = member.instance.as_ref().filter(|_| !self.halt.is_halted());
+        instance
+            .map(|instance| instance.raft.clone())
+            .context("this replica is rejoining or stopped")
+    }
+
+    /// The term that this process has won, if it knows of no later one.
+    pub fn led_term(&self) -> Option<u64> {
+        let vote = self.log.state.get().vote;
+        (vote.leader() == Some(self.config.index)).then_some(vote.term)
+    }
+
+    pub fn has_majority(&self) -> bool {
+        within(self.member.lock().majority_heard_at, LEADER_SILENCE)
+    }
+
+    pub fn refresh_status(&self) {
+        if let Ok(raft) = self.raft() {
+            let (acked, running) = {
+                let metrics = raft.metrics();
+                let metrics = metrics.borrow_watched();
+                (metrics.last_quorum_acked, metrics.running_state.clone())
+            };
+            let mut member = self.member.lock();
+            let acked = acked.map(|at| Instant::now() - openraft::Instant::elapsed(&*at));
+            member.majority_heard_at = member.majority_heard_at.max(acked);
+            // Unless the gate has just stopped it.
+            if let (Err(fatal), Some(_)) = (running, &member.instance)
+                && !matches!(fatal, openraft::errors::Fatal::Stopped)
+            {
+                self.halt.fail(format_args!("Raft has failed: {fatal}"));
+            }
+        }
+
+        // Held to the end, so that two refreshes cannot publish out of order.
+        let member = self.member.lock();
+        let vote = self.log.state.get().vote;
+        let phase = if self.halt.is_halted() {
+            Phase::Silent
+        } else {
+            member.phase
+        };
+        let is_me = |leader| leader == self.config.index;
+        let heard_at = |leader| {
+            if is_me(leader) {
+                member.majority_heard_at
+            } else {
+                member.leader_heard_at
+            }
+        };
+        let leader = vote
+            .leader()
+            .filter(|leader| within(heard_at(*leader), LEADER_SILENCE));
+        let open = phase == Phase::Open;
+        let settled = member.settled_term == Some(vote.term) && !member.handing_over;
+        self.status.send_if_modified(|status| {
+            let fresh = Status {
+                phase,
+                waiting_for: member.waiting_for.clone(),
+                term: vote.term,
+                leader,
+                leading: open && settled && leader.is_some_and(is_me),
+                serving: open
+                    && member.caught_up
+                    && within(member.majority_heard_at, CUT_OFF_AFTER),
+                alarms: status.alarms.clone(),
+            };
+            std::mem::replace(status, fresh) != *status
+        });
+    }
+
+    pub async fn call(
+        &self,
+        peer: ReplicaIndex,
+        request: request::Kind,
+        deadline: Duration,
+    ) -> anyhow::Result<reply::Kind> {
+        timeout(deadline, self.transport.call(peer, request)).await?
+    }
+
+    pub async fn poll(&self, peer: ReplicaIndex) -> anyhow::Result<Report> {
+        match self
+            .call(peer, request::Kind::Poll(Empty {}), CALL_TIMEOUT)
+            .await?
+        {
+            reply::Kind::Poll(report) => Ok(report),
+            _ => bail!("replica {peer} answered another question"),
+        }
+    }
+
+    pub async fn fetch_checkpoint(&self, peer: ReplicaIndex) -> anyhow::Result<Staged> {
+        let own = self.log.state.get().checkpoint.clone();
+        let held = own.map(|checkpoint| checkpoint.files).unwrap_or_default();
+        let fetched = self.transport.fetch_checkpoint(peer, held).await;
+        fetched.inspect_err(|error| tracing::warn!(peer, "cannot fetch a checkpoint: {error:#}"))
+    }
+}
+
+fn within(at: Option<Instant>, span: Duration) -> bool {
+    at.is_some_and(|at| at.elapsed() < span)
+}

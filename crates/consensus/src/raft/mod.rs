@@ -1,0 +1,131 @@
+//! Everything that ties openraft to our log, transport and settings.
+
+pub mod convert;
+mod network;
+mod storage;
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::impls::{EmptyNode, OneshotResponder, leader_id_std};
+use openraft::{Config, SnapshotPolicy};
+use tokio::sync::mpsc;
+
+use self::network::Network;
+pub use self::storage::snapshot;
+use self::storage::{Commits, LogStore};
+use crate::ReplicaIndex;
+use crate::config::{ELECTION_TIMEOUT_MAX, ELECTION_TIMEOUT_MIN, HEARTBEAT, LEADER_SILENCE};
+use crate::node::Node;
+use crate::proposal::Reservation;
+
+#[cfg(not(test))]
+type Runtime = openraft::impls::TokioRuntime;
+#[cfg(test)]
+type Runtime = openraft::impls::TokioRuntime;
+
+openraft::declare_raft_types!(
+    pub Types:
+        D = Payload,
+        R = (),
+        NodeId = ReplicaIndex,
+        Node = EmptyNode,
+        LeaderId = leader_id_std::LeaderId<u64, ReplicaIndex>,
+        Responder<T> = OneshotResponder<Self, T>,
+        AsyncRuntime = Runtime,
+);
+
+pub type Raft = openraft::Raft<Types, Commits>;
+
+/// The pause before a peer that failed is tried again.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// Batches are bounded by bytes. This only keeps one of tiny entries reasonable.
+const MAX_BATCH_ENTRIES: u64 = 4096;
+
+pub enum Payload {
+    /// Counts towards the backlog until it reaches the log.
+    Proposed(
+        Bytes,
+        #[expect(dead_code, reason = "only held")] Reservation,
+    ),
+    Loaded(Bytes),
+    /// Left in the log, by a reader that needs only positions.
+    Omitted,
+}
+
+impl Payload {
+    fn into_bytes(self) -> Option<Bytes> {
+        match self {
+            Self::Proposed(bytes, _) | Self::Loaded(bytes) => Some(bytes),
+            Self::Omitted => None,
+        }
+    }
+}
+
+impl fmt::Debug for Payload {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("payload")
+    }
+}
+
+impl fmt::Display for Payload {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(self, f)
+    }
+}
+
+/// A running Raft.
+pub struct Instance {
+    pub raft: Raft,
+    /// Closes once Raft has dropped both of its stores.
+    stores_held: mpsc::Receiver<()>,
+}
+
+impl Instance {
+    /// Starts Raft with elections off.
+    pub async fn start(node: &Arc<Node>) -> anyhow::Result<Self> {
+        let (hold, stores_held) = mpsc::channel(1);
+        let log = LogStore::new(node.log.clone(), hold.clone());
+        let commits = Commits::new(
+            node.config.replicas,
+            node.log.clone(),
+            node.feeder.clone(),
+            hold,
+        );
+        let config = Arc::new(config().validate()?);
+        let network = Network(Arc::downgrade(node));
+        let raft = Raft::new(node.config.index, config, network, log, commits).await?;
+        Ok(Self { raft, stores_held })
+    }
+
+    /// Returns once Raft can no longer touch the log or the machine.
+    pub async fn stop(mut self) {
+        _ = self.raft.shutdown().await;
+        drop(self.raft);
+        self.stores_held.recv().await;
+    }
+}
+
+fn config() -> Config {
+    let millis = |duration: Duration| duration.as_millis() as u64;
+    Config {
+        cluster_name: "tally".into(),
+        heartbeat_interval: millis(HEARTBEAT),
+        election_timeout_min: millis(ELECTION_TIMEOUT_MIN),
+        election_timeout_max: millis(ELECTION_TIMEOUT_MAX),
+        enable_elect: false,
+        enable_pre_vote: Some(true),
+        enable_leader_restore: Some(false),
+        // Safe only behind the gate.
+        allow_log_reversion: Some(true),
+        // A leader that can send but not hear falls quiet, so that its followers can replace it.
+        quorum_loss_probe_interval: Some(millis(LEADER_SILENCE)),
+        max_payload_entries: MAX_BATCH_ENTRIES,
+        // The machine decides when to checkpoint, and `upkeep` purges by bytes.
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: u64::MAX,
+        ..Config::default()
+    }
+}

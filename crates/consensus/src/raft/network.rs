@@ -1,0 +1,283 @@
+//! openraft's network traits: what Raft sends passes the gate here, and gets its deadline.
+
+use std::future::ready;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use futures::future::{BoxFuture, join_all};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
+use openraft::RaftNetworkFactory;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::impls::EmptyNode;
+use openraft::network::{
+    Backoff, NetBackoff, NetSnapshot, NetStreamAppend, NetTransferLeader, NetVote, RPCOption,
+};
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::type_config::alias::VoteOf;
+use tokio::time::timeout;
+
+use super::storage::Snapshot;
+use super::{RETRY_INTERVAL, Types, convert};
+use crate::config::{BATCH_TIMEOUT, CALL_TIMEOUT};
+use crate::node::Node;
+use crate::transport::{Lane, Staged};
+use crate::wire::{self, reply, request};
+use crate::{Phase, ReplicaIndex};
+
+/// The receiver gives up on a transfer that stalls. This only bounds one that crawls.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
+
+type Sent<T> = Result<T, RPCError<Types>>;
+
+pub struct Network(pub Weak<Node>);
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Link;
+
+    async fn new_client(&mut self, peer: ReplicaIndex, _: &EmptyNode) -> Link {
+        Link {
+            node: self.0.clone(),
+            peer,
+            lane: Lane::Entries,
+        }
+    }
+
+    async fn new_heartbeat_client(&mut self, peer: ReplicaIndex, _: &EmptyNode) -> Link {
+        Link {
+            node: self.0.clone(),
+            peer,
+            lane: Lane::Control,
+        }
+    }
+}
+
+pub struct Link {
+    node: Weak<Node>,
+    peer: ReplicaIndex,
+    /// The lane for appends.
+    lane: Lane,
+}
+
+impl Link {
+    /// Only an open replica campaigns or leads, so only an open one has anything to send.
+    fn node(&self) -> anyhow::Result<Arc<Node>> {
+        let node = self.node.upgrade().context("this replica has stopped")?;
+        ensure!(
+            node.member.lock().phase == Phase::Open,
+            "this replica's gate is not open"
+        );
+        Ok(node)
+    }
+
+    async fn ask_vote(
+        &self,
+        asked: VoteRequest<Types>,
+        pre_vote: bool,
+    ) -> anyhow::Result<VoteResponse<Types>> {
+        let node = self.node()?;
+        let candidacy = convert::vote(asked.vote);
+        let request = request::Kind::Vote(wire::VoteRequest {
+            vote: Some(candidacy),
+            last: asked.last_log_id.map(convert::position),
+            pre_vote,
+            handed_over_by: asked.leadership_transfer_from.map(convert::vote),
+        });
+        let reply::Kind::Vote(reply) = node.call(self.peer, request, CALL_TIMEOUT).await? else {
+            bail!("the voter answered another question");
+        };
+        if reply.granted && !pre_vote && node.config.replicas > 3 {
+            self.recheck(&node, candidacy.term, reply.nonce).await?;
+        }
+        let vote = reply
+            .vote
+            .context("an empty reply")?
+            .disowned_by(node.config.index);
+        Ok(VoteResponse::new(
+            convert::raft_vote(vote),
+            reply.last.map(convert::log_id),
+            reply.granted,
+        ))
+    }
+
+    /// Holds this peer's grant until the ballot releases it.
+    async fn recheck(&self, node: &Node, term: u64, nonce: u64) -> anyhow::Result<()> {
+        let replicas = node.config.replicas;
+        let majority = node
+            .ballot
+            .update(|ballot| ballot.handle_grant(replicas, term, self.peer, nonce));
+        let ask_again = async {
+            let Some(asked) = majority else { return };
+            let poll = |voter| {
+                node.poll(voter)
+                    .map(move |report| Some((voter, report.ok()?.nonce)))
+            };
+            let answers = join_all(asked.keys().copied().map(poll)).await;
+            let answers = answers.into_iter().flatten().collect();
+            node.ballot
+                .update(|ballot| ballot.handle_recheck(replicas, term, &asked, &answers));
+        };
+        let released = node
+            .ballot
+            .wait_for(|ballot| ballot.poll_release(term, self.peer));
+        let released = tokio::select! {
+            biased;
+            released = timeout(2 * CALL_TIMEOUT, released) => released == Ok(true),
+            never = ask_again.then(|()| std::future::pending()) => never,
+        };
+        ensure!(released, "the vote was not confirmed");
+        Ok(())
+    }
+
+    async fn send_appends(
+        &self,
+        requests: impl Stream<Item = AppendEntriesRequest<Types>> + Send + 'static,
+    ) -> anyhow::Result<BoxStream<'static, anyhow::Result<AppendResult<Types>>>> {
+        let node = self.node()?;
+        let me = node.config.index;
+        let deadline = if self.lane == Lane::Control {
+            CALL_TIMEOUT
+        } else {
+            BATCH_TIMEOUT
+        };
+        let unanswered = Arc::new(AtomicU64::new(0));
+
+        let (sender, sent) = (node.clone(), unanswered.clone());
+        let requests = requests.scan((), move |(), request| {
+            sent.fetch_add(1, Relaxed);
+            let request = convert::append_to_wire(request, sender.has_majority());
+            ready(request.inspect_err(|error| sender.halt.fail(error)).ok())
+        });
+        let replies = node
+            .transport
+            .append(self.peer, self.lane, requests.boxed());
+        let replies = timeout(CALL_TIMEOUT, replies).await??;
+
+        // The stream may idle for ever, but each request must be answered in time.
+        let next = move |(mut replies, unanswered): (BoxStream<'static, _>, Arc<AtomicU64>)| async move {
+            loop {
+                let overdue = unanswered.load(Relaxed) > 0;
+                match timeout(deadline, replies.try_next()).await {
+                    Ok(reply) => {
+                        let Some(reply) = reply? else { return Ok(None) };
+                        unanswered.fetch_sub(1, Relaxed);
+                        let result = convert::append_reply_from_wire(reply, me)?;
+                        return Ok(Some((result, (replies, unanswered))));
+                    }
+                    Err(_) if overdue => return Err(anyhow!("no reply for {deadline:?}")),
+                    Err(_) => {}
+                }
+            }
+        };
+        Ok(stream::try_unfold((replies, unanswered), next).boxed())
+    }
+
+    async fn offer_checkpoint(
+        &self,
+        leader: VoteOf<Types>,
+    ) -> anyhow::Result<SnapshotResponse<Types>> {
+        let node = self.node()?;
+        let leader = convert::vote(leader);
+        let offer = request::Kind::OfferCheckpoint(leader);
+        let reply::Kind::OfferCheckpoint(vote) =
+            node.call(self.peer, offer, CHECKPOINT_TIMEOUT).await?
+        else {
+            bail!("the follower answered another question");
+        };
+        let vote = if vote == leader {
+            vote
+        } else {
+            vote.disowned_by(node.config.index)
+        };
+        Ok(SnapshotResponse::new(convert::raft_vote(vote)))
+    }
+
+    async fn hand_over(&self, asked: TransferLeaderRequest<Types>) -> anyhow::Result<()> {
+        let request = request::Kind::HandOver(wire::HandOver {
+            leader: Some(convert::vote(*asked.from_leader())),
+            successor: *asked.to_node_id(),
+            last: asked.last_log_id().copied().map(convert::position),
+        });
+        self.node()?
+            .call(self.peer, request, CALL_TIMEOUT)
+            .await
+            .map(drop)
+    }
+}
+
+fn unreachable<E: From<Unreachable<Types>>>(error: anyhow::Error) -> E {
+    Unreachable::from_string(format_args!("{error:#}")).into()
+}
+
+impl NetVote<Types> for Link {
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Sent<VoteResponse<Types>> {
+        self.ask_vote(request, false).await.map_err(unreachable)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Sent<VoteResponse<Types>> {
+        self.ask_vote(request, true).await.map_err(unreachable)
+    }
+}
+
+impl NetStreamAppend<Types> for Link {
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, Sent<BoxStream<'s, Sent<AppendResult<Types>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let replies = self
+            .send_appends(requests)
+            .map_ok(|replies| replies.map_err(unreachable).boxed());
+        replies.map_err(unreachable).boxed()
+    }
+}
+
+impl NetSnapshot<Types> for Link {
+    type SnapshotData = Option<Staged>;
+
+    async fn full_snapshot(
+        &mut self,
+        leader: VoteOf<Types>,
+        _: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            installed = self.offer_checkpoint(leader) => installed.map_err(unreachable),
+        }
+    }
+}
+
+impl NetTransferLeader<Types> for Link {
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Sent<TransferLeaderResponse<Types>> {
+        self.hand_over(request).await.map(Ok).map_err(unreachable)
+    }
+}
+
+impl NetBackoff<Types> for Link {
+    fn backoff(&self) -> Option<Backoff> {
+        Some(Backoff::new(std::iter::repeat(RETRY_INTERVAL)))
+    }
+}

@@ -1,0 +1,159 @@
+//! Answers peers. What reaches Raft passes the gate here.
+
+use std::collections::VecDeque;
+use std::future::ready;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use futures::{Stream, StreamExt};
+use openraft::ReadPolicy;
+use openraft::raft::{AppendError, TransferLeaderRequest, VoteRequest};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::gate::copy;
+use crate::log::Vote;
+use crate::node::Node;
+use crate::raft::{self, Raft, convert};
+use crate::transport::AppendReplies;
+use crate::wire::{self, Report, Standing, reply, request};
+use crate::{Phase, Position};
+
+pub async fn call(node: &Node, request: request::Kind) -> anyhow::Result<reply::Kind> {
+    use {reply::Kind as Reply, request::Kind as Request};
+    ensure!(!node.halt.is_halted(), "this replica has stopped");
+    Ok(match request {
+        Request::Poll(_) => Reply::Poll(report(node)),
+        Request::Copy(request) => Reply::Copy(copy::serve(node, request).await?),
+        Request::Vote(request) => Reply::Vote(vote(node, request).await?),
+        Request::HandOver(request) => Reply::HandOver(hand_over(node, request).await?),
+        Request::ReadIndex(_) => Reply::ReadIndex(read_index(node).await?),
+        Request::OfferCheckpoint(leader) => Reply::OfferCheckpoint(install(node, leader).await?),
+    })
+}
+
+/// Ends at the first rejection, or at a malformed request.
+pub fn append(
+    node: Arc<Node>,
+    requests: impl Stream<Item = wire::AppendRequest> + Send + 'static,
+) -> anyhow::Result<AppendReplies> {
+    // One flag for each request that Raft has taken and not answered.
+    let had_majority = Arc::new(Mutex::new(VecDeque::new()));
+    let has_majority = had_majority.clone();
+    let requests = requests.scan((), move |(), request| {
+        has_majority.lock().push_back(request.has_majority);
+        let request = convert::append_from_wire(request);
+        ready(
+            request
+                .inspect_err(|error| tracing::warn!("refused an append: {error}"))
+                .ok(),
+        )
+    });
+    let replies = node.raft()?.stream_append(requests).map(move |result| {
+        let result = result?;
+        let had_majority = had_majority.lock().pop_front() == Some(true);
+        if !matches!(result, Err(AppendError::HigherVote(_))) {
+            let now = Some(Instant::now());
+            let mut member = node.member.lock();
+            member.leader_heard_at = now;
+            member.majority_heard_at = member.majority_heard_at.max(now.filter(|_| had_majority));
+        }
+        Ok(convert::append_reply_to_wire(result))
+    });
+    Ok(replies.boxed())
+}
+
+pub async fn read_index(node: &Node) -> anyhow::Result<Position> {
+    let linearizer = open_raft(node)?
+        .get_read_linearizer(ReadPolicy::ReadIndex)
+        .await?;
+    Ok(convert::position(*linearizer.read_log_id().log_id()))
+}
+
+fn report(node: &Node) -> Report {
+    let member = node.member.lock();
+    let log = node.log.state.get();
+    let standing = match member.phase {
+        Phase::Silent | Phase::Copying => Standing::Silent,
+        Phase::Held => Standing::Held,
+        Phase::Open if log.vote.leader() == Some(node.config.index) => Standing::Leader,
+        Phase::Open => Standing::Open,
+    };
+    Report {
+        nonce: node.nonce,
+        term: log.vote.term,
+        last: log.last(),
+        standing: standing.into(),
+    }
+}
+
+fn open_raft(node: &Node) -> anyhow::Result<Raft> {
+    ensure!(
+        node.member.lock().phase == Phase::Open,
+        "this replica is rejoining"
+    );
+    node.raft()
+}
+
+async fn vote(node: &Node, request: wire::VoteRequest) -> anyhow::Result<wire::VoteReply> {
+    let raft = open_raft(node)?;
+    let candidacy = request
+        .vote
+        .filter(|vote| !vote.won)
+        .context("no candidate is named")?;
+    let nonce = node.nonce;
+    if candidacy.term <= node.member.lock().fence {
+        // Refused rather than dropped, so that the candidate learns the term.
+        let log = node.log.state.get();
+        return Ok(wire::VoteReply {
+            vote: Some(log.vote),
+            last: log.last(),
+            granted: false,
+            nonce,
+        });
+    }
+    let asked = VoteRequest {
+        vote: convert::raft_vote(candidacy),
+        last_log_id: request.last.map(convert::log_id),
+        leadership_transfer_from: request.handed_over_by.map(convert::raft_vote),
+    };
+    let answer = if request.pre_vote {
+        raft.pre_vote(asked).await?
+    } else {
+        raft.vote(asked).await?
+    };
+    Ok(wire::VoteReply {
+        vote: Some(convert::vote(answer.vote)),
+        last: answer.last_log_id.map(convert::position),
+        granted: answer.vote_granted,
+        nonce,
+    })
+}
+
+async fn hand_over(node: &Node, request: wire::HandOver) -> anyhow::Result<wire::Empty> {
+    let leader = convert::raft_vote(request.leader.context("no leader is named")?);
+    let asked =
+        TransferLeaderRequest::new(leader, request.successor, request.last.map(convert::log_id));
+    open_raft(node)?.handle_transfer_leader(asked).await??;
+    Ok(wire::Empty {})
+}
+
+/// The leader's checkpoint may be newer by now than the one it meant, which does no harm.
+async fn install(node: &Node, leader: Vote) -> anyhow::Result<Vote> {
+    let raft = node.raft()?;
+    let source = leader.leader().context("no leader is named")?;
+    let own = node.log.state.get().vote;
+    if own.term > leader.term {
+        return Ok(own);
+    }
+    let staged = node.fetch_checkpoint(source).await?;
+    ensure!(
+        staged.position.term <= leader.term,
+        "the leader was replaced meanwhile"
+    );
+    let snapshot = raft::snapshot(node.config.replicas, Some(staged.position), Some(staged));
+    let answer = raft
+        .install_full_snapshot(convert::raft_vote(leader), snapshot)
+        .await?;
+    Ok(convert::vote(answer.vote))
+}

@@ -1,0 +1,107 @@
+//! A replica's small background loops.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::{sleep, timeout};
+
+use crate::config::{CALL_TIMEOUT, HEARTBEAT};
+use crate::log::LogState;
+use crate::node::Node;
+use crate::raft::convert;
+use crate::wire::{Empty, reply, request};
+use crate::{Phase, Position, serve};
+
+const STATUS_INTERVAL: Duration = Duration::from_millis(20);
+const PURGE_INTERVAL: Duration = Duration::from_millis(250);
+
+pub async fn publish_status(node: Arc<Node>) -> anyhow::Result<()> {
+    loop {
+        node.refresh_status();
+        sleep(STATUS_INTERVAL).await;
+    }
+}
+
+/// Passes one ReadIndex barrier, after which the machine holds everything committed before the start.
+pub async fn catch_up(node: Arc<Node>) -> anyhow::Result<()> {
+    let barrier = loop {
+        match read_index(&node).await {
+            Ok(position) => break position,
+            Err(_) => sleep(HEARTBEAT).await,
+        }
+    };
+    node.feeder.settle(barrier).await?;
+    node.member.lock().caught_up = true;
+    node.refresh_status();
+    Ok(())
+}
+
+async fn read_index(node: &Node) -> anyhow::Result<Position> {
+    anyhow::ensure!(
+        node.member.lock().phase == Phase::Open,
+        "the gate is not open"
+    );
+    let leader = node
+        .log
+        .state
+        .get()
+        .vote
+        .leader()
+        .context("there is no leader")?;
+    if leader == node.config.index {
+        return timeout(CALL_TIMEOUT, serve::read_index(node)).await?;
+    }
+    match node
+        .call(leader, request::Kind::ReadIndex(Empty {}), CALL_TIMEOUT)
+        .await?
+    {
+        reply::Kind::ReadIndex(position) => Ok(position),
+        _ => bail!("the leader answered another question"),
+    }
+}
+
+/// A new leader's machine must know what earlier leaders committed before it proposes.
+pub async fn settle_when_elected(node: Arc<Node>) -> anyhow::Result<()> {
+    let mut settled_term = None;
+    loop {
+        let own_entry = |log: &LogState| {
+            let leads = log.vote.leader() == Some(node.config.index);
+            let is_new = |term| leads && term == log.vote.term && Some(term) > settled_term;
+            log.delivered.filter(|delivered| is_new(delivered.term))
+        };
+        let position = node.log.state.wait_for(own_entry).await;
+        node.feeder.settle(position).await?;
+        settled_term = Some(position.term);
+        node.member.lock().settled_term = settled_term;
+        node.refresh_status();
+    }
+}
+
+/// Tells Raft of each checkpoint, and then what it may purge.
+pub async fn purge(node: Arc<Node>) -> anyhow::Result<()> {
+    loop {
+        sleep(PURGE_INTERVAL).await;
+        let Ok(raft) = node.raft() else { continue };
+        let known = raft
+            .metrics()
+            .borrow_watched()
+            .snapshot
+            .map(convert::position);
+        let (checkpointed, purgeable) = {
+            let log = node.log.state.get();
+            (
+                log.checkpointed(),
+                log.purgeable(node.config.retained_bytes),
+            )
+        };
+        // These fail only when Raft has stopped, which is noticed elsewhere.
+        if let Some(index) = purgeable {
+            _ = raft.trigger().purge_log(index).await;
+        }
+        if known < checkpointed {
+            _ = raft.trigger().snapshot().await;
+        }
+    }
+}
