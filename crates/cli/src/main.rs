@@ -29,6 +29,8 @@ struct Cli {
 enum Command {
     /// Make a network: genesis, keys and a folder for each node.
     Init(init::Args),
+    /// Run a gateway, the server that wallets speak to.
+    Gateway(serve::Args),
     /// Run a dispatcher, which shares proving jobs among the provers.
     Dispatcher(serve::Args),
     /// Run a prover.
@@ -55,6 +57,7 @@ enum Command {
 async fn run(command: Command) -> Result<()> {
     match command {
         Command::Init(args) => init::run(args),
+        Command::Gateway(args) => serve::run(Role::Gateway, args, tally_gateway::run).await,
         Command::Dispatcher(args) => serve::run(Role::Dispatcher, args, tally_dispatch::run).await,
         Command::Prover { node, prover } => {
             let run =

@@ -24,6 +24,12 @@ pub enum ReceiptError {
 }
 
 impl Receipt {
+    /// A receipt's bytes, given those of its signed header, which a whole block's receipts share.
+    pub fn encode_with(signed_header: &[u8], index: u32, path: &[Hash]) -> Vec<u8> {
+        let (index, length) = (index.to_le_bytes(), (path.len() as u32).to_le_bytes());
+        [signed_header, &index, &length, bytemuck::cast_slice(path)].concat()
+    }
+
     pub fn height(&self) -> u64 {
         self.block.header.height
     }
