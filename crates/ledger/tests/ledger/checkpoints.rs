@@ -1,0 +1,279 @@
+//! Checkpoints through crashes, damage and transfer.
+
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use tally_ledger::{Checkpoint, Checkpoints, Ledger, StorageError};
+use tally_protocol::{Directive, Genesis, Rejection, StatementFields};
+use tempfile::{TempDir, tempdir};
+
+use crate::support::{Chain, account, notes, nullifier, prover};
+
+const ERA: u64 = 1000;
+
+/// A chain whose era 0 is on disk and whose era 2 is in memory, each with `ERA` spent notes.
+struct Saved {
+    chain: Chain,
+    checkpoints: Checkpoints,
+    dir: TempDir,
+}
+
+impl Saved {
+    fn new() -> Self {
+        let mut chain = Chain::new(2000, ERA);
+        for _ in 0..2 {
+            let outputs = notes(ERA as usize);
+            chain.commit(&[&StatementFields {
+                outputs,
+                ..chain.next(account(0))
+            }]);
+        }
+        let dir = tempdir().unwrap();
+        let mut saved = Self {
+            chain,
+            checkpoints: Checkpoints::open(dir.path()).unwrap(),
+            dir,
+        };
+        saved.spend(0, 0..ERA);
+        saved.spend(2, 0..ERA);
+        saved.save();
+        saved
+    }
+
+    fn spend(&mut self, era: u32, indexes: Range<u64>) {
+        let payer = indexes.start % 2000;
+        let spent: Vec<_> = indexes.map(|index| nullifier(era, index)).collect();
+        assert_eq!(
+            self.chain.commit(&[&self.chain.spend(payer, &spent)]),
+            [Ok(())]
+        );
+    }
+
+    fn save(&mut self) -> Checkpoint {
+        let checkpoint = self
+            .checkpoints
+            .write(self.chain.view(), b"position".to_vec())
+            .unwrap();
+        self.chain.ledger.adopt(&checkpoint).unwrap();
+        checkpoint
+    }
+
+    fn files(&self) -> Vec<PathBuf> {
+        self.checkpoints.latest().unwrap().files()
+    }
+
+    fn genesis(&self) -> Genesis {
+        self.chain.network.genesis.clone()
+    }
+
+    /// Restarts from `dir`, and reads every spent note of era 0.
+    fn restart(&self, dir: &Path) -> Result<Ledger, StorageError> {
+        let checkpoints = Checkpoints::open(dir)?;
+        let ledger = Ledger::from_checkpoint(self.genesis(), checkpoints.latest().unwrap())?;
+        for index in 0..ERA {
+            assert_eq!(ledger.view().spent_at(&nullifier(0, index))?, Some(3));
+        }
+        Ok(ledger)
+    }
+}
+
+fn copy(files: &[PathBuf]) -> TempDir {
+    let dir = tempdir().unwrap();
+    for file in files {
+        fs::copy(file, dir.path().join(file.file_name().unwrap())).unwrap();
+    }
+    dir
+}
+
+fn bytes<'a>(files: impl IntoIterator<Item = &'a PathBuf>) -> u64 {
+    files
+        .into_iter()
+        .map(|file| file.metadata().unwrap().len())
+        .sum()
+}
+
+fn flip_byte(file: &Path, at: usize) {
+    let mut bytes = fs::read(file).unwrap();
+    bytes[at] ^= 0x10;
+    fs::write(file, bytes).unwrap();
+}
+
+#[test]
+fn a_restart_keeps_the_position_the_revocations_and_the_reference_blocks() {
+    let mut saved = Saved::new();
+    let waiting = saved.chain.next(account(7));
+    saved
+        .chain
+        .seal(&[saved.chain.directive(Directive::Revoke(prover()))]);
+    saved.save();
+    assert_eq!(
+        Checkpoints::open(saved.dir.path())
+            .unwrap()
+            .latest()
+            .unwrap()
+            .position(),
+        b"position"
+    );
+
+    let mut restarted = saved.restart(saved.dir.path()).unwrap();
+    let other = tally_protocol::testing::key(50).public();
+    let statement = saved.chain.statement(&waiting);
+    let entries = [saved
+        .chain
+        .batch_by(other, &[(statement.clone(), prover()), (statement, other)])];
+    let applied = restarted.apply(&entries, 0).unwrap();
+    assert_eq!(applied.verdicts, [[Err(Rejection::RevokedProver), Ok(())]]);
+    assert_eq!(
+        applied.header,
+        saved.chain.ledger.apply(&entries, 0).unwrap().header
+    );
+}
+
+#[test]
+fn an_era_on_disk_refuses_a_second_spend_and_takes_a_first() {
+    let mut saved = Saved::new();
+    let (spent, fresh) = (nullifier(0, 5), nullifier(0, ERA));
+    let chain = &mut saved.chain;
+    let verdicts = chain.commit(&[&chain.spend(1, &[spent]), &chain.spend(2, &[fresh])]);
+    assert_eq!(verdicts, [Err(Rejection::NoteSpent), Ok(())]);
+    let view = chain.view();
+    let proof = view.nullifier_proof(&fresh).unwrap();
+    assert_eq!(
+        proof.check(view.genesis(), view.header(), &fresh),
+        Ok(Some(5))
+    );
+}
+
+#[test]
+fn a_checkpoint_writes_little_more_than_what_changed_and_its_files_stay_few() {
+    let mut saved = Saved::new();
+    let (whole, mut written) = (bytes(&saved.files()), 0);
+    for round in ERA..ERA + 40 {
+        let before = saved.files();
+        saved.spend(0, round..round + 1);
+        saved.spend(2, round..round + 1);
+        let files = saved.save().files();
+        written += bytes(files.iter().filter(|file| !before.contains(file)));
+        saved.checkpoints.prune().unwrap();
+        assert_eq!(fs::read_dir(saved.dir.path()).unwrap().count(), files.len());
+        assert!(files.len() <= 20, "{files:?}");
+    }
+    assert!(
+        written / 40 < whole / 20,
+        "{written} bytes in 40 checkpoints of {whole}"
+    );
+}
+
+#[test]
+fn a_crash_at_any_step_of_writing_leaves_the_old_checkpoint_or_the_new() {
+    let mut saved = Saved::new();
+    let old = saved.files();
+    saved.spend(0, ERA..ERA + 600);
+    saved.spend(2, ERA..ERA + 600);
+    let mut new = saved.save().files();
+    new.retain(|file| !old.contains(file));
+    for finished in 0..=new.len() {
+        let dir = copy(&[&old, &new[..finished]].concat());
+        fs::write(dir.path().join("accounts-6.unfinished"), "half a file").unwrap();
+        let mut checkpoints = Checkpoints::open(dir.path()).unwrap();
+        checkpoints.prune().unwrap();
+        let height = saved.restart(dir.path()).unwrap().view().height();
+        assert_eq!(height, if finished == new.len() { 6 } else { 4 });
+        checkpoints.write(saved.chain.view(), Vec::new()).unwrap();
+        assert_eq!(
+            saved.restart(dir.path()).unwrap().view().header(),
+            saved.chain.view().header()
+        );
+    }
+}
+
+#[test]
+fn a_damaged_or_shortened_file_is_never_served() {
+    let saved = Saved::new();
+    for file in saved.files() {
+        let size = bytes([&file]) as usize;
+        for damage in [
+            Some(0),
+            Some(13),
+            Some(16),
+            Some(size / 2),
+            Some(size - 1),
+            None,
+        ] {
+            let dir = copy(&saved.files());
+            let file = dir.path().join(file.file_name().unwrap());
+            match damage {
+                Some(at) => flip_byte(&file, at),
+                None => fs::write(&file, &fs::read(&file).unwrap()[..size - 1]).unwrap(),
+            }
+            let result = saved.restart(dir.path());
+            assert!(
+                matches!(result, Err(StorageError::Damaged { .. })),
+                "{file:?}: {result:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_block_that_meets_a_damaged_page_fails_and_changes_nothing() {
+    let mut saved = Saved::new();
+    let pages = saved
+        .files()
+        .into_iter()
+        .find(|file| file.extension().unwrap() == "pages")
+        .unwrap();
+    flip_byte(&pages, bytes([&pages]) as usize - 10);
+    let entries = [saved
+        .chain
+        .batch(&[&saved.chain.spend(1, &[nullifier(0, 5)])])];
+    assert!(saved.chain.ledger.apply(&entries, 0).is_err());
+    assert_eq!(saved.chain.view().height(), 4);
+}
+
+#[test]
+fn a_peer_catches_up_from_the_files_alone_and_refuses_damaged_ones() {
+    let saved = Saved::new();
+    let peer_dir = tempdir().unwrap();
+    let mut peer = Checkpoints::open(peer_dir.path()).unwrap();
+    let behind = Chain::new(2000, ERA);
+    peer.write(behind.view(), Vec::new()).unwrap();
+
+    let staging = copy(&saved.files());
+    flip_byte(
+        &staging.path().join(saved.files()[1].file_name().unwrap()),
+        100,
+    );
+    assert!(matches!(
+        peer.install(staging.path()),
+        Err(StorageError::Damaged { .. })
+    ));
+    assert_eq!(
+        Checkpoints::open(peer_dir.path())
+            .unwrap()
+            .latest()
+            .unwrap()
+            .height(),
+        0
+    );
+
+    peer.install(copy(&saved.files()).path()).unwrap();
+    peer.prune().unwrap();
+    assert_eq!(
+        saved.restart(peer_dir.path()).unwrap().view().header(),
+        saved.chain.view().header()
+    );
+    assert!(matches!(
+        peer.write(behind.view(), Vec::new()),
+        Err(StorageError::Superseded { .. })
+    ));
+}
+
+#[test]
+fn another_networks_checkpoint_is_refused() {
+    let saved = Saved::new();
+    let other = Chain::new(0, ERA + 1).network.genesis;
+    let result = Ledger::from_checkpoint(other, saved.checkpoints.latest().unwrap());
+    assert!(matches!(result, Err(StorageError::OtherNetwork { .. })));
+}

@@ -1,0 +1,5 @@
+mod checkpoints;
+mod model;
+mod properties;
+mod rules;
+mod support;

@@ -1,0 +1,247 @@
+//! Random chains, with checkpoints and restarts at random points, against the naive model.
+
+use std::collections::{BTreeSet, HashMap};
+
+use proptest::prelude::{ProptestConfig, any, proptest};
+use rand::prelude::*;
+use tally_ledger::{Checkpoint, Checkpoints, Ledger, Outlook, View};
+use tally_protocol::{
+    AccountId, Directive, Entry, Hash, NeverReason, Nullifier, PublicKey, Statement,
+    StatementFields, Supply, TxId,
+};
+
+use crate::model::Model;
+use crate::support::{Chain, account, funded, notes, scatter};
+
+struct Run {
+    rng: StdRng,
+    chain: Chain,
+    model: Model,
+    accounts: u64,
+    /// Keys share this many leading bytes, so that the trees have long one-sided stretches.
+    shared_bytes: usize,
+    sent: Vec<Statement>,
+    committed_at: HashMap<TxId, u64>,
+    doomed: BTreeSet<TxId>,
+}
+
+impl Run {
+    fn new(seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let accounts = *[2, 20, 300].choose(&mut rng).unwrap();
+        let chain = Chain::new(accounts / 2, *[7, 150, 2000].choose(&mut rng).unwrap());
+        Self {
+            model: Model::new(chain.network.genesis.clone(), &funded(accounts / 2)),
+            shared_bytes: *[0, 0, 1, 9, 30].choose(&mut rng).unwrap(),
+            rng,
+            chain,
+            accounts,
+            sent: Vec::new(),
+            committed_at: HashMap::new(),
+            doomed: BTreeSet::new(),
+        }
+    }
+
+    fn account(&mut self) -> AccountId {
+        match self.rng.random_range(0..10) {
+            0 => self.chain.network.genesis.issuer_account(),
+            1 => AccountId(self.crowded_key(self.accounts).0),
+            _ => account(self.rng.random_range(0..self.accounts)),
+        }
+    }
+
+    fn crowded_key(&mut self, choices: u64) -> Hash {
+        let mut key = scatter(self.rng.random_range(0..choices));
+        key.0[..self.shared_bytes].fill(0xa5);
+        key
+    }
+
+    fn nullifier(&mut self) -> Nullifier {
+        let eras = self.model.eras.len() as u32;
+        let era = match self.rng.random_range(0..100) {
+            0 => eras,
+            1..50 => 0,
+            _ => self.rng.random_range(0..eras),
+        };
+        let choices = if self.rng.random_bool(0.03) {
+            30
+        } else {
+            1 << 30
+        };
+        Nullifier {
+            era,
+            digest: self.crowded_key(choices),
+        }
+    }
+
+    fn statement(&mut self) -> Statement {
+        let recent = &self.sent[self.sent.len().saturating_sub(40)..];
+        let earlier = recent.choose(&mut self.rng).cloned();
+        let (payer, most) = (
+            self.account(),
+            *[2, 2, 2, 12].choose(&mut self.rng).unwrap(),
+        );
+        let spent: BTreeSet<_> = (0..self.rng.random_range(0..=most))
+            .map(|_| self.nullifier())
+            .collect();
+        let tip = self.chain.view().height();
+        let age = *[0, 0, 0, 0, 1, 3, 59, 60].choose(&mut self.rng).unwrap();
+        let reference = &self.model.headers[tip.saturating_sub(age) as usize];
+        let mut fields = StatementFields {
+            reference_height: reference.height,
+            reference_hash: reference.hash(),
+            expiry: reference.height + [1, 4, 60, 60, 60].choose(&mut self.rng).unwrap(),
+            new_commitment: scatter(self.rng.random_range(0..4)),
+            nullifiers: spent.into_iter().collect(),
+            outputs: notes(self.rng.random_range(0..3)),
+            ..self.chain.next(payer)
+        };
+        let amount = *[1, 25, u64::MAX / 2].choose(&mut self.rng).unwrap();
+        match (self.rng.random_range(0..24), earlier) {
+            (0..2, Some(earlier)) => return earlier,
+            (2..5, Some(earlier)) => {
+                (fields.account, fields.nonce) = (earlier.account(), earlier.nonce() + 1);
+                fields.old_commitment = earlier.new_commitment();
+            }
+            (5, _) => fields.old_commitment = scatter(self.rng.random_range(0..4)),
+            (6, _) => fields.nonce = self.rng.random_range(0..fields.nonce + 2),
+            (7, _) => fields.reference_hash = scatter(0),
+            (8..10, _) => fields.supply = Supply::Mint(amount),
+            (10, _) => fields.supply = Supply::Redeem(amount),
+            _ => {}
+        }
+        self.sent.push_mut(self.chain.statement(&fields)).clone()
+    }
+
+    fn entry(&mut self) -> Entry {
+        let signers: Vec<_> = (30..38).map(|seed| PublicKey([seed; 32])).collect();
+        let gateway = *signers.choose(&mut self.rng).unwrap();
+        if self.rng.random_bool(0.01) {
+            return self.chain.directive(Directive::Revoke(gateway));
+        }
+        let count = *[0, 1, 5, 5, 20, 150].choose(&mut self.rng).unwrap();
+        let proved = |_| (self.statement(), *signers.choose(&mut self.rng).unwrap());
+        let proved: Vec<_> = (0..count).map(proved).collect();
+        self.chain.batch_by(gateway, &proved)
+    }
+
+    fn block(&mut self) {
+        let entries: Vec<_> = (0..self.rng.random_range(0..3))
+            .map(|_| self.entry())
+            .collect();
+        let verdicts: Vec<_> = self
+            .chain
+            .seal(&entries)
+            .iter()
+            .map(Result::is_ok)
+            .collect();
+        assert_eq!(verdicts, self.model.apply(&entries));
+        assert_eq!(
+            self.chain.view().header(),
+            self.model.headers.last().unwrap()
+        );
+        let statements = entries.iter().flat_map(Entry::statements).zip(verdicts);
+        for (statement, _) in statements.filter(|(_, accepted)| *accepted) {
+            assert!(
+                !self.doomed.contains(&statement.id()),
+                "a 'never' was taken back"
+            );
+            let earlier = self
+                .committed_at
+                .insert(statement.id(), self.chain.view().height());
+            assert_eq!(earlier, None, "a transaction committed twice");
+        }
+    }
+
+    fn check_outlooks(&mut self) {
+        let recent = self.sent.iter().rev().take(40);
+        for statement in self.sent.sample(&mut self.rng, 20).chain(recent) {
+            let outlook = self.chain.view().outlook(statement).unwrap();
+            match (self.committed_at.get(&statement.id()), outlook) {
+                (Some(height), Outlook::NonceUsed { blocks }) => assert!(blocks.contains(height)),
+                (Some(_), outlook) => panic!("a committed transaction's outlook is {outlook:?}"),
+                (None, Outlook::Possible) => {
+                    assert!(!self.doomed.contains(&statement.id()));
+                    assert!(self.chain.view().height() < statement.expiry());
+                }
+                (None, Outlook::Never(NeverReason::NoteSpent(note))) => {
+                    assert!(self.model.eras[note.era as usize].contains_key(&note.digest.0));
+                    self.doomed.insert(statement.id());
+                }
+                (None, _) => _ = self.doomed.insert(statement.id()),
+            }
+        }
+    }
+
+    fn check_proofs(&mut self, view: &View, model: &Model) {
+        for _ in 0..10 {
+            let id = self.account();
+            let expected = model.accounts.get(&id.0).copied();
+            assert_eq!(view.account(&id), expected);
+            assert_eq!(
+                view.account_proof(&id).check(view.header(), &id),
+                Ok(expected)
+            );
+
+            let sent = self
+                .sent
+                .choose(&mut self.rng)
+                .and_then(|sent| sent.nullifiers().next());
+            let note = sent.unwrap_or_else(|| self.nullifier());
+            let era = model.eras.get(note.era as usize);
+            let expected = era.and_then(|era| era.get(&note.digest.0)).copied();
+            assert_eq!(view.spent_at(&note).unwrap(), expected);
+            let proof = view.nullifier_proof(&note).unwrap();
+            assert_eq!(
+                proof.check(view.genesis(), view.header(), &note),
+                Ok(expected)
+            );
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 24, max_shrink_iters: 0, ..ProptestConfig::default() })]
+
+    #[test]
+    fn verdicts_roots_proofs_and_outlooks_match_the_naive_model(seed in any::<u64>()) {
+        let mut run = Run::new(seed);
+        let dir = tempfile::tempdir().unwrap();
+        let resident_eras = run.rng.random_range(0..3);
+        let open = || Checkpoints::open(dir.path()).unwrap().with_resident_eras(resident_eras);
+        let mut checkpoints = open();
+        let mut frozen = (run.chain.view().clone(), run.model.clone());
+        let mut written: Vec<Checkpoint> = Vec::new();
+        for _ in 0..70 {
+            run.block();
+            run.check_outlooks();
+            run.check_proofs(&run.chain.view().clone(), &run.model.clone());
+            run.check_proofs(&frozen.0, &frozen.1);
+            // Blocks go on between freezing a view, saving it and adopting the result.
+            match run.rng.random_range(0..14) {
+                0..3 => frozen = (run.chain.view().clone(), run.model.clone()),
+                3..5 => written.push(checkpoints.write(&frozen.0, Vec::new()).unwrap()),
+                5..8 => {
+                    if let Some(checkpoint) = written.choose(&mut run.rng) {
+                        run.chain.ledger.adopt(checkpoint).unwrap();
+                    }
+                }
+                8 => {
+                    checkpoints.prune().unwrap();
+                    written.drain(..written.len().saturating_sub(1));
+                }
+                9 if run.rng.random_bool(0.4) => {
+                    frozen = (run.chain.view().clone(), run.model.clone());
+                    checkpoints.write(&frozen.0, Vec::new()).unwrap();
+                    written.clear();
+                    checkpoints = open();
+                    checkpoints.prune().unwrap();
+                    let genesis = run.chain.network.genesis.clone();
+                    run.chain.ledger =
+                        Ledger::from_checkpoint(genesis, checkpoints.latest().unwrap()).unwrap();
+                }
+                _ => {}
+            }
+        }
+    }
+}
