@@ -42,6 +42,8 @@ enum Command {
     },
     /// Show what every node of a network is doing.
     Status(status::Args),
+    /// Replay the chain from genesis, and recheck every proof, account, nullifier and root.
+    Audit(tally_audit::Args),
     /// Serve a network's read-only live page.
     Page(page::Args),
     /// Show a block, checked against its block proof.
@@ -65,6 +67,7 @@ async fn run(command: Command) -> Result<()> {
             serve::run(Role::Prover, node, run).await
         }
         Command::Status(args) => status::run(args).await,
+        Command::Audit(args) => tally_audit::run(args).await,
         Command::Page(args) => page::run(args).await,
         Command::Block(args) => look_up::block(args).await,
         Command::Account(args) => look_up::account(args).await,

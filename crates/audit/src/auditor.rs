@@ -1,0 +1,90 @@
+//! Takes a chain's blocks in order, from wherever they come.
+
+use anyhow::{Result, ensure};
+use rayon::prelude::*;
+use tally_proof::Verifier;
+use tally_protocol::{Block, FundedAccount, Genesis};
+
+use crate::books::Books;
+use crate::replay::Replay;
+use crate::{Report, Violation};
+
+pub struct Auditor {
+    genesis: Genesis,
+    verifier: Verifier,
+    books: Books,
+    /// `None` once a block has differed, as every later one then would.
+    replay: Option<Replay>,
+}
+
+impl Auditor {
+    /// Fails unless `funded` is the list that `genesis` names.
+    pub fn new(genesis: Genesis, funded: Vec<FundedAccount>) -> Result<Self> {
+        let books = Books::new(&genesis, &funded);
+        let replay = Some(Replay::new(genesis.clone(), funded)?);
+        Ok(Self {
+            verifier: Verifier::new(genesis.clone()),
+            genesis,
+            books,
+            replay,
+        })
+    }
+
+    pub fn report(&self) -> &Report {
+        &self.books.report
+    }
+
+    /// Checks the next block, starting from block 1. A violation goes into the report; an error
+    /// means that the audit cannot go on.
+    pub fn check(&mut self, block: &Block) -> Result<()> {
+        let (height, next) = (block.signed.header.height, self.report().height + 1);
+        ensure!(
+            height == next,
+            "block {height} came in place of block {next}"
+        );
+        let (difference, (bad_proofs, ())) = rayon::join(
+            || {
+                self.replay
+                    .as_mut()
+                    .map_or(Ok(None), |replay| replay.apply(block))
+            },
+            || {
+                rayon::join(
+                    || bad_proofs(&self.genesis, &self.verifier, block),
+                    || self.books.enter(block),
+                )
+            },
+        );
+        let report = &mut self.books.report;
+        for what in bad_proofs {
+            report.flag(Violation::BadProof, format_args!("{what}"));
+        }
+        if let Some(part) = difference? {
+            let what = format_args!("its {part} is not what the rules give");
+            report.flag(Violation::WrongBlock, what);
+            self.replay = None;
+        }
+        Ok(())
+    }
+}
+
+fn bad_proofs(genesis: &Genesis, verifier: &Verifier, block: &Block) -> Vec<String> {
+    let entries = block
+        .entries
+        .par_iter()
+        .enumerate()
+        .filter_map(|(index, judged)| {
+            let error = verifier.verify_entry(judged.entry.clone()).err()?;
+            Some(format!("entry {index}: {error}"))
+        });
+    let mut bad: Vec<String> = entries.collect();
+    bad.extend(
+        block
+            .signed
+            .clone()
+            .check(genesis)
+            .err()
+            .map(|error| error.to_string()),
+    );
+    bad
+}

@@ -1,0 +1,125 @@
+//! The promises, checked against what each block says it accepted. No tree is involved.
+
+use std::collections::VecDeque;
+
+use foldhash::{HashMap, HashSet};
+use tally_protocol::{
+    AccountId, Block, Directive, EMPTY_COMMITMENT, Entry, FundedAccount, Genesis, Hash,
+    LIFETIME_BLOCKS, PublicKey, Statement, Supply,
+};
+
+use crate::{Report, Violation};
+
+pub(crate) struct Books {
+    issuer: AccountId,
+    /// Each account's nonce and commitment.
+    accounts: HashMap<AccountId, (u64, Hash)>,
+    /// By era, half of each digest: two honest ones agree there with a chance of 2^-128.
+    spent: HashMap<u32, HashSet<[u8; 16]>>,
+    revoked: HashSet<PublicKey>,
+    /// The heights and hashes of the blocks that a transaction may refer to, newest first.
+    recent: VecDeque<(u64, Hash)>,
+    pub report: Report,
+}
+
+impl Books {
+    pub fn new(genesis: &Genesis, funded: &[FundedAccount]) -> Self {
+        let header = genesis.header();
+        let (accounts, supply) = (funded.len() as u64, header.supply);
+        Self {
+            issuer: genesis.issuer_account(),
+            accounts: funded
+                .iter()
+                .map(|row| (row.account, (0, row.commitment)))
+                .collect(),
+            spent: HashMap::default(),
+            revoked: HashSet::default(),
+            recent: [(0, header.hash())].into(),
+            report: Report {
+                accounts,
+                supply,
+                funded: supply,
+                ..Report::default()
+            },
+        }
+    }
+
+    pub fn enter(&mut self, block: &Block) {
+        let header = &block.signed.header;
+        self.report.height = header.height;
+        let mut supply = Some(self.report.supply);
+        for judged in &block.entries {
+            let batch = match &judged.entry {
+                Entry::Batch(batch) => batch,
+                Entry::Directive(signed) => {
+                    if let Directive::Revoke(key) = signed.directive {
+                        self.revoked.insert(key);
+                    }
+                    continue;
+                }
+                Entry::Seal { .. } => continue,
+            };
+            self.report.batches += 1;
+            for (index, statement) in batch.statements().iter().enumerate() {
+                if judged.is_accepted(index) {
+                    self.transaction(statement, [batch.gateway(), batch.prover_of(index)]);
+                    supply = supply.and_then(|supply| statement.supply().apply_to(supply));
+                } else {
+                    self.report.rejected += 1;
+                }
+            }
+        }
+        if supply != Some(header.supply) {
+            let what = format_args!("its supply of {} does not add up", header.supply);
+            self.report.flag(Violation::WrongSupply, what);
+        }
+        self.report.supply = header.supply;
+        self.report.accounts = self.accounts.len() as u64;
+        self.recent.truncate(LIFETIME_BLOCKS as usize - 1);
+        self.recent.push_front((header.height, header.hash()));
+    }
+
+    fn transaction(&mut self, statement: &Statement, keys: [&PublicKey; 2]) {
+        let (report, id) = (&mut self.report, statement.id());
+        report.transactions += 1;
+        report.notes_made += statement.outputs().len() as u64;
+        report.notes_spent += statement.nullifiers().len() as u64;
+
+        let reference = (statement.reference_height(), statement.reference_hash());
+        if report.height > statement.expiry() || !self.recent.contains(&reference) {
+            let what = format_args!("{id} has expired, or refers to a block of another chain");
+            report.flag(Violation::StaleCommitted, what);
+        }
+        if keys.iter().any(|key| self.revoked.contains(key)) {
+            report.flag(
+                Violation::RevokedCommitted,
+                format_args!("{id} rests on a revoked key"),
+            );
+        }
+        let new = (statement.nonce(), statement.new_commitment());
+        let (nonce, commitment) = self
+            .accounts
+            .insert(statement.account(), new)
+            .unwrap_or((0, EMPTY_COMMITMENT));
+        if nonce.checked_add(1) != Some(new.0) || commitment != statement.old_commitment() {
+            let what = format_args!("{id} does not follow the state of {}", statement.account());
+            report.flag(Violation::BrokenChain, what);
+        }
+        for nullifier in statement.nullifiers() {
+            let half = nullifier.digest.0.as_chunks().0[0];
+            if !self.spent.entry(nullifier.era).or_default().insert(half) {
+                let what = format_args!("{id} spends {nullifier} again");
+                report.flag(Violation::NoteSpentTwice, what);
+            }
+        }
+        match statement.supply() {
+            Supply::Unchanged => return,
+            Supply::Mint(amount) => report.minted += u128::from(amount),
+            Supply::Redeem(amount) => report.redeemed += u128::from(amount),
+        }
+        if statement.account() != self.issuer {
+            let what = format_args!("{id} mints or redeems, and is not the issuer's");
+            report.flag(Violation::WrongSupply, what);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! Streams a chain from the network through an auditor.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use tally_client::CheckedReader;
+use tally_protocol::{Block, FundedAccount, Header, Statement};
+use tokio::sync::mpsc;
+
+use crate::{Auditor, Report};
+
+/// Blocks being fetched at once. At the highest rate each is about 50 MB.
+const BLOCKS_AHEAD: usize = 8;
+
+/// Blocks 1 to `last` in order, each with its block proof and its body checked.
+pub fn read_chain(reader: Arc<CheckedReader>, last: u64) -> impl Stream<Item = Result<Block>> {
+    let fetch = move |height| {
+        let reader = reader.clone();
+        // A task of its own, since decoding a block hashes all of it.
+        let block = tokio::spawn(async move { reader.block(height).await });
+        async move {
+            block
+                .await?
+                .with_context(|| format!("could not read block {height}"))
+        }
+    };
+    stream::iter(1..=last).map(fetch).buffered(BLOCKS_AHEAD)
+}
+
+/// Audits blocks 0 to `last`, and shows `visit` each committed transaction in order.
+/// Violations are in the report. An error means that the audit could not be completed.
+pub async fn audit(
+    reader: Arc<CheckedReader>,
+    funded: Vec<FundedAccount>,
+    last: u64,
+    mut visit: impl FnMut(&Header, &Statement),
+) -> Result<Report> {
+    let genesis = reader.headers().genesis().clone();
+    let (sender, mut receiver) = mpsc::channel(1);
+    let checking = tokio::task::spawn_blocking(move || {
+        let mut auditor = Auditor::new(genesis, funded)?;
+        while let Some(block) = receiver.blocking_recv() {
+            auditor.check(&block)?;
+        }
+        Ok(auditor.report().clone())
+    });
+    let mut blocks = std::pin::pin!(read_chain(reader, last));
+    while let Some(block) = blocks.try_next().await? {
+        block
+            .transactions()
+            .for_each(|statement| visit(&block.signed.header, statement));
+        if sender.send(block).await.is_err() {
+            break;
+        }
+    }
+    drop(sender);
+    checking.await?
+}

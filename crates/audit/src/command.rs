@@ -1,0 +1,78 @@
+//! `tally audit`.
+
+use std::io::{IsTerminal, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use tally_client::{CheckedReader, Client};
+use tally_node::{ClientFile, funded};
+use tally_protocol::{FundedAccount, Genesis};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The network's folder, or its client.json.
+    #[arg(long, visible_alias = "network")]
+    pub dir: PathBuf,
+    /// The list of accounts that genesis funds, if it is not in that folder.
+    #[arg(long)]
+    pub funded: Option<PathBuf>,
+    #[arg(long)]
+    pub json: bool,
+}
+
+/// Audits up to the present tip, and fails if it finds a violation.
+pub async fn run(args: Args) -> Result<()> {
+    let network = ClientFile::read(&args.dir)?;
+    let funded = read_funded(&args, &network.genesis)?;
+    let client = Client::to_gateways(&network.authority_pem, &network.gateways)?;
+    let reader = Arc::new(CheckedReader::new(client, network.genesis));
+    let tip = reader
+        .tip()
+        .await
+        .context("could not read the chain's tip")?
+        .height;
+
+    let (on_terminal, mut shown) = (std::io::stderr().is_terminal(), None);
+    let report = crate::audit(reader, funded, tip, |header, _| {
+        let percent = header.height * 100 / tip;
+        if on_terminal && shown.replace(percent) != Some(percent) {
+            eprint!("{percent}%\r");
+        }
+    })
+    .await?;
+    let text = if args.json {
+        serde_json::to_string(&report)?
+    } else {
+        report.to_string()
+    };
+    writeln!(std::io::stdout(), "{text}")?;
+    ensure!(report.is_clean(), "the chain breaks its rules");
+    Ok(())
+}
+
+fn read_funded(args: &Args, genesis: &Genesis) -> Result<Vec<FundedAccount>> {
+    if genesis.funding().accounts == 0 {
+        return Ok(Vec::new());
+    }
+    let dir = if args.dir.is_dir() {
+        &args.dir
+    } else {
+        args.dir.parent().unwrap_or(Path::new("."))
+    };
+    let usual = [
+        dir.join(funded::FILE_NAME),
+        dir.join("operator").join(funded::FILE_NAME),
+    ];
+    let path = args
+        .funded
+        .clone()
+        .or_else(|| usual.into_iter().find(|path| path.exists()));
+    let path = path.with_context(|| {
+        format!(
+            "genesis funds accounts: name the operator's {} with --funded",
+            funded::FILE_NAME
+        )
+    })?;
+    funded::read(&path, genesis)
+}

@@ -1,0 +1,89 @@
+//! The replicas' state machine, run again over the same entries.
+
+use anyhow::{Context, Result};
+use tally_ledger::{Checkpoints, DEFAULT_RESIDENT_ERAS, Ledger, Verdict};
+use tally_protocol::{Block, Entry, FundedAccount, Genesis, Header};
+use tempfile::TempDir;
+
+/// Old eras go to a scratch folder after this many notes, so that a long chain fits in memory.
+const NOTES_BETWEEN_SPILLS: u64 = 1 << 24;
+
+pub(crate) struct Replay {
+    ledger: Ledger,
+    scratch: Option<(Checkpoints, TempDir)>,
+    spilled_at: u64,
+}
+
+impl Replay {
+    pub fn new(genesis: Genesis, funded: Vec<FundedAccount>) -> Result<Self> {
+        let spilled_at = NOTES_BETWEEN_SPILLS * DEFAULT_RESIDENT_ERAS as u64;
+        Ok(Self {
+            ledger: Ledger::from_genesis(genesis, funded)?,
+            scratch: None,
+            spilled_at,
+        })
+    }
+
+    /// Returns the part of the block that is not what the rules give, if there is one.
+    pub fn apply(&mut self, block: &Block) -> Result<Option<&'static str>> {
+        let header = &block.signed.header;
+        let entries: Vec<Entry> = block
+            .entries
+            .iter()
+            .map(|judged| judged.entry.clone())
+            .collect();
+        let applied = self.ledger.apply(&entries, header.time_ms)?;
+        let same_verdicts =
+            block
+                .entries
+                .iter()
+                .zip(&applied.verdicts)
+                .all(|(judged, verdicts)| {
+                    let accepted = (0..verdicts.len()).map(|index| judged.is_accepted(index));
+                    verdicts.iter().map(Verdict::is_ok).eq(accepted)
+                });
+        if !same_verdicts {
+            return Ok(Some("choice of transactions"));
+        }
+        if header.next_position() >= self.spilled_at + NOTES_BETWEEN_SPILLS {
+            self.spill()
+                .context("could not move old eras to a scratch folder")?;
+        }
+        Ok(difference(&applied.header, header))
+    }
+
+    fn spill(&mut self) -> Result<()> {
+        let (checkpoints, _) = match &mut self.scratch {
+            Some(scratch) => scratch,
+            None => {
+                let dir = TempDir::with_prefix("tally-audit-")?;
+                self.scratch.insert((Checkpoints::open(dir.path())?, dir))
+            }
+        };
+        let checkpoint = checkpoints.write(self.ledger.view(), Vec::new())?;
+        self.ledger.adopt(&checkpoint)?;
+        self.spilled_at = checkpoint.header().next_position();
+        Ok(checkpoints.prune()?)
+    }
+}
+
+fn difference(ours: &Header, theirs: &Header) -> Option<&'static str> {
+    let parts = [
+        ("parent", ours.parent == theirs.parent),
+        ("account root", ours.account_root == theirs.account_root),
+        (
+            "nullifier root",
+            ours.nullifier_root == theirs.nullifier_root,
+        ),
+        ("note root", ours.note_root == theirs.note_root),
+        (
+            "transaction root",
+            ours.transaction_root == theirs.transaction_root,
+        ),
+        ("chain root", ours.chain_root == theirs.chain_root),
+        ("header", ours == theirs),
+    ];
+    parts
+        .into_iter()
+        .find_map(|(part, same)| (!same).then_some(part))
+}

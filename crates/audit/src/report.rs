@@ -1,0 +1,128 @@
+//! What an audit found.
+
+use std::fmt;
+
+use serde::Serialize;
+
+/// Violations past this many are counted but not described.
+const MAX_FINDINGS: usize = 20;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Report {
+    /// The last block that was audited.
+    pub height: u64,
+    pub batches: u64,
+    pub transactions: u64,
+    /// Copies of transactions that were ordered but not accepted.
+    pub rejected: u64,
+    pub accounts: u64,
+    pub notes_made: u64,
+    pub notes_spent: u64,
+    pub funded: u64,
+    pub minted: u128,
+    pub redeemed: u128,
+    /// What the last header says is in circulation.
+    pub supply: u64,
+    pub violations: Violations,
+    /// The first few violations, in words.
+    pub findings: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Violation {
+    NoteSpentTwice,
+    BrokenChain,
+    StaleCommitted,
+    RevokedCommitted,
+    WrongSupply,
+    BadProof,
+    WrongBlock,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Violations {
+    pub notes_spent_twice: u64,
+    /// Transactions that did not build on their account's current state.
+    pub broken_chains: u64,
+    /// Transactions that had expired, or whose reference block is not in the chain.
+    pub stale_committed: u64,
+    /// Transactions proved or folded by a key that was revoked by then.
+    pub revoked_committed: u64,
+    pub wrong_supplies: u64,
+    /// Block proofs, batch proofs and directives that do not hold.
+    pub bad_proofs: u64,
+    /// Blocks whose header or verdicts are not what the rules give. The replay ends at the first.
+    pub wrong_blocks: u64,
+}
+
+impl Violations {
+    pub fn total(&self) -> u64 {
+        self.notes_spent_twice
+            + self.broken_chains
+            + self.stale_committed
+            + self.revoked_committed
+            + self.wrong_supplies
+            + self.bad_proofs
+            + self.wrong_blocks
+    }
+}
+
+impl Report {
+    pub fn is_clean(&self) -> bool {
+        self.violations.total() == 0
+    }
+
+    /// Records a violation in the block at `self.height`.
+    pub(crate) fn flag(&mut self, violation: Violation, what: fmt::Arguments) {
+        let counts = &mut self.violations;
+        *match violation {
+            Violation::NoteSpentTwice => &mut counts.notes_spent_twice,
+            Violation::BrokenChain => &mut counts.broken_chains,
+            Violation::StaleCommitted => &mut counts.stale_committed,
+            Violation::RevokedCommitted => &mut counts.revoked_committed,
+            Violation::WrongSupply => &mut counts.wrong_supplies,
+            Violation::BadProof => &mut counts.bad_proofs,
+            Violation::WrongBlock => &mut counts.wrong_blocks,
+        } += 1;
+        if self.findings.len() < MAX_FINDINGS {
+            self.findings.push(format!("block {}: {what}", self.height));
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            height,
+            batches,
+            transactions,
+            rejected,
+            accounts,
+            ..
+        } = self;
+        let Self {
+            notes_made,
+            notes_spent,
+            funded,
+            minted,
+            redeemed,
+            supply,
+            ..
+        } = self;
+        writeln!(f, "blocks        0 to {height}, with {batches} batches")?;
+        writeln!(
+            f,
+            "transactions  {transactions} committed, {rejected} rejected"
+        )?;
+        writeln!(f, "accounts      {accounts}")?;
+        writeln!(f, "notes         {notes_made} made, {notes_spent} spent")?;
+        writeln!(
+            f,
+            "supply        {supply} ({funded} funded, {minted} minted, {redeemed} redeemed)"
+        )?;
+        write!(f, "violations    {}", self.violations.total())?;
+        self.findings
+            .iter()
+            .try_for_each(|finding| write!(f, "\n  {finding}"))
+    }
+}
