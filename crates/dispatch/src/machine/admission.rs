@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use smallvec::smallvec;
 
+use super::attempts::Strikes;
 use super::queue::Rank;
 use super::{
     Applicant, Cause, Class, Dispatcher, Entry, Job, Output, Refusal, Request, Ticket, Time,
@@ -42,7 +43,9 @@ impl<J: Job> Dispatcher<J> {
         if self.jobs.contains_key(&id) {
             return self.add_copy(Waiter { job, caller });
         }
-        if let Some(until) = self.poisoned.get(&applicant) {
+        if let Some(&Strikes { count, until }) = self.strikes.get(&applicant)
+            && count >= self.config.max_attempts
+        {
             return self.refuse(
                 caller,
                 Refusal::plain(Cause::GivenUp, until.saturating_sub(now)),
@@ -153,7 +156,10 @@ impl<J: Job> Dispatcher<J> {
             first_started: None,
             waiters: smallvec![waiter],
             waiting: Waiting::InQueue,
-            attempts: 0,
+            attempts: self
+                .strikes
+                .remove(&applicant)
+                .map_or(0, |strikes| strikes.count),
             unanswered: 0,
         };
         self.jobs.insert(id, entry);
@@ -188,6 +194,11 @@ impl<J: Job> Dispatcher<J> {
             place: entry.rank.place,
             come_back: now,
         };
+        self.remember_strikes(
+            now,
+            entry.applicant,
+            entry.attempts.saturating_sub(entry.unanswered),
+        );
         let refusal = self.send_to_line(now, ticket, cause);
         for waiter in entry.waiters {
             self.refuse(waiter.caller, refusal);

@@ -13,6 +13,8 @@ pub struct Config {
     pub max_overdue: Duration,
     /// A job is given up when this many provers have died or hung on it.
     pub max_attempts: u8,
+    /// The longest that the shell takes to notice a dead prover: its keep-alive's time-out.
+    pub dead_prover_notice: Duration,
     /// How long an account's transaction is refused after its witness was given up.
     pub poison_memory: Duration,
     /// How long a proof is kept for late copies of its job. It outlasts a change of leader.
@@ -50,6 +52,7 @@ impl Default for Config {
             lease_multiple: 3,
             max_overdue: Duration::from_secs(15),
             max_attempts: 3,
+            dead_prover_notice: Duration::from_millis(3500),
             poison_memory: Duration::from_secs(30),
             proof_memory: Duration::from_secs(5),
             queue_window: Duration::from_secs(8),

@@ -4,6 +4,7 @@
 //! [`Dispatcher::poll_output`] after either.
 
 mod admission;
+mod attempts;
 mod census;
 mod config;
 mod line;
@@ -18,6 +19,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use smallvec::SmallVec;
 
+use self::attempts::Strikes;
 pub use self::config::Config;
 use self::line::Line;
 use self::provers::{Lease, Provers};
@@ -44,6 +46,7 @@ struct Waiter<J: Job> {
 enum Waiting {
     InQueue,
     ForRetry,
+    ForLiveProver,
     ForProver,
 }
 
@@ -72,12 +75,14 @@ pub struct Dispatcher<J: Job> {
     queue: Queue<J::Id>,
     /// Jobs whose attempt was lost or is slow. They go before the queue.
     retries: VecDeque<J::Id>,
+    /// Jobs with one attempt left, and when the one before failed.
+    suspects: VecDeque<(Time, J::Id)>,
     line: Line,
     provers: Provers<J>,
     /// Recent proofs, and when to forget each.
     proofs: HashMap<J::Id, J::Proof>,
     proof_expiries: VecDeque<(Time, J::Id)>,
-    poisoned: HashMap<Applicant, Time>,
+    strikes: HashMap<Applicant, Strikes>,
     proof_time: Duration,
     /// New payments a second, smoothed over a few sweeps.
     payment_rate: f64,
@@ -98,11 +103,12 @@ impl<J: Job> Dispatcher<J> {
             arrivals: 0,
             queue: Queue::new(),
             retries: VecDeque::new(),
+            suspects: VecDeque::new(),
             line: Line::default(),
             provers: Provers::new(),
             proofs: HashMap::default(),
             proof_expiries: VecDeque::new(),
-            poisoned: HashMap::default(),
+            strikes: HashMap::default(),
             payment_rate: 0.0,
             last_sweep: Time::ZERO,
             payments_at_last_sweep: 0,
@@ -182,10 +188,11 @@ impl<J: Job> Dispatcher<J> {
         if let Some(entry) = self
             .jobs
             .get_mut(&id)
-            .filter(|e| e.waiting == Waiting::ForRetry)
+            .filter(|e| e.waiting != Waiting::InQueue)
         {
             entry.waiting = Waiting::ForProver;
         }
+        self.try_suspect(now, prover, started);
         self.after_answer(now, prover);
         Some(job)
     }
@@ -270,11 +277,12 @@ impl<J: Job> Dispatcher<J> {
 
     pub fn handle_tick(&mut self, now: Time) {
         while let Some(id) = self.provers.pop_overdue(now, self.lease_time()) {
-            self.retry(id);
+            self.retry(now, id);
         }
         while let Some(prover) = self.provers.pop_hung(now, self.config.max_overdue) {
             self.dismiss(now, prover, Dismissal::Hung);
         }
+        self.release_suspects(now);
         self.fill_slots(now);
         while let Some((_, id)) = self.proof_expiries.pop_front_if(|(until, _)| *until <= now) {
             self.proofs.remove(&id);
@@ -295,117 +303,7 @@ impl<J: Job> Dispatcher<J> {
             self.evict(now, id, Cause::Busy);
         }
         self.line.forget_absent(now, self.config.holder_grace);
-        self.poisoned.retain(|_, until| *until > now);
-    }
-
-    fn lease_time(&self) -> Duration {
-        self.proof_time.max(self.config.proof_time) * self.config.lease_multiple
-    }
-
-    fn after_answer(&mut self, now: Time, prover: ProverId) {
-        if self.provers.is_drained(prover) {
-            self.dismiss(now, prover, Dismissal::Drained);
-        }
-        self.fill_slots(now);
-    }
-
-    fn dismiss(&mut self, now: Time, prover: ProverId, why: Dismissal) {
-        let Some(leases) = self.provers.remove(prover) else {
-            return;
-        };
-        self.outputs.push_back(Output::Dismiss { prover, why });
-        for lease in leases {
-            self.attempt_failed(now, lease.job.id());
-        }
-    }
-
-    /// Restores the invariant. With no prover left, it sends the waiting jobs elsewhere instead.
-    fn fill_slots(&mut self, now: Time) {
-        while let Some(prover) = self.provers.next_free() {
-            let Some(id) = self.next_job() else { return };
-            if now <= self.jobs[&id].start_by {
-                self.start(now, prover, id);
-            } else if self.jobs[&id].unanswered > 0 {
-                self.jobs
-                    .entry(id)
-                    .and_modify(|entry| entry.waiting = Waiting::ForProver);
-            } else {
-                self.evict(now, id, Cause::Busy);
-            }
-        }
-        while self.provers.totals().staying == 0
-            && let Some(id) = self.next_job()
-        {
-            self.evict(now, id, Cause::NoProvers);
-        }
-    }
-
-    fn next_job(&mut self) -> Option<J::Id> {
-        while let Some(id) = self.retries.pop_front() {
-            if self
-                .jobs
-                .get(&id)
-                .is_some_and(|entry| entry.waiting == Waiting::ForRetry)
-            {
-                return Some(id);
-            }
-        }
-        self.queue.pop(self.config.claim_every)
-    }
-
-    fn start(&mut self, now: Time, prover: ProverId, id: J::Id) {
-        let entry = self
-            .jobs
-            .get_mut(&id)
-            .expect("only admitted jobs are started");
-        self.counters.second_attempts += u64::from(entry.attempts > 0);
-        entry.first_started.get_or_insert(now);
-        entry.waiting = Waiting::ForProver;
-        entry.attempts += 1;
-        entry.unanswered += 1;
-        let job = entry.waiters[0].job.clone();
-        self.provers.grant(now, prover, job.clone());
-        self.outputs.push_back(Output::Assign { prover, job });
-    }
-
-    fn retry(&mut self, id: J::Id) {
-        if let Some(entry) = self.jobs.get_mut(&id)
-            && entry.waiting == Waiting::ForProver
-            && entry.attempts < self.config.max_attempts
-        {
-            entry.waiting = Waiting::ForRetry;
-            self.retries.push_back(id);
-        }
-    }
-
-    /// An attempt that ended with an answer is no sign that the witness kills provers.
-    fn excuse_attempt(&mut self, id: J::Id) {
-        if let Some(entry) = self.jobs.get_mut(&id) {
-            entry.attempts = entry.attempts.saturating_sub(1);
-        }
-    }
-
-    fn attempt_failed(&mut self, now: Time, id: J::Id) {
-        let Some(entry) = self.jobs.get_mut(&id) else {
-            return;
-        };
-        // The attempt may date from an earlier admission of the same job.
-        entry.unanswered = entry.unanswered.saturating_sub(1);
-        if entry.unanswered > 0 || entry.attempts < self.config.max_attempts {
-            return self.retry(id);
-        }
-        let Some(entry) = self.remove_job(id) else {
-            return;
-        };
-        self.counters.given_up += 1;
-        self.poisoned
-            .insert(entry.applicant, now + self.config.poison_memory);
-        for waiter in entry.waiters {
-            self.refuse(
-                waiter.caller,
-                Refusal::plain(Cause::GivenUp, self.config.poison_memory),
-            );
-        }
+        self.strikes.retain(|_, strikes| strikes.until > now);
     }
 
     /// Removes some of a job's waiters, and the job with the last of them.

@@ -148,16 +148,20 @@ impl<J: Job> Provers<J> {
         }
     }
 
-    /// Leases a slot of the prover that `next_free` has just named.
+    pub fn has_free_slot(&self, id: ProverId) -> bool {
+        self.provers.get(&id).is_some_and(Prover::has_free_slot)
+    }
+
+    /// Leases a free slot. If it was this prover's turn, the turn passes on.
     pub fn grant(&mut self, now: Time, id: ProverId, job: J) {
-        self.rotation.pop_front();
+        let had_turn = self.rotation.pop_front_if(|next| *next == id).is_some();
         self.running.push_back(Timer {
             started: now,
             prover: id,
             job: job.id(),
         });
         self.update(id, |prover| {
-            prover.in_rotation = false;
+            prover.in_rotation &= !had_turn;
             prover.leases.push(Lease {
                 job,
                 started: now,

@@ -126,7 +126,12 @@ fn leases_grow_when_every_proof_is_slow() {
 fn a_witness_that_kills_provers_is_given_up_and_stays_refused_when_rebuilt() {
     let mut pool = Pool::new(5, 1);
     pool.ask(payment(1));
-    (0..3).for_each(|prover| pool.kill(prover));
+    for prover in 0..3 {
+        while pool.assigned.last() != Some(&(prover, 1)) {
+            pool.run(STEP);
+        }
+        pool.kill(prover);
+    }
     assert!(matches!(pool.answer(1), Some(Answer::Refused(r)) if r.cause == Cause::GivenUp));
 
     let rebuilt = || Request {
@@ -210,4 +215,31 @@ fn a_queued_job_is_dropped_only_when_all_its_callers_are_gone() {
         pool.answers,
         [(1, Answer::Proved(1)), (4, Answer::Proved(3))]
     );
+}
+
+#[test]
+fn a_witness_that_kills_the_only_prover_is_given_up_too() {
+    let mut pool = Pool::new(0, 1);
+    for prover in 0..3 {
+        pool.join(prover, 1);
+        pool.ask(payment(1));
+        pool.kill(prover);
+    }
+    pool.join(3, 1);
+    assert_eq!(pool.refusal_of(payment(1)).cause, Cause::GivenUp);
+}
+
+#[test]
+fn provers_that_die_together_do_not_get_an_innocent_job_given_up() {
+    for others_are_busy in [false, true] {
+        let mut pool = Pool::new(20, 1);
+        pool.ask(payment(1));
+        (0..18).for_each(|prover| pool.kill(prover));
+        if others_are_busy {
+            pool.run(STEP);
+            pool.ask(payment(2));
+        }
+        pool.run(if others_are_busy { PROOF * 2 } else { secs(4) });
+        assert_eq!(pool.answer(1), Some(Answer::Proved(1)));
+    }
 }
