@@ -1,0 +1,171 @@
+//! The scaler's logic, with no I/O and no clock.
+//!
+//! Call [`Scaler::handle_readings`] every [`TICK`], tell [`Scaler::fleet`] what the provider says,
+//! and carry out its actions after either.
+
+mod fleet;
+mod history;
+mod load;
+mod policy;
+mod sizer;
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tally_dispatch::machine::Figures;
+pub use tally_dispatch::machine::Time;
+
+pub use self::fleet::{Action, Counts, Fleet, Roster};
+pub use self::history::History;
+pub use self::policy::Policy;
+pub use self::sizer::Reasons;
+use self::sizer::Sizer;
+
+/// How often the dispatchers are read. Each second lost in a surge adds half a second to the wait.
+pub const TICK: Duration = Duration::from_secs(1);
+/// Without a newer list from the provider, nothing is started or stopped.
+const MAX_LISTING_AGE: Duration = Duration::from_secs(60);
+/// After a longer gap in the figures, the scaler knows as little as after a restart.
+const MAX_BLIND_TIME: Duration = Duration::from_secs(10);
+
+/// A node that a scaler manages. The provider and the dispatchers know it as `node-N`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct NodeId(pub u32);
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "node-{}", self.0)
+    }
+}
+
+impl FromStr for NodeId {
+    type Err = anyhow::Error;
+
+    fn from_str(name: &str) -> anyhow::Result<Self> {
+        let id = name.strip_prefix("node-").and_then(|number| number.parse().ok());
+        id.map(Self)
+            .filter(|id| id.to_string() == name)
+            .ok_or_else(|| anyhow::anyhow!("{name:?} is not a node name such as node-7"))
+    }
+}
+
+/// What one dispatcher says.
+#[derive(Clone, Debug, Default)]
+pub struct Reading {
+    /// Changes when its counters start again from zero.
+    pub started_at: Time,
+    pub figures: Figures,
+    pub nodes: Vec<NodeId>,
+    /// Provers under other names. They count as capacity, and are never stopped.
+    pub other_provers: u32,
+}
+
+/// Why the pool is not being sized.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holding {
+    NoFigures,
+    /// A dispatcher is silent and may have some of the nodes, so the pool may only grow.
+    PartialFigures,
+    NoListing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Status {
+    /// The nodes that the provider should have.
+    pub wanted: u32,
+    pub counts: Counts,
+    pub reasons: Reasons,
+    /// Proofs asked for each second.
+    pub offered: f64,
+    pub holding: Option<Holding>,
+}
+
+pub struct Scaler {
+    policy: Policy,
+    sizer: Sizer,
+    fleet: Fleet,
+    wanted: Option<u32>,
+    holding: Option<Holding>,
+    last_listing: Option<Time>,
+    last_decision: Option<Time>,
+}
+
+impl Scaler {
+    /// `now` is the time since the Unix epoch, which ties the history to the time of day.
+    pub fn new(now: Time, policy: Policy, history: History, roster: Roster) -> Self {
+        Self {
+            policy,
+            sizer: Sizer::new(history),
+            fleet: Fleet::new(now, roster),
+            wanted: None,
+            holding: Some(Holding::NoFigures),
+            last_listing: None,
+            last_decision: None,
+        }
+    }
+
+    pub fn history(&self) -> &History {
+        &self.sizer.history
+    }
+
+    pub fn fleet(&mut self) -> &mut Fleet {
+        &mut self.fleet
+    }
+
+    pub fn status(&self) -> Status {
+        let counts = self.fleet.counts();
+        Status {
+            wanted: self.wanted.unwrap_or(counts.serving + counts.joining),
+            counts,
+            reasons: self.sizer.reasons,
+            offered: self.sizer.load.jobs(),
+            holding: self.holding,
+        }
+    }
+
+    /// The nodes that the provider had when it was asked at `asked`.
+    pub fn handle_listing(&mut self, asked: Time, listed: Vec<NodeId>) {
+        self.last_listing = Some(asked);
+        self.fleet.handle_listing(asked, listed);
+    }
+
+    /// One entry for each dispatcher, `None` if it did not answer.
+    pub fn handle_readings(&mut self, now: Time, readings: &[Option<Reading>]) {
+        let answers = || readings.iter().flatten();
+        let connected = answers().flat_map(|reading| reading.nodes.iter().copied());
+        let strangers = self.fleet.handle_connected(now, connected.collect());
+        let others = strangers + answers().map(|reading| reading.other_provers).sum::<u32>();
+        let Counts { serving, joining, missing, .. } = self.fleet.counts();
+        let size = serving + joining + missing;
+
+        let all_answered = answers().count() == readings.len();
+        if !all_answered {
+            self.fleet.doubt_absences(now);
+        }
+        // A silent dispatcher that has none of the nodes is given none of the jobs.
+        let complete = all_answered || (missing == 0 && serving > 0);
+        let listed = self.last_listing.is_some_and(|asked| now <= asked + MAX_LISTING_AGE);
+        if listed && self.last_decision.is_none_or(|last| last + MAX_BLIND_TIME < now) {
+            self.sizer.hold(now, &self.policy, size + others);
+        }
+        let needed = self.sizer.size(now, &self.policy, readings, complete);
+        self.holding = match needed {
+            None => Some(Holding::NoFigures),
+            Some(_) if !listed => Some(Holding::NoListing),
+            Some(_) => (!complete).then_some(Holding::PartialFigures),
+        };
+        let Some(needed) = needed.filter(|_| listed) else {
+            self.wanted = None;
+            return;
+        };
+        let floor = if complete { 0 } else { size };
+        let wanted = needed.saturating_sub(others).max(floor);
+        let wanted = wanted.max(self.policy.min_nodes).min(self.policy.max_nodes);
+        (self.wanted, self.last_decision) = (Some(wanted), Some(now));
+        self.fleet.resize(now, &self.policy, wanted);
+    }
+}

@@ -1,0 +1,83 @@
+//! What the scaler shows an operator: metrics, status, and a log line for each change of state.
+
+use std::collections::BTreeMap;
+
+use tally_node::metrics::{self, Counter};
+use tally_node::{NodeStatus, status};
+
+use crate::machine::{Counts, Holding, Reasons, Status};
+
+pub(crate) struct Monitor {
+    max_nodes: u32,
+    failures: Counter,
+    /// The last error of each task, until it next succeeds.
+    errors: BTreeMap<&'static str, String>,
+    state: &'static str,
+}
+
+impl Monitor {
+    pub fn new(max_nodes: u32) -> Self {
+        let failures = metrics::counter("scaler_failures", "Provider calls and file writes that failed");
+        Self { max_nodes, failures, errors: BTreeMap::new(), state: "" }
+    }
+
+    pub fn outcome<T>(&mut self, task: &'static str, result: anyhow::Result<T>) -> Option<T> {
+        match result {
+            Ok(value) => {
+                self.errors.remove(task);
+                Some(value)
+            }
+            Err(error) => {
+                let error = format!("{error:#}");
+                self.failures.inc();
+                if self.errors.insert(task, error.clone()).as_ref() != Some(&error) {
+                    tracing::warn!(task, error, "failed");
+                }
+                None
+            }
+        }
+    }
+
+    pub fn publish(&mut self, Status { wanted, counts, reasons, offered, holding }: Status) {
+        let Counts { serving, joining, missing, leaving } = counts;
+        for (name, help, value) in [
+            ("provers_wanted", "The nodes that the scaler wants", wanted),
+            ("provers_serving", "The scaler's nodes that a dispatcher has", serving),
+            ("provers_joining", "Nodes that are ordered and do not serve yet", joining),
+            ("provers_missing", "Nodes that served, and that no dispatcher has now", missing),
+            ("provers_leaving", "Nodes that are draining or stopping", leaving),
+            ("provers_max", "The most nodes that the scaler may have", self.max_nodes),
+            ("scaler_holding", "1 while the scaler lacks the figures to size the pool", holding.is_some().into()),
+        ] {
+            metrics::gauge(name, help).set(value.into());
+        }
+        let Reasons { load, trend, forecast, backlog, busy, held } = reasons;
+        let reasons = BTreeMap::from([
+            ("load", load), ("trend", trend), ("forecast", forecast), ("backlog", backlog), ("busy", busy), ("held", held),
+        ]);
+        for (reason, nodes) in &reasons {
+            let help = "The nodes that each of the scaler's rules asks for";
+            metrics::gauge_with("provers_needed", help, &[("reason", reason)]).set((*nodes).into());
+        }
+        let state = match holding {
+            None => "scaling",
+            Some(Holding::NoFigures) => "holding: no figures",
+            Some(Holding::PartialFigures) => "holding: a dispatcher is silent",
+            Some(Holding::NoListing) => "holding: no list of nodes",
+        };
+        if std::mem::replace(&mut self.state, state) != state {
+            tracing::info!(state, "changed state");
+        }
+        let status = NodeStatus {
+            ready: matches!(holding, None | Some(Holding::PartialFigures)),
+            state: state.to_owned(),
+            alarm: self.errors.values().next().cloned(),
+            details: serde_json::json!({
+                "wanted": wanted, "serving": serving, "joining": joining, "missing": missing,
+                "leaving": leaving, "offered_per_s": offered.round(), "needed": reasons,
+            }),
+            ..NodeStatus::default()
+        };
+        status::publish(move || status.clone());
+    }
+}
