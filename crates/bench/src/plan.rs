@@ -131,7 +131,7 @@ struct Planner<'a> {
 impl Planner<'_> {
     fn add_rate_tap(&mut self, at: Ms) {
         let workload = self.workload;
-        let payer = self.draw_wallet(&workload.payer_skew);
+        let payer = workload.draw_wallet(&workload.payer_skew, &mut self.rng);
         let by_phone = payer >= FIRST_PHONE;
         let reclaim_race = self.rng.random_bool(workload.reclaim_race_share.0) && by_phone;
         let device_race = self.rng.random_bool(workload.device_race_share.0) && by_phone;
@@ -168,14 +168,8 @@ impl Planner<'_> {
             } else {
                 (Some(gap), Some(0))
             }
-        } else if payee < FIRST_PHONE {
-            (Some(0), None)
         } else {
-            let delay = pick(&mut self.rng, &workload.claim, |delay| delay.share);
-            (
-                delay.map(|delay| delay.after_s.draw_ms(&mut self.rng)),
-                None,
-            )
+            (workload.draw_claim_delay(payee, &mut self.rng), None)
         };
         let id = self.plan.payments.len();
         let payment = Payment {
@@ -209,21 +203,10 @@ impl Planner<'_> {
         ratio as u32 + u32::from(self.rng.random_bool(ratio.fract()))
     }
 
-    fn draw_wallet(&mut self, skew: &[Skew]) -> WalletId {
-        let (range, phones) = (
-            pick(&mut self.rng, skew, |range| range.share),
-            self.workload.phones(),
-        );
-        // Without phones the shares add up to 1, give or take rounding.
-        let range = range.or(skew.last().filter(|_| phones.is_empty()));
-        self.rng
-            .random_range(range.map_or(phones, |range| range.ids.clone()))
-    }
-
     fn draw_payee(&mut self, skew: &[Skew], payer: WalletId) -> WalletId {
         let (parts, wallets) = (self.parts, self.workload.wallets.0);
         for _ in 0..REDRAWS {
-            let drawn = self.draw_wallet(skew);
+            let drawn = self.workload.draw_wallet(skew, &mut self.rng);
             let payee = if drawn < FIRST_PHONE {
                 drawn
             } else {
@@ -234,6 +217,23 @@ impl Planner<'_> {
             }
         }
         WalletId::from(payer == 0)
+    }
+}
+
+impl Workload {
+    pub fn draw_wallet(&self, skew: &[Skew], rng: &mut Stream) -> WalletId {
+        let (range, phones) = (pick(rng, skew, |range| range.share), self.phones());
+        // Without phones the shares add up to 1, give or take rounding.
+        let range = range.or(skew.last().filter(|_| phones.is_empty()));
+        rng.random_range(range.map_or(phones, |range| range.ids.clone()))
+    }
+
+    /// From the payer's receipt to the claim. `None`: the note is never claimed.
+    pub fn draw_claim_delay(&self, payee: WalletId, rng: &mut Stream) -> Option<Ms> {
+        if payee < FIRST_PHONE {
+            return Some(0);
+        }
+        pick(rng, &self.claim, |delay| delay.share).map(|delay| delay.after_s.draw_ms(rng))
     }
 }
 

@@ -59,7 +59,9 @@ pub struct LocalPool {
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
-    Joining { until: Instant },
+    Joining {
+        until: Instant,
+    },
     Serving,
     Paused,
     /// Still listed, as a machine is while its prover restarts.
@@ -77,14 +79,26 @@ struct Nodes {
 impl LocalPool {
     /// Returns before the first nodes have connected to a dispatcher.
     pub async fn start(spec: LocalPoolSpec) -> Result<Self> {
-        let LocalPoolSpec { min, at_start, max, .. } = spec;
-        ensure!((min..=max).contains(&at_start), "a pool of {min} to {max} nodes cannot start with {at_start}");
-        ensure!(!spec.join_delay.is_empty(), "the least join delay is above the greatest");
+        let LocalPoolSpec {
+            min, at_start, max, ..
+        } = spec;
+        ensure!(
+            (min..=max).contains(&at_start),
+            "a pool of {min} to {max} nodes cannot start with {at_start}"
+        );
+        ensure!(
+            !spec.join_delay.is_empty(),
+            "the least join delay is above the greatest"
+        );
         // Not in the scaler's folder, whose path may be longer than a socket's can be.
         let private = Permissions::from_mode(0o700);
-        let socket_dir = tempfile::Builder::new().prefix("tally-pool-").permissions(private).tempdir()?;
+        let socket_dir = tempfile::Builder::new()
+            .prefix("tally-pool-")
+            .permissions(private)
+            .tempdir()?;
         let socket = socket_dir.path().join("socket");
-        let listener = UnixListener::bind(&socket).with_context(|| format!("cannot listen at {}", socket.display()))?;
+        let listener = UnixListener::bind(&socket)
+            .with_context(|| format!("cannot listen at {}", socket.display()))?;
         if let Some(dir) = &spec.scaler_dir {
             configure_scaler(dir, &spec, socket)?;
         }
@@ -99,15 +113,24 @@ impl LocalPool {
         };
         (0..at_start).try_for_each(|node| nodes.serve(NodeId(node)))?;
         let nodes = Arc::new(Mutex::new(nodes));
-        let tasks = [tokio::spawn(join_when_due(nodes.clone())), tokio::spawn(answer_scalers(listener, nodes.clone()))];
-        Ok(Self { nodes, _tasks: tasks.map(AbortOnDropHandle::new).into(), _socket_dir: socket_dir })
+        let tasks = [
+            tokio::spawn(join_when_due(nodes.clone())),
+            tokio::spawn(answer_scalers(listener, nodes.clone())),
+        ];
+        Ok(Self {
+            nodes,
+            _tasks: tasks.map(AbortOnDropHandle::new).into(),
+            _socket_dir: socket_dir,
+        })
     }
 
     pub fn counts(&self) -> LocalCounts {
         let nodes = self.nodes.lock();
         LocalCounts {
             serving: nodes.select(|state| state == State::Serving).len() as u32,
-            joining: nodes.select(|state| matches!(state, State::Joining { .. })).len() as u32,
+            joining: nodes
+                .select(|state| matches!(state, State::Joining { .. }))
+                .len() as u32,
         }
     }
 
@@ -137,11 +160,21 @@ impl LocalPool {
 
     /// The node goes silent with its connection open, as if frozen or cut off.
     pub fn pause(&self, node: u32) -> Result<()> {
-        self.change(node, |state| state == State::Serving, State::Paused, Host::pause)
+        self.change(
+            node,
+            |state| state == State::Serving,
+            State::Paused,
+            Host::pause,
+        )
     }
 
     pub fn resume(&self, node: u32) -> Result<()> {
-        self.change(node, |state| state == State::Paused, State::Serving, Host::resume)
+        self.change(
+            node,
+            |state| state == State::Paused,
+            State::Serving,
+            Host::resume,
+        )
     }
 
     /// The processes that hold the nodes, for reading their CPU time and memory.
@@ -157,7 +190,8 @@ impl LocalPool {
     /// Says so if the process that holds the nodes ended without being told to.
     pub fn failure(&self) -> Option<String> {
         let mut nodes = self.nodes.lock();
-        (!nodes.stopping && nodes.host.has_exited()).then(|| "the provers' process ended by itself".to_owned())
+        (!nodes.stopping && nodes.host.has_exited())
+            .then(|| "the provers' process ended by itself".to_owned())
     }
 
     /// Lets every node finish its jobs, and waits for their process to end.
@@ -165,7 +199,10 @@ impl LocalPool {
         self.nodes.lock().stop()?;
         let deadline = Instant::now() + STOP_TIMEOUT;
         while !self.nodes.lock().host.has_exited() {
-            ensure!(Instant::now() < deadline, "the provers did not stop in {STOP_TIMEOUT:?}");
+            ensure!(
+                Instant::now() < deadline,
+                "the provers did not stop in {STOP_TIMEOUT:?}"
+            );
             tokio::time::sleep(JOIN_POLL).await;
         }
         Ok(())
@@ -210,10 +247,15 @@ impl Nodes {
     }
 
     fn handle(&mut self, request: Request) -> Result<Vec<NodeId>> {
-        ensure!(!self.stopping && !self.host.has_exited(), "the local pool has stopped");
+        ensure!(
+            !self.stopping && !self.host.has_exited(),
+            "the local pool has stopped"
+        );
         match request {
             Request::List => return Ok(self.select(|_| true)),
-            Request::Stop(ids) => ids.into_iter().try_for_each(|id| self.remove(id, Host::drain))?,
+            Request::Stop(ids) => ids
+                .into_iter()
+                .try_for_each(|id| self.remove(id, Host::drain))?,
             Request::Start(ids) => {
                 for id in ids {
                     let until = Instant::now() + self.rng.random_range(self.join_delay.clone());
@@ -260,7 +302,10 @@ async fn answer_scalers(listener: UnixListener, nodes: Arc<Mutex<Nodes>>) {
             socket::answer(stream, |request| nodes.lock().handle(request)).await
         };
         if let Err(error) = answer.await {
-            tracing::debug!(error = format!("{error:#}"), "a scaler's request was not answered");
+            tracing::debug!(
+                error = format!("{error:#}"),
+                "a scaler's request was not answered"
+            );
             tokio::time::sleep(JOIN_POLL).await;
         }
     }

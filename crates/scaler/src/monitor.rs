@@ -17,8 +17,16 @@ pub(crate) struct Monitor {
 
 impl Monitor {
     pub fn new(max_nodes: u32) -> Self {
-        let failures = metrics::counter("scaler_failures", "Provider calls and file writes that failed");
-        Self { max_nodes, failures, errors: BTreeMap::new(), state: "" }
+        let failures = metrics::counter(
+            "scaler_failures",
+            "Provider calls and file writes that failed",
+        );
+        Self {
+            max_nodes,
+            failures,
+            errors: BTreeMap::new(),
+            state: "",
+        }
     }
 
     pub fn outcome<T>(&mut self, task: &'static str, result: anyhow::Result<T>) -> Option<T> {
@@ -38,22 +46,72 @@ impl Monitor {
         }
     }
 
-    pub fn publish(&mut self, Status { wanted, counts, reasons, offered, holding }: Status) {
-        let Counts { serving, joining, missing, leaving } = counts;
+    pub fn publish(
+        &mut self,
+        Status {
+            wanted,
+            counts,
+            reasons,
+            offered,
+            holding,
+        }: Status,
+    ) {
+        let Counts {
+            serving,
+            joining,
+            missing,
+            leaving,
+        } = counts;
         for (name, help, value) in [
             ("provers_wanted", "The nodes that the scaler wants", wanted),
-            ("provers_serving", "The scaler's nodes that a dispatcher has", serving),
-            ("provers_joining", "Nodes that are ordered and do not serve yet", joining),
-            ("provers_missing", "Nodes that served, and that no dispatcher has now", missing),
-            ("provers_leaving", "Nodes that are draining or stopping", leaving),
-            ("provers_max", "The most nodes that the scaler may have", self.max_nodes),
-            ("scaler_holding", "1 while the scaler lacks the figures to size the pool", holding.is_some().into()),
+            (
+                "provers_serving",
+                "The scaler's nodes that a dispatcher has",
+                serving,
+            ),
+            (
+                "provers_joining",
+                "Nodes that are ordered and do not serve yet",
+                joining,
+            ),
+            (
+                "provers_missing",
+                "Nodes that served, and that no dispatcher has now",
+                missing,
+            ),
+            (
+                "provers_leaving",
+                "Nodes that are draining or stopping",
+                leaving,
+            ),
+            (
+                "provers_max",
+                "The most nodes that the scaler may have",
+                self.max_nodes,
+            ),
+            (
+                "scaler_holding",
+                "1 while the scaler lacks the figures to size the pool",
+                holding.is_some().into(),
+            ),
         ] {
             metrics::gauge(name, help).set(value.into());
         }
-        let Reasons { load, trend, forecast, backlog, busy, held } = reasons;
+        let Reasons {
+            load,
+            trend,
+            forecast,
+            backlog,
+            busy,
+            held,
+        } = reasons;
         let reasons = BTreeMap::from([
-            ("load", load), ("trend", trend), ("forecast", forecast), ("backlog", backlog), ("busy", busy), ("held", held),
+            ("load", load),
+            ("trend", trend),
+            ("forecast", forecast),
+            ("backlog", backlog),
+            ("busy", busy),
+            ("held", held),
         ]);
         for (reason, nodes) in &reasons {
             let help = "The nodes that each of the scaler's rules asks for";

@@ -54,15 +54,38 @@ impl Default for Settings {
 
 impl Settings {
     pub fn policy(&self) -> Result<Policy> {
-        let &Self { min_nodes, max_nodes, join_time_s, headroom, forecast, .. } = self;
-        ensure!(min_nodes <= max_nodes, "min_nodes ({min_nodes}) is above max_nodes ({max_nodes})");
-        ensure!(max_nodes <= MAX_NODES, "max_nodes may be at most {MAX_NODES}");
-        ensure!((0.0..=MAX_JOIN_TIME_S).contains(&join_time_s), "join_time_s must be from 0 to {MAX_JOIN_TIME_S}");
+        let &Self {
+            min_nodes,
+            max_nodes,
+            join_time_s,
+            headroom,
+            forecast,
+            ..
+        } = self;
+        ensure!(
+            min_nodes <= max_nodes,
+            "min_nodes ({min_nodes}) is above max_nodes ({max_nodes})"
+        );
+        ensure!(
+            max_nodes <= MAX_NODES,
+            "max_nodes may be at most {MAX_NODES}"
+        );
+        ensure!(
+            (0.0..=MAX_JOIN_TIME_S).contains(&join_time_s),
+            "join_time_s must be from 0 to {MAX_JOIN_TIME_S}"
+        );
         ensure!(
             (0.0..=MAX_HEADROOM).contains(&headroom),
             "headroom must be from 0 to {MAX_HEADROOM}: it is a share, so 25% is 0.25"
         );
         let join_time = Duration::from_secs_f64(join_time_s);
-        Ok(Policy { min_nodes, max_nodes, join_time, headroom, forecast, ..Policy::default() })
+        Ok(Policy {
+            min_nodes,
+            max_nodes,
+            join_time,
+            headroom,
+            forecast,
+            ..Policy::default()
+        })
     }
 }

@@ -56,11 +56,21 @@ struct Shell {
 /// Sizes the pool until `shutdown`, and then leaves it as it is.
 pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
     let settings: Settings = folder.settings()?;
-    let clock = Clock(SystemTime::now().duration_since(UNIX_EPOCH)?, Instant::now());
-    let store = Store { dir: folder.data_dir() };
+    let clock = Clock(
+        SystemTime::now().duration_since(UNIX_EPOCH)?,
+        Instant::now(),
+    );
+    let store = Store {
+        dir: folder.data_dir(),
+    };
     let mut shell = Shell {
         clock,
-        scaler: Scaler::new(clock.now(), settings.policy()?, store.load(HISTORY)?, store.load(ROSTER)?),
+        scaler: Scaler::new(
+            clock.now(),
+            settings.policy()?,
+            store.load(HISTORY)?,
+            store.load(ROSTER)?,
+        ),
         admin: PoolAdmin::connect(&folder)?,
         provider: Provider::new(&settings, folder.path())?,
         store,
@@ -139,7 +149,9 @@ impl Shell {
             let provider = self.provider.clone();
             self.tasks.spawn(async move {
                 match &request {
-                    Request::Start(nodes) => Event::Started(nodes.clone(), provider.call(request).await),
+                    Request::Start(nodes) => {
+                        Event::Started(nodes.clone(), provider.call(request).await)
+                    }
                     _ => Event::Stopped(provider.call(request).await),
                 }
             });
@@ -157,7 +169,11 @@ impl Shell {
             }
             Request::List => true,
         });
-        self.waiting.extend(nodes.chunks(MAX_NODES_A_REQUEST).map(|chunk| request(chunk.to_vec())));
+        self.waiting.extend(
+            nodes
+                .chunks(MAX_NODES_A_REQUEST)
+                .map(|chunk| request(chunk.to_vec())),
+        );
     }
 
     fn list_after(&mut self, delay: Duration) {
@@ -171,7 +187,8 @@ impl Shell {
     async fn save(&mut self, name: &'static str, value: impl BorshSerialize + Send + 'static) {
         let store = self.store.clone();
         let saved = tokio::task::spawn_blocking(move || store.save(name, &value)).await;
-        self.monitor.outcome(name, saved.unwrap_or_else(|error| Err(error.into())));
+        self.monitor
+            .outcome(name, saved.unwrap_or_else(|error| Err(error.into())));
     }
 }
 
@@ -181,12 +198,24 @@ async fn drain(admin: PoolAdmin, nodes: Vec<NodeId>) -> Event {
         let admin = admin.clone();
         async move { admin.drain(&node.to_string()).await.ok().map(|()| node) }
     };
-    let drains = stream::iter(nodes).map(drain_one).buffer_unordered(MAX_DRAINS_AT_ONCE);
+    let drains = stream::iter(nodes)
+        .map(drain_one)
+        .buffer_unordered(MAX_DRAINS_AT_ONCE);
     Event::Drained(drains.filter_map(std::future::ready).collect().await)
 }
 
-fn reading(Report { started_at, figures, provers }: Report) -> Reading {
-    let mut reading = Reading { started_at, figures, ..Reading::default() };
+fn reading(
+    Report {
+        started_at,
+        figures,
+        provers,
+    }: Report,
+) -> Reading {
+    let mut reading = Reading {
+        started_at,
+        figures,
+        ..Reading::default()
+    };
     for prover in provers {
         match prover.name.parse() {
             Ok(node) => reading.nodes.push(node),

@@ -24,7 +24,10 @@ pub(crate) struct Store {
 pub fn seed_history(scaler_dir: &Path, days: &[Vec<(f64, f64)>], start: SystemTime) -> Result<()> {
     let folder = NodeFolder::open(scaler_dir)?;
     let history = History::from_curves(days, start.duration_since(UNIX_EPOCH)?);
-    Store { dir: folder.data_dir() }.save(HISTORY, &history)
+    Store {
+        dir: folder.data_dir(),
+    }
+    .save(HISTORY, &history)
 }
 
 impl Store {
@@ -60,7 +63,9 @@ mod tests {
 
     fn store() -> (tempfile::TempDir, Store) {
         let dir = tempfile::tempdir().unwrap();
-        let store = Store { dir: dir.path().to_owned() };
+        let store = Store {
+            dir: dir.path().to_owned(),
+        };
         (dir, store)
     }
 
@@ -85,7 +90,11 @@ mod tests {
     fn a_later_version_is_refused_by_name() {
         let (dir, store) = store();
         let body = (VERSION + 1).to_le_bytes();
-        std::fs::write(dir.path().join("file"), [body, crc32fast::hash(&body).to_le_bytes()].concat()).unwrap();
+        std::fs::write(
+            dir.path().join("file"),
+            [body, crc32fast::hash(&body).to_le_bytes()].concat(),
+        )
+        .unwrap();
         let error = store.load::<History>("file").unwrap_err().to_string();
         assert!(error.contains("version 2"), "{error}");
     }

@@ -81,8 +81,19 @@ impl Fleet {
     /// An order that was under way counts as placed until the provider has had time to list it.
     pub fn new(now: Time, roster: Roster) -> Self {
         let restore = |&(id, stage): &(NodeId, Stage)| {
-            let stage = if stage == Stage::Ordering { Stage::Joining } else { stage };
-            (id, Node { stage, since: now, listed: stage != Stage::Joining })
+            let stage = if stage == Stage::Ordering {
+                Stage::Joining
+            } else {
+                stage
+            };
+            (
+                id,
+                Node {
+                    stage,
+                    since: now,
+                    listed: stage != Stage::Joining,
+                },
+            )
         };
         let mut fleet = Self {
             nodes: roster.nodes.iter().map(restore).collect(),
@@ -90,13 +101,24 @@ impl Fleet {
             shrink_allowance: 0.0,
             actions: VecDeque::new(),
         };
-        fleet.order(now, Stage::Draining, fleet.select(|node| node.stage == Stage::Draining));
+        fleet.order(
+            now,
+            Stage::Draining,
+            fleet.select(|node| node.stage == Stage::Draining),
+        );
         fleet
     }
 
     pub fn roster(&self) -> Roster {
-        let nodes = self.nodes.iter().map(|(&id, node)| (id, node.stage)).collect();
-        Roster { next_id: self.next_id, nodes }
+        let nodes = self
+            .nodes
+            .iter()
+            .map(|(&id, node)| (id, node.stage))
+            .collect();
+        Roster {
+            next_id: self.next_id,
+            nodes,
+        }
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
@@ -120,7 +142,11 @@ impl Fleet {
     pub fn handle_listing(&mut self, asked: Time, mut listed: Vec<NodeId>) {
         listed.sort_unstable();
         for &id in &listed {
-            let stranger = Node { stage: Stage::Joining, since: asked, listed: true };
+            let stranger = Node {
+                stage: Stage::Joining,
+                since: asked,
+                listed: true,
+            };
             self.nodes.entry(id).or_insert(stranger).listed = true;
             self.next_id = self.next_id.max(id.0.saturating_add(1));
         }
@@ -156,14 +182,22 @@ impl Fleet {
 
     pub fn handle_started(&mut self, now: Time, ids: &[NodeId]) {
         for id in ids {
-            if let Some(node) = self.nodes.get_mut(id).filter(|n| n.stage == Stage::Ordering) {
+            if let Some(node) = self
+                .nodes
+                .get_mut(id)
+                .filter(|n| n.stage == Stage::Ordering)
+            {
                 (node.stage, node.since) = (Stage::Joining, now);
             }
         }
     }
 
     pub fn handle_drained(&mut self, now: Time, mut ids: Vec<NodeId>) {
-        ids.retain(|id| self.nodes.get(id).is_some_and(|node| node.stage == Stage::Draining));
+        ids.retain(|id| {
+            self.nodes
+                .get(id)
+                .is_some_and(|node| node.stage == Stage::Draining)
+        });
         self.order(now, Stage::Stopping, ids);
     }
 
@@ -172,7 +206,10 @@ impl Fleet {
         let absent = |node: &&mut Node| {
             node.stage == Stage::Missing || (node.stage == Stage::Joining && node.listed)
         };
-        self.nodes.values_mut().filter(absent).for_each(|node| node.since = now);
+        self.nodes
+            .values_mut()
+            .filter(absent)
+            .for_each(|node| node.since = now);
     }
 
     /// Call once a [`TICK`](super::TICK).
@@ -189,7 +226,9 @@ impl Fleet {
         });
         self.order(now, Stage::Stopping, overdue);
 
-        let Counts { serving, joining, .. } = self.counts();
+        let Counts {
+            serving, joining, ..
+        } = self.counts();
         let away = self.select(|n| n.stage == Stage::Missing && now < n.since + REPLACE_AFTER);
         let size = serving + joining + away.len() as u32;
         let room = policy.max_nodes.saturating_sub(self.nodes.len() as u32);
@@ -207,7 +246,11 @@ impl Fleet {
             self.next_id = self.next_id.wrapping_add(1);
             self.nodes.entry(id).or_insert_with(|| {
                 ids.push(id);
-                Node { stage: Stage::Ordering, since: now, listed: false }
+                Node {
+                    stage: Stage::Ordering,
+                    since: now,
+                    listed: false,
+                }
             });
         }
         self.order(now, Stage::Ordering, ids);
@@ -246,7 +289,9 @@ impl Fleet {
             return;
         }
         for id in &ids {
-            self.nodes.entry(*id).and_modify(|node| (node.stage, node.since) = (stage, now));
+            self.nodes
+                .entry(*id)
+                .and_modify(|node| (node.stage, node.since) = (stage, now));
         }
         self.actions.push_back(match stage {
             Stage::Ordering => Action::Start(ids),

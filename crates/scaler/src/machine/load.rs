@@ -55,7 +55,11 @@ impl Load {
         for (last, reading) in self.dispatchers.iter_mut().zip(readings) {
             let Some(reading) = reading else { continue };
             let (started_at, offered) = (reading.started_at, reading.figures.counters.offered);
-            let current = LastReading { at: now, started_at, offered };
+            let current = LastReading {
+                at: now,
+                started_at,
+                offered,
+            };
             let Some(last) = last.replace(current).filter(|last| {
                 last.started_at == started_at && last.at < now && now <= last.at + MAX_READING_GAP
             }) else {
@@ -103,7 +107,10 @@ impl Load {
             let rise = self.slope(block)? * horizon.as_secs_f64();
             Some((latest + rise).min(latest * max_growth))
         };
-        TREND_BLOCKS.into_iter().filter_map(project).reduce(f64::max)
+        TREND_BLOCKS
+            .into_iter()
+            .filter_map(project)
+            .reduce(f64::max)
     }
 
     /// The least of the last rises, if all of them stand out from the noise.

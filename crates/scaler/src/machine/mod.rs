@@ -32,8 +32,20 @@ const MAX_LISTING_AGE: Duration = Duration::from_secs(60);
 const MAX_BLIND_TIME: Duration = Duration::from_secs(10);
 
 /// A node that a scaler manages. The provider and the dispatchers know it as `node-N`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
 pub struct NodeId(pub u32);
 
 impl fmt::Display for NodeId {
@@ -46,7 +58,9 @@ impl FromStr for NodeId {
     type Err = anyhow::Error;
 
     fn from_str(name: &str) -> anyhow::Result<Self> {
-        let id = name.strip_prefix("node-").and_then(|number| number.parse().ok());
+        let id = name
+            .strip_prefix("node-")
+            .and_then(|number| number.parse().ok());
         id.map(Self)
             .filter(|id| id.to_string() == name)
             .ok_or_else(|| anyhow::anyhow!("{name:?} is not a node name such as node-7"))
@@ -139,7 +153,12 @@ impl Scaler {
         let connected = answers().flat_map(|reading| reading.nodes.iter().copied());
         let strangers = self.fleet.handle_connected(now, connected.collect());
         let others = strangers + answers().map(|reading| reading.other_provers).sum::<u32>();
-        let Counts { serving, joining, missing, .. } = self.fleet.counts();
+        let Counts {
+            serving,
+            joining,
+            missing,
+            ..
+        } = self.fleet.counts();
         let size = serving + joining + missing;
 
         let all_answered = answers().count() == readings.len();
@@ -148,8 +167,14 @@ impl Scaler {
         }
         // A silent dispatcher that has none of the nodes is given none of the jobs.
         let complete = all_answered || (missing == 0 && serving > 0);
-        let listed = self.last_listing.is_some_and(|asked| now <= asked + MAX_LISTING_AGE);
-        if listed && self.last_decision.is_none_or(|last| last + MAX_BLIND_TIME < now) {
+        let listed = self
+            .last_listing
+            .is_some_and(|asked| now <= asked + MAX_LISTING_AGE);
+        if listed
+            && self
+                .last_decision
+                .is_none_or(|last| last + MAX_BLIND_TIME < now)
+        {
             self.sizer.hold(now, &self.policy, size + others);
         }
         let needed = self.sizer.size(now, &self.policy, readings, complete);

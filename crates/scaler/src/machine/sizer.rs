@@ -86,13 +86,26 @@ impl Sizer {
     }
 
     /// The nodes wanted, before the limits. `None` if the readings give no rate.
-    pub fn size(&mut self, now: Time, policy: &Policy, readings: &[Option<Reading>], complete: bool) -> Option<u32> {
+    pub fn size(
+        &mut self,
+        now: Time,
+        policy: &Policy,
+        readings: &[Option<Reading>],
+        complete: bool,
+    ) -> Option<u32> {
         let sample = self.load.read(now, readings)?;
         self.remember(now, policy, complete.then_some(sample.payments));
         let total = |value: fn(&Figures) -> f64| -> f64 {
-            readings.iter().flatten().map(|reading| value(&reading.figures)).sum()
+            readings
+                .iter()
+                .flatten()
+                .map(|reading| value(&reading.figures))
+                .sum()
         };
-        let (nodes, slots) = (total(|f| f.provers_serving.into()), total(|f| f.slots_serving.into()));
+        let (nodes, slots) = (
+            total(|f| f.provers_serving.into()),
+            total(|f| f.slots_serving.into()),
+        );
         if nodes > 0.0 && slots > 0.0 {
             self.slots_per_node = slots / nodes;
         }
@@ -102,16 +115,24 @@ impl Sizer {
         let proof = *proof;
 
         let waiting = total(|f| {
-            let counts = [f.queued.payments, f.queued.claims, f.in_line.payments, f.in_line.claims];
+            let counts = [
+                f.queued.payments,
+                f.queued.claims,
+                f.in_line.payments,
+                f.in_line.claims,
+            ];
             counts.into_iter().map(|count| count as f64).sum()
         });
         let load = self.load.jobs() * proof;
         let backlog = waiting * proof + self.coming_backlog(now, policy.join_time, load - slots);
-        let projected = self.load.projected_payments(policy.join_time, policy.max_growth);
+        let projected = self
+            .load
+            .projected_payments(policy.join_time, policy.max_growth);
         let per_payment = self.load.jobs_per_payment() * proof;
         let to_nodes = |slots: f64| (slots / self.slots_per_node).ceil() as u32;
         // A small pool needs more than its share to absorb chance bunching: the square-root rule.
-        let with_headroom = |slots: f64| to_nodes(slots + (slots * policy.headroom).max(2.0 * slots.sqrt()));
+        let with_headroom =
+            |slots: f64| to_nodes(slots + (slots * policy.headroom).max(2.0 * slots.sqrt()));
         let mut reasons = Reasons {
             load: with_headroom(load),
             trend: with_headroom(projected.unwrap_or(0.0) * per_payment),
@@ -123,8 +144,18 @@ impl Sizer {
         if self.load.payments() > self.forecast.usual * SURPRISE {
             self.hold(now, policy, reasons.load);
         }
-        let Reasons { load, trend, forecast, backlog, busy, .. } = reasons;
-        self.wishes.add(now + policy.hold, load.max(trend).max(forecast).max(backlog));
+        let Reasons {
+            load,
+            trend,
+            forecast,
+            backlog,
+            busy,
+            ..
+        } = reasons;
+        self.wishes.add(
+            now + policy.hold,
+            load.max(trend).max(forecast).max(backlog),
+        );
         reasons.held = self.wishes.highest(now).max(self.surprises.highest(now));
         self.reasons = reasons;
         Some(reasons.held.max(busy))
@@ -144,12 +175,15 @@ impl Sizer {
         let (bucket, samples) = &mut self.bucket;
         if *bucket != history::bucket(now) {
             if !samples.is_empty() {
-                self.history.record(*bucket, samples.iter().sum::<f64>() / samples.len() as f64);
+                self.history
+                    .record(*bucket, samples.iter().sum::<f64>() / samples.len() as f64);
             }
             samples.clear();
             *bucket = history::bucket(now);
             if policy.forecast {
-                self.forecast = self.history.forecast(now, policy.join_time, policy.forecast_margin);
+                self.forecast =
+                    self.history
+                        .forecast(now, policy.join_time, policy.forecast_margin);
             }
         }
         samples.extend(payments);

@@ -14,12 +14,22 @@ use crate::machine::NodeId;
 /// How much of a failed command's error output goes into the log.
 const ERROR_TAIL_BYTES: usize = 500;
 
-pub(super) async fn call(commands: &Commands, dir: &Path, request: &Request) -> Result<Vec<NodeId>> {
+pub(super) async fn call(
+    commands: &Commands,
+    dir: &Path,
+    request: &Request,
+) -> Result<Vec<NodeId>> {
     match request {
-        Request::Start(nodes) => run(&commands.start, dir, nodes).await.context("the start command failed")?,
-        Request::Stop(nodes) => run(&commands.stop, dir, nodes).await.context("the stop command failed")?,
+        Request::Start(nodes) => run(&commands.start, dir, nodes)
+            .await
+            .context("the start command failed")?,
+        Request::Stop(nodes) => run(&commands.stop, dir, nodes)
+            .await
+            .context("the stop command failed")?,
         Request::List => {
-            let output = run(&commands.list, dir, &[]).await.context("the list command failed")?;
+            let output = run(&commands.list, dir, &[])
+                .await
+                .context("the list command failed")?;
             return Ok(node_names(&String::from_utf8_lossy(&output)));
         }
     };
@@ -35,7 +45,11 @@ fn node_names(output: &str) -> Vec<NodeId> {
 async fn run(command: &[String], dir: &Path, nodes: &[NodeId]) -> Result<Vec<u8>> {
     let (program, arguments) = command.split_first().context("it names no program")?;
     // How a relative path meets `current_dir` differs between systems.
-    let path = if program.contains('/') { dir.join(program) } else { program.into() };
+    let path = if program.contains('/') {
+        dir.join(program)
+    } else {
+        program.into()
+    };
     let mut child = Command::new(path)
         .args(arguments)
         .args(nodes.iter().map(NodeId::to_string))
@@ -51,14 +65,24 @@ async fn run(command: &[String], dir: &Path, nodes: &[NodeId]) -> Result<Vec<u8>
     let (output, errors) = tokio::try_join!(read(child.stdout.take()), read(child.stderr.take()))?;
     let status = child.wait().await?;
     let tail = String::from_utf8_lossy(&errors[errors.len().saturating_sub(ERROR_TAIL_BYTES)..]);
-    ensure!(status.success(), "{program} ended with {status}: {}", tail.trim());
+    ensure!(
+        status.success(),
+        "{program} ended with {status}: {}",
+        tail.trim()
+    );
     Ok(output)
 }
 
 async fn read(pipe: Option<impl AsyncRead + Unpin>) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    pipe.context("it is not piped")?.take(MAX_ANSWER_BYTES).read_to_end(&mut bytes).await?;
-    ensure!((bytes.len() as u64) < MAX_ANSWER_BYTES, "it printed {MAX_ANSWER_BYTES} bytes or more");
+    pipe.context("it is not piped")?
+        .take(MAX_ANSWER_BYTES)
+        .read_to_end(&mut bytes)
+        .await?;
+    ensure!(
+        (bytes.len() as u64) < MAX_ANSWER_BYTES,
+        "it printed {MAX_ANSWER_BYTES} bytes or more"
+    );
     Ok(bytes)
 }
 
@@ -72,16 +96,23 @@ mod tests {
 
     #[test]
     fn only_whole_node_names_are_read_from_a_list() {
-        let output = "NAME AGE\npod/node-7 5m\r\n[\"node-12\"]\tgke-node-3 node-04 node-5-old node-";
+        let output =
+            "NAME AGE\npod/node-7 5m\r\n[\"node-12\"]\tgke-node-3 node-04 node-5-old node-";
         assert_eq!(node_names(output), [NodeId(7), NodeId(12)]);
     }
 
     #[tokio::test]
     async fn commands_get_the_names_and_run_in_the_folder() {
         let dir = tempfile::tempdir().unwrap();
-        let commands = Commands { start: shell("touch \"$@\""), list: shell("ls"), stop: shell("rm \"$@\"") };
+        let commands = Commands {
+            start: shell("touch \"$@\""),
+            list: shell("ls"),
+            stop: shell("rm \"$@\""),
+        };
         let call = async |request| call(&commands, dir.path(), &request).await;
-        call(Request::Start(vec![NodeId(1), NodeId(2)])).await.unwrap();
+        call(Request::Start(vec![NodeId(1), NodeId(2)]))
+            .await
+            .unwrap();
         call(Request::Stop(vec![NodeId(1)])).await.unwrap();
         assert_eq!(call(Request::List).await.unwrap(), [NodeId(2)]);
     }
@@ -89,9 +120,18 @@ mod tests {
     #[tokio::test]
     async fn a_failed_list_is_an_error_with_its_cause_and_never_an_empty_pool() {
         let list = shell("echo 'token expired' >&2; exit 3");
-        let commands = Commands { start: list.clone(), stop: list.clone(), list };
-        let error = call(&commands, Path::new("."), &Request::List).await.unwrap_err();
+        let commands = Commands {
+            start: list.clone(),
+            stop: list.clone(),
+            list,
+        };
+        let error = call(&commands, Path::new("."), &Request::List)
+            .await
+            .unwrap_err();
         let message = format!("{error:#}");
-        assert!(message.contains("list command") && message.contains("token expired"), "{message}");
+        assert!(
+            message.contains("list command") && message.contains("token expired"),
+            "{message}"
+        );
     }
 }

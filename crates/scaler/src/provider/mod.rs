@@ -41,7 +41,10 @@ impl Provider {
                 for (name, command) in [("start", start), ("list", list), ("stop", stop)] {
                     ensure!(!command.is_empty(), "the {name} command names no program");
                 }
-                Ok(Self::Commands { commands, dir: dir.to_owned() })
+                Ok(Self::Commands {
+                    commands,
+                    dir: dir.to_owned(),
+                })
             }
             (None, None) => bail!(
                 "the scaler has no way to start nodes: give its node.toml a [settings.commands] \

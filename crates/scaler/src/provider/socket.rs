@@ -15,9 +15,12 @@ type Answer = Result<Vec<NodeId>, String>;
 
 pub(super) async fn call(socket: &Path, request: &Request) -> Result<Vec<NodeId>> {
     let stream = UnixStream::connect(socket).await;
-    let mut stream = stream.with_context(|| format!("no local pool listens at {}", socket.display()))?;
+    let mut stream =
+        stream.with_context(|| format!("no local pool listens at {}", socket.display()))?;
     send(&mut stream, request).await?;
-    receive::<Answer>(&mut stream).await?.map_err(|error| anyhow!(error))
+    receive::<Answer>(&mut stream)
+        .await?
+        .map_err(|error| anyhow!(error))
 }
 
 pub(crate) async fn answer(
@@ -35,6 +38,9 @@ async fn send(stream: &mut UnixStream, message: &impl Serialize) -> Result<()> {
 
 async fn receive<T: DeserializeOwned>(stream: &mut UnixStream) -> Result<T> {
     let mut bytes = Vec::new();
-    stream.take(MAX_ANSWER_BYTES).read_to_end(&mut bytes).await?;
+    stream
+        .take(MAX_ANSWER_BYTES)
+        .read_to_end(&mut bytes)
+        .await?;
     Ok(serde_json::from_slice(&bytes)?)
 }

@@ -1,0 +1,128 @@
+//! What a run may do differently from the shipped pool.
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+use tally_scaler::machine::Policy;
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum QueueKind {
+    /// The shipped dispatcher.
+    Tickets,
+    /// A bounded first-come queue that drops expired jobs. Wallets back off exponentially.
+    FirstCome,
+    /// The same, but payments go before claims and the newest job goes first.
+    NewestFirst,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum ScalerKind {
+    /// The shipped scaler.
+    Tally,
+    /// Kubernetes' algorithm on the jobs queued or running.
+    Kubernetes,
+}
+
+/// The baseline's defaults are the best of a search: see `journal/pool-policies.md`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Policies {
+    /// What stands between requests and slots.
+    #[arg(long, value_enum, default_value = "tickets")]
+    pub queue: QueueKind,
+    /// What sizes the pool.
+    #[arg(long, value_enum, default_value = "tally")]
+    pub scaler: ScalerKind,
+    /// The shipped scaler's spare capacity, as a share of the load.
+    #[arg(long, default_value_t = Self::default().headroom)]
+    pub headroom: f64,
+    /// Make the shipped scaler ignore earlier days.
+    #[arg(long)]
+    pub no_forecast: bool,
+    /// Kubernetes' target, in jobs for each slot.
+    #[arg(long, default_value_t = Self::default().jobs_per_slot)]
+    pub jobs_per_slot: f64,
+    /// The most work that waits in a plain queue, in seconds.
+    #[arg(long, default_value_t = Self::default().queue_limit_s)]
+    pub queue_limit_s: f64,
+    /// The longest that a wallet backs off from a plain queue, in seconds.
+    #[arg(long, default_value_t = Self::default().max_back_off_s)]
+    pub max_back_off_s: f64,
+}
+
+impl Default for Policies {
+    fn default() -> Self {
+        Self {
+            queue: QueueKind::Tickets,
+            scaler: ScalerKind::Tally,
+            headroom: Policy::default().headroom,
+            no_forecast: false,
+            jobs_per_slot: 0.8,
+            queue_limit_s: 10.0,
+            max_back_off_s: 8.0,
+        }
+    }
+}
+
+impl Policies {
+    pub fn check(&self) -> Result<()> {
+        for (name, value, range) in [
+            ("--headroom", self.headroom, 0.0..=10.0),
+            ("--jobs-per-slot", self.jobs_per_slot, 0.01..=1000.0),
+            ("--queue-limit-s", self.queue_limit_s, 0.0..=3600.0),
+            ("--max-back-off-s", self.max_back_off_s, 0.001..=3600.0),
+        ] {
+            ensure!(
+                range.contains(&value),
+                "{name} must be from {} to {}",
+                range.start(),
+                range.end()
+            );
+        }
+        Ok(())
+    }
+
+    pub fn name(&self) -> String {
+        let queue = match self.queue {
+            QueueKind::Tickets => "tickets",
+            QueueKind::FirstCome => "first-come",
+            QueueKind::NewestFirst => "newest-first",
+        };
+        let forecast = if self.no_forecast {
+            ", no forecast"
+        } else {
+            ""
+        };
+        match self.scaler {
+            ScalerKind::Tally => {
+                format!("{queue}, headroom {:.0}%{forecast}", self.headroom * 100.0)
+            }
+            ScalerKind::Kubernetes => {
+                format!("{queue}, Kubernetes at {} jobs a slot", self.jobs_per_slot)
+            }
+        }
+    }
+
+    /// These policies, then the baseline, then one thing changed at a time.
+    pub fn comparison(&self) -> Vec<Self> {
+        let with = |queue, scaler| Self {
+            queue,
+            scaler,
+            ..self.clone()
+        };
+        let mut all = vec![
+            self.clone(),
+            with(QueueKind::FirstCome, ScalerKind::Kubernetes),
+            with(QueueKind::Tickets, ScalerKind::Kubernetes),
+            with(QueueKind::FirstCome, ScalerKind::Tally),
+            with(QueueKind::NewestFirst, ScalerKind::Tally),
+            Self {
+                no_forecast: true,
+                ..self.clone()
+            },
+        ];
+        all.extend([0.1, 0.5, 1.0, 2.0, 4.0].map(|headroom| Self {
+            headroom,
+            ..self.clone()
+        }));
+        all
+    }
+}

@@ -1,0 +1,282 @@
+//! What stands between requests and slots: our dispatcher, or a plain queue to compare it with.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tally_dispatch::machine::{
+    ByClass, Cause, Class, Counters, Dismissal, Dispatcher, Figures, Job, Output, ProverId,
+    Refusal, Request, Time,
+};
+
+use crate::wallets::Attempt;
+
+/// A plain queue drops a job that has less than this left: a proof, and two blocks to commit it.
+const LEAST_TIME_LEFT: Duration = Duration::from_millis(700);
+
+pub trait Queue {
+    fn request(&mut self, now: Time, request: Request<Attempt>, repeat: bool);
+    fn prover_joined(&mut self, now: Time, prover: ProverId, slots: u32);
+    fn prover_draining(&mut self, now: Time, prover: ProverId);
+    fn prover_lost(&mut self, now: Time, prover: ProverId);
+    fn proof(&mut self, now: Time, prover: ProverId, attempt: Attempt);
+    fn tick(&mut self, now: Time);
+    fn poll(&mut self) -> Option<Output<Attempt>>;
+    fn figures(&self, now: Time) -> Figures;
+    fn weight(&self) -> u32;
+}
+
+impl Queue for Dispatcher<Attempt> {
+    /// It has to tell a repeat by itself.
+    fn request(&mut self, now: Time, request: Request<Attempt>, _repeat: bool) {
+        self.handle_request(now, request);
+    }
+
+    fn prover_joined(&mut self, now: Time, prover: ProverId, slots: u32) {
+        self.handle_prover_joined(now, prover, slots);
+    }
+
+    fn prover_draining(&mut self, now: Time, prover: ProverId) {
+        self.handle_prover_draining(now, prover);
+    }
+
+    fn prover_lost(&mut self, now: Time, prover: ProverId) {
+        self.handle_prover_lost(now, prover);
+    }
+
+    fn proof(&mut self, now: Time, prover: ProverId, attempt: Attempt) {
+        self.handle_proof(now, prover, attempt.id(), ());
+    }
+
+    fn tick(&mut self, now: Time) {
+        self.handle_tick(now);
+    }
+
+    fn poll(&mut self) -> Option<Output<Attempt>> {
+        self.poll_output()
+    }
+
+    fn figures(&self, now: Time) -> Figures {
+        Dispatcher::figures(self, now)
+    }
+
+    fn weight(&self) -> u32 {
+        Dispatcher::weight(self)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Order {
+    /// Whatever the class. A full queue refuses the newcomer.
+    FirstCome,
+    /// Payments before claims. A full queue drops its oldest.
+    NewestFirst,
+}
+
+#[derive(Clone, Copy)]
+struct Waiting {
+    attempt: Attempt,
+    start_by: Time,
+}
+
+struct Prover {
+    slots: u32,
+    running: Vec<Waiting>,
+    draining: bool,
+}
+
+/// A bounded queue that drops expired jobs, and gives no tickets.
+pub struct PlainQueue {
+    order: Order,
+    /// The most work that waits in a class.
+    limit: Duration,
+    proof_time: Duration,
+    /// Oldest first. In first-come order, claims wait among the payments.
+    waiting: ByClass<VecDeque<Waiting>>,
+    provers: BTreeMap<ProverId, Prover>,
+    free_slots: VecDeque<ProverId>,
+    slots: u32,
+    counters: Counters,
+    outputs: VecDeque<Output<Attempt>>,
+}
+
+impl PlainQueue {
+    pub fn new(order: Order, limit: Duration, proof_time: Duration) -> Self {
+        let (waiting, provers, free_slots, counters, outputs) = Default::default();
+        Self {
+            order,
+            limit,
+            proof_time,
+            waiting,
+            provers,
+            free_slots,
+            slots: 0,
+            counters,
+            outputs,
+        }
+    }
+
+    /// It quotes no wait, so any phone that can prove for itself does so once it is refused.
+    fn refuse(&mut self, caller: Attempt) {
+        self.counters.refusals += 1;
+        let refusal = Refusal {
+            cause: Cause::Busy,
+            retry_after: Duration::ZERO,
+            expected_wait: Duration::MAX,
+            ticket: None,
+        };
+        self.outputs.push_back(Output::Refused { caller, refusal });
+    }
+
+    fn fill_slots(&mut self, now: Time) {
+        while let Some(&prover) = self.free_slots.front() {
+            let ByClass { payments, claims } = &mut self.waiting;
+            let next = match self.order {
+                Order::FirstCome => payments.pop_front(),
+                Order::NewestFirst => payments.pop_back().or_else(|| claims.pop_back()),
+            };
+            let Some(job) = next else { return };
+            if job.start_by < now {
+                self.refuse(job.attempt);
+                continue;
+            }
+            self.free_slots.pop_front();
+            self.provers
+                .entry(prover)
+                .and_modify(|prover| prover.running.push(job));
+            self.outputs.push_back(Output::Assign {
+                prover,
+                job: job.attempt,
+            });
+        }
+    }
+
+    fn dismiss_if_drained(&mut self, prover: ProverId) {
+        if self
+            .provers
+            .get(&prover)
+            .is_some_and(|p| p.draining && p.running.is_empty())
+        {
+            self.provers.remove(&prover);
+            self.outputs.push_back(Output::Dismiss {
+                prover,
+                why: Dismissal::Drained,
+            });
+        }
+    }
+
+    fn withdraw(&mut self, id: ProverId) {
+        if let Some(prover) = self.provers.get_mut(&id).filter(|prover| !prover.draining) {
+            prover.draining = true;
+            self.slots -= prover.slots;
+            self.free_slots.retain(|free| *free != id);
+        }
+    }
+}
+
+impl Queue for PlainQueue {
+    fn request(&mut self, now: Time, request: Request<Attempt>, repeat: bool) {
+        self.counters.offered[request.applicant.class] += u64::from(!repeat);
+        let start_by = now + request.time_left.saturating_sub(LEAST_TIME_LEFT);
+        let room = (self.limit.div_duration_f64(self.proof_time) * f64::from(self.slots)) as usize;
+        let waiting = match self.order {
+            Order::FirstCome => &mut self.waiting.payments,
+            Order::NewestFirst => &mut self.waiting[request.applicant.class],
+        };
+        waiting.push_back(Waiting {
+            attempt: request.job,
+            start_by,
+        });
+        let dropped = match self.order {
+            _ if waiting.len() <= room.max(1) => None,
+            Order::FirstCome => waiting.pop_back(),
+            Order::NewestFirst => waiting.pop_front(),
+        };
+        dropped.into_iter().for_each(|job| self.refuse(job.attempt));
+        self.fill_slots(now);
+    }
+
+    fn prover_joined(&mut self, now: Time, prover: ProverId, slots: u32) {
+        self.provers.insert(
+            prover,
+            Prover {
+                slots,
+                running: Vec::new(),
+                draining: false,
+            },
+        );
+        self.slots += slots;
+        self.free_slots
+            .extend(std::iter::repeat_n(prover, slots as usize));
+        self.fill_slots(now);
+    }
+
+    fn prover_draining(&mut self, _now: Time, prover: ProverId) {
+        self.withdraw(prover);
+        self.dismiss_if_drained(prover);
+    }
+
+    fn prover_lost(&mut self, now: Time, prover: ProverId) {
+        self.withdraw(prover);
+        for job in self
+            .provers
+            .remove(&prover)
+            .into_iter()
+            .flat_map(|prover| prover.running)
+        {
+            self.waiting.payments.push_front(job);
+        }
+        self.fill_slots(now);
+    }
+
+    fn proof(&mut self, now: Time, id: ProverId, attempt: Attempt) {
+        let Some(prover) = self.provers.get_mut(&id) else {
+            return;
+        };
+        prover
+            .running
+            .retain(|job| job.attempt.id() != attempt.id());
+        self.outputs.push_back(Output::Proved {
+            caller: attempt,
+            proof: (),
+            stages: None,
+        });
+        if prover.draining {
+            self.dismiss_if_drained(id);
+        } else {
+            self.free_slots.push_back(id);
+            self.fill_slots(now);
+        }
+    }
+
+    fn tick(&mut self, now: Time) {
+        for class in Class::ALL {
+            while let Some(job) = self.waiting[class].pop_front_if(|job| job.start_by < now) {
+                self.refuse(job.attempt);
+            }
+        }
+    }
+
+    fn poll(&mut self) -> Option<Output<Attempt>> {
+        self.outputs.pop_front()
+    }
+
+    fn figures(&self, _now: Time) -> Figures {
+        Figures {
+            counters: self.counters,
+            provers_serving: self
+                .provers
+                .values()
+                .filter(|prover| !prover.draining)
+                .count() as u32,
+            slots_serving: self.slots,
+            slots_busy: self.slots - self.free_slots.len() as u32,
+            queued: ByClass::from_fn(|class| self.waiting[class].len() as u64),
+            proof_time: self.proof_time,
+            ..Figures::default()
+        }
+    }
+
+    fn weight(&self) -> u32 {
+        self.slots
+    }
+}

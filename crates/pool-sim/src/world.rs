@@ -1,0 +1,380 @@
+//! One run: wallets, two dispatchers, a scaler, and a cloud that takes its time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use rand::seq::SliceRandom;
+use tally_bench::draws::{Arrivals, Purpose, Stream, stream};
+use tally_bench::workload::{Action as FaultAction, Ms, Target, Workload, ms};
+use tally_dispatch::machine::{self as dispatch, Dispatcher, Figures, Output, ProverId};
+use tally_scaler::machine::{
+    self as scaling, Action, History, NodeId, Policy, Reading, Roster, Scaler,
+};
+
+use crate::agenda::{Agenda, EPOCH, Event, time};
+use crate::kubernetes::{self, Kubernetes};
+use crate::policies::{Policies, QueueKind, ScalerKind};
+use crate::queues::{Order, PlainQueue, Queue};
+use crate::record::Record;
+use crate::wallets::{Attempt, Wallets, seal_after};
+
+pub const PROOF_MS: Ms = 200;
+/// A slot is also empty while its proof goes to the dispatcher and the next job comes back.
+pub const SLOT_MS: Ms = PROOF_MS + 2;
+const DISPATCHERS: usize = 2;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Node {
+    Joining,
+    Serving(ProverId),
+    /// Killed, and to be restarted.
+    Down,
+    Drained,
+}
+
+enum Controller {
+    Tally(Box<Scaler>),
+    Kubernetes(Kubernetes),
+}
+
+struct World<'a, Q> {
+    workload: &'a Workload,
+    agenda: Agenda,
+    wallets: Wallets<'a>,
+    queues: [Q; DISPATCHERS],
+    controller: Controller,
+    nodes: BTreeMap<NodeId, Node>,
+    connections: HashMap<ProverId, NodeId>,
+    next_connection: ProverId,
+    rng: Stream,
+    record: Record,
+}
+
+/// Only what falls from `warm_up` on is measured.
+pub fn simulate(workload: &Workload, policies: &Policies, warm_up: Ms) -> Record {
+    let plain = |order| {
+        let limit = Duration::from_secs_f64(policies.queue_limit_s);
+        let queue = || PlainQueue::new(order, limit, Duration::from_millis(SLOT_MS.into()));
+        World::new(workload, policies, warm_up, queue).run()
+    };
+    match policies.queue {
+        QueueKind::Tickets => World::new(workload, policies, warm_up, || {
+            Dispatcher::new(dispatch::Config::default())
+        })
+        .run(),
+        QueueKind::FirstCome => plain(Order::FirstCome),
+        QueueKind::NewestFirst => plain(Order::NewestFirst),
+    }
+}
+
+fn controller(workload: &Workload, policies: &Policies) -> Controller {
+    let limits = workload.provers;
+    match policies.scaler {
+        ScalerKind::Kubernetes => {
+            let target = policies.jobs_per_slot * f64::from(workload.slots_per_prover.0);
+            Controller::Kubernetes(Kubernetes::new(
+                target,
+                limits.min..=limits.max,
+                limits.start,
+            ))
+        }
+        ScalerKind::Tally => {
+            let policy = Policy {
+                min_nodes: limits.min,
+                max_nodes: limits.max,
+                join_time: Duration::from_secs_f64(workload.join_delay_s.hi),
+                headroom: policies.headroom,
+                forecast: !policies.no_forecast,
+                ..Policy::default()
+            };
+            let days: Vec<_> = workload
+                .history
+                .iter()
+                .map(|curve| curve.0.clone())
+                .collect();
+            let history = History::from_curves(&days, EPOCH);
+            Controller::Tally(Box::new(Scaler::new(
+                EPOCH,
+                policy,
+                history,
+                Roster::default(),
+            )))
+        }
+    }
+}
+
+impl<'a, Q: Queue> World<'a, Q> {
+    fn new(
+        workload: &'a Workload,
+        policies: &Policies,
+        warm_up: Ms,
+        queue: impl Fn() -> Q,
+    ) -> Self {
+        let max_back_off =
+            (policies.queue != QueueKind::Tickets).then(|| ms(policies.max_back_off_s));
+        Self {
+            workload,
+            agenda: Agenda::new(workload.run_end()),
+            wallets: Wallets::new(workload, max_back_off),
+            queues: std::array::from_fn(|_| queue()),
+            controller: controller(workload, policies),
+            nodes: BTreeMap::new(),
+            connections: HashMap::default(),
+            next_connection: 0,
+            rng: stream(workload.seed, Purpose::Fault, 0),
+            record: Record::new(workload, warm_up),
+        }
+    }
+
+    fn run(mut self) -> Record {
+        let workload = self.workload;
+        (0..workload.provers.start).for_each(|node| self.connect(NodeId(node)));
+        for (index, fault) in workload.faults.iter().enumerate() {
+            if fault.target == Target::Provers && fault.action == FaultAction::Kill {
+                self.agenda.after(ms(fault.at_s.0), Event::Fault(index));
+            }
+        }
+        for burst in &workload.bursts {
+            let gap_s = burst.over_s / f64::from(burst.payments);
+            let times = (0..burst.payments).map(|i| ms(burst.at_s + gap_s * f64::from(i)));
+            for at in times.take_while(|&at| at <= workload.schedule_end()) {
+                self.agenda.after(at, Event::Tap(burst.payer));
+            }
+        }
+        let mut taps = Arrivals::new(
+            &workload.rate,
+            1.0,
+            stream(workload.seed, Purpose::TapTimes, 0),
+        )
+        .peekable();
+        let mut events = Vec::new();
+        while self.agenda.advance(&mut events) {
+            let now = self.agenda.now;
+            while taps.next_if(|&at| at <= now).is_some() {
+                events.push(Event::Tap(self.wallets.draw_payer()));
+            }
+            events.drain(..).for_each(|event| self.handle(event));
+            if now.is_multiple_of(dispatch::TICK.as_millis() as Ms) {
+                self.queues
+                    .iter_mut()
+                    .for_each(|queue| queue.tick(time(now)));
+            }
+            if now.is_multiple_of(scaling::TICK.as_millis() as Ms) {
+                self.each_second();
+            }
+            while let Some(output) = self.queues.iter_mut().find_map(Queue::poll) {
+                self.carry_out(output);
+            }
+        }
+        self.wallets.record_unfinished(&mut self.record);
+        self.record
+    }
+
+    fn handle(&mut self, event: Event) {
+        let Self {
+            agenda,
+            wallets,
+            record,
+            ..
+        } = self;
+        let now = agenda.now;
+        match event {
+            Event::Tap(wallet) => wallets.tap(wallet, agenda),
+            Event::ClaimDue(wallet) => wallets.claim_due(wallet, agenda),
+            Event::Build { wallet, turn } => wallets.build(wallet, turn, agenda, record),
+            Event::Sealed { attempt, by_pool } => wallets.sealed(attempt, by_pool, agenda, record),
+            Event::ReachesPool(attempt) => {
+                if let Some((request, repeat)) = wallets.request(attempt, now) {
+                    // By weight, and steadily, as a gateway does.
+                    let [first, second] = self
+                        .queues
+                        .each_ref()
+                        .map(|queue| u64::from(queue.weight()));
+                    let point =
+                        (((request.applicant.account >> 8) & 0xffff) * (first + second)) >> 16;
+                    self.queues[usize::from(point >= first)].request(time(now), request, repeat);
+                }
+            }
+            Event::ProofDone { prover, attempt } => {
+                if self.connections.contains_key(&prover) {
+                    record.second(now).pool_proofs += 1;
+                    self.queue_of(prover).proof(time(now), prover, attempt);
+                }
+            }
+            Event::Joins(node) => {
+                if matches!(self.nodes.get(&node), Some(Node::Joining | Node::Down)) {
+                    self.connect(node);
+                }
+            }
+            Event::Fault(index) => self.kill_some(index),
+        }
+    }
+
+    fn carry_out(&mut self, output: Output<Attempt>) {
+        match output {
+            Output::Assign { prover, job } => self.agenda.after(
+                SLOT_MS,
+                Event::ProofDone {
+                    prover,
+                    attempt: job,
+                },
+            ),
+            Output::Proved { caller, .. } => seal_after(0, caller, true, &mut self.agenda),
+            Output::Refused { caller, refusal } => {
+                self.record.second(self.agenda.now).refusals += 1;
+                self.wallets.refused(caller, refusal, &mut self.agenda);
+            }
+            Output::Dismiss { prover, .. } => {
+                if let Some(node) = self.connections.remove(&prover) {
+                    self.drained(node);
+                }
+            }
+            Output::BadWitness { .. } => unreachable!("no simulated prover refuses a witness"),
+        }
+    }
+
+    fn each_second(&mut self) {
+        let now = self.agenda.now;
+        let mut readings = self.queues.each_ref().map(|queue| Reading {
+            figures: queue.figures(time(now)),
+            ..Reading::default()
+        });
+        for (&node, state) in &self.nodes {
+            if let Node::Serving(prover) = state {
+                readings[*prover as usize % DISPATCHERS].nodes.push(node);
+            }
+        }
+        let total = |count: fn(&Figures) -> u64| {
+            readings
+                .iter()
+                .map(|reading| count(&reading.figures))
+                .sum::<u64>()
+        };
+        let queued = total(|figures| figures.queued.payments + figures.queued.claims);
+        let jobs = queued + total(|figures| figures.slots_busy.into());
+        let second = self.record.second(now - 1);
+        second.provers_serving = self.connections.len() as u32;
+        second.provers_joining = self
+            .nodes
+            .values()
+            .filter(|node| **node == Node::Joining)
+            .count() as u32;
+        second.waiting =
+            queued + total(|figures| figures.in_line.payments + figures.in_line.claims);
+
+        match &mut self.controller {
+            Controller::Tally(scaler) => {
+                scaler.handle_listing(time(now), self.nodes.keys().copied().collect());
+                scaler.handle_readings(time(now), &readings.map(Some));
+                while let Controller::Tally(scaler) = &mut self.controller
+                    && let Some(action) = scaler.fleet().poll_action()
+                {
+                    if let Action::Start(nodes) = &action {
+                        scaler.fleet().handle_started(time(now), nodes);
+                    }
+                    self.obey(action);
+                }
+            }
+            Controller::Kubernetes(scaler) if now.is_multiple_of(kubernetes::PERIOD_MS) => {
+                let size = self.nodes.len() as u32;
+                let wanted = scaler.resize(size, jobs);
+                // Numbered from the time, so that no name comes twice.
+                let first = self
+                    .nodes
+                    .last_key_value()
+                    .map_or(0, |(last, _)| last.0 + 1)
+                    .max(now);
+                self.obey(Action::Start(
+                    (size..wanted).map(|n| NodeId(first + n - size)).collect(),
+                ));
+                self.obey(Action::Drain(
+                    self.nodes.keys().skip(wanted as usize).copied().collect(),
+                ));
+            }
+            Controller::Kubernetes(_) => {}
+        }
+    }
+
+    fn obey(&mut self, action: Action) {
+        let now = time(self.agenda.now);
+        match action {
+            Action::Start(nodes) => {
+                for node in nodes {
+                    self.nodes.insert(node, Node::Joining);
+                    self.agenda.after(
+                        self.workload.join_delay_s.draw_ms(&mut self.rng),
+                        Event::Joins(node),
+                    );
+                }
+            }
+            Action::Drain(nodes) => {
+                for node in nodes {
+                    match self.nodes.get(&node) {
+                        Some(&Node::Serving(prover)) => {
+                            self.queue_of(prover).prover_draining(now, prover)
+                        }
+                        _ => self.drained(node),
+                    }
+                }
+            }
+            Action::Stop(nodes) => nodes.into_iter().for_each(|node| self.remove(node)),
+        }
+    }
+
+    fn drained(&mut self, node: NodeId) {
+        self.nodes
+            .entry(node)
+            .and_modify(|node| *node = Node::Drained);
+        match &mut self.controller {
+            Controller::Tally(scaler) => scaler
+                .fleet()
+                .handle_drained(time(self.agenda.now), vec![node]),
+            Controller::Kubernetes(_) => self.remove(node),
+        }
+    }
+
+    fn kill_some(&mut self, index: usize) {
+        let fault = self.workload.faults[index];
+        let serving = self
+            .nodes
+            .iter()
+            .filter(|(_, node)| matches!(node, Node::Serving(_)));
+        let mut victims: Vec<_> = serving.map(|(id, _)| *id).collect();
+        victims.shuffle(&mut self.rng);
+        victims.truncate(
+            (victims.len() as f64 * fault.share.map_or(1.0, |share| share.0)).ceil() as usize,
+        );
+        for node in victims {
+            self.remove(node);
+            if let Some(down) = fault.for_s {
+                self.nodes.insert(node, Node::Down);
+                self.agenda.after(ms(down.0), Event::Joins(node));
+            }
+        }
+    }
+
+    fn connect(&mut self, node: NodeId) {
+        let (now, prover, slots) = (
+            time(self.agenda.now),
+            self.next_connection,
+            self.workload.slots_per_prover.0,
+        );
+        self.next_connection += 1;
+        self.nodes.insert(node, Node::Serving(prover));
+        self.connections.insert(prover, node);
+        self.queue_of(prover).prover_joined(now, prover, slots);
+    }
+
+    fn remove(&mut self, node: NodeId) {
+        if let Some(Node::Serving(prover)) = self.nodes.remove(&node) {
+            let now = time(self.agenda.now);
+            self.connections.remove(&prover);
+            self.queue_of(prover).prover_lost(now, prover);
+        }
+    }
+
+    fn queue_of(&mut self, prover: ProverId) -> &mut Q {
+        &mut self.queues[prover as usize % DISPATCHERS]
+    }
+}
