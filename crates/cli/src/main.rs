@@ -40,6 +40,10 @@ enum Command {
         #[command(flatten)]
         prover: tally_prover::ProverArgs,
     },
+    /// Run the scaler, which sizes the proving pool to the load.
+    Scaler(serve::Args),
+    /// Run the dispatcher's and the scaler's logic in virtual time, and compare policies.
+    PoolSim(tally_pool_sim::Args),
     /// Show what every node of a network is doing.
     Status(status::Args),
     /// Replay the chain from genesis, and recheck every proof, account, nullifier and root.
@@ -66,6 +70,8 @@ async fn run(command: Command) -> Result<()> {
                 async |folder, shutdown| tally_prover::run_with(prover, folder, shutdown).await;
             serve::run(Role::Prover, node, run).await
         }
+        Command::Scaler(args) => serve::run(Role::Scaler, args, tally_scaler::run).await,
+        Command::PoolSim(args) => tally_pool_sim::run(args),
         Command::Status(args) => status::run(args).await,
         Command::Audit(args) => tally_audit::run(args).await,
         Command::Page(args) => page::run(args).await,
