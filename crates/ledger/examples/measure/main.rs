@@ -13,7 +13,7 @@ use std::{fs, thread};
 
 use clap::Parser;
 use rand::prelude::*;
-use tally_ledger::{Checkpoints, DEFAULT_RESIDENT_ERAS, Ledger, View, funding};
+use tally_ledger::{Checkpoint, Checkpoints, DEFAULT_RESIDENT_ERAS, Ledger, View, funding};
 use tally_protocol::testing::TestNetwork;
 use tally_protocol::{Hash, Nullifier};
 
@@ -42,7 +42,7 @@ struct Args {
     /// Threads that ask for account proofs beside the timed blocks.
     #[arg(long, default_value_t = 0)]
     readers: usize,
-    /// An empty folder for checkpoints. Without it none is written, and all eras stay in memory.
+    /// A folder for checkpoints, from which a second run restarts. Without it all stays in memory.
     #[arg(long)]
     dir: Option<PathBuf>,
     #[arg(long, default_value_t = DEFAULT_RESIDENT_ERAS)]
@@ -57,27 +57,19 @@ struct Bench {
 
 fn main() -> Result {
     let args = Args::parse();
-    let traffic = Traffic::new(args.accounts);
-    let funding = funding(traffic.funded(), 1000)?;
-    let genesis = TestNetwork::new(3, |_| {}, |_| funding).genesis;
-    let (funded, started) = (traffic.funded(), Instant::now());
-    let ledger = Ledger::from_genesis(genesis.clone(), funded)?;
-    println!(
-        "genesis: {} accounts in {:.2?}, {}",
-        args.accounts,
-        started.elapsed(),
-        memory()
-    );
     let checkpoints = args.dir.as_ref().map(Checkpoints::open).transpose()?;
     let checkpoints = checkpoints.map(|open| open.with_resident_eras(args.resident_eras));
+    let ledger = start(
+        args.accounts,
+        checkpoints.as_ref().and_then(Checkpoints::latest),
+    )?;
     let mut bench = Bench {
+        traffic: Traffic::new(ledger.view()),
         ledger,
-        traffic,
         checkpoints,
     };
-
     bench.spend(args.spent)?;
-    for &transactions in &args.sizes {
+    for &transactions in args.sizes.iter().filter(|_| args.blocks > 0) {
         for &old_share in &args.old_shares {
             bench.time_blocks(
                 &args,
@@ -90,16 +82,28 @@ fn main() -> Result {
             bench.checkpoint()?;
         }
     }
-    time_nullifier_proofs(bench.ledger.view())?;
-    if let Some(dir) = &args.dir {
-        drop(bench);
-        thread::sleep(Duration::from_secs(3));
-        let started = Instant::now();
-        let checkpoints = Checkpoints::open(dir)?;
-        let _ledger = Ledger::from_checkpoint(genesis, checkpoints.latest().ok_or("none saved")?)?;
-        println!("restart: {:.2?}", started.elapsed());
-    }
-    Ok(())
+    time_nullifier_proofs(bench.ledger.view())
+}
+
+fn start(accounts: usize, checkpoint: Option<&Checkpoint>) -> Result<Ledger> {
+    let funding = funding(traffic::funded(accounts), 1000)?;
+    let genesis = TestNetwork::new(3, |_| {}, |_| funding).genesis;
+    let funded = if checkpoint.is_some() {
+        Vec::new()
+    } else {
+        traffic::funded(accounts)
+    };
+    let started = Instant::now();
+    let ledger = match checkpoint {
+        Some(checkpoint) => Ledger::from_checkpoint(genesis, checkpoint)?,
+        None => Ledger::from_genesis(genesis, funded)?,
+    };
+    let (height, took) = (ledger.view().height(), started.elapsed());
+    println!(
+        "started at block {height} with {accounts} accounts in {took:.2?}, {}",
+        memory()
+    );
+    Ok(ledger)
 }
 
 impl Bench {

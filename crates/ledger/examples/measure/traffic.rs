@@ -32,20 +32,25 @@ fn commitment(nonce: u32) -> Hash {
     Hash([nonce as u8; 32])
 }
 
-impl Traffic {
-    pub fn new(accounts: usize) -> Self {
-        Self {
-            nonces: vec![0; accounts],
-            rng: StdRng::seed_from_u64(1),
-        }
-    }
+pub fn funded(accounts: usize) -> Vec<FundedAccount> {
+    let row = |index| FundedAccount {
+        account: account(index),
+        commitment: commitment(0),
+    };
+    (0..accounts).into_par_iter().map(row).collect()
+}
 
-    pub fn funded(&self) -> Vec<FundedAccount> {
-        let row = |index| FundedAccount {
-            account: account(index),
-            commitment: commitment(0),
+impl Traffic {
+    pub fn new(view: &View) -> Self {
+        let accounts = view.genesis().funding().accounts as usize;
+        let nonce = |index| {
+            view.account(&account(index))
+                .map_or(0, |leaf| leaf.nonce as u32)
         };
-        (0..self.nonces.len()).into_par_iter().map(row).collect()
+        Self {
+            nonces: (0..accounts).into_par_iter().map(nonce).collect(),
+            rng: StdRng::seed_from_u64(view.height()),
+        }
     }
 
     pub fn block(&mut self, view: &View, shape: Shape) -> Vec<Entry> {
