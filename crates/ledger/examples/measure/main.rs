@@ -22,6 +22,8 @@ use traffic::{Shape, Traffic};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const READ_INTERVAL: Duration = Duration::from_micros(20);
+
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
 #[derive(Parser)]
@@ -39,7 +41,7 @@ struct Args {
     /// Shares of the timed claims that are spread over all eras. One series for each value.
     #[arg(long, value_delimiter = ',', default_value = "0")]
     old_shares: Vec<f64>,
-    /// Threads that ask for account proofs beside the timed blocks.
+    /// Threads that each ask for 50,000 account proofs a second beside the timed blocks.
     #[arg(long, default_value_t = 0)]
     readers: usize,
     /// A folder for checkpoints, from which a second run restarts. Without it all stays in memory.
@@ -129,13 +131,15 @@ impl Bench {
             AtomicBool::new(false),
         );
         let read = || {
-            let (mut waits, mut rng) = (Vec::new(), rand::rng());
+            let (mut waits, mut rng, mut due) = (Vec::new(), rand::rng(), Instant::now());
             while !done.load(Ordering::Relaxed) {
+                // Waits count from the schedule, or a blocked reader would hide its own stall.
+                due += READ_INTERVAL;
+                thread::sleep(due.saturating_duration_since(Instant::now()));
                 let account = traffic::account(rng.random_range(0..args.accounts));
-                let started = Instant::now();
                 let view = published.read().expect("no panic").clone();
                 std::hint::black_box(view.account_proof(&account));
-                waits.push(started.elapsed());
+                waits.push(due.elapsed());
             }
             waits
         };
