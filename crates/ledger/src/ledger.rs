@@ -160,7 +160,7 @@ impl Ledger {
         if version != VERSION {
             return Err(ApplyError::UnknownRules { version, height });
         }
-        let (state, applied) = workers::run(|| next_block(&mut self.view.0, entries, time_ms))?;
+        let (state, applied) = workers::run(|| next_block(parent, entries, time_ms))?;
         self.view = View(Arc::new(state));
         Ok(applied)
     }
@@ -198,37 +198,25 @@ impl Ledger {
 }
 
 fn next_block(
-    shared: &mut Arc<State>,
+    parent: &State,
     entries: &[Entry],
     time_ms: u64,
 ) -> Result<(State, Applied), ApplyError> {
-    let parent = &**shared;
-    let height = parent.summary.header.height + 1;
+    let previous = &parent.summary.header;
+    let height = previous.height + 1;
     let mut judge = Judge::new(parent, entries)?;
     let verdicts: Vec<_> = entries.iter().map(|entry| judge.entry(entry)).collect();
 
-    let Judge {
-        accounts: touched,
-        nullifiers,
-        directives,
-        supply,
-        ..
-    } = judge;
-    // With no other holder of the view, as behind a lock, the trees are written in place.
-    let (mut accounts, mut eras) = match Arc::get_mut(shared) {
-        Some(state) => (
-            std::mem::take(&mut state.accounts),
-            std::mem::take(&mut state.eras),
-        ),
-        None => (shared.accounts.clone(), shared.eras.clone()),
-    };
-    let parent = &**shared;
-    let previous = &parent.summary.header;
+    let (mut accounts, mut eras) = (parent.accounts.clone(), parent.eras.clone());
     let ((accounts_written, eras_written), (transactions, notes)) = rayon::join(
         || {
             rayon::join(
-                || touched.commit(slice::from_mut(&mut accounts), height),
-                || nullifiers.commit(&mut eras, height),
+                || {
+                    judge
+                        .accounts
+                        .commit(slice::from_mut(&mut accounts), height)
+                },
+                || judge.nullifiers.commit(&mut eras, height),
             )
         },
         || list_trees(entries, &verdicts),
@@ -257,7 +245,7 @@ fn next_block(
         first_position,
         note_count,
         transaction_count,
-        supply,
+        supply: judge.supply,
         account_root: accounts.root(),
         nullifier_root: era_roots.root(),
         note_root: notes.root(),
@@ -266,7 +254,7 @@ fn next_block(
         entries_hash: entries_hash(&previous.network, entries),
     };
     let mut summary = parent.summary.clone().followed_by(header.clone());
-    summary.directives = directives;
+    summary.directives = judge.directives;
     let state = State {
         genesis: parent.genesis.clone(),
         summary,

@@ -44,9 +44,6 @@ struct Args {
     /// Threads that each ask for 50,000 account proofs a second beside the timed blocks.
     #[arg(long, default_value_t = 0)]
     readers: usize,
-    /// Write the trees in place behind a read-write lock, instead of publishing views.
-    #[arg(long)]
-    lock: bool,
     /// A folder for checkpoints, from which a second run restarts. Without it all stays in memory.
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -129,11 +126,6 @@ impl Bench {
     }
 
     fn time_blocks(&mut self, args: &Args, shape: Shape) -> Result {
-        let placeholder = Ledger::from_genesis(TestNetwork::default().genesis, Vec::new())?;
-        let locked = RwLock::new(placeholder);
-        if args.lock {
-            std::mem::swap(&mut self.ledger, &mut locked.write().expect("no panic"));
-        }
         let (published, done) = (
             RwLock::new(self.ledger.view().clone()),
             AtomicBool::new(false),
@@ -145,16 +137,8 @@ impl Bench {
                 due += READ_INTERVAL;
                 thread::sleep(due.saturating_duration_since(Instant::now()));
                 let account = traffic::account(rng.random_range(0..args.accounts));
-                std::hint::black_box(if args.lock {
-                    locked
-                        .read()
-                        .expect("no panic")
-                        .view()
-                        .account_proof(&account)
-                } else {
-                    let view = published.read().expect("no panic").clone();
-                    view.account_proof(&account)
-                });
+                let view = published.read().expect("no panic").clone();
+                std::hint::black_box(view.account_proof(&account));
                 waits.push(due.elapsed());
             }
             waits
@@ -164,22 +148,11 @@ impl Bench {
         thread::scope(|scope| {
             let readers: Vec<_> = (0..args.readers).map(|_| scope.spawn(read)).collect();
             for _ in 0..args.blocks {
-                let entries = if args.lock {
-                    self.traffic
-                        .block(locked.read().expect("no panic").view(), shape)
-                } else {
-                    self.traffic.block(self.ledger.view(), shape)
-                };
+                let entries = self.traffic.block(self.ledger.view(), shape);
                 let started = Instant::now();
-                let applied = if args.lock {
-                    locked.write().expect("no panic").apply(&entries, 0)
-                } else {
-                    self.ledger.apply(&entries, 0)
-                };
-                let applied = applied.expect("the disk is sound");
+                let applied = self.ledger.apply(&entries, 0).expect("the disk is sound");
                 *published.write().expect("no panic") = self.ledger.view().clone();
                 times.push(started.elapsed());
-                thread::sleep(Duration::from_millis(150).saturating_sub(started.elapsed()));
                 assert_eq!(
                     applied.header.transaction_count as usize,
                     shape.transactions
@@ -192,9 +165,6 @@ impl Bench {
                     .flat_map(|reader| reader.join().expect("no panic")),
             );
         });
-        if args.lock {
-            self.ledger = locked.into_inner().expect("no panic");
-        }
         let cpu = (ledger_cpu() - cpu_before) / args.blocks as u32;
         let Shape {
             transactions,

@@ -47,13 +47,6 @@ impl<L: Leaf> Bucket<L> {
         self.leaves().find(|leaf| leaf.key() == key)
     }
 
-    /// Reuses the allocation, if nothing shares it and the size is the same.
-    pub fn overwrite(&mut self, slots: &[Slot<L>], depth: usize) -> Option<Hash> {
-        let own = Arc::get_mut(&mut self.0).filter(|own| own.len() == slots.len())?;
-        own.copy_from_slice(slots);
-        Some(rehash(own, depth))
-    }
-
     pub fn load_count(&self) {
         black_box(Arc::strong_count(&self.0));
     }

@@ -47,11 +47,6 @@ impl<L: Leaf> Subtree<L> {
             Node::Bucket(bucket) => {
                 scratch.clear();
                 bucket.merge_into(leaves, scratch);
-                if let Some(hash) = bucket.overwrite(scratch, depth) {
-                    let newest = leaves.iter().map(L::height).fold(self.newest, u64::max);
-                    (self.hash, self.newest) = (hash, newest);
-                    return Ok(());
-                }
                 *self = Self::from_slots(scratch, depth);
             }
             Node::Fork(children) => {
