@@ -17,6 +17,8 @@ use tokio_util::sync::CancellationToken;
 use crate::Nodes;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(50);
+/// Enough for 30,000 timer proofs a second. More threads only spend CPU on waking each other.
+const MAX_THREADS: usize = 8;
 
 /// A process that hosts prover nodes. Dropping this, or this process's death, ends it.
 pub struct Host {
@@ -28,7 +30,9 @@ pub struct Host {
 impl Host {
     /// Runs `program` (the `tally` binary) on a prover's folder, with no nodes yet.
     pub fn spawn(program: &Path, folder: &Path, log: Stdio) -> Result<Self> {
+        let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
         let mut process = Command::new(program)
+            .env("TOKIO_WORKER_THREADS", threads.to_string())
             .args(["prover", "--host", "--no-metrics", "--dir"])
             .arg(folder)
             .stdin(Stdio::piped())

@@ -9,7 +9,8 @@ use tally_proof::Verifier;
 use tally_protocol::{Genesis, Statement};
 use tokio::sync::mpsc;
 
-use super::hub::{CheckedProof, Hub};
+use super::hub::Hub;
+use super::job::CheckedProof;
 use crate::machine::ProverId;
 
 /// Past this many, a larger batch is no cheaper for each proof.

@@ -1,9 +1,7 @@
 //! Joins the state machine to the open streams. Every method is brief and never waits.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use tally_node::metrics::Stage;
 use tally_proof::VerifyError;
@@ -11,13 +9,14 @@ use tally_protocol::{PublicKey, Statement, TxId};
 use tokio::sync::mpsc;
 use tonic::Status;
 
+use super::job::{Call, CheckedProof, GatewayId, SharedJob};
 use super::refusal;
 use super::ticket::TicketKey;
 use crate::Report;
 use crate::client::route::account_digest;
 use crate::machine::{
-    Applicant, Cause, Class, Config, Dismissal, Dispatcher, Figures, Job, Output, ProverId,
-    Request, Time,
+    Applicant, Cause, Class, Config, Dismissal, Dispatcher, Figures, Output, ProverId, Request,
+    Time,
 };
 use crate::wire::{self, Hello, ProveReply, prove_reply, to_gateway, to_prover};
 
@@ -30,46 +29,6 @@ const BAD_PROOF_BAR: Duration = Duration::from_secs(600);
 const MAX_PROVERS: usize = 20_000;
 
 pub(super) type Outbox<T> = mpsc::Sender<Result<T, Status>>;
-pub(super) type GatewayId = u64;
-
-pub(super) struct SealedJob {
-    pub statement: Statement,
-    pub sealed_witness: Bytes,
-}
-
-#[derive(Clone)]
-pub(super) struct CheckedProof {
-    pub bytes: Bytes,
-    pub key: PublicKey,
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct Call {
-    pub gateway: GatewayId,
-    pub number: u64,
-}
-
-#[derive(Clone)]
-pub(super) struct SharedJob(pub Arc<SealedJob>);
-
-impl Job for SharedJob {
-    type Id = TxId;
-    type Caller = Call;
-    type Proof = CheckedProof;
-    type Fault = String;
-
-    fn id(&self) -> TxId {
-        self.0.statement.id()
-    }
-
-    fn same_witness(&self, copy: &Self) -> bool {
-        self.0.sealed_witness == copy.0.sealed_witness
-    }
-
-    fn bytes(&self) -> usize {
-        self.0.statement.bytes().len() + self.0.sealed_witness.len()
-    }
-}
 
 struct ProverLink {
     name: String,

@@ -2,6 +2,7 @@
 
 mod checker;
 mod hub;
+mod job;
 mod monitor;
 mod refusal;
 mod services;

@@ -12,7 +12,8 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::checker::Returned;
-use super::hub::{Call, GatewayId, Hub, SealedJob, SharedJob};
+use super::hub::Hub;
+use super::job::{Call, GatewayId, SealedJob, SharedJob};
 use crate::machine::{ProverId, TICK};
 use crate::wire::{
     self, Answer, FromGateway, FromProver, Hello, MAX_SLOTS, admin_server::Admin, answer,
