@@ -7,6 +7,7 @@ mod page;
 mod process;
 mod serve;
 mod status;
+mod up;
 
 use std::process::ExitCode;
 
@@ -27,6 +28,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a whole network on this machine until Ctrl-C, keeping its data.
+    Up(up::Args),
     /// Make a network: genesis, keys and a folder for each node.
     Init(init::Args),
     /// Run a gateway, the server that wallets speak to.
@@ -58,10 +61,13 @@ enum Command {
     Nullifier(look_up::NullifierArgs),
     /// Issue, list and revoke prover, device and gateway credentials.
     Credential(credential::Args),
+    /// Save, check and restore backups of a replica's data.
+    Backup(tally_backup::Args),
 }
 
 async fn run(command: Command) -> Result<()> {
     match command {
+        Command::Up(args) => up::run(args).await,
         Command::Init(args) => init::run(args),
         Command::Gateway(args) => serve::run(Role::Gateway, args, tally_gateway::run).await,
         Command::Dispatcher(args) => serve::run(Role::Dispatcher, args, tally_dispatch::run).await,
@@ -78,6 +84,7 @@ async fn run(command: Command) -> Result<()> {
         Command::Block(args) => look_up::block(args).await,
         Command::Account(args) => look_up::account(args).await,
         Command::Nullifier(args) => look_up::nullifier(args).await,
+        Command::Backup(args) => tally_backup::run(args),
         Command::Credential(args) => credential::run(args).await,
     }
 }

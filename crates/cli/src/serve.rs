@@ -29,7 +29,7 @@ pub async fn run(
     args: Args,
     node: impl AsyncFnOnce(NodeFolder, CancellationToken) -> Result<()>,
 ) -> Result<()> {
-    logs::init("info,openraft=warn");
+    logs::init("info,openraft=error,raft_log=warn,chunked_wal=warn");
     if args.supervised {
         exit_with_supervisor();
     }

@@ -12,8 +12,9 @@ use futures::future::select_ok;
 use serde::{Deserialize, Serialize};
 use tally_api::{
     BlockSummary, MAX_MESSAGE_BYTES,
-    pb::{FollowRequest, OrderRequest, replica_client::ReplicaClient},
+    pb::{FollowRequest, replica_client::ReplicaClient},
 };
+use tally_gateway::Orderer;
 use tally_node::{NodeConfig, NodeFolder, Peer, ProverConfig, Role, files};
 use tally_protocol::{AccountId, Credential, Directive, Entry, Grant, PublicKey};
 use tokio::time::{sleep, timeout};
@@ -125,7 +126,7 @@ impl Operator {
     /// Orders the revocation through the ledger. Returns a height from which it holds.
     pub async fn revoke(&self, key: PublicKey) -> Result<u64> {
         let entry = Entry::Directive(self.sign(Directive::Revoke(key))?).to_bytes();
-        let replicas = self.folder().replica_channels()?;
+        let orderer = Orderer::new(self.folder().replica_channels()?);
         let deadline = Instant::now() + REVOKE_TIMEOUT;
         loop {
             let trouble = match self.revoked().await {
@@ -136,12 +137,8 @@ impl Operator {
             if Instant::now() > deadline {
                 bail!("the revocation is not confirmed, and is safe to repeat: {trouble:#}");
             }
-            // Only the leader takes it. Whether it did is read from the chain, above.
-            let order = |channel: &tonic::transport::Channel| {
-                let (mut replica, entry) = (ReplicaClient::new(channel.clone()), entry.clone());
-                Box::pin(async move { replica.order(OrderRequest { entry }).await })
-            };
-            let _ = timeout(CALL_TIMEOUT, select_ok(replicas.iter().map(order))).await;
+            // Whether this worked is read from the chain, above.
+            let _ = orderer.order(entry.clone(), CALL_TIMEOUT).await;
             sleep(2 * self.genesis().block_interval()).await;
         }
     }

@@ -70,7 +70,9 @@ pub fn init(dir: &Path, layout: Layout, mut spec: NetworkSpec) -> Result<Operato
             .as_millis()
             .try_into()?,
         authority: authority.signing_key().public(),
-        issuer: spec.issuer.unwrap_or_else(|| issuer.signing_key().public()),
+        issuer: spec
+            .issuer
+            .unwrap_or_else(|| tally_wallet::Seed::from_bytes(*issuer).first_owner()),
         pool: SealingKey::from_secret(&pool),
         replicas: attesters
             .iter()

@@ -60,11 +60,7 @@ pub struct Place {
 impl Place {
     /// Takes one port from `next_port` for metrics, after one for gRPC if the role serves it.
     pub fn new(node: Peer, host: &str, mut next_port: impl FnMut() -> Result<u16>) -> Result<Self> {
-        let is_name = |c: char| c.is_ascii_alphanumeric() || matches!(c, '.' | '-');
-        ensure!(
-            host.parse::<IpAddr>().is_ok() || (!host.is_empty() && host.chars().all(is_name)),
-            "{host:?} is not a host name or an IP address"
-        );
+        check_host(host)?;
         let serves = matches!(node.role, Role::Replica | Role::Gateway | Role::Dispatcher);
         let port = serves.then(&mut next_port).transpose()?;
         Ok(Self {
@@ -72,6 +68,15 @@ impl Place {
             host: host.to_owned(),
             port,
             metrics_port: next_port()?,
+        })
+    }
+
+    /// The same ports on another host.
+    pub fn on_host(&self, host: &str) -> Result<Self> {
+        check_host(host)?;
+        Ok(Self {
+            host: host.to_owned(),
+            ..self.clone()
         })
     }
 
@@ -90,7 +95,7 @@ impl Place {
 
     /// A node on loopback stays there. Any other listens on every interface, because the address
     /// that others dial is often not one that the machine itself holds.
-    pub(crate) fn listen_on(&self, port: u16) -> SocketAddr {
+    pub fn listen_on(&self, port: u16) -> SocketAddr {
         let ip = match self.host.parse::<IpAddr>() {
             Ok(ip) if ip.is_loopback() => ip,
             Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
@@ -106,6 +111,13 @@ impl Place {
             Err(_) => format!("{}:{port}", self.host),
         }
     }
+}
+
+fn check_host(host: &str) -> Result<()> {
+    let in_name = |c: char| c.is_ascii_alphanumeric() || matches!(c, '.' | '-');
+    let valid = host.parse::<IpAddr>().is_ok() || (!host.is_empty() && host.chars().all(in_name));
+    ensure!(valid, "{host:?} is not a host name or an IP address");
+    Ok(())
 }
 
 /// The places of each role are in order of index.

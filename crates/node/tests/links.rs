@@ -1,5 +1,5 @@
 use tally_node::{
-    InternalServer, Peer, Role, public_channel, serve_public,
+    InternalServer, Peer, Role, Scraper, monitor, public_channel, serve_public,
     testing::{TestAuthority, loopback_listener},
 };
 use tokio_util::sync::CancellationToken;
@@ -76,6 +76,27 @@ async fn a_wallet_needs_no_certificate_but_talks_only_to_gateways() {
             answer.is_ok(),
             server.role == Role::Gateway,
             "{server}: {answer:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn metrics_off_loopback_are_only_for_monitors_and_operators() {
+    let authority = TestAuthority::new();
+    let (node, (listener, address)) = (Peer::prover(4), loopback_listener());
+    let tls = authority.identity(node);
+    tokio::spawn(async move { monitor::serve_mutual_tls(listener, &tls).await });
+    for role in Role::ALL {
+        let scraper = Scraper::new(&authority.identity(Peer::new(role, 0))).unwrap();
+        let answer = scraper.get(node, &address, false, "/metrics").await;
+        assert_eq!(
+            answer.is_ok(),
+            matches!(role, Role::Monitor | Role::Operator),
+            "{role}"
+        );
+        assert!(
+            scraper.status(node, &address, true).await.is_err(),
+            "it answered plain HTTP"
         );
     }
 }

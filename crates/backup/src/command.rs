@@ -1,0 +1,108 @@
+//! `tally backup`.
+
+use std::{
+    num::NonZeroUsize,
+    path::PathBuf,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::Result;
+
+use crate::{Saved, Store, check, manifest::Manifest, restore, save, warm_up};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Add a backup of a stopped replica to a store. It copies only what the store lacks.
+    Save {
+        /// The replica's folder. Its secrets are not copied.
+        #[arg(long)]
+        dir: PathBuf,
+        #[arg(long)]
+        store: PathBuf,
+        /// Copy from the running replica, so that the stop for the real backup is short.
+        #[arg(long)]
+        warm_up: bool,
+        /// How many backups the store keeps, this one included.
+        #[arg(long, default_value = "7")]
+        keep: NonZeroUsize,
+    },
+    /// Read every backup in a store against its checksums.
+    Check {
+        #[arg(long)]
+        store: PathBuf,
+    },
+    /// Fill a stopped replica's empty data folder from a backup of any replica.
+    Restore {
+        /// The replica's folder.
+        #[arg(long)]
+        dir: PathBuf,
+        #[arg(long)]
+        store: PathBuf,
+        /// The backup's number [default: the newest]
+        #[arg(long)]
+        backup: Option<u64>,
+    },
+}
+
+pub fn run(args: Args) -> Result<()> {
+    match args.command {
+        Command::Save {
+            dir,
+            store,
+            warm_up: true,
+            ..
+        } => {
+            let saved = warm_up(&dir, &Store::create(&store)?)?;
+            println!("Warmed up: {saved}. This is not a backup yet.");
+        }
+        Command::Save {
+            dir, store, keep, ..
+        } => {
+            let (number, saved) = save(&dir, &Store::create(&store)?, keep)?;
+            println!("Saved backup {number}: {saved}.");
+        }
+        Command::Check { store } => {
+            let store = Store::open(&store)?;
+            store.newest()?;
+            let now = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs();
+            for number in store.numbers()? {
+                let started = Manifest::read(&store.manifest_path(number))?.started_unix_seconds;
+                let (minutes, size) = (
+                    now.saturating_sub(started) / 60,
+                    megabytes(check(&store, number)?),
+                );
+                println!("Backup {number} is whole: {size}, saved {minutes} minutes ago.");
+            }
+        }
+        Command::Restore { dir, store, backup } => {
+            let store = Store::open(&store)?;
+            let number = backup.map_or_else(|| store.newest(), Ok)?;
+            let size = megabytes(restore(&store, number, &dir)?);
+            println!(
+                "Restored backup {number}: {size}. The replica gets later blocks from the others."
+            );
+        }
+    }
+    Ok(())
+}
+
+impl std::fmt::Display for Saved {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            f,
+            "{}, of which {} new",
+            megabytes(self.bytes),
+            megabytes(self.new_bytes)
+        )
+    }
+}
+
+fn megabytes(bytes: u64) -> String {
+    format!("{:.1} MB", bytes as f64 / 1e6)
+}

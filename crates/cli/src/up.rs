@@ -1,0 +1,201 @@
+//! `tally up`: a whole network on this machine, left running.
+
+use std::{
+    collections::HashMap,
+    fs::File,
+    net::{Ipv4Addr, SocketAddr},
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use tally_cluster::{LocalCluster, Operator, Shape};
+use tally_node::{ClientFile, Peer, Role, SecretName};
+use tally_scaler::{LocalPool, LocalPoolSpec};
+
+use crate::{init::NetworkArgs, process};
+
+/// Every node of the pool runs from this one folder.
+const POOL: Peer = Peer::prover(0);
+const WATCH_PERIOD: Duration = Duration::from_millis(250);
+/// Keeps a node that cannot start from flooding the terminal.
+const RESTART_GAP: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The network's folder. The first run makes the network, and later ones go on with its data.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The fewest provers that the scaler keeps.
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..))]
+    provers: u32,
+    /// The most provers that the scaler orders.
+    #[arg(long, default_value_t = 8)]
+    max_provers: u32,
+    /// From ordering a prover to its first job.
+    #[arg(long, value_name = "SECONDS", default_value_t = 5)]
+    join_delay: u32,
+    /// Open the gateways to other machines, which reach this one by this name or address.
+    #[arg(long, value_name = "HOST")]
+    public_host: Option<String>,
+    /// Where to serve the live page [default: a free port on loopback]
+    #[arg(long, value_name = "IP:PORT")]
+    page: Option<SocketAddr>,
+    #[command(flatten)]
+    network: NetworkArgs,
+    /// 3 or 5.
+    #[arg(long, default_value_t = Shape::default().replicas)]
+    replicas: u32,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let shutdown = process::shutdown_token()?;
+    let _lock = lock(&args.dir)?;
+    let page = tally_node::bind(args.page.unwrap_or((Ipv4Addr::LOCALHOST, 0).into()))?;
+    let cluster = open_or_create(&args)?;
+    expose_gateways(&cluster, args.public_host.as_deref())?;
+    let pool = start_pool(&args, &cluster).await?;
+    let serve = async {
+        cluster.start_all().await?;
+        print_guide(&cluster, &args.dir, page.local_addr()?);
+        tokio::select! {
+            served = tally_page::serve(page, cluster.operator().clone()) => served,
+            kept = keep_running(&cluster, &pool) => kept,
+        }
+    };
+    if let Some(ended) = shutdown.run_until_cancelled(serve).await {
+        return ended;
+    }
+    println!("Stopping.");
+    let (pool_stopped, cluster_stopped) = (pool.stop().await, cluster.stop_all().await);
+    cluster_stopped.and(pool_stopped)
+}
+
+fn lock(dir: &Path) -> Result<File> {
+    let open = || std::fs::create_dir_all(dir).and_then(|()| File::open(dir));
+    let folder = open().with_context(|| format!("cannot use {} as a folder", dir.display()))?;
+    ensure!(
+        folder.try_lock().is_ok(),
+        "`tally up` is already running in {}",
+        dir.display()
+    );
+    Ok(folder)
+}
+
+fn open_or_create(args: &Args) -> Result<LocalCluster> {
+    let program = std::env::current_exe()?;
+    if args.dir.join(ClientFile::FILE_NAME).exists() {
+        let places = Operator::open(&args.dir)?.layout().0.clone();
+        let local = places.iter().all(|place| place.is_loopback());
+        ensure!(
+            local,
+            "the network in {} is for other machines",
+            args.dir.display()
+        );
+        println!(
+            "Going on with the network in {}. Options for a new network do not apply.",
+            args.dir.display()
+        );
+    } else {
+        let shape = Shape {
+            replicas: args.replicas,
+            provers: 1,
+            scaler: true,
+            ..Shape::default()
+        };
+        let created = LocalCluster::create(&program, &args.dir, shape, args.network.spec()?)?;
+        // The scaler runs the provers, so they are not among the nodes that we start and watch.
+        created.operator().clone().forget(POOL)?;
+    }
+    LocalCluster::open(&program, &args.dir)
+}
+
+/// Done at every start, so that leaving out `--public-host` closes the gateways again.
+fn expose_gateways(cluster: &LocalCluster, public_host: Option<&str>) -> Result<()> {
+    let mut client_file = cluster.client_file();
+    client_file.gateways.clear();
+    for place in cluster.operator().layout().of(Role::Gateway) {
+        let place = public_host.map_or(Ok(place.clone()), |host| place.on_host(host))?;
+        let mut folder = cluster.folder(place.node)?;
+        folder.config.listen = place.port.map(|port| place.listen_on(port));
+        folder.save_config()?;
+        client_file.gateways.extend(place.address());
+    }
+    client_file.write(&cluster.dir().join(ClientFile::FILE_NAME))
+}
+
+async fn start_pool(args: &Args, cluster: &LocalCluster) -> Result<LocalPool> {
+    let delay = Duration::from_secs(args.join_delay.into());
+    let scaler = cluster.nodes_of(Role::Scaler).pop();
+    LocalPool::start(LocalPoolSpec {
+        program: std::env::current_exe()?,
+        prover_dir: cluster.folder_path(POOL),
+        log: cluster.dir().join("logs").join("provers.log"),
+        scaler_dir: scaler.map(|scaler| cluster.folder_path(scaler)),
+        min: args.provers,
+        at_start: args.provers,
+        max: args.max_provers.max(args.provers),
+        join_delay: delay..=delay,
+        seed: 0,
+    })
+    .await
+}
+
+/// Starts any node again that ends, so that a reader can kill one and watch the network recover.
+async fn keep_running(cluster: &LocalCluster, pool: &LocalPool) -> Result<()> {
+    let mut restarted = HashMap::<Peer, Instant>::new();
+    loop {
+        tokio::time::sleep(WATCH_PERIOD).await;
+        if let Some(failure) = pool.failure() {
+            return Err(anyhow!(failure).context("see logs/provers.log"));
+        }
+        for node in cluster
+            .nodes()
+            .into_iter()
+            .filter(|&node| cluster.pid(node).is_none())
+        {
+            if restarted
+                .get(&node)
+                .is_none_or(|at| at.elapsed() > RESTART_GAP)
+            {
+                println!(
+                    "{node} ended, and is starting again. See {}.",
+                    cluster.log_path(node).display()
+                );
+                cluster.start(node)?;
+                restarted.insert(node, Instant::now());
+            }
+        }
+    }
+}
+
+fn print_guide(cluster: &LocalCluster, dir: &Path, page: SocketAddr) {
+    let quote = |path: &Path| shell_words::quote(&path.to_string_lossy()).into_owned();
+    let tally = quote(
+        &std::env::args_os()
+            .next()
+            .map_or("tally".into(), PathBuf::from),
+    );
+    let [network, issuer, alice] =
+        [ClientFile::FILE_NAME, "issuer.wallet", "alice.wallet"].map(|name| quote(&dir.join(name)));
+    let key = cluster
+        .operator()
+        .folder()
+        .secret_path(SecretName::Issuer.file_name());
+    println!("Tally is up. Ctrl-C stops it and keeps its data.\n");
+    println!("Live page: http://{page}/");
+    println!("Nodes:     {tally} status --dir {}", quote(dir));
+    println!("Logs:      {}", dir.join("logs").display());
+    if key.exists() {
+        let key = quote(&key);
+        println!(
+            "\nMake a first payment, in another terminal:\n
+  {tally} wallet --wallet {issuer} new --network {network} --issuer-key {key}
+  {tally} wallet --wallet {alice} new --network {network}
+  {tally} wallet --wallet {issuer} mint 1000
+  {tally} wallet --wallet {issuer} pay \"$({tally} wallet --wallet {alice} address)\" 250
+  {tally} wallet --wallet {alice} claim
+  {tally} wallet --wallet {alice} balance\n"
+        );
+    }
+}

@@ -1,0 +1,191 @@
+use std::process::Stdio;
+
+use fantoccini::{Client, ClientBuilder, Locator};
+use hyper_util::client::legacy::connect::HttpConnector;
+use serde_json::json;
+use tally_node::Peer;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+    net::TcpStream,
+    process::{Child, Command},
+};
+
+use crate::harness::{Network, TALLY, eventually};
+
+/// Starts a program, and returns what follows `marker` in its output.
+async fn start(command: &mut Command, marker: &str) -> (Child, String) {
+    let mut child = command
+        .stdout(Stdio::piped())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(child.stdout.as_mut().unwrap()).lines();
+    loop {
+        let line = lines.next_line().await.unwrap().expect("it ended early");
+        if let Some((_, rest)) = line.split_once(marker) {
+            let rest = rest.trim_end_matches(['.', '/']).to_owned();
+            return (child, rest);
+        }
+    }
+}
+
+async fn serve_page(network: &Network) -> (Child, String) {
+    let monitor = network.dir().join("monitor");
+    network.operator().issue_monitor(&monitor).unwrap();
+    start(
+        Command::new(TALLY).args(["page", "--dir"]).arg(monitor),
+        "http://",
+    )
+    .await
+}
+
+#[tokio::test]
+async fn the_page_is_read_only_and_answers_only_to_its_own_name() {
+    let network = Network::start().await;
+    let (_page, address) = serve_page(&network).await;
+    let ask = async |request: &str, host: &str| {
+        let mut socket = TcpStream::connect(&address).await.unwrap();
+        let request = format!("{request} HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\n\r\n");
+        socket.write_all(request.as_bytes()).await.unwrap();
+        let mut answer = String::new();
+        socket.read_to_string(&mut answer).await.unwrap();
+        answer
+    };
+    assert!(ask("GET /", &address).await.contains("default-src 'self'"));
+    assert!(
+        ask("GET /api/look-up?q=0", "localhost")
+            .await
+            .contains("account_root")
+    );
+    assert!(
+        ask("POST /api/overview", &address)
+            .await
+            .starts_with("HTTP/1.1 405")
+    );
+    assert!(
+        ask("GET /api/overview", "example.com")
+            .await
+            .starts_with("HTTP/1.1 403")
+    );
+    network.finish().await;
+}
+
+async fn wait_for_text(browser: &Client, selector: &str, wanted: impl Fn(&str) -> bool) {
+    let read = async || {
+        browser
+            .find(Locator::Css(selector))
+            .await
+            .ok()?
+            .text()
+            .await
+            .ok()
+    };
+    let what = format!("{selector} shows what it should");
+    eventually(&what, async || read().await.filter(|text| wanted(text))).await;
+}
+
+async fn look_up(browser: &Client, query: &str, expected: &str) {
+    let field = browser.find(Locator::Id("query")).await.unwrap();
+    field.clear().await.unwrap();
+    field.send_keys(query).await.unwrap();
+    browser
+        .find(Locator::Css("#look-up button"))
+        .await
+        .unwrap()
+        .click()
+        .await
+        .unwrap();
+    wait_for_text(browser, "#found", |text| text.contains(expected)).await;
+}
+
+async fn use_the_page(network: &Network, browser: &Client, address: &str) {
+    let (mut payer, payee) = (network.account(), network.account());
+    let paid = network.pay(&mut payer, &payee, 5).await;
+    browser.goto(&format!("http://{address}/")).await.unwrap();
+    wait_for_text(browser, "#ready", |text| text == "9 of 9").await;
+    wait_for_text(browser, "#provers", |text| text == "2").await;
+    wait_for_text(browser, "#nodes", |text| text.contains("leader")).await;
+    wait_for_text(browser, "#blocks", |text| text.lines().count() > 3).await;
+
+    let is_positive = |text: &str| text.replace(',', "").parse().is_ok_and(|n: u64| n > 0);
+    let figures_move = async {
+        wait_for_text(browser, "#rate", is_positive).await;
+        wait_for_text(browser, "#wait", is_positive).await;
+        let undrawn = "return [...document.querySelectorAll('#plots path')].filter(p => !p.getAttribute('d')).length";
+        // With no scaler, nothing reports joining provers.
+        let drawn = async || (browser.execute(undrawn, vec![]).await.unwrap() == 1).then_some(());
+        eventually("every other line of the plots is drawn", drawn).await;
+    };
+    let pay_on = async {
+        loop {
+            network.pay(&mut payer, &payee, 1).await;
+        }
+    };
+    tokio::select! {
+        () = figures_move => {}
+        () = pay_on => {}
+    }
+
+    look_up(
+        browser,
+        &paid.receipt.height().to_string(),
+        &paid.statement.id().to_string(),
+    )
+    .await;
+    look_up(
+        browser,
+        &payee.address.to_string(),
+        &payee.state.commitment(&payee.id()).to_string(),
+    )
+    .await;
+    look_up(browser, &"09".repeat(32), "exists false").await;
+    look_up(browser, "<img src=x id=markup>", "<img src=x id=markup>").await;
+    assert!(
+        browser
+            .find_all(Locator::Id("markup"))
+            .await
+            .unwrap()
+            .is_empty()
+    );
+
+    network.kill(Peer::dispatcher(1));
+    wait_for_text(browser, "#nodes .bad", |text| {
+        text.starts_with("dispatcher-1 unreachable")
+    })
+    .await;
+    let elsewhere = "return performance.getEntriesByType('resource').filter(r => !r.name.startsWith(location.origin)).length";
+    assert_eq!(browser.execute(elsewhere, vec![]).await.unwrap(), 0);
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver on PATH; .ci/run includes it"]
+async fn a_browser_sees_the_network_live_and_can_look_things_up() {
+    let network = Network::start().await;
+    let (_page, address) = serve_page(&network).await;
+    let marker = "started successfully on port ";
+    let (_driver, port) = start(Command::new("chromedriver").arg("--port=0"), marker).await;
+    let mut flags = vec![
+        "--headless",
+        "--disable-gpu",
+        "--disable-quic",
+        "--no-first-run",
+        "--disable-background-networking",
+        "--disable-component-update",
+        "--disable-sync",
+    ];
+    if rustix::process::geteuid().is_root() {
+        flags.push("--no-sandbox");
+    }
+    let options = [("goog:chromeOptions".to_owned(), json!({ "args": flags }))];
+    let browser = ClientBuilder::new(HttpConnector::new())
+        .capabilities(options.into_iter().collect())
+        .connect(&format!("http://127.0.0.1:{port}"))
+        .await
+        .unwrap();
+    // The browser must be closed even if an assertion fails.
+    let used = std::panic::AssertUnwindSafe(use_the_page(&network, &browser, &address));
+    let used = futures::FutureExt::catch_unwind(used).await;
+    browser.close().await.unwrap();
+    used.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+    network.finish().await;
+}

@@ -1,0 +1,11 @@
+//! Tests that run the real program, as real processes on loopback.
+
+mod bad_input;
+mod credentials;
+mod harness;
+mod layering;
+mod live_page;
+mod look_ups;
+mod operations;
+mod payments;
+mod ports;

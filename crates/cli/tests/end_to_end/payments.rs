@@ -1,0 +1,213 @@
+use futures::future::join_all;
+use tally_api::Call;
+use tally_gateway::Orderer;
+use tally_kernel::{Note, Reclaim, Transaction};
+use tally_node::Peer;
+use tally_proof::{Effort, Folder, Verifier};
+use tally_protocol::{LIFETIME_BLOCKS, NeverReason, Outcome, Statement};
+
+use crate::harness::{Network, OPENING_BALANCE, PATIENCE, never, settle};
+
+const RACES: usize = 20;
+
+#[tokio::test]
+async fn a_payment_is_found_claimed_and_spent() {
+    let network = Network::start().await;
+    let (mut alice, mut bob) = (network.account(), network.account());
+    let paid = network.pay(&mut alice, &bob, 300).await;
+    let claim = bob.sign(network.consuming(&bob, &[&paid]).await);
+    network.commit(&claim).await;
+    bob.state = claim.witness.new;
+    let spent = network.pay(&mut bob, &alice, OPENING_BALANCE + 300).await;
+
+    network.wait_for_height(spent.receipt.height()).await;
+    let leaf = network.reader.account(bob.id()).await.unwrap().1.unwrap();
+    assert_eq!(
+        (leaf.nonce, leaf.commitment),
+        (2, bob.state.commitment(&bob.id()))
+    );
+    network.finish().await;
+}
+
+/// One batch holds a transaction for each of 63 reference blocks, so whichever block it lands in,
+/// one of them is exactly 60 blocks old there and another exactly 61. It goes straight to the
+/// leader, since a gateway would keep the late ones from the ledger.
+#[tokio::test]
+async fn reference_plus_60_commits_and_reference_plus_61_never_does() {
+    let network = Network::start_with(|_, spec| spec.block_interval_ms = 100).await;
+    let (payee, gateway) = (network.account(), network.folder(Peer::gateway(0)).unwrap());
+    let tip = network.wait_for_height(LIFETIME_BLOCKS + 2).await.height;
+    let payment = async |reference| {
+        let header = network.reader.header(reference).await.unwrap();
+        network.account().payment(&header, &payee, 1).statement
+    };
+    let statements: Vec<Statement> = join_all((tip - LIFETIME_BLOCKS - 2..=tip).map(payment)).await;
+
+    let verifier = Verifier::new(network.genesis().clone());
+    let proved = statements.iter().map(|statement| {
+        let proof = network.prover.prove(statement.id(), Effort::Work);
+        verifier.verify(statement.clone(), &proof).unwrap()
+    });
+    let (key, credential) = (
+        gateway.signing_key().unwrap(),
+        gateway.credential().unwrap(),
+    );
+    let folder = Folder::new(network.genesis(), key, credential);
+    let batch = folder.fold(&proved.collect::<Vec<_>>()).unwrap();
+    let orderer = Orderer::new(gateway.replica_channels().unwrap());
+    orderer.order(batch, PATIENCE).await.unwrap();
+
+    let outcome = async |statement: &Statement| {
+        let call = Call::Outcome {
+            statement: statement.bytes().clone(),
+        };
+        settle(network.reader.client(), call).await.unwrap()
+    };
+    let newest = statements.last().unwrap();
+    let landed = network.receipt(newest, outcome(newest).await).height();
+    let ages: Vec<_> = statements
+        .iter()
+        .map(|s| landed - s.reference_height())
+        .collect();
+    assert!(ages.contains(&60) && ages.contains(&61));
+    for (statement, age) in statements.iter().zip(ages) {
+        if age <= 60 {
+            assert_eq!(
+                network
+                    .receipt(statement, outcome(statement).await)
+                    .height(),
+                landed
+            );
+        } else {
+            assert_eq!(
+                never(&outcome(statement).await),
+                Some(NeverReason::Expired),
+                "at {age}"
+            );
+            let again = settle(network.reader.client(), network.submit(statement))
+                .await
+                .unwrap();
+            assert_eq!(never(&again), Some(NeverReason::Expired));
+        }
+    }
+    network.finish().await;
+}
+
+/// Sends the two at once through different gateways. Returns why the loser will never commit.
+async fn race(network: &Network, rivals: [Transaction; 2]) -> NeverReason {
+    let gateways = [network.gateway(0), network.gateway(1)];
+    join_all(gateways.iter().map(|gateway| gateway.connected())).await;
+    let send = async |i: usize| settle(&gateways[i], network.submit(&rivals[i].statement)).await;
+    let outcomes: Vec<_> = join_all([send(0), send(1)])
+        .await
+        .into_iter()
+        .flatten()
+        .collect();
+    let (winner, loser) = match &outcomes[..] {
+        [Outcome::Committed(_), Outcome::Never(loser)] => (0, loser),
+        [Outcome::Never(loser), Outcome::Committed(_)] => (1, loser),
+        other => panic!("exactly one must commit: {other:?}"),
+    };
+    network.receipt(&rivals[winner].statement, outcomes[winner].clone());
+    loser.reason
+}
+
+#[tokio::test]
+async fn of_two_transactions_racing_for_an_account_exactly_one_commits() {
+    let network = Network::start().await;
+    let (payee, tip) = (network.account(), network.tip().await);
+    let one_race = async |_| {
+        let payer = network.account();
+        let rivals = [1, 2].map(|amount| payer.payment(&tip, &payee, amount));
+        assert_eq!(race(&network, rivals).await, NeverReason::NonceTaken);
+    };
+    join_all((0..RACES).map(one_race)).await;
+    let audit = network.tally(&["audit", "--json"]).await.json();
+    assert_eq!(audit["transactions"], RACES);
+    assert_ne!(audit["rejected"], 0, "no loser got as far as the ledger");
+    network.finish().await;
+}
+
+#[tokio::test]
+async fn of_two_transactions_racing_for_a_note_exactly_one_commits() {
+    let network = Network::start().await;
+    let one_race = async |_| {
+        let (mut sender, recipient) = (network.account(), network.account());
+        let reclaim = Some(Reclaim {
+            sender: sender.id(),
+            height: 0,
+        });
+        let note = Note {
+            reclaim,
+            ..recipient.note(7)
+        };
+        let paid = network.send(&mut sender, note, &recipient).await;
+        let claim = recipient.sign(network.consuming(&recipient, &[&paid]).await);
+        let reclaim = sender.sign(network.consuming(&sender, &[&paid]).await);
+        let nullifier = claim.statement.nullifiers().next().unwrap();
+        assert_eq!(
+            race(&network, [claim, reclaim]).await,
+            NeverReason::NoteSpent(nullifier)
+        );
+    };
+    join_all((0..RACES).map(one_race)).await;
+    let audit = network.tally(&["audit", "--json"]).await.json();
+    assert_eq!(audit["notes_spent"], RACES);
+    assert_ne!(audit["rejected"], 0, "no loser got as far as the ledger");
+    network.finish().await;
+}
+
+#[tokio::test]
+async fn a_resubmission_returns_the_first_receipt_however_late() {
+    let network = Network::start_with(|_, spec| spec.block_interval_ms = 100).await;
+    let (mut payer, payee) = (network.account(), network.account());
+    let payment = payer.payment(&network.tip().await, &payee, 5);
+    let first = network.commit(&payment).await;
+    payer.state = payment.witness.new;
+    let resubmit = async || {
+        for gateway in [0, 1] {
+            for call in [network.submit(&payment.statement), network.prove(&payment)] {
+                let outcome = settle(&network.gateway(gateway), call).await.unwrap();
+                let again = network.receipt(&payment.statement, outcome);
+                // Any majority's attestations are as good as another's.
+                assert_eq!(again.block.header, first.block.header);
+                assert_eq!((again.index, &again.path), (first.index, &first.path));
+            }
+        }
+    };
+    resubmit().await;
+    network.pay(&mut payer, &payee, 6).await;
+    network
+        .wait_for_height(payment.statement.expiry() + 5)
+        .await;
+    resubmit().await;
+    assert_eq!(
+        network.tally(&["audit", "--json"]).await.json()["transactions"],
+        2
+    );
+    network.finish().await;
+}
+
+#[tokio::test]
+async fn the_cluster_restarts_whole_after_a_stop_and_after_a_blackout() {
+    let network = Network::start().await;
+    let (mut payer, mut payee) = (network.account(), network.account());
+    for blackout in [false, true] {
+        let paid = network.pay(&mut payer, &payee, 10).await;
+        if blackout {
+            network.kill_all();
+        } else {
+            network.stop_all().await.unwrap();
+        }
+        network.start_all().await.unwrap();
+
+        let outcome = settle(network.reader.client(), network.submit(&paid.statement)).await;
+        let receipt = network.receipt(&paid.statement, outcome.unwrap());
+        assert_eq!(receipt.block.header, paid.receipt.block.header);
+        let claim = payee.sign(network.consuming(&payee, &[&paid]).await);
+        network.commit(&claim).await;
+        payee.state = claim.witness.new;
+    }
+    assert_eq!(payee.state.balance, OPENING_BALANCE + 20);
+    network.finish().await;
+}
