@@ -47,6 +47,8 @@ enum Command {
     Scaler(serve::Args),
     /// Run the dispatcher's and the scaler's logic in virtual time, and compare policies.
     PoolSim(tally_pool_sim::Args),
+    /// Measure the ledger alone, with proved transactions sent through the gateways.
+    BenchLedger(tally_ledger_bench::Args),
     /// Show what every node of a network is doing.
     Status(status::Args),
     /// Replay the chain from genesis, and recheck every proof, account, nullifier and root.
@@ -78,6 +80,9 @@ async fn run(command: Command) -> Result<()> {
         }
         Command::Scaler(args) => serve::run(Role::Scaler, args, tally_scaler::run).await,
         Command::PoolSim(args) => tally_pool_sim::run(args),
+        Command::BenchLedger(args) => {
+            tally_ledger_bench::run(args, process::shutdown_token()?).await
+        }
         Command::Status(args) => status::run(args).await,
         Command::Audit(args) => tally_audit::run(args).await,
         Command::Page(args) => page::run(args).await,

@@ -1,0 +1,129 @@
+//! The decoders that we wrote take any bytes without a panic, and accept only canonical ones.
+
+use bytes::Bytes;
+use proptest::prelude::*;
+use tally_protocol::{
+    AccountId, Batch, DecodeError, Entry, Hash, MAX_BATCH_BYTES, MAX_NOTES, MAX_RECORD_BYTES,
+    MAX_SEALED_NOTE_BYTES, NetworkId, Nullifier, Output, PublicKey, Statement, StatementFields,
+    Supply, Tag,
+    testing::{TestNetwork, opening_fields},
+};
+
+const NETWORK: NetworkId = NetworkId([7; 32]);
+
+fn fields(inputs: usize, outputs: usize) -> StatementFields {
+    StatementFields {
+        nullifiers: (0..inputs)
+            .map(|era| Nullifier {
+                era: era as u32,
+                digest: Hash([2; 32]),
+            })
+            .collect(),
+        outputs: vec![
+            Output {
+                commitment: Hash([3; 32]),
+                tag: Tag([4; 8]),
+                sealed: vec![5; 9]
+            };
+            outputs
+        ],
+        supply: Supply::Mint(6),
+        record: vec![8; 5],
+        ..opening_fields(AccountId([1; 32]), &TestNetwork::default().genesis.header())
+    }
+}
+
+fn batch(statements: &[Statement]) -> Result<Bytes, DecodeError> {
+    let proved = statements
+        .iter()
+        .map(|statement| (statement, &PublicKey([9; 32])));
+    Batch::encode(&NETWORK, &PublicKey([10; 32]), proved, |digest| {
+        digest.0.to_vec()
+    })
+}
+
+fn refusal(fields: StatementFields) -> String {
+    fields.encode(&NETWORK).unwrap_err().to_string()
+}
+
+#[test]
+fn the_largest_statement_round_trips_and_fits_a_batch() {
+    let mut fields = fields(MAX_NOTES, MAX_NOTES);
+    fields
+        .outputs
+        .iter_mut()
+        .for_each(|output| output.sealed = vec![0; MAX_SEALED_NOTE_BYTES]);
+    fields.record = vec![0; MAX_RECORD_BYTES];
+    let statement = fields.encode(&NETWORK).unwrap();
+    assert_eq!(statement.to_fields(), fields);
+    assert!(batch(std::slice::from_ref(&statement)).unwrap().len() <= MAX_BATCH_BYTES);
+    assert!(matches!(
+        batch(&[statement.clone(), statement]),
+        Err(DecodeError::TooLarge { .. })
+    ));
+}
+
+#[test]
+fn each_refusal_names_its_cause() {
+    assert!(refusal(fields(MAX_NOTES + 1, 0)).contains("notes consumed is 1025"));
+    assert!(refusal(fields(0, MAX_NOTES + 1)).contains("notes made is 1025"));
+    for expiry in [0, 61, 256 + 5] {
+        assert!(
+            refusal(StatementFields {
+                expiry,
+                ..fields(1, 1)
+            })
+            .contains("expiry")
+        );
+    }
+    let mut repeated = fields(3, 0);
+    repeated.nullifiers[2] = repeated.nullifiers[0];
+    assert!(refusal(repeated).contains("the same note twice"));
+    let bytes = fields(1, 1).encode(&NETWORK).unwrap().bytes().clone();
+    assert_eq!(
+        Statement::decode(&NetworkId([8; 32]), bytes),
+        Err(DecodeError::WrongNetwork)
+    );
+}
+
+/// Overwrites some bytes, then cuts the tail.
+fn damaged(original: Bytes) -> impl Strategy<Value = Bytes> {
+    let byte = prop_oneof![0..4u8, any::<u8>(), Just(255)];
+    let edits = prop::collection::vec((0..original.len(), byte), 0..4);
+    (edits, prop_oneof![Just(original.len()), 0..original.len()]).prop_map(
+        move |(edits, length)| {
+            let mut bytes = original.to_vec();
+            edits.into_iter().for_each(|(at, byte)| bytes[at] = byte);
+            bytes.truncate(length);
+            bytes.into()
+        },
+    )
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+    #[test]
+    fn a_statement_that_decodes_encodes_to_the_same_bytes(
+        bytes in damaged(fields(2, 2).encode(&NETWORK).unwrap().bytes().clone()),
+    ) {
+        if let Ok(statement) = Statement::decode(&NETWORK, bytes) {
+            prop_assert_eq!(statement.to_fields().encode(&NETWORK), Ok(statement));
+        }
+    }
+
+    #[test]
+    fn a_batch_digest_covers_every_byte_but_the_proof(
+        (original, bytes) in {
+            let statements = [fields(1, 0), fields(0, 2)].map(|fields| fields.encode(&NETWORK).unwrap());
+            let original = batch(&statements).unwrap();
+            (Just(Batch::decode(&NETWORK, original.clone()).unwrap()), damaged(original))
+        },
+    ) {
+        if let Ok(Entry::Batch(batch)) = Entry::decode(&NETWORK, bytes) {
+            let body = |batch: &Batch| batch.bytes().slice(..batch.bytes().len() - batch.proof().len());
+            prop_assert_eq!(batch.digest() == original.digest(), body(&batch) == body(&original));
+            (0..batch.statements().len()).for_each(|index| _ = batch.prover_of(index));
+        }
+    }
+}
