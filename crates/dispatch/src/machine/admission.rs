@@ -17,8 +17,6 @@ use super::{
 
 /// Older places count as this old, which bounds the census whatever another dispatcher's clock says.
 const MAX_SENIORITY: Duration = Duration::from_secs(3600);
-/// The share of a long wait that a holder is told to sit out, as the pool may more than double in it.
-const TRUSTED_SHARE_OF_WAIT: f64 = 0.4;
 /// Times to come back are shortened by up to this share, so that a burst does not return as one.
 const COME_BACK_SPREAD: f64 = 0.2;
 
@@ -226,15 +224,13 @@ impl<J: Job> Dispatcher<J> {
     fn come_back_after(&self, applicant: Applicant, wait: Duration, cause: Cause) -> Duration {
         let window = self.config.queue_window;
         let until_queue = wait.saturating_sub(window / 2);
-        let distant = until_queue.saturating_sub(window);
-        let trusted = until_queue - distant + distant.mul_f64(TRUSTED_SHARE_OF_WAIT);
         // A pool with no provers says nothing about how fast the line will move once it has some.
         let latest = match cause {
             Cause::NoProvers => window / 4,
             _ => self.max_come_back(applicant.class),
         };
         let spread = 1.0 - COME_BACK_SPREAD * f64::from(applicant.account as u8) / 256.0;
-        trusted
+        until_queue
             .min(latest)
             .mul_f64(spread)
             .max(self.config.min_come_back)

@@ -1,0 +1,53 @@
+# Admission: a short queue sorted by place, and tickets for the rest
+
+## The problem
+
+A witness lives 15 s and a surge makes people wait a minute, so most of those waiting cannot be in the
+queue. They must still be served in order, at any dispatcher, with no gain from hammering and no idle
+slot when they never come back. Each return costs a rebuilt witness and a round trip, so there must be
+few of them.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Numbered tickets and a "now serving" counter | Not built. Numbers mean nothing to another dispatcher, and the counter must guess how many holders have left |
+| Reserve a future slot for each ticket | Not built. Slots idle when holders leave, and the reservations are wrong as soon as the pool grows |
+| A place is the time of first asking. The queue is sorted by place, and an earlier place pushes out the latest | Built |
+| First come with back-off, and newest first | Built as baselines in `tally pool-sim --compare` |
+
+Pushing out needs no estimate to be right. Estimates only choose the time to come back, and a wrong one
+costs an extra return or a little order, never a slot.
+
+A ticket alone does not stop hammering: one who hides it is a newcomer each time, and gets more draws at
+any room that appears. So the dispatcher also remembers each holder. The same table gives the quoted
+wait, and lets offered load count a repeat once. A ticket is bound to the nonce as well as the account,
+or one old place would jump the line for ever, and to the class, or a cheap claim would reserve a place
+for a later payment.
+
+## Tuning
+
+`tally pool-sim workloads/surge.toml --scale 0.2`, seed 3, changing one constant of commit 5836792 at a
+time. That commit told a holder to sit out the first 8 s of a wait and 40% of the rest.
+
+| Change | p99 | Worst 10 s | Claim lag p99 | Waste | Refusals |
+|---|---|---|---|---|---|
+| None: 8 s queue, 1 proof in 50 for claims, return within 25 s | 58.1 s | 60.2 s | 175 s | 0.22% | 1.49M |
+| Queue of 2 s | 57.5 s | 58.1 s | 176 s | 0.10% | 2.22M |
+| Queue of 4 s | 57.8 s | 58.4 s | 175 s | 0.13% | 1.85M |
+| Queue of 11 s | 58.1 s | 60.7 s | 174 s | 0.27% | 1.37M |
+| 1 proof in 10 for claims | 64.1 s | 67.6 s | 113 s | 0.26% | 1.66M |
+| 1 proof in 200 for claims | 57.2 s | 58.9 s | 193 s | 0.22% | 1.47M |
+| Return within 10 s | 58.0 s | 59.9 s | 175 s | 0.21% | 1.79M |
+| Sit out 20% of a long wait | 58.0 s | 59.6 s | 169 s | 0.25% | 1.67M |
+| **Sit out all of it, within 25 s** | 57.9 s | 58.9 s | 177 s | 0.14% | 1.36M |
+| Sit out all of it, within 120 s | 82.0 s | 90.1 s | 215 s | 0.09% | 1.11M |
+
+We were right that a quoted wait cannot be trusted: the pool grows almost fivefold during it, and
+believing it in full costs 24 s at p99. We were wrong that this needs a discount. The 25 s cap does the
+whole job, and on seeds 4, 5 and 6 dropping the discount left p99 within 0.2 s, cut refusals by 8 to 9%
+and cut waste from 0.21% to 0.14%. So the discount is gone. Without it the cap matters: at 40 s, p99 rose
+by 2.6 to 3.6 s.
+
+The queue's length hardly moves the wait, only the number of returns, so we kept 8 s. The claims' share
+is paid for directly in payers' waiting, and 1 in 50 costs about a second.
