@@ -21,6 +21,8 @@ mod node;
 mod proposal;
 mod raft;
 mod serve;
+#[cfg(test)]
+mod sim;
 mod status;
 mod transport;
 mod upkeep;

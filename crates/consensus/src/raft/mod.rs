@@ -24,7 +24,7 @@ use crate::proposal::Reservation;
 #[cfg(not(test))]
 type Runtime = openraft::impls::TokioRuntime;
 #[cfg(test)]
-type Runtime = openraft::impls::TokioRuntime;
+type Runtime = crate::sim::Runtime;
 
 openraft::declare_raft_types!(
     pub Types:

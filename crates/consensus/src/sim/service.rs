@@ -1,0 +1,135 @@
+//! What callers rely on. Times here are virtual, so they hold on any machine.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::Instant;
+
+use super::cases::script;
+use super::network::Topic;
+use super::world::{MAX_BACKLOG_BYTES, Weather, World};
+use crate::{ProposeError, ReplicaIndex};
+
+/// The one-way delay between zones that are 10 ms apart.
+const ZONE_DELAY_MS: u64 = 5;
+
+/// How long after `fault` another replica commits, with the cluster across zones.
+async fn failover(world: &Arc<World>, leader: ReplicaIndex, fault: impl FnOnce()) -> Duration {
+    world.weather.lock().delay_ms = ZONE_DELAY_MS;
+    world.wait(200).await;
+    world.commit().await;
+    let began = Instant::now();
+    fault();
+    world
+        .until("a new leader", || {
+            world.leading().any(|other| other != leader)
+        })
+        .await;
+    world.commit().await;
+    println!("failover: {} ms", began.elapsed().as_millis());
+    began.elapsed()
+}
+
+#[test]
+fn a_killed_leader_is_replaced_within_a_second() {
+    script(async |world, [leader, _, _]| {
+        assert!(failover(world, leader, || world.crash(leader)).await < Duration::from_secs(1));
+    });
+    script(async |world, [leader, _, _, _, _]| {
+        assert!(failover(world, leader, || world.crash(leader)).await < Duration::from_secs(1));
+    });
+}
+
+#[test]
+fn a_leader_that_can_send_but_not_hear_is_replaced_within_two_seconds() {
+    script(async |world, [leader, _, _]| {
+        let deafen = || world.drop_messages(move |message| message.to == leader);
+        assert!(failover(world, leader, deafen).await < Duration::from_secs(2));
+    });
+}
+
+#[test]
+fn a_planned_stop_hands_over_without_waiting_for_a_time_out() {
+    script(async |world, [leader, _, _, _, _]| {
+        let replica = world.consensus(leader).unwrap();
+        let hand_over = || drop(tokio::spawn(async move { replica.hand_over().await }));
+        assert!(failover(world, leader, hand_over).await < Duration::from_millis(200));
+    });
+}
+
+#[test]
+fn slow_disks_and_distant_zones_cause_no_election() {
+    script(async |world, [leader, _, _]| {
+        let slow = Weather {
+            delay_ms: ZONE_DELAY_MS,
+            jitter_ms: 20,
+            disk_stalls: 0.3,
+            ..Weather::calm()
+        };
+        *world.weather.lock() = slow;
+        let terms = world.terms_led();
+        let mut proposals = Vec::new();
+        for _ in 0..500 {
+            proposals.push(world.propose(leader));
+            world.wait(20).await;
+        }
+        let positions: Vec<_> = join_all(proposals)
+            .await
+            .into_iter()
+            .flatten()
+            .flatten()
+            .collect();
+        assert_eq!((positions.len(), world.terms_led()), (500, terms));
+        assert!(positions.is_sorted(), "proposals left their call order");
+    });
+}
+
+#[test]
+fn nothing_is_acknowledged_or_applied_before_a_majority_holds_it() {
+    script(async |world, [leader, follower, _, _, _]| {
+        let applied = world.history.lock().len();
+        world.hold_messages(move |message| {
+            message.topic == Topic::Entries && !message.involves(follower)
+        });
+        let proposal = world.propose(leader);
+        world.wait(5000).await;
+        assert!(!proposal.is_finished());
+        assert_eq!(world.history.lock().len(), applied);
+    });
+}
+
+#[test]
+fn a_minority_that_is_cut_off_stops_serving_even_with_the_old_leader() {
+    script(async |world, [leader, follower, other, _, _]| {
+        let inside = move |index| index == leader || index == follower;
+        world.drop_messages(move |message| inside(message.from) != inside(message.to));
+        world.wait(2500).await;
+        for _ in 0..50 {
+            assert!(!world.status(leader).serving && !world.status(follower).serving);
+            assert!(!world.status(leader).leading && world.status(other).serving);
+            world.wait(100).await;
+        }
+    });
+}
+
+#[test]
+fn a_stalled_machine_refuses_large_proposals_but_not_seals_and_causes_no_election() {
+    script(async |world, [leader, _, _]| {
+        let (replica, term) = (world.consensus(leader).unwrap(), world.status(leader).term);
+        let propose = |length| replica.propose(term, vec![0; length].into());
+        world.machines_paused.update(|paused| *paused = true);
+        propose(MAX_BACKLOG_BYTES as usize).unwrap().await.unwrap();
+        world.wait(5000).await;
+
+        assert_eq!(propose(1000).err(), Some(ProposeError::Busy));
+        propose(16).unwrap().await.unwrap();
+        world.machines_paused.update(|paused| *paused = false);
+        world
+            .until("the backlog to clear", || {
+                replica.progress().backlog_bytes == 0
+            })
+            .await;
+        propose(1000).unwrap().await.unwrap();
+    });
+}
