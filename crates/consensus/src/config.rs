@@ -12,13 +12,11 @@ pub(crate) const BATCH_BYTES: u64 = 4 << 20;
 pub(crate) const MAX_REPLICAS: u32 = 5;
 
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(50);
-/// A follower campaigns after the longer time-out (the leader's lease) plus a draw between the
-/// two: 450 to 600 ms of silence, or nine missed heartbeats, which leaves time to seal a block
-/// within a second of the leader's death.
-pub(crate) const ELECTION_TIMEOUT_MIN: Duration = Duration::from_millis(150);
-pub(crate) const ELECTION_TIMEOUT_MAX: Duration = Duration::from_millis(300);
-/// After this long without word, a leader counts as gone.
-pub(crate) const LEADER_SILENCE: Duration = ELECTION_TIMEOUT_MAX.saturating_mul(2);
+/// A follower backs its leader for this long after hearing from it: eight heartbeats, which rides
+/// out a busy machine and still leaves time to seal a block within a second of the last one.
+pub(crate) const LEASE: Duration = Duration::from_millis(400);
+/// After this long without word, a leader counts as gone: every follower has had its turn.
+pub(crate) const LEADER_SILENCE: Duration = Duration::from_millis(600);
 /// A replica serves clients through an election, but not much longer without a majority.
 pub(crate) const CUT_OFF_AFTER: Duration = Duration::from_millis(1500);
 /// The deadline of a small call: a poll, a vote or a heartbeat.

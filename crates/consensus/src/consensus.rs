@@ -100,9 +100,9 @@ impl Consensus {
     pub async fn hand_over(&self) {
         let node = &self.0;
         node.member.lock().handing_over = true;
+        node.member.lock().may_campaign = false;
         node.refresh_status();
         let Ok(raft) = node.raft() else { return };
-        raft.runtime_config().elect(false);
         let Some(term) = node.led_term().filter(|_| node.config.replicas > 1) else {
             return;
         };

@@ -7,6 +7,7 @@
 #![allow(rustdoc::private_intra_doc_links)]
 
 mod bodies;
+mod campaign;
 mod config;
 mod consensus;
 mod disk;

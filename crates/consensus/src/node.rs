@@ -22,7 +22,7 @@ use crate::raft::{Instance, Raft};
 use crate::transport::{Staged, Transport};
 use crate::watched::Watched;
 use crate::wire::{Empty, Report, reply, request};
-use crate::{Checkpoint, Config, Machine, Phase, ReplicaIndex, Status, gate, upkeep};
+use crate::{Checkpoint, Config, Machine, Phase, ReplicaIndex, Status, campaign, gate, upkeep};
 
 /// Everything outside the process: real, or simulated.
 pub struct Surroundings {
@@ -48,6 +48,7 @@ pub struct Member {
     pub caught_up: bool,
     /// The last term that it led and settled the machine for.
     pub settled_term: Option<u64>,
+    pub may_campaign: bool,
     pub handing_over: bool,
 }
 
@@ -106,6 +107,7 @@ impl Node {
         node.spawn(feed);
         node.spawn(queued.submit(node.clone()));
         node.spawn(gate::shell::rejoin(node.clone()));
+        node.spawn(campaign::take_turns(node.clone()));
         node.spawn(upkeep::publish_status(node.clone()));
         node.spawn(upkeep::catch_up(node.clone()));
         node.spawn(upkeep::settle_when_elected(node.clone()));
@@ -166,13 +168,11 @@ impl Node {
         }
     }
 
-    pub fn open(&self) -> anyhow::Result<()> {
-        let raft = self.raft()?;
+    pub fn open(&self) {
         let mut member = self.member.lock();
         member.phase = Phase::Open;
-        raft.runtime_config().elect(!member.handing_over);
+        member.may_campaign = !member.handing_over;
         tracing::info!("the rejoin gate is open");
-        Ok(())
     }
 
     /// Raft, unless the replica is silent.

@@ -37,11 +37,13 @@ pub fn append(
     node: Arc<Node>,
     requests: impl Stream<Item = wire::AppendRequest> + Send + 'static,
 ) -> anyhow::Result<AppendReplies> {
-    // One flag for each request that Raft has taken and not answered.
-    let had_majority = Arc::new(Mutex::new(VecDeque::new()));
-    let has_majority = had_majority.clone();
+    // For each request that Raft has yet to answer: when it came, and its leader's standing.
+    let unanswered = Arc::new(Mutex::new(VecDeque::new()));
+    let received = unanswered.clone();
     let requests = requests.scan((), move |(), request| {
-        has_majority.lock().push_back(request.has_majority);
+        received
+            .lock()
+            .push_back((Instant::now(), request.has_majority));
         let request = convert::append_from_wire(request);
         ready(
             request
@@ -51,12 +53,14 @@ pub fn append(
     });
     let replies = node.raft()?.stream_append(requests).map(move |result| {
         let result = result?;
-        let had_majority = had_majority.lock().pop_front() == Some(true);
+        let request = unanswered.lock().pop_front();
         if !matches!(result, Err(AppendError::HigherVote(_))) {
-            let now = Some(Instant::now());
             let mut member = node.member.lock();
-            member.leader_heard_at = now;
-            member.majority_heard_at = member.majority_heard_at.max(now.filter(|_| had_majority));
+            let with_majority = request.filter(|(_, has_majority)| *has_majority);
+            member.leader_heard_at = member.leader_heard_at.max(request.map(|(at, _)| at));
+            member.majority_heard_at = member
+                .majority_heard_at
+                .max(with_majority.map(|(at, _)| at));
         }
         Ok(convert::append_reply_to_wire(result))
     });

@@ -43,7 +43,10 @@ pub async fn rejoin(node: Arc<Node>) -> anyhow::Result<()> {
                 }
                 gate.handle_copy_ended();
             }
-            Some(Action::Open) => return node.open(),
+            Some(Action::Open) => {
+                node.open();
+                return Ok(());
+            }
             None => tokio::select! {
                 biased;
                 Some((round, peer, answer)) = polls.next() => {

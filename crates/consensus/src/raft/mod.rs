@@ -17,7 +17,7 @@ use self::network::Network;
 pub use self::storage::snapshot;
 use self::storage::{Commits, LogStore};
 use crate::ReplicaIndex;
-use crate::config::{ELECTION_TIMEOUT_MAX, ELECTION_TIMEOUT_MIN, HEARTBEAT, LEADER_SILENCE};
+use crate::config::{HEARTBEAT, LEASE};
 use crate::node::Node;
 use crate::proposal::Reservation;
 
@@ -84,7 +84,6 @@ pub struct Instance {
 }
 
 impl Instance {
-    /// Starts Raft with elections off.
     pub async fn start(node: &Arc<Node>) -> anyhow::Result<Self> {
         let (hold, stores_held) = mpsc::channel(1);
         let log = LogStore::new(node.log.clone(), hold.clone());
@@ -113,15 +112,16 @@ fn config() -> Config {
     Config {
         cluster_name: "tally".into(),
         heartbeat_interval: millis(HEARTBEAT),
-        election_timeout_min: millis(ELECTION_TIMEOUT_MIN),
-        election_timeout_max: millis(ELECTION_TIMEOUT_MAX),
+        // `campaign` decides when to stand. Raft takes its lease from the longer time-out.
         enable_elect: false,
+        election_timeout_min: millis(LEASE / 2),
+        election_timeout_max: millis(LEASE),
         enable_pre_vote: Some(true),
         enable_leader_restore: Some(false),
         // Safe only behind the gate.
         allow_log_reversion: Some(true),
         // A leader that can send but not hear falls quiet, so that its followers can replace it.
-        quorum_loss_probe_interval: Some(millis(LEADER_SILENCE)),
+        quorum_loss_probe_interval: Some(millis(2 * LEASE)),
         max_payload_entries: MAX_BATCH_ENTRIES,
         // The machine decides when to checkpoint, and `upkeep` purges by bytes.
         snapshot_policy: SnapshotPolicy::Never,

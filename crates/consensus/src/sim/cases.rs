@@ -44,10 +44,9 @@ fn allow_elections(world: &World, replicas: &[ReplicaIndex], allowed: bool) {
             .consensus(*index)
             .unwrap()
             .0
-            .raft()
-            .unwrap()
-            .runtime_config()
-            .elect(allowed);
+            .member
+            .lock()
+            .may_campaign = allowed;
     }
 }
 
