@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use futures::FutureExt;
 use openraft::async_runtime::WatchReceiver;
+use openraft::errors::Fatal;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -18,7 +19,7 @@ use crate::gate::ballot::Ballot;
 use crate::halt::Halt;
 use crate::log::{Disk, Log, Recovered};
 use crate::proposal::Proposals;
-use crate::raft::{Instance, Raft};
+use crate::raft::{self, Instance, Raft};
 use crate::transport::{Staged, Transport};
 use crate::watched::Watched;
 use crate::wire::{Empty, Report, reply, request};
@@ -196,18 +197,11 @@ impl Node {
 
     pub fn refresh_status(&self) {
         if let Ok(raft) = self.raft() {
-            let (acked, running) = {
-                let metrics = raft.metrics();
-                let metrics = metrics.borrow_watched();
-                (metrics.last_quorum_acked, metrics.running_state.clone())
-            };
+            let running = raft.metrics().borrow_watched().running_state.clone();
+            let acked = raft::majority_silence(&raft).map(|silence| Instant::now() - silence);
             let mut member = self.member.lock();
-            let acked = acked.map(|at| Instant::now() - openraft::Instant::elapsed(&*at));
             member.majority_heard_at = member.majority_heard_at.max(acked);
-            // Unless the gate has just stopped it.
-            if let (Err(fatal), Some(_)) = (running, &member.instance)
-                && !matches!(fatal, openraft::errors::Fatal::Stopped)
-            {
+            if let Err(fatal @ (Fatal::StorageError(_) | Fatal::Panicked)) = running {
                 self.halt.fail(format_args!("Raft has failed: {fatal}"));
             }
         }

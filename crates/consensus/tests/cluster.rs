@@ -242,7 +242,8 @@ async fn a_hole_in_the_last_record_of_every_replica_is_cut_kept_and_reported() {
     test.commit(6, 1000).await;
     test.all_agree().await;
     test.stop_all().await;
-    // As if the last entry had been on its way to all three disks when the power failed.
+    // As if the last entry had been on its way to all three disks when the power failed. It is
+    // proposed again below, so the lists agree whether or not the last record was that entry.
     test.committed.pop();
     for index in test.cluster.indexes() {
         damage(&test.cluster.folder(index).join("log/index"), "wal");

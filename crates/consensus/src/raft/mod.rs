@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use openraft::async_runtime::WatchReceiver;
 use openraft::impls::{EmptyNode, OneshotResponder, leader_id_std};
 use openraft::{Config, SnapshotPolicy};
 use tokio::sync::mpsc;
@@ -41,6 +42,9 @@ pub type Raft = openraft::Raft<Types, Commits>;
 
 /// The pause before a peer that failed is tried again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A leader that has lost its majority alternates between quiet and probing, this long each. One
+/// that can send but not hear would otherwise keep its followers from replacing it.
+const QUIET_PERIOD: Duration = LEASE.saturating_mul(2);
 /// Batches are bounded by bytes. This only keeps one of tiny entries reasonable.
 const MAX_BATCH_ENTRIES: u64 = 4096;
 
@@ -107,6 +111,19 @@ impl Instance {
     }
 }
 
+/// How long ago a majority last answered this replica as leader.
+pub fn majority_silence(raft: &Raft) -> Option<Duration> {
+    let acked_at = raft.metrics().borrow_watched().last_quorum_acked;
+    acked_at.map(|at| openraft::Instant::elapsed(&*at))
+}
+
+/// Raft lets a heartbeat that was already queued out in a quiet period, and each such stray
+/// renews a lease and puts the election off.
+fn must_be_quiet(raft: &Raft) -> bool {
+    let lapsed = majority_silence(raft).and_then(|silence| silence.checked_sub(LEASE));
+    lapsed.is_some_and(|lapsed| (lapsed.as_millis() / QUIET_PERIOD.as_millis()).is_multiple_of(2))
+}
+
 fn config() -> Config {
     let millis = |duration: Duration| duration.as_millis() as u64;
     Config {
@@ -120,8 +137,7 @@ fn config() -> Config {
         enable_leader_restore: Some(false),
         // Safe only behind the gate.
         allow_log_reversion: Some(true),
-        // A leader that can send but not hear falls quiet, so that its followers can replace it.
-        quorum_loss_probe_interval: Some(millis(2 * LEASE)),
+        quorum_loss_probe_interval: Some(millis(QUIET_PERIOD)),
         max_payload_entries: MAX_BATCH_ENTRIES,
         // The machine decides when to checkpoint, and `upkeep` purges by bytes.
         snapshot_policy: SnapshotPolicy::Never,

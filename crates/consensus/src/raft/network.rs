@@ -23,7 +23,7 @@ use openraft::type_config::alias::VoteOf;
 use tokio::time::timeout;
 
 use super::storage::Snapshot;
-use super::{RETRY_INTERVAL, Types, convert};
+use super::{RETRY_INTERVAL, Types, convert, must_be_quiet};
 use crate::config::{BATCH_TIMEOUT, CALL_TIMEOUT};
 use crate::node::Node;
 use crate::transport::{Lane, Staged};
@@ -139,6 +139,10 @@ impl Link {
         requests: impl Stream<Item = AppendEntriesRequest<Types>> + Send + 'static,
     ) -> anyhow::Result<BoxStream<'static, anyhow::Result<AppendResult<Types>>>> {
         let node = self.node()?;
+        ensure!(
+            !must_be_quiet(&node.raft()?),
+            "this leader has lost its majority"
+        );
         let me = node.config.index;
         let deadline = if self.lane == Lane::Control {
             CALL_TIMEOUT
