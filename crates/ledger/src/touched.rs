@@ -42,15 +42,17 @@ impl<L: Leaf> Touched<L> {
 
         let no_tree = Tree::default();
         let mut leaves = vec![None; places.len()];
-        (leaves.par_chunks_mut(WALKS).zip(places.par_chunks(WALKS))).try_for_each(
-            |(leaves, places)| {
-                let tree = |index: u32| trees.get(index as usize).unwrap_or(&no_tree);
-                Tree::get_each(
-                    places.iter().map(|(index, key)| (tree(*index), key)),
-                    leaves,
-                )
-            },
-        )?;
+        (leaves
+            .par_chunks_mut(WALKS)
+            .zip(places.par_chunks(WALKS))
+            .with_max_len(1))
+        .try_for_each(|(leaves, places)| {
+            let tree = |index: u32| trees.get(index as usize).unwrap_or(&no_tree);
+            Tree::get_each(
+                places.iter().map(|(index, key)| (tree(*index), key)),
+                leaves,
+            )
+        })?;
         Ok(Self {
             places,
             leaves,

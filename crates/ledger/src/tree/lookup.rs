@@ -1,8 +1,9 @@
 //! Reading one key with its proof, or many keys at once.
 
+use rayon::prelude::*;
 use tally_protocol::Hash;
 
-use super::overlap::{Walk, descend};
+use super::overlap::{WALKS, Walk, descend};
 use super::pages::Files;
 use super::{Key, Leaf, Node, Subtree, Tree, side};
 use crate::StorageError;
@@ -42,10 +43,16 @@ impl<L: Leaf> Tree<L> {
         };
         let (trees, mut walks): (Vec<_>, Vec<_>) = wanted.map(start).unzip();
         descend(&mut walks, |_| {});
-        for ((tree, walk), found) in trees.into_iter().zip(walks).zip(found) {
+        // Each read from disk is a task of its own, so that the disk gets several at once.
+        let on_disk = walks
+            .iter()
+            .any(|walk| matches!(walk.at.node, Node::Stored(_)));
+        let ends = (trees, walks, found).into_par_iter();
+        let ends = ends.with_min_len(if on_disk { 1 } else { WALKS });
+        ends.try_for_each(|(tree, walk, found)| {
             *found = walk.at.get(walk.key, walk.depth, &tree.files)?;
-        }
-        Ok(())
+            Ok(())
+        })
     }
 }
 
