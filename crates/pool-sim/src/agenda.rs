@@ -18,12 +18,11 @@ pub fn time(now: Ms) -> Time {
 pub enum Event {
     Tap(WalletId),
     ClaimDue(WalletId),
-    /// The wallet builds its transaction, unless it has moved on from this turn.
-    Build {
+    /// The wallet's transaction reaches a gateway, unless the wallet has moved on from this turn.
+    Attempt {
         wallet: WalletId,
         turn: u64,
     },
-    ReachesPool(Attempt),
     ProofDone {
         prover: ProverId,
         attempt: Attempt,

@@ -182,7 +182,7 @@ fn details(record: &Record) -> Figures {
         if waits.count() == 0 {
             "-".to_owned()
         } else {
-            seconds(waits.mean_s())
+            format!("{:.2} s", waits.mean_s())
         }
     };
     let least_use = record.least_use_in_overload();

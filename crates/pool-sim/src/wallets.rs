@@ -125,14 +125,18 @@ impl<'a> Wallets<'a> {
         }
     }
 
-    pub fn build(&mut self, id: WalletId, turn: u64, agenda: &mut Agenda, record: &mut Record) {
-        let Some(wallet) = self
+    /// The request that reaches the pool now, if any, and whether it is a repeat.
+    pub fn attempt(
+        &mut self,
+        id: WalletId,
+        turn: u64,
+        agenda: &mut Agenda,
+        record: &mut Record,
+    ) -> Option<(Request<Attempt>, bool)> {
+        let wallet = self
             .active
             .get_mut(&id)
-            .filter(|wallet| wallet.turn == turn)
-        else {
-            return;
-        };
+            .filter(|wallet| wallet.turn == turn)?;
         let (now, give_up) = (agenda.now, ms(self.workload.give_up_s.0));
         let abandoned = wallet.payments.partition_point(|tap| tap + give_up < now);
         for tap in wallet.payments.drain(..abandoned) {
@@ -140,10 +144,9 @@ impl<'a> Wallets<'a> {
         }
         if wallet.payments.is_empty() && wallet.claims.is_empty() {
             self.active.remove(&id);
-            return;
+            return None;
         }
-        let reference =
-            now.saturating_sub(wallet.traits.downlink_ms() + ATTEST_MS) / BLOCK_MS * BLOCK_MS;
+        let reference = now.saturating_sub(wallet.traits.rtt_ms + ATTEST_MS) / BLOCK_MS * BLOCK_MS;
         let attempt = Attempt {
             turn,
             nonce: wallet.nonce,
@@ -152,25 +155,17 @@ impl<'a> Wallets<'a> {
             claims: wallet.claims.len() as u32,
             expires: reference + WITNESS_LIFE_MS,
         };
-        let uplink = wallet.traits.uplink_ms();
-        match own_proof(wallet.traits).filter(|_| wallet.on_device) {
-            Some(proof) => seal_after(proof + uplink, attempt, false, agenda),
-            None => agenda.after(uplink, Event::ReachesPool(attempt)),
+        let own_proof = own_proof(wallet.traits);
+        if let Some(proof) = own_proof.filter(|_| wallet.on_device) {
+            seal_after(proof, attempt, false, agenda);
+            return None;
         }
-    }
-
-    /// The request, and whether it is a repeat. `None` if the attempt can no longer commit, which a gateway sees before the pool does.
-    pub fn request(&self, attempt: Attempt, now: Ms) -> Option<(Request<Attempt>, bool)> {
-        let wallet = self
-            .active
-            .get(&attempt.wallet)
-            .filter(|wallet| wallet.nonce == attempt.nonce)?;
         let request = Request {
             job: attempt,
             caller: attempt,
             applicant: attempt.applicant(),
             time_left: Duration::from_millis(attempt.expires.saturating_sub(now).into()),
-            own_proof: own_proof(wallet.traits).map(|proof| Duration::from_millis(proof.into())),
+            own_proof: own_proof.map(|proof| Duration::from_millis(proof.into())),
             ticket: wallet.ticket.as_deref().copied(),
         };
         Some((request, wallet.refusals > 0))
@@ -296,8 +291,8 @@ impl<'a> Wallets<'a> {
             wallet.traits.rtt_ms
         };
         agenda.after(
-            delay + header,
-            Event::Build {
+            delay + header + wallet.traits.uplink_ms(),
+            Event::Attempt {
                 wallet: id,
                 turn: wallet.turn,
             },

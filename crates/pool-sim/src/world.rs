@@ -160,6 +160,10 @@ impl<'a, Q: Queue> World<'a, Q> {
                     .iter_mut()
                     .for_each(|queue| queue.tick(time(now)));
             }
+            // In the middle of the second, to stand for all of it while the pool changes.
+            if now % 1000 == 500 {
+                self.record.second(now).provers_serving = self.connections.len() as u32;
+            }
             if now.is_multiple_of(scaling::TICK.as_millis() as Ms) {
                 self.each_second();
             }
@@ -182,10 +186,9 @@ impl<'a, Q: Queue> World<'a, Q> {
         match event {
             Event::Tap(wallet) => wallets.tap(wallet, agenda),
             Event::ClaimDue(wallet) => wallets.claim_due(wallet, agenda),
-            Event::Build { wallet, turn } => wallets.build(wallet, turn, agenda, record),
             Event::Sealed { attempt, by_pool } => wallets.sealed(attempt, by_pool, agenda, record),
-            Event::ReachesPool(attempt) => {
-                if let Some((request, repeat)) = wallets.request(attempt, now) {
+            Event::Attempt { wallet, turn } => {
+                if let Some((request, repeat)) = wallets.attempt(wallet, turn, agenda, record) {
                     // By weight, and steadily, as a gateway does.
                     let [first, second] = self
                         .queues
@@ -254,7 +257,6 @@ impl<'a, Q: Queue> World<'a, Q> {
         let queued = total(|figures| figures.queued.payments + figures.queued.claims);
         let jobs = queued + total(|figures| figures.slots_busy.into());
         let second = self.record.second(now - 1);
-        second.provers_serving = self.connections.len() as u32;
         second.provers_joining = self
             .nodes
             .values()

@@ -68,6 +68,12 @@ pub struct Counts {
     pub leaving: u32,
 }
 
+impl Counts {
+    pub fn staying(&self) -> u32 {
+        self.serving + self.joining + self.missing
+    }
+}
+
 pub struct Fleet {
     nodes: BTreeMap<NodeId, Node>,
     /// Names are not used again, so a late command cannot hit a newer node.

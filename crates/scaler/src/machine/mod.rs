@@ -133,7 +133,7 @@ impl Scaler {
     pub fn status(&self) -> Status {
         let counts = self.fleet.counts();
         Status {
-            wanted: self.wanted.unwrap_or(counts.serving + counts.joining),
+            wanted: self.wanted.unwrap_or(counts.staying()),
             counts,
             reasons: self.sizer.reasons,
             offered: self.sizer.load.jobs(),
@@ -153,20 +153,15 @@ impl Scaler {
         let connected = answers().flat_map(|reading| reading.nodes.iter().copied());
         let strangers = self.fleet.handle_connected(now, connected.collect());
         let others = strangers + answers().map(|reading| reading.other_provers).sum::<u32>();
-        let Counts {
-            serving,
-            joining,
-            missing,
-            ..
-        } = self.fleet.counts();
-        let size = serving + joining + missing;
+        let counts = self.fleet.counts();
+        let size = counts.staying();
 
         let all_answered = answers().count() == readings.len();
         if !all_answered {
             self.fleet.doubt_absences(now);
         }
         // A silent dispatcher that has none of the nodes is given none of the jobs.
-        let complete = all_answered || (missing == 0 && serving > 0);
+        let complete = all_answered || (counts.missing == 0 && counts.serving > 0);
         let listed = self
             .last_listing
             .is_some_and(|asked| now <= asked + MAX_LISTING_AGE);

@@ -124,7 +124,9 @@ impl Sizer {
             counts.into_iter().map(|count| count as f64).sum()
         });
         let load = self.load.jobs() * proof;
-        let backlog = waiting * proof + self.coming_backlog(now, policy.join_time, load - slots);
+        // Slots that we cannot see are not a shortage.
+        let short = if complete { load - slots } else { 0.0 };
+        let backlog = waiting * proof + self.coming_backlog(now, policy.join_time, short);
         let projected = self
             .load
             .projected_payments(policy.join_time, policy.max_growth);

@@ -1,0 +1,129 @@
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use tally_dispatch::machine::Figures;
+use tally_scaler::machine::{Action, History, NodeId, Policy, Reading, Roster, Scaler, TICK, Time};
+
+pub const START: Time = Time::from_secs(100 * 24 * 3600);
+const JOIN: Duration = Duration::from_secs(150);
+
+/// A node has 4 slots and makes 20 proofs a second, so 1,600 payments a second want 100 nodes.
+pub struct Rig {
+    pub now: Time,
+    pub scaler: Scaler,
+    /// When each node connects.
+    pub cloud: BTreeMap<NodeId, Time>,
+    /// Of each of two dispatchers. The first has the even nodes, and each has half the load.
+    pub figures: Figures,
+    pub dispatcher_started: Time,
+    pub answering: [bool; 2],
+    pub listing: bool,
+    pub obeying: bool,
+    pub draining: bool,
+    pub other_provers: u32,
+    pub actions: Vec<Action>,
+}
+
+impl Rig {
+    pub fn new(nodes: u32) -> Self {
+        Self::with(nodes, Policy::default(), History::default())
+    }
+
+    pub fn with(nodes: u32, policy: Policy, history: History) -> Self {
+        Self {
+            now: START,
+            scaler: Scaler::new(START, policy, history, Roster::default()),
+            cloud: (0..nodes).map(|node| (NodeId(node), START)).collect(),
+            figures: Figures {
+                proof_time: Duration::from_millis(200),
+                ..Figures::default()
+            },
+            dispatcher_started: START,
+            answering: [true; 2],
+            listing: true,
+            obeying: true,
+            draining: true,
+            other_provers: 0,
+            actions: Vec::new(),
+        }
+    }
+
+    pub fn run(&mut self, seconds: u32, payments: u64) {
+        (0..seconds).for_each(|_| self.step(payments));
+    }
+
+    pub fn step(&mut self, payments: u64) {
+        self.now += TICK;
+        self.figures.counters.offered.payments += payments / 2;
+        if self.listing {
+            self.scaler
+                .handle_listing(self.now, self.cloud.keys().copied().collect());
+        }
+        let readings =
+            [0, 1].map(|index| self.answering[index as usize].then(|| self.reading(index)));
+        self.scaler.handle_readings(self.now, &readings);
+        while let Some(action) = self.scaler.fleet().poll_action() {
+            self.actions.push(action.clone());
+            match action {
+                _ if !self.obeying => {}
+                Action::Start(nodes) => {
+                    for node in &nodes {
+                        self.cloud.entry(*node).or_insert(self.now + JOIN);
+                    }
+                    self.scaler.fleet().handle_started(self.now, &nodes);
+                }
+                Action::Drain(nodes) if self.draining => {
+                    self.scaler.fleet().handle_drained(self.now, nodes)
+                }
+                Action::Drain(_) => {}
+                Action::Stop(nodes) => self.cloud.retain(|node, _| !nodes.contains(node)),
+            }
+        }
+    }
+
+    fn reading(&self, dispatcher: u32) -> Reading {
+        let here = self
+            .cloud
+            .iter()
+            .filter(|(id, at)| id.0 % 2 == dispatcher && **at <= self.now);
+        let nodes: Vec<_> = here.map(|(id, _)| *id).collect();
+        let other_provers = self.other_provers / 2;
+        let provers_serving = nodes.len() as u32 + other_provers;
+        let figures = Figures {
+            provers_serving,
+            slots_serving: provers_serving * 4,
+            ..self.figures
+        };
+        Reading {
+            started_at: self.dispatcher_started,
+            figures,
+            nodes,
+            other_provers,
+        }
+    }
+
+    pub fn restart(&mut self) {
+        let (history, roster) = (self.scaler.history().clone(), self.scaler.fleet().roster());
+        self.scaler = Scaler::new(self.now, Policy::default(), history, roster);
+    }
+
+    /// How many different names were ever ordered.
+    pub fn ordered(&self) -> usize {
+        let starts = self.actions.iter().filter_map(|action| match action {
+            Action::Start(nodes) => Some(nodes),
+            _ => None,
+        });
+        starts.flatten().collect::<BTreeSet<_>>().len()
+    }
+
+    #[track_caller]
+    pub fn assert_size(&self, range: RangeInclusive<usize>) {
+        let size = self.cloud.len();
+        assert!(
+            range.contains(&size),
+            "{size} nodes: {:?}",
+            self.scaler.status()
+        );
+    }
+}
