@@ -93,7 +93,12 @@ pub fn init(dir: &Path, layout: Layout, mut spec: NetworkSpec) -> Result<Operato
     let ca = CertificateAuthority::generate()?;
     let peer = Peer::new(Role::Operator, 0);
     let path = dir.join(Operator::FOLDER);
-    let folder = NodeFolder::create(&path, NodeConfig::new(peer), ca.issue(peer, &[])?, genesis)?;
+    let folder = NodeFolder::create(
+        &path,
+        NodeConfig::new(peer),
+        ca.issue(peer, &[], None)?,
+        genesis,
+    )?;
     files::write_secret(&folder.secret_path(CA_KEY), ca.key_pem().as_bytes())?;
     folder.save_secret(SecretName::Authority, &authority)?;
     folder.save_secret(SecretName::Pool, &pool)?;

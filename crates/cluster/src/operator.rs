@@ -8,7 +8,9 @@ use tally_node::{
     CertificateAuthority, CertifiedKey, ClientFile, NodeConfig, NodeFolder, NodeStatus, Peer, Role,
     Scraper, Secret, SecretName, Tls, files, funded,
 };
-use tally_protocol::{Credential, Directive, Genesis, Grant, SignedDirective, SigningKey};
+use tally_protocol::{
+    Credential, Directive, Genesis, Grant, PublicKey, SignedDirective, SigningKey,
+};
 use zeroize::Zeroizing;
 
 use crate::{Layout, NodeReport, Route};
@@ -97,10 +99,14 @@ impl Operator {
 
     /// Makes a new TLS identity.
     pub fn identity(&self, peer: Peer) -> Result<Tls> {
+        self.identity_tied_to(peer, None)
+    }
+
+    fn identity_tied_to(&self, peer: Peer, signing_key: Option<PublicKey>) -> Result<Tls> {
         let key = Zeroizing::new(files::read_text(&self.folder.secret_path(CA_KEY))?);
         let ca = CertificateAuthority::from_pem(self.folder.tls.authority_pem(), &key)?;
         let host = self.layout.place(peer).ok().map(|place| place.host.clone());
-        ca.issue(peer, host.as_slice())
+        ca.issue(peer, host.as_slice(), signing_key)
     }
 
     pub async fn status(&self, node: Peer) -> Result<NodeStatus> {
@@ -173,23 +179,24 @@ impl Operator {
     pub(crate) fn issue_folder(&self, path: &Path, config: NodeConfig) -> Result<NodeFolder> {
         ensure!(!path.exists(), "{} already exists", path.display());
         let peer = config.peer();
-        let node = NodeFolder::create(path, config, self.identity(peer)?, self.genesis().clone())?;
-        let share = |name| node.save_secret(name, &self.folder.secret(name)?);
-        let certify = |grant| {
-            let key = self.certify(grant)?;
+        let key = match peer.role {
+            Role::Gateway => Some(self.certify(Grant::Gateway)?),
+            Role::Prover => Some(self.certify(Grant::Prover)?),
+            _ => None,
+        };
+        let tls = self.identity_tied_to(peer, key.as_ref().map(|key| key.credential.key))?;
+        let node = NodeFolder::create(path, config, tls, self.genesis().clone())?;
+        if let Some(key) = key {
             self.register(peer.to_string(), &key.credential)?;
             node.save_secret(SecretName::Signing, &key.secret)?;
-            node.save_credential(&key.credential)
-        };
+            node.save_credential(&key.credential)?;
+        }
+        let share = |name| node.save_secret(name, &self.folder.secret(name)?);
         match peer.role {
             Role::Replica => self.share_funded_accounts(path)?,
-            Role::Gateway => certify(Grant::Gateway)?,
             Role::Dispatcher => share(SecretName::Ticket)?,
-            Role::Prover => {
-                certify(Grant::Prover)?;
-                share(SecretName::Pool)?;
-            }
-            Role::Scaler | Role::Operator | Role::Monitor => {}
+            Role::Prover => share(SecretName::Pool)?,
+            Role::Gateway | Role::Scaler | Role::Operator | Role::Monitor => {}
         }
         Ok(node)
     }

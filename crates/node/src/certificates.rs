@@ -1,8 +1,9 @@
 //! The network's certificate authority and the identities that it issues.
 
-use std::{fmt, sync::Arc};
+use std::{collections::HashSet, fmt, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::RwLock;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
@@ -13,9 +14,12 @@ use rustls::{
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
     server::WebPkiClientVerifier,
 };
+use tally_protocol::PublicKey;
 use zeroize::Zeroizing;
 
 use crate::{Peer, role::NAME_SUFFIX};
+
+const KEY_SUFFIX: &str = ".key.tally.internal";
 
 pub struct CertificateAuthority {
     certificate_pem: String,
@@ -58,8 +62,15 @@ impl CertificateAuthority {
 
     /// Makes a key and a certificate for `peer`. Tally's own clients check the role's name; `hosts`
     /// are added for clients that check the host they dialled.
-    pub fn issue(&self, peer: Peer, hosts: &[String]) -> Result<Tls> {
+    /// The certificate is refused once `signing_key` is revoked: see [`Tls::refuse_key`].
+    pub fn issue(
+        &self,
+        peer: Peer,
+        hosts: &[String],
+        signing_key: Option<PublicKey>,
+    ) -> Result<Tls> {
         let mut names = vec![peer.server_name(), peer.role.server_name()];
+        names.extend(signing_key.map(key_name));
         for host in hosts {
             let reserved = host.to_ascii_lowercase().ends_with(NAME_SUFFIX);
             ensure!(
@@ -100,6 +111,7 @@ struct Identity {
     roots: Arc<RootCertStore>,
     certificate: CertificateDer<'static>,
     key: PrivateKeyDer<'static>,
+    refused_keys: RwLock<HashSet<PublicKey>>,
 }
 
 impl Tls {
@@ -113,6 +125,7 @@ impl Tls {
             key_pem: Zeroizing::new(key_pem.to_owned()),
             roots: Arc::new(roots(authority_pem)?),
             certificate,
+            refused_keys: RwLock::default(),
             // The parser's error can quote the file, so it is dropped.
             key: PrivateKeyDer::from_pem_slice(key_pem.as_bytes())
                 .ok()
@@ -134,6 +147,16 @@ impl Tls {
 
     pub fn key_pem(&self) -> &str {
         &self.0.key_pem
+    }
+
+    /// Makes every server with this identity drop and refuse the node that signs with `key`, so that
+    /// revoking a key in the ledger also ends what its holder's certificate allows.
+    pub fn refuse_key(&self, key: PublicKey) {
+        self.0.refused_keys.write().insert(key);
+    }
+
+    pub(crate) fn refuses(&self, key: &PublicKey) -> bool {
+        self.0.refused_keys.read().contains(key)
     }
 
     pub(crate) fn server_config(&self, mutual: bool, protocol: &[u8]) -> Result<ServerConfig> {
@@ -187,4 +210,18 @@ pub(crate) fn peer_named_in(certificate: &CertificateDer<'_>) -> Option<Peer> {
     let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
     let first_name = certificate.valid_dns_names().next()?;
     first_name.strip_suffix(NAME_SUFFIX)?.parse().ok()
+}
+
+/// In two labels, since one holds at most 63 characters.
+fn key_name(key: PublicKey) -> String {
+    let digits = key.to_string();
+    format!("{}.{}{KEY_SUFFIX}", &digits[..32], &digits[32..])
+}
+
+pub(crate) fn key_named_in(certificate: &CertificateDer<'_>) -> Option<PublicKey> {
+    let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+    let labels = certificate
+        .valid_dns_names()
+        .find_map(|name| name.strip_suffix(KEY_SUFFIX))?;
+    labels.replace('.', "").parse().ok()
 }

@@ -10,15 +10,21 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, ensure};
+use tally_protocol::PublicKey;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpSocket, TcpStream},
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    time::timeout,
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tonic::transport::server::Connected;
 
-use crate::{Peer, Role, Tls, certificates::peer_named_in, metrics};
+use crate::{
+    Peer, Role, Tls,
+    certificates::{key_named_in, peer_named_in},
+    metrics,
+};
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const ACCEPT_BACKLOG: u32 = 65_535;
@@ -69,25 +75,36 @@ pub(crate) fn accept(
     let mutual = matches!(admit, Admit::Roles(_));
     let acceptor = TlsAcceptor::from(Arc::new(tls.server_config(mutual, protocol)?));
     let (ready, connections) = mpsc::channel(READY_QUEUE);
-    tokio::spawn(accept_loop(listener, acceptor, admit, ready));
+    let door = Door {
+        acceptor,
+        admit,
+        tls: tls.clone(),
+        ready,
+        open: metrics::gauge("connections", "Open incoming TLS connections"),
+        refused: metrics::counter(
+            "connections_refused",
+            "Connections closed for a failed handshake, a wrong role, a revoked key or a full port",
+        ),
+    };
+    tokio::spawn(accept_loop(listener, Arc::new(door)));
     Ok(connections)
 }
 
-async fn accept_loop(
-    listener: TcpListener,
+struct Door {
     acceptor: TlsAcceptor,
     admit: Admit,
+    tls: Tls,
     ready: mpsc::Sender<Connection>,
-) {
+    open: metrics::Gauge,
+    refused: metrics::Counter,
+}
+
+async fn accept_loop(listener: TcpListener, door: Arc<Door>) {
     let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    let refused = metrics::counter(
-        "connections_refused",
-        "Connections closed for a failed handshake, a wrong role or a full port",
-    );
     loop {
         let accepted = tokio::select! {
             accepted = listener.accept() => accepted,
-            () = ready.closed() => return,
+            () = door.ready.closed() => return,
         };
         let (socket, address) = match accepted {
             Ok(accepted) => accepted,
@@ -98,20 +115,16 @@ async fn accept_loop(
             }
         };
         let Ok(place) = places.clone().try_acquire_owned() else {
-            refused.inc();
+            door.refused.inc();
             continue;
         };
-        let (acceptor, admit) = (acceptor.clone(), admit.clone());
-        let (ready, refused) = (ready.clone(), refused.clone());
+        let door = door.clone();
         tokio::spawn(async move {
-            match handshake(socket, &acceptor, &admit).await {
-                Ok((stream, peer)) => {
-                    let caller = Caller { address, peer };
-                    // Fails only while the server is stopping.
-                    let _ = ready.send(Connection::new(stream, caller, place)).await;
-                }
+            match door.handshake(socket, address, place).await {
+                // Sending fails only while the server is stopping.
+                Ok(connection) => _ = door.ready.send(connection).await,
                 Err(error) => {
-                    refused.inc();
+                    door.refused.inc();
                     tracing::debug!(%address, error = format!("{error:#}"), "connection refused");
                 }
             }
@@ -119,49 +132,55 @@ async fn accept_loop(
     }
 }
 
-async fn handshake(
-    socket: TcpStream,
-    acceptor: &TlsAcceptor,
-    admit: &Admit,
-) -> Result<(TlsStream<TcpStream>, Option<Peer>)> {
-    socket.set_nodelay(true)?;
-    let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
-    let Admit::Roles(roles) = admit else {
-        return Ok((stream, None));
-    };
-    let certificate = stream
-        .get_ref()
-        .1
-        .peer_certificates()
-        .and_then(<[_]>::first);
-    let peer = certificate
-        .and_then(peer_named_in)
-        .context("the certificate names no node")?;
-    ensure!(
-        roles.contains(&peer.role),
-        "{peer} has no business on this port"
-    );
-    Ok((stream, Some(peer)))
+impl Door {
+    async fn handshake(
+        &self,
+        socket: TcpStream,
+        address: SocketAddr,
+        place: OwnedSemaphorePermit,
+    ) -> Result<Connection> {
+        socket.set_nodelay(true)?;
+        let stream = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket)).await??;
+        let certificate = stream
+            .get_ref()
+            .1
+            .peer_certificates()
+            .and_then(<[_]>::first);
+        let (peer, key) = (
+            certificate.and_then(peer_named_in),
+            certificate.and_then(key_named_in),
+        );
+        if let Admit::Roles(roles) = &self.admit {
+            let peer = peer.context("the certificate names no node")?;
+            ensure!(
+                roles.contains(&peer.role),
+                "{peer} has no business on this port"
+            );
+            ensure!(
+                !key.is_some_and(|key| self.tls.refuses(&key)),
+                "{peer} is revoked"
+            );
+        }
+        self.open.inc();
+        Ok(Connection {
+            stream,
+            caller: Caller { address, peer },
+            key,
+            tls: self.tls.clone(),
+            open: self.open.clone(),
+            _place: place,
+        })
+    }
 }
 
 pub(crate) struct Connection {
     stream: TlsStream<TcpStream>,
     pub(crate) caller: Caller,
+    /// The signing key that the caller's certificate is tied to.
+    key: Option<PublicKey>,
+    tls: Tls,
     open: metrics::Gauge,
     _place: OwnedSemaphorePermit,
-}
-
-impl Connection {
-    fn new(stream: TlsStream<TcpStream>, caller: Caller, place: OwnedSemaphorePermit) -> Self {
-        let open = metrics::gauge("connections", "Open incoming TLS connections");
-        open.inc();
-        Self {
-            stream,
-            caller,
-            open,
-            _place: place,
-        }
-    }
 }
 
 impl Drop for Connection {
@@ -184,6 +203,9 @@ impl AsyncRead for Connection {
         cx: &mut Context<'_>,
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        if self.key.is_some_and(|key| self.tls.refuses(&key)) {
+            return Poll::Ready(Err(io::Error::other("the caller's key is revoked")));
+        }
         Pin::new(&mut self.stream).poll_read(cx, buf)
     }
 }

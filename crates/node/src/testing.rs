@@ -2,6 +2,7 @@
 
 use std::net::Ipv4Addr;
 
+use tally_protocol::PublicKey;
 use tokio::net::TcpListener;
 
 use crate::{CertificateAuthority, Peer, Tls};
@@ -15,7 +16,12 @@ impl TestAuthority {
     }
 
     pub fn identity(&self, peer: Peer) -> Tls {
-        self.0.issue(peer, &[]).expect("a new identity")
+        self.0.issue(peer, &[], None).expect("a new identity")
+    }
+
+    /// An identity that ends with the revocation of `key`.
+    pub fn identity_tied_to(&self, peer: Peer, key: PublicKey) -> Tls {
+        self.0.issue(peer, &[], Some(key)).expect("a new identity")
     }
 
     pub fn certificate_pem(&self) -> &str {

@@ -2,6 +2,7 @@ use tally_node::{
     InternalServer, Peer, Role, Scraper, monitor, public_channel, serve_public,
     testing::{TestAuthority, loopback_listener},
 };
+use tally_protocol::testing::key;
 use tokio_util::sync::CancellationToken;
 use tonic::{Request, Status, service::Routes, transport::Channel};
 use tonic_health::{
@@ -99,4 +100,23 @@ async fn metrics_off_loopback_are_only_for_monitors_and_operators() {
             "it answered plain HTTP"
         );
     }
+}
+
+#[tokio::test]
+async fn revoking_a_key_ends_its_holders_connection_and_refuses_new_ones() {
+    let (authority, (listener, address)) = (TestAuthority::new(), loopback_listener());
+    let replica = authority.identity(Peer::replica(0));
+    let server = InternalServer::new(&replica).service(health_reporter().1, &[Role::Gateway]);
+    tokio::spawn(server.serve(listener, CancellationToken::new()));
+    let [stolen, honest] = [0, 1].map(|index| {
+        let tls = authority.identity_tied_to(Peer::gateway(index.into()), key(index).public());
+        tls.channel(Peer::replica(0), &address).unwrap()
+    });
+    call(stolen.clone()).await.unwrap();
+
+    replica.refuse_key(key(0).public());
+    for _ in 0..3 {
+        assert!(call(stolen.clone()).await.is_err());
+    }
+    call(honest).await.unwrap();
 }

@@ -21,19 +21,26 @@ impl Reading {
     pub fn parse(text: &str) -> Self {
         let value = |line: &str| {
             let (name, value) = line.strip_prefix("tally_")?.rsplit_once(' ')?;
-            Some((name.trim_end_matches("{}").to_owned(), value.parse().ok()?))
+            Some((name.to_owned(), value.parse().ok()?))
         };
         Self(text.lines().filter_map(value).collect())
     }
 
+    /// A name without labels gives the total over all its labels.
     pub fn get(&self, name: &str) -> Option<f64> {
-        self.0.get(name).copied()
+        let matches = |key: &str| key == name || key.split('{').next() == Some(name);
+        let values = self
+            .0
+            .iter()
+            .filter(|(key, _)| matches(key))
+            .map(|(_, &value)| value);
+        values.reduce(|a, b| a + b)
     }
 
     /// How much each counter grew. One that fell was reset by a restart, and counts from 0.
     fn since(&self, earlier: &Reading) -> Reading {
         let growth = |(name, &now): (&String, &f64)| {
-            let before = earlier.get(name).filter(|&before| before <= now);
+            let before = earlier.0.get(name).copied().filter(|&before| before <= now);
             (name.clone(), now - before.unwrap_or(0.0))
         };
         Self(self.0.iter().map(growth).collect())
