@@ -9,7 +9,7 @@ use super::{Reading, TICK, Time};
 
 /// The slope is looked for over blocks of this many samples: short ones catch a surge within
 /// seconds, and long ones see a slow climb through the noise.
-const TREND_BLOCKS: [usize; 4] = [1, 4, 16, 64];
+const TREND_BLOCKS: [usize; 7] = [1, 2, 4, 8, 16, 32, 64];
 /// A step in the load can straddle a block and so show as two rises. A climb shows as three.
 const TREND_RISES: usize = 3;
 /// Each rise counts only for what it exceeds this many standard deviations of Poisson noise.
@@ -19,8 +19,7 @@ const MAX_SAMPLES: usize = TREND_BLOCKS[TREND_BLOCKS.len() - 1] * (TREND_RISES +
 const LOAD_SAMPLES: usize = 10;
 /// A counter that was not read for longer says little about the load now.
 const MAX_READING_GAP: Duration = Duration::from_secs(5);
-/// The mix of payments and claims is averaged over about this many samples, so that it still
-/// holds while overload keeps claims from being made.
+/// The mix of payments and claims is averaged over about this many samples.
 const MIX_SAMPLES: f64 = 600.0;
 /// Before anything is known, and at most, each payment is followed by one claim.
 const MAX_JOBS_PER_PAYMENT: f64 = 2.0;
@@ -76,14 +75,25 @@ impl Load {
         let sample = sum?;
         self.samples.truncate(MAX_SAMPLES - 1);
         self.samples.push_front(sample);
-        self.mix.payments += (sample.payments - self.mix.payments) / MIX_SAMPLES;
-        self.mix.jobs += (sample.jobs - self.mix.jobs) / MIX_SAMPLES;
+        // While payments wait, so do the claims that would follow them.
+        let payments_wait = |reading: &Reading| {
+            reading.figures.queued.payments > reading.figures.slots_serving.into()
+        };
+        if !readings.iter().flatten().any(payments_wait) {
+            self.mix.payments += (sample.payments - self.mix.payments) / MIX_SAMPLES;
+            self.mix.jobs += (sample.jobs - self.mix.jobs) / MIX_SAMPLES;
+        }
         sum
     }
 
     /// Proofs asked for each second, refused ones included.
     pub fn jobs(&self) -> f64 {
         self.mean(0, LOAD_SAMPLES, |sample| sample.jobs)
+    }
+
+    /// The same, with the claims that will be offered once the payments get through.
+    pub fn implied_jobs(&self) -> f64 {
+        self.jobs().max(self.payments() * self.jobs_per_payment())
     }
 
     pub fn payments(&self) -> f64 {

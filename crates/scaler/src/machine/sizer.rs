@@ -123,7 +123,7 @@ impl Sizer {
             ];
             counts.into_iter().map(|count| count as f64).sum()
         });
-        let load = self.load.jobs() * proof;
+        let load = self.load.implied_jobs() * proof;
         // Slots that we cannot see are not a shortage.
         let short = if complete { load - slots } else { 0.0 };
         let backlog = waiting * proof + self.coming_backlog(now, policy.join_time, short);
