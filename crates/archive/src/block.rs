@@ -5,8 +5,8 @@ use std::{io, ops::Range};
 use bytes::Bytes;
 use tally_consensus::{Bodies, Location};
 use tally_protocol::{
-    AccountId, CheckedHeader, Hash, Header, ListTree, Output, Receipt, SignedHeader, Statement,
-    TxId,
+    AccountId, CheckedHeader, Hash, Header, ListTree, NotePath, Output, Receipt, SignedHeader,
+    Statement, TxId,
 };
 
 use crate::{
@@ -18,8 +18,8 @@ use crate::{
 
 /// Bodies are read by the page, so spans this close together are read at once.
 const NEARBY_BYTES: usize = 8 << 10;
-/// A search of the account table reads its last steps at once.
-const ACCOUNT_ROWS_AT_ONCE: usize = 256;
+/// A search of a table on disk reads its last steps at once.
+const ROWS_AT_ONCE: usize = 256;
 
 /// A committed block on its way into the archive.
 pub struct NewBlock {
@@ -131,15 +131,35 @@ impl StoredBlock {
     }
 
     /// The path of each note under the block's note root. Neighbours share their work.
-    pub fn note_paths(&self, indexes: &[usize]) -> io::Result<Vec<Vec<Hash>>> {
-        if let Home::Memory { notes, .. } = &self.home {
-            return Ok(indexes.iter().map(|index| notes.path(*index)).collect());
+    pub fn note_paths(&self, indexes: &[usize]) -> io::Result<Vec<NotePath>> {
+        let paths = if let Home::Memory { notes, .. } = &self.home {
+            indexes.iter().map(|index| notes.path(*index)).collect()
+        } else {
+            let (groups, count) = (&self.layout.note_groups, self.layout.notes.rows);
+            self.paths_by_group(groups, count, indexes, |group| {
+                let notes = self.notes(group)?;
+                Ok(notes.iter().map(|note| note.commitment).collect())
+            })?
+        };
+        let placed = |(path, index): (Vec<Hash>, &usize)| NotePath {
+            height: self.header().height,
+            index: *index as u32,
+            path,
+        };
+        Ok(paths.into_iter().zip(indexes).map(placed).collect())
+    }
+
+    /// The path of the first note that a transaction made, if it made any.
+    pub fn first_note(&self, transaction: usize) -> io::Result<Option<NotePath>> {
+        let (notes, statement) = (
+            &self.layout.notes,
+            self.row(&self.layout.transactions, transaction)?,
+        );
+        let first = self.rows_below(notes, statement)?;
+        if first == notes.rows || !statement.holds(self.row(notes, first)?) {
+            return Ok(None);
         }
-        let (groups, count) = (&self.layout.note_groups, self.layout.notes.rows);
-        self.paths_by_group(groups, count, indexes, |group| {
-            let notes = self.notes(group)?;
-            Ok(notes.iter().map(|note| note.commitment).collect())
-        })
+        Ok(self.note_paths(&[first])?.pop())
     }
 
     pub fn statement(&self, index: usize) -> io::Result<Statement> {
@@ -149,8 +169,8 @@ impl StoredBlock {
     /// The indexes of the transactions that may be the account's, in order. All of its own are
     /// among them; so, rarely, is one of an account whose id starts alike.
     pub fn candidates(&self, account: &AccountId) -> io::Result<Vec<usize>> {
-        let first = self.accounts_below(AccountRow::new(account, 0))?;
-        let end = self.accounts_below(AccountRow::new(account, u32::MAX))?;
+        let first = self.rows_below(&self.layout.accounts, AccountRow::new(account, 0))?;
+        let end = self.rows_below(&self.layout.accounts, AccountRow::new(account, u32::MAX))?;
         let rows = self.rows(&self.layout.accounts, first..end)?;
         Ok(rows.into_iter().map(AccountRow::transaction).collect())
     }
@@ -215,12 +235,11 @@ impl StoredBlock {
         Ok(paths)
     }
 
-    /// How many rows of the account table sort before `key`.
-    fn accounts_below(&self, key: AccountRow) -> io::Result<usize> {
-        let table = &self.layout.accounts;
+    /// How many rows of a sorted table come before `key`.
+    fn rows_below<Row: Slot + Ord>(&self, table: &Table<Row>, key: Row) -> io::Result<usize> {
         let at_once = match self.home {
             Home::Memory { .. } => 0,
-            Home::Disk { .. } => ACCOUNT_ROWS_AT_ONCE,
+            Home::Disk { .. } => ROWS_AT_ONCE,
         };
         let mut open = 0..table.rows;
         while open.len() > at_once {

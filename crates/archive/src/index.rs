@@ -41,8 +41,9 @@ impl Slot for EntryRow {
     const BYTES: usize = 24;
 }
 
-/// A stretch of one entry's bytes: the entry's number, an offset and a length, packed.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+/// A stretch of one entry's bytes: the entry's number, an offset and a length, packed so that
+/// spans sort in the block's order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Span(u64);
 
 impl Slot for Span {
@@ -55,6 +56,10 @@ impl Span {
 
     fn new(entry: usize, offset: usize, length: usize) -> Self {
         Self(((entry << Self::FIELD_BITS | offset) << Self::FIELD_BITS | length) as u64)
+    }
+
+    pub fn holds(self, part: Self) -> bool {
+        self.entry() == part.entry() && self.range().contains(&part.range().start)
     }
 
     pub fn entry(self) -> usize {

@@ -29,6 +29,10 @@ impl Directives {
         }
     }
 
+    pub fn revoked(&self) -> impl Iterator<Item = &PublicKey> {
+        self.revoked.iter()
+    }
+
     pub fn is_revoked(&self, key: &PublicKey) -> bool {
         self.revoked.contains(key)
     }

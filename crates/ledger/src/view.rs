@@ -82,6 +82,10 @@ impl View {
         self.0.summary.directives.is_revoked(key)
     }
 
+    pub fn revoked(&self) -> impl Iterator<Item = &PublicKey> {
+        self.0.summary.directives.revoked()
+    }
+
     pub fn account(&self, id: &AccountId) -> Option<AccountLeaf> {
         let account = self.0.accounts.get(&id.0).expect(ACCOUNTS_ARE_IN_MEMORY);
         account.map(|account| account.state)

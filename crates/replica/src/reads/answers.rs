@@ -1,0 +1,227 @@
+//! Every read's answer at one tip. Whatever is not in memory blocks on the disk.
+
+use std::{io, ops::RangeInclusive};
+
+use tally_api::{
+    BlockPage, Cause, CommittedTransaction, LedgerNote, NotesPage, NullifiersAnswer, PAGE_BYTES,
+    Refusal, TransactionsPage, pb::BlockEntry,
+};
+use tally_archive::{Archive, ReadError, StoredBlock};
+use tally_ledger::{Outlook, StorageError};
+use tally_protocol::{
+    AccountId, Never, NeverReason, NotePath, Nullifier, Outcome, SignedHeader, Statement, Tag,
+    encode,
+};
+
+use crate::health::Tip;
+
+/// What an entry adds to a page beyond its own bytes, at most.
+const ENTRY_FRAMING_BYTES: usize = 16;
+
+pub enum Failure {
+    Refused(Refusal),
+    Ledger(StorageError),
+}
+
+impl From<Refusal> for Failure {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}
+
+impl From<StorageError> for Failure {
+    fn from(error: StorageError) -> Self {
+        Self::Ledger(error)
+    }
+}
+
+impl From<ReadError> for Failure {
+    fn from(error: ReadError) -> Self {
+        Self::Refused(match error {
+            ReadError::NotHereYet { .. } => Refusal::new(Cause::NotHereYet, error),
+            ReadError::Io(error) => {
+                tracing::warn!(%error, "cannot read the archive");
+                Refusal::new(Cause::Unavailable, "this replica cannot read its disk")
+            }
+        })
+    }
+}
+
+/// A height that is passed in must not be above the tip.
+pub struct Answers<'a> {
+    pub tip: &'a Tip,
+    pub archive: &'a Archive,
+}
+
+impl Answers<'_> {
+    pub fn header(&self, height: u64) -> Result<SignedHeader, Failure> {
+        if height == self.tip.header.height {
+            return Ok(self.tip.header.signed().clone());
+        }
+        Ok((self.archive).read(height, |block| Ok(block.signed().clone()))?)
+    }
+
+    pub fn block(&self, height: u64, from_entry: u32) -> Result<BlockPage, Failure> {
+        let page = |block: &StoredBlock| {
+            let (mut entries, mut bytes) = (Vec::new(), 0);
+            for number in from_entry as usize..block.entry_count() {
+                if bytes >= PAGE_BYTES {
+                    break;
+                }
+                let (entry, accepted) = block.entry(number)?;
+                bytes += entry.len() + accepted.len() + ENTRY_FRAMING_BYTES;
+                let accepted = accepted.into();
+                entries.push(BlockEntry { entry, accepted });
+            }
+            Ok(BlockPage {
+                header: block.signed().clone(),
+                entries,
+                entry_count: block.entry_count() as u32,
+            })
+        };
+        Ok(self.archive.read(height, page)?)
+    }
+
+    pub fn nullifiers(&self, nullifiers: &[Nullifier]) -> Result<NullifiersAnswer, Failure> {
+        let proofs = nullifiers.iter().map(|n| self.tip.view.nullifier_proof(n));
+        Ok(NullifiersAnswer {
+            tip: self.tip.header.signed().clone(),
+            proofs: proofs.collect::<Result<_, _>>()?,
+        })
+    }
+
+    pub fn mailbox(&self, tag: Tag, from: u64, limit: usize) -> Result<NotesPage, Failure> {
+        let end = self.tip.header.next_position().max(from);
+        let mut positions = self.archive.find_notes(tag, from..end, limit + 1)?;
+        let first_left_out = positions.get(limit).copied();
+        positions.truncate(limit);
+        Ok(NotesPage {
+            next_position: first_left_out.unwrap_or(end),
+            more: first_left_out.is_some(),
+            ..self.notes_in_order(&positions)?
+        })
+    }
+
+    pub fn notes_at(&self, positions: &[u64]) -> Result<NotesPage, Failure> {
+        let mut sorted = positions.to_vec();
+        sorted.sort_unstable();
+        sorted.dedup();
+        if let Some(last) = sorted.last()
+            && *last >= self.tip.header.next_position()
+        {
+            let why = format!("no note has taken position {last}");
+            return Err(Refusal::new(Cause::NotFound, why).into());
+        }
+        let page = self.notes_in_order(&sorted)?;
+        let note = |at: &u64| page.notes[sorted.partition_point(|other| other < at)].clone();
+        Ok(NotesPage {
+            notes: positions.iter().map(note).collect(),
+            ..page
+        })
+    }
+
+    /// `positions` rise, and are all taken.
+    fn notes_in_order(&self, mut positions: &[u64]) -> Result<NotesPage, Failure> {
+        let (mut notes, mut blocks) = (Vec::with_capacity(positions.len()), Vec::new());
+        while let Some(first) = positions.first() {
+            let height = self.archive.height_of(*first)?;
+            let found = (self.archive).read(height, |block| notes_in_block(block, positions))?;
+            positions = &positions[found.len()..];
+            notes.extend(found);
+            blocks.push(self.archive.block_path(height, self.tip.header.height)?);
+        }
+        Ok(NotesPage {
+            tip: self.tip.header.signed().clone(),
+            notes,
+            blocks,
+            next_position: 0,
+            more: false,
+        })
+    }
+
+    pub fn transactions(
+        &self,
+        account: &AccountId,
+        height: u64,
+        from_nonce: u64,
+    ) -> Result<TransactionsPage, Failure> {
+        let page = |block: &StoredBlock| {
+            let (mut transactions, mut bytes, mut more) = (Vec::new(), 0, false);
+            for index in block.candidates(account)? {
+                let statement = block.statement(index)?;
+                if statement.account() != *account || statement.nonce() < from_nonce {
+                    continue;
+                }
+                if bytes >= PAGE_BYTES {
+                    more = true;
+                    break;
+                }
+                let (receipt, first_note) = (block.receipt(index)?, block.first_note(index)?);
+                bytes += statement.bytes().len() + encode(&(&receipt, &first_note)).len();
+                transactions.push(CommittedTransaction {
+                    statement: statement.bytes().clone(),
+                    receipt,
+                    first_note,
+                });
+            }
+            Ok(TransactionsPage { transactions, more })
+        };
+        Ok(self.archive.read(height, page)?)
+    }
+
+    /// The outcome, if the state alone settles it, or else the blocks to look in.
+    pub fn outlook(
+        &self,
+        statement: &Statement,
+    ) -> Result<Result<Outcome, RangeInclusive<u64>>, Failure> {
+        let height = self.tip.header.height;
+        Ok(match self.tip.view.outlook(statement)? {
+            Outlook::Possible => Ok(Outcome::Pending { height }),
+            Outlook::Never(reason) => Ok(Outcome::Never(Never { height, reason })),
+            Outlook::NonceUsed { blocks } => Err(blocks),
+        })
+    }
+
+    pub fn outcome(&self, statement: &Statement) -> Result<Outcome, Failure> {
+        let blocks = match self.outlook(statement)? {
+            Ok(outcome) => return Ok(outcome),
+            Err(blocks) => blocks,
+        };
+        let (account, id) = (statement.account(), statement.id());
+        let mut unread = None;
+        for height in blocks {
+            match (self.archive).read(height, |block| block.find_receipt(&account, id)) {
+                Ok(Some(receipt)) => return Ok(Outcome::Committed(Box::new(receipt))),
+                Ok(None) => {}
+                Err(error) => unread = Some(error),
+            }
+        }
+        // "Never" is final, so it needs every one of the blocks.
+        match unread {
+            Some(error) => Err(error.into()),
+            None => Ok(Outcome::Never(Never {
+                height: self.tip.header.height,
+                reason: NeverReason::NonceTaken,
+            })),
+        }
+    }
+}
+
+/// The notes at those of the rising `positions` that are in this block, which holds the first.
+fn notes_in_block(block: &StoredBlock, positions: &[u64]) -> io::Result<Vec<LedgerNote>> {
+    let taken = block.positions();
+    let here = positions.iter().take_while(|at| taken.contains(at));
+    let indexes: Vec<_> = here.map(|at| (at - taken.start) as usize).collect();
+    let mut outputs = Vec::with_capacity(indexes.len());
+    for adjacent in indexes.chunk_by(|a, b| a + 1 == *b) {
+        outputs.extend(block.notes(adjacent[0]..adjacent[0] + adjacent.len())?);
+    }
+    let note = |(output, path): (tally_protocol::Output, NotePath)| LedgerNote {
+        commitment: output.commitment,
+        tag: output.tag,
+        sealed: output.sealed.into(),
+        path,
+    };
+    let paths = block.note_paths(&indexes)?;
+    Ok(outputs.into_iter().zip(paths).map(note).collect())
+}

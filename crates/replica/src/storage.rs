@@ -1,0 +1,146 @@
+//! Opens a replica's data folder, and sets aside a damaged ledger.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tally_archive::{Archive, Limits};
+use tally_consensus::{Bodies, Position};
+use tally_ledger::{ApplyError, Checkpoint, Checkpoints, Ledger, StorageError};
+use tally_node::NodeFolder;
+use tally_protocol::{Attestation, CheckedHeader, Genesis, SignedHeader, decode};
+
+use crate::Settings;
+
+const BODIES: &str = "bodies";
+const ARCHIVE: &str = "archive";
+const LOG: &str = "log";
+const LEDGER: &str = "ledger";
+const DAMAGED_LEDGER: &str = "ledger.damaged";
+
+/// What a checkpoint holds beside the ledger's state.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Bookmark {
+    /// Of the seal of the checkpoint's block.
+    pub position: Position,
+    pub block_proof: Vec<Attestation>,
+}
+
+/// A ledger at an attested block.
+pub struct Restored {
+    pub ledger: Ledger,
+    pub header: CheckedHeader,
+    /// `None` at genesis.
+    pub checkpoint: Option<tally_consensus::Checkpoint>,
+}
+
+impl Restored {
+    pub fn from_checkpoint(genesis: &Genesis, checkpoint: &Checkpoint) -> Result<Self> {
+        let bookmark: Bookmark = decode("checkpoint's bookmark", checkpoint.position())?;
+        let ledger = Ledger::from_checkpoint(genesis.clone(), checkpoint)?;
+        let signed = SignedHeader {
+            header: checkpoint.header().clone(),
+            attestations: bookmark.block_proof,
+        };
+        Ok(Self {
+            ledger,
+            header: signed.check(genesis)?,
+            checkpoint: Some(tally_consensus::Checkpoint {
+                position: bookmark.position,
+                files: checkpoint.files(),
+            }),
+        })
+    }
+}
+
+pub struct Storage {
+    pub bodies: Bodies,
+    pub archive: Archive,
+    pub checkpoints: Checkpoints,
+    pub restored: Restored,
+    pub log_dir: PathBuf,
+    /// Damage that an operator should hear of.
+    pub alarm: Option<String>,
+}
+
+impl Storage {
+    pub fn open(folder: &NodeFolder, settings: &Settings) -> Result<Self> {
+        let dir = folder.data_dir();
+        let mut alarm = None;
+        let (checkpoints, restored) = match open_ledger(folder, settings) {
+            Err(error) if is_ledger_damage(&error) => {
+                let kept_at = set_ledger_aside(&dir)?;
+                let kept_at = kept_at.display();
+                alarm = Some(format!(
+                    "the ledger's checkpoint was damaged, and is rebuilt from the log or a peer \
+                     ({error:#}); the old files are in {kept_at}"
+                ));
+                open_ledger(folder, settings)?
+            }
+            opened => opened?,
+        };
+        let bodies = Bodies::open(&dir.join(BODIES))?;
+        let limits = Limits {
+            recent_bytes: settings.recent_block_bytes,
+            ..Limits::default()
+        };
+        let archive = Archive::open(&dir.join(ARCHIVE), bodies.clone(), folder.genesis(), limits);
+        Ok(Self {
+            archive: archive.context("cannot open the archive")?,
+            bodies,
+            checkpoints,
+            restored,
+            log_dir: dir.join(LOG),
+            alarm,
+        })
+    }
+}
+
+fn open_ledger(folder: &NodeFolder, settings: &Settings) -> Result<(Checkpoints, Restored)> {
+    let genesis = folder.genesis();
+    let mut checkpoints = Checkpoints::open(folder.data_dir().join(LEDGER))?
+        .with_resident_eras(settings.resident_eras);
+    let restored = match checkpoints.latest() {
+        Some(checkpoint) => Restored::from_checkpoint(genesis, checkpoint)?,
+        None => Restored {
+            ledger: Ledger::from_genesis(genesis.clone(), folder.funded_accounts()?)?,
+            header: CheckedHeader::genesis(genesis),
+            checkpoint: None,
+        },
+    };
+    checkpoints.prune()?;
+    Ok((checkpoints, restored))
+}
+
+/// Whether part of the ledger's checkpoint is lost, as opposed to out of reach for now.
+pub fn is_lost(error: &StorageError) -> bool {
+    match error {
+        StorageError::Damaged { .. } => true,
+        StorageError::Io { cause, .. } => cause.kind() == io::ErrorKind::NotFound,
+        _ => false,
+    }
+}
+
+pub fn is_ledger_damage(error: &anyhow::Error) -> bool {
+    match error.downcast_ref() {
+        Some(ApplyError::Storage(error)) => is_lost(error),
+        _ => error.downcast_ref().is_some_and(is_lost),
+    }
+}
+
+/// Keeps the files for an operator. The next start then rebuilds the state from the log or a peer.
+pub fn set_ledger_aside(data_dir: &Path) -> Result<PathBuf> {
+    let aside = data_dir.join(DAMAGED_LEDGER);
+    let set_aside = || {
+        if aside.exists() {
+            fs::remove_dir_all(&aside)?;
+        }
+        fs::rename(data_dir.join(LEDGER), &aside)?;
+        fs::File::open(data_dir)?.sync_all()
+    };
+    set_aside().with_context(|| format!("cannot move the ledger to {}", aside.display()))?;
+    Ok(aside)
+}
