@@ -32,6 +32,8 @@ enum Command {
     Up(up::Args),
     /// Make a network: genesis, keys and a folder for each node.
     Init(init::Args),
+    /// Run a replica, which orders, stores and serves the ledger.
+    Replica(serve::Args),
     /// Run a gateway, the server that wallets speak to.
     Gateway(serve::Args),
     /// Run a dispatcher, which shares proving jobs among the provers.
@@ -71,6 +73,7 @@ async fn run(command: Command) -> Result<()> {
     match command {
         Command::Up(args) => up::run(args).await,
         Command::Init(args) => init::run(args),
+        Command::Replica(args) => serve::run(Role::Replica, args, tally_replica::run).await,
         Command::Gateway(args) => serve::run(Role::Gateway, args, tally_gateway::run).await,
         Command::Dispatcher(args) => serve::run(Role::Dispatcher, args, tally_dispatch::run).await,
         Command::Prover { node, prover } => {
