@@ -1,5 +1,5 @@
-//! Every random choice of a run comes from here. Each has a stream of its own, named by its
-//! purpose and its subject, so that no choice depends on timing or on the number of shards.
+//! Every random choice of a run comes from here. Each stream is named by its purpose and its
+//! subject, so that taps, phones and faults depend neither on timing nor on the number of shards.
 
 use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use rand_distr::Exp1;
@@ -18,10 +18,8 @@ pub enum Purpose {
     Taps,
     Burst,
     Phone,
-    Reads,
-    Submission,
+    Shard,
     Fault,
-    Wallet,
 }
 
 pub fn stream(seed: i64, purpose: Purpose, subject: u64) -> Stream {
@@ -36,20 +34,25 @@ pub struct Traits {
     /// The time of a proof on the device, if it can make one.
     pub proof_ms: Option<Ms>,
     pub impatient: bool,
+    /// The gateway that it tries first, modulo their number.
+    pub gateway: u16,
 }
 
 impl Traits {
     pub fn of(workload: &Workload, wallet: WalletId) -> Self {
+        let rng = &mut stream(workload.seed, Purpose::Phone, wallet.into());
+        let gateway = rng.random();
         if wallet < FIRST_PHONE {
             return Self {
                 rtt_ms: SERVER_RTT_MS,
                 proof_ms: None,
                 impatient: false,
+                gateway,
             };
         }
-        let rng = &mut stream(workload.seed, Purpose::Phone, wallet.into());
         let whole = |ms: f64| ms.min(LONGEST_MS).round() as Ms;
         Self {
+            gateway,
             rtt_ms: whole(workload.rtt_ms.draw(rng)),
             impatient: rng.random_bool(workload.impatient.share),
             proof_ms: rng
@@ -121,7 +124,7 @@ mod tests {
             (20.0, 10_000.0),
             (30.0, 10_000.0),
         ]);
-        let times: Vec<_> = Arrivals::new(&curve, 0.5, stream(1, Purpose::Reads, 0)).collect();
+        let times: Vec<_> = Arrivals::new(&curve, 0.5, stream(1, Purpose::Shard, 0)).collect();
         assert!(times.is_sorted());
         for (window, expected) in [
             (0..10, 0.0),

@@ -1,5 +1,20 @@
 //! `tally bench`: runs a workload of real wallets against a real cluster, and audits the result.
+//!
+//! A [`workload`] and its seed give a [`plan`]. The generator plays it and keeps a record, the
+//! audit holds that record against the chain, and the output is made from both.
 
+mod accounts;
+mod audit;
+mod clock;
+mod command;
 pub mod draws;
+mod generator;
+mod output;
+mod parts;
 pub mod plan;
+mod record;
+mod servers;
 pub mod workload;
+
+pub use accounts::Accounts;
+pub use command::{Args, run};

@@ -39,7 +39,8 @@ pub struct Payment {
     pub claim_after: Option<Ms>,
     /// From the payer's receipt to its reclaim, in a reclaim race.
     pub reclaim_after: Option<Ms>,
-    pub device_race: bool,
+    /// The payment that a second device taps just after this one.
+    pub second_device: Option<PaymentId>,
     /// The payment that the payee taps when its claim falls due.
     pub respend: Option<PaymentId>,
     /// Forged copies to send just before it.
@@ -112,6 +113,11 @@ impl Plan {
         planner.plan
     }
 
+    /// How many accounts must be funded.
+    pub fn accounts(&self, workload: &Workload) -> u64 {
+        u64::from(workload.wallets.0) + self.stale.len() as u64
+    }
+
     pub fn payment(&self, id: PaymentId) -> &Payment {
         &self.payments[id as usize]
     }
@@ -139,9 +145,7 @@ impl Planner<'_> {
         let later = at + self.rng.random_range(0..=RACE_MS);
         if device_race && later <= workload.schedule_end() {
             let second = self.add(Kind::SecondDevice, payer, Some(later), false);
-            for id in [first, second] {
-                self.plan.payments[id as usize].device_race = true;
-            }
+            self.plan.payments[first as usize].second_device = Some(second);
         }
     }
 
@@ -161,7 +165,9 @@ impl Planner<'_> {
             },
             payer,
         );
-        let (claim_after, reclaim_after) = if reclaim_race {
+        let (claim_after, reclaim_after) = if payee < FIRST_PHONE {
+            (Some(0), reclaim_race.then_some(0))
+        } else if reclaim_race {
             let gap = self.rng.random_range(0..=RACE_MS);
             if self.rng.random() {
                 (Some(0), Some(gap))
@@ -180,7 +186,7 @@ impl Planner<'_> {
             at,
             claim_after,
             reclaim_after,
-            device_race: false,
+            second_device: None,
             respend: None,
             forgeries: self.draw_count(workload.forged_share.0),
         };
@@ -289,7 +295,7 @@ mod tests {
             matches!(payment.claim_after, Some(1000..=2000))
         });
         assert_share(&plan, 0.07, |payment| payment.respend.is_some());
-        assert_share(&plan, 0.08, |payment| payment.device_race);
+        assert_share(&plan, 0.08, |payment| payment.second_device.is_some());
         assert_share(&plan, 0.25, |payment| payment.forgeries == 2);
         assert!(
             plan.payments

@@ -30,6 +30,9 @@ pub struct Args {
     /// The ports on each host count up from this one.
     #[arg(long, default_value_t = Layout::DEFAULT_FIRST_PORT, value_parser = clap::value_parser!(u16).range(1..))]
     first_port: u16,
+    /// Fund this many wallets for `tally bench --cluster`.
+    #[arg(long, value_name = "COUNT", conflicts_with = "fund")]
+    bench_wallets: Option<u32>,
     #[command(flatten)]
     network: NetworkArgs,
 }
@@ -116,7 +119,14 @@ pub fn run(args: Args) -> Result<()> {
         .into_iter()
         .flat_map(|(role, hosts)| hosts.iter().map(move |host| (role, host.as_str())));
     let layout = Layout::on_hosts(nodes, args.first_port)?;
-    let operator = tally_cluster::init(&args.dir, layout, args.network.spec()?)?;
+    let (mut spec, bench) = (args.network.spec()?, tally_bench::Accounts::generate());
+    if let Some(count) = args.bench_wallets {
+        spec.funded = Some(bench.funded(count.into()));
+    }
+    let operator = tally_cluster::init(&args.dir, layout, spec)?;
+    if args.bench_wallets.is_some() {
+        bench.save(&operator)?;
+    }
 
     println!(
         "Made network {} in {}.",

@@ -49,6 +49,8 @@ enum Command {
     Scaler(serve::Args),
     /// Run the dispatcher's and the scaler's logic in virtual time, and compare policies.
     PoolSim(tally_pool_sim::Args),
+    /// Run a workload of real wallets against a real cluster, and audit the result.
+    Bench(Box<tally_bench::Args>),
     /// Measure the ledger alone, with proved transactions sent through the gateways.
     BenchLedger(tally_ledger_bench::Args),
     /// Show what every node of a network is doing.
@@ -83,6 +85,7 @@ async fn run(command: Command) -> Result<()> {
         }
         Command::Scaler(args) => serve::run(Role::Scaler, args, tally_scaler::run).await,
         Command::PoolSim(args) => tally_pool_sim::run(args),
+        Command::Bench(args) => tally_bench::run(*args, process::shutdown_token()?).await,
         Command::BenchLedger(args) => {
             tally_ledger_bench::run(args, process::shutdown_token()?).await
         }

@@ -158,6 +158,23 @@ impl Workload {
         FIRST_PHONE..self.wallets.0.max(FIRST_PHONE)
     }
 
+    /// Whether any proof is made outside the pool. Those are always timer proofs.
+    pub fn generator_proves(&self) -> bool {
+        self.self_prove.share > 0.0 || self.forged_share.0 > 0.0 || self.stale_share.0 > 0.0
+    }
+
+    /// Adds faults that kill every process at once, evenly spaced, for a second each.
+    pub fn add_blackouts(&mut self, count: u32) {
+        let gap_s = self.rate.last_s() / (f64::from(count) + 1.0);
+        self.faults.extend((1..=count).map(|number| Fault {
+            at_s: Amount(gap_s * f64::from(number)),
+            target: Target::Everything,
+            action: Action::Kill,
+            share: None,
+            for_s: Some(Amount(1.0)),
+        }));
+    }
+
     /// Multiplies the load, and the pool with it.
     pub fn scale_load(&mut self, factor: f64) {
         let scale = |count: u32| (f64::from(count) * factor).ceil() as u32;

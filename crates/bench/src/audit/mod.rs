@@ -1,0 +1,341 @@
+//! Holds the committed blocks against the wallets' own records.
+
+mod read_back;
+#[cfg(test)]
+mod tests;
+
+use foldhash::{HashMap, HashMapExt, HashSet, HashSetExt};
+use serde::Serialize;
+use tally_protocol::{
+    AccountId, Block, EMPTY_COMMITMENT, Entry, FundedAccount, Genesis, Hash, LIFETIME_BLOCKS,
+    PublicKey, Statement,
+};
+
+pub use read_back::read_back;
+
+use crate::{
+    plan::Plan,
+    record::{Belief, Built, Fingerprint, Record, Row},
+    workload::{Ms, WalletId, Workload, ms},
+};
+
+/// How long a wallet has to learn an outcome once its last attempt has expired.
+const GRACE_MS: i64 = 5000;
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+pub struct Violations {
+    pub notes_spent_twice: u64,
+    pub broken_chains: u64,
+    pub payments_committed_twice: u64,
+    pub receipts_missing: u64,
+    pub commits_after_failure: u64,
+    pub forged_committed: u64,
+    pub stale_committed: u64,
+    pub backward_or_forked_reads: u64,
+    pub replica_disagreements: u64,
+    pub value_drift: u64,
+    /// Counted by whoever runs the processes.
+    pub unordered_crashes: u64,
+    pub unresolved_payments: u64,
+}
+
+impl Violations {
+    pub fn is_clean(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Takes in what a replay of the chain found. A fault that both checks see counts once.
+    fn include(&mut self, replay: &tally_audit::Violations) {
+        for (ours, theirs) in [
+            (&mut self.notes_spent_twice, replay.notes_spent_twice),
+            (&mut self.broken_chains, replay.broken_chains),
+            (&mut self.stale_committed, replay.stale_committed),
+            (
+                &mut self.forged_committed,
+                replay.bad_proofs + replay.revoked_committed,
+            ),
+            (&mut self.value_drift, replay.wrong_supplies),
+            (&mut self.replica_disagreements, replay.wrong_blocks),
+        ] {
+            *ours = theirs.max(*ours);
+        }
+    }
+}
+
+/// What the final ledger holds of one payment.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Fate {
+    pub commits: u32,
+    pub consumer: Option<WalletId>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct BlockFacts {
+    pub hash: Hash,
+    /// From the start of the schedule, by the leader's clock.
+    pub at_ms: i64,
+    pub committed: u32,
+    pub pool_committed: u32,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Findings {
+    pub violations: Violations,
+    /// By `PaymentId`.
+    pub fates: Vec<Fate>,
+    /// By height.
+    pub blocks: Vec<BlockFacts>,
+}
+
+/// Takes the chain's blocks in order, from block 1.
+pub struct Audit<'a> {
+    workload: &'a Workload,
+    plan: &'a Plan,
+    record: &'a Record,
+    genesis: &'a Genesis,
+    /// Sorted by account.
+    funded: &'a [FundedAccount],
+    built: HashMap<Fingerprint, &'a Built>,
+    forged: HashSet<Fingerprint>,
+    /// The height of each committed transaction.
+    committed: HashMap<Fingerprint, u64>,
+    nullifiers: HashSet<Fingerprint>,
+    /// Each account's latest nonce and commitment.
+    accounts: HashMap<AccountId, (u64, Fingerprint)>,
+    /// By the plan's amounts: each wallet's gain so far, and after each of its nonces.
+    gains: HashMap<WalletId, i64>,
+    believed_gains: HashMap<(WalletId, u64), Option<i64>>,
+    supply: u64,
+    found: Findings,
+}
+
+impl<'a> Audit<'a> {
+    pub fn new(
+        workload: &'a Workload,
+        plan: &'a Plan,
+        record: &'a Record,
+        genesis: &'a Genesis,
+        funded: &'a [FundedAccount],
+    ) -> Self {
+        let (evidence, first) = (&record.evidence, genesis.header());
+        let block_0 = BlockFacts {
+            hash: first.hash(),
+            at_ms: first.time_ms as i64 - record.start_unix_ms as i64,
+            committed: 0,
+            pool_committed: 0,
+        };
+        let unknown_yet = |belief: &Belief| {
+            (
+                (belief.wallet, belief.nonce),
+                (belief.nonce == 0).then_some(0),
+            )
+        };
+        Self {
+            workload,
+            plan,
+            record,
+            genesis,
+            funded,
+            built: evidence
+                .built
+                .iter()
+                .map(|built| (built.id, built))
+                .collect(),
+            forged: evidence.forged.iter().copied().collect(),
+            committed: HashMap::with_capacity(evidence.built.len()),
+            nullifiers: HashSet::new(),
+            accounts: HashMap::with_capacity(evidence.beliefs.len()),
+            gains: HashMap::with_capacity(evidence.beliefs.len()),
+            believed_gains: evidence.beliefs.iter().map(unknown_yet).collect(),
+            supply: first.supply,
+            found: Findings {
+                violations: Violations::default(),
+                fates: vec![Fate::default(); plan.payments.len()],
+                blocks: vec![block_0],
+            },
+        }
+    }
+
+    /// Takes each replica's copy of the next block: `None` if it was missing or damaged.
+    pub fn add_copies(&mut self, copies: &[Option<Block>]) {
+        let first = copies.iter().flatten().next();
+        // Attestations may differ, as any majority's will do.
+        let agrees = |copy: &Option<Block>| {
+            copy.as_ref()
+                .zip(first)
+                .is_some_and(|(a, b)| a.signed.header == b.signed.header && a.entries == b.entries)
+        };
+        self.found.violations.replica_disagreements += count(copies, |copy| !agrees(copy));
+        first.into_iter().for_each(|block| self.add_block(block));
+    }
+
+    fn add_block(&mut self, block: &Block) {
+        let header = &block.signed.header;
+        let orphan = self
+            .found
+            .blocks
+            .last()
+            .is_some_and(|parent| parent.hash != header.parent);
+        self.found.violations.replica_disagreements += u64::from(orphan);
+        let mut pool_committed = 0;
+        for judged in &block.entries {
+            let Entry::Batch(batch) = &judged.entry else {
+                continue;
+            };
+            for (index, statement) in batch.statements().iter().enumerate() {
+                if judged.is_accepted(index) {
+                    let prover = batch.prover_of(index);
+                    pool_committed += u32::from(!self.record.evidence.own_keys.contains(prover));
+                    self.add_transaction(header.height, statement, prover);
+                }
+            }
+        }
+        self.found.violations.value_drift += header.supply.abs_diff(self.supply);
+        self.supply = header.supply;
+        self.found.blocks.push(BlockFacts {
+            hash: header.hash(),
+            at_ms: header.time_ms as i64 - self.record.start_unix_ms as i64,
+            committed: header.transaction_count,
+            pool_committed,
+        });
+    }
+
+    fn add_transaction(&mut self, height: u64, statement: &Statement, prover: &PublicKey) {
+        let (id, account) = (Fingerprint::from(statement.id()), statement.account());
+        let violations = &mut self.found.violations;
+        self.committed.entry(id).or_insert(height);
+        // The issuer may mint and redeem beside a run.
+        self.supply = statement
+            .supply()
+            .apply_to(self.supply)
+            .unwrap_or(self.supply);
+
+        let forged = self.forged.contains(&id) || self.record.evidence.forger_keys.contains(prover);
+        violations.forged_committed += u64::from(forged);
+        let in_time = (statement.reference_height() + 1..=statement.expiry()).contains(&height);
+        violations.stale_committed += u64::from(!in_time);
+
+        let next = (statement.nonce(), statement.new_commitment().into());
+        let (nonce, commitment) = self.accounts.insert(account, next).unwrap_or_else(|| {
+            let row = self
+                .funded
+                .binary_search_by_key(&account, |row| row.account);
+            (
+                0,
+                row.map_or(EMPTY_COMMITMENT, |at| self.funded[at].commitment)
+                    .into(),
+            )
+        });
+        let follows =
+            statement.nonce() == nonce + 1 && commitment == statement.old_commitment().into();
+        violations.broken_chains += u64::from(!follows);
+
+        let repeats = statement
+            .nullifiers()
+            .filter(|spent| !self.nullifiers.insert(spent.digest.into()));
+        let repeated_nullifiers = repeats.count();
+        let repeated_notes = self
+            .built
+            .get(&id)
+            .copied()
+            .map_or(0, |built| self.settle(built, statement.nonce()));
+        self.found.violations.notes_spent_twice += repeated_nullifiers.max(repeated_notes) as u64;
+    }
+
+    /// Moves the money by the plan's amounts. Returns how many of the notes were already consumed.
+    fn settle(&mut self, built: &Built, nonce: u64) -> usize {
+        let gain = self.gains.entry(built.wallet).or_default();
+        let mut repeats = 0;
+        for &payment in &built.consumes {
+            let (fate, amount) = (
+                &mut self.found.fates[payment as usize],
+                self.plan.payment(payment).amount,
+            );
+            let repeat = fate.consumer.replace(built.wallet).is_some();
+            repeats += usize::from(repeat);
+            if repeat || fate.commits == 0 {
+                self.found.violations.value_drift += u64::from(amount);
+            }
+            *gain += i64::from(amount);
+        }
+        for &payment in &built.pays {
+            self.found.fates[payment as usize].commits += 1;
+            *gain -= i64::from(self.plan.payment(payment).amount);
+        }
+        if let Some(believed) = self.believed_gains.get_mut(&(built.wallet, nonce)) {
+            *believed = Some(*gain);
+        }
+        repeats
+    }
+
+    pub fn finish(self) -> Findings {
+        let (evidence, mut found) = (&self.record.evidence, self.found);
+        let payments = || self.record.rows.iter().zip(&found.fates);
+        let mut violations = found.violations;
+
+        violations.payments_committed_twice += count(payments(), |(_, fate)| fate.commits > 1);
+        // One lost transaction shows in both counts, and a wallet's own mistake in the second only.
+        violations.receipts_missing += u64::max(
+            count(&evidence.receipts, |(id, height)| {
+                self.committed.get(id) != Some(height)
+            }),
+            count(payments(), |(row, fate)| {
+                (row.receipt.is_some() && fate.commits == 0)
+                    || (row.claim_receipt.is_some() && fate.consumer.is_none())
+            }),
+        );
+        violations.commits_after_failure += u64::max(
+            count(&evidence.nevers, |id| self.committed.contains_key(id)),
+            count(payments(), |(row, fate)| {
+                row.failed.is_some() && fate.commits > 0
+            }),
+        );
+        violations.stale_committed = violations
+            .stale_committed
+            .max(count(&evidence.stale, |id| self.committed.contains_key(id)));
+        violations.backward_or_forked_reads += evidence.bad_answers
+            + count(&evidence.headers, |(height, hash)| {
+                found
+                    .blocks
+                    .get(*height as usize)
+                    .is_none_or(|block| block.hash != *hash)
+            });
+        let opening = i128::from(self.genesis.funding().opening_balance);
+        for belief in &evidence.beliefs {
+            let gain = self.believed_gains[&(belief.wallet, belief.nonce)];
+            // A wallet at a nonce that the ledger never reached is held against the ledger's last.
+            let gain = gain
+                .or(self.gains.get(&belief.wallet).copied())
+                .unwrap_or(0);
+            let drift = (opening + i128::from(gain)).abs_diff(belief.balance.into());
+            violations.value_drift = violations
+                .value_drift
+                .saturating_add(drift.try_into().unwrap_or(u64::MAX));
+        }
+        violations.unresolved_payments += count(payments(), |(row, fate)| {
+            stayed_unsure(self.workload, &found.blocks, row, fate)
+        });
+        found.violations = violations;
+        found
+    }
+}
+
+fn count<T>(items: impl IntoIterator<Item = T>, counts: impl Fn(T) -> bool) -> u64 {
+    items.into_iter().map(|item| u64::from(counts(item))).sum()
+}
+
+fn stayed_unsure(workload: &Workload, blocks: &[BlockFacts], row: &Row, fate: &Fate) -> bool {
+    let Some(tap) = row.tap.filter(|_| row.attempts > 0) else {
+        return false;
+    };
+    let next_block = blocks.partition_point(|block| block.at_ms <= row.last_attempt.into());
+    let Some(expired) = blocks.get(next_block + LIFETIME_BLOCKS as usize - 1) else {
+        return false;
+    };
+    // One who was told to wait knows where it stands, and may try again until it gives up.
+    let waits_until =
+        (row.told_to_wait && fate.commits == 0).then(|| tap + ms(workload.give_up_s.0));
+    let excused: Ms = row.dropped_until.max(waits_until).unwrap_or(0);
+    let learned = row.receipt.or(row.failed).unwrap_or(workload.run_end());
+    i64::from(learned) > expired.at_ms.max(excused.into()) + GRACE_MS
+}

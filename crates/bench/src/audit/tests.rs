@@ -1,0 +1,384 @@
+//! An honest run, doctored one way at a time.
+
+use tally_protocol::{
+    Header, JudgedEntry, Nullifier, StatementFields,
+    testing::{TestNetwork, key, opening_fields},
+};
+
+use super::*;
+use crate::{
+    plan::{Kind, Payment},
+    record::Evidence,
+};
+
+const PAYER: WalletId = 1000;
+const PAYEE: WalletId = 1001;
+const OPENING: u64 = 500;
+const POOL: u8 = 50;
+const BLOCKS: u64 = 100;
+
+/// The payer pays 7 in block 1, and the payee claims it in block 2.
+struct Case {
+    network: TestNetwork,
+    /// With its height and the seed of its prover's key.
+    chain: Vec<(u64, u8, Statement)>,
+    record: Record,
+    /// What the second replica serves in place of block 1.
+    second_copy: fn(Block) -> Option<Block>,
+}
+
+impl Case {
+    fn new() -> Self {
+        let funding = tally_protocol::Funding {
+            accounts: 2,
+            opening_balance: OPENING,
+            account_root: Hash::ZERO,
+        };
+        let network = TestNetwork::new(3, |_| {}, |_| funding);
+        let row = Row {
+            tap: Some(0),
+            attempts: 1,
+            receipt: Some(300),
+            claim_receipt: Some(600),
+            ..Row::default()
+        };
+        let beliefs = [(PAYER, OPENING - 7), (PAYEE, OPENING + 7)];
+        let beliefs = beliefs
+            .map(|(wallet, balance)| Belief {
+                wallet,
+                nonce: 1,
+                balance,
+            })
+            .into();
+        let record = Record {
+            start_unix_ms: network.genesis.header().time_ms,
+            rows: vec![row],
+            evidence: Evidence {
+                beliefs,
+                ..Evidence::default()
+            },
+            ..Record::default()
+        };
+        let mut case = Self {
+            network,
+            chain: Vec::new(),
+            record,
+            second_copy: Some,
+        };
+        let payment = case.commit(1, PAYER, |_| {});
+        let claim = case.commit(2, PAYEE, |fields| fields.nullifiers.push(nullifier()));
+        case.record.evidence.built = vec![
+            built(payment, PAYER, &[0], &[]),
+            built(claim, PAYEE, &[], &[0]),
+        ];
+        case.record.evidence.receipts = vec![(payment, 1), (claim, 2)];
+        case
+    }
+
+    /// The wallet's first transaction, unless `alter` makes it another.
+    fn commit(
+        &mut self,
+        height: u64,
+        wallet: WalletId,
+        alter: impl FnOnce(&mut StatementFields),
+    ) -> Fingerprint {
+        let genesis = &self.network.genesis;
+        let mut fields = opening_fields(AccountId([wallet as u8; 32]), &genesis.header());
+        alter(&mut fields);
+        let statement = fields.encode(&genesis.network()).unwrap();
+        let id = statement.id().into();
+        self.chain.push((height, POOL, statement));
+        id
+    }
+
+    fn audit(&self) -> Findings {
+        let workload = Workload::parse("rate = [[0, 1], [10, 1]]\ngive_up_s = 15", &[]).unwrap();
+        let payment = Payment {
+            kind: Kind::Rate,
+            payer: PAYER,
+            payee: PAYEE,
+            amount: 7,
+            at: Some(0),
+            claim_after: Some(0),
+            reclaim_after: None,
+            second_device: None,
+            respend: None,
+            forgeries: 0,
+        };
+        let (plan, genesis) = (
+            Plan {
+                payments: vec![payment],
+                stale: Vec::new(),
+            },
+            &self.network.genesis,
+        );
+        let (mut audit, mut header) = (
+            Audit::new(&workload, &plan, &self.record, genesis, &[]),
+            genesis.header(),
+        );
+        for height in 1..=BLOCKS {
+            header = Header {
+                parent: header.hash(),
+                height,
+                time_ms: header.time_ms + 250,
+                ..header
+            };
+            let batch = |(_, prover, statement): &(u64, u8, Statement)| {
+                let (network, prover) = (genesis.network(), key(*prover).public());
+                let bytes = tally_protocol::Batch::encode(
+                    &network,
+                    &prover,
+                    [(statement, &prover)].into_iter(),
+                    |_| vec![],
+                );
+                JudgedEntry::new(Entry::decode(&network, bytes.unwrap()).unwrap(), [true])
+            };
+            let entries = self
+                .chain
+                .iter()
+                .filter(|entry| entry.0 == height)
+                .map(batch)
+                .collect();
+            let block = Block {
+                signed: self.network.sign(header.clone()),
+                entries,
+            };
+            let second = if height == 1 {
+                (self.second_copy)(block.clone())
+            } else {
+                Some(block.clone())
+            };
+            audit.add_copies(&[Some(block), second]);
+        }
+        audit.finish()
+    }
+}
+
+fn nullifier() -> Nullifier {
+    Nullifier {
+        era: 0,
+        digest: Hash([7; 32]),
+    }
+}
+
+fn built(id: Fingerprint, wallet: WalletId, pays: &[u32], consumes: &[u32]) -> Built {
+    Built {
+        id,
+        wallet,
+        pays: pays.into(),
+        consumes: consumes.into(),
+    }
+}
+
+fn second_transaction(fields: &mut StatementFields) {
+    (fields.nonce, fields.old_commitment) = (2, fields.new_commitment);
+}
+
+/// The doctored run must show this one count, and no other.
+#[track_caller]
+fn assert_fires(counter: &str, expected: u64, doctor: impl FnOnce(&mut Case)) {
+    let mut case = Case::new();
+    doctor(&mut case);
+    let mut wanted = serde_json::json!(Violations::default());
+    *wanted.get_mut(counter).unwrap() = expected.into();
+    assert_eq!(serde_json::json!(case.audit().violations), wanted);
+}
+
+/// Leaves the payment out of the chain, with no outcome at its wallet.
+fn lose_everything(case: &mut Case) {
+    case.chain.clear();
+    case.record.evidence = Evidence::default();
+    (
+        case.record.rows[0].receipt,
+        case.record.rows[0].claim_receipt,
+    ) = (None, None);
+}
+
+#[test]
+fn an_honest_run_is_clean() {
+    let findings = Case::new().audit();
+    assert!(findings.violations.is_clean());
+    assert_eq!(
+        findings.fates,
+        [Fate {
+            commits: 1,
+            consumer: Some(PAYEE)
+        }]
+    );
+    assert_eq!(
+        findings
+            .blocks
+            .iter()
+            .map(|block| block.pool_committed)
+            .sum::<u32>(),
+        2
+    );
+}
+
+#[test]
+fn a_repeated_nullifier_is_a_note_spent_twice() {
+    assert_fires("notes_spent_twice", 1, |case| {
+        _ = case.commit(3, 5, |fields| fields.nullifiers.push(nullifier()))
+    });
+}
+
+#[test]
+fn a_note_consumed_twice_under_different_nullifiers_is_caught_and_makes_money() {
+    let mut case = Case::new();
+    let reclaim = case.commit(3, PAYER, second_transaction);
+    case.record
+        .evidence
+        .built
+        .push(built(reclaim, PAYER, &[], &[0]));
+    let expected = Violations {
+        notes_spent_twice: 1,
+        value_drift: 7,
+        ..Violations::default()
+    };
+    assert_eq!(case.audit().violations, expected);
+}
+
+#[test]
+fn a_wrong_nonce_or_old_commitment_breaks_the_chain() {
+    assert_fires("broken_chains", 1, |case| {
+        _ = case.commit(3, PAYER, |fields| fields.nonce = 2)
+    });
+    assert_fires("broken_chains", 1, |case| {
+        _ = case.commit(3, PAYER, |it| it.old_commitment = it.new_commitment)
+    });
+    assert_fires("broken_chains", 1, |case| {
+        _ = case.commit(3, 5, |fields| fields.old_commitment = Hash([5; 32]))
+    });
+}
+
+#[test]
+fn a_payment_in_two_transactions_is_committed_twice() {
+    assert_fires("payments_committed_twice", 1, |case| {
+        let again = case.commit(3, PAYER, second_transaction);
+        case.record
+            .evidence
+            .built
+            .push(built(again, PAYER, &[0], &[]));
+    });
+}
+
+#[test]
+fn a_receipt_that_the_ledger_does_not_bear_out_is_missing() {
+    assert_fires("receipts_missing", 1, |case| {
+        case.record.evidence.receipts[0].1 = 2
+    });
+    assert_fires("receipts_missing", 1, |case| {
+        lose_everything(case);
+        case.record.rows[0].receipt = Some(300);
+    });
+}
+
+#[test]
+fn a_commit_after_either_kind_of_never_is_caught() {
+    assert_fires("commits_after_failure", 1, |case| {
+        case.record.rows[0].failed = Some(100)
+    });
+    assert_fires("commits_after_failure", 1, |case| {
+        case.record
+            .evidence
+            .nevers
+            .push(case.chain[0].2.id().into())
+    });
+}
+
+#[test]
+fn a_forgery_is_known_by_its_id_or_by_its_prover() {
+    assert_fires("forged_committed", 1, |case| {
+        let forged = case.commit(3, 5, |_| {});
+        case.record.evidence.forged.push(forged);
+    });
+    assert_fires("forged_committed", 1, |case| {
+        case.chain[0].1 = POOL + 1;
+        case.record
+            .evidence
+            .forger_keys
+            .insert(key(POOL + 1).public());
+    });
+}
+
+#[test]
+fn a_transaction_is_stale_from_the_block_after_its_expiry() {
+    assert_fires("stale_committed", 0, |case| _ = case.commit(60, 5, |_| {}));
+    assert_fires("stale_committed", 1, |case| _ = case.commit(61, 5, |_| {}));
+    assert_fires("stale_committed", 1, |case| {
+        case.record.evidence.stale.push(case.chain[0].2.id().into())
+    });
+}
+
+#[test]
+fn a_header_that_is_not_in_the_final_chain_is_a_forked_read() {
+    for height in [3, BLOCKS + 1] {
+        assert_fires("backward_or_forked_reads", 1, |case| {
+            _ = case.record.evidence.headers.insert((height, Hash::ZERO))
+        });
+    }
+    assert_fires("backward_or_forked_reads", 2, |case| {
+        case.record.evidence.bad_answers = 2
+    });
+}
+
+#[test]
+fn a_missing_or_different_block_is_a_disagreement() {
+    assert_fires("replica_disagreements", 1, |case| {
+        case.second_copy = |_| None
+    });
+    assert_fires("replica_disagreements", 1, |case| {
+        case.second_copy = |block| {
+            Some(Block {
+                entries: vec![],
+                ..block
+            })
+        }
+    });
+    assert_fires("replica_disagreements", 1, |case| {
+        case.second_copy = |mut block| {
+            block.signed.header.account_root = Hash([1; 32]);
+            Some(block)
+        };
+    });
+}
+
+#[test]
+fn balances_that_are_off_drift_even_if_they_cancel_out() {
+    assert_fires("value_drift", 6, |case| {
+        case.record.evidence.beliefs[0].balance += 3;
+        case.record.evidence.beliefs[1].balance -= 3;
+    });
+}
+
+#[test]
+fn a_wallet_has_sixty_blocks_and_five_seconds_to_learn_an_outcome() {
+    assert_fires("unresolved_payments", 0, |case| {
+        case.record.rows[0].receipt = Some(20_000)
+    });
+    assert_fires("unresolved_payments", 1, |case| {
+        case.record.rows[0].receipt = Some(20_001)
+    });
+    assert_fires("unresolved_payments", 1, lose_everything);
+    assert_fires("unresolved_payments", 0, |case| {
+        lose_everything(case);
+        case.record.rows[0].dropped_until = Some(22_000);
+    });
+}
+
+#[test]
+fn what_only_the_replay_finds_fails_the_audit_too() {
+    let mut violations = Violations::default();
+    violations.include(&tally_audit::Violations {
+        wrong_blocks: 1,
+        bad_proofs: 2,
+        ..Default::default()
+    });
+    assert_eq!(
+        (
+            violations.replica_disagreements,
+            violations.forged_committed
+        ),
+        (1, 2)
+    );
+}

@@ -1,0 +1,306 @@
+//! `tally bench`.
+
+use std::{
+    fs,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use tally_cluster::Operator;
+use tally_protocol::Parameters;
+use tokio::task::block_in_place;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Accounts,
+    audit::{Findings, read_back},
+    clock::Clock,
+    generator::Generator,
+    output::Run,
+    parts::{self, RunName},
+    plan::{Part, Plan},
+    record::Record,
+    servers::{Servers, inflict, watch},
+    workload::{Count, Workload},
+};
+
+/// From the end of the set-up to second 0.
+const COUNTDOWN: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A workload file, such as workloads/evening-peak.toml.
+    file: PathBuf,
+    /// Where to write payments.csv, seconds.csv, audit.json, summary.json and report.html.
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Make the cluster here, and keep it [default: a scratch folder in --out]
+    #[arg(long, value_name = "DIR", conflicts_with = "cluster")]
+    data: Option<PathBuf>,
+    #[arg(long, default_value_t = Parameters::DEFAULT_BLOCK_INTERVAL_MS, conflicts_with = "cluster")]
+    block_interval_ms: u32,
+    /// Threads for phones [default: by the load, up to half the cores]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1024))]
+    shards: Option<u32>,
+    #[command(flatten)]
+    changes: Changes,
+    #[command(flatten)]
+    existing: Existing,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Changing the workload")]
+struct Changes {
+    #[arg(long)]
+    seed: Option<i64>,
+    #[arg(long)]
+    replicas: Option<u32>,
+    /// Replace any key, in TOML: --set give_up_s=15 --set 'fault=[]'
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+    /// Multiply the rates, the bursts and the pool.
+    #[arg(long, value_name = "FACTOR", value_parser = positive, default_value_t = 1.0)]
+    scale: f64,
+    /// Multiply the times of the schedule and of the faults, and the join delay.
+    #[arg(long, value_name = "FACTOR", value_parser = positive, default_value_t = 1.0)]
+    scale_time: f64,
+    /// End the schedule here.
+    #[arg(long, value_name = "SECONDS", value_parser = positive)]
+    until: Option<f64>,
+    /// Kill every server and prover at once this many times, evenly spaced, for 1 s each.
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    blackouts: u16,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Driving a cluster that is already running")]
+struct Existing {
+    /// The operator's folder of a network made with `tally init --bench-wallets N`.
+    #[arg(long, value_name = "DIR")]
+    cluster: Option<PathBuf>,
+    /// Pass over this many funded accounts, which earlier runs have used.
+    #[arg(long, value_name = "COUNT", default_value_t = 0, requires = "cluster")]
+    skip_wallets: u32,
+    /// Run one share of the wallets, from 0/N, and leave a record in --out for --merge.
+    #[arg(long, value_name = "I/N", requires_all = ["cluster", "start_at"])]
+    part: Option<Part>,
+    /// When the schedule starts, in seconds since 1970.
+    #[arg(long, value_name = "TIME", requires = "cluster")]
+    start_at: Option<u32>,
+    /// Run nothing: audit these parts' records against the cluster, and write the results.
+    #[arg(long, value_name = "RECORDS", num_args = 1.., requires = "cluster", conflicts_with = "part")]
+    merge: Vec<PathBuf>,
+}
+
+fn positive(text: &str) -> Result<f64> {
+    let number: f64 = text.parse()?;
+    ensure!(number > 0.0 && number.is_finite(), "it must be above 0");
+    Ok(number)
+}
+
+/// Fails if the audit finds a violation.
+pub async fn run(args: Args, shutdown: CancellationToken) -> Result<()> {
+    let workload = Arc::new(args.workload()?);
+    fs::create_dir_all(&args.out)
+        .with_context(|| format!("cannot create {}", args.out.display()))?;
+    let run = async {
+        match &args.existing.cluster {
+            Some(dir) => args.drive_existing(Operator::open(dir)?, workload).await,
+            None => args.drive_own(workload).await,
+        }
+    };
+    shutdown
+        .run_until_cancelled(run)
+        .await
+        .context("interrupted")?
+}
+
+impl Args {
+    fn workload(&self) -> Result<Workload> {
+        let changes = &self.changes;
+        let mut workload = Workload::read(&self.file, &changes.set)?;
+        workload.seed = changes.seed.unwrap_or(workload.seed);
+        workload.replicas = changes.replicas.map_or(workload.replicas, Count);
+        workload.scale_load(changes.scale);
+        workload.scale_time(changes.scale_time);
+        workload.cut_at(changes.until.unwrap_or(f64::INFINITY));
+        workload.add_blackouts(changes.blackouts.into());
+        workload.check()?;
+        Ok(workload)
+    }
+
+    async fn drive_own(&self, workload: Arc<Workload>) -> Result<()> {
+        let began = Instant::now();
+        let (plan, accounts) = (
+            Arc::new(block_in_place(|| Plan::new(&workload, 1))),
+            Accounts::generate(),
+        );
+        let scratch = tempfile::Builder::new()
+            .prefix("cluster-")
+            .tempdir_in(&self.out)?;
+        let (dir, logs) = (
+            self.data.as_deref().unwrap_or(scratch.path()),
+            self.out.join("logs"),
+        );
+        let funded = accounts.funded(plan.accounts(&workload));
+        let run = async {
+            let servers =
+                Arc::new(Servers::start(&workload, dir, funded, self.block_interval_ms).await?);
+            let operator = servers.cluster.operator();
+            let generator = Generator::prepare(
+                operator,
+                accounts,
+                &workload,
+                &plan,
+                Part::WHOLE,
+                self.shards,
+            )
+            .await?;
+            let (end, clock) = (
+                workload.run_end(),
+                Clock::starting_at(SystemTime::now() + COUNTDOWN)?,
+            );
+            eprintln!(
+                "set up in {:.1} s; running for {} s",
+                began.elapsed().as_secs_f64(),
+                end.div_ceil(1000)
+            );
+            let (mut record, (seconds, usage), faults, ()) = tokio::try_join!(
+                generator.run(clock),
+                watch(operator, Some(&servers), clock, end),
+                inflict(servers.clone(), &workload, clock),
+                servers.start_scaler(&workload, clock),
+            )?;
+            (record.servers, record.usage, record.faults) = (seconds, usage, faults);
+            servers.revive_replicas()?;
+            let findings = audit(operator, &workload, &plan, &record).await;
+            let crashes = servers.crashes();
+            crashes.iter().for_each(|crash| eprintln!("{crash}"));
+            let mut findings = findings?;
+            findings.violations.unordered_crashes = crashes.len() as u64;
+            anyhow::Ok((record, findings))
+        };
+        let result = run.await;
+        if self.data.is_none() {
+            _ = fs::remove_dir_all(&logs);
+            _ = fs::rename(dir.join("logs"), &logs);
+        }
+        let (record, findings) = result?;
+        self.report(&workload, &plan, &record, &findings)
+    }
+
+    async fn drive_existing(&self, operator: Operator, mut workload: Arc<Workload>) -> Result<()> {
+        let (existing, genesis) = (&self.existing, operator.genesis());
+        Arc::make_mut(&mut workload).replicas = Count(genesis.replica_count() as u32);
+        let name = RunName::new(genesis.network(), &workload);
+        let (plan, record) = if existing.merge.is_empty() {
+            let part = existing.part.unwrap_or(Part::WHOLE);
+            let plan = Arc::new(block_in_place(|| Plan::new(&workload, part.of)));
+            let record = self.run_part(&operator, &workload, &plan, part).await?;
+            if existing.part.is_some() {
+                println!(
+                    "{}",
+                    parts::save(&self.out, &name, part, &record)?.display()
+                );
+                return Ok(());
+            }
+            (plan, record)
+        } else {
+            let record = parts::merge(&existing.merge, &name)?;
+            (
+                Arc::new(Plan::new(&workload, existing.merge.len() as u32)),
+                record,
+            )
+        };
+        let findings = audit(&operator, &workload, &plan, &record).await?;
+        self.report(&workload, &plan, &record, &findings)
+    }
+
+    async fn run_part(
+        &self,
+        operator: &Operator,
+        workload: &Arc<Workload>,
+        plan: &Arc<Plan>,
+        part: Part,
+    ) -> Result<Record> {
+        let (genesis, skipped) = (operator.genesis(), u64::from(self.existing.skip_wallets));
+        let accounts = Accounts::load(operator, skipped)?;
+        let (needed, funded) = (
+            skipped + plan.accounts(workload),
+            genesis.funding().accounts,
+        );
+        ensure!(
+            needed <= funded,
+            "the run needs {needed} funded accounts, and this network has {funded}"
+        );
+        ensure!(
+            workload.faults.is_empty(),
+            "faults can be inflicted only on the benchmark's own cluster: leave them out with --set 'fault=[]'"
+        );
+        ensure!(
+            genesis.parameters().allow_timer_proofs || !workload.generator_proves(),
+            "`self_prove`, `forged_share` and `stale_share` need a network made with --timer-proofs"
+        );
+        let generator =
+            Generator::prepare(operator, accounts, workload, plan, part, self.shards).await?;
+        let start = self
+            .existing
+            .start_at
+            .map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds.into()));
+        let clock = Clock::starting_at(start.unwrap_or(SystemTime::now() + COUNTDOWN))?;
+        let (mut record, seen) = tokio::try_join!(
+            generator.run(clock),
+            watch(operator, None, clock, workload.run_end())
+        )?;
+        (record.servers, record.usage) = seen;
+        Ok(record)
+    }
+
+    fn report(
+        &self,
+        workload: &Workload,
+        plan: &Plan,
+        record: &Record,
+        findings: &Findings,
+    ) -> Result<()> {
+        let name = &self.file.file_name().unwrap_or_default().to_string_lossy();
+        let summary = block_in_place(|| {
+            Run {
+                name,
+                workload,
+                plan,
+                record,
+                findings,
+            }
+            .write(&self.out)
+        })?;
+        println!("{summary}");
+        if !findings.violations.is_clean() {
+            bail!(
+                "the audit found violations: see {}",
+                self.out.join("audit.json").display()
+            );
+        }
+        Ok(())
+    }
+}
+
+async fn audit(
+    operator: &Operator,
+    workload: &Workload,
+    plan: &Plan,
+    record: &Record,
+) -> Result<Findings> {
+    let began = Instant::now();
+    let findings = read_back(operator.folder(), workload, plan, record)
+        .await
+        .context("the audit could not be made")?;
+    eprintln!(
+        "audited {} blocks in {:.1} s",
+        findings.blocks.len() - 1,
+        began.elapsed().as_secs_f64()
+    );
+    Ok(findings)
+}

@@ -1,0 +1,216 @@
+//! Plays a plan through the product's own wallet logic and client.
+//!
+//! The wallets are split over shards. Each is one thread with its own timers and connections, and
+//! the only message between them is that a claim falls due.
+
+mod answers;
+mod cheats;
+mod claims;
+mod device;
+mod impatience;
+mod network;
+mod shard;
+
+use std::{sync::Arc, thread};
+
+use anyhow::{Context, Result};
+use parking_lot::{Mutex, MutexGuard};
+use rayon::prelude::*;
+use tally_cluster::Operator;
+use tally_kernel::Address;
+use tally_node::ClientFile;
+use tally_protocol::{AccountId, SigningKey};
+use tally_wallet::Keys;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::{
+    Accounts,
+    clock::Clock,
+    plan::{Part, PaymentId, Plan},
+    record::{Evidence, Record, Row},
+    workload::{FIRST_PHONE, Ms, WalletId, Workload},
+};
+use cheats::Cheats;
+use shard::{Shard, Task};
+
+/// Keeps a shard under about half a core: a payment with its claim takes it about 0.4 ms.
+const PAYMENTS_A_SHARD: f64 = 1200.0;
+const READS_A_PAYMENT_COSTS: f64 = 30.0;
+/// A server builds transactions of a thousand notes, which would hold up the phones beside it.
+const PHONE_SHARDS_A_SERVER_SHARD: u32 = 3;
+
+type Inbox = mpsc::UnboundedSender<(Ms, Task)>;
+
+/// What all shards share.
+struct World {
+    workload: Arc<Workload>,
+    plan: Arc<Plan>,
+    part: Part,
+    accounts: Accounts,
+    network: ClientFile,
+    authority: SigningKey,
+    cheats: Cheats,
+    /// By wallet, worked out ahead because it takes curve arithmetic. A payer knows its payee's
+    /// address, and a phone its own account.
+    addresses: Vec<Option<Box<Address>>>,
+    readers: Vec<AccountId>,
+    rows: Vec<Mutex<Row>>,
+    /// The phones' shards come first.
+    phone_shards: u32,
+    inboxes: Vec<Inbox>,
+}
+
+impl World {
+    fn row(&self, payment: PaymentId) -> MutexGuard<'_, Row> {
+        self.rows[payment as usize].lock()
+    }
+
+    /// A wallet of this part: its shard, and its place there.
+    fn place(&self, wallet: WalletId) -> (u32, usize) {
+        let (number, servers) = (
+            wallet / self.part.of,
+            self.inboxes.len() as u32 - self.phone_shards,
+        );
+        match wallet < FIRST_PHONE {
+            true => (
+                self.phone_shards + number % servers,
+                (number / servers) as usize,
+            ),
+            false => (
+                number % self.phone_shards,
+                (number / self.phone_shards) as usize,
+            ),
+        }
+    }
+
+    fn keys(&self, wallet: WalletId) -> Keys {
+        Keys::new(&self.accounts.seed(wallet), &self.network.genesis.network())
+    }
+
+    fn fill_address_book(&mut self) {
+        let wallets = self.workload.wallets.0;
+        let mut is_payee = vec![false; wallets as usize];
+        for payment in self
+            .plan
+            .payments
+            .iter()
+            .filter(|payment| self.part.holds(payment.payer))
+        {
+            is_payee[payment.payee as usize] = true;
+        }
+        let (reads, nobody) = (self.workload.reads_per_payment.0 > 0.0, AccountId([0; 32]));
+        let entry = |(wallet, is_payee): (WalletId, bool)| {
+            let keys = (is_payee || (reads && self.part.holds(wallet))).then(|| self.keys(wallet));
+            let address = keys
+                .as_ref()
+                .filter(|_| is_payee)
+                .map(|keys| Box::new(keys.address()));
+            (address, keys.map_or(nobody, |keys| keys.account()))
+        };
+        (self.addresses, self.readers) = (0..wallets)
+            .into_par_iter()
+            .zip(is_payee)
+            .map(entry)
+            .unzip();
+    }
+}
+
+/// Shards that are connected and wait for the start.
+pub struct Generator {
+    world: Arc<World>,
+    shards: Vec<(oneshot::Sender<Clock>, oneshot::Receiver<Evidence>)>,
+}
+
+impl Generator {
+    pub async fn prepare(
+        operator: &Operator,
+        accounts: Accounts,
+        workload: &Arc<Workload>,
+        plan: &Arc<Plan>,
+        part: Part,
+        phone_shards: Option<u32>,
+    ) -> Result<Self> {
+        let phone_shards = phone_shards.unwrap_or_else(|| shards_for(workload, part));
+        let count = phone_shards + phone_shards.div_ceil(PHONE_SHARDS_A_SERVER_SHARD);
+        let (inboxes, mail): (Vec<_>, Vec<_>) =
+            (0..count).map(|_| mpsc::unbounded_channel()).unzip();
+        let mut world = World {
+            workload: workload.clone(),
+            plan: plan.clone(),
+            part,
+            accounts,
+            network: operator.client_file(),
+            authority: operator.authority()?,
+            cheats: Cheats::new(operator)?,
+            addresses: Vec::new(),
+            readers: Vec::new(),
+            rows: plan.payments.iter().map(|_| Mutex::default()).collect(),
+            phone_shards,
+            inboxes,
+        };
+        tokio::task::block_in_place(|| world.fill_address_book());
+        let world = Arc::new(world);
+
+        let (mut shards, mut connecting) = (Vec::new(), Vec::new());
+        for (index, mail) in (0..).zip(mail) {
+            let ((ready, connected), (start, started), (finish, finished)) =
+                (oneshot::channel(), oneshot::channel(), oneshot::channel());
+            let world = world.clone();
+            let runtime = tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .build()?;
+            let play = async move {
+                let mut shard = match Shard::connect(&world, index).await {
+                    Ok(shard) => shard,
+                    Err(error) => return drop(ready.send(Err(error))),
+                };
+                _ = ready.send(Ok(()));
+                if let Ok(clock) = started.await {
+                    _ = finish.send(shard.run(clock, mail).await);
+                }
+            };
+            thread::Builder::new()
+                .name(format!("shard-{index}"))
+                .spawn(move || runtime.block_on(play))?;
+            shards.push((start, finished));
+            connecting.push(connected);
+        }
+        for connected in connecting {
+            connected.await.context("a shard has crashed")??;
+        }
+        Ok(Self { world, shards })
+    }
+
+    /// Returns when the run ends.
+    pub async fn run(self, clock: Clock) -> Result<Record> {
+        let start = |(start, finished): (oneshot::Sender<_>, _)| {
+            _ = start.send(clock);
+            finished
+        };
+        let finished = futures::future::try_join_all(self.shards.into_iter().map(start));
+        let mut record = Record {
+            start_unix_ms: clock.start_unix_ms(),
+            ..Record::default()
+        };
+        for evidence in finished.await.context("a shard has crashed")? {
+            record.evidence.merge(evidence);
+        }
+        record
+            .evidence
+            .forger_keys
+            .insert(self.world.cheats.forger_key);
+        record
+            .evidence
+            .own_keys
+            .extend([self.world.cheats.forger_key, self.world.cheats.laggard_key]);
+        record.rows = self.world.rows.iter().map(|row| *row.lock()).collect();
+        Ok(record)
+    }
+}
+
+fn shards_for(workload: &Workload, part: Part) -> u32 {
+    let load = workload.rate.peak() * (1.0 + workload.reads_per_payment.0 / READS_A_PAYMENT_COSTS);
+    let wanted = (load / f64::from(part.of) / PAYMENTS_A_SHARD).ceil() as u32;
+    let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+    wanted.clamp(1, cores.div_ceil(2))
+}

@@ -1,0 +1,268 @@
+//! The way from a wallet to a gateway: delays, broken connections and repeated bytes.
+
+use rand::RngExt;
+use tally_api::{Call, Request};
+use tally_protocol::{Statement, TxId};
+use tally_wallet::CallId;
+
+use super::{
+    device::{Device, DeviceId},
+    shard::{Shard, Task},
+};
+use crate::{
+    draws::Traits,
+    workload::{FIRST_PHONE, Ms, WalletId},
+};
+
+const LONGEST_DUPLICATE_DELAY_MS: f64 = 30_000.0;
+/// Tries at drawing one of this shard's phones, of which a tiny workload may leave it none.
+const READER_DRAWS: usize = 16;
+
+pub(super) struct Outgoing {
+    pub request: Request,
+    /// Where it goes first, modulo the number of gateways.
+    pub gateway: usize,
+    pub asker: Asker,
+    pub downlink_ms: Ms,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Asker {
+    pub purpose: Purpose,
+    /// The highest header that it had been sent when it asked.
+    pub seen_height: u64,
+    /// The transaction that the call is about.
+    pub about: Option<TxId>,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Purpose {
+    Wallet(Line),
+    /// An impatient phone's question beside the wallet's call.
+    Status(Line),
+    Read(WalletId),
+    /// The header on which a spare account builds.
+    Stale(WalletId),
+    /// The answer is checked, and goes to nobody.
+    Unheeded,
+}
+
+/// One call of one device, on one connection.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Line {
+    pub device: DeviceId,
+    pub connection: u32,
+    pub call: CallId,
+}
+
+impl Outgoing {
+    /// A call of the generator's own, with no delay.
+    pub fn direct(call: Call, purpose: Purpose, gateway: usize) -> Self {
+        let asker = Asker {
+            purpose,
+            seen_height: 0,
+            about: None,
+        };
+        Self {
+            request: call.at_least(0),
+            gateway,
+            asker,
+            downlink_ms: 0,
+        }
+    }
+}
+
+impl Shard<'_> {
+    /// Sends a call of the wallet's.
+    pub fn send(&mut self, device: &mut Device, call: CallId, mut request: Request) {
+        if device.owner >= FIRST_PHONE {
+            device
+                .calls
+                .retain(|&earlier| earlier != call && device.wallet.awaits(earlier));
+            device.calls.push(call);
+        }
+        let (Call::Prove { statement, .. } | Call::Submit { statement, .. }) = &request.call else {
+            return self.transmit(device, Purpose::Wallet(device.line(call)), None, request);
+        };
+        let statement = Statement::decode(&self.headers.genesis().network(), statement.clone());
+        let statement = statement.expect("the wallet built it");
+        self.start_pestering(device, call, &statement, &mut request);
+        self.submit(device, call, &statement, request);
+    }
+
+    /// Sends the device's latest transaction, unless the connection breaks.
+    pub fn submit(
+        &mut self,
+        device: &mut Device,
+        call: CallId,
+        statement: &Statement,
+        request: Request,
+    ) {
+        if device.offline_until.is_some() {
+            return;
+        }
+        let (workload, mut forgeries) = (&self.world.workload, 0);
+        for &payment in &self.evidence.built[device.built].pays {
+            let mut row = self.world.row(payment);
+            if row.attempts == 0 {
+                forgeries += self.world.plan.payment(payment).forgeries;
+            }
+            (row.attempts, row.last_attempt, row.told_to_wait) =
+                (row.attempts + 1, self.now, false);
+        }
+        let (arrival, about) = (self.now + device.traits.uplink_ms(), Some(statement.id()));
+        for _ in 0..forgeries {
+            let forgery =
+                Outgoing::direct(self.forge(statement), Purpose::Unheeded, device.gateway());
+            self.schedule(arrival, Task::Arrive(forgery.into()));
+        }
+        if self.rng.random_bool(workload.duplicate_share.0) {
+            let again = arrival + LONGEST_DUPLICATE_DELAY_MS.powf(self.rng.random()).round() as Ms;
+            if again <= workload.schedule_end() {
+                let asker = Asker {
+                    purpose: Purpose::Unheeded,
+                    seen_height: request.min_height,
+                    about,
+                };
+                let copy = Outgoing {
+                    request: request.clone(),
+                    gateway: device.gateway() + 1,
+                    asker,
+                    downlink_ms: 0,
+                };
+                self.schedule(again, Task::Arrive(copy.into()));
+            }
+        }
+        if device.owner >= FIRST_PHONE && self.rng.random_bool(workload.drop.share) {
+            let length = workload.drop.offline_s.draw_ms(&mut self.rng);
+            if self.rng.random() {
+                return self.go_offline(device, self.now.saturating_add(length));
+            }
+            self.schedule(
+                arrival,
+                Task::GoOffline(device.id, arrival.saturating_add(length)),
+            );
+        }
+        self.transmit(device, Purpose::Wallet(device.line(call)), about, request);
+    }
+
+    pub fn transmit(
+        &mut self,
+        device: &Device,
+        purpose: Purpose,
+        about: Option<TxId>,
+        request: Request,
+    ) {
+        if device.offline_until.is_none() {
+            let asker = Asker {
+                purpose,
+                seen_height: device.seen_height,
+                about,
+            };
+            self.travel(device.traits, device.gateway(), asker, request);
+        }
+    }
+
+    fn travel(&mut self, traits: Traits, gateway: usize, asker: Asker, request: Request) {
+        let outgoing = Outgoing {
+            request,
+            gateway,
+            asker,
+            downlink_ms: traits.downlink_ms(),
+        };
+        self.schedule(self.now + traits.uplink_ms(), Task::Arrive(outgoing.into()));
+    }
+
+    pub fn hand_to_gateway(
+        &mut self,
+        Outgoing {
+            request,
+            gateway,
+            asker,
+            downlink_ms,
+        }: Outgoing,
+    ) {
+        let (inbox, clock) = (self.world.inboxes[self.index as usize].clone(), self.clock);
+        self.client
+            .send_from(gateway, request.into(), move |reply| {
+                let now = clock.map_or(0, |clock| clock.now());
+                _ = inbox.send((now + downlink_ms, Task::Deliver((asker, reply).into())));
+            });
+    }
+
+    /// An extra read: the chain's tip, and a phone's own account under it.
+    pub fn read(&mut self) {
+        let (world, phones) = (self.world, self.world.workload.phones());
+        let stride = world.phone_shards * world.part.of;
+        let offset = self.index * world.part.of + world.part.index;
+        let draws = (0..READER_DRAWS).map(|_| {
+            self.rng
+                .random_range(phones.start / stride..=phones.end / stride)
+        });
+        let Some(phone) = draws
+            .map(|step| step * stride + offset)
+            .find(|phone| phones.contains(phone))
+        else {
+            return;
+        };
+        let place = world.place(phone).1;
+        let device = self.devices[place].as_ref();
+        if device.is_some_and(|device| device.offline_until.is_some()) {
+            return;
+        }
+        let seen_height = device
+            .map_or(0, |device| device.seen_height)
+            .max(self.read_heights[place].into());
+        let asker = Asker {
+            purpose: Purpose::Read(phone),
+            seen_height,
+            about: None,
+        };
+        let request = Call::Account(world.readers[phone as usize]).at_least(seen_height);
+        let gateway = self.rng.random_range(..self.client.links().len());
+        self.travel(Traits::of(&world.workload, phone), gateway, asker, request);
+    }
+
+    pub fn go_offline(&mut self, device: &mut Device, until: Ms) {
+        let until = device
+            .offline_until
+            .map_or(until, |earlier| earlier.max(until));
+        (device.offline_until, device.connection) = (Some(until), device.connection + 1);
+        for &payment in &device.open {
+            self.world.row(payment).dropped_until = Some(until);
+        }
+        for &payment in &self.evidence.built[device.built].consumes {
+            self.world.row(payment).claim_dropped |=
+                self.world.plan.payment(payment).payee == device.owner;
+        }
+        self.schedule(until, Task::Reconnect(device.id));
+    }
+
+    pub fn reconnect(&mut self, device: &mut Device) {
+        if device
+            .offline_until
+            .take_if(|until| *until <= self.now)
+            .is_some()
+        {
+            for call in std::mem::take(&mut device.calls) {
+                device.wallet.handle_lost(self.time(), call);
+            }
+            self.drive(device);
+        }
+    }
+}
+
+impl Device {
+    pub fn line(&self, call: CallId) -> Line {
+        Line {
+            device: self.id,
+            connection: self.connection,
+            call,
+        }
+    }
+
+    /// Each device keeps to one gateway while it answers, and two of one owner differ.
+    fn gateway(&self) -> usize {
+        self.traits.gateway as usize + usize::from(matches!(self.id, DeviceId::Second(_)))
+    }
+}

@@ -1,0 +1,273 @@
+//! One shard's event loop.
+
+use std::{collections::BTreeMap, iter::Peekable, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use foldhash::HashMap;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tally_api::{Call, ReplyBody};
+use tally_client::Client;
+use tally_kernel::Transaction;
+use tally_protocol::{Hash, Header, HeaderChecker, SignedHeader};
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use super::{
+    World,
+    cheats::Held,
+    claims::Claims,
+    device::{Device, DeviceId},
+    network::{Asker, Outgoing},
+};
+use crate::{
+    clock::Clock,
+    draws::{Arrivals, Purpose, Stream, stream},
+    plan::{Kind, PaymentId},
+    record::{Belief, Evidence},
+    workload::{FIRST_PHONE, Ms, WalletId},
+};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The connections share the thread, so a shard that is behind stops this often to serve them.
+const LONGEST_TURN_MS: Ms = 3;
+
+pub(super) enum Task {
+    Wake(DeviceId),
+    /// A call reaches its gateway.
+    Arrive(Box<Outgoing>),
+    /// A reply reaches its asker.
+    Deliver(Box<(Asker, ReplyBody)>),
+    Proved(DeviceId, Arc<Transaction>),
+    GoOffline(DeviceId, Ms),
+    Reconnect(DeviceId),
+    Pester(DeviceId),
+    /// With the commitment of the payment's note.
+    Claim(PaymentId, Box<Hash>),
+    Reclaim(PaymentId, Box<Hash>),
+    StopWatching,
+    StartStale(WalletId),
+    PollTip,
+}
+
+pub(super) struct Shard<'a> {
+    pub world: &'a World,
+    pub index: u32,
+    pub client: Client,
+    pub headers: HeaderChecker,
+    /// Set when the run starts.
+    pub clock: Option<Clock>,
+    pub now: Ms,
+    timers: BTreeMap<Ms, Vec<Task>>,
+    /// Latest first.
+    taps: Vec<(Ms, PaymentId)>,
+    reads: Peekable<Arrivals>,
+    /// By `World::place`. Each is made when it is first needed.
+    pub devices: Vec<Option<Box<Device>>>,
+    pub second_devices: HashMap<PaymentId, Box<Device>>,
+    /// By `World::place`: the highest block that a phone's extra reads have shown it.
+    pub read_heights: Vec<u32>,
+    pub known_headers: HashMap<u64, Header>,
+    pub claims: Claims,
+    pub held: Held,
+    pub rng: Stream,
+    /// For the wallets' salts and nonces.
+    pub secret_rng: StdRng,
+    pub evidence: Evidence,
+}
+
+impl<'a> Shard<'a> {
+    pub async fn connect(world: &'a World, index: u32) -> Result<Self> {
+        let (workload, network) = (&*world.workload, &world.network);
+        let client = Client::to_gateways(&network.authority_pem, &network.gateways)?;
+        let all_up =
+            futures::future::join_all(client.links().iter().map(|link| link.wait_until_up()));
+        _ = tokio::time::timeout(CONNECT_TIMEOUT, all_up).await;
+        client
+            .ask::<SignedHeader>(Call::TIP.at_least(0))
+            .await
+            .context("no gateway answers")?;
+
+        let is_here = |wallet| world.part.holds(wallet) && world.place(wallet).0 == index;
+        let taps = world
+            .plan
+            .iter()
+            .filter(|(_, payment)| is_here(payment.payer));
+        let mut taps: Vec<_> = taps
+            .filter_map(|(id, payment)| Some((payment.at?, id)))
+            .collect();
+        taps.sort_unstable_by(|a, b| b.cmp(a));
+        let holds_phones = index < world.phone_shards;
+        let places = world
+            .place(if holds_phones {
+                workload.phones().end
+            } else {
+                FIRST_PHONE - 1
+            })
+            .1
+            + 1;
+        let subject = u64::from(world.part.index) << 32 | u64::from(index);
+        let mut rng = stream(workload.seed, Purpose::Shard, subject);
+        let read_share = f64::from(holds_phones) / f64::from(world.phone_shards * world.part.of);
+        let reads = Arrivals::new(
+            &workload.rate,
+            workload.reads_per_payment.0 * read_share,
+            Stream::seed_from_u64(rng.next_u64()),
+        );
+        // Growing these in mid-run would stall the shard.
+        let evidence = Evidence {
+            built: Vec::with_capacity(3 * taps.len()),
+            receipts: Vec::with_capacity(3 * taps.len()),
+            ..Evidence::default()
+        };
+        let mut shard = Self {
+            world,
+            index,
+            client,
+            headers: HeaderChecker::new(network.genesis.clone()),
+            clock: None,
+            now: 0,
+            timers: BTreeMap::new(),
+            taps,
+            reads: reads.peekable(),
+            devices: (0..places).map(|_| None).collect(),
+            second_devices: HashMap::default(),
+            read_heights: vec![0; places],
+            known_headers: HashMap::default(),
+            claims: Claims::default(),
+            held: Held::default(),
+            rng,
+            secret_rng: rand::make_rng(),
+            evidence,
+        };
+        for (spare, &at) in (workload.wallets.0..).zip(&world.plan.stale) {
+            if world.part.holds(spare) && spare / world.part.of % world.phone_shards == index {
+                shard.schedule(at, Task::StartStale(spare));
+            }
+        }
+        shard.start_watching(
+            (0..workload.wallets.0.min(FIRST_PHONE)).filter(|&server| is_here(server)),
+        );
+        Ok(shard)
+    }
+
+    pub async fn run(&mut self, clock: Clock, mut mail: UnboundedReceiver<(Ms, Task)>) -> Evidence {
+        self.clock = Some(clock);
+        let end = self.world.workload.run_end();
+        clock.sleep_until(0).await;
+        while clock.now() <= end {
+            while let Ok((at, task)) = mail.try_recv() {
+                self.schedule(at, task);
+            }
+            let turn_end = clock.now() + LONGEST_TURN_MS;
+            let mut idle = false;
+            while !idle && self.now < turn_end {
+                idle = !self.run_earliest(clock);
+            }
+            match idle {
+                true => clock.sleep_until(self.now + 1).await,
+                false => tokio::task::yield_now().await,
+            }
+        }
+        // What is still undone was late too, by however much the run has left to show.
+        if let Some(due) = self.next_due().filter(|&due| due < end) {
+            self.note_lateness(due, end - 1);
+        }
+        let beliefs = self.devices.iter().flatten().map(|device| Belief {
+            wallet: device.owner,
+            nonce: device
+                .wallet
+                .progress()
+                .state
+                .map_or(0, |state| state.nonce),
+            balance: device.wallet.balance(),
+        });
+        self.evidence.beliefs = beliefs.collect();
+        std::mem::take(&mut self.evidence)
+    }
+
+    pub fn schedule(&mut self, at: Ms, task: Task) {
+        self.timers.entry(at).or_default().push(task);
+    }
+
+    pub fn time(&self) -> Duration {
+        Duration::from_millis(self.now.into())
+    }
+
+    fn next_due(&mut self) -> Option<Ms> {
+        let (tap, timer) = (
+            self.taps.last().map(|tap| tap.0),
+            self.timers.keys().next().copied(),
+        );
+        [tap, timer, self.reads.peek().copied()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// Does all the work of the earliest ms that has any, if it has come.
+    fn run_earliest(&mut self, clock: Clock) -> bool {
+        self.now = clock.now();
+        let Some(due) = self.next_due().filter(|&due| due <= self.now) else {
+            return false;
+        };
+        while let Some((_, payment)) = self.taps.pop_if(|tap| tap.0 == due) {
+            self.tap(payment, due);
+        }
+        while self.reads.next_if_eq(&due).is_some() {
+            self.read();
+        }
+        for task in self.timers.remove(&due).unwrap_or_default() {
+            self.now = clock.now();
+            self.perform(due, task);
+        }
+        self.note_lateness(due, self.now);
+        true
+    }
+
+    fn note_lateness(&mut self, due: Ms, done: Ms) {
+        let worst = &mut self.evidence.second(done).late_ms;
+        *worst = (done - due).max(*worst);
+    }
+
+    fn tap(&mut self, id: PaymentId, at: Ms) {
+        let payment = self.world.plan.payment(id);
+        self.world.row(id).tap = Some(at);
+        if let Some(second) = payment.second_device {
+            self.fork(payment.payer, second);
+        }
+        let device = if payment.kind == Kind::SecondDevice {
+            DeviceId::Second(id)
+        } else {
+            DeviceId::Own(payment.payer)
+        };
+        self.with_device(device, |shard, device| {
+            shard.order(device, id);
+            // Not driven yet, so that taps of the same moment can travel together.
+            shard.set_alarm(device, at);
+        });
+    }
+
+    fn perform(&mut self, due: Ms, task: Task) {
+        match task {
+            Task::Wake(id) => self.with_device(id, |shard, device| {
+                if device.alarm.take_if(|alarm| *alarm == due).is_some() {
+                    shard.drive(device);
+                }
+            }),
+            Task::Arrive(outgoing) => self.hand_to_gateway(*outgoing),
+            Task::Deliver(reply) => self.deliver(reply.0, reply.1),
+            Task::Proved(id, transaction) => {
+                self.with_device(id, |shard, device| shard.finish_proof(device, &transaction))
+            }
+            Task::GoOffline(id, until) => {
+                self.with_device(id, |shard, device| shard.go_offline(device, until))
+            }
+            Task::Reconnect(id) => self.with_device(id, Self::reconnect),
+            Task::Pester(id) => self.with_device(id, Self::pester),
+            Task::Claim(payment, note) => self.claim(payment, *note, due),
+            Task::Reclaim(payment, note) => self.reclaim(payment, *note),
+            Task::StopWatching => self.stop_watching(),
+            Task::StartStale(spare) => self.start_stale(spare),
+            Task::PollTip => self.poll_tip(),
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! The files that a run leaves behind.
+
+mod report;
+mod summary;
+mod tables;
+mod text;
+mod waits;
+
+use std::{fs, path::Path};
+
+use anyhow::{Context, Result};
+use serde_json::json;
+
+pub use summary::Summary;
+
+use crate::{
+    audit::Findings,
+    draws::Traits,
+    plan::{Kind, Payment, PaymentId, Plan},
+    record::{Record, Row},
+    workload::{FIRST_PHONE, Ms, Workload},
+};
+
+/// A finished and audited run.
+#[derive(Clone, Copy)]
+pub struct Run<'a> {
+    pub name: &'a str,
+    pub workload: &'a Workload,
+    pub plan: &'a Plan,
+    pub record: &'a Record,
+    pub findings: &'a Findings,
+}
+
+impl Run<'_> {
+    pub fn write(&self, dir: &Path) -> Result<Summary> {
+        let write = || -> Result<Summary> {
+            let (taps, seconds) = (self.taps(), tables::seconds(self));
+            let evidence = &self.record.evidence;
+            let audit = json!({
+                "forged_sent": evidence.forged_sent,
+                "stale_sent": evidence.stale.len(),
+                "violations": self.findings.violations,
+            });
+            let summary = Summary::new(self, &taps, &seconds);
+            fs::write(dir.join("audit.json"), format!("{audit:#}\n"))?;
+            fs::write(
+                dir.join("summary.json"),
+                serde_json::to_string_pretty(&summary)? + "\n",
+            )?;
+            tables::write_payments(&dir.join("payments.csv"), self, &taps)?;
+            tables::write_seconds(&dir.join("seconds.csv"), &seconds)?;
+            fs::write(
+                dir.join("report.html"),
+                report::render(self, &taps, &seconds, &summary),
+            )?;
+            Ok(summary)
+        };
+        write().with_context(|| format!("cannot write the results into {}", dir.display()))
+    }
+
+    /// Every payment that was tapped, in order of time.
+    fn taps(&self) -> Vec<Tap<'_>> {
+        let tap = |(id, payment): (PaymentId, _)| {
+            let (payment, row): (&Payment, _) = (payment, &self.record.rows[id as usize]);
+            let payer = Traits::of(self.workload, payment.payer);
+            let (can_self_prove, impatient) = (payer.proof_ms.is_some(), payer.impatient);
+            Some(Tap {
+                id,
+                at: row.tap?,
+                payment,
+                row,
+                can_self_prove,
+                impatient,
+            })
+        };
+        let mut taps: Vec<_> = self.plan.iter().filter_map(tap).collect();
+        taps.sort_by_key(|tap| tap.at);
+        taps
+    }
+}
+
+struct Tap<'a> {
+    id: PaymentId,
+    at: Ms,
+    payment: &'a Payment,
+    row: &'a Row,
+    can_self_prove: bool,
+    impatient: bool,
+}
+
+impl Tap<'_> {
+    fn flags(&self) -> [(&'static str, bool); 5] {
+        [
+            ("can_self_prove", self.can_self_prove),
+            ("dropped", self.row.dropped_until.is_some()),
+            ("impatient", self.impatient),
+            (
+                "device_race",
+                self.payment.second_device.is_some() || self.payment.kind == Kind::SecondDevice,
+            ),
+            ("reclaim_race", self.payment.reclaim_after.is_some()),
+        ]
+    }
+
+    /// A `rate` tap by a phone, with no flag but perhaps `except`.
+    fn is_plain(&self, except: Option<&str>) -> bool {
+        self.payment.kind == Kind::Rate
+            && self.payment.payer >= FIRST_PHONE
+            && self
+                .flags()
+                .iter()
+                .all(|&(name, set)| set == (Some(name) == except))
+    }
+
+    fn is_ordinary(&self) -> bool {
+        self.is_plain(None)
+    }
+
+    fn wait(&self) -> f64 {
+        waits::between(self.at, self.row.receipt)
+    }
+
+    fn claim_lag(&self) -> Option<f64> {
+        Some(waits::between(self.row.claim_due?, self.row.claim_receipt))
+    }
+}

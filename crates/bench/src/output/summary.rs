@@ -1,0 +1,321 @@
+//! `summary.json`. `docs/benchmarks.md` defines each.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use rayon::prelude::*;
+use serde::Serialize;
+use tally_node::ProveMode;
+use tally_proof::PROOF_TIME;
+
+use super::{
+    Run, Tap,
+    tables::Second,
+    waits::{Waits, between, within},
+};
+use crate::{
+    audit::Violations,
+    plan::Kind,
+    record::{Struck, Usage},
+    workload::{FIRST_PHONE, Ms, WalletId, ms},
+};
+
+const WINDOW_S: u32 = 10;
+const WINDOW_MS: Ms = WINDOW_S * 1000;
+/// A run measures nothing if the generator is later than this in over 1% of its seconds.
+const LATE_MS: Ms = 100;
+/// A replica this close to the tip has caught up.
+const CAUGHT_UP_BLOCKS: u64 = 10;
+/// A surge is over once every window's ordinary p99 is below this.
+const CALM_P99_MS: f64 = 1000.0;
+
+#[derive(Debug, Clone, Serialize)]
+pub struct Summary {
+    pub workload: String,
+    pub seed: i64,
+    pub replicas: u32,
+    pub prove_mode: ProveMode,
+    pub valid: bool,
+    pub late_seconds: usize,
+    pub violations: Violations,
+    pub taps: usize,
+    pub unpaid_share: f64,
+    pub plateau_transactions_per_s: f64,
+    pub plateau_reads_per_s: f64,
+    pub reads_failed: u64,
+    pub ordinary: Option<Waits>,
+    pub ordinary_worst_10s: Option<Window>,
+    pub ordinary_away_from_faults: Option<Waits>,
+    pub impatient: Option<Waits>,
+    pub all_taps: Option<Waits>,
+    pub phone_claim_lag: Option<Waits>,
+    pub busiest_server: Option<WalletId>,
+    pub busiest_server_claim_lag: Option<Waits>,
+    pub unfinished_claims: usize,
+    pub burst_completion_ms: Vec<f64>,
+    pub longest_stall_ms: Ms,
+    pub faults: Vec<Aftermath>,
+    pub pool: Pool,
+    pub usage: BTreeMap<String, Usage>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize)]
+pub struct Window {
+    pub from_s: u32,
+    #[serde(flatten)]
+    pub waits: Waits,
+}
+
+#[derive(Debug, Clone, Serialize)]
+pub struct Aftermath {
+    #[serde(flatten)]
+    pub fault: Struck,
+    pub longest_stall_ms: Ms,
+    pub ordinary_next_10s: Option<Waits>,
+    pub caught_up_after_s: Option<f64>,
+}
+
+#[derive(Debug, Clone, Serialize)]
+pub struct Pool {
+    pub waste: Option<f64>,
+    pub mean_provers_serving: f64,
+    pub prover_seconds_per_payment: Option<f64>,
+    pub cpu_ms_per_proof: Option<f64>,
+    /// By the window's first second.
+    pub slot_use_in_overload: BTreeMap<u32, f64>,
+    pub first_new_prover_s: Option<u32>,
+    pub calm_from_s: Option<u32>,
+}
+
+fn ratio(part: f64, whole: f64) -> Option<f64> {
+    (whole > 0.0).then(|| part / whole)
+}
+
+fn sum(seconds: &[Second], column: impl Fn(&Second) -> u64) -> f64 {
+    seconds.iter().map(column).sum::<u64>() as f64
+}
+
+impl Summary {
+    pub(super) fn new(run: &Run, taps: &[Tap], seconds: &[Second]) -> Self {
+        let workload = run.workload;
+        let late_seconds = seconds
+            .iter()
+            .filter(|second| second.generator_late_ms > LATE_MS)
+            .count();
+        let plateau = workload.rate.plateau();
+        let plateau = seconds
+            .get(plateau.start.ceil() as usize..plateau.end as usize)
+            .unwrap_or_default();
+        let per_s = |column: fn(&Second) -> u64| {
+            ratio(sum(plateau, column), plateau.len() as f64).unwrap_or(0.0)
+        };
+
+        // Every window that starts on a second, not just every tenth.
+        let last_start = (workload.schedule_end() / 1000).saturating_sub(WINDOW_S);
+        let window = |from_s: u32| {
+            let waits = Waits::ordinary(within(taps, from_s * 1000..from_s * 1000 + WINDOW_MS))?;
+            Some(Window { from_s, waits })
+        };
+        let windows: Vec<_> = (0..=last_start)
+            .into_par_iter()
+            .filter_map(window)
+            .collect();
+
+        let after_fault = |at: Ms| {
+            run.record
+                .faults
+                .iter()
+                .any(|f| (f.at_ms..f.at_ms + WINDOW_MS).contains(&at))
+        };
+        let lag = |payees: Range<WalletId>| {
+            Waits::of(
+                taps.iter()
+                    .filter(|tap| payees.contains(&tap.payment.payee))
+                    .filter_map(Tap::claim_lag),
+            )
+        };
+        let busiest_server = busiest_server(taps);
+        let mut receipts: Vec<Ms> = taps.iter().filter_map(|tap| tap.row.receipt).collect();
+        receipts.par_sort_unstable();
+        let end = workload.schedule_end();
+        Self {
+            workload: run.name.to_owned(),
+            seed: workload.seed,
+            replicas: workload.replicas.0,
+            prove_mode: workload.prove_mode,
+            valid: late_seconds * 100 <= seconds.len(),
+            late_seconds,
+            violations: run.findings.violations,
+            taps: taps.len(),
+            unpaid_share: ratio((taps.len() - receipts.len()) as f64, taps.len() as f64)
+                .unwrap_or(0.0),
+            plateau_transactions_per_s: per_s(|second| second.committed),
+            plateau_reads_per_s: per_s(|second| second.reads_served.into()),
+            reads_failed: sum(seconds, |second| second.reads_failed.into()) as u64,
+            ordinary: Waits::ordinary(taps),
+            ordinary_worst_10s: windows
+                .iter()
+                .copied()
+                .max_by(|a, b| a.waits.p99_ms.total_cmp(&b.waits.p99_ms)),
+            ordinary_away_from_faults: Waits::ordinary(
+                taps.iter().filter(|tap| !after_fault(tap.at)),
+            ),
+            impatient: Waits::of(
+                taps.iter()
+                    .filter(|tap| tap.is_plain(Some("impatient")))
+                    .map(Tap::wait),
+            ),
+            all_taps: Waits::of(taps.iter().map(Tap::wait)),
+            phone_claim_lag: lag(workload.phones()),
+            busiest_server,
+            busiest_server_claim_lag: busiest_server.and_then(|server| lag(server..server + 1)),
+            unfinished_claims: taps
+                .iter()
+                .filter_map(Tap::claim_lag)
+                .filter(|lag| lag.is_infinite())
+                .count(),
+            burst_completion_ms: burst_completions(run, taps),
+            longest_stall_ms: longest_stall(
+                &receipts,
+                receipts.first().copied().unwrap_or(0)..end,
+                end,
+            ),
+            faults: run
+                .record
+                .faults
+                .iter()
+                .map(|fault| Aftermath::new(run, taps, &receipts, fault))
+                .collect(),
+            pool: Pool::new(run, seconds, &windows, receipts.len()),
+            usage: run.record.usage.clone(),
+        }
+    }
+}
+
+fn busiest_server(taps: &[Tap]) -> Option<WalletId> {
+    let mut notes = BTreeMap::<WalletId, usize>::new();
+    for tap in taps.iter().filter(|tap| tap.payment.payee < FIRST_PHONE) {
+        *notes.entry(tap.payment.payee).or_default() += 1;
+    }
+    notes
+        .into_iter()
+        .max_by_key(|&(_, count)| count)
+        .map(|(server, _)| server)
+}
+
+/// From each burst's start to its last receipt.
+fn burst_completions(run: &Run, taps: &[Tap]) -> Vec<f64> {
+    let completions = run.workload.bursts.iter().filter_map(|burst| {
+        let taps = within(taps, ms(burst.at_s)..ms(burst.at_s + burst.over_s) + 1).iter();
+        taps.filter(|tap| tap.payment.kind == Kind::Burst && tap.payment.payer == burst.payer)
+            .map(|tap| between(ms(burst.at_s), tap.row.receipt))
+            .reduce(f64::max)
+    });
+    completions.collect()
+}
+
+/// The longest time without a receipt that overlaps `window`. One that no receipt ends is taken
+/// to last until `end`.
+fn longest_stall(receipts: &[Ms], window: Range<Ms>, end: Ms) -> Ms {
+    let first_after = receipts.partition_point(|&at| at <= window.start);
+    let mut previous = first_after
+        .checked_sub(1)
+        .map_or(window.start, |at| receipts[at]);
+    let mut longest = 0;
+    for &at in receipts[first_after..].iter().chain([&end]) {
+        if previous >= window.end.min(end) {
+            break;
+        }
+        longest = longest.max(at.saturating_sub(previous));
+        previous = at;
+    }
+    longest
+}
+
+impl Aftermath {
+    fn new(run: &Run, taps: &[Tap], receipts: &[Ms], fault: &Struck) -> Self {
+        let until = fault.undone_ms.unwrap_or(fault.at_ms) + WINDOW_MS;
+        let caught_up = |(replica, back): (u32, Ms)| {
+            let mut samples = (1..).zip(&run.record.servers).skip((back / 1000) as usize);
+            let found = samples.find(|(_, servers)| {
+                let (own, tip) = (
+                    servers.heights.get(replica as usize),
+                    servers.heights.iter().max(),
+                );
+                own.zip(tip)
+                    .is_some_and(|(&own, &tip)| own > 0 && own + CAUGHT_UP_BLOCKS >= tip)
+            });
+            between(back, found.map(|(second, _)| second * 1000)) / 1000.0
+        };
+        Self {
+            fault: fault.clone(),
+            longest_stall_ms: longest_stall(
+                receipts,
+                fault.at_ms..until,
+                run.workload.schedule_end(),
+            ),
+            ordinary_next_10s: Waits::ordinary(within(taps, fault.at_ms..fault.at_ms + WINDOW_MS)),
+            caught_up_after_s: fault.replica.zip(fault.undone_ms).map(caught_up),
+        }
+    }
+}
+
+impl Pool {
+    fn new(run: &Run, seconds: &[Second], windows: &[Window], paid: usize) -> Self {
+        let proofs = sum(seconds, |second| second.pool_proofs);
+        let scheduled = &seconds[..seconds
+            .len()
+            .min(run.workload.schedule_end().div_ceil(1000) as usize)];
+        let serving = sum(scheduled, |second| second.provers_serving.into());
+        let joining = sum(scheduled, |second| second.provers_joining.into());
+        let cpu_ms: Option<u64> = seconds.iter().map(|second| second.prover_cpu_ms).sum();
+
+        let window = WINDOW_S as usize;
+        let overloaded = scheduled
+            .chunks_exact(window)
+            .zip(run.record.servers.chunks_exact(window));
+        let overloaded =
+            overloaded.filter(|(_, servers)| servers.iter().all(|second| second.in_line > 0));
+        let slot_use = overloaded.filter_map(|(seconds, servers)| {
+            let slots: f64 = servers
+                .iter()
+                .map(|second| f64::from(second.slots_serving))
+                .sum();
+            let used = sum(seconds, |second| second.pool_committed) * PROOF_TIME.as_secs_f64();
+            Some((seconds[0].second, ratio(used, slots)?))
+        });
+        let joined = |[before, now]: &[Second; 2]| {
+            before.provers_joining > 0 && now.provers_serving > before.provers_serving
+        };
+        let calm = windows
+            .iter()
+            .rev()
+            .take_while(|window| window.waits.p99_ms < CALM_P99_MS);
+        Self {
+            waste: ratio(sum(seconds, |second| second.pool_committed), proofs)
+                .map(|used| 1.0 - used),
+            mean_provers_serving: ratio(serving, scheduled.len() as f64).unwrap_or(0.0),
+            prover_seconds_per_payment: ratio(serving + joining, paid as f64),
+            cpu_ms_per_proof: cpu_ms.and_then(|cpu_ms| ratio(cpu_ms as f64, proofs)),
+            slot_use_in_overload: slot_use.collect(),
+            first_new_prover_s: seconds
+                .array_windows()
+                .find(|pair| joined(pair))
+                .map(|[_, now]| now.second),
+            calm_from_s: calm.last().map(|window| window.from_s),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stall_counts_whole_if_it_touches_the_window() {
+        let receipts = [100, 200, 1500, 1600, 5000, 5100];
+        assert_eq!(longest_stall(&receipts, 1000..1550, 6000), 1300);
+        assert_eq!(longest_stall(&receipts, 1550..1700, 6000), 3400);
+        assert_eq!(longest_stall(&receipts, 5050..9000, 9000), 3900);
+        assert_eq!(longest_stall(&receipts, 100..1550, 1550), 1300);
+    }
+}

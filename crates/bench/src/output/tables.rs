@@ -1,0 +1,142 @@
+//! `payments.csv` and `seconds.csv`.
+
+use std::path::Path;
+
+use anyhow::Result;
+use serde::Serialize;
+
+use super::{Run, Tap};
+use crate::{draws::Traits, workload::Ms};
+
+const PAYMENT_COLUMNS: [&str; 13] = [
+    "kind",
+    "payer",
+    "payee",
+    "flags",
+    "tap_ms",
+    "receipt_ms",
+    "failed_ms",
+    "attempts",
+    "in_ledger",
+    "claim_flags",
+    "claim_due_ms",
+    "claim_receipt_ms",
+    "consumed_by",
+];
+
+pub(super) fn write_payments(path: &Path, run: &Run, taps: &[Tap]) -> Result<()> {
+    let mut file = csv::WriterBuilder::new()
+        .has_headers(false)
+        .from_path(path)?;
+    file.write_record(PAYMENT_COLUMNS)?;
+    for tap @ Tap { payment, row, .. } in taps {
+        let fate = run.findings.fates[tap.id as usize];
+        let payee_proves = Traits::of(run.workload, payment.payee).proof_ms.is_some();
+        file.serialize((
+            payment.kind,
+            payment.payer,
+            payment.payee,
+            join(&tap.flags()),
+            tap.at,
+            row.receipt,
+            row.failed,
+            row.attempts,
+            u8::from(fate.commits > 0),
+            join(&[
+                ("can_self_prove", payee_proves),
+                ("dropped", row.claim_dropped),
+            ]),
+            row.claim_due,
+            row.claim_receipt,
+            fate.consumer.map(|wallet| {
+                if wallet == payment.payee {
+                    "payee"
+                } else {
+                    "payer"
+                }
+            }),
+        ))?;
+    }
+    Ok(file.flush()?)
+}
+
+fn join(flags: &[(&str, bool)]) -> String {
+    let set = flags.iter().filter(|(_, set)| *set).map(|(name, _)| *name);
+    set.collect::<Vec<_>>().join("+")
+}
+
+#[derive(Debug, Clone, Default, Serialize)]
+pub struct Second {
+    pub second: u32,
+    pub provers_serving: u32,
+    pub provers_joining: u32,
+    pub pool_proofs: u64,
+    pub pool_committed: u64,
+    pub committed: u64,
+    pub refusals: u32,
+    pub expiries: u32,
+    pub reads_served: u32,
+    pub reads_failed: u32,
+    pub heights: String,
+    pub generator_late_ms: Ms,
+    pub memory_mb: Option<u64>,
+    pub prover_cpu_ms: Option<u64>,
+}
+
+pub(super) fn seconds(run: &Run) -> Vec<Second> {
+    let row = |second: u32| {
+        let wallets = run
+            .record
+            .evidence
+            .seconds
+            .get(second as usize)
+            .copied()
+            .unwrap_or_default();
+        let servers = run
+            .record
+            .servers
+            .get(second as usize)
+            .cloned()
+            .unwrap_or_default();
+        Second {
+            second,
+            provers_serving: servers.provers_serving,
+            provers_joining: servers.provers_joining,
+            pool_proofs: servers.pool_proofs,
+            pool_committed: 0,
+            committed: 0,
+            refusals: wallets.refusals,
+            expiries: wallets.expiries,
+            reads_served: wallets.reads_served,
+            reads_failed: wallets.reads_failed,
+            heights: servers
+                .heights
+                .iter()
+                .map(u64::to_string)
+                .collect::<Vec<_>>()
+                .join("+"),
+            generator_late_ms: wallets.late_ms,
+            memory_mb: servers.memory_mb,
+            prover_cpu_ms: servers.prover_cpu_ms,
+        }
+    };
+    let mut seconds: Vec<_> = (0..run.workload.run_end().div_ceil(1000).max(1))
+        .map(row)
+        .collect();
+    for block in &run.findings.blocks {
+        let at = usize::try_from(block.at_ms).ok();
+        if let Some(second) = at.and_then(|at| seconds.get_mut(at / 1000)) {
+            second.committed += u64::from(block.committed);
+            second.pool_committed += u64::from(block.pool_committed);
+        }
+    }
+    seconds
+}
+
+pub(super) fn write_seconds(path: &Path, seconds: &[Second]) -> Result<()> {
+    let mut file = csv::Writer::from_path(path)?;
+    for second in seconds {
+        file.serialize(second)?;
+    }
+    Ok(file.flush()?)
+}

@@ -1,0 +1,200 @@
+//! The summary, for people.
+
+use std::fmt::{self, Display, Formatter};
+
+use serde::Serialize;
+
+use super::{Summary, waits::Waits};
+
+/// More faults than this are shown as their worst.
+const FAULTS_LISTED: usize = 24;
+
+fn figure(value: Option<f64>, decimals: usize) -> String {
+    value.map_or("-".to_owned(), |value| format!("{value:.decimals$}"))
+}
+
+fn percent(share: Option<f64>) -> String {
+    figure(share.map(|share| share * 100.0), 3) + "%"
+}
+
+fn p99(waits: Option<Waits>) -> String {
+    figure(waits.map(|waits| waits.p99_ms), 0)
+}
+
+/// What the workload file calls a role, an action or a kind of proof.
+pub fn name(value: impl Serialize) -> String {
+    serde_json::json!(value)
+        .as_str()
+        .unwrap_or_default()
+        .to_owned()
+}
+
+impl Display for Summary {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let Self {
+            workload,
+            seed,
+            replicas,
+            taps,
+            ..
+        } = self;
+        let proofs = name(self.prove_mode);
+        writeln!(
+            f,
+            "{workload}: seed {seed}, {replicas} replicas, {proofs} proofs, {taps} taps\n"
+        )?;
+        self.write_waits(f)?;
+        self.write_faults(f)?;
+        self.write_pool(f)?;
+        for (role, usage) in &self.usage {
+            writeln!(
+                f,
+                "{role:<12}{:>9.1} CPU s{:>8} MB at most",
+                usage.cpu_s, usage.peak_memory_mb
+            )?;
+        }
+        self.write_verdict(f)
+    }
+}
+
+impl Summary {
+    fn write_waits(&self, f: &mut Formatter) -> fmt::Result {
+        let worst = self.ordinary_worst_10s;
+        let elsewhere = self
+            .ordinary_away_from_faults
+            .filter(|_| !self.faults.is_empty());
+        writeln!(
+            f,
+            "{:<34}{:>9}{:>8}{:>8}{:>8}{:>8}{:>11}",
+            "ms", "count", "p50", "p99", "p99.9", "max", "unfinished"
+        )?;
+        for (label, waits) in [
+            ("ordinary wait".to_owned(), self.ordinary),
+            (
+                format!("  worst 10 s, from {} s", worst.map_or(0, |w| w.from_s)),
+                worst.map(|w| w.waits),
+            ),
+            ("  away from faults".to_owned(), elsewhere),
+            ("impatient phones' wait".to_owned(), self.impatient),
+            ("wait of all taps".to_owned(), self.all_taps),
+            ("claim lag, phones".to_owned(), self.phone_claim_lag),
+            (
+                format!(
+                    "claim lag, busiest server ({})",
+                    self.busiest_server.unwrap_or(0)
+                ),
+                self.busiest_server_claim_lag,
+            ),
+        ] {
+            if let Some(Waits {
+                count,
+                unfinished,
+                p50_ms,
+                p99_ms,
+                p999_ms,
+                max_ms,
+            }) = waits
+            {
+                writeln!(
+                    f,
+                    "{label:<34}{count:>9}{p50_ms:>8}{p99_ms:>8}{p999_ms:>8}{max_ms:>8}{unfinished:>11}"
+                )?;
+            }
+        }
+        for completion in &self.burst_completion_ms {
+            writeln!(f, "burst paid in full after {completion} ms")?;
+        }
+        writeln!(
+            f,
+            "reads: {:.0}/s on the plateau, {} failed",
+            self.plateau_reads_per_s, self.reads_failed
+        )
+    }
+
+    fn write_faults(&self, f: &mut Formatter) -> fmt::Result {
+        let mut faults: Vec<_> = self.faults.iter().collect();
+        if faults.len() > FAULTS_LISTED {
+            writeln!(f, "the longest stall of {} faults:", faults.len())?;
+            faults = faults
+                .into_iter()
+                .max_by_key(|after| after.longest_stall_ms)
+                .into_iter()
+                .collect();
+        }
+        for after in faults {
+            let (fault, stall) = (&after.fault, after.longest_stall_ms);
+            let (at, action, role) = (
+                f64::from(fault.at_ms) / 1000.0,
+                name(fault.action),
+                name(fault.role),
+            );
+            write!(
+                f,
+                "at {at:.1} s, {action} {role} ({}): stall {stall} ms, ",
+                fault.hit
+            )?;
+            write!(f, "next 10 s p99 {} ms", p99(after.ordinary_next_10s))?;
+            match after.caught_up_after_s {
+                Some(seconds) => writeln!(f, ", caught up in {seconds:.1} s")?,
+                None => writeln!(f)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn write_pool(&self, f: &mut Formatter) -> fmt::Result {
+        let pool = &self.pool;
+        writeln!(
+            f,
+            "pool: {:.0} provers serving on average, {} prover-seconds a payment, {} ms of CPU a proof",
+            pool.mean_provers_serving,
+            figure(pool.prover_seconds_per_payment, 3),
+            figure(pool.cpu_ms_per_proof, 2),
+        )?;
+        if let Some(lowest) = pool.slot_use_in_overload.values().copied().reduce(f64::min) {
+            let windows = pool.slot_use_in_overload.len();
+            writeln!(
+                f,
+                "overload: {windows} windows of 10 s, lowest slot use {}",
+                percent(Some(lowest))
+            )?;
+        }
+        if let Some(joined) = pool.first_new_prover_s {
+            let calm = figure(pool.calm_from_s.map(f64::from), 0);
+            writeln!(
+                f,
+                "first new prover at {joined} s; ordinary p99 under 1 s from {calm} s"
+            )?;
+        }
+        Ok(())
+    }
+
+    fn write_verdict(&self, f: &mut Formatter) -> fmt::Result {
+        if !self.valid {
+            let late = self.late_seconds;
+            writeln!(
+                f,
+                "THIS RUN MEASURES NOTHING: the generator was over 100 ms late in {late} seconds"
+            )?;
+        }
+        let audit = match self.violations.is_clean() {
+            true => "clean".to_owned(),
+            false => format!("FAILED {}", serde_json::json!(self.violations)),
+        };
+        write!(
+            f,
+            "\n{} {:.0} tx/s | ordinary p50 {} p99 {} worst-10s {} ms | claim p99 {} ms | stall {} ms | \
+             unpaid {} | unclaimed {} | waste {} | audit {audit}",
+            if self.valid { "valid" } else { "INVALID" },
+            self.plateau_transactions_per_s,
+            figure(self.ordinary.map(|waits| waits.p50_ms), 0),
+            p99(self.ordinary),
+            p99(self.ordinary_worst_10s.map(|window| window.waits)),
+            p99(self.phone_claim_lag),
+            self.longest_stall_ms,
+            percent(Some(self.unpaid_share)),
+            self.unfinished_claims,
+            percent(self.pool.waste),
+        )
+    }
+}

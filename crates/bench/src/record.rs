@@ -1,0 +1,200 @@
+//! What the wallets did and were told, and what was seen of the servers meanwhile.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+use tally_protocol::{Hash, PublicKey, TxId};
+
+use crate::{
+    plan::PaymentId,
+    workload::{Action, Ms, Target, WalletId},
+};
+
+/// Half of a hash: millions are kept, and nobody here is trying to make two collide.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Fingerprint([u8; 16]);
+
+impl From<Hash> for Fingerprint {
+    fn from(hash: Hash) -> Self {
+        Self(std::array::from_fn(|i| hash.0[i]))
+    }
+}
+
+impl From<TxId> for Fingerprint {
+    fn from(id: TxId) -> Self {
+        Hash::from(id).into()
+    }
+}
+
+/// One payment, as its payer and its payee saw it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Row {
+    pub tap: Option<Ms>,
+    pub receipt: Option<Ms>,
+    pub failed: Option<Ms>,
+    pub attempts: u32,
+    pub last_attempt: Ms,
+    /// The last attempt was refused, so the wallet may be waiting its turn and not in doubt.
+    pub told_to_wait: bool,
+    /// When the payer came back from the last drop that hit this payment.
+    pub dropped_until: Option<Ms>,
+    pub claim_due: Option<Ms>,
+    pub claim_dropped: bool,
+    pub claim_receipt: Option<Ms>,
+}
+
+impl Row {
+    /// Adds what another generator, which ran the other wallet, saw.
+    fn merge(&mut self, mut other: Self) {
+        if other.tap.is_some() {
+            std::mem::swap(self, &mut other);
+        }
+        self.claim_dropped |= other.claim_dropped;
+        self.claim_receipt = self.claim_receipt.or(other.claim_receipt);
+    }
+}
+
+/// A transaction that a wallet built.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Built {
+    pub id: Fingerprint,
+    pub wallet: WalletId,
+    pub pays: Box<[PaymentId]>,
+    /// The payments whose notes it consumes.
+    pub consumes: Box<[PaymentId]>,
+}
+
+/// What a wallet believed of its account when the run ended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Belief {
+    pub wallet: WalletId,
+    pub nonce: u64,
+    pub balance: u64,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WalletSecond {
+    pub refusals: u32,
+    pub expiries: u32,
+    pub reads_served: u32,
+    pub reads_failed: u32,
+    pub late_ms: Ms,
+}
+
+/// What a group of wallets has to show the audit.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Evidence {
+    pub built: Vec<Built>,
+    /// Each transaction that a wallet holds a receipt for, with the receipt's height.
+    pub receipts: Vec<(Fingerprint, u64)>,
+    /// Transactions that were answered with "will never commit".
+    pub nevers: Vec<Fingerprint>,
+    /// Every attested header that any wallet was shown.
+    pub headers: BTreeSet<(u64, Hash)>,
+    /// Answers from below a height that the asker had seen, or whose proofs do not hold.
+    pub bad_answers: u64,
+    pub beliefs: Vec<Belief>,
+    pub forged_sent: u64,
+    /// The forged statements that differ from the honest one. The rest differ only in their proof.
+    pub forged: Vec<Fingerprint>,
+    /// The keys that proved forgeries, and nothing else.
+    pub forger_keys: BTreeSet<PublicKey>,
+    pub stale: Vec<Fingerprint>,
+    /// Keys that are not the pool's: phones', and the generator's own.
+    pub own_keys: BTreeSet<PublicKey>,
+    pub seconds: Vec<WalletSecond>,
+}
+
+impl Evidence {
+    pub fn second(&mut self, at: Ms) -> &mut WalletSecond {
+        let second = (at / 1000) as usize;
+        if self.seconds.len() <= second {
+            self.seconds.resize(second + 1, WalletSecond::default());
+        }
+        &mut self.seconds[second]
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.built.extend(other.built);
+        self.receipts.extend(other.receipts);
+        self.nevers.extend(other.nevers);
+        self.headers.extend(other.headers);
+        self.bad_answers += other.bad_answers;
+        self.beliefs.extend(other.beliefs);
+        self.forged_sent += other.forged_sent;
+        self.forged.extend(other.forged);
+        self.forger_keys.extend(other.forger_keys);
+        self.stale.extend(other.stale);
+        self.own_keys.extend(other.own_keys);
+        for (second, theirs) in (0..).zip(other.seconds) {
+            let ours = self.second(second * 1000);
+            ours.refusals += theirs.refusals;
+            ours.expiries += theirs.expiries;
+            ours.reads_served += theirs.reads_served;
+            ours.reads_failed += theirs.reads_failed;
+            ours.late_ms = ours.late_ms.max(theirs.late_ms);
+        }
+    }
+}
+
+/// The servers at the end of one second.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ServerSecond {
+    pub provers_serving: u32,
+    pub provers_joining: u32,
+    pub slots_serving: u32,
+    pub pool_proofs: u64,
+    /// Wallets that the pool has turned away and expects back.
+    pub in_line: u64,
+    pub heights: Vec<u64>,
+    /// These two are `None` for servers on other machines.
+    pub memory_mb: Option<u64>,
+    pub prover_cpu_ms: Option<u64>,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, BorshSerialize, BorshDeserialize)]
+pub struct Usage {
+    pub cpu_s: f64,
+    /// Of the role's largest process.
+    pub peak_memory_mb: u64,
+}
+
+/// A fault as it really happened.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize)]
+pub struct Struck {
+    pub at_ms: Ms,
+    pub role: Target,
+    pub action: Action,
+    /// What it hit, for people.
+    pub hit: String,
+    pub replica: Option<u32>,
+    pub undone_ms: Option<Ms>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Record {
+    /// Second 0, in ms since 1970.
+    pub start_unix_ms: u64,
+    /// By `PaymentId`.
+    pub rows: Vec<Row>,
+    pub evidence: Evidence,
+    pub servers: Vec<ServerSecond>,
+    pub usage: BTreeMap<String, Usage>,
+    pub faults: Vec<Struck>,
+}
+
+impl Record {
+    /// Adds another part of the same run. Only the first part watches the servers.
+    pub fn merge(&mut self, other: Self) {
+        for (ours, theirs) in self.rows.iter_mut().zip(other.rows) {
+            ours.merge(theirs);
+        }
+        self.evidence.merge(other.evidence);
+        for (role, theirs) in other.usage {
+            let ours = self.usage.entry(role).or_default();
+            ours.cpu_s += theirs.cpu_s;
+            ours.peak_memory_mb = ours.peak_memory_mb.max(theirs.peak_memory_mb);
+        }
+    }
+}

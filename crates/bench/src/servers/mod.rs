@@ -1,0 +1,174 @@
+//! The cluster that a run starts for itself.
+
+mod disk;
+mod faults;
+mod proxy;
+mod watch;
+
+use std::{
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use tally_cluster::{Funded, LocalCluster, NetworkSpec, Shape};
+use tally_dispatch::PoolAdmin;
+use tally_node::{Peer, ProveMode, ProverConfig, Role};
+use tally_scaler::{LocalPool, LocalPoolSpec, seed_history};
+
+pub use faults::inflict;
+pub use watch::watch;
+
+use crate::{
+    clock::Clock,
+    workload::{Action, Target, Workload},
+};
+use proxy::Switchboard;
+
+const POOL_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(50);
+const SCALER: Peer = Peer {
+    role: Role::Scaler,
+    index: 0,
+};
+
+/// Dropping it kills every process.
+pub struct Servers {
+    pub cluster: LocalCluster,
+    pool: LocalPool,
+    slots_per_prover: u32,
+    links: Arc<Switchboard>,
+}
+
+impl Servers {
+    /// Returns once every server is ready and the first provers have joined.
+    pub async fn start(
+        workload: &Workload,
+        dir: &Path,
+        funded: Funded,
+        block_interval_ms: u32,
+    ) -> Result<Self> {
+        let program = std::env::current_exe()?;
+        let (provers, slots) = (workload.provers, workload.slots_per_prover.0);
+        let loses_provers = workload
+            .faults
+            .iter()
+            .any(|f| f.target == Target::Provers && f.for_s.is_none());
+        let shape = Shape {
+            replicas: workload.replicas.0,
+            provers: 1,
+            scaler: provers.min < provers.max || loses_provers,
+            ..Shape::default()
+        };
+        let links = Arc::new(Switchboard::default());
+        // A proxy costs CPU and time, so links go direct unless one has to be cut.
+        let partitions = workload
+            .faults
+            .iter()
+            .any(|f| f.action == Action::Partition && f.target != Target::Provers);
+        let spec = NetworkSpec {
+            block_interval_ms,
+            allow_timer_proofs: workload.prove_mode == ProveMode::Hold
+                || workload.generator_proves(),
+            prover: ProverConfig {
+                slots,
+                mode: workload.prove_mode,
+            },
+            funded: Some(funded),
+            route: partitions.then(|| links.route()),
+            ..NetworkSpec::default()
+        };
+        let cluster =
+            tokio::task::block_in_place(|| LocalCluster::create(&program, dir, shape, spec))?;
+        let nodes = cluster.nodes().into_iter();
+        let nodes: Vec<_> = nodes
+            .filter(|node| !matches!(node.role, Role::Prover | Role::Scaler))
+            .collect();
+        nodes.iter().try_for_each(|&node| cluster.start(node))?;
+        cluster.wait_ready(&nodes).await?;
+
+        let prover = Peer::new(Role::Prover, 0);
+        let join_delay = workload.join_delay_s;
+        let pool = LocalPool::start(LocalPoolSpec {
+            program,
+            prover_dir: cluster.folder_path(prover),
+            log: cluster.log_path(prover),
+            scaler_dir: shape.scaler.then(|| cluster.folder_path(SCALER)),
+            min: provers.min,
+            at_start: provers.start,
+            max: provers.max,
+            join_delay: Duration::try_from_secs_f64(join_delay.lo)?
+                ..=Duration::try_from_secs_f64(join_delay.hi)?,
+            seed: workload.seed as u64,
+        });
+        let servers = Self {
+            pool: pool.await?,
+            cluster,
+            slots_per_prover: slots,
+            links,
+        };
+        servers.wait_for_provers(provers.start).await?;
+        Ok(servers)
+    }
+
+    async fn wait_for_provers(&self, count: u32) -> Result<()> {
+        let admin = PoolAdmin::connect(self.cluster.operator().folder())?;
+        let deadline = Instant::now() + POOL_TIMEOUT;
+        loop {
+            let reports = admin.figures().await.into_iter().flatten();
+            let serving: u32 = reports.map(|report| report.figures.provers_serving).sum();
+            if serving >= count {
+                return Ok(());
+            }
+            ensure!(
+                self.pool.failure().is_none() && Instant::now() < deadline,
+                "only {serving} of {count} provers joined the pool"
+            );
+            tokio::time::sleep(POLL).await;
+        }
+    }
+
+    /// The scaler starts with the schedule, so that it orders nothing during the set-up.
+    pub async fn start_scaler(&self, workload: &Workload, clock: Clock) -> Result<()> {
+        if self.cluster.nodes().contains(&SCALER) {
+            let days: Vec<_> = workload.history.iter().map(|day| day.0.clone()).collect();
+            seed_history(&self.cluster.folder_path(SCALER), &days, clock.wall_start)?;
+            clock.sleep_until(0).await;
+            self.cluster.start(SCALER)?;
+        }
+        Ok(())
+    }
+
+    /// Brings back every replica that a fault has left out, so that the audit can read them all.
+    pub fn revive_replicas(&self) -> Result<()> {
+        self.links.heal_all();
+        self.cluster
+            .nodes_of(Role::Replica)
+            .into_iter()
+            .try_for_each(|node| match self.cluster.pid(node) {
+                Some(_) => self.cluster.resume(node),
+                None => self.cluster.start(node),
+            })
+    }
+
+    pub fn crashes(&self) -> Vec<String> {
+        let exits = self
+            .cluster
+            .unordered_exits()
+            .into_iter()
+            .map(|exit| exit.to_string());
+        exits.chain(self.pool.failure()).collect()
+    }
+
+    fn processes(&self) -> Vec<(Role, u32)> {
+        let nodes = self
+            .cluster
+            .pids()
+            .into_iter()
+            .map(|(node, pid)| (node.role, pid));
+        nodes
+            .chain(self.pool.pids().into_iter().map(|pid| (Role::Prover, pid)))
+            .collect()
+    }
+}
