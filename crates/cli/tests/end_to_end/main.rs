@@ -8,4 +8,5 @@ mod live_page;
 mod look_ups;
 mod operations;
 mod payments;
+mod pool;
 mod ports;
