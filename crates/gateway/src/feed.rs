@@ -72,7 +72,6 @@ impl Gateway {
         // A stream's first summary lists every revoked key, even if its block is known.
         for key in wire.revoked.as_chunks().0 {
             self.chain.revoke(PublicKey(*key));
-            self.pool.revoke(PublicKey(*key));
         }
         if self
             .chain

@@ -5,10 +5,8 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tally_protocol::PublicKey;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tokio_stream::wrappers::ReceiverStream;
@@ -42,7 +40,6 @@ struct OpenStream {
     outgoing: mpsc::Sender<FromGateway>,
     calls: HashMap<u64, oneshot::Sender<ProveReply>>,
     next_call: u64,
-    revocations_sent: usize,
 }
 
 pub(super) enum CallError {
@@ -97,26 +94,17 @@ impl Link {
         }
     }
 
-    fn ping(&self, revoked: &[PublicKey]) {
-        let mut stream = self.stream.lock();
-        let Some(stream) = stream.as_mut() else {
-            return;
-        };
-        for key in &revoked[stream.revocations_sent..] {
-            let message = from_gateway::Message::RevokedKey(Bytes::copy_from_slice(&key.0));
-            if stream.outgoing.try_send(message.into()).is_err() {
-                return;
-            }
-            stream.revocations_sent += 1;
+    fn ping(&self) {
+        if let Some(stream) = &*self.stream.lock() {
+            let _ = stream
+                .outgoing
+                .try_send(from_gateway::Message::Ping(Ping {}).into());
         }
-        let _ = stream
-            .outgoing
-            .try_send(from_gateway::Message::Ping(Ping {}).into());
     }
 }
 
 pub(super) async fn keep_connected(links: Arc<Links>, index: usize, dispatcher: Endpoint) {
-    let link = &links.links[index];
+    let link = &links.0[index];
     loop {
         let Err(error) = exchange(&links, link, &dispatcher).await;
         if link.weight.swap(DOWN, Relaxed) != DOWN {
@@ -136,7 +124,7 @@ async fn exchange(
     link: &Link,
     dispatcher: &Endpoint,
 ) -> Result<std::convert::Infallible> {
-    // There is room for every call, and as much again for pings and revocations.
+    // There is room for every call, and as much again for pings.
     let (outgoing, requests) = mpsc::channel(2 * MAX_CALLS);
     let mut client =
         JobsClient::new(dispatcher.connect_lazy()).max_decoding_message_size(MAX_MESSAGE_BYTES);
@@ -147,7 +135,6 @@ async fn exchange(
         outgoing,
         calls,
         next_call: 0,
-        revocations_sent: 0,
     });
 
     let mut pings = interval(PING_INTERVAL);
@@ -170,7 +157,7 @@ async fn exchange(
                     bail!("it left {unanswered} pings unanswered");
                 }
                 unanswered += 1;
-                link.ping(&links.revoked.lock());
+                link.ping();
             }
         }
     }

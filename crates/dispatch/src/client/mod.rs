@@ -8,10 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use parking_lot::Mutex;
 use tally_api::{Cause, MAX_SEALED_WITNESS_BYTES, MAX_TICKET_BYTES, Refusal};
 use tally_node::{NodeFolder, Peer, Tls};
-use tally_protocol::{DecodeError, PublicKey, Statement};
+use tally_protocol::{DecodeError, Statement};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -30,15 +29,12 @@ pub struct PoolClient {
     _tasks: Arc<JoinSet<()>>,
 }
 
-struct Links {
-    links: Vec<Link>,
-    revoked: Mutex<Vec<PublicKey>>,
-}
+struct Links(Vec<Link>);
 
 impl Links {
     /// The index and weight of each dispatcher that can be reached.
     fn weights(&self) -> impl Iterator<Item = (usize, u32)> {
-        self.links
+        self.0
             .iter()
             .enumerate()
             .filter_map(|(index, link)| Some((index, link.weight()?)))
@@ -54,10 +50,7 @@ impl PoolClient {
     pub fn new(tls: &Tls, dispatchers: &[String]) -> Result<Self> {
         ensure!(!dispatchers.is_empty(), "node.toml lists no dispatchers");
         let links = dispatchers.iter().map(|_| Link::new()).collect();
-        let links = Arc::new(Links {
-            links,
-            revoked: Mutex::default(),
-        });
+        let links = Arc::new(Links(links));
         let mut tasks = JoinSet::new();
         for (index, address) in (0..).zip(dispatchers) {
             let endpoint = tls.endpoint(Peer::dispatcher(index), address)?;
@@ -79,14 +72,6 @@ impl PoolClient {
             .weights()
             .map(|(_, weight)| u64::from(weight))
             .sum()
-    }
-
-    /// Tells the dispatchers, now and after each reconnection, to drop provers with this key.
-    pub fn revoke(&self, key: PublicKey) {
-        let mut revoked = self.links.revoked.lock();
-        if !revoked.contains(&key) {
-            revoked.push(key);
-        }
     }
 
     /// The encoded proof, which a dispatcher has verified for this statement.
@@ -135,7 +120,7 @@ impl PoolClient {
             if let Some(index) = chosen.or_else(|| route::choose(account, any)) {
                 let time_left = deadline.saturating_duration_since(Instant::now());
                 request.time_left_ms = time_left.as_millis().try_into().unwrap_or(u32::MAX);
-                match self.links.links[index].call(request.clone()).await {
+                match self.links.0[index].call(request.clone()).await {
                     Ok(reply) => match reply.result {
                         Some(prove_reply::Result::Proof(proof)) => return Ok(proof),
                         Some(prove_reply::Result::Refusal(refusal)) if reply.try_elsewhere => {

@@ -5,6 +5,7 @@ mod hub;
 mod job;
 mod monitor;
 mod refusal;
+mod revocations;
 mod services;
 mod ticket;
 
@@ -19,6 +20,7 @@ use tally_protocol::Genesis;
 use tokio::net::TcpListener;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
+use tonic::transport::Channel;
 
 use self::hub::Hub;
 use self::services::Services;
@@ -38,7 +40,9 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     let server = Server::new(folder.genesis(), &folder.ticket_key()?[..]);
     let listener = folder.bind()?;
     monitor::publish_status(server.hub.clone());
-    server.serve(&folder.tls, listener, shutdown).await
+    server
+        .serve(&folder.tls, listener, &folder.replica_channels()?, shutdown)
+        .await
 }
 
 pub struct Server {
@@ -61,10 +65,12 @@ impl Server {
         }
     }
 
+    /// `replicas` are asked only for revoked keys, and jobs never wait for them.
     pub async fn serve(
         self,
         tls: &Tls,
         listener: TcpListener,
+        replicas: &[Channel],
         shutdown: CancellationToken,
     ) -> Result<()> {
         let Self { genesis, hub } = self;
@@ -97,6 +103,7 @@ impl Server {
         tokio::select! {
             served = serving => served,
             () = keep_time(&hub) => Ok(()),
+            () = revocations::follow(replicas, tls, &hub) => Ok(()),
             () = stopping => Ok(()),
         }
     }

@@ -103,10 +103,6 @@ impl Services {
             match message {
                 Some(from_gateway::Message::Prove(request)) => self.prove(gateway, request),
                 Some(from_gateway::Message::Ping(_)) => self.hub.lock().ping(gateway),
-                Some(from_gateway::Message::RevokedKey(key)) => match key[..].try_into() {
-                    Ok(key) => self.hub.lock().revoke(PublicKey(key)),
-                    Err(_) => break,
-                },
                 None => {}
             }
         }

@@ -175,21 +175,6 @@ async fn draining_from_either_end_loses_no_job() {
 }
 
 #[tokio::test]
-async fn a_revoked_prover_is_dropped_and_kept_out() {
-    let network = Network::new(1);
-    let _revoked = network.provers(2, 1).await;
-    let mut honest = network.host(PROVER_KEY + 1, 1);
-    honest.start("honest").unwrap();
-    network.client.revoke(key(PROVER_KEY).public());
-    until(async || network.names().await == [["honest"]]).await;
-    let refused = HandMadeProver::join(&network, Peer::prover(0), Grant::Prover)
-        .await
-        .err()
-        .unwrap();
-    assert!(refused.message().contains("revoked"), "{refused}");
-}
-
-#[tokio::test]
 async fn swapped_results_are_both_refused_and_their_prover_is_dropped() {
     let network = Network::new(1);
     let mut liar = HandMadeProver::join(&network, Peer::prover(0), Grant::Prover)

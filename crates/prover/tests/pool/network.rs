@@ -55,7 +55,7 @@ impl Network {
             let tls = authority.identity(Peer::dispatcher(index));
             let (stop, wire) = (CancellationToken::new(), watch::Sender::new(Wire::Open));
             let stopped = stop.clone();
-            tasks.spawn(async move { server.serve(&tls, listener, stopped).await.unwrap() });
+            tasks.spawn(async move { server.serve(&tls, listener, &[], stopped).await.unwrap() });
             tasks.spawn(proxy(front, behind, wire.subscribe()));
             addresses.push(address);
             wires.push(wire);
