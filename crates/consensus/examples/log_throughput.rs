@@ -2,7 +2,6 @@
 //!
 //! `cargo run --release -p tally-consensus --example log_throughput -- --folder DIR`
 
-#[expect(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/common/mod.rs"]
 mod common;
 

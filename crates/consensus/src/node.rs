@@ -6,8 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use futures::FutureExt;
-use openraft::async_runtime::WatchReceiver;
-use openraft::errors::Fatal;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -196,18 +194,16 @@ impl Node {
     }
 
     pub fn refresh_status(&self) {
-        if let Ok(raft) = self.raft() {
-            let running = raft.metrics().borrow_watched().running_state.clone();
-            let acked = raft::majority_silence(&raft).map(|silence| Instant::now() - silence);
-            let mut member = self.member.lock();
-            member.majority_heard_at = member.majority_heard_at.max(acked);
-            if let Err(fatal @ (Fatal::StorageError(_) | Fatal::Panicked)) = running {
-                self.halt.fail(format_args!("Raft has failed: {fatal}"));
-            }
-        }
-
         // Held to the end, so that two refreshes cannot publish out of order.
-        let member = self.member.lock();
+        let mut member = self.member.lock();
+        if let Some(instance) = &member.instance {
+            if let Some(failure) = instance.failure() {
+                self.halt.fail(format_args!("Raft has failed: {failure}"));
+            }
+            let acked =
+                raft::majority_silence(&instance.raft).map(|silence| Instant::now() - silence);
+            member.majority_heard_at = member.majority_heard_at.max(acked);
+        }
         let vote = self.log.state.get().vote;
         let phase = if self.halt.is_halted() {
             Phase::Silent

@@ -7,6 +7,8 @@
 pub mod ballot;
 pub mod copy;
 pub mod shell;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

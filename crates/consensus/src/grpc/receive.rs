@@ -191,3 +191,96 @@ fn path_in(folder: &Path, name: &str) -> anyhow::Result<PathBuf> {
     );
     Ok(folder.join(name))
 }
+
+#[cfg(test)]
+mod tests {
+    use tempfile::TempDir;
+
+    use super::*;
+    use crate::Checkpoint;
+
+    const POSITION: Position = Position { term: 2, index: 9 };
+
+    fn write_files(files: &[(&str, &[u8])]) -> (TempDir, Vec<PathBuf>) {
+        let folder = tempfile::tempdir().unwrap();
+        let write = |(name, content): &(&str, &[u8])| {
+            fs::write(folder.path().join(name), content).unwrap();
+            folder.path().join(name)
+        };
+        let paths = files.iter().map(write).collect();
+        (folder, paths)
+    }
+
+    fn parts(files: &[PathBuf], staging: &Path, own: &[PathBuf]) -> Vec<Kind> {
+        let checkpoint = Checkpoint {
+            position: POSITION,
+            files: files.to_vec(),
+        };
+        let mut parts = Vec::new();
+        let emit = |part| {
+            parts.push(part);
+            Ok(())
+        };
+        send::send(&checkpoint, &prepare(staging, own).unwrap(), emit).unwrap();
+        parts
+    }
+
+    fn contents(folder: &Path) -> BTreeSet<(std::ffi::OsString, Vec<u8>)> {
+        let read = |entry: fs::DirEntry| (entry.file_name(), fs::read(entry.path()).unwrap());
+        fs::read_dir(folder).unwrap().flatten().map(read).collect()
+    }
+
+    #[test]
+    fn only_files_that_differ_are_sent_and_the_live_checkpoint_is_untouched() {
+        let (theirs, files) = write_files(&[("same", b"1"), ("changed", b"2"), ("empty", b"")]);
+        let (ours, own) = write_files(&[("same", b"1"), ("changed", b"x"), ("obsolete", b"y")]);
+        let (staging, before) = (tempfile::tempdir().unwrap(), contents(ours.path()));
+
+        let parts = parts(&files, staging.path(), &own);
+        assert_eq!(
+            parts
+                .iter()
+                .filter(|part| matches!(part, Kind::Begin(_)))
+                .count(),
+            2
+        );
+        assert_eq!(
+            receive(staging.path(), parts.into_iter()).unwrap(),
+            POSITION
+        );
+        assert_eq!(contents(staging.path()), contents(theirs.path()));
+        assert_eq!(contents(ours.path()), before);
+    }
+
+    #[test]
+    fn a_transfer_that_breaks_at_any_part_is_refused_and_the_next_completes() {
+        let (theirs, files) = write_files(&[("large", &vec![7; 5 << 19]), ("small", b"1")]);
+        let whole = parts(&files, tempfile::tempdir().unwrap().path(), &[]);
+        for arrived in 0..whole.len() {
+            let staging = tempfile::tempdir().unwrap();
+            receive(staging.path(), whole[..arrived].iter().cloned()).unwrap_err();
+            receive(
+                staging.path(),
+                parts(&files, staging.path(), &[]).into_iter(),
+            )
+            .unwrap();
+            assert_eq!(contents(staging.path()), contents(theirs.path()));
+        }
+    }
+
+    #[test]
+    fn a_changed_byte_or_a_name_with_a_folder_is_refused() {
+        let (_theirs, files) = write_files(&[("state", b"right")]);
+        let staging = tempfile::tempdir().unwrap();
+        let refusal = |index: usize, part| {
+            let mut parts = parts(&files, staging.path(), &[]);
+            parts[index] = part;
+            format!(
+                "{:#}",
+                receive(staging.path(), parts.into_iter()).unwrap_err()
+            )
+        };
+        assert!(refusal(1, Kind::Data("wrong".into())).contains("fails its checksum"));
+        assert!(refusal(0, Kind::Begin("inner/state".into())).contains("is not a file name"));
+    }
+}

@@ -1,6 +1,8 @@
 //! The local log: its [`LogState`] in memory, kept ahead of an ordered queue of writes to a [`Disk`].
 
 mod state;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::sync::Arc;

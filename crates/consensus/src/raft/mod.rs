@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use openraft::async_runtime::WatchReceiver;
+use openraft::errors::Fatal;
 use openraft::impls::{EmptyNode, OneshotResponder, leader_id_std};
 use openraft::{Config, SnapshotPolicy};
 use tokio::sync::mpsc;
@@ -101,6 +103,15 @@ impl Instance {
         let network = Network(Arc::downgrade(node));
         let raft = Raft::new(node.config.index, config, network, log, commits).await?;
         Ok(Self { raft, stores_held })
+    }
+
+    /// Why Raft has ended by itself, if it has.
+    pub fn failure(&self) -> Option<Fatal<Types>> {
+        let mut metrics = self.raft.metrics();
+        let stated = metrics.borrow_and_update().running_state.clone().err();
+        // A panic states nothing, and only closes the channel.
+        let closed = matches!(metrics.changed().now_or_never(), Some(Err(_)));
+        stated.or(closed.then_some(Fatal::Panicked))
     }
 
     /// Returns once Raft can no longer touch the log or the machine.

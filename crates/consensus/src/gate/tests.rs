@@ -1,0 +1,88 @@
+//! Rules that whole-cluster histories seldom isolate. Those histories are in `sim::cases`.
+
+use super::*;
+use crate::wire::Standing::{Leader, Open, Silent};
+
+fn report(nonce: u64, term: u64, last_index: u64, standing: Standing) -> Report {
+    let last = Some(Position {
+        term: 1,
+        index: last_index,
+    });
+    Report {
+        nonce,
+        term,
+        last,
+        standing: standing.into(),
+    }
+}
+
+/// Gives the answers to the round, and returns what the gate then does besides polling.
+fn answer(gate: &mut Gate, round: RoundId, answers: &[(ReplicaIndex, Report)]) -> Vec<Action> {
+    let own = Own {
+        term: 4,
+        ..Own::default()
+    };
+    gate.handle_tick(Instant::now(), own);
+    answers
+        .iter()
+        .for_each(|(peer, report)| gate.handle_report(round, *peer, *report));
+    gate.handle_tick(Instant::now(), own);
+    let actions = std::iter::from_fn(|| gate.poll_action());
+    actions
+        .filter(|action| !matches!(action, Action::Poll { .. }))
+        .collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_answer_to_round_one_does_not_count_for_round_two() {
+    let mut gate = Gate::new([1, 2]);
+    let answers = [(1, report(1, 2, 5, Open)), (2, report(2, 3, 5, Open))];
+    assert_eq!(answer(&mut gate, 1, &answers), []);
+    assert_eq!(answer(&mut gate, 1, &answers), []);
+    assert_eq!(answer(&mut gate, 2, &answers), [Action::Hold { term: 4 }]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_that_restarts_between_the_rounds_restarts_the_poll() {
+    let mut gate = Gate::new([1, 2]);
+    answer(
+        &mut gate,
+        1,
+        &[(1, report(1, 9, 5, Open)), (2, report(2, 9, 5, Open))],
+    );
+    let restarted = [(1, report(1, 9, 5, Open)), (2, report(3, 9, 5, Silent))];
+    assert_eq!(answer(&mut gate, 2, &restarted), []);
+    assert_eq!(answer(&mut gate, 3, &restarted), []);
+    assert_eq!(answer(&mut gate, 4, &restarted), [Action::Hold { term: 9 }]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_round_is_enough_only_with_three_running_peers_led_in_their_highest_term() {
+    let one_round = |third: Report| {
+        let answers = [
+            (1, report(1, 7, 5, Leader)),
+            (2, report(2, 7, 5, Open)),
+            (3, third),
+        ];
+        answer(&mut Gate::new([1, 2, 3, 4]), 1, &answers)
+    };
+    assert_eq!(one_round(report(3, 7, 2, Open)), [Action::Hold { term: 7 }]);
+    assert_eq!(one_round(report(3, 7, 2, Silent)), []);
+    assert_eq!(one_round(report(3, 8, 2, Open)), []);
+}
+
+#[test]
+fn a_grant_counts_only_with_a_majority_that_was_rechecked_together() {
+    let mut ballot = ballot::Ballot::default();
+    assert_eq!(ballot.handle_grant(5, 3, 1, 11), None);
+    let asked = ballot.handle_grant(5, 3, 2, 22).unwrap();
+    ballot.handle_recheck(5, 3, &asked, &[(1, 11), (2, 99)].into());
+    assert_eq!(ballot.poll_release(3, 1), None);
+
+    let asked = ballot.handle_grant(5, 3, 3, 33).unwrap();
+    ballot.handle_recheck(5, 3, &asked, &[(1, 11), (2, 99), (3, 33)].into());
+    assert_eq!(
+        [1, 2, 3].map(|voter| ballot.poll_release(3, voter)),
+        [true, false, true].map(Some)
+    );
+}
