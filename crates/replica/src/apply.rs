@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use tally_consensus::{Checkpoint, Location, Position};
 use tally_ledger::{Applied, Ledger, View};
 use tally_node::metrics;
-use tally_protocol::Entry;
+use tally_protocol::{Directive, Entry, PublicKey};
 use tokio::{
     runtime::Handle,
     sync::{mpsc, oneshot},
@@ -45,6 +45,19 @@ pub struct AppliedBlock {
     pub position: Position,
     /// When this replica learned that the seal was committed.
     pub seen_at: Instant,
+}
+
+impl AppliedBlock {
+    /// The keys that this block revokes.
+    pub fn revoked(&self) -> impl Iterator<Item = PublicKey> {
+        self.entries.iter().filter_map(|entry| match entry {
+            Entry::Directive(signed) => match signed.directive {
+                Directive::Revoke(key) => Some(key),
+                Directive::Upgrade { .. } => None,
+            },
+            Entry::Batch(_) | Entry::Seal { .. } => None,
+        })
+    }
 }
 
 pub struct Applier {

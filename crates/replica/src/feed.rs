@@ -5,7 +5,7 @@ use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
 use tally_api::{Cause, Refusal, pb::BlockSummary};
 use tally_ledger::View;
-use tally_protocol::{Directive, Entry, PublicKey, SignedHeader, encode};
+use tally_protocol::{Entry, PublicKey, SignedHeader, encode};
 use tokio::sync::broadcast;
 use tokio_stream::wrappers::BroadcastStream;
 use tonic::Status;
@@ -36,17 +36,10 @@ pub fn summarize(block: &AppliedBlock) -> BlockSummary {
     let statements = block.entries.iter().flat_map(Entry::statements);
     let judged = statements.zip(block.applied.verdicts.iter().flatten());
     let rejected = judged.filter_map(|(statement, verdict)| Some((statement.id(), verdict.err()?)));
-    let revoked = block.entries.iter().filter_map(|entry| match entry {
-        Entry::Directive(signed) => match signed.directive {
-            Directive::Revoke(key) => Some(key),
-            Directive::Upgrade { .. } => None,
-        },
-        Entry::Batch(_) | Entry::Seal { .. } => None,
-    });
     BlockSummary {
         accepted: Bytes::copy_from_slice(bytemuck::cast_slice(block.applied.transactions.leaves())),
         rejected: encode(&rejected.collect::<Vec<_>>()).into(),
-        revoked: pack(revoked),
+        revoked: pack(block.revoked()),
         ..BlockSummary::default()
     }
 }

@@ -9,7 +9,7 @@
 //! 5. `publish` puts it in the archive and makes it the tip that `reads` answer from.
 //!
 //! `checkpoint` and `backfill` work behind these. The rules are plain state machines with no clock
-//! or socket of their own: [`Sealer`], [`Admission`] and [`Quorum`].
+//! or socket of their own: [`Sealer`], [`Admission`] and [`Quorum`], and [`Answers`] for reads.
 
 mod admission;
 mod apply;
@@ -24,6 +24,7 @@ mod peers;
 mod publish;
 mod quorum;
 mod reads;
+mod repair;
 mod run;
 mod sealer;
 mod service;
@@ -36,7 +37,9 @@ mod wire {
 }
 
 pub use admission::{Admission, Overload};
+pub use health::Tip;
 pub use quorum::{Dissent, Quorum};
+pub use reads::{Answers, Failure};
 pub use run::run;
 pub use sealer::Sealer;
 pub use settings::Settings;

@@ -5,18 +5,21 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, stream, stream::BoxStream};
 use tally_archive::Archive;
+use tally_node::NodeFolder;
 use tally_protocol::{Attestation, Hash, encode};
 use tokio::{
     sync::{Semaphore, mpsc},
     task::spawn_blocking,
 };
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::{Request, Response, Status};
+use tonic::{Request, Response, Status, transport::Channel};
 
 use crate::{
     attest::Attester,
+    health::Health,
     wire::{
-        AttestRequest, Attested, BlockEnd, BlockPart, Entry, FetchRequest,
+        AttestRequest, Attested, BlockEnd, BlockPart, Entry, FetchRequest, ProgressRequest,
+        ProgressResponse,
         block_part::Part,
         blocks_server::{Blocks, BlocksServer},
     },
@@ -35,15 +38,28 @@ const MAX_FETCHES: usize = 4;
 pub struct Service {
     attester: Arc<Attester>,
     archive: Arc<Archive>,
+    health: Arc<Health>,
     fetches: Arc<Semaphore>,
 }
 
-pub fn server(attester: Arc<Attester>, archive: Arc<Archive>) -> BlocksServer<Service> {
+pub fn server(
+    attester: Arc<Attester>,
+    archive: Arc<Archive>,
+    health: Arc<Health>,
+) -> BlocksServer<Service> {
     BlocksServer::new(Service {
         attester,
         archive,
+        health,
         fetches: Arc::new(Semaphore::new(MAX_FETCHES)),
     })
+}
+
+/// A new link to each other replica, with its index.
+pub fn channels(folder: &NodeFolder) -> anyhow::Result<Vec<(usize, Channel)>> {
+    let all = folder.replica_channels()?.into_iter().enumerate();
+    let own = folder.config.index as usize;
+    Ok(all.filter(|(index, _)| *index != own).collect())
 }
 
 impl Service {
@@ -95,6 +111,14 @@ impl Blocks for Service {
             .then(move |height| service.clone().attested(height))
             .scan((), |(), attested| std::future::ready(attested.map(Ok)));
         Ok(messages.boxed().into())
+    }
+
+    async fn progress(
+        &self,
+        _: Request<ProgressRequest>,
+    ) -> Result<Response<ProgressResponse>, Status> {
+        let serving_tip = self.health.serving_tip().ok().map(|tip| tip.header.height);
+        Ok(ProgressResponse { serving_tip }.into())
     }
 
     async fn fetch(

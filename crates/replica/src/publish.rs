@@ -5,8 +5,11 @@ use std::sync::{Arc, mpsc};
 use anyhow::Result;
 use tally_archive::{Archive, NewBlock};
 use tally_ledger::View;
-use tally_node::metrics::{self, Counter};
-use tally_protocol::{CheckedHeader, JudgedEntry, SignedHeader, Statement};
+use tally_node::{
+    Tls,
+    metrics::{self, Counter},
+};
+use tally_protocol::{CheckedHeader, JudgedEntry, PublicKey, SignedHeader, Statement};
 
 use crate::{
     apply::AppliedBlock,
@@ -27,6 +30,8 @@ pub struct Publisher {
     health: Arc<Health>,
     reads: Arc<Reads>,
     schedule: Schedule,
+    /// Shuts out the nodes whose keys are revoked.
+    tls: Tls,
     committed: Counter,
     rejected: Counter,
 }
@@ -37,12 +42,15 @@ impl Publisher {
         health: Arc<Health>,
         reads: Arc<Reads>,
         schedule: Schedule,
+        tls: Tls,
     ) -> Self {
+        refuse(&tls, health.tip.borrow().view.revoked().copied());
         Self {
             archive,
             health,
             reads,
             schedule,
+            tls,
             committed: metrics::counter("transactions_committed", "Transactions accepted"),
             rejected: metrics::counter("transactions_rejected", "Ordered, but not accepted"),
         }
@@ -54,6 +62,7 @@ impl Publisher {
                 Event::Attested(signed, block) => self.publish(*signed, *block)?,
                 Event::Installed(header, view) => {
                     let height = header.height;
+                    refuse(&self.tls, view.revoked().copied());
                     self.health.tip.send_replace(Tip::new(header, view));
                     self.reads.wake_all(height);
                 }
@@ -65,6 +74,7 @@ impl Publisher {
 
     fn publish(&mut self, signed: SignedHeader, block: AppliedBlock) -> Result<()> {
         let header = signed.check(block.view.genesis())?;
+        refuse(&self.tls, block.revoked());
         let verdicts = &block.applied.verdicts;
         let ordered = verdicts.iter().map(Vec::len).sum::<usize>() as u64;
         let entries: Vec<_> = (block.entries.into_iter().zip(verdicts))
@@ -87,4 +97,8 @@ impl Publisher {
         self.schedule.handle_block(tip, block.position, ordered);
         Ok(())
     }
+}
+
+fn refuse(tls: &Tls, keys: impl Iterator<Item = PublicKey>) {
+    keys.for_each(|key| tls.refuse_key(key));
 }

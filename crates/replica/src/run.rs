@@ -29,14 +29,18 @@ use crate::{
     peers,
     publish::{Event, Publisher},
     reads::Reads,
-    service::Service,
+    repair,
+    service::{self, Service},
     storage::{self, Storage},
     workers::stage,
 };
 
 /// Sealed blocks that may wait for the ledger. Later ones wait in the log.
 const MAX_UNAPPLIED_BLOCKS: usize = 2;
-const CLIENTS: &[Role] = &[Role::Gateway, Role::Operator];
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot open the log")]
+struct LogNotOpened;
 
 /// Runs a replica until `shutdown`, and then hands over the lead if it has it.
 pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
@@ -48,10 +52,22 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
         listed == known,
         "node.toml lists {listed} replicas, and genesis has {known}"
     );
-    let (settings, opened): (Settings, _) = (folder.settings()?, folder.clone());
-    let storage = spawn_blocking(move || Storage::open(&opened, &settings)).await??;
     let mut stages = Stages::default();
-    let consensus = start(&folder, settings, storage, &mut stages).await?;
+    let consensus = match start(&folder, &mut stages).await {
+        Err(error)
+            if error.is::<LogNotOpened>() && storage::lost_its_ledger(&folder.data_dir()) =>
+        {
+            match shutdown
+                .run_until_cancelled(repair::forget_log(&folder))
+                .await
+            {
+                Some(forgotten) => forgotten?,
+                None => return Ok(()),
+            }
+            start(&folder, &mut stages).await?
+        }
+        started => started?,
+    };
 
     let mut errors = Vec::new();
     tokio::select! {
@@ -95,16 +111,13 @@ impl Stages {
     }
 }
 
-async fn start(
-    folder: &NodeFolder,
-    settings: Settings,
-    storage: Storage,
-    stages: &mut Stages,
-) -> Result<Consensus> {
+async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
+    let (settings, opened): (Settings, _) = (folder.settings()?, folder.clone());
+    let storage = spawn_blocking(move || Storage::open(&opened, &settings)).await??;
     let (genesis, index) = (folder.genesis(), folder.config.index);
     let signer = (u8::try_from(index)?, folder.signing_key()?);
     let listener = folder.bind()?;
-    let (for_attestations, for_blocks) = (other_replicas(folder)?, other_replicas(folder)?);
+    let (for_attestations, for_blocks) = (peers::channels(folder)?, peers::channels(folder)?);
 
     let (restored, archive) = (storage.restored, Arc::new(storage.archive));
     let tip = Tip::new(restored.header, restored.ledger.view().clone());
@@ -141,7 +154,7 @@ async fn start(
         folder.tls.channel(Peer::replica(peer), address)
     };
     let consensus = Consensus::start(config, storage.bodies, dial, restored.checkpoint, intake);
-    let consensus = consensus.await.context("cannot open the log")?;
+    let consensus = consensus.await.context(LogNotOpened)?;
     health.follow_consensus(consensus.status());
 
     let interval = genesis.block_interval();
@@ -164,7 +177,13 @@ async fn start(
     }
 
     let (schedule, orders) = Schedule::new(settings);
-    let publisher = Publisher::new(archive.clone(), health.clone(), reads.clone(), schedule);
+    let publisher = Publisher::new(
+        archive.clone(),
+        health.clone(),
+        reads.clone(),
+        schedule,
+        folder.tls.clone(),
+    );
     stages.thread("publish", move || publisher.run(&attested));
     let stop = stages.stop.clone();
     tokio::spawn(async move {
@@ -197,13 +216,13 @@ async fn start(
     let service = Service {
         leader,
         feed,
-        health,
+        health: health.clone(),
     };
     let server = InternalServer::new(&folder.tls)
         .service(consensus.service(), &[Role::Replica])
-        .service(peers::server(attester, archive), &[Role::Replica])
-        .service(service.into_server(), CLIENTS)
-        .service(tally_api::serve::service(reads), CLIENTS);
+        .service(peers::server(attester, archive, health), &[Role::Replica])
+        .service(service.into_server(), service::FOLLOWERS)
+        .service(tally_api::serve::service(reads), service::CLIENTS);
     (stages.running).spawn(server.serve(listener, stages.stop.clone()));
     Ok(consensus)
 }
@@ -221,13 +240,6 @@ fn start_leader(
         sealer.seal_blocks(&last_seal_seen, &runtime, &stop);
         Ok(())
     });
-}
-
-/// A new link to each other replica, with its index.
-fn other_replicas(folder: &NodeFolder) -> Result<Vec<(usize, tonic::transport::Channel)>> {
-    let all = folder.replica_channels()?.into_iter().enumerate();
-    let own = folder.config.index as usize;
-    Ok(all.filter(|(index, _)| *index != own).collect())
 }
 
 /// The process stays up, to show its alarm and to go on storing the log for the others.

@@ -10,9 +10,15 @@ use tally_api::{
         replica_server::{Replica, ReplicaServer},
     },
 };
+use tally_node::{Peer, Role};
 use tonic::{Request, Response, Status};
 
 use crate::{feed::Feed, health::Health, leader::Leader};
+
+/// Who may order entries and read.
+pub const CLIENTS: &[Role] = &[Role::Gateway, Role::Operator];
+/// Dispatchers follow the feed too, to learn of revoked keys.
+pub const FOLLOWERS: &[Role] = &[Role::Gateway, Role::Operator, Role::Dispatcher];
 
 pub struct Service {
     pub leader: Arc<Leader>,
@@ -34,6 +40,7 @@ impl Replica for Service {
         &self,
         request: Request<OrderRequest>,
     ) -> Result<Response<OrderResponse>, Status> {
+        Peer::require(&request, CLIENTS)?;
         self.leader.order(request.into_inner().entry).await?;
         Ok(OrderResponse {}.into())
     }

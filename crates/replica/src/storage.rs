@@ -19,7 +19,7 @@ const BODIES: &str = "bodies";
 const ARCHIVE: &str = "archive";
 const LOG: &str = "log";
 const LEDGER: &str = "ledger";
-const DAMAGED_LEDGER: &str = "ledger.damaged";
+const DAMAGED: &str = "damaged";
 
 /// What a checkpoint holds beside the ledger's state.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -69,19 +69,21 @@ pub struct Storage {
 impl Storage {
     pub fn open(folder: &NodeFolder, settings: &Settings) -> Result<Self> {
         let dir = folder.data_dir();
-        let mut alarm = None;
         let (checkpoints, restored) = match open_ledger(folder, settings) {
             Err(error) if is_ledger_damage(&error) => {
-                let kept_at = set_ledger_aside(&dir)?;
-                let kept_at = kept_at.display();
-                alarm = Some(format!(
-                    "the ledger's checkpoint was damaged, and is rebuilt from the log or a peer \
-                     ({error:#}); the old files are in {kept_at}"
-                ));
+                tracing::error!("the ledger's checkpoint is damaged: {error:#}");
+                set_ledger_aside(&dir)?;
                 open_ledger(folder, settings)?
             }
             opened => opened?,
         };
+        let alarm = lost_its_ledger(&dir).then(|| {
+            format!(
+                "the ledger's checkpoint was damaged, and is rebuilt from the log or a peer; \
+                 the old files are in {}",
+                dir.join(LEDGER).with_extension(DAMAGED).display()
+            )
+        });
         let bodies = Bodies::open(&dir.join(BODIES))?;
         let limits = Limits {
             recent_bytes: settings.recent_block_bytes,
@@ -131,16 +133,32 @@ pub fn is_ledger_damage(error: &anyhow::Error) -> bool {
     }
 }
 
-/// Keeps the files for an operator. The next start then rebuilds the state from the log or a peer.
+/// Whether the ledger was set aside, and has had no checkpoint since.
+pub fn lost_its_ledger(data_dir: &Path) -> bool {
+    let ledger = data_dir.join(LEDGER);
+    ledger.with_extension(DAMAGED).exists()
+        && fs::read_dir(ledger).is_ok_and(|mut files| files.next().is_none())
+}
+
+/// The next start then rebuilds the state from the log or a peer. Returns where the files went.
 pub fn set_ledger_aside(data_dir: &Path) -> Result<PathBuf> {
-    let aside = data_dir.join(DAMAGED_LEDGER);
-    let set_aside = || {
+    set_aside(data_dir, LEDGER)
+}
+
+pub fn set_log_aside(data_dir: &Path) -> Result<()> {
+    set_aside(data_dir, LOG).map(drop)
+}
+
+/// Keeps a folder for an operator to look at, in place of the one kept last time.
+fn set_aside(data_dir: &Path, name: &str) -> Result<PathBuf> {
+    let aside = data_dir.join(name).with_extension(DAMAGED);
+    let rename = || {
         if aside.exists() {
             fs::remove_dir_all(&aside)?;
         }
-        fs::rename(data_dir.join(LEDGER), &aside)?;
+        fs::rename(data_dir.join(name), &aside)?;
         fs::File::open(data_dir)?.sync_all()
     };
-    set_aside().with_context(|| format!("cannot move the ledger to {}", aside.display()))?;
+    rename().with_context(|| format!("cannot move the {name} to {}", aside.display()))?;
     Ok(aside)
 }

@@ -2,9 +2,10 @@
 
 use std::{io, ops::RangeInclusive};
 
+use bytes::Bytes;
 use tally_api::{
-    BlockPage, Cause, CommittedTransaction, LedgerNote, NotesPage, NullifiersAnswer, PAGE_BYTES,
-    Refusal, TransactionsPage, pb::BlockEntry,
+    AccountAnswer, Answer, BlockPage, Call, Cause, CommittedTransaction, LedgerNote, NotesPage,
+    NullifiersAnswer, PAGE_BYTES, Refusal, Request, Response, TransactionsPage, pb::BlockEntry,
 };
 use tally_archive::{Archive, ReadError, StoredBlock};
 use tally_ledger::{Outlook, StorageError};
@@ -18,6 +19,7 @@ use crate::health::Tip;
 /// What an entry adds to a page beyond its own bytes, at most.
 const ENTRY_FRAMING_BYTES: usize = 16;
 
+#[derive(Debug)]
 pub enum Failure {
     Refused(Refusal),
     Ledger(StorageError),
@@ -47,21 +49,85 @@ impl From<ReadError> for Failure {
     }
 }
 
-/// A height that is passed in must not be above the tip.
+/// The lowest tip from which a request may be answered.
+pub fn needed_height(request: &Request) -> u64 {
+    match request.call {
+        Call::Header { block: Some(block) }
+        | Call::Block { block, .. }
+        | Call::Transactions { block, .. } => block.max(request.min_height),
+        _ => request.min_height,
+    }
+}
+
+pub fn behind(height: u64, needed: u64) -> Refusal {
+    let why = format!("this replica is at block {height}, and the read needs {needed}");
+    Refusal::new(Cause::Behind, why)
+}
+
+/// The archive must have been given the tip's block. It may hold later ones, which no answer shows.
 pub struct Answers<'a> {
     pub tip: &'a Tip,
     pub archive: &'a Archive,
 }
 
 impl Answers<'_> {
-    pub fn header(&self, height: u64) -> Result<SignedHeader, Failure> {
+    /// Answers without waiting, either for a height or for a note.
+    pub fn respond(&self, request: &Request) -> Result<Response, Failure> {
+        let (height, needed) = (self.tip.header.height, needed_height(request));
+        if height < needed {
+            return Err(behind(height, needed).into());
+        }
+        let answer = self.answer(&request.call)?;
+        Ok(Response { height, answer })
+    }
+
+    /// The tip must have reached the call's [`needed_height`].
+    pub(super) fn answer(&self, call: &Call) -> Result<Answer, Failure> {
+        let Tip { header, view, .. } = self.tip;
+        Ok(match call {
+            Call::Genesis => Answer::Genesis(view.genesis().clone()),
+            Call::Header { block } => Answer::Header(self.header(block.unwrap_or(header.height))?),
+            Call::Block { block, from_entry } => Answer::Block(self.block(*block, *from_entry)?),
+            Call::Account(account) => Answer::Account(AccountAnswer {
+                tip: header.signed().clone(),
+                proof: view.account_proof(account),
+            }),
+            Call::Nullifiers(nullifiers) => Answer::Nullifiers(self.nullifiers(nullifiers)?),
+            Call::Notes {
+                tag,
+                from_position,
+                limit,
+                ..
+            } => Answer::Notes(self.mailbox(*tag, *from_position, *limit as usize)?),
+            Call::NotePaths(positions) => Answer::Notes(self.notes_at(positions)?),
+            Call::Transactions {
+                account,
+                block,
+                from_nonce,
+            } => Answer::Transactions(self.transactions(account, *block, *from_nonce)?),
+            Call::Outcome { statement } => Answer::Outcome(self.outcome(&self.decode(statement)?)?),
+            Call::Submit { .. } | Call::Prove { .. } => {
+                let why = "a replica only answers reads: send transactions to a gateway";
+                return Err(Refusal::new(Cause::Malformed, why).into());
+            }
+        })
+    }
+
+    pub(super) fn decode(&self, statement: &Bytes) -> Result<Statement, Refusal> {
+        Ok(Statement::decode(
+            &self.tip.header.network,
+            statement.clone(),
+        )?)
+    }
+
+    fn header(&self, height: u64) -> Result<SignedHeader, Failure> {
         if height == self.tip.header.height {
             return Ok(self.tip.header.signed().clone());
         }
         Ok((self.archive).read(height, |block| Ok(block.signed().clone()))?)
     }
 
-    pub fn block(&self, height: u64, from_entry: u32) -> Result<BlockPage, Failure> {
+    fn block(&self, height: u64, from_entry: u32) -> Result<BlockPage, Failure> {
         let page = |block: &StoredBlock| {
             let (mut entries, mut bytes) = (Vec::new(), 0);
             for number in from_entry as usize..block.entry_count() {
@@ -82,7 +148,7 @@ impl Answers<'_> {
         Ok(self.archive.read(height, page)?)
     }
 
-    pub fn nullifiers(&self, nullifiers: &[Nullifier]) -> Result<NullifiersAnswer, Failure> {
+    fn nullifiers(&self, nullifiers: &[Nullifier]) -> Result<NullifiersAnswer, Failure> {
         let proofs = nullifiers.iter().map(|n| self.tip.view.nullifier_proof(n));
         Ok(NullifiersAnswer {
             tip: self.tip.header.signed().clone(),
@@ -90,7 +156,7 @@ impl Answers<'_> {
         })
     }
 
-    pub fn mailbox(&self, tag: Tag, from: u64, limit: usize) -> Result<NotesPage, Failure> {
+    pub(super) fn mailbox(&self, tag: Tag, from: u64, limit: usize) -> Result<NotesPage, Failure> {
         let end = self.tip.header.next_position().max(from);
         let mut positions = self.archive.find_notes(tag, from..end, limit + 1)?;
         let first_left_out = positions.get(limit).copied();
@@ -102,7 +168,7 @@ impl Answers<'_> {
         })
     }
 
-    pub fn notes_at(&self, positions: &[u64]) -> Result<NotesPage, Failure> {
+    fn notes_at(&self, positions: &[u64]) -> Result<NotesPage, Failure> {
         let mut sorted = positions.to_vec();
         sorted.sort_unstable();
         sorted.dedup();
@@ -139,7 +205,7 @@ impl Answers<'_> {
         })
     }
 
-    pub fn transactions(
+    fn transactions(
         &self,
         account: &AccountId,
         height: u64,
@@ -170,7 +236,7 @@ impl Answers<'_> {
     }
 
     /// The outcome, if the state alone settles it, or else the blocks to look in.
-    pub fn outlook(
+    pub(super) fn outlook(
         &self,
         statement: &Statement,
     ) -> Result<Result<Outcome, RangeInclusive<u64>>, Failure> {
@@ -182,7 +248,7 @@ impl Answers<'_> {
         })
     }
 
-    pub fn outcome(&self, statement: &Statement) -> Result<Outcome, Failure> {
+    fn outcome(&self, statement: &Statement) -> Result<Outcome, Failure> {
         let blocks = match self.outlook(statement)? {
             Ok(outcome) => return Ok(outcome),
             Err(blocks) => blocks,

@@ -15,17 +15,18 @@ use std::{
 use anyhow::Result;
 use parking_lot::Mutex;
 use tally_api::{
-    AccountAnswer, Answer, Call, CallBody, Cause, Refusal, Request, Response,
+    Answer, Call, CallBody, Cause, Refusal, Request, Response,
     serve::{Handler, Responder},
 };
 use tally_archive::Archive;
 use tally_ledger::StorageError;
 use tally_node::metrics::{self, Counter};
-use tally_protocol::{Statement, Tag};
+use tally_protocol::Tag;
 use tokio::sync::{Semaphore, mpsc};
 
+pub use self::answers::{Answers, Failure};
 use self::{
-    answers::{Answers, Failure},
+    answers::{behind, needed_height},
     polls::{NotParked, Polls},
 };
 use crate::{
@@ -83,15 +84,6 @@ impl Handler for Reads {
     }
 }
 
-fn needed_height(request: &Request) -> u64 {
-    match request.call {
-        Call::Header { block: Some(block) }
-        | Call::Block { block, .. }
-        | Call::Transactions { block, .. } => block.max(request.min_height),
-        _ => request.min_height,
-    }
-}
-
 impl Reads {
     /// Damage that a read finds in the ledger's files is sent to `damage`.
     pub fn new(
@@ -139,14 +131,10 @@ impl Reads {
 
     fn answer_at_height(self: &Arc<Self>, request: Request, responder: Responder) {
         let (needed, this) = (needed_height(&request), self.clone());
-        let behind = move |height| {
-            let why = format!("this replica is at block {height}, and the read needs {needed}");
-            Refusal::new(Cause::Behind, why)
-        };
         let height = self.health.height();
         let permit = self.waiting_for_height.clone().try_acquire_owned().ok();
         let Some(permit) = permit.filter(|_| needed <= height + MAX_LAG_BLOCKS) else {
-            return self.refuse(responder, behind(height));
+            return self.refuse(responder, behind(height, needed));
         };
         tokio::spawn(async move {
             let mut tips = this.health.tip.subscribe();
@@ -154,7 +142,7 @@ impl Reads {
             _ = tokio::time::timeout(WAIT_FOR_HEIGHT, reached).await;
             match this.health.serving_tip() {
                 Ok(tip) if tip.header.height >= needed => this.answer(tip, request.call, responder),
-                Ok(tip) => this.refuse(responder, behind(tip.header.height)),
+                Ok(tip) => this.refuse(responder, behind(tip.header.height, needed)),
                 Err(refusal) => this.refuse(responder, refusal),
             }
             drop(permit);
@@ -180,27 +168,22 @@ impl Reads {
 
     /// `None` if the answer may need the disk.
     fn answer_from_memory(&self, tip: &Tip, call: &Call) -> Result<Option<Answer>, Failure> {
-        let (genesis, signed) = (tip.view.genesis(), || tip.header.signed().clone());
-        Ok(Some(match call {
-            Call::Genesis => Answer::Genesis(genesis.clone()),
-            Call::Header { block: None } => Answer::Header(signed()),
-            Call::Account(account) => Answer::Account(AccountAnswer {
-                tip: signed(),
-                proof: tip.view.account_proof(account),
-            }),
+        let answers = self.answers(tip);
+        match call {
+            Call::Genesis | Call::Header { block: None } | Call::Account(_) => {
+                answers.answer(call).map(Some)
+            }
             Call::Outcome { statement } if statement.len() <= MAX_INLINE_STATEMENT_BYTES => {
-                let statement = decode_statement(tip, statement)?;
-                let eras = genesis.era_count(tip.header.next_position());
+                let statement = answers.decode(statement)?;
+                let eras = tip.view.genesis().era_count(tip.header.next_position());
                 let first_resident = eras.saturating_sub(self.resident_eras);
                 if (statement.nullifiers()).any(|spent| u64::from(spent.era) < first_resident) {
                     return Ok(None);
                 }
-                let outcome = self.answers(tip).outlook(&statement)?;
-                return Ok(outcome.ok().map(Answer::Outcome));
+                Ok(answers.outlook(&statement)?.ok().map(Answer::Outcome))
             }
-            Call::Submit { .. } | Call::Prove { .. } => return Err(not_a_read().into()),
-            _ => return Ok(None),
-        }))
+            _ => Ok(None),
+        }
     }
 
     fn answer_from_disk(&self, call: Call, responder: Responder) {
@@ -220,25 +203,7 @@ impl Reads {
             });
         }
         let tip = self.health.tip.borrow().clone();
-        let answers = self.answers(&tip);
-        let result = match call {
-            Call::Header { block: Some(block) } => answers.header(block).map(Answer::Header),
-            Call::Block { block, from_entry } => {
-                answers.block(block, from_entry).map(Answer::Block)
-            }
-            Call::Nullifiers(nullifiers) => answers.nullifiers(&nullifiers).map(Answer::Nullifiers),
-            Call::NotePaths(positions) => answers.notes_at(&positions).map(Answer::Notes),
-            Call::Transactions {
-                account,
-                block,
-                from_nonce,
-            } => (answers.transactions(&account, block, from_nonce)).map(Answer::Transactions),
-            Call::Outcome { statement } => decode_statement(&tip, &statement)
-                .and_then(|statement| answers.outcome(&statement))
-                .map(Answer::Outcome),
-            _ => Err(not_a_read().into()),
-        };
-        self.respond(responder, &tip, result);
+        self.respond(responder, &tip, self.answers(&tip).answer(&call));
     }
 
     fn read_mailbox(&self, mut poll: Poll) {
@@ -300,14 +265,4 @@ impl Reads {
         self.refused.inc();
         responder.refuse(refusal);
     }
-}
-
-fn decode_statement(tip: &Tip, bytes: &bytes::Bytes) -> Result<Statement, Failure> {
-    let decoded = Statement::decode(&tip.header.network, bytes.clone());
-    Ok(decoded.map_err(Refusal::from)?)
-}
-
-fn not_a_read() -> Refusal {
-    let why = "a replica only answers reads: send transactions to a gateway";
-    Refusal::new(Cause::Malformed, why)
 }

@@ -1,0 +1,55 @@
+//! Starts again from a peer's state, when the ledger was lost and the log no longer reaches back
+//! to genesis.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::join_all;
+use tally_node::{NodeFolder, NodeStatus, status};
+use tokio::time::{sleep, timeout};
+use tonic::transport::Channel;
+
+use crate::{
+    peers, storage,
+    wire::{ProgressRequest, blocks_client::BlocksClient},
+};
+
+/// Longer than a replica goes on serving once it has lost its majority.
+const ASK_EVERY: Duration = Duration::from_secs(2);
+const ASK_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Sets the log aside, which leaves this replica with an empty disk as far as consensus goes.
+///
+/// Only a minority may forget. So it first waits until the others are seen making blocks without
+/// it: replicas that all met the same damage must wait for an operator, not start a new chain.
+pub async fn forget_log(folder: &NodeFolder) -> Result<()> {
+    let peers = peers::channels(folder)?;
+    let alarm = "the ledger's checkpoint was damaged: this replica rebuilds from its peers as soon \
+                 as they make blocks without it";
+    tracing::error!("{alarm}");
+    let waiting = NodeStatus {
+        state: "damaged".to_owned(),
+        waiting_for: peers.iter().map(|(index, _)| *index as u32).collect(),
+        alarm: Some(alarm.to_owned()),
+        ..NodeStatus::default()
+    };
+    status::publish(move || waiting.clone());
+
+    let ask_all = || join_all(peers.iter().map(|(_, channel)| serving_tip(channel)));
+    let mut earlier = ask_all().await;
+    loop {
+        sleep(ASK_EVERY).await;
+        let later = ask_all().await;
+        let advanced = |(before, after): (&Option<u64>, _)| before.is_some() && before < after;
+        if earlier.iter().zip(&later).any(advanced) {
+            return storage::set_log_aside(&folder.data_dir());
+        }
+        earlier = later;
+    }
+}
+
+async fn serving_tip(channel: &Channel) -> Option<u64> {
+    let mut client = BlocksClient::new(channel.clone());
+    let progress = timeout(ASK_TIMEOUT, client.progress(ProgressRequest {})).await;
+    progress.ok()?.ok()?.into_inner().serving_tip
+}
