@@ -3,7 +3,7 @@
 use std::{fmt, io, str::FromStr, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_kernel::{Address, AddressError, MAX_MEMO_BYTES};
+use tally_kernel::{Address, AddressError, MAX_MEMO_BYTES, Note, Salt};
 use tally_protocol::{AccountId, Genesis};
 
 /// Time since an epoch that stays the same across restarts.
@@ -23,6 +23,11 @@ impl Key {
             return Err(OrderError::BadKey);
         }
         Ok(Self(text.into()))
+    }
+
+    /// For a caller that will not repeat its order.
+    pub fn random() -> Self {
+        Self::from(rand::random::<u64>())
     }
 
     pub fn as_str(&self) -> &str {
@@ -104,6 +109,20 @@ impl Payment {
             reclaim_after: None,
         }
     }
+
+    /// Refuses an address whose key is a weak point of the curve. It costs as much as a seal.
+    pub(crate) fn check_sealable(&self) -> Result<(), Failure> {
+        let note = Note {
+            recipient: self.to.account,
+            amount: 0,
+            serial: Salt::default(),
+            memo: String::new(),
+            return_address: None,
+            reclaim: None,
+        };
+        let sealed = note.seal(&self.to);
+        sealed.map(drop).map_err(|_| Failure::UnusableAddress)
+    }
 }
 
 /// Leaves out the amount and the memo, so that no log can hold them.
@@ -174,7 +193,9 @@ pub enum OrderError {
     NotIssuer,
     #[error("this recovery phrase belongs to another account")]
     WrongPhrase,
-    #[error("this wallet holds no note that it can reclaim under that name")]
+    #[error(
+        "that payment cannot be reclaimed: it is final, or has been claimed or reclaimed already"
+    )]
     NotReclaimable,
     #[error("the wallet already has {MAX_ORDERS} unfinished orders")]
     TooManyOrders,

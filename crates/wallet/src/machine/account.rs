@@ -364,6 +364,7 @@ impl Step<'_> {
             let held = Arc::new(HeldNote {
                 position: first_position + index,
                 height,
+                time_ms: opened.receipt.header().time_ms,
                 commitment: note.commitment(),
                 note: note.clone(),
             });

@@ -165,7 +165,7 @@ impl Step<'_> {
                 reference_at,
                 stage: Stage::InPool,
             }),
-            Err(KernelError::Seal(_)) => self.doom_unusable_addresses(&envelope, &record),
+            Err(KernelError::Seal(_)) => self.doom_unusable_addresses(&record),
             Err(error) => {
                 self.work.attempts.lines[line_of(goal)].not_before = self.now + HOPELESS_PAUSE;
                 self.tell(Event::Setback(Refusal::new(Cause::BadWitness, error)));
@@ -191,12 +191,10 @@ impl Step<'_> {
         orders
     }
 
-    fn doom_unusable_addresses(&mut self, envelope: &Envelope, record: &Record) {
-        let notes = envelope.notes(&self.core.keys, 0, record.payments());
-        let payments = record.orders.iter().zip(record.payments());
-        for (((key, _), payment), note) in payments.zip(notes) {
-            if note.seal(&payment.to).is_err() {
-                self.doom(key, Failure::UnusableAddress);
+    fn doom_unusable_addresses(&mut self, record: &Record) {
+        for ((key, _), payment) in record.orders.iter().zip(record.payments()) {
+            if let Err(failure) = payment.check_sealable() {
+                self.doom(key, failure);
             }
         }
     }
@@ -225,7 +223,7 @@ impl Step<'_> {
         let sealed = (own_time.is_none() || !prefers_device)
             .then(|| witness.seal(self.genesis(), statement.id()));
         match sealed {
-            None => return self.prove_on_device(attempt),
+            None => self.prove_on_device(attempt),
             Some(Ok(sealed_witness)) => {
                 let own_proof_ms = own_time.map_or(0, |time| time.as_millis().max(1) as u32);
                 let call = Call::Prove {

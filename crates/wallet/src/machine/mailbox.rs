@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use tally_api::{Call, LedgerNote, MAX_ITEMS, MAX_WAIT_MS, NotesPage, NullifiersAnswer, Refusal};
 use tally_kernel::Note;
-use tally_protocol::{CheckedHeader, Hash};
+use tally_protocol::{CheckedHeader, Hash, Header};
 
 use super::{
     CallId, Change, Event, HeldNote,
@@ -94,6 +94,7 @@ impl Step<'_> {
                 self.found(HeldNote {
                     position,
                     height: listed.path.height,
+                    time_ms: block_of(&page, listed)?.time_ms,
                     commitment: listed.commitment,
                     note,
                 });
@@ -196,14 +197,17 @@ impl Step<'_> {
 
 /// Checks that each note of the page is in the chain as of `tip`, and gives its position.
 pub(super) fn positions(tip: &CheckedHeader, page: &NotesPage) -> Result<Vec<u64>, Refusal> {
-    let blocks = &page.blocks;
-    let checked = blocks.iter().try_for_each(|block| block.check(tip));
+    let checked = page.blocks.iter().try_for_each(|block| block.check(tip));
     checked.map_err(unsound)?;
     let position = |note: &LedgerNote| {
-        let index = blocks.binary_search_by_key(&note.path.height, |block| block.header.height);
-        let block = &blocks[index.map_err(|_| unsound("a note's block is missing"))?];
-        let position = note.path.check(&block.header, &note.commitment);
+        let position = note.path.check(block_of(page, note)?, &note.commitment);
         position.map_err(unsound)
     };
     page.notes.iter().map(position).collect()
+}
+
+fn block_of<'a>(page: &'a NotesPage, note: &LedgerNote) -> Result<&'a Header, Refusal> {
+    let blocks = &page.blocks;
+    let index = blocks.binary_search_by_key(&note.path.height, |block| block.header.height);
+    Ok(&blocks[index.map_err(|_| unsound("a note's block is missing"))?].header)
 }

@@ -152,6 +152,12 @@ impl Wallet {
         self.work.as_deref().is_some_and(busy)
     }
 
+    /// Whether a claim or a reclaim is unfinished.
+    pub fn is_claiming(&self) -> bool {
+        let claiming = |work: &Work| work.mailbox.is_busy() || self.core.is_busy();
+        self.work.as_deref().is_some_and(claiming)
+    }
+
     pub fn set_proving(&mut self, proving: Proving) {
         self.core.proving = proving;
     }
@@ -213,6 +219,15 @@ impl Wallet {
         if !self.core.make_due(&commitment) {
             work.mailbox.expected.insert(commitment);
         }
+    }
+
+    /// Claims a note whose opening came some other way than through the mailbox. The caller must
+    /// not give one that has been consumed or lost.
+    pub fn claim_opened(&mut self, held: HeldNote) {
+        let held = Arc::new(held);
+        self.core.notes.insert(held.clone(), true);
+        let saved = Output::Save(Change::Note(held));
+        self.work.get_or_insert_default().outputs.push_back(saved);
     }
 
     /// While this is on, the wallet claims each note as it arrives.

@@ -79,7 +79,9 @@ pub enum Event {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HeldNote {
     pub position: u64,
+    /// Its block, and that block's time.
     pub height: u64,
+    pub time_ms: u64,
     pub commitment: Hash,
     pub note: Note,
 }

@@ -1,0 +1,116 @@
+//! The balance and the history.
+
+use std::io::{self, BufWriter, Write};
+
+use anyhow::Result;
+use serde::Serialize;
+use tally_wallet::{Balance, Book, Entry, Purse};
+
+use super::{format_time, open::Wallet, pay::count, print_json};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print CSV, for a spreadsheet.
+    #[arg(long, conflicts_with = "json")]
+    csv: bool,
+    /// Do not catch up with the ledger first.
+    #[arg(long)]
+    offline: bool,
+}
+
+pub async fn balance(wallet: &Wallet, offline: bool) -> Result<()> {
+    let balance = if offline {
+        Book::open(&wallet.path)?.balance()?
+    } else {
+        wallet.with(async |purse: &Purse| Ok(purse.sync().await?)).await?
+    };
+    print_balance(wallet, balance)
+}
+
+pub fn print_balance(wallet: &Wallet, balance: Balance) -> Result<()> {
+    let mut text = format!("Balance: {}", balance.balance);
+    if balance.unclaimed > 0 {
+        let notes = count(balance.unclaimed_notes as usize);
+        text += &format!("\nUnclaimed: {} in {notes}", balance.unclaimed);
+    }
+    if balance.reclaimable > 0 {
+        text += &format!("\nSent and still reclaimable: {}", balance.reclaimable);
+    }
+    wallet.print(&balance, text)
+}
+
+pub async fn run(wallet: &Wallet, args: Args) -> Result<()> {
+    if !args.offline {
+        wallet.with(async |purse: &Purse| Ok(purse.sync().await?)).await?;
+    }
+    let entries = Book::open(&wallet.path)?.history()?;
+    match (wallet.json, args.csv) {
+        (true, _) => print_json(&entries),
+        (_, true) => print_csv(&entries),
+        _ => print_table(&entries),
+    }
+}
+
+fn print_table(entries: &[Entry]) -> Result<()> {
+    let mut out = BufWriter::new(io::stdout());
+    let header = "TIME                  KIND      STATUS           AMOUNT  ADDRESS           KEY, MEMO";
+    writeln!(out, "{header}")?;
+    for entry in entries {
+        let time = entry.time_ms.map(format_time).unwrap_or_default();
+        let (kind, status, amount) = (name(&entry.kind), name(&entry.status), entry.amount);
+        let address = entry.address.map(|it| it.to_string()).unwrap_or_default();
+        // The start of every address on one network is the same.
+        let tail = &address[address.len().saturating_sub(15)..];
+        let address = if tail.is_empty() { String::new() } else { format!("\u{2026}{tail}") };
+        write!(out, "{time:20}  {kind:8}  {status:9}  {amount:12}  {address:16} ")?;
+        // Quoted, so that a stranger's memo cannot drive the terminal.
+        let memo = Some(&entry.memo).filter(|memo| !memo.is_empty());
+        entry.key.iter().try_for_each(|key| write!(out, " {key}"))?;
+        memo.iter().try_for_each(|memo| write!(out, " {memo:?}"))?;
+        writeln!(out)?;
+    }
+    Ok(out.flush()?)
+}
+
+fn print_csv(entries: &[Entry]) -> Result<()> {
+    let mut out = csv::Writer::from_writer(io::stdout().lock());
+    let columns = "time,height,kind,status,amount,address,key,memo,transaction";
+    out.write_record(columns.split(','))?;
+    for entry in entries {
+        out.serialize((
+            entry.time_ms.map(format_time),
+            entry.height,
+            entry.kind,
+            entry.status,
+            entry.amount,
+            entry.address,
+            entry.key.as_deref().map(as_text),
+            as_text(&entry.memo),
+            entry.transaction,
+        ))?;
+    }
+    Ok(out.flush()?)
+}
+
+/// A spreadsheet would run `=1+1` and drop the zeros of `007`. A leading apostrophe stops both.
+/// One that splits on semicolons or tabs would start a new cell inside the text, so the same goes
+/// for a formula's sign after one of those.
+fn as_text(text: &str) -> String {
+    let mut cell = String::new();
+    let mut at_break = false;
+    for character in text.chars() {
+        let first = cell.is_empty() && !character.is_alphabetic();
+        if first || (at_break && matches!(character, '=' | '+' | '-' | '@')) {
+            cell.push('\'');
+        }
+        at_break = matches!(character, ';' | '\t' | '\r' | '\n')
+            || (at_break && matches!(character, ' ' | '"'));
+        cell.push(character);
+    }
+    cell
+}
+
+fn name(variant: &impl Serialize) -> String {
+    let value = serde_json::to_value(variant).unwrap_or_default();
+    value.as_str().unwrap_or_default().to_owned()
+}

@@ -1,0 +1,151 @@
+//! `tally wallet` and `tally receipt`.
+
+mod history;
+mod open;
+mod pay;
+mod payout;
+pub mod receipt;
+mod request;
+mod setup;
+mod watch;
+
+use std::{io::Write, path::PathBuf};
+
+use anyhow::Result;
+use clap::Subcommand;
+use serde::Serialize;
+use serde_json::json;
+use tally_wallet::{Action, Book, Error, Key, payout::parse_amount};
+
+use self::open::Wallet;
+
+/// The order may yet commit, so a script must repeat it with the same key.
+const EXIT_UNKNOWN: i32 = 3;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    wallet: Wallet,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Make a wallet for a new account, and show its recovery phrase once.
+    New(setup::NewArgs),
+    /// Make a wallet for an existing account from its recovery phrase, read from standard input.
+    Restore(setup::RestoreArgs),
+    /// Show the address that others pay.
+    Address,
+    /// Show the balance, and what waits in notes.
+    Balance {
+        /// Do not catch up with the ledger first.
+        #[arg(long)]
+        offline: bool,
+    },
+    /// Pay an address or a payment request, and wait for the receipt.
+    Pay(pay::PayArgs),
+    /// Claim the notes that were paid to this account.
+    Claim {
+        /// Claim the one note in a payer's receipt.
+        #[arg(long, value_name = "FILE")]
+        receipt: Option<PathBuf>,
+    },
+    /// Take back reclaimable payments that were not claimed.
+    Reclaim {
+        /// One payment's key. It waits for that payment's height. [default: all that are ready]
+        key: Option<Key>,
+    },
+    /// List what was sent and received.
+    History(history::Args),
+    /// Add money to the issuer's account. The amount is public.
+    Mint(SupplyArgs),
+    /// Take money out of circulation from the issuer's account. The amount is public.
+    Redeem(SupplyArgs),
+    /// Claim notes as they arrive, and print each payment as a line of JSON.
+    Watch(watch::Args),
+    /// Pay every row of a CSV file. It is safe to run again.
+    Payout(payout::Args),
+    /// Make a payment request, as a URI and a QR code.
+    Request(request::Args),
+    /// Print the receipt of one payment, for `tally receipt verify`.
+    Receipt {
+        /// The payment's idempotency key.
+        key: Key,
+    },
+    /// After a theft: shut out every other device. It reads the recovery phrase from standard input.
+    Rotate(setup::SeedSource),
+    /// Set, change or remove the passphrase.
+    Passphrase(setup::PassphraseArgs),
+    /// Take the gateways from a newer client.json of the same network.
+    Network { file: PathBuf },
+}
+
+#[derive(clap::Args)]
+struct SupplyArgs {
+    /// In minor units.
+    #[arg(value_parser = parse_amount, allow_negative_numbers = true)]
+    amount: u64,
+    /// The idempotency key. [default: a random one]
+    #[arg(long)]
+    key: Option<Key>,
+}
+
+pub async fn run(Args { wallet, command }: Args) -> Result<()> {
+    let Err(error) = execute(&wallet, command).await else {
+        return Ok(());
+    };
+    let (status, key) = match error.downcast_ref() {
+        Some(Error::Failed(key, _)) => ("failed", Some(key.as_str())),
+        Some(Error::Unknown(key, _)) => ("unknown", Some(key.as_str())),
+        _ => ("error", None),
+    };
+    if wallet.json {
+        print_json(&json!({"status": status, "key": key, "error": format!("{error:#}")}))?;
+    }
+    if status == "unknown" {
+        eprintln!("error: {error:#}");
+        std::process::exit(EXIT_UNKNOWN);
+    }
+    Err(error)
+}
+
+async fn execute(wallet: &Wallet, command: Command) -> Result<()> {
+    match command {
+        Command::New(args) => setup::new(wallet, args),
+        Command::Restore(args) => setup::restore(wallet, args).await,
+        Command::Address => {
+            let address = Book::open(&wallet.path)?.address()?;
+            wallet.print(&json!({"address": address, "account": address.account}), address)
+        }
+        Command::Balance { offline } => history::balance(wallet, offline).await,
+        Command::Pay(args) => pay::pay(wallet, args).await,
+        Command::Claim { receipt } => pay::claim(wallet, receipt).await,
+        Command::Reclaim { key } => pay::reclaim(wallet, key).await,
+        Command::History(args) => history::run(wallet, args).await,
+        Command::Mint(args) => pay::order(wallet, args.key, Action::Mint(args.amount)).await,
+        Command::Redeem(args) => pay::order(wallet, args.key, Action::Redeem(args.amount)).await,
+        Command::Watch(args) => watch::run(wallet, args).await,
+        Command::Payout(args) => payout::run(wallet, args).await,
+        Command::Request(args) => request::run(wallet, args),
+        Command::Receipt { key } => print(Book::open(&wallet.path)?.payment_proof(&key)?.to_json()),
+        Command::Rotate(source) => setup::rotate(wallet, source).await,
+        Command::Passphrase(args) => setup::passphrase(wallet, args),
+        Command::Network { file } => setup::network(wallet, &file),
+    }
+}
+
+/// Unlike `println!`, a closed pipe is an error and not a panic.
+fn print(text: impl std::fmt::Display) -> Result<()> {
+    Ok(writeln!(std::io::stdout(), "{text}")?)
+}
+
+fn print_json(value: &impl Serialize) -> Result<()> {
+    print(serde_json::to_string(value)?)
+}
+
+fn format_time(time_ms: u64) -> String {
+    let time = std::time::UNIX_EPOCH + std::time::Duration::from_millis(time_ms);
+    humantime::format_rfc3339_seconds(time).to_string()
+}

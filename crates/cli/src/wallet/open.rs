@@ -1,0 +1,125 @@
+//! The options that all wallet commands share. No secret is ever one of them: only its file is.
+
+use std::{
+    fmt::Display,
+    io::IsTerminal,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use tally_node::{CertifiedKey, files};
+use tally_wallet::{Book, DeviceProver, Error, Event, Options, Purse};
+use tokio::sync::broadcast::{Receiver, error::RecvError};
+use zeroize::Zeroizing;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Wallet options")]
+pub struct Wallet {
+    /// The wallet's file.
+    #[arg(long = "wallet", short = 'w', global = true, env = "TALLY_WALLET", default_value = "tally.wallet", value_name = "FILE")]
+    pub path: PathBuf,
+    /// Print JSON.
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// A file that holds the passphrase. Without it, a terminal is asked.
+    #[arg(long, global = true, env = "TALLY_PASSPHRASE_FILE", value_name = "FILE")]
+    pub passphrase_file: Option<PathBuf>,
+    /// A key from `tally credential`, which lets this device prove when the pool would be slower.
+    #[arg(long, global = true, env = "TALLY_DEVICE_KEY", value_name = "FILE")]
+    device_key: Option<PathBuf>,
+    /// Prove on this device even when the pool is as quick.
+    #[arg(long, global = true, requires = "device_key")]
+    on_device: bool,
+    /// Start no new attempt at an order after this many seconds.
+    #[arg(long, global = true, value_name = "SECONDS", default_value_t = Options::default().give_up_after.as_secs())]
+    give_up: u64,
+    /// Stop waiting when the network has not answered for this many seconds.
+    #[arg(long, global = true, value_name = "SECONDS", default_value_t = Options::default().patience.as_secs())]
+    timeout: u64,
+}
+
+impl Wallet {
+    pub fn print(&self, json: &impl Serialize, text: impl Display) -> Result<()> {
+        if self.json { super::print_json(json) } else { super::print(text) }
+    }
+
+    /// Opens the wallet for `work`, and leaves its file whole and free afterwards.
+    pub async fn with<T>(&self, work: impl AsyncFnOnce(&Purse) -> Result<T>) -> Result<T> {
+        let purse = self.open(self.options(self.passphrase()?)?).await?;
+        let result = work(&purse).await;
+        purse.close().await;
+        result
+    }
+
+    pub async fn open(&self, options: Options) -> Result<Purse> {
+        let purse = Purse::open(&self.path, options).await?;
+        tokio::spawn(report_delays(purse.events()));
+        Ok(purse)
+    }
+
+    pub fn options(&self, passphrase: Option<Zeroizing<String>>) -> Result<Options> {
+        let key = self.device_key.as_deref().map(CertifiedKey::read);
+        let always = self.on_device;
+        Ok(Options {
+            passphrase,
+            device: key.transpose()?.map(|key| DeviceProver { key, always }),
+            give_up_after: Duration::from_secs(self.give_up),
+            patience: Duration::from_secs(self.timeout),
+        })
+    }
+
+    /// The passphrase of the existing wallet, if it has one.
+    pub fn passphrase(&self) -> Result<Option<Zeroizing<String>>> {
+        match &self.passphrase_file {
+            _ if !Book::open(&self.path)?.has_passphrase()? => Ok(None),
+            Some(file) => read_passphrase(file).map(Some),
+            None if std::io::stdin().is_terminal() => ask("Passphrase: ").map(Some),
+            None => Err(Error::NeedsPassphrase).context("give --passphrase-file"),
+        }
+    }
+}
+
+/// From `file`, or else typed twice.
+pub fn new_passphrase(file: Option<&Path>) -> Result<Zeroizing<String>> {
+    if let Some(file) = file {
+        return read_passphrase(file);
+    }
+    let passphrase = ask("New passphrase: ")?;
+    ensure!(!passphrase.is_empty(), "the passphrase is empty");
+    ensure!(passphrase == ask("Again: ")?, "the two passphrases differ");
+    Ok(passphrase)
+}
+
+pub fn ask(prompt: &str) -> Result<Zeroizing<String>> {
+    let typed = rpassword::prompt_password(prompt);
+    Ok(Zeroizing::new(typed.context("cannot read from a terminal")?))
+}
+
+fn read_passphrase(file: &Path) -> Result<Zeroizing<String>> {
+    let text = Zeroizing::new(files::read_text(file)?);
+    let passphrase = text.trim_end_matches(['\r', '\n']);
+    ensure!(!passphrase.is_empty(), "{} is empty", file.display());
+    Ok(Zeroizing::new(passphrase.to_owned()))
+}
+
+async fn report_delays(mut events: Receiver<Event>) {
+    let mut last = String::new();
+    loop {
+        let message = match events.recv().await {
+            Ok(Event::Waiting { expected }) if expected.as_secs() > 0 => {
+                format!("the proving pool is busy: about {} s to wait", expected.as_secs())
+            }
+            Ok(Event::Setback(refusal)) => {
+                format!("trying again: {}", refusal.message.escape_debug())
+            }
+            Ok(_) | Err(RecvError::Lagged(_)) => continue,
+            Err(RecvError::Closed) => return,
+        };
+        if message != last {
+            eprintln!("{message}");
+            last = message;
+        }
+    }
+}

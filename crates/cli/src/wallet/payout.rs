@@ -1,0 +1,58 @@
+//! `tally wallet payout`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use indicatif::{ProgressBar, ProgressStyle};
+use tally_wallet::{
+    Book, Purse,
+    payout::{Payout, read_sheet},
+};
+
+use super::open::Wallet;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A CSV file with the columns address, amount (in minor units) and, if you like, memo.
+    file: PathBuf,
+    /// Names the payout. Under a new name the same file is paid again. [default: a hash of its payments]
+    #[arg(long, value_name = "NAME")]
+    key: Option<String>,
+    /// Check the file and the funds, and pay nothing.
+    #[arg(long)]
+    check: bool,
+    /// The file's text encoding, if it has no byte-order mark.
+    #[arg(long, default_value = "utf-8")]
+    encoding: String,
+}
+
+pub async fn run(wallet: &Wallet, args: Args) -> Result<()> {
+    let file = args.file.display();
+    let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {file}"))?;
+    let network = Book::open(&wallet.path)?.network()?.genesis.network();
+    let rows = read_sheet(&bytes, &args.encoding, &network);
+    let rows = rows.with_context(|| format!("nothing was paid from {file}"))?;
+    let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} paid, {eta} left")?;
+    let pay = async |purse: &Purse| {
+        let payout = Payout::check(purse, rows, args.key).await?;
+        if args.check {
+            return Ok(payout.summary);
+        }
+        let bar = ProgressBar::new(payout.summary.payments as u64).with_style(style);
+        let bar = bar.with_position(payout.summary.paid_before as u64);
+        bar.tick();
+        Ok(payout.pay(|paid| bar.set_position(paid as u64)).await?)
+    };
+    let summary = wallet.with(pay).await?;
+    let (name, payments, total) = (&summary.name, summary.payments, summary.total);
+    let mut text = format!("Payout {name}: {payments} payments, {total} in all\n");
+    text += &match (summary.paid_before, summary.paid_now) {
+        (before, _) if before == payments => {
+            "All were paid before. To pay them again, name a new payout with --key.".to_owned()
+        }
+        (before, _) if args.check => format!("Checked. {} are still to pay.", payments - before),
+        (0, now) => format!("Paid {now}."),
+        (before, now) => format!("Paid {now} now, and {before} before."),
+    };
+    wallet.print(&summary, text)
+}

@@ -1,0 +1,56 @@
+//! `tally wallet request`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use qrcode::{
+    QrCode,
+    render::{svg, unicode::Dense1x2},
+};
+use serde_json::json;
+use tally_node::files;
+use tally_wallet::{Book, Key, PaymentRequest, payout::parse_amount};
+
+use super::open::Wallet;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// In minor units. [default: the payer chooses, and may pay many times]
+    #[arg(value_parser = parse_amount, allow_negative_numbers = true)]
+    amount: Option<u64>,
+    /// Comes back with the payment, so put an order's number here.
+    #[arg(long, default_value = "", hide_default_value = true, allow_hyphen_values = true)]
+    memo: String,
+    /// One account pays a request with an id at most once. [default: random, if there is an amount]
+    #[arg(long)]
+    id: Option<String>,
+    /// Leave out the id, for a code that is paid again and again.
+    #[arg(long, conflicts_with = "id")]
+    reusable: bool,
+    /// Write the QR code to an SVG file, in place of the terminal.
+    #[arg(long, value_name = "FILE")]
+    svg: Option<PathBuf>,
+}
+
+pub fn run(wallet: &Wallet, args: Args) -> Result<()> {
+    let single = args.amount.is_some() && !args.reusable;
+    let request = PaymentRequest {
+        to: Book::open(&wallet.path)?.address()?,
+        amount: args.amount,
+        memo: args.memo,
+        id: args.id.or_else(|| single.then(|| Key::random().to_string())),
+    };
+    let uri = request.to_string();
+    uri.parse::<PaymentRequest>()?;
+    let code = QrCode::new(&uri).context("the request is too long for a QR code")?;
+    let text = if let Some(file) = &args.svg {
+        files::write_public(file, code.render::<svg::Color>().build())?;
+        uri.clone()
+    } else {
+        // Most terminals draw light on dark.
+        let mut drawing = code.render::<Dense1x2>();
+        let drawing = drawing.dark_color(Dense1x2::Light).light_color(Dense1x2::Dark);
+        format!("{}\n{uri}", drawing.build())
+    };
+    wallet.print(&json!({"uri": uri}), text)
+}

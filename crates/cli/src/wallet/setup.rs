@@ -1,0 +1,132 @@
+//! Making a wallet, and changing its keys.
+
+use std::{
+    io::{self, IsTerminal},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use tally_node::{ClientFile, Secret};
+use tally_wallet::{Purse, Seed, Store, new_phrase};
+use zeroize::Zeroizing;
+
+use super::{
+    history::print_balance,
+    open::{Wallet, ask, new_passphrase},
+};
+
+#[derive(clap::Args)]
+pub struct NewArgs {
+    /// The network's client.json, or the folder that holds it.
+    #[arg(long, visible_alias = "dir", env = "TALLY_NETWORK", value_name = "PATH")]
+    network: PathBuf,
+    /// Ask for a passphrase to protect the keys. --passphrase-file does so without asking.
+    #[arg(long)]
+    protect: bool,
+    #[command(flatten)]
+    source: SeedSource,
+}
+
+pub type RestoreArgs = NewArgs;
+
+#[derive(clap::Args)]
+pub struct SeedSource {
+    /// The issuer's key, which `tally init` left in the operator's folder, in place of a phrase.
+    #[arg(long, value_name = "FILE")]
+    issuer_key: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct PassphraseArgs {
+    /// A file that holds the new passphrase. Without it, a terminal is asked.
+    #[arg(long, value_name = "FILE")]
+    new_passphrase_file: Option<PathBuf>,
+    /// Keep the keys with no passphrase.
+    #[arg(long, conflicts_with = "new_passphrase_file")]
+    remove: bool,
+}
+
+impl NewArgs {
+    fn passphrase(&self, wallet: &Wallet) -> Result<Option<Zeroizing<String>>> {
+        let file = wallet.passphrase_file.as_deref();
+        (self.protect || file.is_some()).then(|| new_passphrase(file)).transpose()
+    }
+}
+
+impl SeedSource {
+    fn read(&self) -> Result<Seed> {
+        if let Some(file) = &self.issuer_key {
+            return Ok(Seed::from_bytes(*Secret::read(file)?));
+        }
+        let phrase = if io::stdin().is_terminal() {
+            ask("Recovery phrase: ")?
+        } else {
+            Zeroizing::new(io::read_to_string(io::stdin())?)
+        };
+        Ok(Seed::from_phrase(&phrase)?)
+    }
+}
+
+pub fn new(wallet: &Wallet, args: NewArgs) -> Result<()> {
+    let network = ClientFile::read(&args.network)?;
+    let (seed, phrase) = if args.source.issuer_key.is_some() {
+        let seed = args.source.read()?;
+        let is_issuer = seed.first_owner() == network.genesis.parameters().issuer;
+        ensure!(is_issuer, "that is not the key of this network's issuer");
+        (seed, None)
+    } else {
+        let phrase = new_phrase(&mut rand::rng());
+        (Seed::from_phrase(&phrase)?, Some(phrase))
+    };
+    let passphrase = args.passphrase(wallet)?;
+    let address = Purse::create(&wallet.path, &network, &seed, as_str(&passphrase))?;
+    let mut text = format!("Made {}\nAddress: {address}", wallet.path.display());
+    if let Some(phrase) = as_str(&phrase) {
+        text += "\n\nWrite down this recovery phrase. It is not stored, and not shown again:\n\n";
+        text += phrase;
+    }
+    let json = json!({"address": address, "account": address.account, "phrase": as_str(&phrase)});
+    wallet.print(&json, text)
+}
+
+pub async fn restore(wallet: &Wallet, args: RestoreArgs) -> Result<()> {
+    let (network, seed) = (ClientFile::read(&args.network)?, args.source.read()?);
+    let options = wallet.options(args.passphrase(wallet)?)?;
+    let purse = Purse::restore(&wallet.path, &network, &seed, options).await?;
+    let balance = purse.balance().await;
+    purse.close().await;
+    print_balance(wallet, balance?)
+}
+
+pub async fn rotate(wallet: &Wallet, source: SeedSource) -> Result<()> {
+    let seed = source.read()?;
+    let rotate = async |purse: &Purse| Ok((purse.rotate(&seed).await?, purse.address().await?));
+    let (commit, address) = wallet.with(rotate).await?;
+    let text = format!(
+        "Rotated in block {}. Other devices must be restored from the phrase.\n\
+         Old addresses still work, but an old device can read what is sent to them. The new one is\n{address}",
+        commit.height
+    );
+    let json = json!({"status": "committed", "height": commit.height, "address": address});
+    wallet.print(&json, text)
+}
+
+pub fn passphrase(wallet: &Wallet, args: PassphraseArgs) -> Result<()> {
+    let mut store = Store::open(&wallet.path, as_str(&wallet.passphrase()?))?;
+    let new = (!args.remove).then(|| new_passphrase(args.new_passphrase_file.as_deref()));
+    store.set_passphrase(as_str(&new.transpose()?))?;
+    let text = if args.remove { "The passphrase is removed." } else { "The passphrase is set." };
+    wallet.print(&json!({"protected": !args.remove}), text)
+}
+
+pub fn network(wallet: &Wallet, file: &Path) -> Result<()> {
+    let network = ClientFile::read(file)?;
+    Store::open(&wallet.path, as_str(&wallet.passphrase()?))?.set_network(&network)?;
+    let text = format!("Gateways: {}", network.gateways.join(", "));
+    wallet.print(&json!({"gateways": network.gateways}), text)
+}
+
+fn as_str(secret: &Option<Zeroizing<String>>) -> Option<&str> {
+    secret.as_deref().map(String::as_str)
+}

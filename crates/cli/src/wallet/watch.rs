@@ -1,0 +1,83 @@
+//! `tally wallet watch`: a merchant's loop.
+
+use std::{
+    io::{self, BufWriter, Write},
+    time::Duration,
+};
+
+use anyhow::Result;
+use tally_wallet::{Error, Event, Purse};
+use tokio::time::{Instant, interval};
+
+use super::open::Wallet;
+use crate::process::shutdown_token;
+
+const PAGE: usize = 4096;
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// However many other commands wait for the wallet, the loop keeps it long enough to claim.
+const SHORTEST_TURN: Duration = Duration::from_millis(1500);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Go on after the line that had this cursor. [default: from the account's first payment]
+    #[arg(long, default_value_t = 0, hide_default_value = true)]
+    cursor: u64,
+    /// Claim and print what is there, then exit.
+    #[arg(long)]
+    once: bool,
+}
+
+pub async fn run(wallet: &Wallet, Args { mut cursor, once }: Args) -> Result<()> {
+    if once {
+        let once = async |purse: &Purse| {
+            purse.sync().await?;
+            purse.claim().await?;
+            print_new(purse, &mut cursor).await
+        };
+        return wallet.with(once).await;
+    }
+    let (shutdown, options) = (shutdown_token()?, wallet.options(wallet.passphrase()?)?);
+    while !shutdown.is_cancelled() {
+        let purse = match shutdown.run_until_cancelled(wallet.open(options.clone())).await {
+            None => break,
+            Some(Err(error)) if matches!(error.downcast_ref(), Some(Error::InUse(_))) => continue,
+            Some(purse) => purse?,
+        };
+        let turn = shutdown.run_until_cancelled(take_turn(&purse, &mut cursor)).await;
+        purse.close().await;
+        turn.transpose()?;
+    }
+    Ok(())
+}
+
+/// Returns when another command wants the wallet, such as a refund.
+async fn take_turn(purse: &Purse, cursor: &mut u64) -> Result<()> {
+    let (mut events, mut ticks) = (purse.events(), interval(LOOK_EVERY));
+    let started = Instant::now();
+    purse.set_watching(true).await?;
+    while started.elapsed() < SHORTEST_TURN || !purse.is_wanted().await? {
+        print_new(purse, cursor).await?;
+        let settled = async { while !matches!(events.recv().await, Ok(Event::Settled(_)) | Err(_)) {} };
+        tokio::select! {
+            _ = settled => {}
+            _ = ticks.tick() => {}
+        }
+    }
+    Ok(())
+}
+
+async fn print_new(purse: &Purse, cursor: &mut u64) -> Result<()> {
+    loop {
+        let after = *cursor;
+        let page = purse.read(move |book| book.incoming(after, PAGE)).await?;
+        let mut out = BufWriter::new(io::stdout());
+        for payment in &page {
+            writeln!(out, "{}", serde_json::to_string(payment)?)?;
+            *cursor = payment.cursor;
+        }
+        out.flush()?;
+        if page.len() < PAGE {
+            return Ok(());
+        }
+    }
+}

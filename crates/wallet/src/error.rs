@@ -1,0 +1,63 @@
+use std::path::PathBuf;
+
+use crate::{Failure, Key, OrderError, ProofError};
+
+/// Only `Failed` says that an order will never commit.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Refused(#[from] OrderError),
+    #[error("the order under key {0:?} will never commit: {1}")]
+    Failed(Key, Failure),
+    #[error(
+        "the outcome under key {0:?} is unknown, and repeating the order with that key is safe: {1}"
+    )]
+    Unknown(Key, String),
+    #[error("the network does not answer: {0}")]
+    Unreachable(String),
+    #[error(
+        "the account's key was rotated on another device: restore this wallet from the recovery phrase"
+    )]
+    LockedOut,
+    #[error("the wallet is protected by a passphrase, and none was given")]
+    NeedsPassphrase,
+    #[error("the passphrase is wrong")]
+    WrongPassphrase,
+    #[error("there is no wallet at {0}")]
+    Missing(PathBuf),
+    #[error("{0} exists already, and a wallet is never overwritten")]
+    Exists(PathBuf),
+    #[error("{0} is in use by another process")]
+    InUse(PathBuf),
+    #[error("{0} is not a Tally wallet")]
+    NotAWallet(PathBuf),
+    #[error("the wallet file has version {0}, which this program does not read")]
+    UnknownVersion(u32),
+    #[error("the wallet file is damaged: restore it from the recovery phrase")]
+    Damaged,
+    #[error("cannot use the wallet file: {0}")]
+    Storage(String),
+    #[error("this wallet has no committed payment under key {0:?}")]
+    NoSuchPayment(Key),
+    #[error(transparent)]
+    Proof(#[from] ProofError),
+    #[error("{0}")]
+    Setup(String),
+    #[error("the wallet is closed")]
+    Closed,
+}
+
+impl From<rusqlite::Error> for Error {
+    fn from(error: rusqlite::Error) -> Self {
+        match error.sqlite_error_code() {
+            Some(rusqlite::ErrorCode::DatabaseCorrupt) => Self::Damaged,
+            _ => Self::Storage(error.to_string()),
+        }
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        Self::Storage(error.to_string())
+    }
+}

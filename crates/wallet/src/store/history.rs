@@ -1,0 +1,210 @@
+//! What the account has sent and received, as far as this device has read.
+
+use std::{collections::HashMap, sync::Arc};
+
+use serde::Serialize;
+use tally_kernel::Address;
+use tally_protocol::{Hash, TxId};
+
+use super::{Book, Fate, StoredOrder, unpack};
+use crate::{Action, Error, HeldNote, Progress};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Sent,
+    Received,
+    Minted,
+    Redeemed,
+    Rotated,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    /// The outcome is not known yet.
+    Pending,
+    Committed,
+    /// It will never commit.
+    Failed,
+    /// A received note, or a reclaimable one that was sent, which nobody has consumed.
+    Unclaimed,
+    Claimed,
+    /// Its sender took it back.
+    Reclaimed,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Entry {
+    pub kind: Kind,
+    pub status: Status,
+    pub amount: u64,
+    pub memo: String,
+    /// Whom it was sent to, or the return address that came with it.
+    pub address: Option<Address>,
+    pub key: Option<String>,
+    pub height: Option<u64>,
+    pub time_ms: Option<u64>,
+    /// The height from which the sender may take it back.
+    pub reclaim_height: Option<u64>,
+    /// Of this account's orders only.
+    pub transaction: Option<TxId>,
+    /// The note's commitment.
+    pub note: Option<Hash>,
+}
+
+/// A payment that the account has claimed, and that nobody can take back.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Incoming {
+    /// Rises with each claimed note. The ledger fixes it, so every device of the account agrees.
+    pub cursor: u64,
+    pub amount: u64,
+    pub memo: String,
+    pub return_address: Option<Address>,
+    pub height: u64,
+    pub time_ms: u64,
+    pub position: u64,
+    pub note: Hash,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct Balance {
+    /// In the account.
+    pub balance: u64,
+    /// In notes that wait for it. A payment claims them by itself when it needs them.
+    pub unclaimed: u64,
+    pub unclaimed_notes: u64,
+    /// In reclaimable notes that it sent and that nobody has claimed.
+    pub reclaimable: u64,
+    pub height: u64,
+}
+
+impl Book {
+    pub fn balance(&self) -> Result<Balance, Error> {
+        let _snapshot = self.connection.unchecked_transaction()?;
+        let (account, progress) = (self.address()?.account, self.setting::<Progress>("progress")?);
+        let (incoming, sent): (Vec<_>, Vec<_>) =
+            self.open_notes()?.into_iter().partition(|held| held.note.recipient == account);
+        let sum = |notes: &[Arc<HeldNote>]| notes.iter().map(|it| it.note.amount).fold(0, u64::saturating_add);
+        Ok(Balance {
+            balance: progress.state.map_or(0, |state| state.balance),
+            unclaimed: sum(&incoming),
+            unclaimed_notes: incoming.len() as u64,
+            reclaimable: sum(&sent),
+            height: progress.seen_height,
+        })
+    }
+
+    pub(super) fn open_notes(&self) -> Result<Vec<Arc<HeldNote>>, Error> {
+        self.bodies("SELECT body FROM open_notes CROSS JOIN notes USING (position)", [])
+    }
+
+    /// Oldest first, and then the orders that are in no block.
+    pub fn history(&self) -> Result<Vec<Entry>, Error> {
+        let _snapshot = self.connection.unchecked_transaction()?;
+        let account = self.address()?.account;
+        let (mut entries, mut sent) = (Vec::new(), HashMap::new());
+        let mut query = self.connection.prepare(
+            "SELECT body, position IN (SELECT position FROM open_notes),
+                position IN (SELECT position FROM consumed) FROM notes ORDER BY position",
+        )?;
+        let mut rows = query.query([])?;
+        while let Some(row) = rows.next()? {
+            let held: HeldNote = unpack(&row.get::<_, Vec<u8>>(0)?)?;
+            let incoming = held.note.recipient == account;
+            let status = match (row.get(1)?, row.get::<_, bool>(2)?) {
+                (true, _) => Status::Unclaimed,
+                (false, by_this_account) if by_this_account == incoming => Status::Claimed,
+                (false, _) => Status::Reclaimed,
+            };
+            if incoming {
+                entries.push(received(held, status));
+            } else {
+                sent.insert(held.commitment, status);
+            }
+        }
+        let orders = self.bodies("SELECT body FROM orders ORDER BY place", [])?;
+        entries.extend(orders.into_iter().map(|order| ordered(order, &sent)));
+        entries.sort_by_key(|entry| entry.height.unwrap_or(u64::MAX));
+        Ok(entries)
+    }
+
+    /// Up to `limit` claimed payments after `cursor`. Start at 0, then pass the last one's cursor.
+    pub fn incoming(&self, cursor: u64, limit: usize) -> Result<Vec<Incoming>, Error> {
+        let _snapshot = self.connection.unchecked_transaction()?;
+        let account = self.address()?.account;
+        let read_up_to = self.setting::<Progress>("progress")?.cursor;
+        let mut query = self.connection.prepare_cached(
+            "SELECT cursor, position, body FROM consumed LEFT JOIN notes USING (position)
+                WHERE cursor > ? ORDER BY cursor",
+        )?;
+        let mut rows = query.query([i64::try_from(cursor).unwrap_or(i64::MAX)])?;
+        let mut found = Vec::new();
+        while found.len() < limit
+            && let Some(row) = rows.next()?
+        {
+            let body: Option<Vec<u8>> = row.get(2)?;
+            match body.map(|body| unpack::<HeldNote>(&body)).transpose()? {
+                Some(held) if held.note.recipient == account => found.push(Incoming {
+                    cursor: row.get(0)?,
+                    amount: held.note.amount,
+                    memo: held.note.memo,
+                    return_address: held.note.return_address,
+                    height: held.height,
+                    time_ms: held.time_ms,
+                    position: held.position,
+                    note: held.commitment,
+                }),
+                // Another device claimed it. To go on before it is read would skip it.
+                None if row.get::<_, u64>(1)? >= read_up_to => break,
+                _ => {}
+            }
+        }
+        Ok(found)
+    }
+}
+
+fn received(held: HeldNote, status: Status) -> Entry {
+    Entry {
+        kind: Kind::Received,
+        status,
+        amount: held.note.amount,
+        memo: held.note.memo,
+        address: held.note.return_address,
+        key: None,
+        height: Some(held.height),
+        time_ms: Some(held.time_ms),
+        reclaim_height: held.note.reclaim.map(|reclaim| reclaim.height),
+        transaction: None,
+        note: Some(held.commitment),
+    }
+}
+
+fn ordered(order: StoredOrder, sent: &HashMap<Hash, Status>) -> Entry {
+    let (kind, amount, memo, address) = match order.action {
+        Action::Pay(payment) => (Kind::Sent, payment.amount, payment.memo, Some(payment.to)),
+        Action::Mint(amount) => (Kind::Minted, amount, String::new(), None),
+        Action::Redeem(amount) => (Kind::Redeemed, amount, String::new(), None),
+        Action::Rotate => (Kind::Rotated, 0, String::new(), None),
+    };
+    let (status, commit) = match &order.fate {
+        Fate::Pending { .. } => (Status::Pending, None),
+        Fate::Failed(_) => (Status::Failed, None),
+        Fate::Committed(commit) => (Status::Committed, Some(commit)),
+    };
+    let note = commit.and_then(|commit| commit.note.as_ref());
+    let commitment = note.map(|note| note.commitment());
+    Entry {
+        kind,
+        status: *commitment.and_then(|it| sent.get(&it)).unwrap_or(&status),
+        amount,
+        memo,
+        address,
+        key: Some(order.key.to_string()),
+        height: commit.map(|commit| commit.height),
+        time_ms: commit.map(|commit| commit.time_ms),
+        reclaim_height: note.and_then(|note| Some(note.reclaim?.height)),
+        transaction: commit.map(|commit| commit.transaction),
+        note: commitment,
+    }
+}

@@ -1,0 +1,52 @@
+//! What the rows of a wallet file hold.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tally_kernel::Note;
+use tally_protocol::{Receipt, TxId, encode};
+
+use crate::{Action, Error, Failure, Key};
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StoredOrder {
+    pub key: Key,
+    pub action: Action,
+    pub fate: Fate,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Fate {
+    Pending { give_up_ms: u64 },
+    Committed(Box<Commit>),
+    Failed(Failure),
+}
+
+/// Where an order committed. The wallet has checked and stored the receipt.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Commit {
+    pub transaction: TxId,
+    pub nonce: u64,
+    pub height: u64,
+    pub time_ms: u64,
+    /// What a payment made.
+    pub note: Option<Note>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct StoredTransaction {
+    pub statement: Vec<u8>,
+    pub receipt: Receipt,
+}
+
+/// SQLite keeps no checksums of its own.
+pub(super) fn pack(value: &impl BorshSerialize) -> Vec<u8> {
+    let mut body = encode(value);
+    body.extend(crc32fast::hash(&body).to_le_bytes());
+    body
+}
+
+pub(super) fn unpack<T: BorshDeserialize>(body: &[u8]) -> Result<T, Error> {
+    body.split_last_chunk()
+        .filter(|(bytes, sum)| crc32fast::hash(bytes).to_le_bytes() == **sum)
+        .and_then(|(bytes, _)| borsh::from_slice(bytes).ok())
+        .ok_or(Error::Damaged)
+}
