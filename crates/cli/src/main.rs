@@ -8,6 +8,7 @@ mod process;
 mod serve;
 mod status;
 mod up;
+mod wallet;
 
 use std::process::ExitCode;
 
@@ -34,6 +35,11 @@ enum Command {
     Init(init::Args),
     /// Run a replica, which orders, stores and serves the ledger.
     Replica(serve::Args),
+    /// Hold an account: pay, claim, restore and more.
+    Wallet(wallet::Args),
+    /// Check a payment's receipt.
+    #[command(subcommand)]
+    Receipt(wallet::receipt::Command),
     /// Run a gateway, the server that wallets speak to.
     Gateway(serve::Args),
     /// Run a dispatcher, which shares proving jobs among the provers.
@@ -76,6 +82,8 @@ async fn run(command: Command) -> Result<()> {
         Command::Up(args) => up::run(args).await,
         Command::Init(args) => init::run(args),
         Command::Replica(args) => serve::run(Role::Replica, args, tally_replica::run).await,
+        Command::Wallet(args) => wallet::run(args).await,
+        Command::Receipt(command) => wallet::receipt::run(command),
         Command::Gateway(args) => serve::run(Role::Gateway, args, tally_gateway::run).await,
         Command::Dispatcher(args) => serve::run(Role::Dispatcher, args, tally_dispatch::run).await,
         Command::Prover { node, prover } => {

@@ -57,7 +57,9 @@ impl FromStr for PaymentRequest {
                 "amount" => &mut amount,
                 "memo" => &mut memo,
                 "id" => &mut id,
-                _ if name.starts_with("req-") => return Err(RequestError::Unsupported(name.into())),
+                _ if name.starts_with("req-") => {
+                    return Err(RequestError::Unsupported(name.into()));
+                }
                 _ => continue,
             };
             if field.replace(value.into_owned()).is_some() {

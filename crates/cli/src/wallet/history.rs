@@ -22,7 +22,9 @@ pub async fn balance(wallet: &Wallet, offline: bool) -> Result<()> {
     let balance = if offline {
         Book::open(&wallet.path)?.balance()?
     } else {
-        wallet.with(async |purse: &Purse| Ok(purse.sync().await?)).await?
+        wallet
+            .with(async |purse: &Purse| Ok(purse.sync().await?))
+            .await?
     };
     print_balance(wallet, balance)
 }
@@ -41,7 +43,9 @@ pub fn print_balance(wallet: &Wallet, balance: Balance) -> Result<()> {
 
 pub async fn run(wallet: &Wallet, args: Args) -> Result<()> {
     if !args.offline {
-        wallet.with(async |purse: &Purse| Ok(purse.sync().await?)).await?;
+        wallet
+            .with(async |purse: &Purse| Ok(purse.sync().await?))
+            .await?;
     }
     let entries = Book::open(&wallet.path)?.history()?;
     match (wallet.json, args.csv) {
@@ -53,7 +57,8 @@ pub async fn run(wallet: &Wallet, args: Args) -> Result<()> {
 
 fn print_table(entries: &[Entry]) -> Result<()> {
     let mut out = BufWriter::new(io::stdout());
-    let header = "TIME                  KIND      STATUS           AMOUNT  ADDRESS           KEY, MEMO";
+    let header =
+        "TIME                  KIND      STATUS           AMOUNT  ADDRESS           KEY, MEMO";
     writeln!(out, "{header}")?;
     for entry in entries {
         let time = entry.time_ms.map(format_time).unwrap_or_default();
@@ -61,8 +66,15 @@ fn print_table(entries: &[Entry]) -> Result<()> {
         let address = entry.address.map(|it| it.to_string()).unwrap_or_default();
         // The start of every address on one network is the same.
         let tail = &address[address.len().saturating_sub(15)..];
-        let address = if tail.is_empty() { String::new() } else { format!("\u{2026}{tail}") };
-        write!(out, "{time:20}  {kind:8}  {status:9}  {amount:12}  {address:16} ")?;
+        let address = if tail.is_empty() {
+            String::new()
+        } else {
+            format!("\u{2026}{tail}")
+        };
+        write!(
+            out,
+            "{time:20}  {kind:8}  {status:9}  {amount:12}  {address:16} "
+        )?;
         // Quoted, so that a stranger's memo cannot drive the terminal.
         let memo = Some(&entry.memo).filter(|memo| !memo.is_empty());
         entry.key.iter().try_for_each(|key| write!(out, " {key}"))?;

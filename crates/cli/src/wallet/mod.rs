@@ -117,7 +117,10 @@ async fn execute(wallet: &Wallet, command: Command) -> Result<()> {
         Command::Restore(args) => setup::restore(wallet, args).await,
         Command::Address => {
             let address = Book::open(&wallet.path)?.address()?;
-            wallet.print(&json!({"address": address, "account": address.account}), address)
+            wallet.print(
+                &json!({"address": address, "account": address.account}),
+                address,
+            )
         }
         Command::Balance { offline } => history::balance(wallet, offline).await,
         Command::Pay(args) => pay::pay(wallet, args).await,

@@ -18,13 +18,25 @@ use zeroize::Zeroizing;
 #[command(next_help_heading = "Wallet options")]
 pub struct Wallet {
     /// The wallet's file.
-    #[arg(long = "wallet", short = 'w', global = true, env = "TALLY_WALLET", default_value = "tally.wallet", value_name = "FILE")]
+    #[arg(
+        long = "wallet",
+        short = 'w',
+        global = true,
+        env = "TALLY_WALLET",
+        default_value = "tally.wallet",
+        value_name = "FILE"
+    )]
     pub path: PathBuf,
     /// Print JSON.
     #[arg(long, global = true)]
     pub json: bool,
     /// A file that holds the passphrase. Without it, a terminal is asked.
-    #[arg(long, global = true, env = "TALLY_PASSPHRASE_FILE", value_name = "FILE")]
+    #[arg(
+        long,
+        global = true,
+        env = "TALLY_PASSPHRASE_FILE",
+        value_name = "FILE"
+    )]
     pub passphrase_file: Option<PathBuf>,
     /// A key from `tally credential`, which lets this device prove when the pool would be slower.
     #[arg(long, global = true, env = "TALLY_DEVICE_KEY", value_name = "FILE")]
@@ -42,7 +54,11 @@ pub struct Wallet {
 
 impl Wallet {
     pub fn print(&self, json: &impl Serialize, text: impl Display) -> Result<()> {
-        if self.json { super::print_json(json) } else { super::print(text) }
+        if self.json {
+            super::print_json(json)
+        } else {
+            super::print(text)
+        }
     }
 
     /// Opens the wallet for `work`, and leaves its file whole and free afterwards.
@@ -94,7 +110,9 @@ pub fn new_passphrase(file: Option<&Path>) -> Result<Zeroizing<String>> {
 
 pub fn ask(prompt: &str) -> Result<Zeroizing<String>> {
     let typed = rpassword::prompt_password(prompt);
-    Ok(Zeroizing::new(typed.context("cannot read from a terminal")?))
+    Ok(Zeroizing::new(
+        typed.context("cannot read from a terminal")?,
+    ))
 }
 
 fn read_passphrase(file: &Path) -> Result<Zeroizing<String>> {
@@ -109,7 +127,10 @@ async fn report_delays(mut events: Receiver<Event>) {
     loop {
         let message = match events.recv().await {
             Ok(Event::Waiting { expected }) if expected.as_secs() > 0 => {
-                format!("the proving pool is busy: about {} s to wait", expected.as_secs())
+                format!(
+                    "the proving pool is busy: about {} s to wait",
+                    expected.as_secs()
+                )
             }
             Ok(Event::Setback(refusal)) => {
                 format!("trying again: {}", refusal.message.escape_debug())

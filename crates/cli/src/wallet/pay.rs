@@ -36,7 +36,10 @@ pub async fn pay(wallet: &Wallet, args: PayArgs) -> Result<()> {
     let request = args.to;
     let amount = args.amount.or(request.amount).context("give an amount")?;
     let asked = request.amount.unwrap_or(amount);
-    ensure!(asked == amount, "the request asks for {asked}, not {amount}");
+    ensure!(
+        asked == amount,
+        "the request asks for {asked}, not {amount}"
+    );
     let key = args.key.or_else(|| request.key());
     let payment = Payment {
         to: request.to,
@@ -82,7 +85,10 @@ pub async fn claim(wallet: &Wallet, receipt: Option<PathBuf>) -> Result<()> {
 }
 
 pub async fn reclaim(wallet: &Wallet, key: Option<Key>) -> Result<()> {
-    consume(wallet, "Reclaimed", async |purse| Ok(purse.reclaim(key).await?)).await
+    consume(wallet, "Reclaimed", async |purse| {
+        Ok(purse.reclaim(key).await?)
+    })
+    .await
 }
 
 async fn consume(
@@ -96,9 +102,14 @@ async fn consume(
     let (notes, amount) = (consumed.len(), sum(&consumed));
     let mut text = format!("{verb} {amount} from {}\nBalance: {balance}", count(notes));
     if !lost.is_empty() {
-        text += &format!("\nThe other party took {} in {} first", sum(&lost), count(lost.len()));
+        text += &format!(
+            "\nThe other party took {} in {} first",
+            sum(&lost),
+            count(lost.len())
+        );
     }
-    let json = json!({"notes": notes, "amount": amount, "lost_notes": lost.len(), "balance": balance});
+    let json =
+        json!({"notes": notes, "amount": amount, "lost_notes": lost.len(), "balance": balance});
     wallet.print(&json, text)
 }
 

@@ -32,7 +32,8 @@ pub async fn run(wallet: &Wallet, args: Args) -> Result<()> {
     let network = Book::open(&wallet.path)?.network()?.genesis.network();
     let rows = read_sheet(&bytes, &args.encoding, &network);
     let rows = rows.with_context(|| format!("nothing was paid from {file}"))?;
-    let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} paid, {eta} left")?;
+    let style =
+        ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} paid, {eta} left")?;
     let pay = async |purse: &Purse| {
         let payout = Payout::check(purse, rows, args.key).await?;
         if args.check {

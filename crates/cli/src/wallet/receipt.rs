@@ -17,7 +17,12 @@ pub enum Command {
     Verify {
         file: PathBuf,
         /// The network's client.json, or its folder. Do not take it from the payer.
-        #[arg(long, visible_alias = "dir", env = "TALLY_NETWORK", value_name = "PATH")]
+        #[arg(
+            long,
+            visible_alias = "dir",
+            env = "TALLY_NETWORK",
+            value_name = "PATH"
+        )]
         network: PathBuf,
         /// Fail unless the payment is to this address.
         #[arg(long, value_name = "ADDRESS")]
@@ -32,10 +37,18 @@ pub fn read_proof(file: &Path) -> Result<PaymentProof> {
     Ok(PaymentProof::from_json(&files::read_text(file)?)?)
 }
 
-pub fn run(Command::Verify { file, network, to, json }: Command) -> Result<()> {
+pub fn run(
+    Command::Verify {
+        file,
+        network,
+        to,
+        json,
+    }: Command,
+) -> Result<()> {
     let headers = HeaderChecker::new(ClientFile::read(&network)?.genesis);
     let paid = read_proof(&file)?.verify(&headers)?;
-    to.map(|address| paid.check_recipient(&address)).transpose()?;
+    to.map(|address| paid.check_recipient(&address))
+        .transpose()?;
     let (note, time) = (&paid.note, format_time(paid.time_ms));
     let reclaim_height = note.reclaim.map(|reclaim| reclaim.height);
     if json {
@@ -53,7 +66,9 @@ pub fn run(Command::Verify { file, network, to, json }: Command) -> Result<()> {
     }
     let finality = match reclaim_height {
         None => "The payer cannot take it back.".to_owned(),
-        Some(height) => format!("If it is unclaimed, the payer can take it back from block {height}."),
+        Some(height) => {
+            format!("If it is unclaimed, the payer can take it back from block {height}.")
+        }
     };
     print(format_args!(
         "Valid: {} was paid in block {} at {time}\nFrom account: {}\nTo account: {}\nMemo: {:?}\n{finality}",

@@ -19,7 +19,12 @@ pub struct Args {
     #[arg(value_parser = parse_amount, allow_negative_numbers = true)]
     amount: Option<u64>,
     /// Comes back with the payment, so put an order's number here.
-    #[arg(long, default_value = "", hide_default_value = true, allow_hyphen_values = true)]
+    #[arg(
+        long,
+        default_value = "",
+        hide_default_value = true,
+        allow_hyphen_values = true
+    )]
     memo: String,
     /// One account pays a request with an id at most once. [default: random, if there is an amount]
     #[arg(long)]
@@ -38,7 +43,9 @@ pub fn run(wallet: &Wallet, args: Args) -> Result<()> {
         to: Book::open(&wallet.path)?.address()?,
         amount: args.amount,
         memo: args.memo,
-        id: args.id.or_else(|| single.then(|| Key::random().to_string())),
+        id: args
+            .id
+            .or_else(|| single.then(|| Key::random().to_string())),
     };
     let uri = request.to_string();
     uri.parse::<PaymentRequest>()?;
@@ -49,7 +56,9 @@ pub fn run(wallet: &Wallet, args: Args) -> Result<()> {
     } else {
         // Most terminals draw light on dark.
         let mut drawing = code.render::<Dense1x2>();
-        let drawing = drawing.dark_color(Dense1x2::Light).light_color(Dense1x2::Dark);
+        let drawing = drawing
+            .dark_color(Dense1x2::Light)
+            .light_color(Dense1x2::Dark);
         format!("{}\n{uri}", drawing.build())
     };
     wallet.print(&json!({"uri": uri}), text)

@@ -19,7 +19,12 @@ use super::{
 #[derive(clap::Args)]
 pub struct NewArgs {
     /// The network's client.json, or the folder that holds it.
-    #[arg(long, visible_alias = "dir", env = "TALLY_NETWORK", value_name = "PATH")]
+    #[arg(
+        long,
+        visible_alias = "dir",
+        env = "TALLY_NETWORK",
+        value_name = "PATH"
+    )]
     network: PathBuf,
     /// Ask for a passphrase to protect the keys. --passphrase-file does so without asking.
     #[arg(long)]
@@ -50,7 +55,9 @@ pub struct PassphraseArgs {
 impl NewArgs {
     fn passphrase(&self, wallet: &Wallet) -> Result<Option<Zeroizing<String>>> {
         let file = wallet.passphrase_file.as_deref();
-        (self.protect || file.is_some()).then(|| new_passphrase(file)).transpose()
+        (self.protect || file.is_some())
+            .then(|| new_passphrase(file))
+            .transpose()
     }
 }
 
@@ -116,7 +123,11 @@ pub fn passphrase(wallet: &Wallet, args: PassphraseArgs) -> Result<()> {
     let mut store = Store::open(&wallet.path, as_str(&wallet.passphrase()?))?;
     let new = (!args.remove).then(|| new_passphrase(args.new_passphrase_file.as_deref()));
     store.set_passphrase(as_str(&new.transpose()?))?;
-    let text = if args.remove { "The passphrase is removed." } else { "The passphrase is set." };
+    let text = if args.remove {
+        "The passphrase is removed."
+    } else {
+        "The passphrase is set."
+    };
     wallet.print(&json!({"protected": !args.remove}), text)
 }
 

@@ -38,12 +38,17 @@ pub async fn run(wallet: &Wallet, Args { mut cursor, once }: Args) -> Result<()>
     }
     let (shutdown, options) = (shutdown_token()?, wallet.options(wallet.passphrase()?)?);
     while !shutdown.is_cancelled() {
-        let purse = match shutdown.run_until_cancelled(wallet.open(options.clone())).await {
+        let purse = match shutdown
+            .run_until_cancelled(wallet.open(options.clone()))
+            .await
+        {
             None => break,
             Some(Err(error)) if matches!(error.downcast_ref(), Some(Error::InUse(_))) => continue,
             Some(purse) => purse?,
         };
-        let turn = shutdown.run_until_cancelled(take_turn(&purse, &mut cursor)).await;
+        let turn = shutdown
+            .run_until_cancelled(take_turn(&purse, &mut cursor))
+            .await;
         purse.close().await;
         turn.transpose()?;
     }
@@ -57,7 +62,8 @@ async fn take_turn(purse: &Purse, cursor: &mut u64) -> Result<()> {
     purse.set_watching(true).await?;
     while started.elapsed() < SHORTEST_TURN || !purse.is_wanted().await? {
         print_new(purse, cursor).await?;
-        let settled = async { while !matches!(events.recv().await, Ok(Event::Settled(_)) | Err(_)) {} };
+        let settled =
+            async { while !matches!(events.recv().await, Ok(Event::Settled(_)) | Err(_)) {} };
         tokio::select! {
             _ = settled => {}
             _ = ticks.tick() => {}

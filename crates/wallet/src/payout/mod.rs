@@ -27,7 +27,9 @@ pub enum PayoutError {
     Changed(Problems),
     #[error("nothing was paid: the rows come to {needed}, and the wallet has {available}")]
     Overdraft { needed: u128, available: u64 },
-    #[error("stopped at row {row}, which is not paid yet: {why}. Run the same payout again to finish it")]
+    #[error(
+        "stopped at row {row}, which is not paid yet: {why}. Run the same payout again to finish it"
+    )]
     Stopped { row: usize, why: String },
     #[error(transparent)]
     Wallet(#[from] Error),
@@ -64,7 +66,9 @@ impl<'a> Payout<'a> {
         };
         let key = |(row, index): (Row, usize)| Ok((Key::new(&format!("{name}:{index}"))?, row));
         let rows = rows.into_iter().zip(1..).map(key);
-        let rows: Arc<[_]> = rows.collect::<Result<_, OrderError>>().map_err(Error::from)?;
+        let rows: Arc<[_]> = rows
+            .collect::<Result<_, OrderError>>()
+            .map_err(Error::from)?;
 
         // What an earlier run left in the wallet must end before the rest can be counted.
         let pending = |fate: Option<&Fate>| matches!(fate, Some(Fate::Pending { .. }));
@@ -79,7 +83,10 @@ impl<'a> Payout<'a> {
         let funds = purse.sync().await?;
         let unpaid = |fate: Option<&Fate>| !matches!(fate, Some(Fate::Committed(_)));
         let unpaid = select(purse, rows.clone(), unpaid).await?;
-        let (needed, available) = (total(&unpaid), funds.balance.saturating_add(funds.unclaimed));
+        let (needed, available) = (
+            total(&unpaid),
+            funds.balance.saturating_add(funds.unclaimed),
+        );
         if needed > available.into() {
             return Err(PayoutError::Overdraft { needed, available });
         }
@@ -90,16 +97,28 @@ impl<'a> Payout<'a> {
             paid_before: rows.len() - unpaid.len(),
             paid_now: 0,
         };
-        Ok(Self { purse, unpaid, summary })
+        Ok(Self {
+            purse,
+            unpaid,
+            summary,
+        })
     }
 
     /// `progress` is called with the number of payments that have a receipt.
     pub async fn pay(self, mut progress: impl FnMut(usize)) -> Result<Summary, PayoutError> {
-        let Self { purse, unpaid, mut summary } = self;
-        if unpaid.is_empty() && purse.read(|it| it.unfinished_payout()).await? != Some(summary.name.clone()) {
+        let Self {
+            purse,
+            unpaid,
+            mut summary,
+        } = self;
+        if unpaid.is_empty()
+            && purse.read(|it| it.unfinished_payout()).await? != Some(summary.name.clone())
+        {
             return Ok(summary);
         }
-        purse.set_unfinished_payout(Some(summary.name.clone())).await?;
+        purse
+            .set_unfinished_payout(Some(summary.name.clone()))
+            .await?;
         let (mut batches, mut placed) = (unpaid.chunks(MAX_NOTES), VecDeque::<Placed>::new());
         for (_, row) in &unpaid {
             while placed.len() + MAX_NOTES <= WINDOW
@@ -143,8 +162,13 @@ async fn select(
     let read = purse.read(move |book| {
         let (mut selected, mut changed) = (Vec::new(), Problems::default());
         for (key, row) in rows.iter() {
-            let stored = book.order(key)?.filter(|it| !matches!(it.fate, Fate::Failed(_)));
-            if stored.as_ref().is_some_and(|it| it.action != Action::Pay(row.payment.clone())) {
+            let stored = book
+                .order(key)?
+                .filter(|it| !matches!(it.fate, Fate::Failed(_)));
+            if stored
+                .as_ref()
+                .is_some_and(|it| it.action != Action::Pay(row.payment.clone()))
+            {
                 let why = OrderError::KeyReused(key.clone());
                 changed.0.push((row.number, why.to_string()));
             } else if wanted(stored.as_ref().map(|it| &it.fate)) {
@@ -165,5 +189,7 @@ fn orders(rows: &[(Key, Row)]) -> Vec<(Key, Action)> {
 }
 
 fn total(rows: &[(Key, Row)]) -> u128 {
-    rows.iter().map(|(_, row)| u128::from(row.payment.amount)).sum()
+    rows.iter()
+        .map(|(_, row)| u128::from(row.payment.amount))
+        .sum()
 }

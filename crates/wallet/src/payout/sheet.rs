@@ -44,7 +44,9 @@ pub struct Problems(pub Vec<(usize, String)>);
 impl fmt::Display for Problems {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let shown = self.0.iter().take(PROBLEMS_SHOWN);
-        let lines: Vec<_> = shown.map(|(row, why)| format!("row {row}: {why}")).collect();
+        let lines: Vec<_> = shown
+            .map(|(row, why)| format!("row {row}: {why}"))
+            .collect();
         f.write_str(&lines.join("\n"))?;
         match self.0.len() - lines.len() {
             0 => Ok(()),
@@ -61,7 +63,11 @@ struct Columns {
 }
 
 /// Checks every row. `encoding` is a label such as `utf-8`, and a byte-order mark overrides it.
-pub fn read_sheet(bytes: &[u8], encoding: &str, network: &NetworkId) -> Result<Vec<Row>, SheetError> {
+pub fn read_sheet(
+    bytes: &[u8],
+    encoding: &str,
+    network: &NetworkId,
+) -> Result<Vec<Row>, SheetError> {
     let known = Encoding::for_label(encoding.as_bytes());
     let known = known.ok_or_else(|| SheetError::UnknownEncoding(encoding.to_owned()))?;
     let (text, _, garbled) = known.decode(bytes);
@@ -80,12 +86,17 @@ pub fn read_sheet(bytes: &[u8], encoding: &str, network: &NetworkId) -> Result<V
     let read = |(number, cells): (usize, StringRecord)| {
         let payment = if number < header_row && cells.iter().any(has_address) {
             Err("an address stands above the header row".to_owned())
-        } else if number < header_row || cells == columns.header || cells.iter().all(str::is_empty) {
+        } else if number < header_row || cells == columns.header || cells.iter().all(str::is_empty)
+        {
             return None;
         } else {
             columns.payment(&cells, garbled, network)
         };
-        Some(payment.map(|payment| Row { number, payment }).map_err(|why| (number, why)))
+        Some(
+            payment
+                .map(|payment| Row { number, payment })
+                .map_err(|why| (number, why)),
+        )
     };
     let results: Vec<_> = records.into_par_iter().filter_map(read).collect();
     let (mut rows, mut problems) = (Vec::new(), Problems::default());
@@ -106,7 +117,11 @@ pub fn read_sheet(bytes: &[u8], encoding: &str, network: &NetworkId) -> Result<V
 /// With their row numbers, which count the empty lines that the CSV reader passes over.
 fn records(text: &str, delimiter: u8) -> impl Iterator<Item = (usize, StringRecord)> {
     let mut reader = ReaderBuilder::new();
-    reader.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
+    reader
+        .delimiter(delimiter)
+        .has_headers(false)
+        .flexible(true)
+        .trim(Trim::All);
     let records = reader.from_reader(text.as_bytes()).into_records();
     let records = records.map(|it| it.expect("text in memory has no I/O or UTF-8 error"));
     records.scan(0, |row, cells| {
@@ -139,8 +154,15 @@ impl Columns {
     }
 
     fn repeated(&self) -> Option<&'static str> {
-        let count = |name| self.header.iter().filter(|it| it.eq_ignore_ascii_case(name)).count();
-        ["address", "amount", "memo"].into_iter().find(|name| count(*name) > 1)
+        let count = |name| {
+            self.header
+                .iter()
+                .filter(|it| it.eq_ignore_ascii_case(name))
+                .count()
+        };
+        ["address", "amount", "memo"]
+            .into_iter()
+            .find(|name| count(*name) > 1)
     }
 
     fn payment(
@@ -155,10 +177,18 @@ impl Columns {
         if (self.amount..cells.len()).any(|index| unnamed(index) && !cell(index).is_empty())
             || (cells.len() > self.header.len() && splits_a_number(cell(self.amount + 1)))
         {
-            return Err("it has more cells than the header names: quote a value that holds the separator".into());
+            return Err(
+                "it has more cells than the header names: quote a value that holds the separator"
+                    .into(),
+            );
         }
-        if cells.iter().any(|it| it.contains(['\n', '\r']) && has_address(it)) {
-            return Err("a quotation mark is not closed, and has swallowed the rows after it".into());
+        if cells
+            .iter()
+            .any(|it| it.contains(['\n', '\r']) && has_address(it))
+        {
+            return Err(
+                "a quotation mark is not closed, and has swallowed the rows after it".into(),
+            );
         }
         if cell(self.address).is_empty() {
             return Err("the address is missing (if this is a total, remove the row)".into());
@@ -172,7 +202,10 @@ impl Columns {
         if memo.len() > MAX_MEMO_BYTES {
             return Err(OrderError::MemoTooLong(memo.len()).to_string());
         }
-        let payment = Payment { memo, ..Payment::new(to, amount) };
+        let payment = Payment {
+            memo,
+            ..Payment::new(to, amount)
+        };
         payment.check_sealable().map_err(|why| why.to_string())?;
         Ok(payment)
     }

@@ -82,10 +82,20 @@ pub struct Balance {
 impl Book {
     pub fn balance(&self) -> Result<Balance, Error> {
         let _snapshot = self.connection.unchecked_transaction()?;
-        let (account, progress) = (self.address()?.account, self.setting::<Progress>("progress")?);
-        let (incoming, sent): (Vec<_>, Vec<_>) =
-            self.open_notes()?.into_iter().partition(|held| held.note.recipient == account);
-        let sum = |notes: &[Arc<HeldNote>]| notes.iter().map(|it| it.note.amount).fold(0, u64::saturating_add);
+        let (account, progress) = (
+            self.address()?.account,
+            self.setting::<Progress>("progress")?,
+        );
+        let (incoming, sent): (Vec<_>, Vec<_>) = self
+            .open_notes()?
+            .into_iter()
+            .partition(|held| held.note.recipient == account);
+        let sum = |notes: &[Arc<HeldNote>]| {
+            notes
+                .iter()
+                .map(|it| it.note.amount)
+                .fold(0, u64::saturating_add)
+        };
         Ok(Balance {
             balance: progress.state.map_or(0, |state| state.balance),
             unclaimed: sum(&incoming),
@@ -96,7 +106,10 @@ impl Book {
     }
 
     pub(super) fn open_notes(&self) -> Result<Vec<Arc<HeldNote>>, Error> {
-        self.bodies("SELECT body FROM open_notes CROSS JOIN notes USING (position)", [])
+        self.bodies(
+            "SELECT body FROM open_notes CROSS JOIN notes USING (position)",
+            [],
+        )
     }
 
     /// Oldest first, and then the orders that are in no block.
