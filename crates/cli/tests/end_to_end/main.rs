@@ -10,3 +10,4 @@ mod operations;
 mod payments;
 mod pool;
 mod ports;
+mod scaling;
