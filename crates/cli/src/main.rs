@@ -1,6 +1,7 @@
 //! The `tally` program: one subcommand for each role and tool.
 
 mod credential;
+mod demo;
 mod init;
 mod look_up;
 mod page;
@@ -29,6 +30,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a network in a scratch folder, pay, cheat, kill the leader, audit and clean up.
+    Demo,
     /// Run a whole network on this machine until Ctrl-C, keeping its data.
     Up(up::Args),
     /// Make a network: genesis, keys and a folder for each node.
@@ -79,6 +82,7 @@ enum Command {
 
 async fn run(command: Command) -> Result<()> {
     match command {
+        Command::Demo => demo::run().await,
         Command::Up(args) => up::run(args).await,
         Command::Init(args) => init::run(args),
         Command::Replica(args) => serve::run(Role::Replica, args, tally_replica::run).await,

@@ -1,6 +1,10 @@
 //! Issuing and revoking on a running network.
 
-use tally_api::Cause;
+use futures::future::join_all;
+use tally_api::{
+    Cause,
+    pb::{FollowRequest, replica_client::ReplicaClient},
+};
 use tally_cluster::Operator;
 use tally_node::{CertifiedKey, ClientFile, NodeFolder, Peer, Role};
 use tally_protocol::{Entry, PublicKey};
@@ -120,7 +124,20 @@ async fn a_revoked_gateway_commits_nothing_and_a_new_one_takes_over() {
         .call(network.submit(&statement).at_least(0))
         .await
         .unwrap_err();
-    assert!(refusal.message.contains("revoked"), "{refusal}");
+    assert_eq!(refusal.cause(), Cause::Unavailable, "{refusal}");
+    // Its thief would not run our gateway, which gives up by itself.
+    let stolen = network.folder(old).unwrap();
+    eventually("every replica refuses its certificate", async || {
+        let follow = async |channel| {
+            ReplicaClient::new(channel)
+                .follow(FollowRequest {})
+                .await
+                .is_ok()
+        };
+        let admitted = join_all(stolen.replica_channels().unwrap().into_iter().map(follow)).await;
+        (!admitted.contains(&true)).then_some(())
+    })
+    .await;
     assert_eq!(
         network
             .reader

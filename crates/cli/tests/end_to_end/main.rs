@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod credentials;
+mod getting_started;
 mod harness;
 mod layering;
 mod live_page;

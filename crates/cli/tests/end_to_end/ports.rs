@@ -1,5 +1,6 @@
 //! Who may call what on the ports between servers.
 
+use tally_api::pb::{OrderRequest, replica_client::ReplicaClient};
 use tally_node::{Peer, Role};
 use tonic::{
     Code, Request,
@@ -10,7 +11,7 @@ use tonic_prost::ProstCodec;
 
 use crate::harness::{Network, eventually};
 
-const SERVICES: [(Role, &str, &[Role]); 6] = [
+const SERVICES: [(Role, &str, &[Role]); 7] = [
     (
         Role::Replica,
         "tally.replication.v1.Replication",
@@ -19,8 +20,9 @@ const SERVICES: [(Role, &str, &[Role]); 6] = [
     (
         Role::Replica,
         "tally.v1.Replica",
-        &[Role::Gateway, Role::Operator],
+        &[Role::Gateway, Role::Dispatcher, Role::Operator],
     ),
+    (Role::Replica, "tally.peer.v1.Blocks", &[Role::Replica]),
     (
         Role::Replica,
         "tally.v1.Tally",
@@ -84,6 +86,15 @@ async fn every_internal_port_refuses_wrong_roles_and_callers_without_a_certifica
                 );
             }
         }
+    }
+    // A dispatcher may follow the chain, but not add to it.
+    let dispatcher = network.folder(Peer::dispatcher(0)).unwrap();
+    for channel in dispatcher.replica_channels().unwrap() {
+        let status = ReplicaClient::new(channel)
+            .order(OrderRequest::default())
+            .await
+            .unwrap_err();
+        assert_eq!(status.code(), Code::PermissionDenied, "{status}");
     }
     network
         .pay(&mut network.account(), &network.account(), 1)

@@ -1,0 +1,199 @@
+//! The first commands that a reader types.
+
+use std::{fs, path::Path, process::Stdio};
+
+use rustix::process::{Pid, Signal, kill_process_group};
+use tally_cluster::Operator;
+use tally_node::ClientFile;
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    net::TcpStream,
+    process::{Child, Command},
+};
+
+use crate::harness::{Ran, TALLY, eventually, run, text, turn};
+
+/// How many processes name `dir` on their command line.
+fn processes_in(dir: &Path) -> usize {
+    let list = std::process::Command::new("ps")
+        .args(["-A", "-ww", "-o", "args="])
+        .output()
+        .unwrap();
+    String::from_utf8_lossy(&list.stdout)
+        .lines()
+        .filter(|line| line.contains(text(dir)))
+        .count()
+}
+
+#[tokio::test]
+async fn the_demo_runs_and_leaves_nothing_behind() {
+    let (_turn, scratch) = (turn().await, tempfile::tempdir().unwrap());
+    let demo = Command::new(TALLY)
+        .arg("demo")
+        .env("TMPDIR", scratch.path())
+        .output()
+        .await;
+    let output = Ran(demo.unwrap()).success();
+    for expected in [
+        "spent its note",
+        "proof does not hold",
+        "leads now",
+        "violations    0",
+    ] {
+        assert!(output.contains(expected), "no {expected:?} in:\n{output}");
+    }
+    assert_eq!(fs::read_dir(scratch.path()).unwrap().count(), 0);
+    assert_eq!(processes_in(scratch.path()), 0);
+}
+
+struct Up {
+    child: Child,
+    page: String,
+    /// The commands for a first payment, as it printed them.
+    commands: Vec<String>,
+}
+
+impl Up {
+    async fn start(dir: &Path) -> Self {
+        let mut command = Command::new(TALLY);
+        command
+            .args(["up", "--work-rounds", "1000", "--dir"])
+            .arg(dir);
+        let mut child = command
+            .stdout(Stdio::piped())
+            .process_group(0)
+            .kill_on_drop(true)
+            .spawn()
+            .unwrap();
+        let mut lines = BufReader::new(child.stdout.as_mut().unwrap()).lines();
+        let (mut page, mut commands) = (String::new(), Vec::<String>::new());
+        while !commands
+            .last()
+            .is_some_and(|command| command.contains(" balance"))
+        {
+            let line = lines
+                .next_line()
+                .await
+                .unwrap()
+                .expect("`tally up` ended early");
+            if let Some((_, address)) = line.split_once("http://") {
+                page = address.trim_end_matches('/').to_owned();
+            } else if line.starts_with("  ") {
+                commands.push(line);
+            }
+        }
+        Self {
+            child,
+            page,
+            commands,
+        }
+    }
+
+    /// As a terminal sends it: to the whole foreground group.
+    async fn ctrl_c(mut self) {
+        let group = Pid::from_raw(self.child.id().unwrap() as i32).unwrap();
+        kill_process_group(group, Signal::INT).unwrap();
+        assert!(self.child.wait().await.unwrap().success());
+    }
+}
+
+async fn shell(command: &str) -> String {
+    Ran(Command::new("sh")
+        .args(["-c", command])
+        .output()
+        .await
+        .unwrap())
+    .success()
+}
+
+#[tokio::test]
+async fn up_prints_commands_that_work_and_keeps_its_data_across_a_restart() {
+    let (_turn, scratch) = (turn().await, tempfile::tempdir().unwrap());
+    let dir = scratch.path().join("it's my net");
+    let up = Up::start(&dir).await;
+    TcpStream::connect(&up.page).await.unwrap();
+    for command in &up.commands {
+        shell(command).await;
+    }
+    run(["up", "--dir", text(&dir)])
+        .await
+        .fails_with("already running");
+    let network = ClientFile::read(&dir).unwrap();
+    up.ctrl_c().await;
+    assert_eq!(processes_in(&dir), 0);
+
+    let up = Up::start(&dir).await;
+    assert_eq!(ClientFile::read(&dir).unwrap(), network);
+    assert!(shell(up.commands.last().unwrap()).await.contains("250"));
+    assert_eq!(
+        run(["audit", "--json", "--dir", text(&dir)]).await.json()["transactions"],
+        3
+    );
+    up.ctrl_c().await;
+}
+
+#[tokio::test]
+async fn two_networks_share_a_machine_and_die_with_their_supervisors() {
+    let (_turn, scratch) = (turn().await, tempfile::tempdir().unwrap());
+    let dirs = ["a", "b"].map(|name| scratch.path().join(name));
+    let (a, b) = tokio::join!(Up::start(&dirs[0]), Up::start(&dirs[1]));
+    for dir in &dirs {
+        run(["status", "--wait", "60", "--dir", text(dir)])
+            .await
+            .success();
+        assert!(
+            Operator::open(dir)
+                .unwrap()
+                .layout()
+                .0
+                .iter()
+                .all(|place| place.is_loopback())
+        );
+    }
+    for mut up in [a, b] {
+        up.child.kill().await.unwrap();
+    }
+    eventually("every node is gone", async || {
+        (processes_in(scratch.path()) == 0).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn init_and_the_roles_name_what_is_wrong() {
+    let scratch = tempfile::tempdir().unwrap();
+    let dir = scratch.path().join("net");
+    let init = async |replicas| {
+        let rest = [
+            "--gateways",
+            "g0",
+            "--dispatchers",
+            "d0",
+            "--provers",
+            "p0,p1",
+        ];
+        run([
+            &["init", "--dir", text(&dir), "--replicas", replicas],
+            &rest[..],
+        ]
+        .concat())
+        .await
+    };
+    init("a,b").await.fails_with("3 or 5 replicas");
+    init("a,b,c:7000").await.fails_with("not a host name");
+    init("a,b,localhost").await.fails_with("loopback");
+    assert!(
+        init("a,b,c")
+            .await
+            .success()
+            .contains("tally replica --dir replica-2")
+    );
+    init("a,b,c").await.fails_with("already holds a network");
+
+    run(["gateway", "--dir", text(&dir.join("prover-0"))])
+        .await
+        .fails_with("not of a gateway");
+    run(["replica", "--dir", text(&dir)])
+        .await
+        .fails_with("not a node folder");
+}
