@@ -2,8 +2,11 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-/// Room for one block filling while another is applied, at 500,000 transactions a second.
-const MAX_UNATTESTED_BYTES: usize = 128 << 20;
+/// A block is full once it holds this much for each second of its interval: 700,000 transactions.
+const MAX_BYTES_PER_SECOND: f64 = 320e6;
+/// The bytes of this many full blocks may await a proof: one filling while another is applied. If
+/// one block could take them all, the next would be empty, and the ledger would idle through it.
+const MAX_UNATTESTED_BLOCKS: usize = 2;
 /// On slow machines that many bytes would outlive their transactions, so age is limited too.
 const MAX_UNATTESTED_AGE: Duration = Duration::from_secs(2);
 
@@ -38,12 +41,18 @@ impl Admission {
 
     pub fn admit(&mut self, now: Duration, bytes: usize) -> Result<(), Overload> {
         let unattested: usize = self.blocks.iter().map(|load| load.bytes).sum();
+        let full_block = (MAX_BYTES_PER_SECOND * self.block_interval.as_secs_f64()) as usize;
         let patience = self.block_interval + MAX_UNATTESTED_AGE;
         let is_overdue = |oldest: &Load| now > oldest.since + patience;
-        if unattested >= MAX_UNATTESTED_BYTES || self.blocks.front().is_some_and(is_overdue) {
+        if unattested >= MAX_UNATTESTED_BLOCKS * full_block
+            || self.blocks.front().is_some_and(is_overdue)
+        {
             return Err(Overload);
         }
         match self.blocks.back_mut() {
+            Some(open) if open.height == self.open_height && open.bytes >= full_block => {
+                return Err(Overload);
+            }
             Some(open) if open.height == self.open_height => open.bytes += bytes,
             _ => self.blocks.push_back(Load {
                 height: self.open_height,

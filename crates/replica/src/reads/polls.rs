@@ -94,3 +94,34 @@ impl<T> Polls<T> {
         all.into_values().map(|(_, poll)| poll).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    const MINE: Tag = Tag([1; 8]);
+    const OTHER: Tag = Tag([2; 8]);
+
+    #[test]
+    fn a_poll_ends_once_at_its_note_or_its_deadline_and_leaves_nothing_behind() {
+        let (mut polls, now) = (Polls::new(), Instant::now());
+        let later = now + Duration::from_secs(1);
+        for (tag, deadline, name) in [(MINE, now, "a"), (MINE, later, "b"), (OTHER, later, "c")] {
+            assert!(polls.park(tag, 0, deadline, name).is_ok());
+        }
+        assert_eq!(polls.take_due(now), ["a"]);
+        assert_eq!(polls.take_tagged(1, [MINE, MINE].into_iter()), ["b"]);
+        assert_eq!(polls.take_due(later), ["c"]);
+        assert!(polls.by_tag.is_empty() && polls.by_deadline.is_empty());
+    }
+
+    #[test]
+    fn a_note_that_comes_between_the_read_and_the_parking_is_not_missed() {
+        let mut polls = Polls::new();
+        polls.take_tagged(5, [MINE].into_iter());
+        let parked = polls.park(MINE, 4, Instant::now(), ());
+        assert!(matches!(parked, Err(NotParked::Stale(()))));
+    }
+}

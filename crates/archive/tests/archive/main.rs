@@ -1,0 +1,5 @@
+//! The archive against a model that keeps every block whole, in memory.
+
+mod answers;
+mod faults;
+mod model;
