@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, path::PathBuf};
 
 use anyhow::{Result, ensure};
-use tally_node::{NodeFolder, Role, logs, monitor};
+use tally_node::{NodeFolder, Role, logs, monitor, status};
 use tokio_util::sync::CancellationToken;
 
 use crate::process;
@@ -58,6 +58,7 @@ pub async fn run(
         tokio::spawn(monitor::watch_disk(folder.data_dir()));
     }
     tracing::info!(node = %peer, version = env!("CARGO_PKG_VERSION"), "starting");
+    tokio::spawn(status::log_changes());
     node(folder, shutdown).await?;
     tracing::info!(node = %peer, "stopped");
     Ok(())

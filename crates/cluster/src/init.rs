@@ -150,10 +150,5 @@ fn check(dir: &Path, layout: &Layout, spec: &NetworkSpec) -> Result<()> {
         spec.prover.mode == ProveMode::Burn || spec.allow_timer_proofs,
         "provers may hold their slots on a timer only if genesis allows timer proofs"
     );
-    let local = layout.0.iter().filter(|place| place.is_loopback()).count();
-    ensure!(
-        local == 0 || local == layout.0.len(),
-        "some hosts are loopback addresses, which the other hosts could not reach"
-    );
     Ok(())
 }

@@ -154,6 +154,12 @@ impl Layout {
         let place = Place::new(node, host, || {
             free.next().context("the ports run past 65535")
         })?;
+        ensure!(
+            self.0
+                .iter()
+                .all(|other| other.is_loopback() == place.is_loopback()),
+            "{node} on {host} could not reach the other nodes: all hosts must be loopback, or none"
+        );
         self.0.push(place);
         Ok(())
     }

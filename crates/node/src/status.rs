@@ -1,6 +1,6 @@
 //! What the process says about itself at `/status`.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,8 @@ pub struct NodeStatus {
     pub details: serde_json::Value,
 }
 
+const WATCH_PERIOD: Duration = Duration::from_millis(250);
+
 type Source = Arc<dyn Fn() -> NodeStatus + Send + Sync>;
 
 static SOURCE: Mutex<Option<Source>> = Mutex::new(None);
@@ -41,5 +43,27 @@ pub fn current() -> NodeStatus {
             state: "starting".to_owned(),
             ..NodeStatus::default()
         },
+    }
+}
+
+/// Logs each change of state, for ever, so that a node's log tells what `tally status` would have.
+pub async fn log_changes() {
+    let mut last = None;
+    loop {
+        let NodeStatus {
+            ready,
+            state,
+            waiting_for,
+            alarm,
+            height,
+            ..
+        } = current();
+        let now = (ready, state, waiting_for, alarm);
+        if last.as_ref() != Some(&now) {
+            let (ready, state, waiting_for, alarm) = &now;
+            tracing::info!(ready, state, height, ?waiting_for, alarm, "status changed");
+            last = Some(now);
+        }
+        tokio::time::sleep(WATCH_PERIOD).await;
     }
 }
