@@ -1,0 +1,86 @@
+//! What stays fixed through one run.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::prelude::*;
+use tally_kernel::{AccountState, SealingSecret};
+use tally_proof::{Prover, Verifier};
+use tally_protocol::testing::TestNetwork;
+use tally_protocol::{FundedAccount, Genesis, Grant, HeaderChecker, Parameters, SigningKey};
+use tally_wallet::{Keys, Seed};
+
+/// Time since the run began.
+pub type Time = Duration;
+
+pub const GATEWAYS: usize = 2;
+pub const DISPATCHERS: usize = 2;
+/// Account 0 is the issuer, the next ones are funded, and the rest must be paid to open.
+pub const ACCOUNTS: usize = 6;
+pub const ISSUER: usize = 0;
+pub const FUNDED: std::ops::Range<usize> = 1..4;
+pub const OPENING_BALANCE: u64 = 1_000_000;
+
+pub struct Setting {
+    pub network: TestNetwork,
+    pub funded: Vec<FundedAccount>,
+    pub keys: Vec<Keys>,
+    pub headers: HeaderChecker,
+    pub verifier: Verifier,
+    pub pool_secret: SealingSecret,
+    pub provers: usize,
+    pub resident_eras: usize,
+    /// The most notes in a page of a mailbox.
+    pub page_size: u32,
+}
+
+impl Setting {
+    pub fn draw(rng: &mut impl Rng) -> Result<Self> {
+        let seeds: Vec<_> = (0..ACCOUNTS)
+            .map(|_| Seed::from_bytes(rng.random()))
+            .collect();
+        let (replicas, era_size) = (pick(rng, &[3, 3, 5]), pick(rng, &[5, 30, 1 << 24]));
+        let adjust = |parameters: &mut Parameters| {
+            (parameters.issuer, parameters.era_size) = (seeds[ISSUER].first_owner(), era_size);
+        };
+        let id = TestNetwork::new(replicas, adjust, |_| tally_protocol::Funding::NONE)
+            .genesis
+            .network();
+        let row = |seed: &Seed| AccountState::genesis_row(&id, seed.first_owner(), OPENING_BALANCE);
+        let funded: Vec<_> = seeds[FUNDED].iter().map(row).collect();
+        let funding = tally_ledger::funding(funded.clone(), OPENING_BALANCE)?;
+        let network = TestNetwork::new(replicas, adjust, |_| funding);
+        Ok(Self {
+            funded,
+            keys: seeds.iter().map(|seed| Keys::new(seed, &id)).collect(),
+            headers: HeaderChecker::new(network.genesis.clone()),
+            verifier: Verifier::new(network.genesis.clone()),
+            pool_secret: SealingSecret::new(&TestNetwork::POOL_SECRET),
+            network,
+            provers: pick(rng, &[1, 2, 4]),
+            resident_eras: pick(rng, &[0, 1, 2]),
+            page_size: pick(rng, &[1, 3, 1024]),
+        })
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        &self.network.genesis
+    }
+
+    pub fn replicas(&self) -> usize {
+        self.genesis().replica_count()
+    }
+
+    pub fn prover(&self, grant: Grant, key: SigningKey) -> Prover {
+        let credential = self.network.certify(grant, &key);
+        Prover::new(self.genesis(), key, credential)
+    }
+}
+
+pub fn pick<T: Copy>(rng: &mut impl Rng, choices: &[T]) -> T {
+    choices[rng.random_range(0..choices.len())]
+}
+
+pub fn millis(rng: &mut impl Rng, range: std::ops::Range<u64>) -> Duration {
+    Duration::from_millis(rng.random_range(range))
+}

@@ -1,0 +1,38 @@
+//! The quick set. `cargo run --release -p tally-sim -- --count 5000` runs more, and
+//! `-- --seed N --trace` shows one seed's every event.
+
+use std::ops::Range;
+
+use tally_sim::Summary;
+
+fn run(seeds: Range<u64>) -> Vec<Summary> {
+    let run =
+        |seed| tally_sim::run(seed, false).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    seeds.map(run).collect()
+}
+
+#[test]
+fn the_promises_hold_through_a_storm_and_everything_settles_after_it() {
+    let totals = Summary::total_counts(&run(0..12));
+    for reached in [
+        "orders committed",
+        "orders failed",
+        "rejections: expired",
+        "rejections: stale account",
+        "rejections: note spent",
+        "leaders deposed",
+        "replicas rolled back",
+        "checkpoints taken from a peer",
+        "wallets rolled back",
+        "jobs refused",
+    ] {
+        assert!(totals.contains_key(reached), "no seed reached: {reached}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let (first, second) = (run(12..15), run(12..15));
+    assert_eq!(first, second);
+    assert_ne!(first[0].fingerprint, first[1].fingerprint);
+}
