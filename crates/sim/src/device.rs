@@ -7,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 use rand::prelude::*;
 use tally_kernel::execute;
 use tally_proof::{Effort, Prover};
-use tally_protocol::{Grant, Hash, SigningKey};
+use tally_protocol::{Grant, Hash, SigningKey, TxId};
 use tally_wallet::{Event, Key, Order, Output, Proving, Saved, Wallet};
 
 use crate::message::{Caller, Message, Node};
@@ -31,6 +31,9 @@ pub struct Device {
     proving: Proving,
     watching: bool,
     prover: Prover,
+    proved_here: BTreeSet<TxId>,
+    /// The time that it has spent proving transactions that then committed.
+    pub useful_proving: Duration,
 }
 
 impl Device {
@@ -54,6 +57,8 @@ impl Device {
             open: Vec::new(),
             sent_notes: Vec::new(),
             life: 0,
+            proved_here: BTreeSet::new(),
+            useful_proving: Duration::ZERO,
             seen_height: 0,
             proving: pick(&mut net.rng, &provings),
             watching: net.chance(0.3),
@@ -177,6 +182,7 @@ impl Device {
                     let executed = execute(setting.genesis(), statement, &transaction.witness)?;
                     let (id, proof) = (statement.id(), executed.prove(&self.prover, Effort::Timer));
                     net.note(self.node(), "proofs on devices");
+                    self.proved_here.insert(id);
                     net.set_timer(
                         self.node(),
                         self.own_time(),
@@ -227,10 +233,15 @@ impl Device {
                 oracle.reported_failed(&key, failure)?;
                 self.end(key);
             }
-            Event::Settled(settled) => settled
-                .orders
-                .iter()
-                .for_each(|done| self.end(done.key.clone())),
+            Event::Settled(settled) => {
+                if self.proved_here.remove(&settled.statement.id()) {
+                    self.useful_proving += self.own_time();
+                }
+                settled
+                    .orders
+                    .iter()
+                    .for_each(|done| self.end(done.key.clone()));
+            }
             Event::NoteLost(_) => net.note(self.node(), "notes lost to the other party"),
             Event::LockedOut => bail!("a wallet is locked out, and no key was rotated"),
             _ => {}

@@ -152,9 +152,14 @@ impl World {
     /// Returns how long everything took to end.
     fn settle(&mut self) -> Result<Duration> {
         let (healed, mut next_claim) = (self.net.now, self.net.now);
+        self.devices
+            .iter_mut()
+            .for_each(|device| device.useful_proving = Duration::ZERO);
         while let Some(unfinished) = self.unfinished() {
+            // Each mint is a transaction of its own, so a slow phone's backlog can take any time.
+            let proving = self.devices.iter().map(|device| device.useful_proving);
             ensure!(
-                self.net.now < healed + SETTLE_WITHIN,
+                self.net.now < healed + SETTLE_WITHIN + proving.max().unwrap_or_default(),
                 "P8, no progress: {unfinished}"
             );
             if self.net.now >= next_claim {
