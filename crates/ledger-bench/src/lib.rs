@@ -6,6 +6,7 @@ mod accounts;
 mod check;
 mod observed;
 mod sender;
+mod signer;
 mod summary;
 mod traffic;
 
@@ -18,11 +19,12 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use tally_cluster::{LocalCluster, NetworkSpec, Operator, Shape};
 use tally_node::files;
-use tally_proof::Prover;
 use tally_protocol::{Grant, HeaderChecker, Parameters};
 use tokio_util::sync::CancellationToken;
 
-use crate::{accounts::Accounts, observed::Observed, sender::Plan, summary::Summary};
+use crate::{
+    accounts::Accounts, observed::Observed, sender::Plan, signer::Signer, summary::Summary,
+};
 
 /// Sent before the measured seconds, so that they start with the pipeline full.
 const WARM_UP: Duration = Duration::from_secs(2);
@@ -30,6 +32,8 @@ const WARM_UP: Duration = Duration::from_secs(2);
 const SET_UP: Duration = Duration::from_secs(2);
 /// What one sender offers at most, which keeps each connection inside a gateway's rate limit.
 const RATE_PER_SENDER: u64 = 45_000;
+/// Signatures that are prepared before the run, at 64 bytes each.
+const MOST_PREPARED: u64 = 32 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -128,20 +132,22 @@ async fn measure(
 ) -> Result<Summary> {
     let key = operator.certify(Grant::Prover)?;
     let senders = args.rate.div_ceil(RATE_PER_SENDER).min(args.accounts);
+    let proofs = args.rate * (args.seconds + WARM_UP.as_secs());
+    let signers: Vec<_> = (0..senders)
+        .map(|_| Signer::new(&key, proofs.min(MOST_PREPARED) / senders))
+        .collect();
     let start = Instant::now() + SET_UP;
     let plan = Arc::new(Plan {
         network: operator.client_file(),
         headers: HeaderChecker::new(operator.genesis().clone()),
-        prover: Prover::new(operator.genesis(), key.secret.signing_key(), key.credential),
         accounts,
         senders,
         rate_per_sender: args.rate as f64 / senders as f64,
         start,
         measured: start + WARM_UP..start + WARM_UP + Duration::from_secs(args.seconds),
     });
-    let running: Vec<_> = (0..senders)
-        .map(|index| sender::spawn(plan.clone(), index))
-        .collect();
+    let start_sender = |(index, signer)| sender::spawn(plan.clone(), index, signer);
+    let running: Vec<_> = (0..).zip(signers).map(start_sender).collect();
     let mut observed = Observed::default();
     for sender in running {
         observed.merge(sender.await.context("a sender died")??);

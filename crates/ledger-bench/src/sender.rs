@@ -12,7 +12,6 @@ use bytes::Bytes;
 use tally_api::{Answer, Call, ReplyBody, Response};
 use tally_client::{CheckedReader, Client};
 use tally_node::ClientFile;
-use tally_proof::{Effort, Prover};
 use tally_protocol::{
     CheckedHeader, HeaderChecker, Never, NeverReason, Outcome, Receipt, Statement,
 };
@@ -21,6 +20,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::{
     accounts::Accounts,
     observed::Observed,
+    signer::Signer,
     traffic::{Account, Traffic},
 };
 
@@ -35,7 +35,6 @@ const SETTLING: Duration = Duration::from_secs(30);
 pub(crate) struct Plan {
     pub network: ClientFile,
     pub headers: HeaderChecker,
-    pub prover: Prover,
     pub accounts: Accounts,
     pub senders: u64,
     pub rate_per_sender: f64,
@@ -53,6 +52,7 @@ struct Transaction {
 struct Sender {
     plan: Arc<Plan>,
     client: Client,
+    signer: Signer,
     traffic: Traffic,
     reference: CheckedHeader,
     idle: Vec<Account>,
@@ -63,7 +63,11 @@ struct Sender {
     observed: Observed,
 }
 
-pub(crate) fn spawn(plan: Arc<Plan>, index: u64) -> oneshot::Receiver<Result<Observed>> {
+pub(crate) fn spawn(
+    plan: Arc<Plan>,
+    index: u64,
+    signer: Signer,
+) -> oneshot::Receiver<Result<Observed>> {
     let (done, result) = oneshot::channel();
     std::thread::spawn(move || {
         let runtime = tokio::runtime::Builder::new_current_thread()
@@ -72,13 +76,13 @@ pub(crate) fn spawn(plan: Arc<Plan>, index: u64) -> oneshot::Receiver<Result<Obs
         _ = done.send(
             runtime
                 .map_err(Into::into)
-                .and_then(|runtime| runtime.block_on(run(plan, index))),
+                .and_then(|runtime| runtime.block_on(run(plan, index, signer))),
         );
     });
     result
 }
 
-async fn run(plan: Arc<Plan>, index: u64) -> Result<Observed> {
+async fn run(plan: Arc<Plan>, index: u64, signer: Signer) -> Result<Observed> {
     let Plan {
         network, accounts, ..
     } = &*plan;
@@ -100,6 +104,7 @@ async fn run(plan: Arc<Plan>, index: u64) -> Result<Observed> {
         reference: reader.tip().await?,
         plan,
         client,
+        signer,
         idle,
         refused: VecDeque::new(),
         unresolved: 0,
@@ -186,7 +191,7 @@ impl Sender {
         let statement = self
             .traffic
             .next(self.plan.headers.genesis(), &account, &self.reference);
-        let proof = self.plan.prover.prove(statement.id(), Effort::Timer);
+        let proof = self.signer.prove(statement.id());
         self.unresolved += 1;
         Some(Box::new(Transaction {
             account,

@@ -8,7 +8,7 @@ mod prove;
 mod verify;
 
 pub use fold::Folder;
-pub use prove::{Effort, PROOF_TIME, Prover, calibrate};
+pub use prove::{Effort, PROOF_TIME, Prover, calibrate, timer_proof};
 pub use verify::{CheckedEntry, Proved, Verifier, VerifyError};
 
 /// No transaction's proof is longer.

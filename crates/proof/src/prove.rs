@@ -23,6 +23,25 @@ pub(crate) struct Proof {
     pub signature: Signature,
 }
 
+impl Proof {
+    fn encode(
+        credential: Credential,
+        id: TxId,
+        effort: Effort,
+        result: Hash,
+        sign: impl FnOnce(&Hash) -> Signature,
+    ) -> Bytes {
+        let signature = sign(&proof_digest(id, effort, &result));
+        encode(&Self {
+            credential,
+            effort,
+            result,
+            signature,
+        })
+        .into()
+    }
+}
+
 pub(crate) fn proof_digest(id: TxId, effort: Effort, result: &Hash) -> Hash {
     Namespace::Proof.hash(&(id, effort, result))
 }
@@ -50,15 +69,19 @@ impl Prover {
             Effort::Work => work(id.into(), self.work_rounds),
             Effort::Timer => Hash::ZERO,
         };
-        let signature = self.key.sign(&proof_digest(id, effort, &result));
-        encode(&Proof {
-            credential: self.credential,
-            effort,
-            result,
-            signature,
+        Proof::encode(self.credential, id, effort, result, |digest| {
+            self.key.sign(digest)
         })
-        .into()
     }
+}
+
+/// A timer proof for a load generator that has its own way to sign.
+pub fn timer_proof(
+    credential: Credential,
+    id: TxId,
+    sign: impl FnOnce(&Hash) -> Signature,
+) -> Bytes {
+    Proof::encode(credential, id, Effort::Timer, Hash::ZERO, sign)
 }
 
 /// A chain of hashes: more cores cannot shorten it.
