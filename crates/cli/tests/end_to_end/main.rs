@@ -11,4 +11,5 @@ mod operations;
 mod payments;
 mod pool;
 mod ports;
+mod replicas;
 mod scaling;

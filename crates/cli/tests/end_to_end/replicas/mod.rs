@@ -1,0 +1,281 @@
+//! Replicas alone, with the test as their gateway. Blocks and checkpoints come fast, and little is
+//! kept in memory or in the log, so that a few seconds reach what takes a real network hours.
+
+mod disks;
+mod promises;
+mod reads;
+
+use std::{ops::Deref, path::PathBuf};
+
+use bytes::Bytes;
+use tally_api::{Answer, Call, NotesPage, Refusal, pb::replica_client::ReplicaClient};
+use tally_client::{CheckedReader, Client};
+use tally_cluster::{LocalCluster, NetworkSpec, Shape};
+use tally_gateway::Orderer;
+use tally_node::{Peer, Role};
+use tally_proof::{Effort, Folder, Prover, Verifier};
+use tally_protocol::{
+    AccountId, CheckedHeader, Grant, Hash, Outcome, Output, Receipt, Statement, StatementFields,
+    Tag, testing::opening_fields,
+};
+use tempfile::TempDir;
+use tokio::sync::SemaphorePermit;
+use tonic::transport::Channel;
+
+use crate::harness::{self, PATIENCE, TALLY, eventually};
+
+pub const INTERVAL_MS: u32 = 50;
+pub const MERCHANT: Tag = Tag([7; 8]);
+pub const ALL: [Peer; 3] = [Peer::replica(0), Peer::replica(1), Peer::replica(2)];
+
+pub struct Replicas {
+    cluster: LocalCluster,
+    /// Asks whichever replica answers.
+    pub reader: CheckedReader,
+    orderer: Orderer,
+    prover: Prover,
+    folder: Folder,
+    verifier: Verifier,
+    _dir: TempDir,
+    _turn: SemaphorePermit<'static>,
+}
+
+impl Deref for Replicas {
+    type Target = LocalCluster;
+
+    fn deref(&self) -> &LocalCluster {
+        &self.cluster
+    }
+}
+
+impl Replicas {
+    pub async fn start() -> Self {
+        Self::start_with(toml::toml! {
+            checkpoint_blocks = 3
+            retained_log_bytes = 2000
+            recent_block_bytes = 0
+        })
+        .await
+    }
+
+    pub async fn start_with(settings: toml::Table) -> Self {
+        let (turn, dir) = (harness::turn().await, tempfile::tempdir().unwrap());
+        let spec = NetworkSpec {
+            block_interval_ms: INTERVAL_MS,
+            era_size: 64,
+            work_rounds: Some(1),
+            settings: vec![(Role::Replica, settings)],
+            ..NetworkSpec::default()
+        };
+        let cluster = LocalCluster::create(TALLY.as_ref(), dir.path(), Shape::default(), spec);
+        let cluster = cluster.unwrap();
+        ALL.iter().for_each(|node| cluster.start(*node).unwrap());
+        cluster.wait_ready(&ALL).await.unwrap();
+        let (operator, genesis) = (cluster.operator(), cluster.genesis());
+        let (folder, gateway) = (operator.folder(), operator.certify(Grant::Gateway).unwrap());
+        let client = Client::to_replicas(&folder.tls, &folder.config.replicas).unwrap();
+        Self {
+            reader: CheckedReader::new(client, genesis.clone()),
+            orderer: Orderer::new(folder.replica_channels().unwrap()),
+            prover: harness::prover(genesis, &operator.certify(Grant::Prover).unwrap()),
+            folder: Folder::new(genesis, gateway.secret.signing_key(), gateway.credential),
+            verifier: Verifier::new(genesis.clone()),
+            cluster,
+            _dir: dir,
+            _turn: turn,
+        }
+    }
+
+    /// Asks this replica and no other.
+    pub fn only(&self, replica: Peer) -> CheckedReader {
+        let link = self.reader.client().links()[replica.index as usize].clone();
+        CheckedReader::new(Client::over(vec![link]).unwrap(), self.genesis().clone())
+    }
+
+    pub fn service(&self, replica: Peer) -> ReplicaClient<Channel> {
+        let mut channels = self.operator().folder().replica_channels().unwrap();
+        ReplicaClient::new(channels.swap_remove(replica.index as usize))
+    }
+
+    pub fn data(&self, replica: Peer) -> PathBuf {
+        self.folder(replica).unwrap().data_dir()
+    }
+
+    /// The leader, and then the followers.
+    pub async fn roles(&self) -> [Peer; 3] {
+        let leader = self.wait_for_leader().await.unwrap();
+        let mut replicas = ALL;
+        replicas.sort_by_key(|replica| *replica != leader);
+        replicas
+    }
+
+    pub async fn tip(&self) -> CheckedHeader {
+        eventually("a replica serves", async || self.reader.tip().await.ok()).await
+    }
+
+    pub async fn pass_blocks(&self, blocks: u64) {
+        let goal = self.tip().await.height + blocks;
+        let reached = async || (self.tip().await.height >= goal).then_some(());
+        eventually("the blocks have passed", reached).await;
+    }
+
+    /// Opens a new account, which pays the merchant `notes` times.
+    pub fn draft(&self, reference: &CheckedHeader, notes: usize) -> StatementFields {
+        let account = AccountId(rand::random());
+        let note = |_| Output {
+            commitment: Hash(rand::random()),
+            tag: MERCHANT,
+            sealed: vec![rand::random(); 100],
+        };
+        StatementFields {
+            outputs: (0..notes).map(note).collect(),
+            ..opening_fields(account, reference)
+        }
+    }
+
+    pub fn encode(&self, fields: &StatementFields) -> Statement {
+        fields.encode(&self.genesis().network()).unwrap()
+    }
+
+    pub fn batch(&self, statements: &[Statement]) -> Bytes {
+        let prove = |statement: &Statement| {
+            let proof = self.prover.prove(statement.id(), Effort::Work);
+            self.verifier.verify(statement.clone(), &proof).unwrap()
+        };
+        let proved: Vec<_> = statements.iter().map(prove).collect();
+        self.folder.fold(&proved).unwrap()
+    }
+
+    pub async fn order(&self, statements: &[Statement]) {
+        let ordered = self.orderer.order(self.batch(statements), PATIENCE).await;
+        ordered.unwrap();
+    }
+
+    /// Builds the transactions on the tip, orders them in one batch, and waits for the receipts.
+    pub async fn commit(
+        &self,
+        build: impl Fn(&CheckedHeader) -> Vec<StatementFields>,
+    ) -> Vec<Paid> {
+        'expired: loop {
+            let drafts = build(&self.tip().await);
+            let statements: Vec<_> = drafts.iter().map(|draft| self.encode(draft)).collect();
+            self.order(&statements).await;
+            let mut paid = Vec::new();
+            for statement in statements {
+                match final_outcome(&self.reader, &statement).await {
+                    Outcome::Committed(receipt) => paid.push((statement, *receipt)),
+                    outcome => {
+                        let expired = Some(tally_protocol::NeverReason::Expired);
+                        assert_eq!(harness::never(&outcome), expired);
+                        continue 'expired;
+                    }
+                }
+            }
+            return paid;
+        }
+    }
+
+    pub async fn pay(&self, notes: usize) -> Paid {
+        let mut paid = self.commit(|tip| vec![self.draft(tip, notes)]).await;
+        paid.remove(0)
+    }
+
+    /// The replica gives each receipt again, and the merchant's mailbox holds each note once.
+    pub async fn assert_keeps(&self, replica: Peer, paid: &[Paid]) {
+        let (reader, floor) = (self.only(replica), self.tip().await.height);
+        let caught_up = async || reader.tip().await.ok().filter(|tip| tip.height >= floor);
+        eventually("the replica has caught up", caught_up).await;
+        for (statement, receipt) in paid {
+            let Outcome::Committed(again) = final_outcome(&reader, statement).await else {
+                panic!("{replica} has lost {statement:?}");
+            };
+            assert_eq!(again.block.header, receipt.block.header);
+            again.check(reader.headers(), statement.id()).unwrap();
+        }
+        let found = mailbox(&reader, 1024).await;
+        for note in paid.iter().flat_map(|(statement, _)| statement.outputs()) {
+            let copies = found.iter().filter(|other| **other == note.commitment);
+            assert_eq!(copies.count(), 1);
+        }
+    }
+
+    /// Every replica serves the same whole chain, and none has ended by itself.
+    pub async fn finish(self) {
+        let tip = self.tip().await;
+        for replica in ALL {
+            let (reader, mut expected) = (self.only(replica), tip.hash());
+            for height in (0..=tip.height).rev() {
+                let read = async || reader.block(height).await.ok();
+                let header = eventually("it has the block", read).await.signed.header;
+                assert_eq!(header.hash(), expected, "block {height} of {replica}");
+                expected = header.parent;
+            }
+        }
+        let exits = self.unordered_exits();
+        assert!(exits.is_empty(), "{}", exits[0]);
+    }
+}
+
+pub type Paid = (Statement, Receipt);
+
+pub fn outcome_of(statement: &Statement) -> Call {
+    let statement = statement.bytes().clone();
+    Call::Outcome { statement }
+}
+
+pub async fn final_outcome(reader: &CheckedReader, statement: &Statement) -> Outcome {
+    let settled = harness::settle(reader.client(), outcome_of(statement)).await;
+    settled.unwrap()
+}
+
+/// Asks until the answer is not a passing refusal.
+pub async fn ask<T: TryFrom<Answer, Error = Refusal>>(reader: &CheckedReader, call: Call) -> T {
+    let attempt = async || match reader.ask(call.clone()).await {
+        Err(refusal) if refusal.cause().is_temporary() => None,
+        answer => Some(answer.unwrap()),
+    };
+    eventually("the replica answers", attempt).await
+}
+
+pub fn notes_call(from_position: u64, limit: u32, wait_ms: u32) -> Call {
+    Call::Notes {
+        tag: MERCHANT,
+        from_position,
+        limit,
+        wait_ms,
+    }
+}
+
+/// Checks every path on the page, and returns the notes' positions.
+pub fn check_page(reader: &CheckedReader, page: &NotesPage) -> Vec<u64> {
+    let tip = reader.headers().check(page.tip.clone()).unwrap();
+    page.blocks
+        .iter()
+        .for_each(|path| path.check(&tip).unwrap());
+    let position = |note: &tally_api::LedgerNote| {
+        let mut headers = page.blocks.iter().map(|path| &path.header);
+        let block = headers.find(|header| header.height == note.path.height);
+        note.path.check(block.unwrap(), &note.commitment).unwrap()
+    };
+    page.notes.iter().map(position).collect()
+}
+
+/// The commitments of all the merchant's notes, read in pages of `limit`.
+pub async fn mailbox(reader: &CheckedReader, limit: u32) -> Vec<Hash> {
+    let (mut found, mut from) = (Vec::new(), 0);
+    loop {
+        let page: NotesPage = ask(reader, notes_call(from, limit, 0)).await;
+        let positions = check_page(reader, &page);
+        assert!(
+            positions
+                .iter()
+                .all(|at| (from..page.next_position).contains(at))
+        );
+        assert!(page.notes.len() == limit as usize || !page.more);
+        found.extend(page.notes.iter().map(|note| note.commitment));
+        from = page.next_position;
+        if !page.more {
+            return found;
+        }
+    }
+}

@@ -1,0 +1,134 @@
+use std::time::Duration;
+
+use tally_api::{BlockSummary, Call, Cause, pb};
+use tally_protocol::{Outcome, Rejection, SignedHeader};
+use tokio::time::{sleep, timeout};
+
+use super::{ALL, INTERVAL_MS, Replicas, final_outcome, notes_call, outcome_of};
+use crate::harness::{PATIENCE, eventually};
+
+#[tokio::test]
+async fn nothing_is_answered_before_a_majority_has_it_and_a_late_majority_reverts_nothing() {
+    let replicas = Replicas::start().await;
+    let mut paid = vec![replicas.pay(1).await];
+    let [leader, followers @ ..] = replicas.roles().await;
+    let (mut service, alone) = (replicas.service(leader), replicas.only(leader));
+    let feed = service.follow(pb::FollowRequest {}).await;
+    let mut feed = feed.unwrap().into_inner();
+    let statement = replicas.encode(&replicas.draft(&replicas.tip().await, 1));
+    let entry = replicas.batch(std::slice::from_ref(&statement));
+
+    followers.iter().for_each(|f| replicas.pause(*f).unwrap());
+    let ordering = service.order(pb::OrderRequest { entry });
+    let ordered = timeout(Duration::from_secs(3), ordering).await;
+    assert!(!matches!(ordered, Ok(Ok(_))), "one replica is no majority");
+    let cut_off = async || match alone.client().ask(outcome_of(&statement).at_least(0)).await {
+        Ok(Outcome::Pending { .. }) => None,
+        Ok(outcome) => panic!("one replica answered {outcome:?}"),
+        Err(refusal) => Some(refusal.cause()),
+    };
+    let cause = eventually("it stops answering", cut_off).await;
+    assert_eq!(cause, Cause::Unavailable);
+    while let Ok(Ok(Some(summary))) = timeout(Duration::from_millis(300), feed.message()).await {
+        let summary = BlockSummary::try_from(summary).unwrap();
+        assert!(!summary.accepted.contains(&statement.id().into()));
+        summary.header.check(replicas.genesis()).unwrap();
+    }
+
+    followers.iter().for_each(|f| replicas.resume(*f).unwrap());
+    replicas.order(std::slice::from_ref(&statement)).await;
+    let Outcome::Committed(receipt) = final_outcome(&replicas.reader, &statement).await else {
+        panic!("no block was made in the meantime, so it cannot have expired");
+    };
+    paid.push((statement, *receipt));
+    for replica in ALL {
+        replicas.assert_keeps(replica, &paid).await;
+    }
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn moving_to_an_older_replica_never_shows_an_older_state() {
+    let replicas = Replicas::start().await;
+    let [_, lagging, _] = replicas.roles().await;
+    // A bare link checks nothing, so what it returns is what the replica said.
+    let link = &replicas.reader.client().links()[lagging.index as usize];
+    let assert_not_older = async |call: Call, seen: u64| match link.call(call.at_least(seen)).await
+    {
+        Ok(response) => assert!(response.height >= seen, "{response:?} is before {seen}"),
+        Err(refusal) => assert!(refusal.cause().is_local_to_server(), "{refusal}"),
+    };
+    for ahead in [1, 2, 9, 1000, u64::MAX] {
+        link.wait_until_up().await;
+        let seen = replicas.tip().await.height.saturating_add(ahead);
+        let calls = [Call::TIP, notes_call(0, 1, 0), Call::Nullifiers(Vec::new())];
+        futures::future::join_all(calls.map(|call| assert_not_older(call, seen))).await;
+    }
+    for _ in 0..3 {
+        replicas.pause(lagging).unwrap();
+        let (statement, receipt) = replicas.pay(1).await;
+        let read = assert_not_older(Call::Account(statement.account()), receipt.height());
+        tokio::join!(read, async { replicas.resume(lagging).unwrap() });
+    }
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn blocks_are_never_closer_than_the_interval_across_stalls_and_leaders() {
+    let replicas = Replicas::start().await;
+    let [leader, followers @ ..] = replicas.roles().await;
+    followers.iter().for_each(|f| replicas.pause(*f).unwrap());
+    sleep(Duration::from_millis(400)).await;
+    followers.iter().for_each(|f| replicas.resume(*f).unwrap());
+    replicas.pass_blocks(5).await;
+    replicas.restart(leader).await.unwrap();
+    for _ in 0..3 {
+        let [leader, ..] = replicas.roles().await;
+        replicas.restart(leader).await.unwrap();
+        replicas.pass_blocks(2).await;
+    }
+
+    let mut times = Vec::new();
+    for height in 1..=replicas.tip().await.height {
+        let block = Some(height);
+        let signed: SignedHeader = super::ask(&replicas.reader, Call::Header { block }).await;
+        times.push(signed.header.time_ms);
+    }
+    let spaced = |a: &u64, b: &u64| a + u64::from(INTERVAL_MS) <= *b;
+    assert!(times.is_sorted_by(spaced), "{times:?}");
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn the_feed_gives_every_block_in_order_with_what_it_accepted_and_rejected() {
+    let replicas = Replicas::start().await;
+    let [_, follower, _] = replicas.roles().await;
+    let feed = replicas
+        .service(follower)
+        .follow(pb::FollowRequest {})
+        .await;
+    let mut feed = feed.unwrap().into_inner();
+    let mut next = async || {
+        let summary = timeout(PATIENCE, feed.message()).await.unwrap().unwrap();
+        BlockSummary::try_from(summary.unwrap()).unwrap()
+    };
+    let mut parent = next().await.header.header.hash();
+    let statement = replicas.encode(&replicas.draft(&replicas.tip().await, 1));
+    replicas
+        .order(&[statement.clone(), statement.clone()])
+        .await;
+    let summary = loop {
+        let summary = next().await;
+        let header = summary.header.clone().check(replicas.genesis()).unwrap();
+        assert_eq!(std::mem::replace(&mut parent, header.hash()), header.parent);
+        if !summary.rejected.is_empty() {
+            break summary;
+        }
+    };
+    assert_eq!(summary.accepted, [statement.id().into()]);
+    assert_eq!(
+        summary.rejected[0],
+        (statement.id(), Rejection::StaleAccount)
+    );
+    replicas.finish().await;
+}

@@ -1,0 +1,170 @@
+use tally_api::{BlockPage, Call, Cause, NotesPage, TransactionsPage, pb};
+use tally_protocol::{
+    CheckedHeader, Entry, Hash, LIFETIME_BLOCKS, NeverReason, Outcome, StatementFields, Tag,
+};
+
+use super::{ALL, Replicas, ask, check_page, final_outcome, mailbox, notes_call};
+use crate::harness::never;
+
+/// `count` transactions of one account, each building on the one before.
+fn chained(first: StatementFields, count: u8) -> Vec<StatementFields> {
+    let next = |last: &StatementFields| StatementFields {
+        nonce: last.nonce + 1,
+        old_commitment: last.new_commitment,
+        new_commitment: Hash(rand::random()),
+        ..last.clone()
+    };
+    let all = std::iter::successors(Some(first), |last| Some(next(last)));
+    all.take(count.into()).collect()
+}
+
+#[tokio::test]
+async fn each_note_of_a_large_block_arrives_exactly_once_at_any_page_size() {
+    let replicas = Replicas::start().await;
+    let mixed = |tip: &CheckedHeader| {
+        let mut draft = replicas.draft(tip, 1024);
+        let others = draft.outputs.iter_mut().step_by(3);
+        others.for_each(|note| note.tag = Tag(rand::random()));
+        vec![
+            draft.clone(),
+            replicas.draft(tip, 0),
+            replicas.draft(tip, 500),
+        ]
+    };
+    let mut paid = vec![replicas.pay(3).await];
+    paid.extend(replicas.commit(mixed).await);
+    paid.push(replicas.pay(2).await);
+    let notes = paid.iter().flat_map(|(statement, _)| statement.outputs());
+    let merchants = notes.filter(|note| note.tag == super::MERCHANT);
+    let expected: Vec<_> = merchants.map(|note| note.commitment).collect();
+
+    let pages = [1, 2, 31, 33, 1023, 1024];
+    for (limit, replica) in pages.into_iter().zip(ALL.into_iter().cycle()) {
+        replicas
+            .assert_keeps(replica, &paid[paid.len() - 1..])
+            .await;
+        assert_eq!(mailbox(&replicas.only(replica), limit).await, expected);
+    }
+
+    let reader = &replicas.reader;
+    let end = replicas.tip().await.next_position();
+    let positions = vec![end - 1, 0, 700, 0, 4];
+    let page: NotesPage = ask(reader, Call::NotePaths(positions.clone())).await;
+    assert_eq!(check_page(reader, &page), positions);
+    let untaken = reader.ask::<NotesPage>(Call::NotePaths(vec![0, end])).await;
+    assert_eq!(untaken.unwrap_err().cause(), Cause::NotFound);
+    let beyond: NotesPage = ask(reader, notes_call(u64::MAX, 1, 0)).await;
+    assert_eq!((beyond.notes.len(), beyond.next_position), (0, u64::MAX));
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn a_long_poll_ends_with_the_note_or_empty_at_its_deadline() {
+    let replicas = Replicas::start().await;
+    let empty: NotesPage = ask(&replicas.reader, notes_call(0, 10, 200)).await;
+    assert_eq!((empty.notes.len(), empty.more), (0, false));
+
+    let poll = ask::<NotesPage>(&replicas.reader, notes_call(0, 10, 10_000));
+    let pay_later = async {
+        replicas.pass_blocks(3).await;
+        replicas.pay(1).await
+    };
+    let (page, (statement, _)) = tokio::join!(poll, pay_later);
+    assert_eq!(check_page(&replicas.reader, &page), [0]);
+    let note = statement.outputs().next().unwrap();
+    assert_eq!(page.notes[0].sealed, note.sealed);
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn an_outcome_stays_the_same_however_old_it_is() {
+    let replicas = Replicas::start().await;
+    let paid = (replicas.commit(|tip| chained(replicas.draft(tip, 1), 3))).await;
+    let rival = replicas.encode(&StatementFields {
+        record: vec![1],
+        ..paid[0].0.to_fields()
+    });
+    let unsent = replicas.encode(&replicas.draft(&replicas.tip().await, 1));
+    replicas.order(std::slice::from_ref(&rival)).await;
+    replicas.pass_blocks(LIFETIME_BLOCKS + 1).await;
+
+    for replica in ALL {
+        let reader = replicas.only(replica);
+        for (statement, receipt) in &paid {
+            let Outcome::Committed(again) = final_outcome(&reader, statement).await else {
+                panic!("{statement:?} is no longer committed");
+            };
+            assert_eq!((again.index, &again.path), (receipt.index, &receipt.path));
+            assert_eq!(again.block.header, receipt.block.header);
+        }
+        let reason = async |statement| never(&final_outcome(&reader, statement).await);
+        assert_eq!(reason(&rival).await, Some(NeverReason::NonceTaken));
+        assert_eq!(reason(&unsent).await, Some(NeverReason::Expired));
+    }
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn an_accounts_transactions_in_one_block_come_in_pages() {
+    let replicas = Replicas::start().await;
+    let large = |tip: &CheckedHeader| StatementFields {
+        record: vec![9; 9500],
+        ..replicas.draft(tip, 2)
+    };
+    let paid = replicas.commit(|tip| chained(large(tip), 200)).await;
+    let (account, header) = (paid[0].0.account(), &paid[0].1.block.header);
+    let call = |from_nonce| Call::Transactions {
+        account,
+        block: header.height,
+        from_nonce,
+    };
+    let first: TransactionsPage = ask(&replicas.reader, call(0)).await;
+    let taken = first.transactions.len();
+    let rest: TransactionsPage = ask(&replicas.reader, call(taken as u64 + 1)).await;
+    assert!(first.more && !rest.more);
+    assert_eq!(taken + rest.transactions.len(), paid.len());
+    let all = first.transactions.into_iter().chain(rest.transactions);
+    for (found, (statement, _)) in all.zip(&paid) {
+        assert_eq!(found.statement, statement.bytes());
+        (found
+            .receipt
+            .check(replicas.reader.headers(), statement.id()))
+        .unwrap();
+        let first = statement.outputs().next().unwrap().commitment;
+        let position = found.first_note.unwrap().check(header, &first).unwrap();
+        assert_eq!(position, 2 * (statement.nonce() - 1));
+    }
+
+    let past_the_end = Call::Block {
+        block: header.height,
+        from_entry: u32::MAX,
+    };
+    let page: BlockPage = ask(&replicas.reader, past_the_end).await;
+    assert!(page.entries.is_empty() && page.entry_count > 0);
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn only_the_leader_orders_and_only_entries_that_hold() {
+    let replicas = Replicas::start().await;
+    let [leader, follower, _] = replicas.roles().await;
+    let statement = replicas.encode(&replicas.draft(&replicas.tip().await, 1));
+    let batch = replicas.batch(&[statement]);
+    let mut forged = batch.to_vec();
+    forged[150] ^= 1;
+    let refusal = async |replica, entry: &[u8]| {
+        let entry = entry.to_vec().into();
+        let ordered = (replicas.service(replica).order(pb::OrderRequest { entry })).await;
+        tally_api::Refusal::from(ordered.unwrap_err())
+    };
+
+    let misdirected = refusal(follower, &batch).await;
+    assert_eq!(misdirected.cause(), Cause::NotLeader);
+    assert_eq!(misdirected.leader, Some(leader.index));
+    assert_eq!(refusal(leader, &forged).await.cause(), Cause::BadProof);
+    let seal = Entry::Seal { time_ms: 1 }.to_bytes();
+    for entry in [&seal[..], &[], &batch[..100]] {
+        assert_eq!(refusal(leader, entry).await.cause(), Cause::Malformed);
+    }
+    replicas.finish().await;
+}
