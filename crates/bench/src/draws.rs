@@ -20,6 +20,7 @@ pub enum Purpose {
     Phone,
     Shard,
     Fault,
+    Submission,
 }
 
 pub fn stream(seed: i64, purpose: Purpose, subject: u64) -> Stream {

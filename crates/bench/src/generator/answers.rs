@@ -106,7 +106,7 @@ impl Shard<'_> {
     }
 
     fn remember_read(&mut self, phone: WalletId, response: &Response) {
-        let seen = &mut self.read_heights[self.world.place(phone).1];
+        let seen = &mut self.read_heights[self.world.placement.of(phone).1];
         *seen = header_of(&response.answer)
             .map_or(0, |tip| tip.header.height as u32)
             .max(*seen);

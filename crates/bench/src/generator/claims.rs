@@ -75,7 +75,7 @@ impl Shard<'_> {
         let (claim, reclaim) = (in_time(payment.claim_after), in_time(payment.reclaim_after));
         world.row(id).claim_due = claim;
         if let Some(due) = claim.filter(|_| world.part.holds(payment.payee)) {
-            _ = world.inboxes[world.place(payment.payee).0 as usize]
+            _ = world.inboxes[world.placement.of(payment.payee).0 as usize]
                 .send((due, Task::Claim(id, note.into())));
         }
         if let Some(due) = reclaim {

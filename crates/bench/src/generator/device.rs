@@ -26,6 +26,15 @@ pub(super) enum DeviceId {
     Second(PaymentId),
 }
 
+impl DeviceId {
+    pub fn number(self) -> u64 {
+        match self {
+            Self::Own(wallet) => wallet.into(),
+            Self::Second(payment) => 1 << 32 | u64::from(payment),
+        }
+    }
+}
+
 pub(super) struct Device {
     pub id: DeviceId,
     pub owner: WalletId,
@@ -37,6 +46,7 @@ pub(super) struct Device {
     pub seen_height: u64,
     /// Its latest transaction, as an index into `Evidence::built`.
     pub built: usize,
+    pub submissions: u32,
     pub offline_until: Option<Ms>,
     /// Counts its broken connections. A reply reaches only the connection that asked.
     pub connection: u32,
@@ -60,7 +70,7 @@ impl Shard<'_> {
     pub fn with_device(&mut self, id: DeviceId, act: impl FnOnce(&mut Self, &mut Device)) {
         match id {
             DeviceId::Own(owner) => {
-                let place = self.world.place(owner).1;
+                let place = self.world.placement.of(owner).1;
                 let mut device = self.devices[place].take().unwrap_or_else(|| {
                     self.new_device(
                         id,
@@ -94,6 +104,7 @@ impl Shard<'_> {
             alarm: None,
             seen_height: wallet.progress().seen_height,
             built: 0,
+            submissions: 0,
             offline_until: None,
             connection: 0,
             calls: Vec::new(),
@@ -202,6 +213,8 @@ impl Shard<'_> {
     fn observe(&mut self, device: &mut Device, event: Event) {
         match event {
             Event::Submitted { transaction, keys } => {
+                // Building it took the wallet time, which is no lateness of the generator's.
+                self.read_clock();
                 let inputs = transaction.witness.inputs.iter();
                 device.built = self.evidence.built.len();
                 self.evidence.built.push(Built {
@@ -232,7 +245,9 @@ impl Shard<'_> {
     /// `note` is `None` if the payment will never commit.
     fn resolve(&mut self, device: &mut Device, payment: PaymentId, note: Option<Hash>) {
         device.open.retain(|&open| open != payment);
-        device.open.shrink_to_fit();
+        if device.open.is_empty() {
+            device.open = Vec::new();
+        }
         match note {
             Some(note) => {
                 self.world.row(payment).receipt = Some(self.now);

@@ -9,6 +9,7 @@ mod claims;
 mod device;
 mod impatience;
 mod network;
+mod placement;
 mod shard;
 
 use std::{sync::Arc, thread};
@@ -28,16 +29,11 @@ use crate::{
     clock::Clock,
     plan::{Part, PaymentId, Plan},
     record::{Evidence, Record, Row},
-    workload::{FIRST_PHONE, Ms, WalletId, Workload},
+    workload::{Ms, WalletId, Workload},
 };
 use cheats::Cheats;
+use placement::Placement;
 use shard::{Shard, Task};
-
-/// Keeps a shard under about half a core: a payment with its claim takes it about 0.4 ms.
-const PAYMENTS_A_SHARD: f64 = 1200.0;
-const READS_A_PAYMENT_COSTS: f64 = 30.0;
-/// A server builds transactions of a thousand notes, which would hold up the phones beside it.
-const PHONE_SHARDS_A_SERVER_SHARD: u32 = 3;
 
 type Inbox = mpsc::UnboundedSender<(Ms, Task)>;
 
@@ -55,32 +51,13 @@ struct World {
     addresses: Vec<Option<Box<Address>>>,
     readers: Vec<AccountId>,
     rows: Vec<Mutex<Row>>,
-    /// The phones' shards come first.
-    phone_shards: u32,
+    placement: Placement,
     inboxes: Vec<Inbox>,
 }
 
 impl World {
     fn row(&self, payment: PaymentId) -> MutexGuard<'_, Row> {
         self.rows[payment as usize].lock()
-    }
-
-    /// A wallet of this part: its shard, and its place there.
-    fn place(&self, wallet: WalletId) -> (u32, usize) {
-        let (number, servers) = (
-            wallet / self.part.of,
-            self.inboxes.len() as u32 - self.phone_shards,
-        );
-        match wallet < FIRST_PHONE {
-            true => (
-                self.phone_shards + number % servers,
-                (number / servers) as usize,
-            ),
-            false => (
-                number % self.phone_shards,
-                (number / self.phone_shards) as usize,
-            ),
-        }
     }
 
     fn keys(&self, wallet: WalletId) -> Keys {
@@ -130,10 +107,10 @@ impl Generator {
         part: Part,
         phone_shards: Option<u32>,
     ) -> Result<Self> {
-        let phone_shards = phone_shards.unwrap_or_else(|| shards_for(workload, part));
-        let count = phone_shards + phone_shards.div_ceil(PHONE_SHARDS_A_SERVER_SHARD);
-        let (inboxes, mail): (Vec<_>, Vec<_>) =
-            (0..count).map(|_| mpsc::unbounded_channel()).unzip();
+        let placement = Placement::new(workload, part, phone_shards);
+        let (inboxes, mail): (Vec<_>, Vec<_>) = (0..placement.shards())
+            .map(|_| mpsc::unbounded_channel())
+            .unzip();
         let mut world = World {
             workload: workload.clone(),
             plan: plan.clone(),
@@ -145,7 +122,7 @@ impl Generator {
             addresses: Vec::new(),
             readers: Vec::new(),
             rows: plan.payments.iter().map(|_| Mutex::default()).collect(),
-            phone_shards,
+            placement,
             inboxes,
         };
         tokio::task::block_in_place(|| world.fill_address_book());
@@ -206,11 +183,4 @@ impl Generator {
         record.rows = self.world.rows.iter().map(|row| *row.lock()).collect();
         Ok(record)
     }
-}
-
-fn shards_for(workload: &Workload, part: Part) -> u32 {
-    let load = workload.rate.peak() * (1.0 + workload.reads_per_payment.0 / READS_A_PAYMENT_COSTS);
-    let wanted = (load / f64::from(part.of) / PAYMENTS_A_SHARD).ceil() as u32;
-    let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
-    wanted.clamp(1, cores.div_ceil(2))
 }

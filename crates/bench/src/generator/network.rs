@@ -10,13 +10,13 @@ use super::{
     shard::{Shard, Task},
 };
 use crate::{
-    draws::Traits,
+    draws::{self, Traits, stream},
     workload::{FIRST_PHONE, Ms, WalletId},
 };
 
 const LONGEST_DUPLICATE_DELAY_MS: f64 = 30_000.0;
 /// Tries at drawing one of this shard's phones, of which a tiny workload may leave it none.
-const READER_DRAWS: usize = 16;
+const READER_DRAWS: usize = 10_000;
 
 pub(super) struct Outgoing {
     pub request: Request,
@@ -110,14 +110,17 @@ impl Shard<'_> {
             (row.attempts, row.last_attempt, row.told_to_wait) =
                 (row.attempts + 1, self.now, false);
         }
+        device.submissions += 1;
+        let subject = device.id.number() << 24 ^ u64::from(device.submissions);
+        let mut rng = stream(workload.seed, draws::Purpose::Submission, subject);
         let (arrival, about) = (self.now + device.traits.uplink_ms(), Some(statement.id()));
         for _ in 0..forgeries {
             let forgery =
                 Outgoing::direct(self.forge(statement), Purpose::Unheeded, device.gateway());
             self.schedule(arrival, Task::Arrive(forgery.into()));
         }
-        if self.rng.random_bool(workload.duplicate_share.0) {
-            let again = arrival + LONGEST_DUPLICATE_DELAY_MS.powf(self.rng.random()).round() as Ms;
+        if rng.random_bool(workload.duplicate_share.0) {
+            let again = arrival + LONGEST_DUPLICATE_DELAY_MS.powf(rng.random()).round() as Ms;
             if again <= workload.schedule_end() {
                 let asker = Asker {
                     purpose: Purpose::Unheeded,
@@ -133,9 +136,9 @@ impl Shard<'_> {
                 self.schedule(again, Task::Arrive(copy.into()));
             }
         }
-        if device.owner >= FIRST_PHONE && self.rng.random_bool(workload.drop.share) {
-            let length = workload.drop.offline_s.draw_ms(&mut self.rng);
-            if self.rng.random() {
+        if device.owner >= FIRST_PHONE && rng.random_bool(workload.drop.share) {
+            let length = workload.drop.offline_s.draw_ms(&mut rng);
+            if rng.random() {
                 return self.go_offline(device, self.now.saturating_add(length));
             }
             self.schedule(
@@ -192,20 +195,13 @@ impl Shard<'_> {
 
     /// An extra read: the chain's tip, and a phone's own account under it.
     pub fn read(&mut self) {
-        let (world, phones) = (self.world, self.world.workload.phones());
-        let stride = world.phone_shards * world.part.of;
-        let offset = self.index * world.part.of + world.part.index;
-        let draws = (0..READER_DRAWS).map(|_| {
-            self.rng
-                .random_range(phones.start / stride..=phones.end / stride)
-        });
-        let Some(phone) = draws
-            .map(|step| step * stride + offset)
-            .find(|phone| phones.contains(phone))
+        let (world, slots) = (self.world, self.devices.len());
+        let mut draws = (0..READER_DRAWS).map(|_| self.rng.random_range(..slots));
+        let Some((phone, place)) =
+            draws.find_map(|slot| Some((world.placement.phone_at(self.index, slot)?, slot)))
         else {
             return;
         };
-        let place = world.place(phone).1;
         let device = self.devices[place].as_ref();
         if device.is_some_and(|device| device.offline_until.is_some()) {
             return;

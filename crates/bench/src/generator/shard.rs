@@ -60,10 +60,10 @@ pub(super) struct Shard<'a> {
     /// Latest first.
     taps: Vec<(Ms, PaymentId)>,
     reads: Peekable<Arrivals>,
-    /// By `World::place`. Each is made when it is first needed.
+    /// By `Placement::of`. Each is made when it is first needed.
     pub devices: Vec<Option<Box<Device>>>,
     pub second_devices: HashMap<PaymentId, Box<Device>>,
-    /// By `World::place`: the highest block that a phone's extra reads have shown it.
+    /// By `Placement::of`: the highest block that a phone's extra reads have shown it.
     pub read_heights: Vec<u32>,
     pub known_headers: HashMap<u64, Header>,
     pub claims: Claims,
@@ -86,7 +86,7 @@ impl<'a> Shard<'a> {
             .await
             .context("no gateway answers")?;
 
-        let is_here = |wallet| world.part.holds(wallet) && world.place(wallet).0 == index;
+        let is_here = |wallet| world.placement.holds(index, wallet);
         let taps = world
             .plan
             .iter()
@@ -95,18 +95,14 @@ impl<'a> Shard<'a> {
             .filter_map(|(id, payment)| Some((payment.at?, id)))
             .collect();
         taps.sort_unstable_by(|a, b| b.cmp(a));
-        let holds_phones = index < world.phone_shards;
-        let places = world
-            .place(if holds_phones {
-                workload.phones().end
-            } else {
-                FIRST_PHONE - 1
-            })
-            .1
-            + 1;
+        let (holds_phones, slots) = (
+            index < world.placement.phone_shards,
+            world.placement.slots(index),
+        );
         let subject = u64::from(world.part.index) << 32 | u64::from(index);
         let mut rng = stream(workload.seed, Purpose::Shard, subject);
-        let read_share = f64::from(holds_phones) / f64::from(world.phone_shards * world.part.of);
+        let read_share =
+            f64::from(holds_phones) / f64::from(world.placement.phone_shards * world.part.of);
         let reads = Arrivals::new(
             &workload.rate,
             workload.reads_per_payment.0 * read_share,
@@ -128,9 +124,9 @@ impl<'a> Shard<'a> {
             timers: BTreeMap::new(),
             taps,
             reads: reads.peekable(),
-            devices: (0..places).map(|_| None).collect(),
+            devices: (0..slots).map(|_| None).collect(),
             second_devices: HashMap::default(),
-            read_heights: vec![0; places],
+            read_heights: vec![0; slots],
             known_headers: HashMap::default(),
             claims: Claims::default(),
             held: Held::default(),
@@ -139,7 +135,7 @@ impl<'a> Shard<'a> {
             evidence,
         };
         for (spare, &at) in (workload.wallets.0..).zip(&world.plan.stale) {
-            if world.part.holds(spare) && spare / world.part.of % world.phone_shards == index {
+            if is_here(spare) {
                 shard.schedule(at, Task::StartStale(spare));
             }
         }
@@ -160,7 +156,7 @@ impl<'a> Shard<'a> {
             let turn_end = clock.now() + LONGEST_TURN_MS;
             let mut idle = false;
             while !idle && self.now < turn_end {
-                idle = !self.run_earliest(clock);
+                idle = !self.run_earliest();
             }
             match idle {
                 true => clock.sleep_until(self.now + 1).await,
@@ -188,6 +184,10 @@ impl<'a> Shard<'a> {
         self.timers.entry(at).or_default().push(task);
     }
 
+    pub fn read_clock(&mut self) {
+        self.now = self.clock.map_or(0, |clock| clock.now());
+    }
+
     pub fn time(&self) -> Duration {
         Duration::from_millis(self.now.into())
     }
@@ -204,8 +204,8 @@ impl<'a> Shard<'a> {
     }
 
     /// Does all the work of the earliest ms that has any, if it has come.
-    fn run_earliest(&mut self, clock: Clock) -> bool {
-        self.now = clock.now();
+    fn run_earliest(&mut self) -> bool {
+        self.read_clock();
         let Some(due) = self.next_due().filter(|&due| due <= self.now) else {
             return false;
         };
@@ -215,17 +215,19 @@ impl<'a> Shard<'a> {
         while self.reads.next_if_eq(&due).is_some() {
             self.read();
         }
+        let mut started = self.now;
         for task in self.timers.remove(&due).unwrap_or_default() {
-            self.now = clock.now();
+            self.read_clock();
+            started = self.now;
             self.perform(due, task);
         }
-        self.note_lateness(due, self.now);
+        self.note_lateness(due, started);
         true
     }
 
-    fn note_lateness(&mut self, due: Ms, done: Ms) {
-        let worst = &mut self.evidence.second(done).late_ms;
-        *worst = (done - due).max(*worst);
+    fn note_lateness(&mut self, due: Ms, started: Ms) {
+        let worst = &mut self.evidence.second(started).late_ms;
+        *worst = (started - due).max(*worst);
     }
 
     fn tap(&mut self, id: PaymentId, at: Ms) {

@@ -273,8 +273,10 @@ impl Pool {
         let overloaded = scheduled
             .chunks_exact(window)
             .zip(run.record.servers.chunks_exact(window));
-        let overloaded =
-            overloaded.filter(|(_, servers)| servers.iter().all(|second| second.in_line > 0));
+        let overloaded = overloaded.filter(|(seconds, servers)| {
+            servers.iter().all(|second| second.in_line > 0)
+                && seconds.iter().any(|second| second.refusals > 0)
+        });
         let slot_use = overloaded.filter_map(|(seconds, servers)| {
             let slots: f64 = servers
                 .iter()

@@ -8,6 +8,7 @@ use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use tally_cluster::Operator;
 use tally_dispatch::{PoolAdmin, Report};
 use tally_node::Role;
+use tally_scaler::LocalCounts;
 
 use super::Servers;
 use crate::{
@@ -18,6 +19,7 @@ use crate::{
 
 /// A replica that has not answered by then counts as down.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(800);
+const PROGRESS_S: u32 = 60;
 const GENERATOR: &str = "generator";
 
 /// `servers` are those that this process runs, if it does.
@@ -37,10 +39,18 @@ pub async fn watch(
     let (mut own, mut asked) = (Vec::new(), Vec::new());
     // The first look only sets the counters' starting values.
     for second in 0..=run_end.div_ceil(1000).max(1) {
+        // The pool's size in mid-second is its mean while it grows.
+        clock.sleep_until((second * 1000).saturating_sub(500)).await;
+        let pool = servers
+            .map(|servers| servers.pool.counts())
+            .unwrap_or_default();
         clock.sleep_until(second * 1000).await;
+        if second > 0 && second % PROGRESS_S == 0 {
+            eprintln!("{second} s of {}", run_end.div_ceil(1000));
+        }
         // A silent server must not hold up the next look.
         asked.push(tokio::spawn(ask(operator.clone(), admin.clone())));
-        own.push(meter.read(servers));
+        own.push(meter.read(servers, pool));
         if second == 0 {
             meter.usage.clear();
         }
@@ -109,7 +119,7 @@ struct Meter {
 }
 
 impl Meter {
-    fn read(&mut self, servers: Option<&Servers>) -> ServerSecond {
+    fn read(&mut self, servers: Option<&Servers>, counts: LocalCounts) -> ServerSecond {
         self.measure(GENERATOR, std::process::id());
         let Some(servers) = servers else {
             return ServerSecond::default();
@@ -120,7 +130,7 @@ impl Meter {
             memory += bytes;
             prover_cpu_ms += if role == Role::Prover { cpu_ms } else { 0 };
         }
-        let (counts, proofs) = (servers.pool.counts(), servers.pool.proofs_made());
+        let proofs = servers.pool.proofs_made();
         ServerSecond {
             provers_serving: counts.serving,
             provers_joining: counts.joining,

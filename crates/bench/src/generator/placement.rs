@@ -1,0 +1,117 @@
+//! Which shard runs each wallet.
+//!
+//! A transaction of a thousand notes takes its wallet about 100 ms. That is part of its own wait,
+//! and must not be part of anyone else's. So servers are kept apart from phones, and a wallet that
+//! pays a burst or takes a whole share of the taps has a thread to itself.
+
+use std::{ops::Range, thread};
+
+use crate::{
+    plan::Part,
+    workload::{FIRST_PHONE, WalletId, Workload},
+};
+
+/// Keeps a shard under about half a core: a payment with its claim takes it about 0.4 ms.
+const PAYMENTS_A_SHARD: f64 = 1200.0;
+const READS_A_PAYMENT_COSTS: f64 = 30.0;
+const PHONE_SHARDS_A_SERVER_SHARD: u32 = 3;
+const MAX_LONERS: usize = 8;
+
+/// The phones' shards come first, then the servers', then one for each loner.
+pub(super) struct Placement {
+    pub part: Part,
+    pub phone_shards: u32,
+    server_shards: u32,
+    loners: Vec<WalletId>,
+    phones: Range<WalletId>,
+}
+
+impl Placement {
+    pub fn new(workload: &Workload, part: Part, phone_shards: Option<u32>) -> Self {
+        let load =
+            workload.rate.peak() * (1.0 + workload.reads_per_payment.0 / READS_A_PAYMENT_COSTS);
+        let wanted = (load / f64::from(part.of) / PAYMENTS_A_SHARD).ceil() as u32;
+        let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+        let phone_shards = phone_shards.unwrap_or(wanted.clamp(1, cores.div_ceil(2)));
+
+        let ranges = workload.payer_skew.iter().chain(&workload.payee_skew);
+        let single = ranges
+            .filter(|range| range.ids.len() == 1)
+            .map(|range| range.ids.start);
+        let mut loners = Vec::new();
+        for wallet in workload
+            .bursts
+            .iter()
+            .map(|burst| burst.payer)
+            .chain(single)
+        {
+            if part.holds(wallet) && !loners.contains(&wallet) && loners.len() < MAX_LONERS {
+                loners.push(wallet);
+            }
+        }
+        let server_shards = phone_shards.div_ceil(PHONE_SHARDS_A_SERVER_SHARD);
+        Self {
+            part,
+            phone_shards,
+            server_shards,
+            loners,
+            phones: workload.phones(),
+        }
+    }
+
+    pub fn shards(&self) -> u32 {
+        self.phone_shards + self.server_shards + self.loners.len() as u32
+    }
+
+    /// A wallet of this part: its shard, and its slot there.
+    pub fn of(&self, wallet: WalletId) -> (u32, usize) {
+        let (first, count) = match self.loners.iter().position(|&loner| loner == wallet) {
+            Some(index) => return (self.phone_shards + self.server_shards + index as u32, 0),
+            None if wallet < FIRST_PHONE => (self.phone_shards, self.server_shards),
+            None => (0, self.phone_shards),
+        };
+        let number = wallet / self.part.of;
+        (first + number % count, (number / count) as usize)
+    }
+
+    pub fn holds(&self, shard: u32, wallet: WalletId) -> bool {
+        self.part.holds(wallet) && self.of(wallet).0 == shard
+    }
+
+    /// More than the highest slot in use.
+    pub fn slots(&self, shard: u32) -> usize {
+        match shard < self.phone_shards {
+            true => (self.phones.end / self.part.of / self.phone_shards) as usize + 1,
+            false => FIRST_PHONE as usize,
+        }
+    }
+
+    /// The phone in a slot of one of the phones' shards, if there is one.
+    pub fn phone_at(&self, shard: u32, slot: usize) -> Option<WalletId> {
+        let wallet = (slot as u32 * self.phone_shards + shard) * self.part.of + self.part.index;
+        (self.phones.contains(&wallet) && self.holds(shard, wallet)).then_some(wallet)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn every_wallet_has_a_slot_of_its_own_in_exactly_one_part() {
+        let text = "rate = [[0, 1]]\nwallets = 1234\nbursts = [[0, 7, 1, 0], [0, 1100, 1, 0], [1, 7, 1, 0]]";
+        let (workload, mut taken) = (Workload::parse(text, &[]).unwrap(), BTreeSet::new());
+        for index in 0..3 {
+            let placement = Placement::new(&workload, Part { index, of: 3 }, Some(4));
+            for wallet in (0..1234).filter(|&wallet| placement.part.holds(wallet)) {
+                let (shard, slot) = placement.of(wallet);
+                assert!(shard < placement.shards() && slot < placement.slots(shard));
+                assert!(taken.insert((index, shard, slot)));
+                assert!(shard >= 4 || placement.phone_at(shard, slot) == Some(wallet));
+            }
+        }
+        assert_eq!(taken.len(), 1234);
+    }
+}
