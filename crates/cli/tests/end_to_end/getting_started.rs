@@ -46,15 +46,15 @@ async fn the_demo_runs_and_leaves_nothing_behind() {
     assert_eq!(processes_in(scratch.path()), 0);
 }
 
-struct Up {
+pub struct Up {
     child: Child,
     page: String,
     /// The commands for a first payment, as it printed them.
-    commands: Vec<String>,
+    pub commands: Vec<String>,
 }
 
 impl Up {
-    async fn start(dir: &Path) -> Self {
+    pub async fn start(dir: &Path) -> Self {
         let mut command = Command::new(TALLY);
         command
             .args(["up", "--work-rounds", "1000", "--dir"])
@@ -90,14 +90,14 @@ impl Up {
     }
 
     /// As a terminal sends it: to the whole foreground group.
-    async fn ctrl_c(mut self) {
+    pub async fn ctrl_c(mut self) {
         let group = Pid::from_raw(self.child.id().unwrap() as i32).unwrap();
         kill_process_group(group, Signal::INT).unwrap();
         assert!(self.child.wait().await.unwrap().success());
     }
 }
 
-async fn shell(command: &str) -> String {
+pub async fn shell(command: &str) -> String {
     Ran(Command::new("sh")
         .args(["-c", command])
         .output()

@@ -7,6 +7,7 @@ mod harness;
 mod layering;
 mod live_page;
 mod look_ups;
+mod monitoring;
 mod operations;
 mod payments;
 mod pool;

@@ -1,0 +1,80 @@
+use std::{collections::BTreeSet, fs};
+
+use tally_cluster::Operator;
+use tally_node::metrics::Stage;
+
+use crate::{
+    getting_started::{Up, shell},
+    harness::{Network, eventually, turn},
+};
+
+const ALERTS: &str = include_str!("../../../../ops/alerts.yml");
+const MANUAL: &str = include_str!("../../../../docs/operations.md");
+
+fn words_from<'a>(text: &'a str, prefix: &str) -> BTreeSet<&'a str> {
+    let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    words
+        .filter(|word| word.starts_with(prefix) && *word != prefix)
+        .collect()
+}
+
+#[test]
+fn the_manual_says_what_to_do_for_every_alert() {
+    assert_eq!(words_from(ALERTS, "Tally"), words_from(MANUAL, "Tally"));
+}
+
+#[tokio::test]
+async fn every_metric_that_an_alert_reads_is_exported_and_every_stage_is_timed() {
+    let (_turn, dir) = (turn().await, tempfile::tempdir().unwrap());
+    let up = Up::start(dir.path()).await;
+    for command in &up.commands {
+        shell(command).await;
+    }
+    let operator = Operator::open(dir.path()).unwrap();
+    let mut exported = String::new();
+    for place in &operator.layout().0 {
+        let read = async || operator.metrics(place.node).await.ok();
+        exported += &eventually("the node answers", read).await;
+    }
+    let (wanted, found) = (
+        words_from(ALERTS, "tally_"),
+        words_from(&exported, "tally_"),
+    );
+    let missing: Vec<_> = wanted.difference(&found).collect();
+    assert!(missing.is_empty(), "no node exports {missing:?}");
+    for stage in Stage::ALL {
+        let count = format!("tally_stage_seconds_count{{stage=\"{}\"}}", stage.name());
+        let timed = exported
+            .lines()
+            .any(|line| line.starts_with(&count) && !line.ends_with(" 0"));
+        assert!(timed, "{stage:?} was never timed");
+    }
+    up.ctrl_c().await;
+}
+
+#[tokio::test]
+async fn logs_are_json_lines_that_hold_no_secret() {
+    let network = Network::start().await;
+    network
+        .pay(&mut network.account(), &network.account(), 1)
+        .await;
+    network.stop_all().await.unwrap();
+    for node in network.nodes() {
+        let log = fs::read_to_string(network.log_path(node)).unwrap();
+        assert!(log.contains(&node.to_string()), "{node} logged nothing");
+        for line in log.lines() {
+            let entry: serde_json::Value = serde_json::from_str(line).expect(line);
+            assert!(
+                entry["timestamp"].is_string() && entry["level"].is_string(),
+                "{line}"
+            );
+        }
+        for file in fs::read_dir(network.folder_path(node).join("secrets")).unwrap() {
+            let secret = fs::read_to_string(file.unwrap().path()).unwrap();
+            assert!(
+                !secret.lines().any(|line| log.contains(line)),
+                "{node} logged a secret"
+            );
+        }
+    }
+}
