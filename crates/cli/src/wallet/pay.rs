@@ -1,12 +1,10 @@
 //! The commands that make one transaction.
 
-use std::{path::PathBuf, sync::Arc};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tally_wallet::{
-    Action, Claimed, HeldNote, Key, Payment, PaymentRequest, Purse, payout::parse_amount,
-};
+use tally_wallet::{Action, Claimed, Key, Payment, PaymentRequest, Purse, payout::parse_amount};
 
 use super::{open::Wallet, receipt::read_proof};
 
@@ -97,19 +95,13 @@ async fn consume(
     work: impl AsyncFnOnce(&Purse) -> Result<Claimed>,
 ) -> Result<()> {
     let work = async |purse: &Purse| Ok((work(purse).await?, purse.balance().await?.balance));
-    let (Claimed { consumed, lost }, balance) = wallet.with(work).await?;
-    let sum = |notes: &[Arc<HeldNote>]| notes.iter().map(|it| it.note.amount).sum::<u64>();
-    let (notes, amount) = (consumed.len(), sum(&consumed));
+    let (claimed, balance) = wallet.with(work).await?;
+    let (notes, amount, lost) = (claimed.consumed.len(), claimed.amount(), claimed.lost.len());
     let mut text = format!("{verb} {amount} from {}\nBalance: {balance}", count(notes));
-    if !lost.is_empty() {
-        text += &format!(
-            "\nThe other party took {} in {} first",
-            sum(&lost),
-            count(lost.len())
-        );
+    if lost > 0 {
+        text += &format!("\nThe other party took {} first", count(lost));
     }
-    let json =
-        json!({"notes": notes, "amount": amount, "lost_notes": lost.len(), "balance": balance});
+    let json = json!({"notes": notes, "amount": amount, "lost_notes": lost, "balance": balance});
     wallet.print(&json, text)
 }
 

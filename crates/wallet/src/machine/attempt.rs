@@ -51,6 +51,7 @@ pub(super) struct Attempt {
     consumed: Vec<u64>,
     /// About when its reference block was the tip.
     reference_at: Time,
+    built_at: Time,
     stage: Stage,
 }
 
@@ -163,6 +164,7 @@ impl Step<'_> {
                 keys: record.orders.into_iter().map(|(key, _)| key).collect(),
                 consumed: record.consumed,
                 reference_at,
+                built_at: self.now,
                 stage: Stage::InPool,
             }),
             Err(KernelError::Seal(_)) => self.doom_unusable_addresses(&record),
@@ -359,12 +361,21 @@ impl Step<'_> {
     /// Whether to send the same bytes again.
     pub fn attempt_refused(&mut self, refusal: &Refusal) -> bool {
         let cause = refusal.cause();
-        if cause != Cause::PoolFull && cause.is_temporary() {
-            return true;
-        }
         let Some(attempt) = self.work.attempts.current.clone() else {
             return false;
         };
+        if cause != Cause::PoolFull && cause.is_temporary() {
+            // Once the pool has been out of reach for as long as the device takes, the device tries.
+            let waited = self.now.saturating_sub(attempt.built_at);
+            let switch = attempt.stage == Stage::InPool
+                && self
+                    .own_proof_time(&attempt)
+                    .is_some_and(|own| own < waited);
+            if switch {
+                self.prove_on_device(attempt);
+            }
+            return !switch;
+        }
         if cause != Cause::PoolFull {
             let can_switch = attempt.stage != Stage::InPool && self.work.attempts.setbacks == 0;
             let wait = if can_switch {

@@ -188,6 +188,9 @@ impl Step<'_> {
                 entry.spent_at = proof.check(genesis, &tip, &nullifier).map_err(unsound)?;
                 if entry.spent_at.is_some() {
                     self.work.account.read_at = Some(self.now);
+                    if let Some(reclaim) = entry.held.note.reclaim {
+                        self.work.planner.add_rival(reclaim.sender);
+                    }
                 }
             }
         }

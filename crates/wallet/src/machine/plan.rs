@@ -1,11 +1,14 @@
 //! Decides what the next transaction holds, and gathers what it needs.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rand::CryptoRng;
 use tally_api::{Answer, Call, NotesPage, Refusal};
 use tally_kernel::{Draft, InputNote, Salt};
-use tally_protocol::{BlockPath, CheckedHeader, LIFETIME_BLOCKS, MAX_NOTES, NotePath};
+use tally_protocol::{AccountId, BlockPath, CheckedHeader, LIFETIME_BLOCKS, MAX_NOTES, NotePath};
 
 use super::{
     calls::{Lane, Question},
@@ -19,6 +22,7 @@ use crate::{Action, Failure, Time};
 const RECENT_BLOCKS: u64 = LIFETIME_BLOCKS / 5;
 /// Contested notes get a transaction of their own after at most this many others.
 const CONTESTED_TURN: u32 = 4;
+const MAX_RIVALS: usize = 1 << 16;
 /// After paths were refused, payments go without notes for this long.
 const PATHS_PAUSE: Duration = Duration::from_millis(500);
 
@@ -28,8 +32,10 @@ pub(super) struct Planner {
     no_paths_until: Time,
     /// Transactions since contested notes last had a turn.
     pub turns: u32,
-    /// Each lost race halves the contested batch, so that a sender who takes back its notes one by
-    /// one cannot hold up the others. Each won race doubles it.
+    /// Senders who have taken back a note. Their other notes go last, and apart from everyone's.
+    rivals: BTreeSet<AccountId>,
+    /// Each lost race halves the contested batch, and each won race doubles it. This is for a
+    /// rival with many accounts.
     pub halvings: u32,
 }
 
@@ -53,6 +59,13 @@ pub(super) enum Goal {
 }
 
 impl Planner {
+    pub fn add_rival(&mut self, sender: AccountId) {
+        if self.rivals.len() >= MAX_RIVALS {
+            self.rivals.clear();
+        }
+        self.rivals.insert(sender);
+    }
+
     /// Keeps the paths that came with a page of the mailbox, which saves a claim one round trip.
     pub fn offer_paths(&mut self, now: Time, tip: CheckedHeader, at: Vec<u64>, page: NotesPage) {
         if !at.is_empty() && !self.paths.as_ref().is_some_and(|paths| paths.asked_for) {
@@ -138,7 +151,18 @@ impl Step<'_> {
         let contested = || {
             let limit = (MAX_NOTES >> self.work.planner.halvings).max(1);
             let due = |entry: &Entry, standing| entry.due && standing == Standing::Contested;
-            let notes = self.pick(limit, due);
+            let rivals = &self.work.planner.rivals;
+            let is_rivals = |entry: &Entry| {
+                entry
+                    .held
+                    .note
+                    .reclaim
+                    .is_some_and(|it| rivals.contains(&it.sender))
+            };
+            let mut notes = self.pick(limit, |entry, it| due(entry, it) && !is_rivals(entry));
+            if notes.is_empty() {
+                notes = self.pick(limit, due);
+            }
             let settled =
                 !self.is_asking(Lane::Nullifiers) && self.work.mailbox.suspects.is_empty();
             (settled && !notes.is_empty()).then_some((Goal::ContestedNotes, notes))

@@ -6,6 +6,8 @@ pub enum AmountError {
     Missing,
     #[error("the amount must be at least 1")]
     NotPositive,
+    #[error("the amount {0:?} is not a number")]
+    NotANumber(String),
     #[error("the amount {0:?} is over 2^64 - 1")]
     TooLarge(String),
     #[error(
@@ -22,6 +24,9 @@ pub fn parse_amount(text: &str) -> Result<u64, AmountError> {
     let text = text.trim();
     if text.is_empty() {
         return Err(AmountError::Missing);
+    }
+    if !text.contains(char::is_numeric) || text.starts_with('#') {
+        return Err(AmountError::NotANumber(text.to_owned()));
     }
     if text.starts_with(['-', '\u{2212}', '(']) {
         return Err(AmountError::NotPositive);

@@ -7,6 +7,7 @@ use encoding_rs::Encoding;
 use rayon::prelude::*;
 use tally_kernel::{Address, MAX_MEMO_BYTES};
 use tally_protocol::NetworkId;
+use unicode_normalization::UnicodeNormalization;
 
 use super::parse_amount;
 use crate::{MAX_ORDERS, OrderError, Payment};
@@ -195,7 +196,13 @@ impl Columns {
         }
         let to = Address::parse(network, cell(self.address)).map_err(|why| why.to_string())?;
         let amount = parse_amount(cell(self.amount)).map_err(|why| why.to_string())?;
-        let memo = self.memo.map_or("", cell).replace("\r\n", "\n");
+        // However the file was saved, it must come to the same payments, and so to the same name.
+        let memo: String = self
+            .memo
+            .map_or("", cell)
+            .replace("\r\n", "\n")
+            .nfc()
+            .collect();
         if garbled && memo.contains(char::REPLACEMENT_CHARACTER) {
             return Err("the memo is in another text encoding: save as \"CSV UTF-8\", or name the encoding, such as windows-1252".into());
         }

@@ -62,6 +62,13 @@ pub struct Claimed {
     pub lost: Vec<Arc<HeldNote>>,
 }
 
+impl Claimed {
+    pub fn amount(&self) -> u64 {
+        let amounts = self.consumed.iter().map(|held| held.note.amount);
+        amounts.fold(0, u64::saturating_add)
+    }
+}
+
 /// An order that the wallet has taken. Dropping this does not cancel it.
 pub struct Placed(oneshot::Receiver<Result<Commit, Error>>);
 
@@ -358,7 +365,7 @@ impl Drop for Purse {
 }
 
 impl Options {
-    fn passphrase(&self) -> Option<&str> {
+    pub fn passphrase(&self) -> Option<&str> {
         self.passphrase.as_deref().map(String::as_str)
     }
 }

@@ -4,6 +4,7 @@ use argon2::{Algorithm, Argon2, Params, Version};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::encode;
+use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
 use crate::{Error, Keys};
@@ -36,6 +37,8 @@ impl Cipher {
     fn with_salt(passphrase: &str, salt: [u8; 16]) -> Self {
         let costs = Params::new(MEMORY_KIB, PASSES, LANES, None).expect("the costs are valid");
         let mut secret = Zeroizing::new([0; 32]);
+        // Keyboards differ in how they compose an accent.
+        let passphrase = Zeroizing::new(passphrase.nfkd().collect::<String>());
         Argon2::new(Algorithm::Argon2id, Version::V0x13, costs)
             .hash_password_into(passphrase.as_bytes(), &salt, &mut *secret)
             .expect("the salt and the key have valid lengths");

@@ -1,0 +1,190 @@
+//! The text that people give a wallet: phrases, amounts, payment requests and payrolls.
+
+use tally_kernel::Address;
+use tally_protocol::{NetworkId, SealingKey};
+use tally_wallet::{
+    Keys, Payment, PaymentRequest, PhraseError, RequestError, Seed,
+    payout::{AmountError, SheetError, parse_amount, read_sheet},
+};
+
+const NETWORK: NetworkId = NetworkId([1; 32]);
+const PHRASE: &str =
+    "abandon abandon abandon abandon abandon abandon abandon abandon abandon abandon abandon about";
+
+fn address(number: u8) -> Address {
+    Keys::new(&Seed::from_bytes([number; 32]), &NETWORK).address()
+}
+
+/// Reads a sheet in which `@1` and `@2` stand for addresses.
+fn sheet(text: &str) -> Result<Vec<Payment>, SheetError> {
+    read(fill(text).as_bytes(), "utf-8")
+}
+
+fn fill(text: &str) -> String {
+    text.replace("@1", &address(1).to_string())
+        .replace("@2", &address(2).to_string())
+}
+
+fn read(bytes: &[u8], encoding: &str) -> Result<Vec<Payment>, SheetError> {
+    let rows = read_sheet(bytes, encoding, &NETWORK)?;
+    Ok(rows.into_iter().map(|row| row.payment).collect())
+}
+
+#[test]
+fn a_phrase_is_read_in_any_case_and_spacing_and_a_wrong_one_is_named() {
+    let owner = |phrase: &str| Seed::from_phrase(phrase).map(|seed| seed.first_owner());
+    let typed = format!(" {}\r\n", PHRASE.to_uppercase().replace(' ', "\n  "));
+    assert_eq!(owner(&typed).unwrap(), owner(PHRASE).unwrap());
+    assert_eq!(
+        owner(&PHRASE.replace("about", "abuot")),
+        Err(PhraseError::UnknownWord(12))
+    );
+    assert_eq!(
+        owner(&PHRASE.replace("about", "abandon")),
+        Err(PhraseError::Mistyped)
+    );
+    assert_eq!(owner("abandon about"), Err(PhraseError::WordCount(2)));
+}
+
+#[test]
+fn an_amount_with_one_reading_is_read_and_any_other_is_refused() {
+    for text in [
+        "1250000",
+        " +1250000 ",
+        "1,250,000",
+        "1.250.000",
+        "1\u{a0}250\u{a0}000",
+        "1'250'000",
+    ] {
+        assert_eq!(parse_amount(text), Ok(1_250_000), "{text}");
+    }
+    for text in [
+        "1,250",
+        "1.250",
+        "12.50",
+        "12,5",
+        "12.00",
+        "$12",
+        "1.25E+06",
+        "1,250.000",
+        "12 50",
+    ] {
+        assert_eq!(parse_amount(text), Err(AmountError::Ambiguous(text.into())));
+    }
+    for text in ["0", "-5", "(5)"] {
+        assert_eq!(parse_amount(text), Err(AmountError::NotPositive));
+    }
+    assert!(matches!(
+        parse_amount("18446744073709551616"),
+        Err(AmountError::TooLarge(_))
+    ));
+    assert!(matches!(
+        parse_amount("#DIV/0!"),
+        Err(AmountError::NotANumber(_))
+    ));
+}
+
+#[test]
+fn a_payroll_as_spreadsheets_save_it_reads_like_a_clean_one() {
+    let clean = "address,amount,memo\n@1,1250,\"café, May\"\n@2,7,\n";
+    let first = Payment {
+        memo: "café, May".into(),
+        ..Payment::new(address(1), 1250)
+    };
+    let expected = Ok(vec![first, Payment::new(address(2), 7)]);
+    for text in [
+        clean,
+        "\u{feff}address,amount,memo\r\n@1,1250,\"café, May\"\r\n@2,7,\r\n,,\r\n",
+        "sep=;\nAddress;Amount;Memo\n@1;1 250;café, May\n@2;7",
+        "Payroll\t\t\r\rname\tmemo\tAMOUNT \taddress\rAnn\tcafe\u{301}, May\t 1250\t@1\r\rBo\t\t7\t@2\r",
+        ",address,amount,memo,\n0,@1,1250,\"café, May\",\n,address,amount,memo,\n1,@2,7,,\n",
+    ] {
+        assert_eq!(sheet(text), expected, "{text:?}");
+    }
+    let utf16 = fill(&format!("\u{feff}{clean}"))
+        .encode_utf16()
+        .flat_map(u16::to_le_bytes)
+        .collect::<Vec<_>>();
+    assert_eq!(read(&utf16, "utf-8"), expected);
+    let latin: Vec<_> = fill(clean).chars().map(|it| it as u8).collect();
+    assert_eq!(read(&latin, "windows-1252"), expected);
+    assert!(
+        read(&latin, "utf-8")
+            .unwrap_err()
+            .to_string()
+            .starts_with("row 2: the memo is in another")
+    );
+}
+
+#[test]
+fn a_bad_payroll_names_the_row_and_the_cause() {
+    let weak = Address {
+        sealing_key: SealingKey([0; 32]),
+        ..address(1)
+    };
+    let foreign = Address {
+        network: [9; 4],
+        ..address(1)
+    };
+    for (rows, message) in [
+        (
+            "@1,5,\"two\r\nlines\"\r\n\r\n@2,12.50,",
+            "row 4: the amount \"12.50\" is ambiguous",
+        ),
+        ("@1,1,250,salary", "row 2: it has more cells"),
+        ("@1,1,250,", "row 2: it has more cells"),
+        (
+            "@1,5,\"open\n@2,5,",
+            "row 2: a quotation mark is not closed",
+        ),
+        ("@1,5,\n,5,", "row 3: the address is missing"),
+        ("@1x,5,", "row 2: the address is mistyped"),
+        ("@1,,", "row 2: the amount is missing"),
+        (
+            &format!("@1,5,{}", "m".repeat(141)),
+            "row 2: a memo may have at most 140",
+        ),
+        (&format!("{weak},5,"), "row 2: nothing can be sealed"),
+        (
+            &format!("{foreign},5,"),
+            "row 2: the address belongs to another network",
+        ),
+        ("", "the file has no payment"),
+    ] {
+        let error = sheet(&format!("address,amount,memo\n{rows}")).unwrap_err();
+        assert!(error.to_string().starts_with(message), "{error}");
+    }
+    assert_eq!(sheet("@1,5\n"), Err(SheetError::NoHeader));
+    let message = |text| sheet(text).unwrap_err().to_string();
+    assert!(message("@1,5\naddress,amount\n@2,5").starts_with("row 1: an address stands above"));
+    assert!(message("address,amount,Amount\n@1,5,6").starts_with("row 1: two columns"));
+}
+
+#[test]
+fn a_request_survives_its_uri_and_a_doubtful_one_is_refused() {
+    let request = PaymentRequest {
+        to: address(1),
+        amount: Some(250),
+        memo: "a&amount=1 + é?#".into(),
+        id: Some("order 17".into()),
+    };
+    assert_eq!(request.to_string().parse(), Ok(request.clone()));
+    let to_another = PaymentRequest {
+        to: address(2),
+        ..request.clone()
+    };
+    assert_ne!(request.key().unwrap(), to_another.key().unwrap());
+
+    let parse = |text: &str| fill(text).parse::<PaymentRequest>();
+    assert_eq!(parse("@1"), parse("TALLY:@1?label=shop"));
+    assert_eq!(parse("@1").unwrap().key(), None);
+    assert_eq!(parse("tally:@1?amount=2.50"), Err(RequestError::Amount));
+    assert_eq!(
+        parse("tally:@1?amount=1&amount=9"),
+        Err(RequestError::Repeated("amount".into()))
+    );
+    assert_eq!(
+        parse("tally:@1?req-expiry=5"),
+        Err(RequestError::Unsupported("req-expiry".into()))
+    );
+}

@@ -1,0 +1,8 @@
+//! The payment logic against the real kernel and ledger, in virtual time.
+
+mod chain;
+mod devices;
+mod notes;
+mod payments;
+mod pool;
+mod world;
