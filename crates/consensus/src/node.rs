@@ -171,7 +171,6 @@ impl Node {
         let mut member = self.member.lock();
         member.phase = Phase::Open;
         member.may_campaign = !member.handing_over;
-        tracing::info!("the rejoin gate is open");
     }
 
     /// Raft, unless the replica is silent.
@@ -235,6 +234,9 @@ impl Node {
                     && within(member.majority_heard_at, CUT_OFF_AFTER),
                 alarms: status.alarms.clone(),
             };
+            if (phase, vote.term, leader) != (status.phase, status.term, status.leader) {
+                tracing::info!(%phase, term = vote.term, leader, "the replica's standing changed");
+            }
             std::mem::replace(status, fresh) != *status
         });
     }
