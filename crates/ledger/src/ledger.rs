@@ -160,7 +160,11 @@ impl Ledger {
         if version != VERSION {
             return Err(ApplyError::UnknownRules { version, height });
         }
-        let (state, applied) = workers::run(|| next_block(parent, entries, time_ms))?;
+        let statements = entries.iter().flat_map(Entry::statements);
+        let keys = statements
+            .map(|statement| 1 + statement.nullifiers().len())
+            .sum();
+        let (state, applied) = workers::run_for(keys, || next_block(parent, entries, time_ms))?;
         self.view = View(Arc::new(state));
         Ok(applied)
     }

@@ -10,20 +10,38 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 /// More threads shorten a block very little, and their spinning takes time from the other roles.
 const MAX_WORKERS: usize = 8;
 
+/// About a millisecond of work.
+const KEYS_WORTH_SHARING: usize = 200;
+
 /// Past this many values waiting to be freed, whoever drops the next one frees it.
 const MAX_UNSWEPT: usize = 16;
 
 /// Runs `work`, and the parallel steps inside it, on the ledger's own pool.
 pub(crate) fn run<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
-        let cores = thread::available_parallelism().map_or(1, NonZero::get);
-        ThreadPoolBuilder::new()
-            .num_threads(cores.min(MAX_WORKERS))
-            .thread_name(|index| format!("ledger-{index}"))
-            .build()
-            .expect("the system has threads to spare")
+        pool(
+            thread::available_parallelism()
+                .map_or(1, NonZero::get)
+                .min(MAX_WORKERS),
+        )
     });
     POOL.install(work)
+}
+
+/// Like `run`, for work on this many keys. Little work gets one thread, which spares waking the rest.
+pub(crate) fn run_for<T: Send>(keys: usize, work: impl FnOnce() -> T + Send) -> T {
+    static ALONE: LazyLock<ThreadPool> = LazyLock::new(|| pool(1));
+    if keys < KEYS_WORTH_SHARING {
+        ALONE.install(work)
+    } else {
+        run(work)
+    }
+}
+
+fn pool(threads: usize) -> ThreadPool {
+    let builder = ThreadPoolBuilder::new().num_threads(threads);
+    let builder = builder.thread_name(|index| format!("ledger-{index}"));
+    builder.build().expect("the system has threads to spare")
 }
 
 /// Runs `free` on another thread. The nodes that one large block replaced take tens of

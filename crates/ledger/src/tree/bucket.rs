@@ -1,14 +1,17 @@
 //! The bottom of the tree: a few sorted leaves in one allocation, with their inner hashes.
 
-use std::hint::black_box;
+use std::cmp::Ordering;
 use std::sync::Arc;
 
+use prefetch_index::prefetch_index;
 use tally_protocol::{Hash, hash_pair};
 
-use super::{Key, Leaf, left_count, order, side};
+use super::{Key, Leaf, left_count, order, prefix, side};
 
 /// Larger buckets save forks, but a changed bucket is copied whole. Page files depend on this.
 pub(super) const CAPACITY: usize = 16;
+
+const CACHE_LINE: usize = 64;
 
 #[derive(Clone)]
 pub(super) struct Bucket<L>(Arc<[Slot<L>]>);
@@ -16,10 +19,9 @@ pub(super) struct Bucket<L>(Arc<[Slot<L>]>);
 #[derive(Clone, Copy)]
 pub(super) struct Slot<L> {
     pub leaf: L,
-    /// The hash of the node at which this leaf parts from the next one.
+    /// The hash of the node at which this leaf parts from the next one. It is zero only while the
+    /// hashes above the leaf have yet to be computed.
     parting: Hash,
-    /// Whether the hashes above this leaf have yet to be computed.
-    changed: bool,
 }
 
 impl<L> Slot<L> {
@@ -27,8 +29,11 @@ impl<L> Slot<L> {
         Self {
             leaf,
             parting: Hash::ZERO,
-            changed: true,
         }
+    }
+
+    fn is_changed(&self) -> bool {
+        self.parting == Hash::ZERO
     }
 }
 
@@ -43,17 +48,41 @@ impl<L: Leaf> Bucket<L> {
         self.0.iter().map(|slot| &slot.leaf)
     }
 
-    pub fn get(&self, key: &Key) -> Option<&L> {
-        self.leaves().find(|leaf| leaf.key() == key)
+    /// The bucket's top is at `depth`.
+    pub fn get(&self, key: &Key, depth: usize) -> Option<&L> {
+        let mut at = self.guess(key, depth);
+        let toward = order(key, self.0[at].leaf.key());
+        loop {
+            let leaf = &self.0.get(at)?.leaf;
+            match order(key, leaf.key()) {
+                Ordering::Equal => return Some(leaf),
+                onward if onward == toward => at = at.checked_add_signed(toward as isize)?,
+                _ => return None,
+            }
+        }
     }
 
-    pub fn load_count(&self) {
-        black_box(Arc::strong_count(&self.0));
+    /// Where `key` would be if the keys were evenly spread, as hashes nearly are.
+    fn guess(&self, key: &Key, depth: usize) -> usize {
+        let next_bits = prefix(key).checked_shl(depth as u32).unwrap_or(0) >> 56;
+        (next_bits as usize * self.0.len()) >> 8
     }
 
-    pub fn load_into_cache(&self) {
-        for slot in self.0.iter() {
-            black_box((slot.leaf.key()[0], slot.leaf.height(), slot.changed));
+    /// Fetches the keys that `get` is likely to read.
+    pub fn prefetch_near(&self, key: &Key, depth: usize) {
+        let at = self.guess(key, depth);
+        for slot in self.0.iter().take(at + 3).skip(at.saturating_sub(2)) {
+            prefetch_index(slot.leaf.key(), 0);
+        }
+    }
+
+    pub fn prefetch_start(&self) {
+        prefetch_index(&self.0[..], 0);
+    }
+
+    pub fn prefetch_all(&self) {
+        for offset in (0..size_of_val(&*self.0)).step_by(CACHE_LINE) {
+            prefetch_index(self.0[0].leaf.key(), offset);
         }
     }
 
@@ -100,14 +129,18 @@ fn rehash<L: Leaf>(slots: &mut [Slot<L>], depth: usize) -> Hash {
     match slots {
         [] => return Hash::ZERO,
         [only] => {
-            only.changed = false;
-            return only.leaf.hash();
+            let hash = only.leaf.hash();
+            if only.is_changed() {
+                // Any hash will do: an ancestor replaces it, unless there is no next leaf.
+                only.parting = hash;
+            }
+            return hash;
         }
         _ => {}
     }
     let middle = left_count(slots, depth, |slot| slot.leaf.key());
     let parts_here = 0 < middle && middle < slots.len();
-    if parts_here && !slots.iter().any(|slot| slot.changed) {
+    if parts_here && !slots.iter().any(Slot::is_changed) {
         return slots[middle - 1].parting;
     }
     let (left, right) = slots.split_at_mut(middle);

@@ -1,79 +1,97 @@
-//! Writing a block's leaves in one descent. Nodes shared with a frozen clone are copied first.
-
-use std::sync::Arc;
+//! Writing a block's leaves in one descent, which copies the nodes that change and shares the rest.
 
 use super::bucket::{Bucket, CAPACITY, Slot};
+use super::overlap::{Upcoming, WALKS};
 use super::pages::Files;
-use super::{Leaf, Node, Subtree, Tree, WALKS, left_count, summarize};
+use super::{Leaf, Node, Subtree, Tree, left_count};
 use crate::StorageError;
 
 /// With fewer leaves than this, handing half to another thread costs more than it saves.
 const PARALLEL_LEAVES: usize = 256;
 
 impl<L: Leaf> Tree<L> {
-    /// Inserts or replaces `leaves`, whose keys must strictly increase.
-    /// After an error the tree is partly written and must be dropped.
+    /// Inserts or replaces `leaves`, whose keys must strictly increase. An error changes nothing.
     pub fn insert(&mut self, leaves: &[L]) -> Result<(), StorageError> {
         debug_assert!(leaves.is_sorted_by(|a, b| a.key() < b.key()));
-        self.root.insert(leaves, 0, &self.files, &mut Vec::new())
+        self.root = self.root.with_many(leaves, 0, &self.files)?;
+        Ok(())
     }
 }
 
+/// What one thread needs while it inserts at most `WALKS` leaves.
+struct Batch<'a, L> {
+    files: &'a Files,
+    upcoming: Upcoming<'a, L>,
+    scratch: Vec<Slot<L>>,
+}
+
 impl<L: Leaf> Subtree<L> {
-    fn insert(
-        &mut self,
-        leaves: &[L],
-        depth: usize,
-        files: &Files,
-        scratch: &mut Vec<Slot<L>>,
-    ) -> Result<(), StorageError> {
-        if leaves.is_empty() {
-            return Ok(());
-        }
-        match &mut self.node {
+    /// Splits the leaves until each part is a batch.
+    fn with_many(&self, leaves: &[L], depth: usize, files: &Files) -> Result<Self, StorageError> {
+        let [left, right] = match &self.node {
+            Node::Fork(children) if leaves.len() > WALKS => &**children,
+            Node::Empty if leaves.len() > WALKS.max(CAPACITY) => &[Self::EMPTY, Self::EMPTY],
+            Node::Stored(page) if leaves.len() > WALKS => {
+                return page
+                    .load(self.hash, depth, files)?
+                    .with_many(leaves, depth, files);
+            }
+            _ => {
+                let upcoming = Upcoming::new(self, leaves, depth);
+                let scratch = Vec::with_capacity(CAPACITY + leaves.len());
+                return self.with(
+                    leaves,
+                    depth,
+                    &mut Batch {
+                        files,
+                        upcoming,
+                        scratch,
+                    },
+                );
+            }
+        };
+        let (for_left, for_right) = leaves.split_at(left_count(leaves, depth, L::key));
+        let left = || left.with_many(for_left, depth + 1, files);
+        let right = || right.with_many(for_right, depth + 1, files);
+        let (left, right) = if leaves.len() >= PARALLEL_LEAVES {
+            rayon::join(left, right)
+        } else {
+            (left(), right())
+        };
+        Ok(Self::fork([left?, right?]))
+    }
+
+    fn with(&self, leaves: &[L], depth: usize, batch: &mut Batch<L>) -> Result<Self, StorageError> {
+        match &self.node {
+            _ if leaves.is_empty() => return Ok(self.clone()),
             Node::Stored(page) => {
-                *self = page.load(self.hash, depth, files)?;
-                return self.insert(leaves, depth, files, scratch);
-            }
-            Node::Empty if leaves.len() > CAPACITY => {
-                self.node = Node::Fork(Arc::new([Self::EMPTY, Self::EMPTY]));
-                return self.insert(leaves, depth, files, scratch);
-            }
-            Node::Empty => {
-                scratch.clear();
-                scratch.extend(leaves.iter().copied().map(Slot::new));
-                *self = Self::from_slots(scratch, depth);
-            }
-            Node::Bucket(bucket) => {
-                scratch.clear();
-                bucket.merge_into(leaves, scratch);
-                *self = Self::from_slots(scratch, depth);
+                return page
+                    .load(self.hash, depth, batch.files)?
+                    .with(leaves, depth, batch);
             }
             Node::Fork(children) => {
-                let children = Arc::make_mut(children);
-                let [left, right] = children;
                 let (for_left, for_right) = leaves.split_at(left_count(leaves, depth, L::key));
-                if leaves.len() > WALKS {
-                    for (child, leaves) in [(&*left, for_left), (&*right, for_right)] {
-                        if leaves.len() <= WALKS {
-                            child.load_paths(leaves, depth + 1);
-                        }
-                    }
-                }
-                if leaves.len() >= PARALLEL_LEAVES {
-                    let (left, right) = rayon::join(
-                        || left.insert(for_left, depth + 1, files, scratch),
-                        || right.insert(for_right, depth + 1, files, &mut Vec::new()),
-                    );
-                    left.and(right)?;
+                let mut child = |side: usize, leaves| children[side].with(leaves, depth + 1, batch);
+                // An unchanged side goes first. Counting a reference waits for earlier writes to
+                // reach the cache, and those of a new bucket should do so behind the hashing.
+                return Ok(Self::fork(if for_right.is_empty() {
+                    let right = child(1, for_right)?;
+                    [child(0, for_left)?, right]
                 } else {
-                    left.insert(for_left, depth + 1, files, scratch)?;
-                    right.insert(for_right, depth + 1, files, scratch)?;
-                }
-                (self.hash, self.newest) = summarize(children);
+                    [child(0, for_left)?, child(1, for_right)?]
+                }));
+            }
+            Node::Empty => {
+                batch.scratch.clear();
+                batch.scratch.extend(leaves.iter().copied().map(Slot::new));
+            }
+            Node::Bucket(bucket) => {
+                batch.scratch.clear();
+                bucket.merge_into(leaves, &mut batch.scratch);
             }
         }
-        Ok(())
+        batch.upcoming.advance(leaves.len());
+        Ok(Self::from_slots(&mut batch.scratch, depth))
     }
 
     /// The subtree at `depth` over these slots, whose keys strictly increase.

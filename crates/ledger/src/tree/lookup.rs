@@ -43,6 +43,11 @@ impl<L: Leaf> Tree<L> {
         };
         let (trees, mut walks): (Vec<_>, Vec<_>) = wanted.map(start).unzip();
         descend(&mut walks, |_| {});
+        for Walk { key, at, depth } in &walks {
+            if let Node::Bucket(bucket) = &at.node {
+                bucket.prefetch_near(key, *depth);
+            }
+        }
         // Each read from disk is a task of its own, so that the disk gets several at once.
         let on_disk = walks
             .iter()
@@ -60,7 +65,7 @@ impl<L: Leaf> Subtree<L> {
     fn get(&self, key: &Key, depth: usize, files: &Files) -> Result<Option<L>, StorageError> {
         match &self.node {
             Node::Empty => Ok(None),
-            Node::Bucket(bucket) => Ok(bucket.get(key).copied()),
+            Node::Bucket(bucket) => Ok(bucket.get(key, depth).copied()),
             Node::Fork(children) => children[side(key, depth)].get(key, depth + 1, files),
             Node::Stored(page) => page
                 .load::<L>(self.hash, depth, files)?

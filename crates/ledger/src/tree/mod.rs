@@ -12,8 +12,8 @@ mod runs;
 
 use std::sync::Arc;
 
-use tally_protocol::Hash;
 use tally_protocol::sparse::{Key, goes_right};
+use tally_protocol::{Hash, hash_pair};
 
 use bucket::Bucket;
 pub(crate) use overlap::WALKS;
@@ -99,7 +99,11 @@ impl<L: Leaf> Subtree<L> {
     };
 
     fn fork(children: [Self; 2]) -> Self {
-        let (hash, newest) = summarize(&children);
+        let [left, right] = &children;
+        let (hash, newest) = (
+            hash_pair(&left.hash, &right.hash),
+            left.newest.max(right.newest),
+        );
         Self {
             hash,
             newest,
@@ -124,14 +128,6 @@ impl<L: Leaf> Subtree<L> {
                 .try_for_each(visit),
         }
     }
-}
-
-/// The hash and newest height of the fork over these children.
-fn summarize<L>([left, right]: &[Subtree<L>; 2]) -> (Hash, u64) {
-    (
-        tally_protocol::hash_pair(&left.hash, &right.hash),
-        left.newest.max(right.newest),
-    )
 }
 
 /// Which child of a node at `depth` holds `key`.

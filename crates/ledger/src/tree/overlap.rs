@@ -1,10 +1,11 @@
 //! Walks that overlap their cache misses.
 //!
 //! A tree is far larger than the cache, and a recursive walk waits for each node before it asks
-//! for the next. Here many walks go in step and only load, so the processor waits for all at once.
+//! for the next. Here many walks go in step, and each node is asked for before it is needed.
 
-use std::hint::black_box;
 use std::sync::Arc;
+
+use prefetch_index::prefetch_index;
 
 use super::{Key, Leaf, Node, Subtree, Tree, side};
 
@@ -18,8 +19,7 @@ pub(super) struct Walk<'a, L> {
     pub depth: usize,
 }
 
-/// Moves every walk past its last fork, and loads the bucket there. `passing` sees each subtree
-/// that a walk leaves to one side.
+/// Moves every walk past its last fork. `passing` sees each subtree that a walk leaves aside.
 pub(super) fn descend<L: Leaf>(walks: &mut [Walk<L>], passing: impl Fn(&Subtree<L>)) {
     let mut descending = true;
     while std::mem::take(&mut descending) {
@@ -28,60 +28,76 @@ pub(super) fn descend<L: Leaf>(walks: &mut [Walk<L>], passing: impl Fn(&Subtree<
                 let taken = side(key, *depth);
                 passing(&children[1 - taken]);
                 (*at, *depth, descending) = (&children[taken], *depth + 1, true);
+                at.node.prefetch_fork();
             }
-        }
-    }
-    for walk in walks {
-        if let Node::Bucket(bucket) = &walk.at.node {
-            bucket.load_into_cache();
         }
     }
 }
 
-impl<L: Leaf> Subtree<L> {
-    /// Loads what inserting `leaves` will read: their paths, and the counts of the nodes beside.
-    pub(super) fn load_paths(&self, leaves: &[L], depth: usize) {
-        let walk = |leaf| Walk {
-            key: L::key(leaf),
-            at: self,
-            depth,
-        };
-        descend(&mut leaves.iter().map(walk).collect::<Vec<_>>(), |beside| {
-            beside.node.load_count()
-        });
+/// The buckets that a batch of leaves will change, in order. Each is fetched while the one before
+/// it is being hashed.
+pub(super) struct Upcoming<'a, L> {
+    walks: Vec<Walk<'a, L>>,
+    done: usize,
+}
+
+impl<'a, L: Leaf> Upcoming<'a, L> {
+    /// Also fetches the paths, and the reference counts of the nodes beside them.
+    pub fn new(at: &'a Subtree<L>, leaves: &'a [L], depth: usize) -> Self {
+        let mut walks: Vec<_> = leaves
+            .iter()
+            .map(|leaf| Walk {
+                key: leaf.key(),
+                at,
+                depth,
+            })
+            .collect();
+        descend(&mut walks, |beside| beside.node.prefetch_count());
+        let mut upcoming = Self { walks, done: 0 };
+        upcoming.advance(0);
+        upcoming
+    }
+
+    /// Call it once the bucket of the next `leaves` leaves has been read.
+    pub fn advance(&mut self, leaves: usize) {
+        self.done += leaves;
+        if let Some(Node::Bucket(bucket)) = self.walks.get(self.done).map(|walk| &walk.at.node) {
+            bucket.prefetch_all();
+        }
     }
 }
 
 impl<L: Leaf> Node<L> {
-    fn load_count(&self) {
+    /// A reference count lies just before what it counts, and so in the same cache line.
+    fn prefetch_count(&self) {
         match self {
-            Self::Fork(children) => _ = black_box(Arc::strong_count(children)),
-            Self::Bucket(bucket) => bucket.load_count(),
+            Self::Fork(children) => prefetch_index(&children[..], 0),
+            Self::Bucket(bucket) => bucket.prefetch_start(),
             Self::Empty | Self::Stored(_) => {}
+        }
+    }
+
+    fn prefetch_fork(&self) {
+        if let Self::Fork(children) = self {
+            (0..=children.len()).for_each(|line| prefetch_index(&children[..], line));
         }
     }
 }
 
 impl<L: Leaf> Tree<L> {
-    /// Drops the tree, in about half the time that `drop` takes.
+    /// Drops the tree, sooner than `drop` would.
     pub fn free(self) {
         let (mut waiting, mut step) = (vec![self.root.node], Vec::with_capacity(WALKS));
         while !waiting.is_empty() {
             step.extend(waiting.drain(waiting.len().saturating_sub(WALKS)..));
             for node in &step {
-                node.load_count();
-                if let Node::Fork(children) = node {
-                    black_box(children[1].newest);
-                }
+                node.prefetch_count();
+                node.prefetch_fork();
             }
             for node in step.drain(..) {
                 if let Node::Fork(children) = node {
-                    waiting.extend(
-                        Arc::into_inner(children)
-                            .into_iter()
-                            .flatten()
-                            .map(|c| c.node),
-                    );
+                    let children = Arc::into_inner(children).into_iter().flatten();
+                    waiting.extend(children.map(|child| child.node));
                 }
             }
         }
