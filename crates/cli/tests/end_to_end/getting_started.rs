@@ -3,8 +3,8 @@
 use std::{fs, path::Path, process::Stdio};
 
 use rustix::process::{Pid, Signal, kill_process_group};
-use tally_cluster::Operator;
-use tally_node::ClientFile;
+use tally_cluster::{LocalCluster, Operator};
+use tally_node::{ClientFile, Peer};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
     net::TcpStream,
@@ -196,4 +196,52 @@ async fn init_and_the_roles_name_what_is_wrong() {
     run(["replica", "--dir", text(&dir)])
         .await
         .fails_with("not a node folder");
+}
+
+/// The manual's set-up for several machines, with a loopback address for each.
+#[tokio::test]
+async fn five_replicas_run_from_the_folders_that_init_makes_for_their_hosts() {
+    let (_turn, scratch) = (turn().await, tempfile::tempdir().unwrap());
+    let (dir, [a, b]) = (
+        scratch.path(),
+        [(); 2].map(|()| rand::random_range(1..=254)),
+    );
+    let hosts = |range: std::ops::Range<u8>| {
+        range
+            .map(|c| format!("127.{a}.{b}.{c}"))
+            .collect::<Vec<_>>()
+            .join(",")
+    };
+    let (replicas, rest) = (hosts(1..6), hosts(5..7));
+    let roles = [
+        "--replicas",
+        &replicas,
+        "--gateways",
+        &rest,
+        "--dispatchers",
+        &rest,
+        "--provers",
+        &rest,
+    ];
+    run([&["init", "--dir", text(dir)], &roles[..]].concat())
+        .await
+        .success();
+    let cluster = LocalCluster::open(TALLY.as_ref(), dir).unwrap();
+    cluster.start_all().await.unwrap();
+    cluster.kill(Peer::replica(0));
+    cluster.kill(Peer::replica(3));
+
+    let (wallet, key) = (
+        dir.join("issuer.wallet"),
+        dir.join("operator/secrets/issuer.key"),
+    );
+    let issuer = ["wallet", "--wallet", text(&wallet)];
+    let new = ["new", "--network", text(dir), "--issuer-key", text(&key)];
+    run([&issuer[..], &new].concat()).await.success();
+    run([&issuer[..], &["mint", "42"]].concat()).await.success();
+    let supply = async || {
+        let audit = run(["audit", "--json", "--dir", text(dir)]).await.json();
+        (audit["supply"] == 42).then_some(())
+    };
+    eventually("the audit counts the new money", supply).await;
 }
