@@ -157,11 +157,7 @@ async fn use_the_page(network: &Network, browser: &Client, address: &str) {
     assert_eq!(browser.execute(elsewhere, vec![]).await.unwrap(), 0);
 }
 
-#[tokio::test]
-#[ignore = "needs chromium and chromedriver on PATH; .ci/run includes it"]
-async fn a_browser_sees_the_network_live_and_can_look_things_up() {
-    let network = Network::start().await;
-    let (_page, address) = serve_page(&network).await;
+async fn in_a_browser(work: impl AsyncFnOnce(&Client)) {
     let marker = "started successfully on port ";
     let (_driver, port) = start(Command::new("chromedriver").arg("--port=0"), marker).await;
     let mut flags = vec![
@@ -183,9 +179,34 @@ async fn a_browser_sees_the_network_live_and_can_look_things_up() {
         .await
         .unwrap();
     // The browser must be closed even if an assertion fails.
-    let used = std::panic::AssertUnwindSafe(use_the_page(&network, &browser, &address));
+    let used = std::panic::AssertUnwindSafe(work(&browser));
     let used = futures::FutureExt::catch_unwind(used).await;
     browser.close().await.unwrap();
     used.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver on PATH; .ci/run includes it"]
+async fn a_browser_sees_the_network_live_and_can_look_things_up() {
+    let network = Network::start().await;
+    let (_page, address) = serve_page(&network).await;
+    in_a_browser(async |browser| use_the_page(&network, browser, &address).await).await;
     network.finish().await;
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver on PATH; .ci/run includes it"]
+async fn a_browser_draws_a_benchmarks_report_with_its_fault_marked() {
+    let out = tempfile::tempdir().unwrap();
+    crate::benchmarks::bench(out.path()).await;
+    let url = format!("file://{}/report.html", out.path().display());
+    in_a_browser(async |browser| {
+        browser.goto(&url).await.unwrap();
+        wait_for_text(browser, "#name", |text| text.contains("<b>short")).await;
+        let count = async |css| browser.find_all(Locator::Css(css)).await.unwrap().len();
+        let plots = count("#plots figure").await;
+        assert!(plots > 0 && count("#plots path[d^=M]").await >= plots);
+        assert_eq!(count("#plots .mark").await, plots);
+    })
+    .await;
 }

@@ -1,7 +1,9 @@
 //! Tests that run the real program, as real processes on loopback.
 
 mod bad_input;
+mod benchmarks;
 mod credentials;
+mod floods;
 mod getting_started;
 mod harness;
 mod layering;

@@ -1,0 +1,101 @@
+//! Callers that ask too much, or nonsense, cost nobody else a payment.
+
+use std::cell::Cell;
+
+use futures::future::join_all;
+use prost::Message;
+use tally_api::{Call, Cause, ReplyBody, pb};
+use tally_protocol::{Hash, Nullifier, Outcome};
+
+use crate::harness::Network;
+
+const POLLERS: usize = 2000;
+
+/// Each payment is built once, so one that the flood holds up for its 60 blocks fails the test.
+/// `workloads/heavy-reads.toml` measures the pace.
+#[tokio::test]
+async fn payments_commit_through_a_flood_of_status_checks() {
+    let network = Network::start().await;
+    let (mut payer, payee) = (network.account(), network.account());
+    let statement = network.pay(&mut payer, &payee, 1).await.statement;
+    let gateways = [network.gateway(0), network.gateway(1)];
+    let (done, answered) = (Cell::new(false), Cell::new(0));
+    let poll = async |poller: usize| {
+        while !done.get() {
+            let statement = statement.bytes().clone();
+            let request = Call::Outcome { statement }.at_least(0);
+            match gateways[poller % 2].ask(request).await {
+                Ok(Outcome::Committed(_) | Outcome::Pending { .. }) => answered.update(|n| n + 1),
+                Ok(never) => panic!("a committed payment was denied: {never:?}"),
+                Err(refusal) => assert!(refusal.cause().is_temporary(), "{refusal}"),
+            }
+        }
+    };
+    let pay = async {
+        let mut payments = 0;
+        while payments < 5 || answered.get() < 10 * POLLERS {
+            network.pay(&mut payer, &payee, 1).await;
+            payments += 1;
+        }
+        done.set(true);
+    };
+    tokio::join!(join_all((0..POLLERS).map(poll)), pay);
+    network.finish().await;
+}
+
+#[tokio::test]
+async fn every_mangled_call_is_answered_and_no_server_panics() {
+    let network = Network::start().await;
+    let (mut payer, payee) = (network.account(), network.account());
+    let paid = network.pay(&mut payer, &payee, 1).await;
+    let claim = payee.sign(network.consuming(&payee, &[&paid]).await);
+    let mut calls = vec![network.submit(&paid.statement), network.prove(&claim)];
+    for statement in [&paid.statement, &claim.statement] {
+        let statement = statement.bytes().clone();
+        calls.push(Call::Outcome { statement });
+    }
+    for number in [0, paid.receipt.height(), u32::MAX.into(), u64::MAX] {
+        let (block, small) = (number, number as u32);
+        calls.extend([
+            Call::Header { block: Some(block) },
+            Call::Block {
+                block: paid.receipt.height(),
+                from_entry: small,
+            },
+            Call::Nullifiers(vec![Nullifier {
+                era: small,
+                digest: Hash::ZERO,
+            }]),
+            Call::Notes {
+                tag: paid.tag,
+                from_position: number,
+                limit: 1,
+                wait_ms: 0,
+            },
+            Call::NotePaths(vec![0, number]),
+            Call::Transactions {
+                account: payer.id(),
+                block,
+                from_nonce: number,
+            },
+        ]);
+    }
+    let encode = |call: Call| {
+        let body = Some(call.at_least(0).into());
+        pb::Call { id: 0, body }.encode_to_vec()
+    };
+    let samples: Vec<_> = calls.into_iter().map(encode).collect();
+    let inputs = samples.iter().cloned().chain(tally_fuzz::mutants(&samples));
+    let bodies = inputs.filter_map(|bytes| pb::Call::decode(&bytes[..]).ok()?.body);
+
+    let gateway = network.gateway(0);
+    gateway.connected().await;
+    let replies = bodies.take(4000).map(|it| gateway.links()[0].call_raw(it));
+    let replies = tokio::time::timeout(crate::harness::PATIENCE, join_all(replies));
+    let is_malformed =
+        |it: &ReplyBody| matches!(it, ReplyBody::Refusal(it) if it.cause() == Cause::Malformed);
+    assert!(replies.await.unwrap().iter().any(is_malformed));
+
+    network.pay(&mut payer, &payee, 1).await;
+    network.finish().await;
+}
