@@ -7,8 +7,8 @@ use anyhow::{Result, bail, ensure};
 use rand::prelude::*;
 use tally_kernel::execute;
 use tally_proof::{Effort, Prover};
-use tally_protocol::{Grant, Hash, SigningKey, TxId};
-use tally_wallet::{Event, Key, Order, Output, Proving, Saved, Wallet};
+use tally_protocol::{Grant, Hash, SigningKey};
+use tally_wallet::{Action, Event, Key, Order, Output, Proving, Saved, Wallet};
 
 use crate::message::{Caller, Message, Node};
 use crate::network::Network;
@@ -31,9 +31,6 @@ pub struct Device {
     proving: Proving,
     watching: bool,
     prover: Prover,
-    proved_here: BTreeSet<TxId>,
-    /// The time that it has spent proving transactions that then committed.
-    pub useful_proving: Duration,
 }
 
 impl Device {
@@ -57,8 +54,6 @@ impl Device {
             open: Vec::new(),
             sent_notes: Vec::new(),
             life: 0,
-            proved_here: BTreeSet::new(),
-            useful_proving: Duration::ZERO,
             seen_height: 0,
             proving: pick(&mut net.rng, &provings),
             watching: net.chance(0.3),
@@ -73,6 +68,17 @@ impl Device {
 
     pub fn open_orders(&self) -> usize {
         self.open.len()
+    }
+
+    /// How long it must prove for its open mints and redemptions, if it never uses the pool. Each
+    /// takes a transaction of its own, and parts the payments before it from those after it.
+    pub fn supply_backlog(&self) -> Duration {
+        let Proving::Device(each) = self.proving else {
+            return Duration::ZERO;
+        };
+        let is_payment = |order: &Order| matches!(order.action, Action::Pay(_));
+        let transactions = self.open.chunk_by(|a, b| is_payment(a) && is_payment(b));
+        each * transactions.skip(1).count() as u32
     }
 
     pub fn order(&mut self, setting: &Setting, order: Order) -> Result<()> {
@@ -182,7 +188,6 @@ impl Device {
                     let executed = execute(setting.genesis(), statement, &transaction.witness)?;
                     let (id, proof) = (statement.id(), executed.prove(&self.prover, Effort::Timer));
                     net.note(self.node(), "proofs on devices");
-                    self.proved_here.insert(id);
                     net.set_timer(
                         self.node(),
                         self.own_time(),
@@ -233,15 +238,10 @@ impl Device {
                 oracle.reported_failed(&key, failure)?;
                 self.end(key);
             }
-            Event::Settled(settled) => {
-                if self.proved_here.remove(&settled.statement.id()) {
-                    self.useful_proving += self.own_time();
-                }
-                settled
-                    .orders
-                    .iter()
-                    .for_each(|done| self.end(done.key.clone()));
-            }
+            Event::Settled(settled) => settled
+                .orders
+                .iter()
+                .for_each(|done| self.end(done.key.clone())),
             Event::NoteLost(_) => net.note(self.node(), "notes lost to the other party"),
             Event::LockedOut => bail!("a wallet is locked out, and no key was rotated"),
             _ => {}

@@ -16,7 +16,7 @@ use crate::network::{Delivery, Network, Weather};
 use crate::oracle::Oracle;
 use crate::pool::Pool;
 use crate::replica::Replica;
-use crate::setting::{ACCOUNTS, GATEWAYS, Setting, Time, pick};
+use crate::setting::{ACCOUNTS, GATEWAYS, ISSUER, Setting, Time, pick};
 use crate::users::{self, ACCOUNT_OF_DEVICE};
 
 const STORM: Duration = Duration::from_secs(45);
@@ -152,16 +152,15 @@ impl World {
     /// Returns how long everything took to end.
     fn settle(&mut self) -> Result<Duration> {
         let (healed, mut next_claim) = (self.net.now, self.net.now);
-        self.devices
-            .iter_mut()
-            .for_each(|device| device.useful_proving = Duration::ZERO);
+        // The allowance is fixed now, so that nothing a wallet does later can earn it more.
+        let deadline = healed + SETTLE_WITHIN;
+        let issuers_deadline = deadline + self.devices[ISSUER].supply_backlog();
         while let Some(unfinished) = self.unfinished() {
-            // Each mint is a transaction of its own, so a slow phone's backlog can take any time.
-            let proving = self.devices.iter().map(|device| device.useful_proving);
-            ensure!(
-                self.net.now < healed + SETTLE_WITHIN + proving.max().unwrap_or_default(),
-                "P8, no progress: {unfinished}"
-            );
+            let now = self.net.now;
+            ensure!(now < issuers_deadline, "P8, no progress: {unfinished}");
+            if let Some(late) = self.unfinished_apart_from_the_issuer() {
+                ensure!(now < deadline, "P8, no progress: {late}");
+            }
             if self.net.now >= next_claim {
                 next_claim += CLAIM_EVERY;
                 self.on_every_device(tally_wallet::Wallet::claim)?;
@@ -194,21 +193,29 @@ impl World {
 
     fn unfinished(&self) -> Option<String> {
         let report = self.oracle.report();
-        let lags = |replica: &Option<Replica>| {
-            replica
-                .as_ref()
-                .is_none_or(|it| it.height() + 2 < report.height)
-        };
+        let unclaimed = report.notes_made - report.notes_spent;
         let is_busy = |device: &Device| device.wallet.is_busy() || device.open_orders() > 0;
         if let Some(key) = self.oracle.unresolved() {
             Some(format!("order {key} has not ended"))
         } else if let Some(index) = self.devices.iter().position(is_busy) {
             Some(format!("device {index} is still busy"))
-        } else if let Some(index) = self.replicas.iter().position(lags) {
-            Some(format!("replica {index} has not caught up"))
+        } else if unclaimed > 0 {
+            Some(format!("{unclaimed} notes are unclaimed"))
         } else {
-            let unclaimed = report.notes_made - report.notes_spent;
-            (unclaimed > 0).then(|| format!("{unclaimed} notes are unclaimed"))
+            self.unfinished_apart_from_the_issuer()
+        }
+    }
+
+    /// Claims are left out, as the issuer's late payments make new notes for everyone.
+    fn unfinished_apart_from_the_issuer(&self) -> Option<String> {
+        let height = self.oracle.report().height;
+        let lags = |it: &Option<Replica>| it.as_ref().is_none_or(|it| it.height() + 2 < height);
+        let is_paying = |device: &Device| device.account != ISSUER && device.open_orders() > 0;
+        if let Some(index) = self.devices.iter().position(is_paying) {
+            Some(format!("device {index} still has an open order"))
+        } else {
+            let index = self.replicas.iter().position(lags)?;
+            Some(format!("replica {index} has not caught up"))
         }
     }
 
