@@ -211,6 +211,19 @@ mod tests {
     }
 
     #[test]
+    fn any_text_from_a_node_gives_a_sample_that_can_be_sent() {
+        let sample = "tally_receipt_seconds_bucket{le=\"0.5\"} 98\n\
+                      tally_receipt_seconds_bucket{le=\"+Inf\"} 100\n\
+                      tally_receipt_seconds_count 100\n";
+        tally_fuzz::fuzz_text(&[sample], |text| {
+            let gateway = Peer::gateway(0);
+            let sample = last_sample(&[&[(gateway, "")], &[(gateway, text)]]);
+            serde_json::to_string(&sample).unwrap();
+            sample.p50_ms.is_some()
+        });
+    }
+
+    #[test]
     fn waits_are_read_from_what_the_registry_really_writes() {
         let waits = tally_node::metrics::histogram("receipt_seconds", "");
         let before = tally_node::metrics::render();

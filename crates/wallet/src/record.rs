@@ -186,3 +186,57 @@ impl Record {
 fn next<T: BorshDeserialize>(input: &mut &[u8]) -> io::Result<T> {
     T::deserialize(input)
 }
+
+#[cfg(test)]
+mod tests {
+    use tally_protocol::testing::{TestNetwork, opening_fields};
+    use tally_protocol::{Hash, Nullifier, Output, StatementFields};
+
+    use super::*;
+    use crate::Seed;
+
+    /// A thief with the owner key can seal any bytes to the account's other devices.
+    #[test]
+    fn any_record_that_is_read_is_written_back_the_same() {
+        let genesis = TestNetwork::default().genesis;
+        let keys = Keys::new(&Seed::from_bytes([1; 32]), &genesis.network());
+        let (to, digest) = (keys.address(), Hash([2; 32]));
+        let output = Output {
+            commitment: digest,
+            tag: to.tag,
+            sealed: Vec::new(),
+        };
+        let fields = StatementFields {
+            supply: Supply::Mint(3),
+            nullifiers: vec![Nullifier { era: 0, digest }],
+            outputs: vec![output; 2],
+            ..opening_fields(to.account, &genesis.header())
+        };
+        let statement = fields.encode(&genesis.network()).unwrap();
+        let full = Payment {
+            memo: "thé".into(),
+            return_address: true,
+            reclaim_after: Some(4),
+            ..Payment::new(to, 5)
+        };
+        let payments = [Payment::new(to, 6), full].map(Action::Pay);
+        let actions = payments
+            .into_iter()
+            .chain([Action::Mint(3), Action::Rotate]);
+        let write = |record: Record| {
+            let mut bytes = Vec::new();
+            record.write(&mut bytes).unwrap();
+            bytes
+        };
+        let sample = write(Record {
+            previous_height: 7,
+            balance: 8,
+            consumed: vec![9],
+            orders: (0..).map(Key::from).zip(actions).collect(),
+        });
+        tally_fuzz::fuzz(&[sample], |bytes| {
+            let read = Record::read(bytes, &statement);
+            read.map(|it| assert_eq!(write(it), bytes)).is_ok()
+        });
+    }
+}

@@ -61,6 +61,7 @@ fn a_damaged_file_is_never_served_and_is_repaired() {
         let mut harms = vec![flipped(0), flipped(bytes.len() - 1)];
         harms.extend(anywhere.map(flipped));
         harms.extend([Some(bytes[..bytes.len() / 2].to_vec()), None]);
+        harms.extend(tally_fuzz::mutants(&[&bytes]).take(6).map(Some));
         for harm in harms {
             let dir = copy(sound.path());
             match harm {

@@ -334,6 +334,19 @@ mod tests {
     }
 
     #[test]
+    fn any_text_is_read_or_refused() {
+        let samples = [
+            include_str!("../../../../workloads/evening-peak.toml"),
+            include_str!("../../../../workloads/expected-surge.toml"),
+            include_str!("../../../../workloads/real-work.toml"),
+        ];
+        tally_fuzz::fuzz_text(&samples, |text| {
+            let ordered = |it: Workload| assert!(it.schedule_end() <= it.run_end());
+            Workload::parse(text, &[]).map(ordered).is_ok()
+        });
+    }
+
+    #[test]
     fn a_file_saved_on_windows_reads_the_same() {
         let windows = format!("\u{feff}{RATE}seed = 4\n").replace('\n', "\r\n");
         let plain = Workload::parse(&format!("{RATE}seed = 4"), &[]).unwrap();

@@ -165,3 +165,42 @@ pub fn append_reply_from_wire(
         }
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+
+    use super::*;
+
+    #[test]
+    fn any_append_that_is_read_has_no_gap_and_is_written_back_the_same() {
+        let at = |index| Some(Position { term: 2, index });
+        let entry = |index| wire::Entry {
+            position: at(index),
+            payload: Some("entry".into()),
+        };
+        let sample = wire::AppendRequest {
+            leader: Some(Vote {
+                won: true,
+                ..Vote::for_nobody(2)
+            }),
+            previous: at(4),
+            entries: (5..8).map(entry).collect(),
+            committed: at(3),
+            has_majority: true,
+        };
+        tally_fuzz::fuzz(&[sample.encode_to_vec()], |bytes| {
+            let Ok(sent) = wire::AppendRequest::decode(bytes) else {
+                return false;
+            };
+            let Ok(read) = append_from_wire(sent.clone()) else {
+                return false;
+            };
+            let ids = read.entries.iter().map(|entry| entry.log_id);
+            let ids = read.prev_log_id.into_iter().chain(ids).map(position);
+            assert!(ids.is_sorted_by(|a, b| a.index + 1 == b.index && a.term <= b.term));
+            assert_eq!(append_to_wire(read, sent.has_majority).unwrap(), sent);
+            true
+        });
+    }
+}

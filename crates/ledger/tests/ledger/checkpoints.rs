@@ -217,6 +217,19 @@ fn a_damaged_or_shortened_file_is_never_served() {
 }
 
 #[test]
+fn a_mangled_file_is_never_served() {
+    let saved = Saved::new();
+    for file in saved.files() {
+        let (dir, sound) = (copy(&saved.files()), fs::read(&file).unwrap());
+        for mangled in tally_fuzz::mutants(&[&sound]).take(50) {
+            fs::write(dir.path().join(file.file_name().unwrap()), &mangled).unwrap();
+            let restarted = saved.restart(dir.path());
+            assert_eq!(restarted.is_ok(), mangled == sound, "{file:?}");
+        }
+    }
+}
+
+#[test]
 fn a_block_that_meets_a_damaged_page_fails_and_changes_nothing() {
     let mut saved = Saved::new();
     let pages = saved
