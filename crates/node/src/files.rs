@@ -1,8 +1,8 @@
 //! Small files that are replaced whole and durably, with errors that name them.
 
 use std::{
-    fs::{self, DirBuilder, File, Permissions},
-    io::Write,
+    fs::{DirBuilder, File, Permissions},
+    io::{Read, Write},
     os::unix::fs::{DirBuilderExt, PermissionsExt},
     path::Path,
 };
@@ -12,7 +12,17 @@ use serde::{Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
 pub fn read_text(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    let text = File::open(path).map_err(Into::into).and_then(text_of);
+    text.with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// UTF-8, or what a byte-order mark says: Windows writes those.
+pub fn text_of(mut input: impl Read) -> Result<String> {
+    let mut bytes = Zeroizing::new(Vec::new());
+    input.read_to_end(&mut bytes)?;
+    let (text, _, malformed) = encoding_rs::UTF_8.decode(&bytes);
+    anyhow::ensure!(!malformed, "it is not UTF-8 text");
+    Ok(text.into_owned())
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {

@@ -40,9 +40,10 @@ impl Seed {
         Self(bytes)
     }
 
-    /// The first half of the phrase's BIP-39 seed. Case and spacing do not matter.
+    /// The first half of the phrase's BIP-39 seed. Case, spacing and numbering do not matter.
     pub fn from_phrase(phrase: &str) -> Result<Self, PhraseError> {
         let phrase = Zeroizing::new(phrase.to_lowercase());
+        let phrase = Zeroizing::new(phrase.replace(|it: char| !it.is_alphabetic(), " "));
         let words = Mnemonic::parse_in(Language::English, &*phrase).map_err(|why| match why {
             bip39::Error::BadWordCount(count) => PhraseError::WordCount(count),
             bip39::Error::UnknownWord(index) => PhraseError::UnknownWord(index + 1),

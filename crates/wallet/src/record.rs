@@ -190,7 +190,7 @@ fn next<T: BorshDeserialize>(input: &mut &[u8]) -> io::Result<T> {
 #[cfg(test)]
 mod tests {
     use tally_protocol::testing::{TestNetwork, opening_fields};
-    use tally_protocol::{Hash, Nullifier, Output, StatementFields};
+    use tally_protocol::{Hash, NetworkId, Nullifier, Output, StatementFields};
 
     use super::*;
     use crate::Seed;
@@ -238,5 +238,44 @@ mod tests {
             let read = Record::read(bytes, &statement);
             read.map(|it| assert_eq!(write(it), bytes)).is_ok()
         });
+    }
+
+    /// If this fails, existing phrases no longer restore their accounts.
+    #[test]
+    fn the_documented_vectors_hold() {
+        let seed = Seed::from_phrase(&format!("{}about", "abandon ".repeat(11))).unwrap();
+        let keys = Keys::new(&seed, &NetworkId([1; 32]));
+        let keys = keys.with_all_generations(&seed).unwrap();
+        let envelope = Envelope::new(&keys, 0, [2; 12]);
+        let payment = Payment {
+            memo: "hi".to_owned(),
+            return_address: true,
+            reclaim_after: Some(240),
+            ..Payment::new(keys.address_of(1), 250)
+        };
+        let record = Record {
+            previous_height: 7,
+            balance: 1000,
+            consumed: vec![5],
+            orders: vec![(Key::new("k").unwrap(), Action::Pay(payment))],
+        };
+        let serial = envelope.notes(&keys, 0, record.payments())[0].serial;
+        let vectors = [
+            ("owner 0", keys.first_owner().to_string()),
+            ("owner 1", keys.owner(1).public().to_string()),
+            ("sealing key 0", keys.address().sealing_key.to_string()),
+            ("account", keys.account().to_string()),
+            ("tag", keys.tag().to_string()),
+            ("salt", hex::encode(envelope.salt())),
+            ("serial 0", hex::encode(serial)),
+            ("record", hex::encode(envelope.seal(&record))),
+        ];
+        for (name, value) in vectors {
+            let line = format!("\n{name:14} {value}\n");
+            assert!(
+                include_str!("../../../docs/wallet.md").contains(&line),
+                "{line}"
+            );
+        }
     }
 }

@@ -35,6 +35,11 @@ fn a_phrase_is_read_in_any_case_and_spacing_and_a_wrong_one_is_named() {
     let owner = |phrase: &str| Seed::from_phrase(phrase).map(|seed| seed.first_owner());
     let typed = format!(" {}\r\n", PHRASE.to_uppercase().replace(' ', "\n  "));
     assert_eq!(owner(&typed).unwrap(), owner(PHRASE).unwrap());
+    let card = PHRASE
+        .split(' ')
+        .zip(1..)
+        .map(|(word, n)| format!("{n}. {word}, "));
+    assert_eq!(owner(&card.collect::<String>()), owner(PHRASE));
     assert_eq!(
         owner(&PHRASE.replace("about", "abuot")),
         Err(PhraseError::UnknownWord(12))

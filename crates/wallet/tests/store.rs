@@ -4,7 +4,7 @@ use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf, sync::mpsc, thread, t
 
 use tally_node::ClientFile;
 use tally_protocol::testing::TestNetwork;
-use tally_wallet::{Action, Book, Change, Error, Key, Keys, Order, Payment, Seed, Store};
+use tally_wallet::{Action, Book, Change, Error, Key, Keys, Order, Payment, Progress, Seed, Store};
 use tempfile::TempDir;
 
 struct Fixture {
@@ -146,10 +146,41 @@ fn a_damaged_newer_or_foreign_file_is_refused() {
     // SQLite's header holds its magic at 0, and ends the user's version at 63.
     assert!(matches!(
         load_with_bit_flipped(63),
-        Err(Error::UnknownVersion(3))
+        Err(Error::UnknownVersion(0))
     ));
     assert!(matches!(
         load_with_bit_flipped(0),
         Err(Error::NotAWallet(_))
     ));
+}
+
+#[test]
+fn a_file_whose_committed_keys_do_not_add_up_is_refused() {
+    let wallet = wallet(None);
+    let mut store = Store::open(&wallet.path, None).unwrap();
+    store.apply(&[Change::Ordered(wallet.order())]).unwrap();
+    drop(store);
+    let database = rusqlite::Connection::open(&wallet.path).unwrap();
+    database
+        .execute("UPDATE orders SET committed = 1", [])
+        .unwrap();
+    assert!(matches!(
+        Store::open(&wallet.path, None),
+        Err(Error::Damaged)
+    ));
+}
+
+#[test]
+fn a_file_that_is_replaced_while_it_is_open_takes_no_more_orders() {
+    let wallet = wallet(None);
+    let backup = fs::read(&wallet.path).unwrap();
+    let mut store = Store::open(&wallet.path, None).unwrap();
+    let progress = Progress {
+        cursor: 7,
+        ..Progress::default()
+    };
+    store.apply(&[Change::Progress(progress)]).unwrap();
+    fs::write(&wallet.path, backup).unwrap();
+    let refused = store.apply(&[Change::Ordered(wallet.order())]).unwrap_err();
+    assert!(refused.to_string().contains("changed it while it was open"));
 }

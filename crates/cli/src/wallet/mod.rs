@@ -15,12 +15,17 @@ use anyhow::Result;
 use clap::Subcommand;
 use serde::Serialize;
 use serde_json::json;
-use tally_wallet::{Action, Book, Error, Key, payout::parse_amount};
+use tally_wallet::{
+    Action, Book, Error, Key,
+    payout::{PayoutError, parse_amount},
+};
 
 use self::open::Wallet;
 
 /// The order may yet commit, so a script must repeat it with the same key.
 const EXIT_UNKNOWN: i32 = 3;
+/// Apart from other errors, which say nothing of an earlier attempt under the same key.
+const EXIT_FAILED: i32 = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -96,19 +101,17 @@ pub async fn run(Args { wallet, command }: Args) -> Result<()> {
     let Err(error) = execute(&wallet, command).await else {
         return Ok(());
     };
-    let (status, key) = match error.downcast_ref() {
-        Some(Error::Failed(key, _)) => ("failed", Some(key.as_str())),
-        Some(Error::Unknown(key, _)) => ("unknown", Some(key.as_str())),
-        _ => ("error", None),
+    let (status, key, exit_code) = match (error.downcast_ref(), error.downcast_ref()) {
+        (Some(Error::Failed(key, _)), _) => ("failed", Some(key.as_str()), EXIT_FAILED),
+        (Some(Error::Unknown(key, _)), _) => ("unknown", Some(key.as_str()), EXIT_UNKNOWN),
+        (_, Some(PayoutError::Stopped { .. })) => ("unknown", None, EXIT_UNKNOWN),
+        _ => ("error", None, 1),
     };
     if wallet.json {
         print_json(&json!({"status": status, "key": key, "error": format!("{error:#}")}))?;
     }
-    if status == "unknown" {
-        eprintln!("error: {error:#}");
-        std::process::exit(EXIT_UNKNOWN);
-    }
-    Err(error)
+    eprintln!("error: {error:#}");
+    std::process::exit(exit_code)
 }
 
 async fn execute(wallet: &Wallet, command: Command) -> Result<()> {

@@ -4,7 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tally_wallet::{Action, Claimed, Key, Payment, PaymentRequest, Purse, payout::parse_amount};
+use tally_wallet::{
+    Action, Claimed, Commit, Key, Payment, PaymentRequest, Purse, payout::parse_amount,
+};
 
 use super::{open::Wallet, receipt::read_proof};
 
@@ -30,6 +32,19 @@ pub struct PayArgs {
     reclaim_after: Option<u64>,
 }
 
+/// Where an order's idempotency key comes from.
+pub enum Naming {
+    Given(Key),
+    Request(Key),
+    Automatic,
+}
+
+impl From<Option<Key>> for Naming {
+    fn from(key: Option<Key>) -> Self {
+        key.map_or(Self::Automatic, Self::Given)
+    }
+}
+
 pub async fn pay(wallet: &Wallet, args: PayArgs) -> Result<()> {
     let request = args.to;
     let amount = args.amount.or(request.amount).context("give an amount")?;
@@ -38,7 +53,10 @@ pub async fn pay(wallet: &Wallet, args: PayArgs) -> Result<()> {
         asked == amount,
         "the request asks for {asked}, not {amount}"
     );
-    let key = args.key.or_else(|| request.key());
+    let key = match (args.key, request.key()) {
+        (None, Some(key)) => Naming::Request(key),
+        (given, _) => given.into(),
+    };
     let payment = Payment {
         to: request.to,
         amount,
@@ -49,15 +67,31 @@ pub async fn pay(wallet: &Wallet, args: PayArgs) -> Result<()> {
     order(wallet, key, Action::Pay(payment)).await
 }
 
-pub async fn order(wallet: &Wallet, key: Option<Key>, action: Action) -> Result<()> {
-    let key = key.unwrap_or_else(Key::random);
-    let (verb, amount) = match action {
+pub async fn order(wallet: &Wallet, naming: impl Into<Naming>, action: Action) -> Result<()> {
+    let order = async |purse: &Purse| {
+        let (key, commit) = match naming.into() {
+            Naming::Given(key) => (key.clone(), purse.order(key, action.clone()).await?),
+            Naming::Request(key) => (key.clone(), purse.retry(key, action.clone()).await?),
+            Naming::Automatic => {
+                let (key, repeated) = purse.key_for(action.clone()).await?;
+                if repeated {
+                    eprintln!("finishing the same order, which was cut off under key {key}");
+                }
+                (key.clone(), purse.order(key, action.clone()).await?)
+            }
+        };
+        print_commit(wallet, &key, &action, &commit)?;
+        Ok(purse.answered(key).await?)
+    };
+    wallet.with(order).await
+}
+
+fn print_commit(wallet: &Wallet, key: &Key, action: &Action, commit: &Commit) -> Result<()> {
+    let (verb, amount) = match *action {
         Action::Mint(amount) => ("Minted", amount),
         Action::Redeem(amount) => ("Redeemed", amount),
         _ => ("Paid", action.cost()),
     };
-    let order = async |purse: &Purse| Ok(purse.order(key.clone(), action).await?);
-    let commit = wallet.with(order).await?;
     let note = commit.note.as_ref();
     let json = json!({
         "status": "committed",

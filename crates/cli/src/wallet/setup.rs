@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use tally_node::{ClientFile, Secret};
+use tally_node::{ClientFile, Secret, files};
 use tally_wallet::{Purse, Seed, Store, new_phrase};
 use zeroize::Zeroizing;
 
@@ -69,7 +69,7 @@ impl SeedSource {
         let phrase = if io::stdin().is_terminal() {
             ask("Recovery phrase: ")?
         } else {
-            Zeroizing::new(io::read_to_string(io::stdin())?)
+            Zeroizing::new(files::text_of(io::stdin())?)
         };
         Ok(Seed::from_phrase(&phrase)?)
     }

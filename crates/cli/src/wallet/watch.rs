@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tally_wallet::{Error, Event, Purse};
 use tokio::time::{Instant, interval};
 
@@ -31,6 +31,7 @@ pub async fn run(wallet: &Wallet, Args { mut cursor, once }: Args) -> Result<()>
     if once {
         let once = async |purse: &Purse| {
             purse.sync().await?;
+            check_cursor(purse, cursor).await?;
             purse.claim().await?;
             print_new(purse, &mut cursor).await
         };
@@ -58,6 +59,7 @@ pub async fn run(wallet: &Wallet, Args { mut cursor, once }: Args) -> Result<()>
 /// Returns when another command wants the wallet, such as a refund.
 async fn take_turn(purse: &Purse, cursor: &mut u64) -> Result<()> {
     let (mut events, mut ticks) = (purse.events(), interval(LOOK_EVERY));
+    check_cursor(purse, *cursor).await?;
     let started = Instant::now();
     purse.set_watching(true).await?;
     while started.elapsed() < SHORTEST_TURN || !purse.is_wanted().await? {
@@ -68,6 +70,19 @@ async fn take_turn(purse: &Purse, cursor: &mut u64) -> Result<()> {
             _ = settled => {}
             _ = ticks.tick() => {}
         }
+    }
+    Ok(())
+}
+
+/// A mistyped cursor, or another account's, would silently skip every payment below it.
+async fn check_cursor(purse: &Purse, cursor: u64) -> Result<()> {
+    let is_known = || purse.read(move |book| book.has_cursor(cursor));
+    if cursor > 0 && !is_known().await? {
+        purse.sync().await?;
+        ensure!(
+            is_known().await?,
+            "no payment to this account has the cursor {cursor}"
+        );
     }
     Ok(())
 }

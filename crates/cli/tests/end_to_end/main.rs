@@ -16,3 +16,4 @@ mod pool;
 mod ports;
 mod replicas;
 mod scaling;
+mod wallets;

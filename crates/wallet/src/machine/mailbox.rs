@@ -98,6 +98,9 @@ impl Step<'_> {
                     commitment: listed.commitment,
                     note,
                 });
+            } else if self.work.mailbox.watching {
+                // It may be sealed to keys that a rotation elsewhere has brought in.
+                self.work.account.read_at = Some(self.now);
             }
         }
         self.core.progress.cursor = from.max(to);

@@ -3,32 +3,44 @@
 mod amount;
 mod sheet;
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 
-use tally_protocol::{MAX_NOTES, Namespace};
+use tally_protocol::{MAX_NOTES, Namespace, encode};
 
 pub use self::{
     amount::{AmountError, parse_amount},
     sheet::{Problems, Row, SheetError, read_sheet},
 };
-use crate::{Action, Error, Fate, Key, OrderError, Placed, Purse};
+use crate::{Action, Book, Error, Fate, Key, OrderError, Payment, Placed, Purse};
 
 /// Payments in the wallet at once. It keeps transactions full, while a payout that is stopped
 /// leaves little behind to be resumed by the next command.
 const WINDOW: usize = 3 * MAX_NOTES;
+/// Longer than a weekend, and short enough to let a weekly payroll through.
+const RECENT_DAYS: u64 = 4;
 
 #[derive(Debug, Clone, thiserror::Error)]
 pub enum PayoutError {
     #[error(
-        "payout {0} is unfinished, and this file differs from its file. Run that file again, or give this one a name of its own"
+        "nothing was paid: payout {0} is unfinished. To finish it, give its name as the key. Any other key pays every row of this file"
     )]
     AnotherUnfinished(String),
-    #[error("nothing was paid, because these rows were paid before with other details:\n{0}")]
+    #[error(
+        "nothing was paid: row {row} repeats a payment of payout {name}, from the last {RECENT_DAYS} days. To mend or extend that payout, give its name as the key. Any other key pays every row of this file"
+    )]
+    Repeats { row: usize, name: String },
+    #[error(
+        "nothing was paid, because these rows have moved or changed since they were paid:\n{0}"
+    )]
     Changed(Problems),
     #[error("nothing was paid: the rows come to {needed}, and the wallet has {available}")]
     Overdraft { needed: u128, available: u64 },
     #[error(
-        "stopped at row {row}, which is not paid yet: {why}. Run the same payout again to finish it"
+        "stopped at row {row}, which has no receipt yet: {why}. Run the same payout again to finish it"
     )]
     Stopped { row: usize, why: String },
     #[error(transparent)]
@@ -60,10 +72,8 @@ impl<'a> Payout<'a> {
         rows: Vec<Row>,
         name: Option<String>,
     ) -> Result<Self, PayoutError> {
-        let name = match name {
-            Some(name) => name,
-            None => default_name(purse, &rows).await?,
-        };
+        let named = name.is_some();
+        let name = name.unwrap_or_else(|| default_name(&rows));
         let key = |(row, index): (Row, usize)| Ok((Key::new(&format!("{name}:{index}"))?, row));
         let rows = rows.into_iter().zip(1..).map(key);
         let rows: Arc<[_]> = rows
@@ -83,6 +93,13 @@ impl<'a> Payout<'a> {
         let funds = purse.sync().await?;
         let unpaid = |fate: Option<&Fate>| !matches!(fate, Some(Fate::Committed(_)));
         let unpaid = select(purse, rows.clone(), unpaid).await?;
+        if !named && !unpaid.is_empty() {
+            let (name, rows) = (name.clone(), rows.clone());
+            purse
+                .read(move |book| find_earlier_form(book, &name, &rows))
+                .await?
+                .map_or(Ok(()), Err)?;
+        }
         let (needed, available) = (
             total(&unpaid),
             funds.balance.saturating_add(funds.unclaimed),
@@ -143,14 +160,45 @@ impl<'a> Payout<'a> {
     }
 }
 
+/// The same in any order, so that a file that was sorted again is not paid again.
+fn default_name(rows: &[Row]) -> String {
+    let mut payments: Vec<_> = rows.iter().map(|row| encode(&row.payment)).collect();
+    payments.sort_unstable();
+    format!("{:.16}", Namespace::WalletKey.hash(&("payout", payments)))
+}
+
 /// An edited file gets another name, and would pay again the rows that its first form has paid.
-async fn default_name(purse: &Purse, rows: &[Row]) -> Result<String, PayoutError> {
-    let payments: Vec<_> = rows.iter().map(|row| &row.payment).collect();
-    let name = format!("{:.16}", Namespace::WalletKey.hash(&("payout", payments)));
-    match purse.read(|book| book.unfinished_payout()).await? {
-        Some(other) if other != name => Err(PayoutError::AnotherUnfinished(other)),
-        _ => Ok(name),
+fn find_earlier_form(
+    book: &Book,
+    name: &str,
+    rows: &[(Key, Row)],
+) -> Result<Option<PayoutError>, Error> {
+    match book.unfinished_payout()? {
+        Some(unfinished) if unfinished == name => return Ok(None),
+        Some(other) => return Ok(Some(PayoutError::AnotherUnfinished(other))),
+        None => {}
     }
+    // Without the memo, which a spreadsheet may have rewritten.
+    let essence = |payment: &Payment| (payment.to.account, payment.amount);
+    let recently = SystemTime::now() - Duration::from_hours(24 * RECENT_DAYS);
+    let recently = recently.duration_since(UNIX_EPOCH).unwrap_or_default();
+    let orders = book.orders_since(recently.as_millis() as u64)?;
+    let paid = orders.iter().filter_map(|order| {
+        let (payout, index) = order.key.as_str().rsplit_once(':')?;
+        let Action::Pay(payment) = &order.action else {
+            return None;
+        };
+        (payout != name && index.parse::<usize>().is_ok()).then(|| (essence(payment), payout))
+    });
+    // The newest payout is the one to name.
+    let paid: HashMap<_, _> = paid.rev().collect();
+    Ok(rows.iter().find_map(|(_, row)| {
+        let name = paid.get(&essence(&row.payment))?.to_string();
+        Some(PayoutError::Repeats {
+            row: row.number,
+            name,
+        })
+    }))
 }
 
 /// The rows whose fate in the wallet's file is `wanted`.

@@ -19,7 +19,7 @@ use tokio::{
     sync::{broadcast, oneshot},
 };
 
-use super::Claimed;
+use super::{Claimed, Placed};
 use crate::{
     Action, CallId, Commit, Error, Event, Failure, Fate, Key, Order, OrderError, Output, Store,
     Time, Wallet,
@@ -82,7 +82,11 @@ impl Driver {
                 self.waiters.stopped = self.turn().err();
             }
             if let Some(error) = self.waiters.stopped.clone() {
-                self.waiters.fail(|_| error.clone());
+                self.waiters.fail(|key| match (key, &error) {
+                    (None, _) | (_, Error::LockedOut) => error.clone(),
+                    // An attempt may be on its way.
+                    (Some(key), _) => Error::Unknown(key, error.to_string()),
+                });
             }
             let wake_at = self
                 .wallet
@@ -111,17 +115,13 @@ impl Driver {
     }
 
     /// Checks every order before it takes any. With `renew`, one that failed is tried again.
-    pub fn place(
-        &mut self,
-        orders: Vec<(Key, Action)>,
-        renew: bool,
-    ) -> Result<Vec<oneshot::Receiver<Result<Commit, Error>>>, Error> {
+    pub fn place(&mut self, orders: Vec<(Key, Action)>, renew: bool) -> Result<Vec<Placed>, Error> {
         let fates = self.fates(&orders, renew)?;
         let give_up_at = self.clock.now().saturating_add(self.give_up_after);
         let mut outcomes = Vec::with_capacity(orders.len());
         for ((key, action), fate) in orders.into_iter().zip(fates) {
             let (answer, outcome) = oneshot::channel();
-            outcomes.push(outcome);
+            outcomes.push(Placed(outcome));
             match fate {
                 Some(Fate::Committed(commit)) => _ = answer.send(Ok(*commit)),
                 Some(Fate::Failed(why)) => _ = answer.send(Err(Error::Failed(key, why))),

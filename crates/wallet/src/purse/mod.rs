@@ -78,6 +78,10 @@ impl Placed {
     }
 }
 
+async fn only_outcome(mut placed: Vec<Placed>) -> Result<Commit, Error> {
+    placed.pop().ok_or(Error::Closed)?.outcome().await
+}
+
 /// Calls may overlap: payments that wait together share a transaction. Opening a wallet resumes
 /// the orders that it had not finished.
 pub struct Purse {
@@ -204,8 +208,48 @@ impl Purse {
     }
 
     pub async fn order(&self, key: Key, action: Action) -> Result<Commit, Error> {
-        let placed = self.place(vec![(key, action)]).await?.pop();
-        placed.ok_or(Error::Closed)?.outcome().await
+        only_outcome(self.place(vec![(key, action)]).await?).await
+    }
+
+    /// Like [`order`](Self::order), but a key that has failed is tried again. It is for a key that
+    /// the payer did not choose, such as a payment request's. It still commits at most once.
+    pub async fn retry(&self, key: Key, action: Action) -> Result<Commit, Error> {
+        only_outcome(self.place_or_renew(vec![(key, action)], true).await?).await
+    }
+
+    /// A key for a caller that has none. Until [`answered`](Self::answered) is called the same
+    /// action gets the same key, so a command that was cut off can be run again. The flag says
+    /// that this is such a repeat.
+    pub async fn key_for(&self, action: Action) -> Result<(Key, bool), Error> {
+        self.with(move |driver| {
+            let mut keys = Vec::new();
+            for key in driver.store.book().unanswered()? {
+                let order = driver.store.book().order(&key)?;
+                match order.filter(|it| !matches!(it.fate, Fate::Failed(_))) {
+                    Some(order) if order.action == action => return Ok((key, true)),
+                    Some(_) => keys.push(key),
+                    None => {}
+                }
+            }
+            let key = Key::random();
+            keys.push(key.clone());
+            driver.store.set_unanswered(&keys)?;
+            Ok((key, false))
+        })
+        .await
+    }
+
+    /// The user has been told that the order under `key` committed.
+    pub async fn answered(&self, key: Key) -> Result<(), Error> {
+        self.with(move |driver| {
+            let mut keys = driver.store.book().unanswered()?;
+            let Some(index) = keys.iter().position(|it| *it == key) else {
+                return Ok(());
+            };
+            keys.remove(index);
+            driver.store.set_unanswered(&keys)
+        })
+        .await
     }
 
     /// Takes all of the orders or, if one is not valid, none.
@@ -218,8 +262,7 @@ impl Purse {
         orders: Vec<(Key, Action)>,
         renew: bool,
     ) -> Result<Vec<Placed>, Error> {
-        let outcomes = self.with(move |it| it.place(orders, renew)).await?;
-        Ok(outcomes.into_iter().map(Placed).collect())
+        self.with(move |it| it.place(orders, renew)).await
     }
 
     /// Shuts out every other device of the account. The address changes, and old ones still work.
@@ -231,9 +274,7 @@ impl Purse {
             driver.wallet.lend_seed(&seed)?;
             driver.place(vec![(Key::random(), Action::Rotate)], false)
         });
-        Placed(placed.await?.pop().ok_or(Error::Closed)?)
-            .outcome()
-            .await
+        only_outcome(placed.await?).await
     }
 
     /// Catches up with the account's other devices and its mailbox.

@@ -1,16 +1,20 @@
-//! Reads a wallet's file. It takes no lock and no passphrase, and uses no key.
+//! Reads a wallet's file. It needs no passphrase and no key, and works while another process pays.
 
 use std::path::Path;
 
 use borsh::BorshDeserialize;
-use rusqlite::{Connection, ErrorCode, OpenFlags, Params};
+use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Row};
 use tally_kernel::Address;
 use tally_node::ClientFile;
 
 use super::{
-    APPLICATION_ID, Fate, StoredOrder, VERSION, rows::StoredTransaction, unpack, vault::Vault,
+    APPLICATION_ID, Fate, StoredOrder, VERSION,
+    lock::LONGEST_WAIT,
+    rows::{Mark, StoredTransaction},
+    unpack,
+    vault::Vault,
 };
-use crate::{Error, Key, PaymentProof};
+use crate::{Error, Key, PaymentProof, Progress};
 
 pub struct Book {
     pub(super) connection: Connection,
@@ -23,6 +27,7 @@ impl Book {
         }
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         let connection = Connection::open_with_flags(path, flags)?;
+        connection.busy_timeout(LONGEST_WAIT)?;
         let pragma = |name| connection.pragma_query_value(None, name, |row| row.get::<_, u32>(0));
         match pragma("application_id") {
             Ok(APPLICATION_ID) => {}
@@ -77,6 +82,50 @@ impl Book {
         Ok(self.optional_setting("payout")?.flatten())
     }
 
+    /// The keys that the wallet chose for orders whose caller has not had the answer.
+    pub(crate) fn unanswered(&self) -> Result<Vec<Key>, Error> {
+        Ok(self.optional_setting("unanswered")?.unwrap_or_default())
+    }
+
+    /// The unfinished orders, and those that committed at `time_ms` or later.
+    pub(crate) fn orders_since(&self, time_ms: u64) -> Result<Vec<StoredOrder>, Error> {
+        let mut orders: Vec<StoredOrder> =
+            self.bodies("SELECT body FROM orders WHERE NOT committed", [])?;
+        orders.retain(|order| matches!(order.fate, Fate::Pending { .. }));
+        let newest_first = "SELECT body FROM orders WHERE committed ORDER BY place DESC";
+        for order in self
+            .connection
+            .prepare(newest_first)?
+            .query_and_then([], body)?
+        {
+            let order: StoredOrder = order?;
+            match &order.fate {
+                Fate::Committed(commit) if commit.time_ms >= time_ms => orders.push(order),
+                _ => break,
+            }
+        }
+        Ok(orders)
+    }
+
+    /// Whether a note that the account claimed has this [`Incoming::cursor`](super::Incoming).
+    pub fn has_cursor(&self, cursor: u64) -> Result<bool, Error> {
+        let mut query = self
+            .connection
+            .prepare("SELECT 1 FROM consumed WHERE cursor = ?")?;
+        Ok(query.exists([i64::try_from(cursor).unwrap_or(i64::MAX)])?)
+    }
+
+    pub(super) fn progress(&self) -> Result<Progress, Error> {
+        Ok(self.setting::<Mark>("mark")?.progress)
+    }
+
+    /// By the index that finds a key. SQLite counts a whole index by its pages, which is quick.
+    pub(super) fn count_committed_keys(&self) -> Result<u64, Error> {
+        let sql = "SELECT max(0, (SELECT count(*) FROM orders)
+            - (SELECT count(*) FROM orders WHERE NOT committed))";
+        Ok(self.connection.query_one(sql, [], |row| row.get(0))?)
+    }
+
     pub(super) fn setting<T: BorshDeserialize>(&self, name: &str) -> Result<T, Error> {
         self.optional_setting(name)?.ok_or(Error::Damaged)
     }
@@ -93,9 +142,10 @@ impl Book {
         values: impl Params,
     ) -> Result<Vec<T>, Error> {
         let mut query = self.connection.prepare_cached(sql)?;
-        let bodies = query.query_and_then(values, |row| {
-            unpack(row.get_ref(0)?.as_blob().map_err(|_| Error::Damaged)?)
-        });
-        bodies?.collect()
+        query.query_and_then(values, body)?.collect()
     }
+}
+
+fn body<T: BorshDeserialize>(row: &Row) -> Result<T, Error> {
+    unpack(row.get_ref(0)?.as_blob().map_err(|_| Error::Damaged)?)
 }

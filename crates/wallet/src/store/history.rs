@@ -7,7 +7,7 @@ use tally_kernel::Address;
 use tally_protocol::{Hash, TxId};
 
 use super::{Book, Fate, StoredOrder, unpack};
-use crate::{Action, Error, HeldNote, Progress};
+use crate::{Action, Error, HeldNote};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -82,10 +82,7 @@ pub struct Balance {
 impl Book {
     pub fn balance(&self) -> Result<Balance, Error> {
         let _snapshot = self.connection.unchecked_transaction()?;
-        let (account, progress) = (
-            self.address()?.account,
-            self.setting::<Progress>("progress")?,
-        );
+        let (account, progress) = (self.address()?.account, self.progress()?);
         let (incoming, sent): (Vec<_>, Vec<_>) = self
             .open_notes()?
             .into_iter()
@@ -146,7 +143,7 @@ impl Book {
     pub fn incoming(&self, cursor: u64, limit: usize) -> Result<Vec<Incoming>, Error> {
         let _snapshot = self.connection.unchecked_transaction()?;
         let account = self.address()?.account;
-        let read_up_to = self.setting::<Progress>("progress")?.cursor;
+        let read_up_to = self.progress()?.cursor;
         let mut query = self.connection.prepare_cached(
             "SELECT cursor, position, body FROM consumed LEFT JOIN notes USING (position)
                 WHERE cursor > ? ORDER BY cursor",

@@ -10,7 +10,7 @@ use std::{
 
 use crate::Error;
 
-const LONGEST_WAIT: Duration = Duration::from_secs(60);
+pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(10);
 
 pub(super) struct Lock {

@@ -8,7 +8,7 @@ mod vault;
 
 use std::{fs::File, path::Path};
 
-use rusqlite::{Connection, params};
+use rusqlite::{Connection, Transaction, TransactionBehavior, params};
 use tally_node::ClientFile;
 use tally_protocol::MAX_NOTES;
 
@@ -19,12 +19,12 @@ pub use self::{
 };
 use self::{
     lock::Lock,
-    rows::{StoredTransaction, pack, unpack},
+    rows::{Mark, StoredTransaction, pack, unpack},
     vault::{Cipher, Vault},
 };
-use crate::{Change, Error, HeldNote, Key, Keys, Order, Progress, Saved, Settled, Time};
+use crate::{Action, Change, Error, HeldNote, Key, Keys, Order, Saved, Settled, Time};
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 /// "TLYW", which marks the database as a wallet.
 const APPLICATION_ID: u32 = 0x544c_5957;
 
@@ -32,9 +32,9 @@ const APPLICATION_ID: u32 = 0x544c_5957;
 const SCHEMA: &str = "
     CREATE TABLE settings (name TEXT PRIMARY KEY, body BLOB NOT NULL) STRICT;
     CREATE TABLE orders (
-        place INTEGER PRIMARY KEY, key TEXT UNIQUE NOT NULL, pending INTEGER NOT NULL,
+        place INTEGER PRIMARY KEY, key TEXT UNIQUE NOT NULL, committed INTEGER NOT NULL,
         body BLOB NOT NULL) STRICT;
-    CREATE INDEX pending_orders ON orders (place) WHERE pending;
+    CREATE INDEX uncommitted_orders ON orders (place) WHERE NOT committed;
     CREATE TABLE transactions (nonce INTEGER PRIMARY KEY, body BLOB NOT NULL) STRICT;
     CREATE TABLE notes (position INTEGER PRIMARY KEY, body BLOB NOT NULL) STRICT;
     CREATE TABLE open_notes (position INTEGER PRIMARY KEY) STRICT;
@@ -46,6 +46,7 @@ pub struct Store {
     book: Book,
     keys: Keys,
     cipher: Option<Cipher>,
+    mark: Mark,
     /// Last, so that it outlives the connection.
     lock: Lock,
 }
@@ -67,10 +68,8 @@ impl Store {
         put_network(&changes, network)?;
         put_keys(&changes, keys, passphrase.map(Cipher::new).as_ref())?;
         put(&changes, "address", &keys.address())?;
-        put(&changes, "progress", &Progress::default())?;
+        put(&changes, "mark", &Mark::default())?;
         changes.commit()?;
-        // So that readers never wait for the process that pays.
-        connection.pragma_update(None, "journal_mode", "WAL")?;
         drop(connection);
         publish(file.path(), path)
     }
@@ -79,12 +78,20 @@ impl Store {
     pub fn open(path: &Path, passphrase: Option<&str>) -> Result<Self, Error> {
         let book = Book::open(path)?;
         let lock = Lock::take(path)?;
-        book.connection.pragma_update(None, "synchronous", "FULL")?;
+        // Not a write-ahead log, which outlives a crash and is then replayed into whatever
+        // backup has taken the file's place.
+        let durable = "PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL;";
+        book.connection.execute_batch(durable)?;
+        let mark: Mark = book.setting("mark")?;
+        if mark.committed_keys != book.count_committed_keys()? {
+            return Err(Error::Damaged);
+        }
         let (keys, cipher) = book.setting::<Vault>("keys")?.open(passphrase)?;
         Ok(Self {
             book,
             keys,
             cipher,
+            mark,
             lock,
         })
     }
@@ -103,8 +110,8 @@ impl Store {
         let (connection, cipher) = (&self.book.connection, passphrase.map(Cipher::new));
         put_keys(connection, &self.keys, cipher.as_ref())?;
         self.cipher = cipher;
-        // Leaves no free page or log frame that holds the keys in their old form.
-        Ok(connection.execute_batch("VACUUM; PRAGMA wal_checkpoint(TRUNCATE);")?)
+        // Leaves no free page that holds the keys in their old form.
+        Ok(connection.execute_batch("VACUUM")?)
     }
 
     /// Takes another list of gateways for the same network.
@@ -120,24 +127,28 @@ impl Store {
         put(&self.book.connection, "payout", &name)
     }
 
+    pub(crate) fn set_unanswered(&mut self, keys: &[Key]) -> Result<(), Error> {
+        put(&self.book.connection, "unanswered", &keys)
+    }
+
     pub fn load(&self) -> Result<Saved, Error> {
-        let progress: Progress = self.book.setting("progress")?;
-        let pending = "SELECT body FROM orders WHERE pending ORDER BY place";
+        let progress = self.mark.progress.clone();
+        let open = "SELECT body FROM orders WHERE NOT committed ORDER BY place";
         let order = |stored: StoredOrder| match stored.fate {
-            Fate::Pending { give_up_ms } => Ok(Order {
+            Fate::Pending { give_up_ms } => Some(Order {
                 key: stored.key,
                 action: stored.action,
                 give_up_at: Time::from_millis(give_up_ms),
             }),
-            _ => Err(Error::Damaged),
+            _ => None,
         };
-        let orders = self.book.bodies(pending, [])?.into_iter().map(order);
+        let orders = self.book.bodies(open, [])?.into_iter().filter_map(order);
         let ahead = "SELECT position FROM consumed WHERE position >= ?";
         let mut ahead = self.book.connection.prepare(ahead)?;
         let ahead = ahead.query_map([progress.cursor], |row| row.get(0))?;
         Ok(Saved {
             keys: self.keys.clone(),
-            orders: orders.collect::<Result<_, _>>()?,
+            orders: orders.collect(),
             notes: self.book.open_notes()?,
             consumed_ahead: ahead.collect::<Result<_, _>>()?,
             progress,
@@ -146,15 +157,19 @@ impl Store {
 
     /// Makes all the changes durable, or none.
     pub fn apply(&mut self, changes: &[Change]) -> Result<(), Error> {
-        let db = self.book.connection.transaction()?;
-        let mut keys = &self.keys;
+        let db = Transaction::new_unchecked(&self.book.connection, TransactionBehavior::Immediate)?;
+        if self.book.setting::<Mark>("mark")? != self.mark {
+            let why = "something else has changed it while it was open";
+            return Err(Error::Storage(why.to_owned()));
+        }
+        let (mut keys, mut mark) = (&self.keys, self.mark.clone());
         for change in changes {
             match change {
                 Change::Keys(new) => {
                     put_keys(&db, new, self.cipher.as_ref())?;
                     keys = new;
                 }
-                Change::Progress(_) => {}
+                Change::Progress(progress) => mark.progress.clone_from(progress),
                 Change::Ordered(order) => {
                     let give_up_ms = order.give_up_at.as_millis().try_into().unwrap_or(u64::MAX);
                     put_order(&db, &order.key, &order.action, Fate::Pending { give_up_ms })?;
@@ -162,23 +177,17 @@ impl Store {
                 Change::Failed(order, why) => {
                     put_order(&db, &order.key, &order.action, Fate::Failed(*why))?;
                 }
-                Change::Settled(settled) => put_settled(&db, settled)?,
+                Change::Settled(settled) => mark.committed_keys += put_settled(&db, settled)?,
                 Change::Note(held) => put_note(&db, held)?,
                 Change::NoteLost(position) => close_note(&db, *position)?,
             }
         }
-        let progress = changes.iter().rev().find_map(|change| match change {
-            Change::Progress(progress) => Some(progress),
-            _ => None,
-        });
-        if let Some(progress) = progress {
-            put(&db, "progress", progress)?;
-            if progress.generation > 0 {
-                put(&db, "address", &keys.address_of(progress.generation))?;
-            }
+        put(&db, "mark", &mark)?;
+        if mark.progress.generation != self.mark.progress.generation {
+            put(&db, "address", &keys.address_of(mark.progress.generation))?;
         }
         db.commit()?;
-        self.keys = keys.clone();
+        (self.keys, self.mark) = (keys.clone(), mark);
         Ok(())
     }
 }
@@ -190,10 +199,10 @@ pub(crate) fn folder_of(path: &Path) -> &Path {
 
 /// Gives a finished file its name, unless that is taken.
 pub(crate) fn publish(finished: &Path, path: &Path) -> Result<(), Error> {
-    // A log that a deleted wallet left behind would be replayed into the new one.
-    let log = lock::beside(path, "-wal");
-    if !path.exists() && log.exists() {
-        std::fs::remove_file(log)?;
+    // A journal that a deleted wallet left behind would be played back into the new one.
+    let journal = lock::beside(path, "-journal");
+    if !path.exists() && journal.exists() {
+        std::fs::remove_file(journal)?;
     }
     std::fs::hard_link(finished, path).map_err(|error| match error.kind() {
         std::io::ErrorKind::AlreadyExists => Error::Exists(path.to_owned()),
@@ -221,15 +230,20 @@ fn put_keys(db: &Connection, keys: &Keys, cipher: Option<&Cipher>) -> Result<(),
     put(db, "keys", &Vault::new(keys, cipher))
 }
 
-fn put_order(db: &Connection, key: &Key, action: &crate::Action, fate: Fate) -> Result<(), Error> {
-    let sql = "REPLACE INTO orders (key, pending, body) VALUES (?, ?, ?)";
-    let pending = matches!(fate, Fate::Pending { .. });
+/// Whether it was stored. A key that has committed keeps its row for ever.
+fn put_order(db: &Connection, key: &Key, action: &Action, fate: Fate) -> Result<bool, Error> {
+    let committed = matches!(fate, Fate::Committed(_));
     // The same bytes as a `StoredOrder`, without copying its parts.
     let body = pack(&(key, action, fate));
-    run(db, sql, params![key.as_str(), pending, body])
+    let sql = "DELETE FROM orders WHERE key = ? AND NOT committed";
+    run(db, sql, [key.as_str()])?;
+    let sql = "INSERT OR IGNORE INTO orders (key, committed, body) VALUES (?, ?, ?)";
+    run(db, sql, params![key.as_str(), committed, body])?;
+    Ok(db.changes() > 0)
 }
 
-fn put_settled(db: &Connection, settled: &Settled) -> Result<(), Error> {
+/// Returns the number of keys that it adds to the committed ones.
+fn put_settled(db: &Connection, settled: &Settled) -> Result<u64, Error> {
     let (nonce, header) = (settled.statement.nonce(), settled.receipt.header());
     let transaction = StoredTransaction {
         statement: settled.statement.bytes().to_vec(),
@@ -237,6 +251,7 @@ fn put_settled(db: &Connection, settled: &Settled) -> Result<(), Error> {
     };
     let sql = "REPLACE INTO transactions VALUES (?, ?)";
     run(db, sql, params![nonce, pack(&transaction)])?;
+    let mut keys = 0;
     for done in &settled.orders {
         let commit = Commit {
             transaction: settled.statement.id(),
@@ -245,7 +260,8 @@ fn put_settled(db: &Connection, settled: &Settled) -> Result<(), Error> {
             time_ms: header.time_ms,
             note: done.note.clone(),
         };
-        put_order(db, &done.key, &done.action, Fate::Committed(commit.into()))?;
+        let fate = Fate::Committed(commit.into());
+        keys += u64::from(put_order(db, &done.key, &done.action, fate)?);
     }
     for (&position, cursor) in settled.consumed.iter().zip(nonce * MAX_NOTES as u64..) {
         run(
@@ -255,7 +271,7 @@ fn put_settled(db: &Connection, settled: &Settled) -> Result<(), Error> {
         )?;
         close_note(db, position)?;
     }
-    Ok(())
+    Ok(keys)
 }
 
 fn put_note(db: &Connection, held: &HeldNote) -> Result<(), Error> {

@@ -4,7 +4,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tally_kernel::Note;
 use tally_protocol::{Receipt, TxId, encode};
 
-use crate::{Action, Error, Failure, Key};
+use crate::{Action, Error, Failure, Key, Progress};
+
+/// How far the file has come. A file that has moved past a key and lost its row would pay that key
+/// again, and no row's checksum can show that another is missing. So this counts them.
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Mark {
+    pub progress: Progress,
+    pub committed_keys: u64,
+}
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StoredOrder {

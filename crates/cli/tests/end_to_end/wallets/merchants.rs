@@ -1,0 +1,188 @@
+//! Requests, `watch`, receipts and exports.
+
+use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader, Lines},
+    process::{Child, ChildStdout},
+    time::timeout,
+};
+
+use super::{Person, Town};
+use crate::harness::PATIENCE;
+
+pub struct Watch {
+    pub child: Child,
+    lines: Lines<BufReader<ChildStdout>>,
+}
+
+impl Watch {
+    pub fn start(merchant: &Person, cursor: &Value) -> Self {
+        let mut child = merchant.spawn(&["watch", "--cursor", &cursor.to_string()]);
+        let lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        Self { child, lines }
+    }
+
+    pub async fn next(&mut self) -> Value {
+        let line = timeout(PATIENCE, self.lines.next_line()).await.unwrap();
+        serde_json::from_str(&line.unwrap().expect("watch goes on")).unwrap()
+    }
+}
+
+#[tokio::test]
+async fn watch_prints_each_payment_once_across_a_crash_and_lets_a_refund_in() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.person("shop").await;
+    issuer
+        .pay(&shop, 99, &["--key", "taken back", "--reclaim-after", "0"])
+        .await;
+    issuer.json(&["reclaim"]).await;
+    // The same mailbox and account, but sealed to a key that the shop does not have.
+    let mut unreadable: tally_kernel::Address = shop.address.parse().unwrap();
+    unreadable.sealing_key = tally_protocol::SealingKey::from_secret(&[1; 32]);
+    issuer
+        .json(&["pay", &unreadable.to_string(), "50", "--key", "garbled"])
+        .await;
+
+    let mut watch = Watch::start(&shop, &json!(0));
+    issuer
+        .pay(&shop, 1, &["--memo", "order\n1", "--return-address"])
+        .await;
+    let first = watch.next().await;
+    assert_eq!(
+        (&first["memo"], &first["return_address"]),
+        (&json!("order\n1"), &json!(issuer.address))
+    );
+    shop.pay(&issuer, 1, &["--memo", "refund"]).await;
+    issuer.pay(&shop, 2, &[]).await;
+    let second = watch.next().await;
+    watch.child.kill().await.unwrap();
+    issuer.pay(&shop, 3, &["--reclaim-after", "0"]).await;
+
+    // The script had stored only the first cursor.
+    let mut watch = Watch::start(&shop, &first["cursor"]);
+    assert_eq!(watch.next().await, second);
+    let third = watch.next().await;
+    assert_eq!(
+        (&second["amount"], &third["amount"]),
+        (&json!(2), &json!(3))
+    );
+    let receipt = town.write(
+        "receipt",
+        issuer.run(&["receipt", "garbled"]).await.success(),
+    );
+    assert_eq!(
+        shop.json(&["claim", "--receipt", &receipt]).await["amount"],
+        50
+    );
+    assert_eq!(watch.next().await["amount"], 50);
+    assert_eq!(
+        shop.json(&["claim", "--receipt", &receipt]).await["amount"],
+        0
+    );
+
+    let restored = town.restore("restored", &shop).await;
+    let mistyped = restored.run(&["watch", "--cursor", "999999"]).await;
+    mistyped.fails_with("no payment to this account has the cursor");
+    let lines = restored.run(&["watch", "--once"]).await.success();
+    let lines: Vec<Value> = lines
+        .lines()
+        .map(|line| serde_json::from_str(line).unwrap())
+        .collect();
+    assert_eq!(lines, [first, second, third]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_request_is_paid_once_and_its_receipt_convinces_a_stranger_offline() {
+    let (town, issuer) = Town::start().await;
+    let (shop, memo) = (town.person("shop").await, "=HYPERLINK(\"x\");@A1 \u{1b}[2J");
+    let drawn = shop
+        .run(&["request", "250", "--memo", memo])
+        .await
+        .success();
+    let (drawing, uri) = drawn.trim_end().rsplit_once('\n').unwrap();
+    assert_eq!(scan(drawing), uri);
+    issuer
+        .run(&["pay", uri, "25"])
+        .await
+        .fails_with("asks for 250");
+    let ann = town.person("ann").await;
+    ann.run(&["pay", uri]).await.fails_with("overdraft");
+    issuer.pay(&ann, 500, &[]).await;
+    let paid = ann.json(&["pay", uri]).await;
+    assert_eq!(ann.json(&["pay", uri]).await, paid);
+
+    let csv = shop.run(&["history", "--csv"]).await.success();
+    let rows: Vec<_> = csv::Reader::from_reader(csv.as_bytes())
+        .into_records()
+        .flatten()
+        .collect();
+    assert_eq!(
+        (rows.len(), &rows[0][4], &rows[0][7]),
+        (1, "250", "'=HYPERLINK(\"x\");'@A1 \u{1b}[2J")
+    );
+    assert!(!shop.run(&["history"]).await.success().contains('\u{1b}'));
+
+    let receipt = ann
+        .run(&["receipt", paid["key"].as_str().unwrap()])
+        .await
+        .json();
+    town.network.tally(&["audit"]).await.success();
+    town.network.kill_all();
+    let verify = async |receipt: &Value, to: &Person| {
+        // As PowerShell's `>` saves it.
+        let text = format!("\u{feff}{receipt}");
+        let utf16: Vec<_> = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        let file = town.write("receipt", utf16);
+        town.network
+            .tally(&["receipt", "verify", &file, "--to", &to.address, "--json"])
+            .await
+    };
+    let proved = verify(&receipt, &shop).await.json();
+    assert_eq!(
+        (&proved["amount"], &proved["memo"]),
+        (&json!(250), &json!(memo))
+    );
+    verify(&receipt, &issuer)
+        .await
+        .fails_with("another address");
+    // The note's amount, the statement's nonce and the header's parent.
+    for (part, byte, cause) in [
+        ("note", 32, "did not make"),
+        ("statement", 37, "not for this"),
+        ("receipt", 40, "not attested"),
+    ] {
+        let mut hex = receipt[part].as_str().unwrap().to_owned();
+        let digit = if &hex[2 * byte..][..1] == "1" {
+            "2"
+        } else {
+            "1"
+        };
+        hex.replace_range(2 * byte..=2 * byte, digit);
+        let mut forged = receipt.clone();
+        forged[part] = hex.into();
+        verify(&forged, &shop).await.fails_with(cause);
+    }
+}
+
+/// Reads a QR code that is drawn in half blocks, light on dark.
+fn scan(drawing: &str) -> String {
+    const PIXELS: usize = 4;
+    let rows: Vec<Vec<char>> = drawing.lines().map(|line| line.chars().collect()).collect();
+    let light = |x: usize, y: usize| {
+        let half = if (y / PIXELS).is_multiple_of(2) {
+            '\u{2580}'
+        } else {
+            '\u{2584}'
+        };
+        let cell = rows[y / PIXELS / 2][x / PIXELS];
+        if cell == '\u{2588}' || cell == half {
+            255
+        } else {
+            0
+        }
+    };
+    let side = rows[0].len() * PIXELS;
+    let mut image = rqrr::PreparedImage::prepare_from_greyscale(side, side, light);
+    image.detect_grids()[0].decode().unwrap().1
+}

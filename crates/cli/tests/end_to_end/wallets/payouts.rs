@@ -1,0 +1,102 @@
+//! `tally wallet payout`.
+
+use tally_wallet::Status;
+
+use super::Town;
+use crate::harness::eventually;
+
+#[tokio::test]
+async fn a_payout_is_checked_whole_and_finishes_once_after_a_crash() {
+    const ROWS: u64 = 6000;
+    let (town, issuer) = Town::start().await;
+    let ann = town.person("ann").await;
+    let rows: String = (0..ROWS)
+        .map(|n| format!("{};2;row {n}\r\n", ann.address))
+        .collect();
+    let sheet = |name, last: &str| {
+        town.write(
+            name,
+            format!(
+                "\u{feff}Address;Amount;Memo\r\n{rows}{};{last};\r\n",
+                ann.address
+            ),
+        )
+    };
+    let (good, edited) = (sheet("good.csv", "1"), sheet("edited.csv", "2"));
+    issuer
+        .run(&["payout", &sheet("bad.csv", "1,50")])
+        .await
+        .fails_with("row 6002: the amount \"1,50\" is ambiguous");
+    issuer
+        .run(&["payout", &sheet("dear.csv", "999999")])
+        .await
+        .fails_with("nothing was paid");
+    assert_eq!(issuer.money().await, [1_000_000, 0, 0]);
+
+    // What it leaves in the wallet has given up by the time that it runs again.
+    let mut crashed = issuer.spawn(&["payout", &good, "--give-up", "3"]);
+    eventually("a row is paid", async || {
+        (issuer.count_sent(Status::Committed) > 0).then_some(())
+    })
+    .await;
+    crashed.kill().await.unwrap();
+    town.network
+        .wait_for_height(town.network.tip().await.height + 12)
+        .await;
+    issuer
+        .run(&["payout", &edited])
+        .await
+        .fails_with("is unfinished");
+    let summary = issuer.json(&["payout", &good]).await;
+    assert!(summary["paid_before"].as_u64() > Some(0) && summary["paid_now"].as_u64() > Some(0));
+    assert_eq!(issuer.json(&["payout", &good]).await["paid_now"], 0);
+    let name = summary["name"].as_str().unwrap();
+    issuer
+        .run(&["payout", &edited, "--key", name])
+        .await
+        .fails_with("row 6002: idempotency key");
+    assert_eq!(ann.money().await, [0, 2 * ROWS + 1, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_payout_that_is_sorted_mended_or_run_on_another_device_pays_no_row_twice() {
+    let (town, issuer) = Town::start().await;
+    let (phone, ann) = (town.person("phone").await, town.person("ann").await);
+    issuer.pay(&phone, 1000, &[]).await;
+    let tablet = town.restore("tablet", &phone).await;
+    let sheet = |name, amounts: &[u64]| {
+        let rows = amounts.iter().map(|it| format!("{},{it}\n", ann.address));
+        town.write(
+            name,
+            format!("address,amount\n{}", rows.collect::<String>()),
+        )
+    };
+    let (first, longer) = (sheet("first", &[1, 2, 2]), sheet("longer", &[1, 2, 2, 10]));
+    let payout = ["payout", &first];
+    let (summary, _) = tokio::join!(phone.json(&payout), tablet.json(&payout));
+    assert_eq!(ann.money().await, [0, 5, 0]);
+
+    let (name, laptop) = (
+        summary["name"].as_str().unwrap(),
+        town.restore("laptop", &phone).await,
+    );
+    let sorted = laptop.run(&["payout", &sheet("sorted", &[2, 2, 1])]).await;
+    sorted.fails_with("moved or changed since they were paid:\nrow 2");
+    let extended = laptop.run(&["payout", &longer]).await;
+    extended.fails_with(&format!("row 2 repeats a payment of payout {name}"));
+    assert_eq!(
+        laptop.json(&["payout", &longer, "--key", name]).await["paid_now"],
+        1
+    );
+    assert_eq!(
+        laptop.json(&["payout", &first, "--key", "june"]).await["paid_now"],
+        3
+    );
+    assert_eq!(
+        laptop.json(&["payout", &sheet("other", &[100])]).await["paid_now"],
+        1
+    );
+    assert_eq!(ann.money().await, [0, 120, 0]);
+    town.network.finish().await;
+}

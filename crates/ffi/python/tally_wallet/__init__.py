@@ -1,0 +1,43 @@
+"""A wallet for the Tally payments ledger. Amounts are whole minor units, and calls block."""
+
+from ._generated.tally_wallet import (
+    Balance,
+    Claimed,
+    Commit,
+    Entry,
+    Incoming,
+    Kind,
+    Listener,
+    Options,
+    Payment,
+    PaymentRequest,
+    ProvedPayment,
+    Status,
+    Wallet,
+    WalletError,
+    account_of,
+    new_phrase,
+    parse_request,
+    verify_receipt,
+)
+
+__all__ = [
+    "Balance",
+    "Claimed",
+    "Commit",
+    "Entry",
+    "Incoming",
+    "Kind",
+    "Listener",
+    "Options",
+    "Payment",
+    "PaymentRequest",
+    "ProvedPayment",
+    "Status",
+    "Wallet",
+    "WalletError",
+    "account_of",
+    "new_phrase",
+    "parse_request",
+    "verify_receipt",
+]

@@ -1,0 +1,55 @@
+use tally_wallet::Error;
+
+/// Each carries a message that names the cause.
+#[derive(Debug, thiserror::Error, uniffi::Error)]
+#[uniffi(flat_error)]
+pub enum WalletError {
+    /// Bad input. Nothing has changed.
+    #[error("{0}")]
+    Invalid(String),
+    /// The payment will never commit.
+    #[error("{0}")]
+    Failed(String),
+    /// The payment may yet commit. Repeat it with the same key.
+    #[error("{0}")]
+    Unknown(String),
+    #[error("{0}")]
+    Unreachable(String),
+    /// The key was rotated on another device. Restore from the phrase.
+    #[error("{0}")]
+    LockedOut(String),
+    /// The passphrase is missing or wrong.
+    #[error("{0}")]
+    Passphrase(String),
+    /// The wallet's file cannot be used. A payment that was under way has an unknown outcome.
+    #[error("{0}")]
+    Storage(String),
+}
+
+pub fn invalid(why: impl ToString) -> WalletError {
+    WalletError::Invalid(why.to_string())
+}
+
+impl From<Error> for WalletError {
+    fn from(error: Error) -> Self {
+        let kind = match error {
+            Error::Refused(_) | Error::NoSuchPayment(_) | Error::Proof(_) | Error::Setup(_) => {
+                Self::Invalid
+            }
+            Error::Failed(..) => Self::Failed,
+            Error::Unknown(..) => Self::Unknown,
+            Error::Unreachable(_) => Self::Unreachable,
+            Error::LockedOut => Self::LockedOut,
+            Error::NeedsPassphrase | Error::WrongPassphrase => Self::Passphrase,
+            Error::Missing(_)
+            | Error::Exists(_)
+            | Error::InUse(_)
+            | Error::NotAWallet(_)
+            | Error::UnknownVersion(_)
+            | Error::Damaged
+            | Error::Storage(_)
+            | Error::Closed => Self::Storage,
+        };
+        kind(error.to_string())
+    }
+}

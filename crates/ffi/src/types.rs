@@ -1,0 +1,245 @@
+//! The library's values as plain records. Amounts are in minor units, and ids are in hex.
+
+use std::time::Duration;
+
+use tally_wallet::{self as wallet, Balance, DeviceProver, Kind, Status};
+
+use crate::error::{WalletError, invalid};
+
+#[derive(uniffi::Record)]
+pub struct Options {
+    /// Protects the keys in a new file, and opens a protected one.
+    #[uniffi(default = None)]
+    passphrase: Option<String>,
+    /// The text of a device key file, which lets this device prove when the pool would be slower.
+    #[uniffi(default = None)]
+    device_key: Option<String>,
+    /// No new attempt at a payment starts this long after it was first given. 120 if absent.
+    #[uniffi(default = None)]
+    give_up_seconds: Option<u64>,
+    /// How long a call waits for a network that does not answer. 30 if absent.
+    #[uniffi(default = None)]
+    timeout_seconds: Option<u64>,
+}
+
+pub fn options(given: Option<Options>) -> Result<wallet::Options, WalletError> {
+    let defaults = wallet::Options::default();
+    let Some(given) = given else {
+        return Ok(defaults);
+    };
+    // The parser's message could quote the key.
+    let parse = |json: String| {
+        serde_json::from_str(&json).map_err(|_| invalid("the device key is not valid"))
+    };
+    let key = given.device_key.map(parse).transpose()?;
+    Ok(wallet::Options {
+        passphrase: given.passphrase.map(Into::into),
+        device: key.map(|key| DeviceProver { key, always: false }),
+        give_up_after: given
+            .give_up_seconds
+            .map_or(defaults.give_up_after, Duration::from_secs),
+        patience: given
+            .timeout_seconds
+            .map_or(defaults.patience, Duration::from_secs),
+    })
+}
+
+#[derive(uniffi::Record)]
+pub struct Payment {
+    /// The idempotency key: a payment is made at most once under it.
+    key: String,
+    to: String,
+    amount: u64,
+    #[uniffi(default = "")]
+    memo: String,
+    /// Tell the recipient this wallet's address.
+    #[uniffi(default = false)]
+    return_address: bool,
+    /// Lets the payer take it back if it is unclaimed after this many blocks.
+    #[uniffi(default = None)]
+    reclaim_after: Option<u64>,
+}
+
+impl Payment {
+    pub fn into_order(self) -> Result<(wallet::Key, wallet::Action), WalletError> {
+        let payment = wallet::Payment {
+            to: self.to.parse().map_err(invalid)?,
+            amount: self.amount,
+            memo: self.memo,
+            return_address: self.return_address,
+            reclaim_after: self.reclaim_after,
+        };
+        Ok((
+            self.key.parse().map_err(invalid)?,
+            wallet::Action::Pay(payment),
+        ))
+    }
+}
+
+/// Where a payment committed. The wallet has checked and stored its receipt.
+#[derive(uniffi::Record)]
+pub struct Commit {
+    transaction: String,
+    height: u64,
+    time_ms: u64,
+}
+
+impl From<wallet::Commit> for Commit {
+    fn from(commit: wallet::Commit) -> Self {
+        Self {
+            transaction: commit.transaction.to_string(),
+            height: commit.height,
+            time_ms: commit.time_ms,
+        }
+    }
+}
+
+#[uniffi::remote(Record)]
+pub struct Balance {
+    /// In the account.
+    pub balance: u64,
+    /// In notes that wait for it. A payment claims them by itself when it needs them.
+    pub unclaimed: u64,
+    pub unclaimed_notes: u64,
+    /// In reclaimable notes that it sent and that nobody has claimed.
+    pub reclaimable: u64,
+    pub height: u64,
+}
+
+#[derive(uniffi::Record)]
+pub struct Claimed {
+    notes: u64,
+    amount: u64,
+    /// The other party consumed these first.
+    lost_notes: u64,
+}
+
+impl From<wallet::Claimed> for Claimed {
+    fn from(claimed: wallet::Claimed) -> Self {
+        Self {
+            notes: claimed.consumed.len() as u64,
+            amount: claimed.amount(),
+            lost_notes: claimed.lost.len() as u64,
+        }
+    }
+}
+
+#[uniffi::remote(Enum)]
+pub enum Kind {
+    Sent,
+    Received,
+    Minted,
+    Redeemed,
+    Rotated,
+}
+
+#[uniffi::remote(Enum)]
+pub enum Status {
+    Pending,
+    Committed,
+    Failed,
+    Unclaimed,
+    Claimed,
+    Reclaimed,
+}
+
+#[derive(uniffi::Record)]
+pub struct Entry {
+    kind: Kind,
+    status: Status,
+    amount: u64,
+    memo: String,
+    /// Whom it was sent to, or the return address that came with it.
+    address: Option<String>,
+    key: Option<String>,
+    height: Option<u64>,
+    time_ms: Option<u64>,
+}
+
+impl From<wallet::Entry> for Entry {
+    fn from(entry: wallet::Entry) -> Self {
+        Self {
+            kind: entry.kind,
+            status: entry.status,
+            amount: entry.amount,
+            memo: entry.memo,
+            address: entry.address.map(|it| it.to_string()),
+            key: entry.key,
+            height: entry.height,
+            time_ms: entry.time_ms,
+        }
+    }
+}
+
+/// A payment that the account has claimed, and that nobody can take back.
+#[derive(uniffi::Record)]
+pub struct Incoming {
+    cursor: u64,
+    amount: u64,
+    memo: String,
+    return_address: Option<String>,
+    height: u64,
+    time_ms: u64,
+}
+
+impl From<wallet::Incoming> for Incoming {
+    fn from(incoming: wallet::Incoming) -> Self {
+        Self {
+            cursor: incoming.cursor,
+            amount: incoming.amount,
+            memo: incoming.memo,
+            return_address: incoming.return_address.map(|it| it.to_string()),
+            height: incoming.height,
+            time_ms: incoming.time_ms,
+        }
+    }
+}
+
+#[derive(uniffi::Record)]
+pub struct PaymentRequest {
+    to: String,
+    amount: Option<u64>,
+    memo: String,
+    /// The idempotency key to pay it under, if it asks for a single payment.
+    key: Option<String>,
+}
+
+impl From<wallet::PaymentRequest> for PaymentRequest {
+    fn from(request: wallet::PaymentRequest) -> Self {
+        Self {
+            to: request.to.to_string(),
+            key: request.key().map(|key| key.to_string()),
+            amount: request.amount,
+            memo: request.memo,
+        }
+    }
+}
+
+#[derive(uniffi::Record)]
+pub struct ProvedPayment {
+    amount: u64,
+    /// Account ids.
+    payer: String,
+    recipient: String,
+    memo: String,
+    /// The height from which the payer may take it back, if it is unclaimed.
+    reclaim_height: Option<u64>,
+    transaction: String,
+    height: u64,
+    time_ms: u64,
+}
+
+impl From<wallet::ProvedPayment> for ProvedPayment {
+    fn from(paid: wallet::ProvedPayment) -> Self {
+        Self {
+            amount: paid.note.amount,
+            payer: paid.payer.to_string(),
+            recipient: paid.note.recipient.to_string(),
+            reclaim_height: paid.note.reclaim.map(|reclaim| reclaim.height),
+            memo: paid.note.memo,
+            transaction: paid.transaction.to_string(),
+            height: paid.height,
+            time_ms: paid.time_ms,
+        }
+    }
+}
