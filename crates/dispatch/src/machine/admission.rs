@@ -207,7 +207,8 @@ impl<J: Job> Dispatcher<J> {
     fn send_to_line(&mut self, now: Time, mut ticket: Ticket, cause: Cause) -> Refusal {
         let expected_wait = self.expected_wait(ticket.applicant.class, ticket.place);
         if ticket.come_back <= now {
-            ticket.come_back = now + self.come_back_after(ticket.applicant, expected_wait, cause);
+            let after = self.come_back_after(now, ticket.applicant, expected_wait, cause);
+            ticket.come_back = now + after;
         }
         if self.line.remembered() < self.config.max_holders {
             self.line.join(ticket, cause != Cause::FasterOnDevice);
@@ -221,14 +222,24 @@ impl<J: Job> Dispatcher<J> {
     }
 
     /// Aims at the middle of the queue, so that being some seconds off either way costs nothing.
-    fn come_back_after(&self, applicant: Applicant, wait: Duration, cause: Cause) -> Duration {
+    fn come_back_after(
+        &self,
+        now: Time,
+        applicant: Applicant,
+        wait: Duration,
+        cause: Cause,
+    ) -> Duration {
         let window = self.config.queue_window;
         let until_queue = wait.saturating_sub(window / 2);
-        // A pool with no provers says nothing about how fast the line will move once it has some.
-        let latest = match cause {
-            Cause::NoProvers => window / 4,
-            _ => self.max_come_back(applicant.class),
+        // A hiccup looks just like the start of a surge, and nobody can be called back early. So an
+        // overload is trusted to last only as long again as it has, and an empty pool not at all.
+        let overloaded_for = match cause {
+            Cause::NoProvers => Duration::ZERO,
+            _ => now.saturating_sub(self.last_idle),
         };
+        let latest = overloaded_for
+            .max(window / 4)
+            .min(self.max_come_back(applicant.class));
         let spread = 1.0 - COME_BACK_SPREAD * f64::from(applicant.account as u8) / 256.0;
         until_queue
             .min(latest)

@@ -16,7 +16,10 @@ impl<J: Job> Dispatcher<J> {
     /// Restores the invariant. With no prover left, it sends the waiting jobs elsewhere instead.
     pub(super) fn fill_slots(&mut self, now: Time) {
         while let Some(prover) = self.provers.next_free() {
-            let Some(id) = self.next_job() else { return };
+            let Some(id) = self.next_job() else {
+                self.last_idle = now;
+                return;
+            };
             self.start_if_in_time(now, prover, id);
         }
         while self.provers.totals().staying == 0

@@ -84,6 +84,8 @@ pub struct Dispatcher<J: Job> {
     proof_expiries: VecDeque<(Time, J::Id)>,
     strikes: HashMap<Applicant, Strikes>,
     proof_time: Duration,
+    /// When a slot was last left without a job.
+    last_idle: Time,
     /// New payments a second, smoothed over a few sweeps.
     payment_rate: f64,
     last_sweep: Time,
@@ -109,6 +111,7 @@ impl<J: Job> Dispatcher<J> {
             proofs: HashMap::default(),
             proof_expiries: VecDeque::new(),
             strikes: HashMap::default(),
+            last_idle: Time::ZERO,
             payment_rate: 0.0,
             last_sweep: Time::ZERO,
             payments_at_last_sweep: 0,

@@ -107,9 +107,13 @@ fn a_ticket_keeps_its_place_with_a_rebuilt_witness_at_another_dispatcher() {
 #[test]
 fn hammering_with_or_without_the_ticket_changes_nothing() {
     let mut pool = full_pool();
-    let ticket = pool.refusal_of(payment(100)).ticket;
+    let Refusal {
+        ticket,
+        retry_after,
+        ..
+    } = pool.refusal_of(payment(100));
     for shown in [ticket, None, ticket, None] {
-        pool.run(ms(500));
+        pool.run(retry_after.mul_f64(0.24));
         assert_eq!(
             pool.refusal_of(Request {
                 ticket: shown,

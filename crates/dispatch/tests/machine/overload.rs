@@ -135,3 +135,25 @@ fn impatient_people_wait_as_long_as_patient_ones() {
     };
     assert!(mean_wait(true) > 0.995 * mean_wait(false));
 }
+
+#[test]
+fn those_turned_away_in_a_hiccup_are_back_soon_after_it() {
+    let mut pool = Pool::new(SLOTS.into(), 1);
+    pool.run(secs(60));
+    (0..SLOTS).for_each(|number| pool.ask(payment(number.into())));
+    pool.frozen.extend(0..u64::from(SLOTS));
+    pool.run(secs(1));
+    for number in 100..200 {
+        pool.ask(payment(number));
+        pool.ask(claim(number + 100));
+    }
+    let come_back = |(_, answer): &(u64, Answer)| match answer {
+        Answer::Refused(refusal) => Some(refusal.retry_after),
+        _ => None,
+    };
+    let latest = pool.answers.iter().filter_map(come_back).max();
+    assert!(
+        latest.expect("some are turned away") <= secs(2),
+        "{latest:?}"
+    );
+}
