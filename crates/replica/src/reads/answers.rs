@@ -4,16 +4,16 @@ use std::{io, ops::RangeInclusive};
 
 use bytes::Bytes;
 use tally_api::{
-    AccountAnswer, Answer, BlockPage, Call, Cause, CommittedTransaction, LedgerNote, NotesPage,
-    NullifiersAnswer, PAGE_BYTES, Refusal, Request, Response, TransactionsPage, pb::BlockEntry,
+    AccountAnswer, Answer, BlockPage, Call, Cause, LedgerNote, NotesPage, NullifiersAnswer,
+    PAGE_BYTES, Refusal, Request, Response, pb::BlockEntry,
 };
 use tally_archive::{Archive, ReadError, StoredBlock};
 use tally_ledger::{Outlook, StorageError};
 use tally_protocol::{
-    AccountId, Never, NeverReason, NotePath, Nullifier, Outcome, SignedHeader, Statement, Tag,
-    encode,
+    Never, NeverReason, NotePath, Nullifier, Outcome, SignedHeader, Statement, Tag,
 };
 
+use super::history;
 use crate::health::Tip;
 
 /// What an entry adds to a page beyond its own bytes, at most.
@@ -104,7 +104,7 @@ impl Answers<'_> {
                 account,
                 block,
                 from_nonce,
-            } => Answer::Transactions(self.transactions(account, *block, *from_nonce)?),
+            } => Answer::Transactions(history::page(self.archive, account, *block, *from_nonce)?),
             Call::Outcome { statement } => Answer::Outcome(self.outcome(&self.decode(statement)?)?),
             Call::Submit { .. } | Call::Prove { .. } => {
                 let why = "a replica only answers reads: send transactions to a gateway";
@@ -203,36 +203,6 @@ impl Answers<'_> {
             next_position: 0,
             more: false,
         })
-    }
-
-    fn transactions(
-        &self,
-        account: &AccountId,
-        height: u64,
-        from_nonce: u64,
-    ) -> Result<TransactionsPage, Failure> {
-        let page = |block: &StoredBlock| {
-            let (mut transactions, mut bytes, mut more) = (Vec::new(), 0, false);
-            for index in block.candidates(account)? {
-                let statement = block.statement(index)?;
-                if statement.account() != *account || statement.nonce() < from_nonce {
-                    continue;
-                }
-                if bytes >= PAGE_BYTES {
-                    more = true;
-                    break;
-                }
-                let (receipt, first_note) = (block.receipt(index)?, block.first_note(index)?);
-                bytes += statement.bytes().len() + encode(&(&receipt, &first_note)).len();
-                transactions.push(CommittedTransaction {
-                    statement: statement.bytes().clone(),
-                    receipt,
-                    first_note,
-                });
-            }
-            Ok(TransactionsPage { transactions, more })
-        };
-        Ok(self.archive.read(height, page)?)
     }
 
     /// The outcome, if the state alone settles it, or else the blocks to look in.

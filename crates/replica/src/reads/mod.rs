@@ -4,6 +4,7 @@
 //! a few threads behind bounded queues, so that no flood of reads takes more than those threads.
 
 mod answers;
+mod history;
 mod polls;
 
 use std::{

@@ -167,14 +167,24 @@ impl Chain {
                 block,
                 from_nonce,
             } => {
-                let block = &self.blocks[*block as usize];
                 let own = |it: &&Statement| it.account() == *account && it.nonce() >= *from_nonce;
-                let mut own = block.statements.iter().filter(own);
-                let page = own.by_ref().take(self.page_size);
-                Answer::Transactions(TransactionsPage {
-                    transactions: page.map(|it| block.listed(it)).collect(),
-                    more: own.next().is_some(),
-                })
+                let listed = |block: &Block| -> Vec<_> {
+                    let own = block.statements.iter().filter(own);
+                    own.map(|it| block.listed(it)).collect()
+                };
+                let mut transactions = listed(&self.blocks[*block as usize]);
+                let more = transactions.len() > self.page_size;
+                transactions.truncate(self.page_size);
+                // A replica reaches back as far as it likes, so this one does only at times.
+                let reach = if more || transactions.is_empty() {
+                    0
+                } else {
+                    *block as usize % 8
+                };
+                for earlier in self.blocks[..*block as usize].iter().rev().take(reach) {
+                    transactions.splice(..0, listed(earlier));
+                }
+                Answer::Transactions(TransactionsPage { transactions, more })
             }
             Call::Prove { statement, .. } | Call::Submit { statement, .. } => {
                 Answer::Outcome(self.outcome(&self.decode(statement))?)

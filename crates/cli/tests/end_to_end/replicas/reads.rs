@@ -145,6 +145,38 @@ async fn an_accounts_transactions_in_one_block_come_in_pages() {
 }
 
 #[tokio::test]
+async fn one_page_reaches_back_over_the_blocks_of_a_busy_account() {
+    let replicas = Replicas::start().await;
+    let drafts = chained(replicas.draft(&replicas.tip().await, 1), 7);
+    let mut paid = Vec::new();
+    for together in drafts.chunks(2) {
+        let renewed = |tip: &CheckedHeader| {
+            let renew = |draft: &StatementFields| StatementFields {
+                reference_height: tip.height,
+                reference_hash: tip.hash(),
+                expiry: tip.height + LIFETIME_BLOCKS,
+                ..draft.clone()
+            };
+            together.iter().map(renew).collect()
+        };
+        paid.extend(replicas.commit(renewed).await);
+    }
+    for (last, from_nonce) in [(7, 0), (7, 4), (7, 7), (4, 2)] {
+        let call = Call::Transactions {
+            account: drafts[0].account,
+            block: paid[last - 1].1.block.header.height,
+            from_nonce: from_nonce as u64,
+        };
+        let page: TransactionsPage = ask(&replicas.reader, call).await;
+        let found: Vec<_> = page.transactions.iter().map(|it| &it.statement).collect();
+        let expected = &paid[from_nonce.max(1) - 1..last];
+        let expected: Vec<_> = expected.iter().map(|(it, _)| it.bytes()).collect();
+        assert_eq!((found, page.more), (expected, false));
+    }
+    replicas.finish().await;
+}
+
+#[tokio::test]
 async fn only_the_leader_orders_and_only_entries_that_hold() {
     let replicas = Replicas::start().await;
     let [leader, follower, _] = replicas.roles().await;
