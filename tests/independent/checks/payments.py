@@ -1,0 +1,59 @@
+"""Holds what the client meant to do against what the chain holds."""
+
+from collections import Counter
+
+from checks.answers import Decoded
+from checks.findings import Check, Findings
+from checks.replay import Chain
+from protocol.encoding import decode
+from protocol.headers import Genesis
+from protocol.transactions import Witness, transaction_id
+from record import Attempt
+
+
+def check_payments(
+    genesis: Genesis,
+    chain: Chain,
+    attempts: list[Attempt],
+    exchanges: list[Decoded],
+    findings: Findings,
+) -> None:
+    built = {transaction_id(genesis.network, attempt.statement): attempt for attempt in attempts}
+    ended = {
+        each.statement
+        for each in exchanges
+        if each.reply.outcome.WhichOneof("outcome") in ("committed", "never")
+    }
+    for transaction, attempt in built.items():
+        if attempt.statement not in ended and not attempt.forgery:
+            findings.add(Check.ALL_END, f"{transaction.hex()} ({attempt.scenario})")
+
+    paid: dict[str, bytes] = {}
+    balances: dict[bytes, int] = {}
+    minted = unclaimed = 0
+    for transaction, done in chain.committed.items():
+        place = f"{transaction.hex()} in block {done.height}"
+        if transaction not in built:
+            findings.add(Check.NO_FORGERY, f"{place} was never built")
+            continue
+        attempt = built[transaction]
+        if attempt.forgery:
+            findings.add(Check.NO_FORGERY, f"{place}: {attempt.forgery}")
+        if (first := paid.setdefault(attempt.payment, transaction)) != transaction:
+            findings.add(Check.PAYMENT_ONCE, f"{place} repeats {first.hex()}")
+        witness = decode(Witness.read, attempt.witness)
+        balances[done.statement.account] = witness.new.balance
+        minted += done.statement.minted
+        for position, note in enumerate(witness.outputs, done.first_position):
+            if note.nullifier(position, genesis.era_size) not in chain.spent:
+                findings.add(Check.ALL_CLAIMED, f"the note at {position}, of {place}")
+                unclaimed += note.amount
+    if (held := sum(balances.values()) + unclaimed) != minted:
+        findings.add(Check.VALUE, f"the client's accounts and notes hold {held} of {minted}")
+
+    honest = {key: attempt for key, attempt in built.items() if not attempt.forgery}
+    findings.figures["client"] = {
+        "built": Counter(attempt.scenario for attempt in honest.values()),
+        "committed": Counter(honest[key].scenario for key in chain.committed if key in honest),
+        "forged": Counter(attempt.forgery for attempt in attempts if attempt.forgery),
+    }

@@ -1,0 +1,227 @@
+"""Judges every transaction in the chain again, and recomputes every header."""
+
+import struct
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from tally.v1 import public_pb2 as api
+
+from checks.findings import Check, Findings
+from checks.state_roots import ACCOUNT_TREE, Changes, StateRoots
+from protocol.encoding import ZERO, Invalid, decode, named_hash, uint
+from protocol.headers import Header, SignedHeader
+from protocol.proofs import Batch, decode_entry
+from protocol.transactions import MAX_LIFETIME, Output, Statement
+from protocol.trees import GrowingList, list_root
+from record import Setting, block_digest
+
+ACCOUNT_VALUE = struct.Struct("<32sQQ")
+UNOPENED = ACCOUNT_VALUE.pack(ZERO, 0, 0)
+
+
+@dataclass(frozen=True)
+class Committed:
+    id: bytes
+    statement: Statement
+    height: int
+    index: int
+    first_position: int
+
+
+@dataclass
+class Chain:
+    """All headers and nullifiers, and the history of the client's own accounts and mailboxes."""
+
+    headers: list[Header] = field(default_factory=list)
+    hashes: list[bytes] = field(default_factory=list)
+    digests: list[bytes] = field(default_factory=list)
+    spent: dict[bytes, int] = field(default_factory=dict)
+    committed: dict[bytes, Committed] = field(default_factory=dict)
+    accounts: defaultdict[bytes, list[Committed]] = field(default_factory=lambda: defaultdict(list))
+    mailboxes: defaultdict[bytes, dict[int, Output]] = field(
+        default_factory=lambda: defaultdict(dict)
+    )
+
+    def holds(self, header: Header) -> bool:
+        return self.headers[header.height : header.height + 1] == [header]
+
+
+@dataclass
+class OpenBlock:
+    height: int
+    first_position: int
+    ids: list[bytes] = field(default_factory=list)
+    notes: list[bytes] = field(default_factory=list)
+    entries: list[bytes] = field(default_factory=list)
+    changes: Changes = field(default_factory=lambda: defaultdict(list))
+
+
+class Replay:
+    """It follows the ledger's verdicts even where it disputes them, so one fault shows once."""
+
+    def __init__(self, setting: Setting, funded: bytes, findings: Findings) -> None:
+        self.setting = setting
+        self.genesis = setting.genesis
+        self.findings = findings
+        self.chain = Chain()
+        self.chain_tree = GrowingList()
+        self.supply = self.genesis.header.supply
+        self.revoked: set[bytes] = set()
+        self.rejected: Counter[str] = Counter()
+        self.in_last_block = 0
+        self.accounts = {
+            funded[at : at + 32]: ACCOUNT_VALUE.pack(funded[at + 32 : at + 64], 0, 0)
+            for at in range(0, len(funded), 64)
+        }
+
+    def add_block(self, served: api.GetBlockResponse) -> tuple[Header, Changes]:
+        signed = decode(SignedHeader.read, served.header)
+        header, headers = signed.header, self.chain.headers
+        block = OpenBlock(len(headers), headers[-1].end_position() if headers else 0)
+        try:
+            signed.committed(self.genesis)
+        except Invalid as error:
+            self.findings.add(Check.BLOCK_PROOF, f"block {block.height}: {error}")
+        if not headers:
+            block.changes[ACCOUNT_TREE] = [key + value for key, value in self.accounts.items()]
+        for entry in served.entries:
+            try:
+                self.add_entry(block, entry)
+            except Invalid as error:
+                self.findings.add(Check.ENTRY_PROOF, f"block {block.height}: {error}")
+
+        expected = self.expected_header(block, header) if headers else self.genesis.header
+        for name, stated, computed in zip(Header._fields, header, expected, strict=True):
+            if stated != computed:
+                check = Check.VALUE if name == "supply" else Check.HEADER_FIELDS
+                self.findings.add(check, f"{name} of block {block.height}")
+        headers.append(header)
+        self.chain.hashes.append(header.hash())
+        self.chain.digests.append(block_digest(served))
+        self.chain_tree.append(header.hash())
+        return header, block.changes
+
+    def expected_header(self, block: OpenBlock, stated: Header) -> Header:
+        """All but the two sparse roots, which StateRoots recomputes."""
+        return stated._replace(
+            version=1,
+            network=self.genesis.network,
+            parent=self.chain.hashes[-1],
+            height=block.height,
+            time_ms=max(stated.time_ms, self.chain.headers[-1].time_ms),
+            first_position=block.first_position,
+            note_count=len(block.notes),
+            transaction_count=len(block.ids),
+            supply=self.supply,
+            note_root=list_root(block.notes),
+            transaction_root=list_root(block.ids),
+            chain_root=self.chain_tree.root(),
+            entries_hash=named_hash("entries", b"".join(block.entries)),
+        )
+
+    def add_entry(self, block: OpenBlock, served: api.BlockEntry) -> None:
+        entry = decode_entry(self.genesis, served.entry)
+        block.entries.append(entry.digest)
+        if not entry.proof_holds:
+            self.findings.add(Check.ENTRY_PROOF, f"block {block.height}: the proof fails")
+        if not isinstance(entry, Batch):
+            if entry.revokes:
+                self.revoked.add(entry.revokes)
+            return
+        verdicts = int.from_bytes(served.accepted, "little")
+        for index, (transaction, encoded, prover) in enumerate(entry.transactions):
+            statement = Statement.decode(encoded)
+            broken = self.broken_rules(block, statement, prover, entry.gateway)
+            if verdicts >> index & 1:
+                for check in broken:
+                    self.findings.add(check, f"{transaction.hex()} in block {block.height}")
+                self.accept(block, transaction, statement)
+            elif broken:
+                self.rejected[broken[0].name] += 1
+            else:
+                self.findings.add(Check.FIRST_WINS, f"{transaction.hex()} in block {block.height}")
+
+    def broken_rules(
+        self, block: OpenBlock, statement: Statement, prover: bytes, gateway: bytes
+    ) -> list[Check]:
+        broken = []
+        reference = statement.reference_height
+        if not reference < block.height <= reference + min(statement.lifetime, MAX_LIFETIME):
+            broken.append(Check.NOT_LATE)
+        elif self.chain.hashes[reference] != statement.reference_hash:
+            broken.append(Check.LEDGER_RULES)
+        if prover in self.revoked or gateway in self.revoked:
+            broken.append(Check.LEDGER_RULES)
+        if statement.version != 1 or statement.network_prefix != self.genesis.network[:4]:
+            broken.append(Check.LEDGER_RULES)
+        commitment, nonce, _ = ACCOUNT_VALUE.unpack(self.accounts.get(statement.account, UNOPENED))
+        if statement.nonce != nonce + 1 or statement.old_commitment != commitment:
+            broken.append(Check.ACCOUNT_CHAIN)
+        if nullifiers := statement.nullifiers:
+            repeats = len(set(nullifiers)) < len(nullifiers)
+            if repeats or not self.chain.spent.keys().isdisjoint(nullifiers):
+                broken.append(Check.SPENT_ONCE)
+            if max(map(era_of, nullifiers)) > block.first_position // self.genesis.era_size:
+                broken.append(Check.LEDGER_RULES)
+        if statement.minted and not (
+            statement.account == self.genesis.issuer_account
+            and 0 <= self.supply + statement.minted < 1 << 64
+        ):
+            broken.append(Check.VALUE)
+        return broken
+
+    def accept(self, block: OpenBlock, transaction: bytes, statement: Statement) -> None:
+        chain, height = self.chain, block.height
+        if statement.account in self.setting.accounts:
+            if transaction in chain.committed:
+                self.findings.add(Check.TRANSACTION_ONCE, f"{transaction.hex()} in block {height}")
+            position = block.first_position + len(block.notes)
+            committed = Committed(transaction, statement, height, len(block.ids), position)
+            chain.committed.setdefault(transaction, committed)
+            chain.accounts[statement.account].append(committed)
+        value = ACCOUNT_VALUE.pack(statement.new_commitment, statement.nonce, height)
+        self.accounts[statement.account] = value
+        block.changes[ACCOUNT_TREE].append(statement.account + value)
+        for nullifier in statement.nullifiers:
+            chain.spent[nullifier] = height
+            block.changes[era_of(nullifier)].append(nullifier[4:] + uint(height, 8))
+        for output in statement.outputs:
+            if output.tag in self.setting.tags:
+                chain.mailboxes[output.tag][block.first_position + len(block.notes)] = output
+            block.notes.append(output.commitment)
+        block.ids.append(transaction)
+        self.supply += statement.minted
+        self.in_last_block += height == statement.reference_height + MAX_LIFETIME
+
+
+def era_of(nullifier: bytes) -> int:
+    return int.from_bytes(nullifier[:4], "little")
+
+
+def replay(
+    setting: Setting,
+    funded: bytes,
+    blocks: Iterable[api.GetBlockResponse],
+    findings: Findings,
+    shard_bits: int = 0,
+) -> Chain:
+    replayed, roots = (
+        Replay(setting, funded, findings),
+        StateRoots(setting.genesis, findings, shard_bits),
+    )
+    for block in blocks:
+        roots.add_block(*replayed.add_block(block))
+    roots.finish()
+    chain = replayed.chain
+    findings.figures["chain"] = {
+        "blocks": len(chain.headers),
+        "transactions": sum(header.transaction_count for header in chain.headers),
+        "accounts": len(replayed.accounts),
+        "nullifiers": len(chain.spent),
+        "eras": setting.genesis.era_count(chain.headers[-1]),
+        "revoked_keys": len(replayed.revoked),
+        "committed_at_reference_plus_60": replayed.in_last_block,
+        "rightly_rejected": replayed.rejected,
+    }
+    return chain

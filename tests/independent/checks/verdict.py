@@ -1,0 +1,35 @@
+"""Runs every check of the client's record against a replayed chain."""
+
+from checks.answers import Answers, Decoded
+from checks.findings import Check, Findings
+from checks.payments import check_payments
+from checks.replay import Chain
+from checks.timing import check_timing
+from protocol.headers import Genesis
+from record import Copy, Record
+
+
+def check_copies(genesis: Genesis, chain: Chain, copies: list[Copy], findings: Findings) -> None:
+    for copy in copies:
+        if chain.digests[copy.height : copy.height + 1] != [copy.digest]:
+            findings.add(Check.COPIES_AGREE, f"block {copy.height} at {copy.server}")
+    for replica in (f"replica-{index}" for index in range(len(genesis.replicas))):
+        served = {copy.height for copy in copies if copy.closing and copy.server == replica}
+        if missing := set(range(len(chain.headers))) - served:
+            said = f"{replica} did not serve {len(missing)} blocks, from {min(missing)}"
+            findings.add(Check.EVERY_REPLICA_WHOLE, said)
+    findings.figures["block_copies"] = len(copies)
+
+
+def check_record(genesis: Genesis, chain: Chain, record: Record, findings: Findings) -> None:
+    exchanges = [Decoded.of(exchange) for exchange in record.exchanges]
+    answers = Answers(genesis, chain, findings)
+    for each in exchanges:
+        answers.check(each)
+    findings.figures["calls"] = len(exchanges)
+    findings.figures["answers"] = dict(sorted(answers.seen.items()))
+    check_timing(genesis, chain, exchanges, findings)
+    check_payments(genesis, chain, record.attempts, exchanges, findings)
+    check_copies(genesis, chain, record.copies, findings)
+    for trouble in record.troubles:
+        findings.add(Check.ALL_END, trouble.message)

@@ -1,0 +1,1 @@
+"""Uses a network through its API, and records all that it sends and gets back."""

@@ -1,0 +1,76 @@
+"""Copies the chain as it grows, and later reads it again from every replica."""
+
+import asyncio
+import random
+import time
+from pathlib import Path
+
+from tally.v1 import public_pb2 as api
+
+from client.servers import Network, Server
+from record import Copy, Recorder, block_digest
+
+READERS_PER_REPLICA = 4
+
+
+async def fetch_block(server: Server, height: int) -> api.GetBlockResponse | None:
+    block = api.GetBlockResponse()
+    while not block.header or len(block.entries) < block.entry_count:
+        request = api.GetBlockRequest(block=height, from_entry=len(block.entries))
+        reply, _ = await server.unary(api.Call(get_block=request), 5)
+        if not reply.HasField("block") or (block.header and not reply.block.entries):
+            return None
+        block.MergeFrom(reply.block)
+    return block
+
+
+class Copier:
+    def __init__(self, network: Network, recorder: Recorder, rng: random.Random) -> None:
+        self._network = network
+        self._recorder = recorder
+        self._rng = rng
+        self.copied = 0
+
+    async def follow(self) -> None:
+        """Takes each block from a gateway as soon as one serves it."""
+        gateway = self._network.gateways[0]
+        while True:
+            if block := await fetch_block(gateway, self.copied):
+                self._recorder.add_block(block)
+                self.copied += 1
+            else:
+                gateway = self._rng.choice(self._network.gateways)
+                await asyncio.sleep(0.1)
+
+    async def sample(self, replica: Server) -> None:
+        """Reads old blocks during the faults, when a rebuilt replica may still lack them."""
+        while True:
+            await asyncio.sleep(2)
+            height = self._rng.randrange(max(self.copied, 1))
+            if block := await fetch_block(replica, height):
+                self._recorder.add(Copy(replica.name, height, block_digest(block), closing=False))
+
+
+def reread(folder: Path, replica_index: int, blocks: int, patience: float) -> list[Copy]:
+    """Runs in a process of its own. It gives up after `patience` seconds with no block."""
+
+    async def read_all() -> list[Copy]:
+        network = Network(folder)
+        replica = network.replicas[replica_index]
+        heights, copies, progressed = iter(range(blocks)), [], time.monotonic()
+
+        async def read() -> None:
+            nonlocal progressed
+            for height in heights:
+                while not (block := await fetch_block(replica, height)):
+                    if time.monotonic() > progressed + patience:
+                        return
+                    await asyncio.sleep(0.5)
+                copies.append(Copy(replica.name, height, block_digest(block), closing=True))
+                progressed = time.monotonic()
+
+        await asyncio.gather(*(read() for _ in range(READERS_PER_REPLICA)))
+        await network.close()
+        return copies
+
+    return asyncio.run(read_all())

@@ -1,0 +1,132 @@
+"""Transactions that must never commit, and bad copies that must not hinder the honest one."""
+
+import asyncio
+import os
+from dataclasses import replace
+
+from tally.v1 import public_pb2 as api
+
+from client.household import Household, pool_job, submission
+from client.scenarios import payment, some
+from client.wallet import Plan, Transaction, Wallet
+from protocol.crypto import Signer
+from protocol.encoding import uint
+from protocol.proofs import DEVICE_GRANT, GATEWAY_GRANT, PROVER_GRANT, Prover, revocation
+from protocol.transactions import Statement
+
+
+async def send_forged(home: Household, forged: Transaction, call: api.Call, what: str) -> None:
+    home.save(forged, what)
+    await home.caller.ask(call, honest=False)
+
+
+def with_random_end(data: bytes) -> bytes:
+    return data[:-16] + os.urandom(16)
+
+
+async def alter_statement(home: Household, payer: Wallet, payee: Wallet) -> None:
+    """A copy with one field changed goes just ahead, under the original's proof or signature."""
+    honest = home.save(await home.build(payment(home, payer, payee, "altered statement")))
+    was, output = honest.statement, honest.statement.outputs[0]
+    changes: dict[str, Statement] = {
+        "network": was._replace(network_prefix=os.urandom(4)),
+        "new commitment": was._replace(new_commitment=os.urandom(32)),
+        "lifetime": was._replace(lifetime=was.lifetime - 1),
+        "nullifiers": was._replace(nullifiers=[uint(0, 4) + os.urandom(32)]),
+        "output": was._replace(outputs=[output._replace(commitment=os.urandom(32))]),
+        "tag": was._replace(outputs=[output._replace(tag=os.urandom(8))]),
+        "sealed note": was._replace(outputs=[output._replace(sealed=os.urandom(99))]),
+        "record": was._replace(record=os.urandom(64)),
+    }
+    what, statement = home.rng.choice(list(changes.items()))
+    forged = replace(honest, statement=statement)
+    call = home.rng.choice([submission(forged, home.own_proof(honest)), pool_job(forged)])
+    await asyncio.gather(send_forged(home, forged, call, f"altered {what}"), home.settle(honest))
+
+
+async def shadow(home: Household, payer: Wallet, payee: Wallet) -> None:
+    """The honest statement goes just ahead, with a bad proof and with a bad witness."""
+    honest = home.save(await home.build(payment(home, payer, payee, "shadowed")))
+    unsigned = replace(honest, witness=replace(honest.witness, signature=os.urandom(64)))
+    copies = [submission(honest, with_random_end(home.own_proof(honest))), pool_job(unsigned)]
+    sending = [home.caller.ask(copy, honest=False) for copy in copies]
+    await asyncio.gather(*sending, home.settle(honest))
+
+
+async def prove_without_right(home: Household, payer: Wallet, payee: Wallet) -> None:
+    forged = await home.build(payment(home, payer, payee, "bad proof"))
+    genesis, authority = home.genesis, home.caller.network.authority
+    provers = {
+        "an uncertified key": Prover(genesis, Signer(), PROVER_GRANT, Signer()),
+        "a gateway's key": Prover(genesis, authority, GATEWAY_GRANT, Signer()),
+        "another account's device": payee.device,
+    }
+    timer = genesis.allow_timer_proofs
+    proofs = {what: prover.prove(forged.id, timer=timer) for what, prover in provers.items()}
+    proofs["a false signature"] = with_random_end(home.own_proof(forged))
+    if not timer:
+        proofs["a timer"] = payer.device.prove(forged.id, timer=True)
+    what, proof = home.rng.choice(list(proofs.items()))
+    await send_forged(home, forged, submission(forged, proof), f"proved by {what}")
+
+
+async def prove_with_revoked_key(home: Household, payer: Wallet, payee: Wallet) -> None:
+    network = home.caller.network
+    device = Prover(home.genesis, network.authority, DEVICE_GRANT + payer.account, Signer())
+    forged = await home.build(payment(home, payer, payee, "revoked key"))
+    proof = device.prove(forged.id, timer=home.genesis.allow_timer_proofs)
+    for replica in network.replicas:
+        if await replica.order(revocation(home.genesis, network.authority, device.key.public)):
+            await send_forged(home, forged, submission(forged, proof), "proved by a revoked key")
+            return
+
+
+async def cheat_the_kernel(home: Household, payer: Wallet, payee: Wallet) -> None:
+    """The owner signs a transaction that breaks a rule, and asks the pool to prove it."""
+    plan = payment(home, payer, payee, "bad witness")
+    note, address = plan.pays[0]
+    plans = {
+        "a note of nothing": replace(plan, pays=[(note._replace(amount=0), address)]),
+        "a long memo": replace(plan, pays=[(note._replace(memo="x" * 141), address)]),
+        "a note for a third to reclaim": replace(
+            plan, pays=[(note._replace(reclaim=(payee.account, 0)), address)]
+        ),
+    }
+    if payer.account != home.genesis.issuer_account:
+        plans["a mint by a stranger"] = replace(plan, minted=5)
+    if others := {at: found for at, found in payee.unclaimed.items() if not found.reclaim}:
+        plans["another's note"] = replace(plan, consumes=some(home, others, 1))
+    what = home.rng.choice([*plans, "money from nowhere"])
+    forged = await home.build(plans.get(what, plan))
+    if what not in plans:
+        richer = forged.witness.new._replace(balance=forged.witness.new.balance + 1)
+        statement = forged.statement._replace(new_commitment=richer.commitment(payer.account))
+        forged = Transaction(plan, statement, replace(forged.witness, new=richer)).signed()
+    await send_forged(home, forged, pool_job(forged), what)
+
+
+async def reclaim_early(home: Household, payer: Wallet, payee: Wallet) -> None:
+    note, address = home.note_for(payee)
+    note = note._replace(reclaim=(payer.account, 1 << 40))
+    await home.carry_out(Plan(payer, "pay", pays=[(note, address)]))
+    await home.read_mailbox(payee)
+    if locked := {at: found for at, found in payee.unclaimed.items() if found == note}:
+        forged = await home.build(Plan(payer, "early reclaim", locked))
+        await send_forged(home, forged, pool_job(forged), "an early reclaim")
+
+
+async def cheat_the_ledger(home: Household, payer: Wallet, payee: Wallet) -> None:
+    """A certified device proves a statement that only the ledger's own rules can stop."""
+    base = await home.build(payment(home, payer, payee, "bad statement"))
+    was = base.statement
+    changes: dict[str, Statement] = {
+        "a wrong old commitment": was._replace(old_commitment=os.urandom(32)),
+        "a skipped nonce": was._replace(nonce=was.nonce + 1),
+        "an unknown reference": was._replace(reference_hash=os.urandom(32)),
+        "an era to come": was._replace(nullifiers=[uint(10**6, 4) + os.urandom(32)]),
+    }
+    if payer.account != home.genesis.issuer_account:
+        changes["a stranger's own mint"] = was._replace(minted=5)
+    what, statement = home.rng.choice(list(changes.items()))
+    forged = replace(base, statement=statement)
+    await send_forged(home, forged, submission(forged, home.own_proof(forged)), what)

@@ -1,0 +1,162 @@
+"""One run: fund the households, play random scenarios, close, and reread every replica."""
+
+import asyncio
+import multiprocessing
+import random
+import time
+from collections.abc import Awaitable, Callable
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from tally.v1 import public_pb2 as api
+
+from client import forgeries, scenarios
+from client.caller import Caller
+from client.copier import Copier, reread
+from client.household import Household
+from client.servers import Network, Server
+from client.wallet import Plan, Wallet
+from protocol.crypto import Signer
+from protocol.encoding import Invalid
+from record import Recorder, Setting, Trouble
+
+Scenario = Callable[[Household, Wallet, Wallet], Awaitable[None]]
+WEIGHTS: dict[Scenario, int] = {
+    scenarios.pay: 6,
+    scenarios.pay_equal_notes: 1,
+    scenarios.claim: 6,
+    scenarios.rotate_key: 1,
+    scenarios.change_supply: 2,
+    scenarios.race_two_devices: 3,
+    scenarios.race_claim_and_reclaim: 3,
+    scenarios.spend_twice: 3,
+    scenarios.send_copies: 2,
+    scenarios.resubmit: 4,
+    scenarios.pay_near_expiry: 4,
+    scenarios.read_around: 3,
+    forgeries.alter_statement: 2,
+    forgeries.shadow: 2,
+    forgeries.prove_without_right: 2,
+    forgeries.prove_with_revoked_key: 1,
+    forgeries.cheat_the_kernel: 2,
+    forgeries.reclaim_early: 1,
+    forgeries.cheat_the_ledger: 2,
+}
+OPENING_BALANCE = 10**9
+MOST_HOUSEHOLDS = 512  # One mint funds both wallets of each.
+
+
+@dataclass(frozen=True)
+class Options:
+    network: Path
+    out: Path
+    seconds: float
+    households: int
+    seed: int
+    patience: float
+    """How long the network may take to finish everything, once `seconds` are over."""
+
+
+async def play(home: Household, until: float) -> None:
+    for wallet in home.wallets:
+        await home.claim_all(wallet)
+    deck = [scenario for scenario, weight in WEIGHTS.items() for _ in range(weight)]
+    while time.monotonic() < until:
+        home.rng.shuffle(deck)
+        for scenario in deck:
+            if time.monotonic() < until:
+                await scenario(home, *home.rng.sample(home.wallets, 2))
+                await asyncio.sleep(home.rng.uniform(0, 0.2))
+    await home.close()
+
+
+async def probe(caller: Caller, server: Server) -> None:
+    """Asks as a client that has seen nothing, so only the server keeps the answer fresh."""
+    while True:
+        await caller.ask(api.Call(get_header=api.GetHeaderRequest()), server, forgetful=True)
+        await asyncio.sleep(0.1)
+
+
+class Run:
+    def __init__(self, options: Options) -> None:
+        self.options = options
+        self.network = network = Network(options.network)
+        self.rng = random.Random(options.seed)
+        owners = [network.issuer, *(Signer() for _ in range(2 * options.households - 1))]
+        self.wallets = [Wallet(network.genesis, network.authority, owner) for owner in owners]
+        accounts = {wallet.account for wallet in self.wallets}
+        setting = Setting(network.genesis, accounts, {each.address.tag for each in self.wallets})
+        self.recorder = Recorder(options.out, setting, network.operator / "funded.bin")
+        self.callers: list[Caller] = []
+        self.homes = [
+            Household(self.caller(), self.wallets[first : first + 2])
+            for first in range(0, len(self.wallets), 2)
+        ]
+
+    def caller(self) -> Caller:
+        self.callers.append(Caller(self.network, self.recorder, random.Random(self.rng.random())))
+        return self.callers[-1]
+
+    async def within(self, seconds: float, what: str, work: Awaitable[object]) -> None:
+        try:
+            await asyncio.wait_for(work, seconds)
+        except TimeoutError:
+            self.recorder.add(Trouble(f"{what} did not end"))
+        except Invalid as error:
+            self.recorder.add(Trouble(f"{what} stopped at a false answer: {error}"))
+
+    async def fund(self) -> None:
+        treasury, issuer = self.homes[0], self.wallets[0]
+        notes = [treasury.note_for(wallet, OPENING_BALANCE) for wallet in self.wallets]
+        mint = Plan(issuer, "mint", pays=notes, minted=OPENING_BALANCE * len(notes))
+        if not await treasury.carry_out(mint):
+            raise SystemExit("The issuer's account has been used. A run needs a new network.")
+        for caller in self.callers:
+            caller.height = treasury.caller.height
+
+    async def use_network(self) -> None:
+        options, servers = self.options, self.network.gateways + self.network.replicas
+        probers = [self.caller() for _ in servers]
+        await asyncio.wait_for(self.fund(), options.patience)
+        probes = [asyncio.create_task(probe(*pair)) for pair in zip(probers, servers, strict=True)]
+        until, limit = time.monotonic() + options.seconds, options.seconds + options.patience
+        await asyncio.gather(
+            *(self.within(limit, "a household", play(home, until)) for home in self.homes)
+        )
+        for task in probes:
+            task.cancel()
+
+    async def copy_to_the_tip(self, copier: Copier) -> None:
+        """Goes past the highest height in any answer, which also shows that blocks still come."""
+        highest = max(caller.height for caller in self.callers)
+        while copier.copied <= highest + 1:
+            await asyncio.sleep(0.1)
+
+    async def reread_replicas(self, blocks: int) -> None:
+        count, loop = len(self.network.replicas), asyncio.get_running_loop()
+        folder, patience = self.options.network, self.options.patience
+        with ProcessPoolExecutor(count, multiprocessing.get_context("spawn")) as pool:
+            readers = [
+                loop.run_in_executor(pool, reread, folder, replica, blocks, patience)
+                for replica in range(count)
+            ]
+            for copies in await asyncio.gather(*readers):
+                for copy in copies:
+                    self.recorder.add(copy)
+
+
+async def run(options: Options) -> None:
+    this = Run(options)
+    copier = Copier(this.network, this.recorder, this.rng)
+    copying = [asyncio.create_task(copier.follow())]
+    copying += [asyncio.create_task(copier.sample(replica)) for replica in this.network.replicas]
+    try:
+        await this.use_network()
+        await this.within(options.patience, "copying the chain", this.copy_to_the_tip(copier))
+        for task in copying:
+            task.cancel()
+        await this.reread_replicas(copier.copied)
+    finally:
+        this.recorder.close()
+        await this.network.close()

@@ -1,0 +1,96 @@
+"""An account's keys and state, and the building of its transactions. No I/O."""
+
+import os
+from dataclasses import dataclass, field, replace
+
+from protocol.crypto import SealingKey, Signer
+from protocol.headers import Genesis
+from protocol.pages import Page
+from protocol.proofs import DEVICE_GRANT, Prover
+from protocol.transactions import (
+    MAX_LIFETIME,
+    AccountState,
+    Address,
+    Note,
+    Statement,
+    Witness,
+    transaction_id,
+)
+
+
+class Wallet:
+    def __init__(self, genesis: Genesis, authority: Signer, owner: Signer) -> None:
+        self.genesis = genesis
+        self.account = genesis.account_of(owner.public)
+        self.owners = {owner.public: owner}
+        self.sealing = SealingKey()
+        self.address = Address(
+            genesis.network[:4], self.account, self.sealing.public, os.urandom(8)
+        )
+        self.device = Prover(genesis, authority, DEVICE_GRANT + self.account, Signer())
+        self.state = AccountState(owner.public, 0, 0, bytes(16))
+        self.next_position = 0
+        self.unclaimed: dict[int, Note] = {}
+        self.spent: dict[int, Note] = {}
+
+    def another_owner(self) -> bytes:
+        owner = Signer()
+        self.owners[owner.public] = owner
+        return owner.public
+
+
+@dataclass(frozen=True)
+class Plan:
+    """What a payment is to do, on whichever state and reference block it is built."""
+
+    wallet: Wallet
+    scenario: str
+    consumes: dict[int, Note] = field(default_factory=dict)
+    pays: list[tuple[Note, Address]] = field(default_factory=list)
+    minted: int = 0
+    new_owner: bytes | None = None
+    lifetime: int = MAX_LIFETIME
+    key: str = field(default_factory=lambda: os.urandom(8).hex())
+
+
+@dataclass(frozen=True)
+class Transaction:
+    plan: Plan
+    statement: Statement
+    witness: Witness
+
+    @property
+    def id(self) -> bytes:
+        return transaction_id(self.plan.wallet.genesis.network, self.statement.encode())
+
+    def signed(self) -> "Transaction":
+        signature = self.plan.wallet.owners[self.witness.old.owner].sign(self.id)
+        return replace(self, witness=replace(self.witness, signature=signature))
+
+
+def build(plan: Plan, old: AccountState, page: Page) -> Transaction:
+    """`page` holds the reference block, and the notes that the plan consumes."""
+    genesis, account = plan.wallet.genesis, plan.wallet.account
+    gained = sum(note.amount for note in plan.consumes.values()) + plan.minted
+    balance = old.balance + gained - sum(note.amount for note, _ in plan.pays)
+    new = AccountState(plan.new_owner or old.owner, old.nonce + 1, balance, os.urandom(16))
+    inputs = [(plan.consumes[found.position], found) for found in page.notes]
+    statement = Statement(
+        version=1,
+        network_prefix=genesis.network[:4],
+        account=account,
+        nonce=new.nonce,
+        old_commitment=old.commitment(account),
+        new_commitment=new.commitment(account),
+        reference_height=page.tip.height,
+        reference_hash=page.tip.hash(),
+        lifetime=plan.lifetime,
+        minted=plan.minted,
+        nullifiers=[note.nullifier(found.position, genesis.era_size) for note, found in inputs],
+        outputs=[note.sealed_to(address) for note, address in plan.pays],
+        record=os.urandom(64),
+    )
+    paths = [(note, found.path) for note, found in inputs]
+    made = [note for note, _ in plan.pays]
+    witness = Witness(old, new, page.tip, page.blocks, paths, made, signature=b"")
+    return Transaction(plan, statement, witness).signed()

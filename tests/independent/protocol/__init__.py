@@ -1,0 +1,1 @@
+"""docs/protocol.md in Python, written without sight of the Rust source."""

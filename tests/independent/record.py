@@ -1,0 +1,164 @@
+"""What a run leaves in its folder: the client writes it, and the checks read nothing else."""
+
+import json
+import shutil
+import time
+from base64 import b64decode, b64encode
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from hashlib import sha256
+from pathlib import Path
+from typing import Any, BinaryIO, Self
+
+from tally.v1 import public_pb2 as api
+
+from protocol.encoding import uint
+from protocol.headers import HEADER, Genesis
+
+SETTING, FUNDED, EVENTS, BLOCKS = "setting.json", "funded.bin", "events.jsonl", "blocks.bin"
+
+
+@dataclass
+class Exchange:
+    """One call and its reply. Times are seconds on the client's monotonic clock."""
+
+    server: str
+    sent: float
+    ended: float
+    call: bytes
+    reply: bytes
+    """Empty if the connection failed or timed out."""
+    status: str
+    """A unary call's gRPC status, or empty on a session."""
+    honest: bool
+
+
+@dataclass
+class Attempt:
+    """A transaction that the client built."""
+
+    statement: bytes
+    witness: bytes
+    payment: str
+    """The idempotency key, which all attempts at one payment share."""
+    scenario: str
+    forgery: str = ""
+    """Why this transaction must never commit, if it must not."""
+
+
+@dataclass
+class Copy:
+    """A block as one replica served it."""
+
+    server: str
+    height: int
+    digest: bytes
+    closing: bool
+
+
+@dataclass
+class Trouble:
+    """Something that the client could not finish."""
+
+    message: str
+
+
+Event = Exchange | Attempt | Copy | Trouble
+EVENT_KINDS = {kind.__name__: kind for kind in (Exchange, Attempt, Copy, Trouble)}
+
+
+def block_digest(block: api.GetBlockResponse) -> bytes:
+    """Covers all but the attestations, which may differ from replica to replica."""
+    digest = sha256(block.header[: HEADER.size])
+    for entry in block.entries:
+        for part in entry.entry, entry.accepted:
+            digest.update(uint(len(part), 4))
+            digest.update(part)
+    return digest.digest()
+
+
+@dataclass
+class Setting:
+    genesis: Genesis
+    accounts: set[bytes]
+    tags: set[bytes]
+    """The client's own accounts and mailboxes, whose history the checks keep."""
+
+    @classmethod
+    def load(cls, folder: Path) -> Self:
+        saved = json.loads((folder / SETTING).read_text())
+        accounts, tags = ({*map(bytes.fromhex, saved[key])} for key in ("accounts", "tags"))
+        return cls(Genesis(saved["genesis"]), accounts, tags)
+
+    def save(self, folder: Path) -> None:
+        saved = {"genesis": self.genesis.json, "accounts": [*self.accounts], "tags": [*self.tags]}
+        (folder / SETTING).write_text(json.dumps(saved, default=bytes.hex))
+
+
+class Recorder:
+    def __init__(self, folder: Path, setting: Setting, funded: Path) -> None:
+        folder.mkdir(parents=True)
+        setting.save(folder)
+        if setting.genesis.header.supply:
+            shutil.copy(funded, folder / FUNDED)
+        self._events = (folder / EVENTS).open("w")
+        self._blocks = (folder / BLOCKS).open("wb")
+
+    def add(self, event: Event) -> None:
+        line = json.dumps(
+            [type(event).__name__, vars(event)],
+            default=lambda data: {"base64": b64encode(data).decode()},
+        )
+        print(line, file=self._events)
+
+    def add_block(self, block: api.GetBlockResponse) -> None:
+        data = block.SerializeToString()
+        self._blocks.write(uint(len(data), 4) + data)
+        self._blocks.flush()
+
+    def close(self) -> None:
+        # The end mark goes last: a checker that follows the blocks then finds every event.
+        self._events.close()
+        self._blocks.write(uint(0, 4))
+        self._blocks.close()
+
+
+@dataclass
+class Record:
+    exchanges: list[Exchange] = field(default_factory=list)
+    attempts: list[Attempt] = field(default_factory=list)
+    copies: list[Copy] = field(default_factory=list)
+    troubles: list[Trouble] = field(default_factory=list)
+
+    @classmethod
+    def load(cls, folder: Path) -> Self:
+        def revive(fields: dict[str, Any]) -> Any:
+            return b64decode(fields["base64"]) if "base64" in fields else fields
+
+        events: dict[str, list[Any]] = {name: [] for name in EVENT_KINDS}
+        with (folder / EVENTS).open() as lines:
+            for line in lines:
+                name, fields = json.loads(line, object_hook=revive)
+                events[name].append(EVENT_KINDS[name](**fields))
+        return cls(*events.values())
+
+
+def read_funded(folder: Path) -> bytes:
+    """The rows of funded.bin. Block 0's account root vouches for them."""
+    path = folder / FUNDED
+    return path.read_bytes()[len(b"tally funded v1\n") : -4] if path.exists() else b""
+
+
+def read_blocks(folder: Path, *, follow: bool = False) -> Iterator[api.GetBlockResponse]:
+    def take(file: BinaryIO, size: int) -> bytes:
+        data = file.read(size)
+        while len(data) < size:
+            if not follow:
+                raise EOFError(f"{folder} holds a run that has not ended")
+            time.sleep(0.2)
+            data += file.read(size - len(data))
+        return data
+
+    with (folder / BLOCKS).open("rb") as file:
+        while size := int.from_bytes(take(file, 4), "little"):
+            yield api.GetBlockResponse.FromString(take(file, size))
