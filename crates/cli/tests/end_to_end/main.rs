@@ -3,7 +3,9 @@
 mod bad_input;
 mod benchmarks;
 mod credentials;
+mod docs;
 mod floods;
+mod gateways;
 mod getting_started;
 mod harness;
 mod layering;

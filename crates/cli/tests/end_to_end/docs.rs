@@ -1,0 +1,33 @@
+//! The docs point only at what exists.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+fn files(folder: &Path, extension: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+    let below = |path: PathBuf| match path.is_dir() {
+        true => files(&path, extension),
+        false => Vec::from_iter((path.extension() == Some(extension.as_ref())).then_some(path)),
+    };
+    entries.flat_map(below).collect()
+}
+
+#[test]
+fn every_test_that_the_guarantees_cite_exists() {
+    let root = Path::new(ROOT);
+    let read = |path: PathBuf| fs::read_to_string(path).unwrap();
+    let sources: String = (files(&root.join("crates"), "rs").into_iter().map(read)).collect();
+    let page = read(root.join("docs/guarantees.md"));
+    let is_name = |text: &&str| {
+        let plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '_';
+        text.contains('_') && text.chars().all(plain)
+    };
+    let cited: Vec<_> = page.split('`').skip(1).step_by(2).filter(is_name).collect();
+    let is_missing = |name: &&&str| !sources.contains(&format!("fn {name}("));
+    let missing: Vec<_> = cited.iter().filter(is_missing).collect();
+    assert!(!cited.is_empty() && missing.is_empty(), "{missing:?}");
+}
