@@ -20,6 +20,6 @@ One run each, on a 32-core AMD EPYC (Zen 4) virtual machine, release build.
 
 ## A wrong guess
 
-We expected to spend days of tuning on the evening peak's p99. It came out at the floor on the first
+We expected to have to tune the evening peak's p99. It came out at the floor on the first
 quiet run. Earlier runs, at 1,061 ms, had shared the machine with compilers, and the generator had
 rightly called them invalid.

@@ -8,9 +8,9 @@ failed with `unresolved_payments` in 3 of 4 valid runs (1, 0, 3 and 1 payments o
 answer was wrong, but some came 5.5 to 7 s after the phone was back online, and the limit is 5 s.
 
 A wallet that is behind walks back through its records, and each record names the block of the one
-before. That was one round trip for each transaction. A phone that had missed ten of its other
-device's payments, 700 ms from the gateway, needed 7 s. Tests on loopback could not show it. The same
-sum for a merchant with a transaction every 500 ms says that a restore over a 50 ms link would take
+before. That was one round trip for each transaction. The late phones had missed about ten of their
+other device's payments, which at 700 ms each would explain the 7 s. Tests on loopback could not show it.
+The same sum for a merchant with a transaction every 500 ms says that a restore over a 50 ms link would take
 2.4 hours for each day of history.
 
 ## Options
