@@ -265,6 +265,17 @@ fn a_daily_surge_is_prepared_for_and_given_back_soon_after() {
 }
 
 #[test]
+fn of_a_daily_surge_that_is_higher_than_usual_only_the_excess_is_kept() {
+    let mut rig = after_days(&[true, true]);
+    rig.run(600, 1600);
+    rig.run(100, 9600);
+    rig.run(240, 1600);
+    rig.assert_size(200..=220);
+    rig.run(180, 1600);
+    rig.assert_size(100..=103);
+}
+
+#[test]
 fn a_freak_surge_is_not_prepared_for_and_last_weeks_is() {
     let mut freak = after_days(&[false, false, true]);
     freak.run(600, 1600);

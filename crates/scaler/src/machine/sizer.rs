@@ -60,7 +60,11 @@ pub(super) struct Sizer {
     slots_per_node: f64,
     /// Since when the load has exceeded the serving slots.
     short_since: Option<Time>,
+    /// Sizes kept for want of figures.
+    blind: Held,
+    /// Loads that the forecast did not explain, and by how much they exceeded it.
     surprises: Held,
+    excesses: Held,
     wishes: Held,
 }
 
@@ -75,14 +79,16 @@ impl Sizer {
             proof_seconds: None,
             slots_per_node: USUAL_SLOTS,
             short_since: None,
+            blind: Held::default(),
             surprises: Held::default(),
+            excesses: Held::default(),
             wishes: Held::default(),
         }
     }
 
     /// Keeps the pool at this size for a while, for want of knowing what the load has just been.
     pub fn hold(&mut self, now: Time, policy: &Policy, nodes: u32) {
-        self.surprises.add(now + policy.surprise_hold, nodes);
+        self.blind.add(now + policy.surprise_hold, nodes);
     }
 
     /// The nodes wanted, before the limits. `None` if the readings give no rate.
@@ -143,9 +149,17 @@ impl Sizer {
             busy: with_headroom(self.load.busy_slots()).min(nodes as u32),
             held: 0,
         };
+        let usual = with_headroom(self.forecast.usual * per_payment);
         if self.load.payments() > self.forecast.usual * SURPRISE {
-            self.hold(now, policy, reasons.load);
+            let until = now + policy.surprise_hold;
+            self.surprises.add(until, reasons.load);
+            self.excesses.add(until, reasons.load.saturating_sub(usual));
         }
+        // Only the excess may come again. The rest of a peak ends when it did on other days.
+        let surprise = self
+            .surprises
+            .highest(now)
+            .min(usual.saturating_add(self.excesses.highest(now)));
         let Reasons {
             load,
             trend,
@@ -158,7 +172,11 @@ impl Sizer {
             now + policy.hold,
             load.max(trend).max(forecast).max(backlog),
         );
-        reasons.held = self.wishes.highest(now).max(self.surprises.highest(now));
+        reasons.held = self
+            .wishes
+            .highest(now)
+            .max(self.blind.highest(now))
+            .max(surprise);
         self.reasons = reasons;
         Some(reasons.held.max(busy))
     }
