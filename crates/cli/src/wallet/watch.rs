@@ -30,9 +30,12 @@ pub struct Args {
 pub async fn run(wallet: &Wallet, Args { mut cursor, once }: Args) -> Result<()> {
     if once {
         let once = async |purse: &Purse| {
-            purse.sync().await?;
             check_cursor(purse, cursor).await?;
-            purse.claim().await?;
+            let claim = async { tokio::try_join!(purse.sync(), purse.claim()) };
+            tokio::select! {
+                claimed = claim => drop(claimed?),
+                printing = keep_printing(purse, &mut cursor, async || Ok(false)) => printing?,
+            }
             print_new(purse, &mut cursor).await
         };
         return wallet.with(once).await;
@@ -58,11 +61,20 @@ pub async fn run(wallet: &Wallet, Args { mut cursor, once }: Args) -> Result<()>
 
 /// Returns when another command wants the wallet, such as a refund.
 async fn take_turn(purse: &Purse, cursor: &mut u64) -> Result<()> {
-    let (mut events, mut ticks) = (purse.events(), interval(LOOK_EVERY));
     check_cursor(purse, *cursor).await?;
     let started = Instant::now();
     purse.set_watching(true).await?;
-    while started.elapsed() < SHORTEST_TURN || !purse.is_wanted().await? {
+    let is_over = async || Ok(started.elapsed() >= SHORTEST_TURN && purse.is_wanted().await?);
+    keep_printing(purse, cursor, is_over).await
+}
+
+async fn keep_printing(
+    purse: &Purse,
+    cursor: &mut u64,
+    is_over: impl AsyncFn() -> Result<bool>,
+) -> Result<()> {
+    let (mut events, mut ticks) = (purse.events(), interval(LOOK_EVERY));
+    while !is_over().await? {
         print_new(purse, cursor).await?;
         let settled =
             async { while !matches!(events.recv().await, Ok(Event::Settled(_)) | Err(_)) {} };

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use rayon::prelude::*;
 use tally_api::{Call, LedgerNote, MAX_ITEMS, MAX_WAIT_MS, NotesPage, NullifiersAnswer, Refusal};
 use tally_kernel::Note;
 use tally_protocol::{CheckedHeader, Hash, Header};
@@ -11,6 +12,9 @@ use super::{
     calls::{Lane, Question},
     work::{Step, unsound},
 };
+
+/// Some milliseconds of unsealing. Less is not worth waking a thread for.
+const NOTES_A_THREAD: usize = 64;
 
 #[derive(Clone, Default)]
 pub(super) struct Mailbox {
@@ -88,9 +92,10 @@ impl Step<'_> {
         if !in_order {
             return Err(unsound("the page of notes is out of order"));
         }
-        for (listed, &position) in page.notes.iter().zip(&positions) {
+        let opened = self.unseal(&page.notes);
+        for ((listed, &position), note) in page.notes.iter().zip(&positions).zip(opened) {
             // Anyone can put anything under a tag.
-            if let Some(note) = self.unseal(listed) {
+            if let Some(note) = note {
                 self.found(HeldNote {
                     position,
                     height: listed.path.height,
@@ -116,15 +121,25 @@ impl Step<'_> {
         Ok(())
     }
 
-    fn unseal(&self, listed: &LedgerNote) -> Option<Note> {
+    fn unseal(&self, notes: &[LedgerNote]) -> Vec<Option<Note>> {
         let keys = &self.core.keys;
         let generation = self.core.progress.generation;
         // Its own rotation may have committed unseen.
         let next = (keys.newest() > generation).then(|| generation + 1);
-        (0..=generation).rev().chain(next).find_map(|generation| {
-            let secret = keys.sealing(generation);
-            Note::open(&secret, &keys.account(), &listed.commitment, &listed.sealed).ok()
-        })
+        let open = |listed: &LedgerNote| {
+            (0..=generation).rev().chain(next).find_map(|generation| {
+                let secret = keys.sealing(generation);
+                Note::open(&secret, &keys.account(), &listed.commitment, &listed.sealed).ok()
+            })
+        };
+        if notes.len() < 2 * NOTES_A_THREAD {
+            return notes.iter().map(open).collect();
+        }
+        notes
+            .par_iter()
+            .with_min_len(NOTES_A_THREAD)
+            .map(open)
+            .collect()
     }
 
     fn found(&mut self, held: HeldNote) {

@@ -298,7 +298,14 @@ impl Purse {
 
     /// As far as the wallet has read. It does not use the network.
     pub async fn balance(&self) -> Result<Balance, Error> {
-        self.read(Book::balance).await
+        self.with(|Driver { wallet, .. }| {
+            Ok(Balance::of(
+                wallet.account(),
+                wallet.progress(),
+                wallet.notes(),
+            ))
+        })
+        .await
     }
 
     /// Claims every note that is waiting.

@@ -4,10 +4,10 @@ use std::{collections::HashMap, sync::Arc};
 
 use serde::Serialize;
 use tally_kernel::Address;
-use tally_protocol::{Hash, TxId};
+use tally_protocol::{AccountId, Hash, TxId};
 
 use super::{Book, Fate, StoredOrder, unpack};
-use crate::{Action, Error, HeldNote};
+use crate::{Action, Error, HeldNote, Progress};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -79,27 +79,36 @@ pub struct Balance {
     pub height: u64,
 }
 
+impl Balance {
+    pub(crate) fn of<'a>(
+        account: AccountId,
+        progress: &Progress,
+        open_notes: impl Iterator<Item = &'a Arc<HeldNote>>,
+    ) -> Self {
+        let mut sums = Self {
+            balance: progress.state.map_or(0, |state| state.balance),
+            unclaimed: 0,
+            unclaimed_notes: 0,
+            reclaimable: 0,
+            height: progress.seen_height,
+        };
+        for note in open_notes.map(|held| &held.note) {
+            if note.recipient == account {
+                sums.unclaimed = sums.unclaimed.saturating_add(note.amount);
+                sums.unclaimed_notes += 1;
+            } else {
+                sums.reclaimable = sums.reclaimable.saturating_add(note.amount);
+            }
+        }
+        sums
+    }
+}
+
 impl Book {
     pub fn balance(&self) -> Result<Balance, Error> {
         let _snapshot = self.connection.unchecked_transaction()?;
-        let (account, progress) = (self.address()?.account, self.progress()?);
-        let (incoming, sent): (Vec<_>, Vec<_>) = self
-            .open_notes()?
-            .into_iter()
-            .partition(|held| held.note.recipient == account);
-        let sum = |notes: &[Arc<HeldNote>]| {
-            notes
-                .iter()
-                .map(|it| it.note.amount)
-                .fold(0, u64::saturating_add)
-        };
-        Ok(Balance {
-            balance: progress.state.map_or(0, |state| state.balance),
-            unclaimed: sum(&incoming),
-            unclaimed_notes: incoming.len() as u64,
-            reclaimable: sum(&sent),
-            height: progress.seen_height,
-        })
+        let (account, notes) = (self.address()?.account, self.open_notes()?);
+        Ok(Balance::of(account, &self.progress()?, notes.iter()))
     }
 
     pub(super) fn open_notes(&self) -> Result<Vec<Arc<HeldNote>>, Error> {
