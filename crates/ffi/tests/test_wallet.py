@@ -75,6 +75,8 @@ def test_errors_say_what_kind_they_are_and_the_phrase_restores(tmp_path: Path) -
         wallet.pay(Payment(key="a", to=to + "q", amount=1))
     with pytest.raises(WalletError.Failed, match="overdraft"):
         wallet.pay(Payment(key="b", to=to, amount=1001))
+    with pytest.raises(WalletError.Failed, match="overdraft"):
+        wallet.retry(Payment(key="b", to=to, amount=1002))
     wallet.release()
     with pytest.raises(WalletError.Passphrase):
         Wallet.load(str(tmp_path / "wallet"))

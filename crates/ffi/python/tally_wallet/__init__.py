@@ -1,5 +1,7 @@
 """A wallet for the Tally payments ledger. Amounts are whole minor units, and calls block."""
 
+from typing import TYPE_CHECKING
+
 from ._generated.tally_wallet import (
     Balance,
     Claimed,
@@ -14,12 +16,25 @@ from ._generated.tally_wallet import (
     ProvedPayment,
     Status,
     Wallet,
-    WalletError,
     account_of,
     new_phrase,
     parse_request,
     verify_receipt,
 )
+
+if TYPE_CHECKING:
+    # The generator attaches the kinds at run time, where a type checker cannot see them.
+    class WalletError(Exception):
+        Invalid: type["WalletError"]
+        Failed: type["WalletError"]
+        Unknown: type["WalletError"]
+        Unreachable: type["WalletError"]
+        LockedOut: type["WalletError"]
+        Passphrase: type["WalletError"]
+        Storage: type["WalletError"]
+
+else:
+    from ._generated.tally_wallet import WalletError
 
 __all__ = [
     "Balance",
