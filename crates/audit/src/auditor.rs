@@ -1,5 +1,7 @@
 //! Takes a chain's blocks in order, from wherever they come.
 
+use std::path::Path;
+
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
 use tally_proof::Verifier;
@@ -20,7 +22,7 @@ pub struct Auditor {
 impl Auditor {
     /// Fails unless `funded` is the list that `genesis` names.
     pub fn new(genesis: Genesis, funded: Vec<FundedAccount>) -> Result<Self> {
-        let books = Books::new(&genesis, &funded);
+        let books = Books::new(&genesis, &funded, &genesis.header());
         let replay = Some(Replay::new(genesis.clone(), funded)?);
         Ok(Self {
             verifier: Verifier::new(genesis.clone()),
@@ -30,11 +32,23 @@ impl Auditor {
         })
     }
 
+    /// Takes the checkpoint in `dir` on trust, and may write later ones there. The blocks before it
+    /// must have left the funded accounts as they were.
+    pub fn from_checkpoint(genesis: Genesis, funded: &[FundedAccount], dir: &Path) -> Result<Self> {
+        let replay = Replay::from_checkpoint(genesis.clone(), dir)?;
+        Ok(Self {
+            verifier: Verifier::new(genesis.clone()),
+            books: Books::new(&genesis, funded, replay.header()),
+            genesis,
+            replay: Some(replay),
+        })
+    }
+
     pub fn report(&self) -> &Report {
         &self.books.report
     }
 
-    /// Checks the next block, starting from block 1. A violation goes into the report; an error
+    /// Checks the next block. A violation goes into the report; an error
     /// means that the audit cannot go on.
     pub fn check(&mut self, block: &Block) -> Result<()> {
         let (height, next) = (block.signed.header.height, self.report().height + 1);

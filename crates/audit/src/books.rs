@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use foldhash::{HashMap, HashSet};
 use tally_protocol::{
-    AccountId, Block, Directive, EMPTY_COMMITMENT, Entry, FundedAccount, Genesis, Hash,
+    AccountId, Block, Directive, EMPTY_COMMITMENT, Entry, FundedAccount, Genesis, Hash, Header,
     LIFETIME_BLOCKS, PublicKey, Statement, Supply,
 };
 
@@ -23,8 +23,8 @@ pub(crate) struct Books {
 }
 
 impl Books {
-    pub fn new(genesis: &Genesis, funded: &[FundedAccount]) -> Self {
-        let header = genesis.header();
+    /// The first block to be entered is the one after `header`.
+    pub fn new(genesis: &Genesis, funded: &[FundedAccount], header: &Header) -> Self {
         let (accounts, supply) = (funded.len() as u64, header.supply);
         Self {
             issuer: genesis.issuer_account(),
@@ -34,8 +34,9 @@ impl Books {
                 .collect(),
             spent: HashMap::default(),
             revoked: HashSet::default(),
-            recent: [(0, header.hash())].into(),
+            recent: [(header.height, header.hash())].into(),
             report: Report {
+                height: header.height,
                 accounts,
                 supply,
                 funded: supply,

@@ -1,5 +1,7 @@
 //! The replicas' state machine, run again over the same entries.
 
+use std::path::Path;
+
 use anyhow::{Context, Result};
 use tally_ledger::{Checkpoints, DEFAULT_RESIDENT_ERAS, Ledger, Verdict};
 use tally_protocol::{Block, Entry, FundedAccount, Genesis, Header};
@@ -10,7 +12,7 @@ const NOTES_BETWEEN_SPILLS: u64 = 1 << 24;
 
 pub(crate) struct Replay {
     ledger: Ledger,
-    scratch: Option<(Checkpoints, TempDir)>,
+    scratch: Option<(Checkpoints, Option<TempDir>)>,
     spilled_at: u64,
 }
 
@@ -22,6 +24,21 @@ impl Replay {
             scratch: None,
             spilled_at,
         })
+    }
+
+    pub fn from_checkpoint(genesis: Genesis, dir: &Path) -> Result<Self> {
+        let checkpoints = Checkpoints::open(dir)?;
+        let latest = checkpoints.latest();
+        let latest = latest.with_context(|| format!("{} holds no checkpoint", dir.display()))?;
+        Ok(Self {
+            ledger: Ledger::from_checkpoint(genesis, latest)?,
+            spilled_at: latest.header().next_position(),
+            scratch: Some((checkpoints, None)),
+        })
+    }
+
+    pub fn header(&self) -> &Header {
+        self.ledger.view().header()
     }
 
     /// Returns the part of the block that is not what the rules give, if there is one.
@@ -57,7 +74,8 @@ impl Replay {
             Some(scratch) => scratch,
             None => {
                 let dir = TempDir::with_prefix("tally-audit-")?;
-                self.scratch.insert((Checkpoints::open(dir.path())?, dir))
+                self.scratch
+                    .insert((Checkpoints::open(dir.path())?, Some(dir)))
             }
         };
         let checkpoint = checkpoints.write(self.ledger.view(), Vec::new())?;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use tally_cluster::{Funded, Operator};
 use tally_node::Secret;
-use tally_protocol::{Namespace, SigningKey};
+use tally_protocol::{Namespace, PublicKey, SigningKey};
 use tally_wallet::Seed;
 
 use crate::workload::WalletId;
@@ -19,6 +19,8 @@ pub struct Accounts {
     secret: Secret,
     /// The funded account that is wallet 0.
     first: u64,
+    /// No earlier note is for any of the wallets.
+    pub(crate) first_note: u64,
 }
 
 impl Accounts {
@@ -26,14 +28,25 @@ impl Accounts {
         Self {
             secret: Secret::generate(),
             first: 0,
+            first_note: 0,
         }
     }
 
     /// For a network's genesis.
     pub fn funded(&self, count: u64) -> Funded {
+        self.funded_with_idle(count, 0)
+    }
+
+    /// The idle accounts have no owner, which spares working out their keys.
+    pub(crate) fn funded_with_idle(&self, count: u64, idle: u64) -> Funded {
         let accounts = self.clone();
-        Funded::new(count, OPENING_BALANCE, move |account| {
-            Seed::from_bytes(accounts.derive("bench wallet", account)).first_owner()
+        Funded::new(count + idle, OPENING_BALANCE, move |account| {
+            let bytes = accounts.derive("bench wallet", account);
+            if account < count {
+                Seed::from_bytes(bytes).first_owner()
+            } else {
+                PublicKey(bytes)
+            }
         })
     }
 
@@ -45,7 +58,11 @@ impl Accounts {
     pub(crate) fn load(operator: &Operator, first: u64) -> Result<Self> {
         let secret = Secret::read(&path(operator))
             .context("this network funds no wallets for a benchmark: make it with `tally init --bench-wallets N`")?;
-        Ok(Self { secret, first })
+        Ok(Self {
+            secret,
+            first,
+            first_note: 0,
+        })
     }
 
     pub(crate) fn seed(&self, wallet: WalletId) -> Seed {

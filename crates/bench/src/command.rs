@@ -18,6 +18,7 @@ use crate::{
     audit::{Findings, read_back},
     clock::Clock,
     generator::Generator,
+    history::{Growth, History},
     output::Run,
     parts::{self, RunName},
     plan::{Part, Plan},
@@ -46,6 +47,8 @@ pub struct Args {
     shards: Option<u32>,
     #[command(flatten)]
     changes: Changes,
+    #[command(flatten)]
+    growth: Growth,
     #[command(flatten)]
     existing: Existing,
 }
@@ -133,7 +136,7 @@ impl Args {
 
     async fn drive_own(&self, workload: Arc<Workload>) -> Result<()> {
         let began = Instant::now();
-        let (plan, accounts) = (
+        let (plan, mut accounts) = (
             Arc::new(block_in_place(|| Plan::new(&workload, 1))),
             Accounts::generate(),
         );
@@ -144,10 +147,14 @@ impl Args {
             self.data.as_deref().unwrap_or(scratch.path()),
             self.out.join("logs"),
         );
-        let funded = accounts.funded(plan.accounts(&workload));
+        let funded =
+            accounts.funded_with_idle(plan.accounts(&workload), self.growth.idle_accounts.into());
         let run = async {
-            let servers =
-                Arc::new(Servers::start(&workload, dir, funded, self.block_interval_ms).await?);
+            let servers = Arc::new(
+                Servers::start(&workload, dir, funded, self.block_interval_ms, &self.growth)
+                    .await?,
+            );
+            accounts.first_note = servers.history.next_position();
             let operator = servers.cluster.operator();
             let generator = Generator::prepare(
                 operator,
@@ -175,7 +182,7 @@ impl Args {
             )?;
             (record.servers, record.usage, record.faults) = (seconds, usage, faults);
             servers.revive_replicas()?;
-            let findings = audit(operator, &workload, &plan, &record).await;
+            let findings = audit(operator, &servers.history, &workload, &plan, &record).await;
             let crashes = servers.crashes();
             crashes.iter().for_each(|crash| eprintln!("{crash}"));
             let mut findings = findings?;
@@ -214,7 +221,7 @@ impl Args {
                 record,
             )
         };
-        let findings = audit(&operator, &workload, &plan, &record).await?;
+        let findings = audit(&operator, &History::default(), &workload, &plan, &record).await?;
         self.report(&workload, &plan, &record, &findings)
     }
 
@@ -289,17 +296,18 @@ impl Args {
 
 async fn audit(
     operator: &Operator,
+    history: &History,
     workload: &Workload,
     plan: &Plan,
     record: &Record,
 ) -> Result<Findings> {
     let began = Instant::now();
-    let findings = read_back(operator.folder(), workload, plan, record)
+    let findings = read_back(operator.folder(), history, workload, plan, record)
         .await
         .context("the audit could not be made")?;
     eprintln!(
         "audited {} blocks in {:.1} s",
-        findings.blocks.len() - 1,
+        findings.blocks.len() - 1 - history.headers.len(),
         began.elapsed().as_secs_f64()
     );
     Ok(findings)

@@ -9,6 +9,7 @@ mod clock;
 mod command;
 pub mod draws;
 mod generator;
+mod history;
 mod output;
 mod parts;
 pub mod plan;

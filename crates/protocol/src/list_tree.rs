@@ -122,6 +122,10 @@ impl Frontier {
         self.count
     }
 
+    pub fn peaks(&self) -> &[Hash] {
+        &self.peaks
+    }
+
     pub fn push(&mut self, leaf: Hash) {
         let kept = self.peaks.len() - self.count.trailing_ones() as usize;
         self.peaks.push(leaf);

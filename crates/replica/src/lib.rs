@@ -43,3 +43,4 @@ pub use reads::{Answers, Failure};
 pub use run::run;
 pub use sealer::Sealer;
 pub use settings::Settings;
+pub use storage::{ARCHIVE, BODIES, Bookmark, LEDGER};

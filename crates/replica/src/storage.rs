@@ -15,10 +15,10 @@ use tally_protocol::{Attestation, CheckedHeader, Genesis, SignedHeader, decode};
 
 use crate::Settings;
 
-const BODIES: &str = "bodies";
-const ARCHIVE: &str = "archive";
+pub const BODIES: &str = "bodies";
+pub const ARCHIVE: &str = "archive";
 const LOG: &str = "log";
-const LEDGER: &str = "ledger";
+pub const LEDGER: &str = "ledger";
 const DAMAGED: &str = "damaged";
 
 /// What a checkpoint holds beside the ledger's state.

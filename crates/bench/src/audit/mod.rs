@@ -7,8 +7,8 @@ mod tests;
 use foldhash::{HashMap, HashMapExt, HashSet, HashSetExt};
 use serde::Serialize;
 use tally_protocol::{
-    AccountId, Block, EMPTY_COMMITMENT, Entry, FundedAccount, Genesis, Hash, LIFETIME_BLOCKS,
-    PublicKey, Statement,
+    AccountId, Block, EMPTY_COMMITMENT, Entry, FundedAccount, Genesis, Hash, Header,
+    LIFETIME_BLOCKS, PublicKey, Statement,
 };
 
 pub use read_back::read_back;
@@ -190,6 +190,11 @@ impl<'a> Audit<'a> {
                 }
             }
         }
+        self.add_header(header, pool_committed);
+    }
+
+    /// Alone, this is for a block from before the run.
+    fn add_header(&mut self, header: &Header, pool_committed: u32) {
         self.found.violations.value_drift += header.supply.abs_diff(self.supply);
         self.supply = header.supply;
         self.found.blocks.push(BlockFacts {

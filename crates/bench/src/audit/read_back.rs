@@ -17,7 +17,7 @@ use tally_protocol::Block;
 use tokio::task::block_in_place;
 
 use super::{Audit, Findings};
-use crate::{plan::Plan, record::Record, workload::Workload};
+use crate::{history::History, plan::Plan, record::Record, workload::Workload};
 
 /// How long a replica may take over one answer. It may be restarting, or fetching old blocks.
 const ANSWER_WITHIN: Duration = Duration::from_secs(180);
@@ -58,6 +58,7 @@ impl Replica {
 /// `operator` is the operator's folder.
 pub async fn read_back(
     operator: &NodeFolder,
+    history: &History,
     workload: &Workload,
     plan: &Plan,
     record: &Record,
@@ -105,15 +106,23 @@ pub async fn read_back(
                 .map(|replica| tokio::spawn(copy(replica.clone()))),
         )
     };
-    let mut heights = stream::iter(1..=last).map(fetch).buffered(BLOCKS_AHEAD);
+    let first = history.headers.len() as u64 + 1;
+    let mut heights = stream::iter(first..=last).map(fetch).buffered(BLOCKS_AHEAD);
     let (mut audit, replay) = block_in_place(|| {
-        let replay = || Auditor::new(genesis.clone(), funded.clone());
+        let replay = || match &history.checkpoint_dir {
+            Some(dir) => Auditor::from_checkpoint(genesis.clone(), &funded, dir),
+            None => Auditor::new(genesis.clone(), funded.clone()),
+        };
         rayon::join(
             || Audit::new(workload, plan, record, genesis, &funded),
             replay,
         )
     });
     let mut replay = replay?;
+    history
+        .headers
+        .iter()
+        .for_each(|header| audit.add_header(header, 0));
     while let Some(copies) = heights.next().await {
         let copies: Vec<Option<Block>> = copies.into_iter().collect::<Result<_, _>>()?;
         let height = replay.report().height + 1;

@@ -8,7 +8,7 @@ use tally_api::{Call, Response};
 use tally_cluster::Operator;
 use tally_proof::{Effort, Prover};
 use tally_protocol::{Grant, Hash, Nullifier, PublicKey, Statement, StatementFields};
-use tally_wallet::{Action, Order, Output, Payment, Proving, Time, Wallet};
+use tally_wallet::{Action, Order, Output, Payment, Proving, Time};
 
 use super::{
     network::{Outgoing, Purpose},
@@ -119,7 +119,7 @@ impl Shard<'_> {
             return self.schedule(self.now + TIP_POLL_MS, Task::StartStale(spare));
         };
         let (now, genesis) = (self.time(), self.headers.genesis());
-        let mut wallet = Wallet::funded(self.world.keys(spare), genesis);
+        let mut wallet = self.world.new_wallet(spare);
         wallet.set_proving(Proving::Device(Time::ZERO));
         let action = Action::Pay(Payment::new(self.world.keys(0).address(), 1));
         wallet

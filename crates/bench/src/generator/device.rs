@@ -71,13 +71,9 @@ impl Shard<'_> {
         match id {
             DeviceId::Own(owner) => {
                 let place = self.world.placement.of(owner).1;
-                let mut device = self.devices[place].take().unwrap_or_else(|| {
-                    self.new_device(
-                        id,
-                        owner,
-                        Wallet::funded(self.world.keys(owner), self.headers.genesis()),
-                    )
-                });
+                let mut device = self.devices[place]
+                    .take()
+                    .unwrap_or_else(|| self.new_device(id, owner, self.world.new_wallet(owner)));
                 act(self, &mut device);
                 self.devices[place] = Some(device);
             }

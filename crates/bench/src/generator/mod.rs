@@ -21,7 +21,7 @@ use tally_cluster::Operator;
 use tally_kernel::Address;
 use tally_node::ClientFile;
 use tally_protocol::{AccountId, SigningKey};
-use tally_wallet::Keys;
+use tally_wallet::{Keys, Wallet};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
@@ -62,6 +62,16 @@ impl World {
 
     fn keys(&self, wallet: WalletId) -> Keys {
         Keys::new(&self.accounts.seed(wallet), &self.network.genesis.network())
+    }
+
+    fn new_wallet(&self, owner: WalletId) -> Wallet {
+        let wallet = Wallet::funded(self.keys(owner), &self.network.genesis);
+        if self.accounts.first_note == 0 {
+            return wallet;
+        }
+        let mut saved = wallet.saved();
+        saved.progress.cursor = self.accounts.first_note;
+        Wallet::load(saved)
     }
 
     fn fill_address_book(&mut self) {

@@ -22,6 +22,7 @@ pub use watch::watch;
 
 use crate::{
     clock::Clock,
+    history::{Growth, History},
     workload::{Action, Target, Workload},
 };
 use proxy::Switchboard;
@@ -36,6 +37,7 @@ const SCALER: Peer = Peer {
 /// Dropping it kills every process.
 pub struct Servers {
     pub cluster: LocalCluster,
+    pub history: History,
     pool: LocalPool,
     slots_per_prover: u32,
     links: Arc<Switchboard>,
@@ -48,6 +50,7 @@ impl Servers {
         dir: &Path,
         funded: Funded,
         block_interval_ms: u32,
+        growth: &Growth,
     ) -> Result<Self> {
         let program = std::env::current_exe()?;
         let (provers, slots) = (workload.provers, workload.slots_per_prover.0);
@@ -76,11 +79,13 @@ impl Servers {
                 mode: workload.prove_mode,
             },
             funded: Some(funded),
+            settings: vec![growth.replica_settings()],
             route: partitions.then(|| links.route()),
             ..NetworkSpec::default()
         };
         let cluster =
             tokio::task::block_in_place(|| LocalCluster::create(&program, dir, shape, spec))?;
+        let history = tokio::task::block_in_place(|| growth.age(&cluster))?;
         let nodes = cluster.nodes().into_iter();
         let nodes: Vec<_> = nodes
             .filter(|node| !matches!(node.role, Role::Prover | Role::Scaler))
@@ -105,6 +110,7 @@ impl Servers {
         let servers = Self {
             pool: pool.await?,
             cluster,
+            history,
             slots_per_prover: slots,
             links,
         };
