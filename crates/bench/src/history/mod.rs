@@ -21,7 +21,9 @@ use tally_cluster::LocalCluster;
 use tally_consensus::{Bodies, Position};
 use tally_ledger::{Checkpoint, Checkpoints, DEFAULT_RESIDENT_ERAS, Ledger, View};
 use tally_node::{NodeFolder, Role};
-use tally_protocol::{Attestation, CheckedHeader, Hash, Header, ListTree, SignedHeader, encode};
+use tally_protocol::{
+    Attestation, CheckedHeader, Hash, Header, ListTree, Parameters, SignedHeader, encode,
+};
 use tally_replica::{ARCHIVE, BODIES, Bookmark, LEDGER};
 
 use blocks::Filler;
@@ -39,6 +41,9 @@ pub struct Growth {
     /// Start from a checkpoint in which this many notes are spent. Each takes 46 bytes of disk.
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     spent_notes: u64,
+    /// Notes in each nullifier tree.
+    #[arg(long, value_name = "COUNT", default_value_t = Parameters::DEFAULT_ERA_SIZE)]
+    pub era_size: u64,
     /// The replicas' setting. With 0, every claim is from an era on disk.
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_RESIDENT_ERAS as u16)]
     resident_eras: u16,

@@ -78,6 +78,7 @@ impl Servers {
                 slots,
                 mode: workload.prove_mode,
             },
+            era_size: growth.era_size,
             funded: Some(funded),
             settings: vec![growth.replica_settings()],
             route: partitions.then(|| links.route()),

@@ -66,6 +66,28 @@ async fn a_workload_with_races_and_a_fault_audits_clean_and_writes_every_result(
 }
 
 #[tokio::test]
+async fn a_run_from_a_large_ledger_claims_notes_of_eras_on_disk_and_audits_clean() {
+    let (_turn, out) = (turn().await, tempfile::tempdir().unwrap());
+    let (file, data) = (out.path().join("load.toml"), out.path().join("cluster"));
+    fs::write(&file, WORKLOAD).unwrap();
+    let places = ["--out", text(out.path()), "--data", text(&data)];
+    let size = ["--idle-accounts", "5000", "--spent-notes", "25000"];
+    let eras = ["--era-size", "10000", "--resident-eras", "0"];
+    run([&["bench", text(&file)], &places[..], &size, &eras].concat())
+        .await
+        .success();
+
+    let claims = &json(&out.path().join("summary.json"))["phone_claim_lag"];
+    assert!(claims["count"].as_u64() > claims["unfinished"].as_u64());
+    let files = fs::read_dir(data.join("replica-0/data/ledger")).unwrap();
+    let names: Vec<_> = files.map(|file| file.unwrap().file_name()).collect();
+    for era in ["era0-", "era1-", "era2-"] {
+        let mut names = names.iter().filter_map(|name| name.to_str());
+        assert!(names.any(|name| name.starts_with(era) && name.ends_with(".pages")));
+    }
+}
+
+#[tokio::test]
 async fn the_ledgers_own_benchmark_commits_and_audits_clean() {
     let (_turn, out) = (turn().await, tempfile::tempdir().unwrap());
     let load = ["--accounts", "5000", "--seconds", "3", "--rate", "300"];

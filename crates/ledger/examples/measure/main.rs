@@ -15,7 +15,7 @@ use clap::Parser;
 use rand::prelude::*;
 use tally_ledger::{Checkpoint, Checkpoints, DEFAULT_RESIDENT_ERAS, Ledger, View, funding};
 use tally_protocol::testing::TestNetwork;
-use tally_protocol::{Hash, Nullifier};
+use tally_protocol::{Hash, Nullifier, Parameters};
 
 use traffic::{Shape, Traffic};
 
@@ -49,6 +49,11 @@ struct Args {
     dir: Option<PathBuf>,
     #[arg(long, default_value_t = DEFAULT_RESIDENT_ERAS)]
     resident_eras: usize,
+    #[arg(long, default_value_t = Parameters::DEFAULT_ERA_SIZE)]
+    era_size: u64,
+    /// Drops the checkpoint from the page cache before every timed block.
+    #[arg(long)]
+    cold: bool,
 }
 
 struct Bench {
@@ -61,10 +66,7 @@ fn main() -> Result {
     let args = Args::parse();
     let checkpoints = args.dir.as_ref().map(Checkpoints::open).transpose()?;
     let checkpoints = checkpoints.map(|open| open.with_resident_eras(args.resident_eras));
-    let ledger = start(
-        args.accounts,
-        checkpoints.as_ref().and_then(Checkpoints::latest),
-    )?;
+    let ledger = start(&args, checkpoints.as_ref().and_then(Checkpoints::latest))?;
     let mut bench = Bench {
         traffic: Traffic::new(ledger.view()),
         ledger,
@@ -87,9 +89,10 @@ fn main() -> Result {
     time_nullifier_proofs(bench.ledger.view())
 }
 
-fn start(accounts: usize, checkpoint: Option<&Checkpoint>) -> Result<Ledger> {
+fn start(args: &Args, checkpoint: Option<&Checkpoint>) -> Result<Ledger> {
+    let accounts = args.accounts;
     let funding = funding(traffic::funded(accounts), 1000)?;
-    let genesis = TestNetwork::new(3, |_| {}, |_| funding).genesis;
+    let genesis = TestNetwork::new(3, |it| it.era_size = args.era_size, |_| funding).genesis;
     let funded = if checkpoint.is_some() {
         Vec::new()
     } else {
@@ -110,12 +113,12 @@ fn start(accounts: usize, checkpoint: Option<&Checkpoint>) -> Result<Ledger> {
 
 impl Bench {
     fn spend(&mut self, notes: u64) -> Result {
+        let era_size = self.ledger.view().genesis().parameters().era_size;
         let shape = Shape {
-            transactions: 1024,
+            transactions: (era_size as usize / 1024).clamp(1, 1024),
             notes: 1024,
             old_share: 0.0,
         };
-        let era_size = self.ledger.view().genesis().parameters().era_size;
         while self.ledger.view().header().next_position() < notes {
             let entries = self.traffic.block(self.ledger.view(), shape);
             if self.ledger.apply(&entries, 0)?.header.next_position() % era_size == 0 {
@@ -149,6 +152,9 @@ impl Bench {
             let readers: Vec<_> = (0..args.readers).map(|_| scope.spawn(read)).collect();
             for _ in 0..args.blocks {
                 let entries = self.traffic.block(self.ledger.view(), shape);
+                if args.cold {
+                    self.drop_from_cache().expect("the disk is sound");
+                }
                 let started = Instant::now();
                 let applied = self.ledger.apply(&entries, 0).expect("the disk is sound");
                 *published.write().expect("no panic") = self.ledger.view().clone();
@@ -182,6 +188,15 @@ impl Bench {
                 reads.len(),
                 spread(reads)
             );
+        }
+        Ok(())
+    }
+
+    fn drop_from_cache(&self) -> Result {
+        let latest = self.checkpoints.as_ref().and_then(Checkpoints::latest);
+        for path in latest.iter().flat_map(|latest| latest.files()) {
+            #[cfg(target_os = "linux")]
+            rustix::fs::fadvise(fs::File::open(path)?, 0, None, rustix::fs::Advice::DontNeed)?;
         }
         Ok(())
     }
@@ -270,5 +285,6 @@ fn memory() -> String {
         megabytes("VmRSS:").unwrap_or(0),
         megabytes("VmHWM:").unwrap_or(0),
     );
-    format!("memory {now} MB (peak {peak})")
+    let files = fs::read_dir("/proc/self/fd").map_or(0, Iterator::count);
+    format!("memory {now} MB (peak {peak}), {files} open files")
 }
