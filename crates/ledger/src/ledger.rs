@@ -212,7 +212,7 @@ fn next_block(
     let verdicts: Vec<_> = entries.iter().map(|entry| judge.entry(entry)).collect();
 
     let (mut accounts, mut eras) = (parent.accounts.clone(), parent.eras.clone());
-    let ((accounts_written, eras_written), (transactions, notes)) = rayon::join(
+    let (_, (transactions, notes)) = rayon::join(
         || {
             rayon::join(
                 || {
@@ -225,7 +225,6 @@ fn next_block(
         },
         || list_trees(entries, &verdicts),
     );
-    accounts_written.and(eras_written)?;
 
     let count = |list: &ListTree| {
         list.leaves()
@@ -317,8 +316,7 @@ fn funded_tree(mut funded: Vec<FundedAccount>) -> Result<Tree<Account>, FundingE
         let mut tree = Tree::default();
         for rows in funded.chunks(LEAVES_PER_LOAD) {
             let leaves: Vec<_> = rows.iter().map(opening).collect();
-            tree.insert(&leaves)
-                .expect("a new tree is wholly in memory");
+            tree.insert(&leaves);
         }
         Ok(tree)
     })

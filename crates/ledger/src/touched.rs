@@ -1,21 +1,30 @@
 //! The keys that one block names, each fetched once before judging starts.
 
+use std::ops::Range;
+
 use rayon::prelude::*;
 use tally_protocol::sparse::Key;
 
 use crate::StorageError;
-use crate::tree::{Leaf, Tree, WALKS, prefix};
+use crate::tree::{Leaf, Tree, prefix};
 
 /// A key, and the index of the tree that it belongs to.
 pub(crate) type Place = (u32, Key);
 
 pub(crate) struct Touched<L> {
-    /// Sorted and distinct.
-    places: Vec<Place>,
-    /// For each place, its leaf as the block has left it so far.
+    parts: Vec<Part<L>>,
+    /// For each distinct place, in order, its leaf as the block has left it so far.
     leaves: Vec<Option<L>>,
-    /// For each mention in the block, in order, an index into the other two.
+    /// For each mention in the block, in order, an index into `leaves`.
     slots: Vec<u32>,
+}
+
+/// One tree's share of the places.
+struct Part<L> {
+    index: u32,
+    /// A clone with their paths in memory.
+    tree: Tree<L>,
+    places: Range<usize>,
 }
 
 impl<L: Leaf> Touched<L> {
@@ -30,31 +39,32 @@ impl<L: Leaf> Touched<L> {
                 .cmp(&(b.1, b.0))
                 .then_with(|| whole(a.2).cmp(whole(b.2)))
         });
-        let mut places = Vec::with_capacity(mentions.len());
+        let (mut parts, mut keys) = (Vec::new(), Vec::with_capacity(mentions.len()));
         let mut slots = vec![0; mentions.len()];
-        for (_, _, mention) in order {
-            let place = &mentions[mention as usize];
-            if places.last() != Some(place) {
-                places.push(*place);
+        for in_one_tree in order.chunk_by(|a, b| a.1 == b.1) {
+            let (index, first) = (in_one_tree[0].1, keys.len());
+            for &(_, _, mention) in in_one_tree {
+                let key = &mentions[mention as usize].1;
+                if keys[first..].last() != Some(key) {
+                    keys.push(*key);
+                }
+                slots[mention as usize] = keys.len() as u32 - 1;
             }
-            slots[mention as usize] = places.len() as u32 - 1;
+            parts.extend(trees.get(index as usize).map(|tree| Part {
+                index,
+                tree: tree.clone(),
+                places: first..keys.len(),
+            }));
         }
 
-        let no_tree = Tree::default();
-        let mut leaves = vec![None; places.len()];
-        (leaves
-            .par_chunks_mut(WALKS)
-            .zip(places.par_chunks(WALKS))
-            .with_max_len(1))
-        .try_for_each(|(leaves, places)| {
-            let tree = |index: u32| trees.get(index as usize).unwrap_or(&no_tree);
-            Tree::get_each(
-                places.iter().map(|(index, key)| (tree(*index), key)),
-                leaves,
-            )
-        })?;
+        let wanted = parts.iter_mut();
+        Tree::fetch_paths(wanted.map(|part| (&mut part.tree, &keys[part.places.clone()])))?;
+        let mut leaves = vec![None; keys.len()];
+        for Part { tree, places, .. } in &parts {
+            tree.get_each(&keys[places.clone()], &mut leaves[places.clone()]);
+        }
         Ok(Self {
-            places,
+            parts,
             leaves,
             slots,
         })
@@ -68,23 +78,18 @@ impl<L: Leaf> Touched<L> {
         self.leaves[self.slots[mention] as usize] = Some(leaf);
     }
 
-    /// Inserts the leaves that were written at `height`.
-    pub fn commit(&self, trees: &mut [Tree<L>], height: u64) -> Result<(), StorageError> {
-        trees
-            .par_iter_mut()
-            .enumerate()
-            .try_for_each(|(index, tree)| {
-                let start = |index| {
-                    self.places
-                        .partition_point(|(tree, _)| (*tree as usize) < index)
-                };
-                let leaves = self.leaves[start(index)..start(index + 1)].iter().flatten();
-                tree.insert(
-                    &leaves
-                        .filter(|leaf| leaf.height() == height)
-                        .copied()
-                        .collect::<Vec<_>>(),
-                )
-            })
+    /// Inserts the leaves that were written at `height` into the trees that `fetch` was given.
+    pub fn commit(self, trees: &mut [Tree<L>], height: u64) {
+        // A tree with nothing new keeps none of the pages read: no checkpoint would free them.
+        let write = |mut part: Part<L>| {
+            let leaves = self.leaves[part.places].iter().flatten().copied();
+            let new: Vec<_> = leaves.filter(|leaf| leaf.height() == height).collect();
+            part.tree.insert(&new);
+            (!new.is_empty()).then_some((part.index, part.tree))
+        };
+        let written: Vec<_> = self.parts.into_par_iter().filter_map(write).collect();
+        for (index, tree) in written {
+            trees[index as usize] = tree;
+        }
     }
 }

@@ -5,7 +5,7 @@ use tally_protocol::Hash;
 
 use super::overlap::{WALKS, Walk, descend};
 use super::pages::Files;
-use super::{Key, Leaf, Node, Subtree, Tree, side};
+use super::{Key, Leaf, NOT_FETCHED, Node, Subtree, Tree, side};
 use crate::StorageError;
 
 /// Where the path of a key ends: at its own leaf, at another key's, or at nothing.
@@ -26,38 +26,26 @@ impl<L: Leaf> Tree<L> {
         Ok(Path { siblings, end })
     }
 
-    /// Looks up each of at most `WALKS` keys in its tree.
-    pub fn get_each<'a>(
-        wanted: impl Iterator<Item = (&'a Self, &'a Key)>,
-        found: &mut [Option<L>],
-    ) -> Result<(), StorageError> {
-        let start = |(tree, key): (&'a Self, _)| {
-            (
-                tree,
-                Walk {
-                    key,
-                    at: &tree.root,
-                    depth: 0,
-                },
-            )
-        };
-        let (trees, mut walks): (Vec<_>, Vec<_>) = wanted.map(start).unzip();
-        descend(&mut walks, |_| {});
-        for Walk { key, at, depth } in &walks {
-            if let Node::Bucket(bucket) = &at.node {
-                bucket.prefetch_near(key, *depth);
+    /// Looks up keys whose paths are in memory.
+    pub fn get_each(&self, keys: &[Key], found: &mut [Option<L>]) {
+        let batches = keys.par_chunks(WALKS).zip(found.par_chunks_mut(WALKS));
+        batches.with_max_len(1).for_each(|(keys, found)| {
+            let (at, depth) = (&self.root, 0);
+            let mut walks: Vec<_> = keys.iter().map(|key| Walk { key, at, depth }).collect();
+            descend(&mut walks, |_| {});
+            for Walk { key, at, depth } in &walks {
+                if let Node::Bucket(bucket) = &at.node {
+                    bucket.prefetch_near(key, *depth);
+                }
             }
-        }
-        // Each read from disk is a task of its own, so that the disk gets several at once.
-        let on_disk = walks
-            .iter()
-            .any(|walk| matches!(walk.at.node, Node::Stored(_)));
-        let ends = (trees, walks, found).into_par_iter();
-        let ends = ends.with_min_len(if on_disk { 1 } else { WALKS });
-        ends.try_for_each(|(tree, walk, found)| {
-            *found = walk.at.get(walk.key, walk.depth, &tree.files)?;
-            Ok(())
-        })
+            for (Walk { key, at, depth }, found) in walks.into_iter().zip(found) {
+                *found = match &at.node {
+                    Node::Empty => None,
+                    Node::Bucket(bucket) => bucket.get(key, depth).copied(),
+                    Node::Fork(_) | Node::Stored(_) => panic!("{NOT_FETCHED}"),
+                };
+            }
+        });
     }
 }
 

@@ -4,6 +4,7 @@
 //! buckets below, and any subtree may stay on disk until a key in it is needed.
 
 mod bucket;
+mod fetch;
 mod insert;
 mod lookup;
 mod overlap;
@@ -16,13 +17,14 @@ use tally_protocol::sparse::{Key, goes_right};
 use tally_protocol::{Hash, hash_pair};
 
 use bucket::Bucket;
-pub(crate) use overlap::WALKS;
 pub(crate) use pages::{PAGES_EXTENSION, SavedPages};
 use pages::{PageFile, PageRef};
 pub(crate) use runs::{RUN_EXTENSION, Run};
 
 /// Leaves inserted at a time while loading: enough to keep the workers busy, in about 20 MB.
 pub(crate) const LEAVES_PER_LOAD: usize = 1 << 18;
+
+const NOT_FETCHED: &str = "the caller has fetched the paths of its keys";
 
 /// What a tree holds under one key.
 pub(crate) trait Leaf: Copy + Send + Sync + 'static {

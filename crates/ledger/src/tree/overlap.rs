@@ -10,7 +10,7 @@ use prefetch_index::prefetch_index;
 use super::{Key, Leaf, Node, Subtree, Tree, side};
 
 /// Walks that go in step: enough to overlap, few enough that what they load stays in the cache.
-pub(crate) const WALKS: usize = 64;
+pub(super) const WALKS: usize = 64;
 
 /// One key's way down a tree.
 pub(super) struct Walk<'a, L> {

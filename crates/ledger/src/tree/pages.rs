@@ -170,6 +170,16 @@ impl<L: Leaf> Subtree<L> {
 }
 
 impl PageRef {
+    /// Starts the disk on this page, without waiting. Whatever goes wrong, `load` will report.
+    pub(super) fn ask_for(self, files: &Files) {
+        #[cfg(target_os = "linux")]
+        if let Some(stored) = files.get(usize::from(self.file)) {
+            use rustix::fs::{Advice, fadvise};
+            let len = std::num::NonZero::new(self.len.into());
+            _ = fadvise(&stored.file, self.offset, len, Advice::WillNeed);
+        }
+    }
+
     /// Reads the subtree at `depth`, which its parent says has `hash`.
     pub(super) fn load<L: Leaf>(
         self,
