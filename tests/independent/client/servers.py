@@ -43,15 +43,15 @@ class Session:
     """One Session stream. When it breaks, every call on it gets an empty reply."""
 
     def __init__(self, channel: grpc.aio.Channel) -> None:
-        self._outbox: asyncio.Queue[api.Call] = asyncio.Queue()
+        self._outbox: asyncio.Queue[api.Call | None] = asyncio.Queue()
         self._waiting: dict[int, asyncio.Future[api.Reply]] = {}
         self.reader = asyncio.create_task(self._read(channel))
 
     async def _messages(self) -> AsyncIterator[api.Calls]:
-        while True:
+        while not self.reader.done():
             calls = [await self._outbox.get()]
             calls += [self._outbox.get_nowait() for _ in range(self._outbox.qsize())]
-            yield api.Calls(calls=calls)
+            yield api.Calls(calls=filter(None, calls))
 
     async def _read(self, channel: grpc.aio.Channel) -> None:
         method: Any = channel.stream_stream(
@@ -64,6 +64,7 @@ class Session:
         except grpc.aio.AioRpcError:
             pass
         finally:
+            self._outbox.put_nowait(None)  # Wakes the sender, so that it ends too.
             for call in list(self._waiting):
                 self._answer(call, api.Reply())
 

@@ -1,5 +1,6 @@
 """A network of real processes on this machine, and the faults that need no second machine."""
 
+import os
 import random
 import shutil
 import signal
@@ -76,6 +77,14 @@ class LocalNetwork:
             other.rename(self.folder / replica / "data")
         self.start(replica)
 
+    def damage(self, replica: str, rng: random.Random) -> None:
+        """Flips a byte in each file of blocks, under the running replica."""
+        for path in (self.folder / replica / "data/archive").rglob("*.bodies"):
+            with path.open("r+b") as file:
+                if (size := path.stat().st_size) > 4096:
+                    at = rng.randrange(100, size)
+                    os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 255]), at)
+
     def recover(self) -> None:
         """Waits for every node, as at most a minority of the disks may be stale at once."""
         self.run("status", "--wait=120")
@@ -98,5 +107,7 @@ class LocalNetwork:
         self.recover()
         self.restart(*NODES)
         self.recover()
-        self.swap_disk(rng.choice(REPLICAS), None)
+        rebuilt = rng.choice(REPLICAS)
+        self.swap_disk(rebuilt, None)
         self.recover()
+        self.damage(rebuilt, rng)
