@@ -6,6 +6,8 @@
 
 use std::{ops::Range, thread};
 
+use tally_proof::PROOF_TIME;
+
 use crate::{
     plan::Part,
     workload::{FIRST_PHONE, WalletId, Workload},
@@ -14,6 +16,8 @@ use crate::{
 /// Keeps a shard under about half a core: a payment with its claim takes it about 0.4 ms.
 const PAYMENTS_A_SHARD: f64 = 1200.0;
 const READS_A_PAYMENT_COSTS: f64 = 30.0;
+/// A phone that the pool turns away builds its transaction several times.
+const OVERLOAD_COST: f64 = 2.0;
 const PHONE_SHARDS_A_SERVER_SHARD: u32 = 3;
 const MAX_LONERS: usize = 8;
 
@@ -30,6 +34,9 @@ impl Placement {
     pub fn new(workload: &Workload, part: Part, phone_shards: Option<u32>) -> Self {
         let load =
             workload.rate.peak() * (1.0 + workload.reads_per_payment.0 / READS_A_PAYMENT_COSTS);
+        let slots = f64::from(workload.provers.start) * f64::from(workload.slots_per_prover.0);
+        let overloaded = workload.rate.peak() * PROOF_TIME.as_secs_f64() > slots;
+        let load = load * if overloaded { OVERLOAD_COST } else { 1.0 };
         let wanted = (load / f64::from(part.of) / PAYMENTS_A_SHARD).ceil() as u32;
         let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
         let phone_shards = phone_shards.unwrap_or(wanted.clamp(1, cores.div_ceil(2)));

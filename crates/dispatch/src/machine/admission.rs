@@ -52,7 +52,10 @@ impl<J: Job> Dispatcher<J> {
         let Some(slack) = time_left.checked_sub(self.proof_time + self.config.commit_margin) else {
             return self.refuse(caller, Refusal::plain(Cause::TooLate, Duration::ZERO));
         };
-        if self.jobs_of.get(&applicant.account) >= Some(&self.config.max_jobs_per_account) {
+        if applicant.class == Class::Payment {
+            self.displace_claims(now, applicant);
+        }
+        if self.jobs_of(applicant.account).len() >= self.config.max_jobs_per_account as usize {
             return self.refuse(caller, self.over_limit());
         }
 
@@ -72,6 +75,26 @@ impl<J: Job> Dispatcher<J> {
             return self.refuse(caller, refusal);
         }
         self.admit(now, ticket, now + slack, Waiter { job, caller });
+    }
+
+    fn jobs_of(&self, account: u64) -> &[J::Id] {
+        self.jobs_of.get(&account).map_or(&[], |ids| ids)
+    }
+
+    /// A wallet folds a waiting claim into its payment. Proving that claim as well would waste a
+    /// proof, or take the nonce that the payment's ticket is for. Its own ticket stays good.
+    fn displace_claims(&mut self, now: Time, payment: Applicant) {
+        let claim = Applicant {
+            class: Class::Claim,
+            ..payment
+        };
+        while let Some(&id) = self.jobs_of(claim.account).iter().find(|id| {
+            let entry = &self.jobs[id];
+            entry.applicant == claim && entry.waiting == Waiting::InQueue
+        }) {
+            self.evict(now, id, Cause::Busy);
+        }
+        self.line.leave(claim);
     }
 
     /// The ticket that the applicant was last given, whether or not it was shown.
@@ -141,7 +164,7 @@ impl<J: Job> Dispatcher<J> {
         self.line.leave(applicant);
         self.arrivals += 1;
         self.bytes += waiter.job.bytes();
-        *self.jobs_of.entry(applicant.account).or_default() += 1;
+        self.jobs_of.entry(applicant.account).or_default().push(id);
         let rank = Rank {
             place,
             arrival: self.arrivals,

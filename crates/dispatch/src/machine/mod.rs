@@ -69,7 +69,7 @@ struct Entry<J: Job> {
 pub struct Dispatcher<J: Job> {
     config: Config,
     jobs: HashMap<J::Id, Entry<J>>,
-    jobs_of: HashMap<u64, u32>,
+    jobs_of: HashMap<u64, SmallVec<[J::Id; 1]>>,
     bytes: usize,
     arrivals: u64,
     queue: Queue<J::Id>,
@@ -336,10 +336,10 @@ impl<J: Job> Dispatcher<J> {
             .iter()
             .map(|waiter| waiter.job.bytes())
             .sum::<usize>();
-        if let MapEntry::Occupied(mut count) = self.jobs_of.entry(entry.applicant.account) {
-            *count.get_mut() -= 1;
-            if *count.get() == 0 {
-                count.remove();
+        if let MapEntry::Occupied(mut ids) = self.jobs_of.entry(entry.applicant.account) {
+            ids.get_mut().retain(|other| *other != id);
+            if ids.get().is_empty() {
+                ids.remove();
             }
         }
         Some(entry)

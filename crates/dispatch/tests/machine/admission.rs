@@ -216,6 +216,24 @@ fn payments_go_before_claims_but_claims_keep_their_share() {
 }
 
 #[test]
+fn a_payment_displaces_its_own_waiting_claim_and_no_other() {
+    let mut pool = full_pool();
+    pool.ask(claim(100));
+    pool.refusal_of(claim(101));
+    pool.refusal_of(claim(102));
+    for account in [100, 101] {
+        let applicant = payment(account).applicant;
+        pool.ask(Request {
+            applicant,
+            ..payment(account + 100)
+        });
+    }
+    assert!(matches!(pool.answer(100), Some(Answer::Refused(told)) if told.ticket.is_some()));
+    let figures = pool.figures();
+    assert_eq!((figures.queued.claims, figures.in_line.claims), (0, 1));
+}
+
+#[test]
 fn one_account_cannot_fill_the_pool() {
     let mut pool = Pool::new(100, 4);
     let greedy = |number| Request {

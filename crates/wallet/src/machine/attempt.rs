@@ -21,6 +21,8 @@ use crate::{
 
 /// What a finished proof needs to reach a gateway and be sealed, over a slow network.
 const COMMIT_BLOCKS: u64 = 8;
+/// A claim that has no receipt after this and two blocks is taken to be in the pool's queue.
+const CLAIM_PATIENCE: Duration = Duration::from_millis(500);
 /// Between attempts that are refused for a cause that no retry is likely to mend.
 const HOPELESS_PAUSE: Duration = Duration::from_secs(2);
 
@@ -263,7 +265,24 @@ impl Step<'_> {
         (!self.work.attempts.device_failed && self.now + time <= last_chance).then_some(time)
     }
 
+    /// The pool serves claims last, so an order does not wait long for one that it could take along.
+    fn overtake_slow_claim(&mut self) {
+        let (Some(claim), Some(first)) = (&self.work.attempts.current, self.work.orders.first())
+        else {
+            return;
+        };
+        if claim.goal == Goal::SafeNotes
+            && claim.stage == Stage::InPool
+            && first.order.action.cost() <= self.funds_with(&claim.consumed)
+            && self.has_reached(claim.built_at + CLAIM_PATIENCE + self.blocks(2))
+        {
+            self.work.calls.cancel(Lane::Attempt);
+            self.work.attempts.current = None;
+        }
+    }
+
     pub fn tend_attempt(&mut self) {
+        self.overtake_slow_claim();
         let Some(attempt) = &self.work.attempts.current else {
             return;
         };

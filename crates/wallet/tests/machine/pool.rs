@@ -65,6 +65,31 @@ fn a_payment_does_not_wait_for_a_claims_ticket_and_takes_the_claim_along() {
 }
 
 #[test]
+fn a_payment_overtakes_a_claim_that_the_pool_holds_whichever_then_commits() {
+    for claim_commits in [false, true] {
+        let mut world = World::new();
+        let (mut payer, mut payee) = (world.device(0), world.device(1));
+        world.pay(&mut payer, "in", payee.address(), 5);
+        payee.spoil_attempts(1, || Fate::Swallow);
+        payee.claim();
+        world.run(1, &mut [&mut payee]);
+        world.tap(&mut payee, "out", payer.address(), 1);
+        world.run(2, &mut [&mut payee]);
+        assert_eq!(route(&payee), "P", "an idle pool would still answer");
+        if claim_commits {
+            world.chain.receive(&payee.sent.last().unwrap().1);
+        }
+        world.run(3, &mut [&mut payee]);
+        assert!(matches!(payee.outcome("out"), Some(Ok(_))));
+        assert_eq!(payee.balance(), payer.balance() + 9);
+        assert_eq!(
+            world.chain.committed().count(),
+            2 + usize::from(claim_commits)
+        );
+    }
+}
+
+#[test]
 fn a_phone_proves_for_itself_only_when_that_is_sooner_and_in_time() {
     let cases = [
         (Proving::Either(6 * SECOND), 30, "PD"),
