@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use tally_proof::Verifier;
 use tally_protocol::{Block, FundedAccount, Genesis};
@@ -56,7 +56,7 @@ impl Auditor {
             height == next,
             "block {height} came in place of block {next}"
         );
-        let (difference, (bad_proofs, ())) = rayon::join(
+        let (difference, (bad_proofs, entered)) = rayon::join(
             || {
                 self.replay
                     .as_mut()
@@ -69,6 +69,7 @@ impl Auditor {
                 )
             },
         );
+        entered.context("could not keep old nullifiers in a scratch file")?;
         let report = &mut self.books.report;
         for what in bad_proofs {
             report.flag(Violation::BadProof, format_args!("{what}"));

@@ -1,6 +1,7 @@
 //! The promises, checked against what each block says it accepted. No tree is involved.
 
 use std::collections::VecDeque;
+use std::io;
 
 use foldhash::{HashMap, HashSet};
 use tally_protocol::{
@@ -8,14 +9,14 @@ use tally_protocol::{
     LIFETIME_BLOCKS, PublicKey, Statement, Supply,
 };
 
+use crate::spent::Spent;
 use crate::{Report, Violation};
 
 pub(crate) struct Books {
     issuer: AccountId,
     /// Each account's nonce and commitment.
     accounts: HashMap<AccountId, (u64, Hash)>,
-    /// By era, half of each digest: two honest ones agree there with a chance of 2^-128.
-    spent: HashMap<u32, HashSet<[u8; 16]>>,
+    spent: Spent,
     revoked: HashSet<PublicKey>,
     /// The heights and hashes of the blocks that a transaction may refer to, newest first.
     recent: VecDeque<(u64, Hash)>,
@@ -32,7 +33,7 @@ impl Books {
                 .iter()
                 .map(|row| (row.account, (0, row.commitment)))
                 .collect(),
-            spent: HashMap::default(),
+            spent: Spent::default(),
             revoked: HashSet::default(),
             recent: [(header.height, header.hash())].into(),
             report: Report {
@@ -45,7 +46,7 @@ impl Books {
         }
     }
 
-    pub fn enter(&mut self, block: &Block) {
+    pub fn enter(&mut self, block: &Block) -> io::Result<()> {
         let header = &block.signed.header;
         self.report.height = header.height;
         let mut supply = Some(self.report.supply);
@@ -63,7 +64,7 @@ impl Books {
             self.report.batches += 1;
             for (index, statement) in batch.statements().iter().enumerate() {
                 if judged.is_accepted(index) {
-                    self.transaction(statement, [batch.gateway(), batch.prover_of(index)]);
+                    self.transaction(statement, [batch.gateway(), batch.prover_of(index)])?;
                     supply = supply.and_then(|supply| statement.supply().apply_to(supply));
                 } else {
                     self.report.rejected += 1;
@@ -78,9 +79,10 @@ impl Books {
         self.report.accounts = self.accounts.len() as u64;
         self.recent.truncate(LIFETIME_BLOCKS as usize - 1);
         self.recent.push_front((header.height, header.hash()));
+        Ok(())
     }
 
-    fn transaction(&mut self, statement: &Statement, keys: [&PublicKey; 2]) {
+    fn transaction(&mut self, statement: &Statement, keys: [&PublicKey; 2]) -> io::Result<()> {
         let (report, id) = (&mut self.report, statement.id());
         report.transactions += 1;
         report.notes_made += statement.outputs().len() as u64;
@@ -107,14 +109,13 @@ impl Books {
             report.flag(Violation::BrokenChain, what);
         }
         for nullifier in statement.nullifiers() {
-            let half = nullifier.digest.0.as_chunks().0[0];
-            if !self.spent.entry(nullifier.era).or_default().insert(half) {
+            if !self.spent.insert(&nullifier)? {
                 let what = format_args!("{id} spends {nullifier} again");
                 report.flag(Violation::NoteSpentTwice, what);
             }
         }
         match statement.supply() {
-            Supply::Unchanged => return,
+            Supply::Unchanged => return Ok(()),
             Supply::Mint(amount) => report.minted += u128::from(amount),
             Supply::Redeem(amount) => report.redeemed += u128::from(amount),
         }
@@ -122,5 +123,6 @@ impl Books {
             let what = format_args!("{id} mints or redeems, and is not the issuer's");
             report.flag(Violation::WrongSupply, what);
         }
+        Ok(())
     }
 }

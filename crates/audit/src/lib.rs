@@ -10,6 +10,7 @@ mod chain;
 mod command;
 mod replay;
 mod report;
+mod spent;
 
 pub use auditor::Auditor;
 pub use chain::{audit, read_chain};
