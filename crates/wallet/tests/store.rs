@@ -146,7 +146,7 @@ fn a_damaged_newer_or_foreign_file_is_refused() {
     // SQLite's header holds its magic at 0, and ends the user's version at 63.
     assert!(matches!(
         load_with_bit_flipped(63),
-        Err(Error::UnknownVersion(0))
+        Err(Error::UnknownVersion(1))
     ));
     assert!(matches!(
         load_with_bit_flipped(0),
@@ -183,4 +183,37 @@ fn a_file_that_is_replaced_while_it_is_open_takes_no_more_orders() {
     fs::write(&wallet.path, backup).unwrap();
     let refused = store.apply(&[Change::Ordered(wallet.order())]).unwrap_err();
     assert!(refused.to_string().contains("changed it while it was open"));
+}
+
+#[test]
+fn a_torn_write_is_undone_in_its_own_file_and_never_in_a_backup() {
+    let wallet = wallet(None);
+    let backup = fs::read(&wallet.path).unwrap();
+    let mut store = Store::open(&wallet.path, None).unwrap();
+    let progress = Progress {
+        cursor: 7,
+        ..Progress::default()
+    };
+    let changes = [Change::Progress(progress), Change::Ordered(wallet.order())];
+    store.apply(&changes).unwrap();
+    drop(store);
+
+    // The files as a crash leaves them, once a write has reached the database.
+    let journal = wallet.path.with_file_name("wallet-journal");
+    let database = rusqlite::Connection::open(&wallet.path).unwrap();
+    let write = "BEGIN; DELETE FROM orders; INSERT INTO settings VALUES ('new', x'00')";
+    database.execute_batch(write).unwrap();
+    database.cache_flush().unwrap();
+    let (torn, undo) = (fs::read(&wallet.path).unwrap(), fs::read(&journal).unwrap());
+    drop(database);
+
+    for (file, orders, cursor) in [(torn, 1, 7), (backup, 0, 0)] {
+        fs::write(&wallet.path, file).unwrap();
+        fs::write(&journal, &undo).unwrap();
+        let saved = Store::open(&wallet.path, None).unwrap().load().unwrap();
+        assert_eq!(
+            (saved.orders.len(), saved.progress.cursor),
+            (orders, cursor)
+        );
+    }
 }

@@ -1,15 +1,16 @@
 //! Reads a wallet's file. It needs no passphrase and no key, and works while another process pays.
 
-use std::path::Path;
+use std::{fs::File, path::Path, time::Duration};
 
 use borsh::BorshDeserialize;
+use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Row};
 use tally_kernel::Address;
 use tally_node::ClientFile;
 
 use super::{
     APPLICATION_ID, Fate, StoredOrder, VERSION,
-    lock::LONGEST_WAIT,
+    lock::{LONGEST_WAIT, Lock, beside},
     rows::{Mark, StoredTransaction},
     unpack,
     vault::Vault,
@@ -25,6 +26,7 @@ impl Book {
         if !path.is_file() {
             return Err(Error::Missing(path.to_owned()));
         }
+        Self::drop_foreign_journal(path)?;
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         let connection = Connection::open_with_flags(path, flags)?;
         connection.busy_timeout(LONGEST_WAIT)?;
@@ -40,6 +42,30 @@ impl Book {
             VERSION => Ok(Self { connection }),
             other => Err(Error::UnknownVersion(other)),
         }
+    }
+
+    /// A crash in a write leaves a journal, which SQLite plays back into whatever file has the
+    /// name. If that is a backup, it would become a mix of two ages.
+    fn drop_foreign_journal(path: &Path) -> Result<(), Error> {
+        let path = path.canonicalize()?;
+        let journal = beside(&path, "-journal");
+        if !journal.metadata().is_ok_and(|it| it.len() > 0) {
+            return Ok(());
+        }
+        let lock = match Lock::take(&path, Duration::ZERO) {
+            Err(Error::InUse(_)) => return Ok(()),
+            lock => lock?,
+        };
+        // An immutable file is read as it stands, without its journal.
+        let name = percent_encode(path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
+        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
+        let connection = Connection::open_with_flags(format!("file:{name}?immutable=1"), flags)?;
+        let mark = Self { connection }.setting::<Mark>("mark");
+        if mark.is_ok_and(|mark| mark.writes < lock.writes()) {
+            let journal = File::options().write(true).truncate(true).open(journal)?;
+            journal.sync_all()?;
+        }
+        Ok(())
     }
 
     pub fn address(&self) -> Result<Address, Error> {

@@ -1,8 +1,11 @@
 //! One process at a time acts for a wallet file. The system frees the lock of one that dies.
+//!
+//! The lock's file holds how many writes the wallet had, which tells a wallet that crashed in a
+//! write from an older copy that has taken its place.
 
 use std::{
     fs::{File, TryLockError},
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     thread::sleep,
     time::{Duration, Instant},
@@ -14,19 +17,19 @@ pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(10);
 
 pub(super) struct Lock {
-    _held: File,
+    held: File,
     /// Whoever is next holds this while it waits, which lets the holder see that it should yield.
     next: File,
 }
 
 impl Lock {
-    pub fn take(wallet: &Path) -> Result<Self, Error> {
+    pub fn take(wallet: &Path, patience: Duration) -> Result<Self, Error> {
         // So that two names of one file share a lock.
         let real = wallet.canonicalize()?;
-        let deadline = Instant::now() + LONGEST_WAIT;
+        let deadline = Instant::now() + patience;
         let lock = |suffix| {
             let mut options = File::options();
-            let options = options.create(true).append(true).mode(0o600);
+            let options = options.create(true).read(true).write(true).mode(0o600);
             let file = options.open(beside(&real, suffix))?;
             loop {
                 match file.try_lock() {
@@ -38,9 +41,25 @@ impl Lock {
             }
         };
         let next = lock("-next")?;
-        let _held = lock("-lock")?;
+        let held = lock("-lock")?;
         next.unlock()?;
-        Ok(Self { _held, next })
+        Ok(Self { held, next })
+    }
+
+    /// Never more than the wallet has had: a crash may leave it lower.
+    pub fn writes(&self) -> u64 {
+        let mut bytes = [0; 8];
+        let read = self.held.read_exact_at(&mut bytes, 0);
+        read.map_or(0, |()| u64::from_le_bytes(bytes))
+    }
+
+    pub fn set_writes(&self, writes: u64) -> Result<(), Error> {
+        let before = self.writes();
+        self.held.write_all_at(&writes.to_le_bytes(), 0)?;
+        if writes < before {
+            self.held.sync_data()?;
+        }
+        Ok(())
     }
 
     pub fn is_wanted(&self) -> bool {

@@ -18,13 +18,13 @@ pub use self::{
     rows::{Commit, Fate, StoredOrder},
 };
 use self::{
-    lock::Lock,
+    lock::{LONGEST_WAIT, Lock},
     rows::{Mark, StoredTransaction, pack, unpack},
     vault::{Cipher, Vault},
 };
 use crate::{Action, Change, Error, HeldNote, Key, Keys, Order, Saved, Settled, Time};
 
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 /// "TLYW", which marks the database as a wallet.
 const APPLICATION_ID: u32 = 0x544c_5957;
 
@@ -77,7 +77,7 @@ impl Store {
     /// Waits a while for any other process that has the wallet open.
     pub fn open(path: &Path, passphrase: Option<&str>) -> Result<Self, Error> {
         let book = Book::open(path)?;
-        let lock = Lock::take(path)?;
+        let lock = Lock::take(path, LONGEST_WAIT)?;
         // Not a write-ahead log, which outlives a crash and is then replayed into whatever
         // backup has taken the file's place.
         let durable = "PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL;";
@@ -86,6 +86,7 @@ impl Store {
         if mark.committed_keys != book.count_committed_keys()? {
             return Err(Error::Damaged);
         }
+        lock.set_writes(mark.writes)?;
         let (keys, cipher) = book.setting::<Vault>("keys")?.open(passphrase)?;
         Ok(Self {
             book,
@@ -182,13 +183,14 @@ impl Store {
                 Change::NoteLost(position) => close_note(&db, *position)?,
             }
         }
+        mark.writes += 1;
         put(&db, "mark", &mark)?;
         if mark.progress.generation != self.mark.progress.generation {
             put(&db, "address", &keys.address_of(mark.progress.generation))?;
         }
         db.commit()?;
         (self.keys, self.mark) = (keys.clone(), mark);
-        Ok(())
+        self.lock.set_writes(self.mark.writes)
     }
 }
 

@@ -12,6 +12,7 @@ use crate::{Action, Error, Failure, Key, Progress};
 pub(super) struct Mark {
     pub progress: Progress,
     pub committed_keys: u64,
+    pub writes: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
