@@ -11,6 +11,8 @@ use tally_protocol::{CheckedHeader, Genesis, PublicKey};
 
 /// What an election may add to the wait for a block.
 const ELECTION_ALLOWANCE: Duration = Duration::from_millis(1250);
+/// A replica answers a read of a block a little before the gateway has checked that block's ids.
+const MOST_BLOCKS_BEHIND: u64 = 4;
 
 pub(crate) struct Chain {
     known: RwLock<Known>,
@@ -22,6 +24,8 @@ pub(crate) struct Chain {
 #[derive(Default)]
 struct Known {
     tip: Option<(CheckedHeader, Instant)>,
+    /// When the gateway last asked a replica for its height and was answered, and that height.
+    confirmed: Option<(Instant, u64)>,
     revoked: HashSet<PublicKey>,
     /// The last height that each replica sent, while its feed is open.
     replica_heights: Vec<Option<u64>>,
@@ -42,6 +46,20 @@ impl Chain {
 
     pub fn tip(&self) -> Option<CheckedHeader> {
         self.known.read().tip.as_ref().map(|(tip, _)| tip.clone())
+    }
+
+    /// The tip, if it is the chain's or close to it. That a block has just arrived proves nothing:
+    /// after a pause, old ones are still in the socket. A question asked lately does.
+    pub fn fresh_tip(&self) -> Option<CheckedHeader> {
+        let known = self.known.read();
+        let ((tip, came), (asked, height)) = (known.tip.as_ref()?, known.confirmed?);
+        let recent = came.min(&asked).elapsed() <= self.stall;
+        (recent && tip.height + MOST_BLOCKS_BEHIND >= height).then(|| tip.clone())
+    }
+
+    pub fn confirm(&self, asked: Instant, height: u64) {
+        let confirmed = &mut self.known.write().confirmed;
+        *confirmed = (*confirmed).max(Some((asked, height)));
     }
 
     pub fn height(&self) -> u64 {

@@ -130,8 +130,8 @@ impl Gateway {
     fn answer_here(&self, call: &Call, min_height: u64) -> Option<Response> {
         let tip = self
             .chain
-            .tip()
-            .filter(|tip| tip.height >= min_height && !self.chain.is_stalled())?;
+            .fresh_tip()
+            .filter(|tip| tip.height >= min_height)?;
         let answer = match call {
             Call::Genesis => Answer::Genesis(self.genesis.clone()),
             _ => Answer::Header(tip.signed().clone()),

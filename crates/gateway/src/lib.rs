@@ -103,6 +103,7 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
 async fn keep_house(gateway: Arc<Gateway>, health: HealthReporter) {
     let mut reported = None;
     loop {
+        gateway.confirm_tip();
         gateway.release_overdue();
         gateway.limits.forget_idle_clients();
         let serving = gateway.unfit_to_order().is_none();

@@ -1,7 +1,9 @@
 //! Passes reads on to the replicas.
 
+use std::{sync::Arc, time::Instant};
+
 use anyhow::Result;
-use tally_api::{CallBody, ReplyBody};
+use tally_api::{Call, CallBody, ReplyBody};
 use tally_client::Client;
 use tally_node::NodeFolder;
 
@@ -30,6 +32,15 @@ impl Replicas {
 }
 
 impl Gateway {
+    pub(crate) fn confirm_tip(self: &Arc<Self>) {
+        let (gateway, asked) = (self.clone(), Instant::now());
+        self.read(Lane::Payments, Call::TIP.at_least(0).into(), move |reply| {
+            if let Ok(response) = reply.into_response() {
+                gateway.chain.confirm(asked, response.height);
+            }
+        });
+    }
+
     pub(crate) fn read(
         &self,
         lane: Lane,
