@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use tally_api::{BlockSummary, Call, Cause, pb};
-use tally_protocol::{Outcome, Rejection, SignedHeader};
+use tally_protocol::{Hash, Outcome, Rejection, SignedHeader, StatementFields};
 use tokio::time::{sleep, timeout};
 
 use super::{ALL, INTERVAL_MS, Replicas, final_outcome, notes_call, outcome_of};
@@ -20,18 +20,20 @@ async fn nothing_is_answered_before_a_majority_has_it_and_a_late_majority_revert
 
     followers.iter().for_each(|f| replicas.pause(*f).unwrap());
     let ordering = service.order(pb::OrderRequest { entry });
-    let ordered = timeout(Duration::from_secs(3), ordering).await;
-    assert!(!matches!(ordered, Ok(Ok(_))), "one replica is no majority");
+    let ordered = timeout(Duration::from_secs(3), ordering);
     let cut_off = async || match alone.client().ask(outcome_of(&statement).at_least(0)).await {
         Ok(Outcome::Pending { .. }) => None,
         Ok(outcome) => panic!("one replica answered {outcome:?}"),
         Err(refusal) => Some(refusal.cause()),
     };
-    let cause = eventually("it stops answering", cut_off).await;
+    // The leader is asked while it still serves, and not only once it knows that it is cut off.
+    let (ordered, cause) = tokio::join!(ordered, eventually("it stops answering", cut_off));
+    assert!(!matches!(ordered, Ok(Ok(_))), "one replica is no majority");
     assert_eq!(cause, Cause::Unavailable);
     while let Ok(Ok(Some(summary))) = timeout(Duration::from_millis(300), feed.message()).await {
         let summary = BlockSummary::try_from(summary).unwrap();
         assert!(!summary.accepted.contains(&statement.id().into()));
+        assert!(summary.header.attestations.len() >= 2);
         summary.header.check(replicas.genesis()).unwrap();
     }
 
@@ -43,6 +45,63 @@ async fn nothing_is_answered_before_a_majority_has_it_and_a_late_majority_revert
     paid.push((statement, *receipt));
     for replica in ALL {
         replicas.assert_keeps(replica, &paid).await;
+    }
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn two_replicas_that_lack_a_commit_wait_for_the_one_that_holds_it() {
+    let replicas = Replicas::start().await;
+    let [holder, forgetful, absent] = replicas.roles().await;
+    replicas.kill(absent);
+    let paid = replicas.pay(1).await;
+    replicas.pause(holder).unwrap();
+    replicas.kill(forgetful);
+    replicas.wipe(forgetful).unwrap();
+    let others = [forgetful, absent];
+    others.iter().for_each(|it| replicas.start(*it).unwrap());
+
+    // Long enough for several elections.
+    for _ in 0..60 {
+        for replica in others {
+            let status = eventually("it is up", async || replicas.status(replica).await.ok());
+            assert!(!status.await.ready, "{replica} serves without the commit");
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+    replicas.resume(holder).unwrap();
+    for replica in ALL {
+        replicas
+            .assert_keeps(replica, std::slice::from_ref(&paid))
+            .await;
+    }
+    replicas.finish().await;
+}
+
+/// Both have the next nonce, a reference block within the 60 and a proof that holds.
+#[tokio::test]
+async fn a_made_up_old_state_and_a_passed_early_expiry_commit_nothing() {
+    let replicas = Replicas::start().await;
+    let tip = replicas.tip().await;
+    let made_up = replicas.encode(&StatementFields {
+        old_commitment: Hash([9; 32]),
+        ..replicas.draft(&tip, 1)
+    });
+    let late = replicas.encode(&StatementFields {
+        expiry: tip.height + 1,
+        ..replicas.draft(&tip, 1)
+    });
+    replicas.pass_blocks(1).await;
+    let refused = [made_up, late];
+    replicas.order(&refused).await;
+    // Its receipt shows that the two before it have been judged.
+    let (_, receipt) = replicas.pay(1).await;
+    for statement in refused {
+        let read = async || {
+            let (tip, account) = replicas.reader.account(statement.account()).await.ok()?;
+            (tip.height >= receipt.height()).then_some(account)
+        };
+        assert_eq!(eventually("a replica answers", read).await, None);
     }
     replicas.finish().await;
 }
@@ -121,7 +180,7 @@ async fn the_feed_gives_every_block_in_order_with_what_it_accepted_and_rejected(
         let summary = next().await;
         let header = summary.header.clone().check(replicas.genesis()).unwrap();
         assert_eq!(std::mem::replace(&mut parent, header.hash()), header.parent);
-        if !summary.rejected.is_empty() {
+        if !(summary.accepted.is_empty() && summary.rejected.is_empty()) {
             break summary;
         }
     };
