@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    fmt, fs,
+    fmt, fs, io,
     path::{Path, PathBuf},
     process::ExitStatus,
     time::{Duration, Instant},
@@ -264,10 +264,13 @@ impl LocalCluster {
         self.wait_ready(&[node]).await
     }
 
-    /// Empties the disk of a node that is not running.
+    /// Empties the disk of a node that is not running. Most roles keep nothing on theirs.
     pub fn wipe(&self, node: Peer) -> Result<()> {
         let folder = NodeFolder::open(self.folder_path(node))?;
-        fs::remove_dir_all(folder.data_dir()).with_context(|| format!("cannot wipe {node}"))
+        match fs::remove_dir_all(folder.data_dir()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed.with_context(|| format!("cannot wipe {node}")),
+        }
     }
 
     pub async fn status(&self, node: Peer) -> Result<NodeStatus> {

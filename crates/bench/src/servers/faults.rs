@@ -1,14 +1,23 @@
 //! Inflicts a workload's faults from outside the servers.
 
-use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use sysinfo::{Pid, ProcessRefreshKind, ProcessStatus, ProcessesToUpdate, System};
-use tally_node::{Peer, Role};
-use tokio::task::{block_in_place, spawn_blocking};
+use tally_node::{NodeStatus, Peer, Role};
+use tokio::{
+    task::{block_in_place, spawn_blocking},
+    time::timeout,
+};
 
 use super::{Servers, disk::DiskCopy};
 use crate::{
@@ -90,9 +99,18 @@ impl Faults {
             try_join_all(self.candidates(fault.target).into_iter().map(copy)).await?;
         }
         self.clock.sleep_until(at).await;
-        let victims = self.choose(&fault, &mut rng).await;
-        let at_ms = self.clock.now();
-        block_in_place(|| self.strike(&fault, &victims, copies))?;
+        let statuses = self.ask_statuses(fault.target).await;
+        let (at_ms, victims) = block_in_place(|| {
+            // One lock spans both steps, so that simultaneous faults never share a victim.
+            let mut ailing = self.ailing.lock();
+            let victims = self.choose(&fault, &statuses, &ailing, &mut rng);
+            ailing.extend(victims.nodes.iter().map(|&node| (node, action)));
+            let at_ms = self.clock.now();
+            (self.strike(&fault, &victims, &copies)).map(|()| (at_ms, victims))
+        })?;
+        if copies.exists() {
+            spawn_blocking(move || fs::remove_dir_all(copies)).await??;
+        }
 
         let until = fault
             .for_s
@@ -135,9 +153,32 @@ impl Faults {
         }
     }
 
-    async fn choose(&self, fault: &Fault, rng: &mut Stream) -> Victims {
-        let (cluster, mut nodes) = (&self.servers.cluster, self.candidates(fault.target));
-        nodes.retain(|node| !self.ailing.lock().contains_key(node) && cluster.pid(*node).is_some());
+    /// Of the candidates that are under no fault and answer in time.
+    async fn ask_statuses(&self, target: Target) -> BTreeMap<Peer, NodeStatus> {
+        if target == Target::Everything {
+            return BTreeMap::new();
+        }
+        let mut nodes = self.candidates(target);
+        block_in_place(|| nodes.retain(|node| !self.ailing.lock().contains_key(node)));
+        let ask = async |node| {
+            let status = timeout(STATUS_TIMEOUT, self.servers.cluster.status(node)).await;
+            Some((node, status.ok()?.ok()?))
+        };
+        let answers = join_all(nodes.into_iter().map(ask)).await;
+        answers.into_iter().flatten().collect()
+    }
+
+    fn choose(
+        &self,
+        fault: &Fault,
+        statuses: &BTreeMap<Peer, NodeStatus>,
+        ailing: &BTreeMap<Peer, Action>,
+        rng: &mut Stream,
+    ) -> Victims {
+        let mut nodes = self.candidates(fault.target);
+        nodes.retain(|&node| {
+            !ailing.contains_key(&node) && self.servers.cluster.pid(node).is_some()
+        });
         if matches!(fault.target, Target::Provers | Target::Everything) {
             let serving = self.servers.pool.serving();
             let share = fault.share.map_or(1.0, |share| share.0);
@@ -148,18 +189,14 @@ impl Faults {
                 provers: serving.sample(rng, count).copied().collect(),
             };
         }
-        let ask = async |&node: &Peer| {
-            let status = tokio::time::timeout(STATUS_TIMEOUT, cluster.status(node))
-                .await
-                .ok()?
-                .ok()?;
-            (status.ready && status.leader == (fault.target == Target::Leader)).then_some(node)
+        let leads = |node: &Peer| statuses.get(node).is_some_and(|status| status.leader);
+        let is_ready = |node: &Peer| statuses.get(node).is_some_and(|status| status.ready);
+        let fitting: Vec<_> = if fault.target == Target::Leader {
+            nodes.iter().copied().filter(leads).collect()
+        } else {
+            nodes.retain(|node| !leads(node));
+            nodes.iter().copied().filter(is_ready).collect()
         };
-        let fitting: Vec<_> = join_all(nodes.iter().map(ask))
-            .await
-            .into_iter()
-            .flatten()
-            .collect();
         let choices = if fitting.is_empty() { nodes } else { fitting };
         Victims {
             nodes: choices.choose(rng).into_iter().copied().collect(),
@@ -167,7 +204,7 @@ impl Faults {
         }
     }
 
-    fn strike(&self, fault: &Fault, victims: &Victims, copies: PathBuf) -> Result<()> {
+    fn strike(&self, fault: &Fault, victims: &Victims, copies: &Path) -> Result<()> {
         let Servers {
             cluster,
             pool,
@@ -186,7 +223,6 @@ impl Faults {
             }
         }
         for &node in &victims.nodes {
-            self.ailing.lock().insert(node, fault.action);
             match fault.action {
                 Action::Pause => cluster.pause(node)?,
                 Action::Partition => links.cut_off(node),
@@ -202,9 +238,6 @@ impl Faults {
                 )?;
             }
         }
-        if copies.exists() {
-            fs::remove_dir_all(copies)?;
-        }
         Ok(())
     }
 
@@ -218,11 +251,11 @@ impl Faults {
         for &node in &victims.nodes {
             let mut ailing = self.ailing.lock();
             ailing.remove(&node);
-            match (action, cluster.pid(node)) {
-                (Action::Partition, _) => links.heal(node),
-                (Action::Pause, Some(_)) => cluster.resume(node)?,
-                (_, None) => cluster.start(node)?,
-                (_, Some(_)) => {}
+            links.heal(node);
+            // A blackout may have killed a node that was only paused or cut off.
+            match cluster.pid(node) {
+                Some(_) => cluster.resume(node)?,
+                None => cluster.start(node)?,
             }
         }
         victims.provers.iter().try_for_each(|&prover| match action {

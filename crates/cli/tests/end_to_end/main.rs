@@ -1,6 +1,7 @@
 //! Tests that run the real program, as real processes on loopback.
 
 mod bad_input;
+mod bench;
 mod benchmarks;
 mod credentials;
 mod docs;

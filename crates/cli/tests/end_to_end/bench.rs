@@ -1,0 +1,263 @@
+//! `tally bench`, on loads that two busy cores can carry.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use serde_json::Value;
+use tally_bench::Accounts;
+use tally_cluster::{LocalCluster, NetworkSpec, Shape};
+use tally_node::{ProveMode, ProverConfig};
+use tempfile::TempDir;
+
+use crate::harness::{Ran, TALLY, run, text, turn};
+
+const LOAD: &str = "
+    wallets = 1400
+    payee_skew = [[0, 2, 0.2]]
+    rtt_ms = [20, 60]
+    reads_per_payment = 1
+    slots_per_prover = 8
+";
+
+type Row = BTreeMap<String, String>;
+
+struct Bench {
+    dir: TempDir,
+}
+
+impl Bench {
+    fn new(keys: &str) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join("load.toml"), format!("{LOAD}{keys}")).unwrap();
+        Self { dir }
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    async fn run(&self, options: &[&str]) -> Ran {
+        let (file, out) = (self.path("load.toml"), self.path("out"));
+        run([&["bench", text(&file), "--out", text(&out)], options].concat()).await
+    }
+
+    fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path("out").join(name)).unwrap()
+    }
+
+    fn json(&self, name: &str) -> Value {
+        serde_json::from_str(&self.read(name)).unwrap()
+    }
+
+    fn table(&self, name: &str) -> Vec<Row> {
+        let text = self.read(name);
+        csv::Reader::from_reader(text.as_bytes())
+            .deserialize()
+            .map(Result::unwrap)
+            .collect()
+    }
+
+    /// Returns the payments, each of which was paid, and claimed if that fell due.
+    fn assert_clean_and_all_paid(&self) -> Vec<Row> {
+        let violations = &self.json("audit.json")["violations"];
+        let counts: Vec<_> = violations.as_object().unwrap().values().cloned().collect();
+        assert_eq!(counts, vec![Value::from(0); 12], "{violations}");
+        let payments = self.table("payments.csv");
+        assert!(payments.len() > 50);
+        for row in &payments {
+            assert!(
+                !row["receipt_ms"].is_empty() && row["in_ledger"] == "1",
+                "{row:?}"
+            );
+            let claimed = !row["claim_receipt_ms"].is_empty() && !row["consumed_by"].is_empty();
+            assert!(claimed || row["claim_due_ms"].is_empty(), "{row:?}");
+        }
+        payments
+    }
+}
+
+#[tokio::test]
+async fn races_drops_replays_and_forgeries_leave_every_payment_paid_once() {
+    let _turn = turn().await;
+    let bench = Bench::new(
+        "
+        rate = [[0, 20], [8, 20]]
+        give_up_s = 25
+        bursts = [[1, 900, 30, 0]]
+        claim = [[0.8, 0, 1]]
+        respend_share = 0.2
+        self_prove = [0.2, 300, 600]
+        drop = [0.1, 0.2, 1]
+        impatient = [0.2, 200]
+        device_race_share = 0.1
+        reclaim_race_share = 0.1
+        duplicate_share = 0.2
+        forged_share = 0.2
+        stale_share = 0.1
+        provers = [2, 2, 2]
+        ",
+    );
+    bench.run(&[]).await.success();
+
+    let payments = bench.assert_clean_and_all_paid();
+    for (column, values) in [
+        ("kind", &["rate", "burst", "respend", "second_device"][..]),
+        (
+            "flags",
+            &[
+                "can_self_prove",
+                "dropped",
+                "impatient",
+                "device_race",
+                "reclaim_race",
+            ],
+        ),
+    ] {
+        for value in values {
+            assert!(
+                payments.iter().any(|row| row[column].contains(value)),
+                "no {value}"
+            );
+        }
+    }
+    let audit = bench.json("audit.json");
+    assert!(audit["forged_sent"].as_u64() >= Some(6) && audit["stale_sent"].as_u64() > Some(0));
+    let header = |name| bench.read(name).lines().next().unwrap().to_owned();
+    assert_eq!(
+        header("payments.csv"),
+        "kind,payer,payee,flags,tap_ms,receipt_ms,failed_ms,attempts,in_ledger,claim_flags,\
+         claim_due_ms,claim_receipt_ms,consumed_by"
+    );
+    assert_eq!(
+        header("seconds.csv"),
+        "second,provers_serving,provers_joining,pool_proofs,pool_committed,committed,refusals,\
+         expiries,reads_served,reads_failed,heights,generator_late_ms,memory_mb,prover_cpu_ms"
+    );
+    assert_eq!(bench.table("seconds.csv").len(), 33);
+}
+
+#[tokio::test]
+async fn every_kind_of_fault_costs_no_payment() {
+    let _turn = turn().await;
+    let bench = Bench::new(
+        r#"
+        rate = [[0, 15], [24, 15]]
+        give_up_s = 20
+        provers = [4, 4, 4]
+        fault = [
+          { at_s = 1, role = "leader", action = "kill", for_s = 1 },
+          { at_s = 2, role = "provers", action = "kill", share = 0.3, for_s = 2 },
+          { at_s = 3, role = "front_door", action = "pause", for_s = 2 },
+          { at_s = 6, role = "leader", action = "partition", for_s = 2 },
+          { at_s = 7, role = "coordinator", action = "partition", for_s = 2 },
+          { at_s = 11, role = "leader", action = "wipe_disk", for_s = 1 },
+          { at_s = 13, role = "front_door", action = "old_disk", for_s = 1 },
+          { at_s = 18, role = "follower", action = "old_disk", for_s = 1 },
+          { at_s = 23, role = "leader", action = "pause" },
+        ]
+        "#,
+    );
+    // With 5, a slow machine's overlapping faults still leave a majority.
+    bench.run(&["--replicas", "5"]).await.success();
+
+    bench.assert_clean_and_all_paid();
+    let faults = bench.json("summary.json")["faults"]
+        .as_array()
+        .unwrap()
+        .clone();
+    assert_eq!(faults.len(), 9);
+    assert!(
+        faults
+            .iter()
+            .all(|fault| !fault["hit"].as_str().unwrap().starts_with("nothing"))
+    );
+    let seconds = bench.table("seconds.csv");
+    assert!(
+        seconds
+            .iter()
+            .any(|second| second["provers_serving"] == "2")
+    );
+    assert!(
+        seconds.last().unwrap()["heights"]
+            .split('+')
+            .any(|height| height == "0")
+    );
+}
+
+#[tokio::test]
+async fn killing_every_process_at_once_loses_no_receipted_payment() {
+    let _turn = turn().await;
+    let bench = Bench::new("rate = [[0, 20], [16, 20]]\ngive_up_s = 25\nprovers = [4, 4, 4]");
+    bench.run(&["--blackouts", "3"]).await.success();
+
+    bench.assert_clean_and_all_paid();
+    assert_eq!(
+        bench.json("summary.json")["faults"]
+            .as_array()
+            .unwrap()
+            .len(),
+        3
+    );
+}
+
+#[tokio::test]
+async fn two_generators_share_one_workload_on_a_running_cluster() {
+    let _turn = turn().await;
+    let bench = Bench::new("rate = [[0, 20], [5, 20]]\ngive_up_s = 15");
+    let (accounts, dir) = (Accounts::generate(), bench.path("network"));
+    let spec = NetworkSpec {
+        allow_timer_proofs: true,
+        prover: ProverConfig {
+            slots: 8,
+            mode: ProveMode::Hold,
+        },
+        funded: Some(accounts.funded(1400)),
+        ..NetworkSpec::default()
+    };
+    let cluster = LocalCluster::create(Path::new(TALLY), &dir, Shape::default(), spec).unwrap();
+    accounts.save(cluster.operator()).unwrap();
+    cluster.start_all().await.unwrap();
+
+    let start = (SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .unwrap()
+        .as_secs()
+        + 10)
+        .to_string();
+    let part = async |part| {
+        let ran = bench
+            .run(&[
+                "--cluster",
+                text(&dir),
+                "--start-at",
+                &start,
+                "--part",
+                part,
+            ])
+            .await;
+        ran.success().trim().to_owned()
+    };
+    let (first, second) = tokio::join!(part("0/2"), part("1/2"));
+    let merge = ["--cluster", text(&dir), "--merge", &second];
+    bench
+        .run(&merge)
+        .await
+        .fails_with("each of the run's 2 records exactly once");
+    bench.run(&[&merge[..], &[&first]].concat()).await.success();
+
+    let payments = bench.assert_clean_and_all_paid();
+    let number = |row: &Row, column: &str| row[column].parse::<u32>().unwrap();
+    assert!(
+        payments
+            .iter()
+            .any(|row| number(row, "payer") % 2 != number(row, "payee") % 2)
+    );
+    let too_many = bench
+        .run(&["--cluster", text(&dir), "--skip-wallets", "1"])
+        .await;
+    too_many.fails_with("needs 1401 funded accounts");
+}
