@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tally_api::{Cause, Refusal};
 use tally_archive::Archive;
 use tally_consensus::{Phase, Status};
@@ -49,6 +49,8 @@ pub struct Health {
     consensus: OnceLock<watch::Receiver<Status>>,
     /// The highest tip that any peer has reported.
     peers_tip: AtomicU64,
+    /// When this replica last asked a majority for their tips, and was answered.
+    confirmed: RwLock<Option<Instant>>,
     alarm: Mutex<Option<String>>,
 }
 
@@ -60,6 +62,7 @@ impl Health {
             caught_up_at: OnceLock::new(),
             consensus: OnceLock::new(),
             peers_tip: AtomicU64::new(0),
+            confirmed: RwLock::new(None),
             alarm: Mutex::new(None),
         }
     }
@@ -80,6 +83,10 @@ impl Health {
         self.peers_tip.fetch_max(height, Relaxed);
     }
 
+    pub fn confirm(&self, asked: Instant) {
+        *self.confirmed.write() = Some(asked);
+    }
+
     pub fn raise_alarm(&self, alarm: String) {
         tracing::error!("{alarm}");
         *self.alarm.lock() = Some(alarm);
@@ -93,7 +100,9 @@ impl Health {
                 "this replica disagrees with the majority, and has stopped serving",
             );
         }
-        if !(self.consensus.get()).is_some_and(|status| status.borrow().serving) {
+        let in_touch =
+            (self.confirmed.read()).is_some_and(|asked| asked.elapsed() <= MAX_BLOCK_DELAY);
+        if !(in_touch && (self.consensus.get()).is_some_and(|status| status.borrow().serving)) {
             return unavailable("this replica is rejoining, or is cut off from the others");
         }
         let tip = self.tip.borrow().clone();

@@ -17,6 +17,7 @@ mod attest;
 mod backfill;
 mod checkpoint;
 mod feed;
+mod freshness;
 mod health;
 mod intake;
 mod leader;

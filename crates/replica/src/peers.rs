@@ -1,6 +1,6 @@
 //! The `Blocks` service, which the other replicas call.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream, stream::BoxStream};
@@ -10,6 +10,7 @@ use tally_protocol::{Attestation, Hash, encode};
 use tokio::{
     sync::{Semaphore, mpsc},
     task::spawn_blocking,
+    time::timeout,
 };
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Request, Response, Status, transport::Channel};
@@ -21,6 +22,7 @@ use crate::{
         AttestRequest, Attested, BlockEnd, BlockPart, Entry, FetchRequest, ProgressRequest,
         ProgressResponse,
         block_part::Part,
+        blocks_client::BlocksClient,
         blocks_server::{Blocks, BlocksServer},
     },
 };
@@ -33,6 +35,7 @@ const FETCH_BLOCKS: usize = 1024;
 const UNSENT_PARTS: usize = 4;
 /// One for each other replica.
 const MAX_FETCHES: usize = 4;
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Service {
@@ -60,6 +63,13 @@ pub fn channels(folder: &NodeFolder) -> anyhow::Result<Vec<(usize, Channel)>> {
     let all = folder.replica_channels()?.into_iter().enumerate();
     let own = folder.config.index as usize;
     Ok(all.filter(|(index, _)| *index != own).collect())
+}
+
+/// `None` if the peer does not answer soon.
+pub async fn progress(peer: &Channel) -> Option<ProgressResponse> {
+    let mut client = BlocksClient::new(peer.clone());
+    let progress = timeout(PROGRESS_TIMEOUT, client.progress(ProgressRequest {})).await;
+    Some(progress.ok()?.ok()?.into_inner())
 }
 
 impl Service {
@@ -118,7 +128,12 @@ impl Blocks for Service {
         _: Request<ProgressRequest>,
     ) -> Result<Response<ProgressResponse>, Status> {
         let serving_tip = self.health.serving_tip().ok().map(|tip| tip.header.height);
-        Ok(ProgressResponse { serving_tip }.into())
+        let attested = self.attester.attested();
+        Ok(ProgressResponse {
+            serving_tip,
+            attested,
+        }
+        .into())
     }
 
     async fn fetch(

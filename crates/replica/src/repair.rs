@@ -6,17 +6,13 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::join_all;
 use tally_node::{NodeFolder, NodeStatus, status};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tonic::transport::Channel;
 
-use crate::{
-    peers, storage,
-    wire::{ProgressRequest, blocks_client::BlocksClient},
-};
+use crate::{peers, storage};
 
 /// Longer than a replica goes on serving once it has lost its majority.
 const ASK_EVERY: Duration = Duration::from_secs(2);
-const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Sets the log aside, which leaves this replica with an empty disk as far as consensus goes.
 ///
@@ -49,7 +45,5 @@ pub async fn forget_log(folder: &NodeFolder) -> Result<()> {
 }
 
 async fn serving_tip(channel: &Channel) -> Option<u64> {
-    let mut client = BlocksClient::new(channel.clone());
-    let progress = timeout(ASK_TIMEOUT, client.progress(ProgressRequest {})).await;
-    progress.ok()?.ok()?.into_inner().serving_tip
+    peers::progress(channel).await?.serving_tip
 }

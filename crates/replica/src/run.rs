@@ -23,6 +23,7 @@ use crate::{
     backfill::Backfill,
     checkpoint::{Schedule, Shelf},
     feed::Feed,
+    freshness::keep_confirming,
     health::{Health, Tip},
     intake::{Checker, Intake},
     leader::Leader,
@@ -122,6 +123,7 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
     let (restored, archive) = (storage.restored, Arc::new(storage.archive));
     let tip = Tip::new(restored.header, restored.ledger.view().clone());
     let health = Arc::new(Health::new(tip));
+    stages.task(keep_confirming(health.clone(), peers::channels(folder)?));
     storage
         .alarm
         .into_iter()

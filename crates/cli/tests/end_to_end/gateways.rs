@@ -1,7 +1,7 @@
 //! What a gateway answers by itself, without asking a replica.
 
 use futures::{future::join_all, stream};
-use tally_api::{Call, Response};
+use tally_api::Call;
 use tally_node::Peer;
 use tonic_health::pb::{
     HealthCheckRequest, health_check_response::ServingStatus, health_client::HealthClient,
@@ -30,32 +30,6 @@ async fn a_gateway_that_is_behind_its_caller_never_answers_from_its_own_tip() {
         let seen = network.tip().await.height + ahead;
         let calls = [Call::TIP, Call::Genesis, network.submit(&payment.statement)];
         join_all(calls.map(|call| assert_not_older(call, seen))).await;
-    }
-    network.finish().await;
-}
-
-#[tokio::test]
-async fn a_gateway_that_wakes_from_a_pause_never_takes_its_backlog_for_the_tip() {
-    let network = Network::start().await;
-    let (sleeper, other) = (network.gateway(0), network.gateway(1));
-    let link = &sleeper.links()[0];
-    let height = async || Some(other.call(Call::TIP.at_least(0)).await.ok()?.height);
-    let paused_at = eventually("the other gateway answers", height).await;
-    link.wait_until_up().await;
-    network.pause(Peer::gateway(0)).unwrap();
-    let far_on = async || height().await.filter(|now| *now >= paused_at + 60);
-    let resumed_at = eventually("the chain has moved on", far_on).await;
-    network.resume(Peer::gateway(0)).unwrap();
-    let asked = (0..).map(|_| link.call(Call::TIP.at_least(0)));
-    for answer in asked {
-        let Ok(Response { height, .. }) = answer.await else {
-            tokio::task::yield_now().await;
-            continue;
-        };
-        assert!(height + 30 >= resumed_at, "{height} is from the pause");
-        if height > resumed_at {
-            break;
-        }
     }
     network.finish().await;
 }

@@ -6,6 +6,7 @@ mod benchmarks;
 mod credentials;
 mod docs;
 mod floods;
+mod freshness;
 mod gateways;
 mod getting_started;
 mod harness;

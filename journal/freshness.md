@@ -1,0 +1,24 @@
+# Knowing that a tip is recent
+
+## The problem
+
+A client that has seen nothing sends `min_height = 0`, and is promised an answer that is at most a few
+seconds old. Replicas and gateways judged that by when their last block or heartbeat arrived. The
+independent check froze a replica for 16 s and asked it just after it woke: it answered from block 424
+while the chain was near 580. A gateway did the same, 12 s behind. Old blocks were still in their
+sockets, and each counted as news. No client went backward, but a wallet would have built on a header
+that had already expired. Our own test of pauses had always sent a height.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Compare the header's time with the clock | The promises do not assume that clocks agree |
+| Notice a gap in the process's own timer ticks | It covers a pause, but not a healed cut or a slow link |
+| Ask the leader before each read | A round trip on each of 100,000 reads a second |
+| **Ask every 100 ms, and count from when the question was sent** | Chosen |
+
+A replica asks a majority for their heights, and a gateway asks a replica. Any answer was true at some
+time after its question, whatever delayed it. A replica whose last answered question is 3 s old refuses
+reads. A gateway that is in doubt passes the read on to a replica. The cost is ten small calls a second
+on each link. With the gateway's half taken out again, its test failed at the first try.
