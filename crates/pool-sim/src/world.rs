@@ -20,7 +20,7 @@ use crate::record::Record;
 use crate::wallets::{Attempt, Wallets, seal_after};
 
 pub const PROOF_MS: Ms = 200;
-/// A slot is also empty while its proof goes to the dispatcher and the next job comes back.
+/// A slot also loses a little time between two jobs.
 pub const SLOT_MS: Ms = PROOF_MS + 2;
 const DISPATCHERS: usize = 2;
 
@@ -31,6 +31,12 @@ enum Node {
     /// Killed, and to be restarted.
     Down,
     Drained,
+}
+
+struct Connection {
+    node: NodeId,
+    free_slots: u32,
+    spare: Option<Attempt>,
 }
 
 enum Controller {
@@ -45,7 +51,7 @@ struct World<'a, Q> {
     queues: [Q; DISPATCHERS],
     controller: Controller,
     nodes: BTreeMap<NodeId, Node>,
-    connections: HashMap<ProverId, NodeId>,
+    connections: HashMap<ProverId, Connection>,
     next_connection: ProverId,
     rng: Stream,
     record: Record,
@@ -200,8 +206,12 @@ impl<'a, Q: Queue> World<'a, Q> {
                 }
             }
             Event::ProofDone { prover, attempt } => {
-                if self.connections.contains_key(&prover) {
+                if let Some(connection) = self.connections.get_mut(&prover) {
                     record.second(now).pool_proofs += 1;
+                    connection.free_slots += 1;
+                    if let Some(spare) = connection.spare.take() {
+                        self.assign(prover, spare);
+                    }
                     self.queue_of(prover).proof(time(now), prover, attempt);
                 }
             }
@@ -216,24 +226,31 @@ impl<'a, Q: Queue> World<'a, Q> {
 
     fn carry_out(&mut self, output: Output<Attempt>) {
         match output {
-            Output::Assign { prover, job } => self.agenda.after(
-                SLOT_MS,
-                Event::ProofDone {
-                    prover,
-                    attempt: job,
-                },
-            ),
+            Output::Assign { prover, job } => self.assign(prover, job),
             Output::Proved { caller, .. } => seal_after(0, caller, true, &mut self.agenda),
             Output::Refused { caller, refusal } => {
                 self.record.second(self.agenda.now).refusals += 1;
                 self.wallets.refused(caller, refusal, &mut self.agenda);
             }
             Output::Dismiss { prover, .. } => {
-                if let Some(node) = self.connections.remove(&prover) {
+                if let Some(Connection { node, .. }) = self.connections.remove(&prover) {
                     self.drained(node);
                 }
             }
             Output::BadWitness { .. } => unreachable!("no simulated prover refuses a witness"),
+        }
+    }
+
+    fn assign(&mut self, prover: ProverId, attempt: Attempt) {
+        let Some(connection) = self.connections.get_mut(&prover) else {
+            return;
+        };
+        if connection.free_slots == 0 {
+            connection.spare = Some(attempt);
+        } else {
+            connection.free_slots -= 1;
+            self.agenda
+                .after(SLOT_MS, Event::ProofDone { prover, attempt });
         }
     }
 
@@ -364,7 +381,14 @@ impl<'a, Q: Queue> World<'a, Q> {
         );
         self.next_connection += 1;
         self.nodes.insert(node, Node::Serving(prover));
-        self.connections.insert(prover, node);
+        self.connections.insert(
+            prover,
+            Connection {
+                node,
+                free_slots: slots,
+                spare: None,
+            },
+        );
         self.queue_of(prover).prover_joined(now, prover, slots);
     }
 

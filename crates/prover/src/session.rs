@@ -40,7 +40,7 @@ pub(crate) struct Session {
 
 impl Session {
     pub async fn open(dispatcher: &Endpoint, hello: Hello) -> Result<Self> {
-        // An answer for each slot, and the hello or the goodbye.
+        // An answer for each slot and the spare job, and the hello or the goodbye.
         let (outgoing, messages) = mpsc::channel(hello.slots as usize + 2);
         outgoing.try_send(from_prover::Message::Hello(hello).into())?;
         let mut client =

@@ -83,6 +83,23 @@ impl<J: Job> Dispatcher<J> {
             self.dismiss(now, prover, Dismissal::Drained);
         }
         self.fill_slots(now);
+        self.send_spare(now, prover);
+    }
+
+    /// A slot would stand empty for a round trip between two jobs, so a full prover gets one more
+    /// to start by itself. Only from a queue of over a round: a shorter one is served sooner by
+    /// whichever slot comes free first.
+    fn send_spare(&mut self, now: Time, prover: ProverId) {
+        let class = self.queue.next_class(self.config.claim_every);
+        let round = u64::from(self.provers.totals().slots_serving);
+        if self.queue.census(class).total() > round
+            && self.retries.is_empty()
+            && self.suspects.is_empty()
+            && self.provers.has_room_for_spare(prover)
+            && let Some(id) = self.queue.pop(self.config.claim_every)
+        {
+            self.start_if_in_time(now, prover, id);
+        }
     }
 
     fn start_if_in_time(&mut self, now: Time, prover: ProverId, id: J::Id) {
@@ -90,7 +107,11 @@ impl<J: Job> Dispatcher<J> {
             .jobs
             .get_mut(&id)
             .expect("only admitted jobs are started");
-        if now <= entry.start_by {
+        let starts = match self.provers.has_free_slot(prover) {
+            true => now,
+            false => now + self.proof_time,
+        };
+        if starts <= entry.start_by {
             self.start(now, prover, id);
         } else if entry.unanswered > 0 {
             entry.waiting = Waiting::ForProver;

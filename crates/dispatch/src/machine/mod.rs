@@ -149,7 +149,7 @@ impl<J: Job> Dispatcher<J> {
         self.jobs.is_empty()
     }
 
-    /// How many jobs a prover holds, if it is connected.
+    /// How many of a prover's slots are in use, if it is connected.
     pub fn busy_slots(&self, prover: ProverId) -> Option<u32> {
         self.provers.busy_slots(prover)
     }
@@ -184,9 +184,14 @@ impl<J: Job> Dispatcher<J> {
     /// Returns the job if the prover did hold it, and then `handle_checked` must follow.
     #[must_use]
     pub fn handle_returned(&mut self, now: Time, prover: ProverId, id: J::Id) -> Option<J> {
-        let Lease { job, started, .. } = self.provers.end_lease(prover, id)?;
+        let Lease {
+            job,
+            started,
+            in_slot_since,
+            ..
+        } = self.provers.end_lease(now, prover, id)?;
         // A prover that was frozen says little about how long proofs take.
-        let took = (now - started).clamp(MIN_PROOF_TIME, self.lease_time() * 2);
+        let took = (now - in_slot_since).clamp(MIN_PROOF_TIME, self.lease_time() * 2);
         self.proof_time = (self.proof_time * (PROOF_TIME_SAMPLES - 1) + took) / PROOF_TIME_SAMPLES;
         if let Some(entry) = self
             .jobs
@@ -244,7 +249,7 @@ impl<J: Job> Dispatcher<J> {
 
     /// A prover refused a witness. Callers who sent another one for this job still get their turn.
     pub fn handle_bad_witness(&mut self, now: Time, prover: ProverId, id: J::Id, fault: J::Fault) {
-        let Some(lease) = self.provers.end_lease(prover, id) else {
+        let Some(lease) = self.provers.end_lease(now, prover, id) else {
             return;
         };
         self.counters.bad_witnesses += 1;

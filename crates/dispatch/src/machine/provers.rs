@@ -8,11 +8,14 @@ use super::{Job, ProverId, Time};
 pub(super) struct Lease<J> {
     pub job: J,
     pub started: Time,
+    /// When it got a slot, which for a spare job is later.
+    pub in_slot_since: Time,
     pub overdue: bool,
 }
 
 struct Prover<J> {
     slots: u32,
+    /// One beyond `slots` is the spare.
     leases: Vec<Lease<J>>,
     draining: bool,
     /// Whether it is in `Provers::rotation`.
@@ -29,13 +32,17 @@ impl<J> Prover<J> {
         self.leases.len() < self.slots as usize && self.is_serving()
     }
 
+    fn busy_slots(&self) -> u32 {
+        self.slots.min(self.leases.len() as u32)
+    }
+
     fn totals(&self) -> Totals {
         let serving = u32::from(self.is_serving());
         Totals {
             staying: u32::from(!self.draining),
             serving,
             slots_serving: serving * self.slots,
-            slots_busy: self.leases.len() as u32,
+            slots_busy: self.busy_slots(),
         }
     }
 }
@@ -92,9 +99,7 @@ impl<J: Job> Provers<J> {
     }
 
     pub fn busy_slots(&self, id: ProverId) -> Option<u32> {
-        self.provers
-            .get(&id)
-            .map(|prover| prover.leases.len() as u32)
+        self.provers.get(&id).map(Prover::busy_slots)
     }
 
     pub fn is_drained(&self, id: ProverId) -> bool {
@@ -152,7 +157,12 @@ impl<J: Job> Provers<J> {
         self.provers.get(&id).is_some_and(Prover::has_free_slot)
     }
 
-    /// Leases a free slot. If it was this prover's turn, the turn passes on.
+    pub fn has_room_for_spare(&self, id: ProverId) -> bool {
+        let has_room = |it: &Prover<J>| it.leases.len() == it.slots as usize && it.is_serving();
+        self.provers.get(&id).is_some_and(has_room)
+    }
+
+    /// Leases a free slot, or the next one. If it was this prover's turn, the turn passes on.
     pub fn grant(&mut self, now: Time, id: ProverId, job: J) {
         let had_turn = self.rotation.pop_front_if(|next| *next == id).is_some();
         self.running.push_back(Timer {
@@ -165,17 +175,21 @@ impl<J: Job> Provers<J> {
             prover.leases.push(Lease {
                 job,
                 started: now,
+                in_slot_since: now,
                 overdue: false,
             });
         });
     }
 
-    pub fn end_lease(&mut self, id: ProverId, job: J::Id) -> Option<Lease<J>> {
+    pub fn end_lease(&mut self, now: Time, id: ProverId, job: J::Id) -> Option<Lease<J>> {
         self.update(id, |prover| {
             let index = prover
                 .leases
                 .iter()
                 .position(|lease| lease.job.id() == job)?;
+            if let Some(spare) = prover.leases.get_mut(prover.slots as usize) {
+                spare.in_slot_since = now;
+            }
             Some(prover.leases.swap_remove(index))
         })?
     }

@@ -42,16 +42,20 @@ impl<Id: Copy> Queue<Id> {
         }
     }
 
-    /// The first payment, or the first claim if none waits or it is the claims' turn.
-    pub fn pop(&mut self, claim_every: u32) -> Option<Id> {
+    /// Payments, unless none waits or it is a waiting claim's turn.
+    pub fn next_class(&self, claim_every: u32) -> Class {
         let claims_turn = self.payments_since_claim + 1 >= claim_every;
-        let class = if self.jobs.claims.is_empty() {
+        if self.jobs.claims.is_empty() {
             Class::Payment
         } else if claims_turn || self.jobs.payments.is_empty() {
             Class::Claim
         } else {
             Class::Payment
-        };
+        }
+    }
+
+    pub fn pop(&mut self, claim_every: u32) -> Option<Id> {
+        let class = self.next_class(claim_every);
         let (rank, (id, _)) = self.jobs[class].pop_first()?;
         self.census[class].remove(rank.place);
         self.payments_since_claim = match class {

@@ -67,7 +67,7 @@ impl Work for Services {
             ));
         };
         let key = self.check_hello(&hello)?;
-        let (outbox, outgoing) = mpsc::channel(2 * hello.slots as usize);
+        let (outbox, outgoing) = mpsc::channel(2 * (hello.slots as usize + 1));
         let prover = self.hub.lock().prover_joined(hello, key, outbox)?;
         tokio::spawn(self.clone().read_prover(prover, incoming));
         Ok(Response::new(outgoing.into()))

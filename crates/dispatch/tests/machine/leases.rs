@@ -50,7 +50,7 @@ fn a_dead_provers_job_restarts_at_once_and_ahead_of_the_queue() {
     (1..=4).for_each(|number| pool.ask(payment(number)));
     pool.kill(0);
     pool.run(PROOF);
-    assert_eq!(pool.assigned, [(0, 1), (1, 2), (1, 1)]);
+    assert_eq!(pool.assigned, [(0, 1), (1, 2), (1, 1), (1, 3)]);
 }
 
 #[test]
@@ -241,5 +241,32 @@ fn provers_that_die_together_do_not_get_an_innocent_job_given_up() {
         }
         pool.run(if others_are_busy { PROOF * 2 } else { secs(4) });
         assert_eq!(pool.answer(1), Some(Answer::Proved(1)));
+    }
+}
+
+#[test]
+fn a_prover_holds_a_spare_job_only_while_the_queue_is_long() {
+    let mut pool = Pool::new(2, 1);
+    (0..6).for_each(|number| pool.ask(payment(number)));
+    pool.run(PROOF);
+    assert_eq!(pool.assigned[2..], [(0, 2), (0, 3), (1, 4)]);
+    assert_eq!(pool.figures().slots_busy, 2);
+    pool.run(PROOF * 2);
+    assert_eq!((pool.answers.len(), pool.figures().proof_time), (6, PROOF));
+}
+
+#[test]
+fn a_dead_or_frozen_provers_spare_job_is_proved_elsewhere() {
+    for dies in [true, false] {
+        let mut pool = Pool::new(2, 1);
+        (0..20).for_each(|number| pool.ask(payment(number)));
+        pool.run(PROOF);
+        if dies {
+            pool.kill(0);
+        } else {
+            pool.frozen.insert(0);
+        }
+        pool.run(secs(4));
+        (0..20).for_each(|number| assert_eq!(pool.answer(number), Some(Answer::Proved(number))));
     }
 }

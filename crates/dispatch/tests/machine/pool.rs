@@ -1,6 +1,6 @@
 //! A dispatcher with provers that take exactly a proof's time, unless they are told otherwise.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tally_dispatch::machine::*;
@@ -67,7 +67,10 @@ pub struct Pool {
     pub frozen: BTreeSet<ProverId>,
     /// These provers return proofs that do not verify.
     pub liars: BTreeSet<ProverId>,
+    slots: BTreeMap<ProverId, u32>,
     running: VecDeque<(Time, ProverId, u64)>,
+    /// Jobs that wait at a prover for a slot.
+    spares: BTreeMap<ProverId, u64>,
     next_tick: Time,
 }
 
@@ -110,7 +113,9 @@ impl Pool {
             dismissed: Vec::new(),
             frozen: BTreeSet::new(),
             liars: BTreeSet::new(),
+            slots: BTreeMap::new(),
             running: VecDeque::new(),
+            spares: BTreeMap::new(),
             next_tick: Time::ZERO,
         };
         (0..provers).for_each(|prover| pool.join(prover, slots));
@@ -118,11 +123,13 @@ impl Pool {
     }
 
     pub fn join(&mut self, prover: ProverId, slots: u32) {
+        self.slots.insert(prover, slots);
         self.input(|machine, now| machine.handle_prover_joined(now, prover, slots));
     }
 
     pub fn kill(&mut self, prover: ProverId) {
         self.running.retain(|(_, holder, _)| *holder != prover);
+        self.spares.remove(&prover);
         self.input(|machine, now| machine.handle_prover_lost(now, prover));
     }
 
@@ -158,6 +165,9 @@ impl Pool {
             self.now += STEP;
             while let Some(index) = self.next_finished() {
                 let (_, prover, id) = self.running.remove(index).unwrap();
+                if let Some(spare) = self.spares.remove(&prover) {
+                    self.running.push_back((self.now + PROOF, prover, spare));
+                }
                 let proof = Some(id).filter(|_| !self.liars.contains(&prover));
                 self.input(|machine, now| {
                     if machine.handle_returned(now, prover, id).is_some() {
@@ -183,7 +193,15 @@ impl Pool {
             match output {
                 Output::Assign { prover, job } => {
                     self.assigned.push((prover, job.id));
+                    let held = self
+                        .running
+                        .iter()
+                        .filter(|(_, holder, _)| *holder == prover);
+                    let is_full = held.count() == self.slots[&prover] as usize;
                     match job.witness {
+                        Witness::Good if is_full => {
+                            assert_eq!(self.spares.insert(prover, job.id), None)
+                        }
                         Witness::Good => self.running.push_back((self.now + PROOF, prover, job.id)),
                         Witness::Bad => {
                             self.machine
