@@ -5,7 +5,6 @@
 
 use std::{
     env, fs,
-    ops::Range,
     path::Path,
     time::{Duration, Instant},
 };
@@ -26,102 +25,40 @@ const READS: u32 = 5000;
 
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
-trait Index: Sized {
-    fn open(dir: &Path, network: &TestNetwork) -> Result<Self>;
-    fn add(&self, block: NewBlock) -> Result<()>;
-    fn save(&self) -> Result<()>;
-    fn find(&self, tag: Tag, positions: Range<u64>) -> Result<usize>;
-}
-
-impl Index for Archive {
-    fn open(dir: &Path, network: &TestNetwork) -> Result<Self> {
-        let bodies = Bodies::open(&dir.join("bodies"))?;
-        let limits = Limits {
-            recent_bytes: 0,
-            ..Limits::default()
-        };
-        Ok(Self::open(
-            &dir.join("index"),
-            bodies,
-            &network.genesis,
-            limits,
-        )?)
-    }
-
-    fn add(&self, block: NewBlock) -> Result<()> {
-        Ok(self.append(block)?)
-    }
-
-    fn save(&self) -> Result<()> {
-        Ok(self.sync()?)
-    }
-
-    fn find(&self, tag: Tag, positions: Range<u64>) -> Result<usize> {
-        Ok(self.find_notes(tag, positions, 1024)?.len())
-    }
-}
-
-struct Fjall(fjall::Database, fjall::Keyspace);
-
-fn fjall_key(tag: Tag, position: u64) -> [u8; 16] {
-    (u128::from(u64::from_be_bytes(tag.0)) << 64 | u128::from(position)).to_be_bytes()
-}
-
-impl Index for Fjall {
-    fn open(dir: &Path, _: &TestNetwork) -> Result<Self> {
-        let database = fjall::Database::builder(dir.join("index")).open()?;
-        let notes = database.keyspace("notes", fjall::KeyspaceCreateOptions::default)?;
-        Ok(Self(database, notes))
-    }
-
-    fn add(&self, block: NewBlock) -> Result<()> {
-        let transactions = block.entries.iter().flat_map(|(e, _)| e.transactions());
-        let notes = transactions.flat_map(|one| one.outputs());
-        let positions = block.header.first_position..;
-        let mut keys: Vec<_> = notes
-            .zip(positions)
-            .map(|(note, at)| fjall_key(note.tag, at))
-            .collect();
-        keys.sort_unstable();
-        let mut batch = self.0.batch();
-        keys.into_iter()
-            .for_each(|key| batch.insert(&self.1, key, []));
-        Ok(batch.commit()?)
-    }
-
-    fn save(&self) -> Result<()> {
-        Ok(self.0.persist(fjall::PersistMode::SyncAll)?)
-    }
-
-    fn find(&self, tag: Tag, positions: Range<u64>) -> Result<usize> {
-        let keys = fjall_key(tag, positions.start)..fjall_key(tag, positions.end);
-        Ok(self.1.range(keys).take(1024).count())
-    }
+fn open(dir: &Path, network: &TestNetwork) -> Result<Archive> {
+    let bodies = Bodies::open(&dir.join("bodies"))?;
+    let limits = Limits {
+        recent_bytes: 0,
+        ..Limits::default()
+    };
+    Ok(Archive::open(
+        &dir.join("index"),
+        bodies,
+        &network.genesis,
+        limits,
+    )?)
 }
 
 fn main() -> Result<()> {
     let mut args = env::args().skip(1);
     let (dir, blocks) = args.next().zip(args.next()).ok_or("usage: DIR BLOCKS")?;
-    match args.next().as_deref() {
-        Some("fjall") => measure::<Fjall>(dir.as_ref(), blocks.parse()?),
-        _ => measure::<Archive>(dir.as_ref(), blocks.parse()?),
-    }
+    measure(dir.as_ref(), blocks.parse()?)
 }
 
-fn measure<I: Index>(dir: &Path, blocks: u64) -> Result<()> {
+fn measure(dir: &Path, blocks: u64) -> Result<()> {
     let network = TestNetwork::default();
     let body = Bodies::open(&dir.join("bodies"))?.writer().write(&[[0]])?[0];
-    let index = I::open(dir, &network)?;
+    let index = open(dir, &network)?;
     let (mut making, mut slowest, start) = (Duration::ZERO, Duration::ZERO, Instant::now());
     for height in 1..=blocks {
         let before = cpu(ClockId::ThreadCPUTime);
         let block = make_block(&network, height, body)?;
         making += cpu(ClockId::ThreadCPUTime) - before;
         let adding = Instant::now();
-        index.add(block)?;
+        index.append(block)?;
         slowest = slowest.max(adding.elapsed());
     }
-    index.save()?;
+    index.sync()?;
     let (elapsed, end) = (start.elapsed(), blocks * NOTES);
     let per_note = wait_until_idle().saturating_sub(making).as_secs_f64() / end as f64;
     println!("{end} notes in {elapsed:.1?}, slowest block {slowest:.0?}");
@@ -137,7 +74,7 @@ fn measure<I: Index>(dir: &Path, blocks: u64) -> Result<()> {
 
     drop(index);
     let reopening = Instant::now();
-    let index = I::open(dir, &network)?;
+    let index = open(dir, &network)?;
     println!("reopened in {:.1?}", reopening.elapsed());
     for (name, from) in [
         ("all history", 0),
@@ -145,7 +82,8 @@ fn measure<I: Index>(dir: &Path, blocks: u64) -> Result<()> {
     ] {
         let (before, mut found) = (cpu(ClockId::ThreadCPUTime), 0);
         for _ in 0..READS {
-            found += index.find(tag_of(rand::random_range(1..TAGS)), from..end)?;
+            let tag = tag_of(rand::random_range(1..TAGS));
+            found += index.find_notes(tag, from..end, 1024)?.len();
         }
         let each = (cpu(ClockId::ThreadCPUTime) - before) / READS;
         println!("one mailbox over {name}: {each:.1?} ({found} notes in {READS} reads)");
