@@ -114,6 +114,7 @@ def main() -> None:
                     time_commands(watch, notes)
             finally:
                 network.terminate()
+                network.wait()
     print(json.dumps(watch.seconds, indent=2))
 
 

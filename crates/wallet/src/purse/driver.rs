@@ -143,7 +143,7 @@ impl Driver {
 
     /// What the file knows of each order.
     fn fates(&self, orders: &[(Key, Action)], renew: bool) -> Result<Vec<Option<Fate>>, Error> {
-        let mut seen = HashMap::new();
+        let (_snapshot, mut seen) = (self.store.book().snapshot()?, HashMap::new());
         let fate = |(key, action): &'_ (Key, Action)| {
             action.check(self.headers.genesis(), &self.wallet.account())?;
             let stored = self.store.book().order(key)?;
@@ -199,12 +199,11 @@ impl Driver {
     fn answer(&mut self, event: Event) -> Result<(), Error> {
         let waiters = &mut self.waiters;
         match event {
-            Event::Committed { key, .. } => {
-                if waiters.orders.contains_key(&key)
-                    && let Some(order) = self.store.book().order(&key)?
-                    && let Fate::Committed(commit) = order.fate
-                {
-                    waiters.end(&key, Ok(*commit));
+            Event::Settled(settled) => {
+                waiters.trouble = None;
+                // An order whose key was used with other details has had its `Failed` already.
+                for done in &settled.orders {
+                    waiters.end(&done.key, Ok(Commit::new(&settled, done)));
                 }
             }
             Event::Failed { key, failure } => {
@@ -227,9 +226,9 @@ impl Driver {
                 let since = waiters.trouble.take().map(|(since, _)| since);
                 waiters.trouble = Some((since.unwrap_or(self.clock.now()), refusal));
             }
-            Event::Settled(_) | Event::Waiting { .. } => waiters.trouble = None,
+            Event::Waiting { .. } => waiters.trouble = None,
             Event::LockedOut => return Err(Error::LockedOut),
-            Event::Submitted { .. } | Event::NoteFound(_) => {}
+            Event::Submitted { .. } | Event::Committed { .. } | Event::NoteFound(_) => {}
         }
         Ok(())
     }

@@ -194,7 +194,11 @@ impl Purse {
         &self,
         read: impl FnOnce(&Book) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
-        self.with(|driver| read(driver.store.book())).await
+        self.with(|driver| {
+            let _snapshot = driver.store.book().snapshot()?;
+            read(driver.store.book())
+        })
+        .await
     }
 
     /// Whether another process is waiting for [`close`](Self::close).

@@ -4,7 +4,7 @@ use std::{fs::File, path::Path, time::Duration};
 
 use borsh::BorshDeserialize;
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
-use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Row};
+use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Row, Transaction};
 use tally_kernel::Address;
 use tally_node::ClientFile;
 
@@ -66,6 +66,12 @@ impl Book {
             journal.sync_all()?;
         }
         Ok(())
+    }
+
+    /// While this lives, all reads see one moment and share one lock on the file.
+    pub(crate) fn snapshot(&self) -> Result<Option<Transaction<'_>>, Error> {
+        let begin = || self.connection.unchecked_transaction();
+        Ok(self.connection.is_autocommit().then(begin).transpose()?)
     }
 
     pub fn address(&self) -> Result<Address, Error> {

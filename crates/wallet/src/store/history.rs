@@ -106,7 +106,7 @@ impl Balance {
 
 impl Book {
     pub fn balance(&self) -> Result<Balance, Error> {
-        let _snapshot = self.connection.unchecked_transaction()?;
+        let _snapshot = self.snapshot()?;
         let (account, notes) = (self.address()?.account, self.open_notes()?);
         Ok(Balance::of(account, &self.progress()?, notes.iter()))
     }
@@ -120,7 +120,7 @@ impl Book {
 
     /// Oldest first, and then the orders that are in no block.
     pub fn history(&self) -> Result<Vec<Entry>, Error> {
-        let _snapshot = self.connection.unchecked_transaction()?;
+        let _snapshot = self.snapshot()?;
         let account = self.address()?.account;
         let (mut entries, mut sent) = (Vec::new(), HashMap::new());
         let mut query = self.connection.prepare(
@@ -150,7 +150,7 @@ impl Book {
 
     /// Up to `limit` claimed payments after `cursor`. Start at 0, then pass the last one's cursor.
     pub fn incoming(&self, cursor: u64, limit: usize) -> Result<Vec<Incoming>, Error> {
-        let _snapshot = self.connection.unchecked_transaction()?;
+        let _snapshot = self.snapshot()?;
         let account = self.address()?.account;
         let read_up_to = self.progress()?.cursor;
         let mut query = self.connection.prepare_cached(

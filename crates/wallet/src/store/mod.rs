@@ -246,7 +246,7 @@ fn put_order(db: &Connection, key: &Key, action: &Action, fate: Fate) -> Result<
 
 /// Returns the number of keys that it adds to the committed ones.
 fn put_settled(db: &Connection, settled: &Settled) -> Result<u64, Error> {
-    let (nonce, header) = (settled.statement.nonce(), settled.receipt.header());
+    let nonce = settled.statement.nonce();
     let transaction = StoredTransaction {
         statement: settled.statement.bytes().to_vec(),
         receipt: settled.receipt.to_receipt(),
@@ -255,14 +255,7 @@ fn put_settled(db: &Connection, settled: &Settled) -> Result<u64, Error> {
     run(db, sql, params![nonce, pack(&transaction)])?;
     let mut keys = 0;
     for done in &settled.orders {
-        let commit = Commit {
-            transaction: settled.statement.id(),
-            nonce,
-            height: header.height,
-            time_ms: header.time_ms,
-            note: done.note.clone(),
-        };
-        let fate = Fate::Committed(commit.into());
+        let fate = Fate::Committed(Commit::new(settled, done).into());
         keys += u64::from(put_order(db, &done.key, &done.action, fate)?);
     }
     for (&position, cursor) in settled.consumed.iter().zip(nonce * MAX_NOTES as u64..) {

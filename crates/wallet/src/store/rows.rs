@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tally_kernel::Note;
 use tally_protocol::{Receipt, TxId, encode};
 
-use crate::{Action, Error, Failure, Key, Progress};
+use crate::{Action, Done, Error, Failure, Key, Progress, Settled};
 
 /// How far the file has come. A file that has moved past a key and lost its row would pay that key
 /// again, and no row's checksum can show that another is missing. So this counts them.
@@ -38,6 +38,19 @@ pub struct Commit {
     pub time_ms: u64,
     /// What a payment made.
     pub note: Option<Note>,
+}
+
+impl Commit {
+    pub(crate) fn new(settled: &Settled, done: &Done) -> Self {
+        let header = settled.receipt.header();
+        Self {
+            transaction: settled.statement.id(),
+            nonce: settled.statement.nonce(),
+            height: header.height,
+            time_ms: header.time_ms,
+            note: done.note.clone(),
+        }
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
