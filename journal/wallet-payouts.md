@@ -1,0 +1,34 @@
+# Payouts from spreadsheets
+
+**Problem.** `payout FILE` must be safe to run again, and between two runs people open the file, save it in
+another form, sort it and mend it. The wallet has to tell the same payout from the next one.
+
+| The payout's name comes from | Fault |
+|---|---|
+| A progress file, or the file's path | Lost with the machine, and wrong on a second device. Not built |
+| A hash of the bytes | Saving with semicolons pays everyone again. Not built |
+| A hash of the payments, in order (35a6c1f) | A memo in NFD was another payout (fixed in c5b9b8a). So was a sorted file, or one with a row added |
+| A hash of the sorted payments, with a check for overlap (3fd559e) | Chosen |
+
+At 025f967 we paid two rows that came to 3,000, then the same rows swapped, then the same with a third row
+of 1. The recipient got 9,001.
+
+Row `n` is paid under the key `NAME:n`, so the ledger's records are the progress file. Keys by content would
+let a sorted file carry on, but a row whose amount was mended after it was paid would be paid again. With
+positions, a paid row that moved or changed is refused by number.
+
+No hash can tell a mended file from next week's. So with no `--key`, a file is refused if a row has the account
+and amount of a payout's payment from the last 4 days, or if another payout is unfinished in this wallet
+file. Four days is a judgement: longer than a weekend, and shorter than a weekly payroll. A daily job will
+be refused now and then until it passes `--key`. An edited file that comes later than that is paid in full.
+
+**Amounts** are whole minor units. `1,250` may be 1250, or 1.25 of a major unit, and `12.00` may be 12 or 1200,
+so both are refused with their row. `1.25E+06` is refused because the spreadsheet has already rounded it.
+This turns away a column that is only formatted with thousands separators. We prefer that to one wrong payroll.
+
+**Other forms of the same file.** We rewrote two payrolls in 126 ways: encodings, separators, line ends, title
+rows, spellings of numbers and damaged cells. 79 gave the expected result, 47 were refused with the cause
+and its row where there was one, and none was misread. The same exercise on a receipt, `client.json`, a phrase,
+a passphrase, the issuer's key and a device key (150 forms) found no misreading either. Before it, we had
+moved all of those to one reader that honours a byte-order mark, since PowerShell's `>` writes UTF-16. Spaces
+at the end of a passphrase stay part of it.
