@@ -1,25 +1,20 @@
 //! `tally block`, `tally account` and `tally nullifier`. They trust only the genesis: every answer
 //! is checked against a block proof before it is shown.
 
-use std::{io::Write, path::PathBuf};
+use std::io::Write;
 
 use anyhow::Result;
 use serde::Serialize;
 use tally_client::{CheckedReader, Client};
-use tally_node::ClientFile;
 use tally_page::views;
 use tally_protocol::Nullifier;
 
+use crate::network::NetworkArg;
+
 #[derive(clap::Args)]
 pub struct Source {
-    /// The network's client.json, or the folder that holds it.
-    #[arg(
-        long,
-        visible_alias = "dir",
-        env = "TALLY_NETWORK",
-        value_name = "PATH"
-    )]
-    network: PathBuf,
+    #[command(flatten)]
+    network: NetworkArg,
     /// Print one JSON object.
     #[arg(long)]
     json: bool,
@@ -63,7 +58,7 @@ pub async fn nullifier(NullifierArgs { nullifier, source }: NullifierArgs) -> Re
 
 impl Source {
     fn reader(&self) -> Result<CheckedReader> {
-        let network = ClientFile::read(&self.network)?;
+        let network = self.network.read()?;
         let client = Client::to_gateways(&network.authority_pem, &network.gateways)?;
         Ok(CheckedReader::new(client, network.genesis))
     }

@@ -4,6 +4,7 @@ mod credential;
 mod demo;
 mod init;
 mod look_up;
+mod network;
 mod page;
 mod process;
 mod serve;

@@ -9,4 +9,4 @@ pub mod wire;
 
 pub use admin::{PoolAdmin, Report};
 pub use client::PoolClient;
-pub use server::{Server, run};
+pub use server::{Server, refusal::to_wire as refusal_to_wire, run};

@@ -1,7 +1,7 @@
 //! The decoders that we wrote take any bytes without a panic, and accept only canonical ones.
 
 use bytes::Bytes;
-use proptest::prelude::*;
+use tally_fuzz::fuzz;
 use tally_protocol::{
     AccountId, Batch, DecodeError, Entry, Hash, MAX_BATCH_BYTES, MAX_NOTES, MAX_RECORD_BYTES,
     MAX_SEALED_NOTE_BYTES, NetworkId, Nullifier, Output, PublicKey, Statement, StatementFields,
@@ -86,44 +86,28 @@ fn each_refusal_names_its_cause() {
     );
 }
 
-/// Overwrites some bytes, then cuts the tail.
-fn damaged(original: Bytes) -> impl Strategy<Value = Bytes> {
-    let byte = prop_oneof![0..4u8, any::<u8>(), Just(255)];
-    let edits = prop::collection::vec((0..original.len(), byte), 0..4);
-    (edits, prop_oneof![Just(original.len()), 0..original.len()]).prop_map(
-        move |(edits, length)| {
-            let mut bytes = original.to_vec();
-            edits.into_iter().for_each(|(at, byte)| bytes[at] = byte);
-            bytes.truncate(length);
-            bytes.into()
-        },
-    )
+#[test]
+fn a_statement_that_decodes_encodes_to_the_same_bytes() {
+    let sample = fields(2, 2).encode(&NETWORK).unwrap();
+    fuzz(&[sample.bytes()], |bytes| {
+        let same = |it: Statement| assert_eq!(it.to_fields().encode(&NETWORK), Ok(it));
+        let statement = Statement::decode(&NETWORK, bytes.to_vec().into());
+        statement.map(same).is_ok()
+    });
 }
 
-proptest! {
-    #![proptest_config(ProptestConfig::with_cases(20_000))]
-
-    #[test]
-    fn a_statement_that_decodes_encodes_to_the_same_bytes(
-        bytes in damaged(fields(2, 2).encode(&NETWORK).unwrap().bytes().clone()),
-    ) {
-        if let Ok(statement) = Statement::decode(&NETWORK, bytes) {
-            prop_assert_eq!(statement.to_fields().encode(&NETWORK), Ok(statement));
-        }
-    }
-
-    #[test]
-    fn a_batch_digest_covers_every_byte_but_the_proof(
-        (original, bytes) in {
-            let statements = [fields(1, 0), fields(0, 2)].map(|fields| fields.encode(&NETWORK).unwrap());
-            let original = batch(&statements).unwrap();
-            (Just(Batch::decode(&NETWORK, original.clone()).unwrap()), damaged(original))
-        },
-    ) {
-        if let Ok(Entry::Batch(batch)) = Entry::decode(&NETWORK, bytes) {
-            let body = |batch: &Batch| batch.bytes().slice(..batch.bytes().len() - batch.proof().len());
-            prop_assert_eq!(batch.digest() == original.digest(), body(&batch) == body(&original));
-            (0..batch.statements().len()).for_each(|index| _ = batch.prover_of(index));
-        }
-    }
+#[test]
+fn a_batch_digest_covers_every_byte_but_the_proof() {
+    let statements = [fields(1, 0), fields(0, 2)].map(|fields| fields.encode(&NETWORK).unwrap());
+    let original = Batch::decode(&NETWORK, batch(&statements).unwrap()).unwrap();
+    let body = |it: &Batch| it.bytes().slice(..it.bytes().len() - it.proof().len());
+    fuzz(&[original.bytes()], |bytes| {
+        let Ok(Entry::Batch(batch)) = Entry::decode(&NETWORK, bytes.to_vec().into()) else {
+            return false;
+        };
+        let same_body = body(&batch) == body(&original);
+        assert_eq!(batch.digest() == original.digest(), same_body);
+        (0..batch.statements().len()).for_each(|index| _ = batch.prover_of(index));
+        true
+    });
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use rand::prelude::*;
-use tally_api::{Cause, Refusal};
+use tally_api::Refusal;
 use tally_dispatch::machine::{self, Applicant, Class, Config, Dispatcher, Output, Ticket};
 use tally_kernel::{Witness, execute};
 use tally_proof::{Effort, Prover};
@@ -266,24 +266,9 @@ impl Pool {
     }
 
     fn word(&mut self, refusal: &machine::Refusal) -> Refusal {
-        let cause = match refusal.cause {
-            machine::Cause::AccountLimit => Cause::RateLimited,
-            machine::Cause::GivenUp => Cause::BadWitness,
-            _ => Cause::PoolFull,
-        };
-        let ticket = refusal.ticket.map(|ticket| {
+        tally_dispatch::refusal_to_wire(refusal, |ticket| {
             self.tickets.push(ticket);
             Bytes::copy_from_slice(&(self.tickets.len() as u64 - 1).to_le_bytes())
-        });
-        Refusal {
-            retry_after_ms: refusal.retry_after.as_micros().div_ceil(1000) as u32,
-            expected_wait_ms: refusal
-                .expected_wait
-                .as_millis()
-                .try_into()
-                .unwrap_or(u32::MAX),
-            ticket: ticket.unwrap_or_default(),
-            ..Refusal::new(cause, format!("{:?}", refusal.cause))
-        }
+        })
     }
 }

@@ -5,25 +5,22 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use serde_json::json;
 use tally_kernel::Address;
-use tally_node::{ClientFile, files};
+use tally_node::files;
 use tally_protocol::HeaderChecker;
 use tally_wallet::PaymentProof;
 
 use super::{format_time, print, print_json};
+use crate::network::NetworkArg;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Check, offline, a receipt that `tally wallet receipt` printed, and show what it proves.
+    ///
+    /// Do not take the network's file from the payer.
     Verify {
         file: PathBuf,
-        /// The network's client.json, or its folder. Do not take it from the payer.
-        #[arg(
-            long,
-            visible_alias = "dir",
-            env = "TALLY_NETWORK",
-            value_name = "PATH"
-        )]
-        network: PathBuf,
+        #[command(flatten)]
+        network: NetworkArg,
         /// Fail unless the payment is to this address.
         #[arg(long, value_name = "ADDRESS")]
         to: Option<Address>,
@@ -45,7 +42,7 @@ pub fn run(
         json,
     }: Command,
 ) -> Result<()> {
-    let headers = HeaderChecker::new(ClientFile::read(&network)?.genesis);
+    let headers = HeaderChecker::new(network.read()?.genesis);
     let paid = read_proof(&file)?.verify(&headers)?;
     to.map(|address| paid.check_recipient(&address))
         .transpose()?;

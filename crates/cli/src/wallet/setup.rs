@@ -15,17 +15,12 @@ use super::{
     history::print_balance,
     open::{Wallet, ask, new_passphrase},
 };
+use crate::network::NetworkArg;
 
 #[derive(clap::Args)]
 pub struct NewArgs {
-    /// The network's client.json, or the folder that holds it.
-    #[arg(
-        long,
-        visible_alias = "dir",
-        env = "TALLY_NETWORK",
-        value_name = "PATH"
-    )]
-    network: PathBuf,
+    #[command(flatten)]
+    network: NetworkArg,
     /// Ask for a passphrase to protect the keys. --passphrase-file does so without asking.
     #[arg(long)]
     protect: bool,
@@ -76,7 +71,7 @@ impl SeedSource {
 }
 
 pub fn new(wallet: &Wallet, args: NewArgs) -> Result<()> {
-    let network = ClientFile::read(&args.network)?;
+    let network = args.network.read()?;
     let (seed, phrase) = if args.source.issuer_key.is_some() {
         let seed = args.source.read()?;
         let is_issuer = seed.first_owner() == network.genesis.parameters().issuer;
@@ -98,7 +93,7 @@ pub fn new(wallet: &Wallet, args: NewArgs) -> Result<()> {
 }
 
 pub async fn restore(wallet: &Wallet, args: RestoreArgs) -> Result<()> {
-    let (network, seed) = (ClientFile::read(&args.network)?, args.source.read()?);
+    let (network, seed) = (args.network.read()?, args.source.read()?);
     let options = wallet.options(args.passphrase(wallet)?)?;
     let purse = Purse::restore(&wallet.path, &network, &seed, options).await?;
     let balance = purse.balance().await;

@@ -1,4 +1,4 @@
-//! `tally bench`, on loads that two busy cores can carry.
+//! `tally bench` and `tally bench-ledger`, on loads that two busy cores can carry.
 
 use std::{
     collections::BTreeMap,
@@ -23,25 +23,39 @@ const LOAD: &str = "
     slots_per_prover = 8
 ";
 
+/// The shortest run with races and a fault.
+pub const SHORT: &str = r#"
+    rate = [[0, 40], [6, 40]]
+    give_up_s = 10
+    device_race_share = 0.1
+    reclaim_race_share = 0.1
+    duplicate_share = 0.1
+    forged_share = 0.1
+    provers = [5, 5, 5]
+    fault = [{ at_s = 2, role = "leader", action = "kill", for_s = 1 }]
+"#;
+/// A report must show this name as text.
+const FILE: &str = "<b>load.toml";
+
 type Row = BTreeMap<String, String>;
 
-struct Bench {
+pub struct Bench {
     dir: TempDir,
 }
 
 impl Bench {
-    fn new(keys: &str) -> Self {
+    pub fn new(keys: &str) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        fs::write(dir.path().join("load.toml"), format!("{LOAD}{keys}")).unwrap();
+        fs::write(dir.path().join(FILE), format!("{LOAD}{keys}")).unwrap();
         Self { dir }
     }
 
-    fn path(&self, name: &str) -> PathBuf {
+    pub fn path(&self, name: &str) -> PathBuf {
         self.dir.path().join(name)
     }
 
-    async fn run(&self, options: &[&str]) -> Ran {
-        let (file, out) = (self.path("load.toml"), self.path("out"));
+    pub async fn run(&self, options: &[&str]) -> Ran {
+        let (file, out) = (self.path(FILE), self.path("out"));
         run([&["bench", text(&file), "--out", text(&out)], options].concat()).await
     }
 
@@ -170,6 +184,7 @@ async fn every_kind_of_fault_costs_no_payment() {
         .unwrap()
         .clone();
     assert_eq!(faults.len(), 9);
+    assert!(bench.read("report.html").contains("kill leader"));
     assert!(
         faults
             .iter()
@@ -260,4 +275,40 @@ async fn two_generators_share_one_workload_on_a_running_cluster() {
         .run(&["--cluster", text(&dir), "--skip-wallets", "1"])
         .await;
     too_many.fails_with("needs 1401 funded accounts");
+}
+
+#[tokio::test]
+async fn a_run_from_a_large_ledger_claims_notes_of_eras_on_disk_and_audits_clean() {
+    let _turn = turn().await;
+    let bench = Bench::new(SHORT);
+    let data = bench.path("cluster");
+    let size = ["--idle-accounts", "5000", "--spent-notes", "25000"];
+    let eras = ["--era-size", "10000", "--resident-eras", "0"];
+    let options = [&["--data", text(&data)], &size[..], &eras].concat();
+    bench.run(&options).await.success();
+
+    let claims = &bench.json("summary.json")["phone_claim_lag"];
+    assert!(claims["count"].as_u64() > claims["unfinished"].as_u64());
+    let files = fs::read_dir(data.join("replica-0/data/ledger")).unwrap();
+    let names: Vec<_> = files.map(|file| file.unwrap().file_name()).collect();
+    for era in ["era0-", "era1-", "era2-"] {
+        let mut names = names.iter().filter_map(|name| name.to_str());
+        assert!(names.any(|name| name.starts_with(era) && name.ends_with(".pages")));
+    }
+}
+
+#[tokio::test]
+async fn the_ledgers_own_benchmark_commits_and_audits_clean() {
+    let _turn = turn().await;
+    let bench = Bench::new("");
+    let out = bench.path("out");
+    let load = ["--accounts", "5000", "--seconds", "3", "--rate", "300"];
+    run([&["bench-ledger", "--out", text(&out)], &load[..]].concat())
+        .await
+        .success();
+    let summary = bench.json("summary.json");
+    assert_eq!(summary["violations"], 0);
+    for figure in ["committed_per_s", "p50_ms", "p99_ms", "bytes_per_tx"] {
+        assert!(summary[figure].as_f64().unwrap() > 0.0, "{summary}");
+    }
 }

@@ -10,7 +10,10 @@ use tokio::{
     process::{Child, Command},
 };
 
-use crate::harness::{Network, TALLY, eventually};
+use crate::{
+    bench::{Bench, SHORT},
+    harness::{Network, TALLY, eventually, turn},
+};
 
 /// Starts a program, and returns what follows `marker` in its output.
 async fn start(command: &mut Command, marker: &str) -> (Child, String) {
@@ -197,12 +200,12 @@ async fn a_browser_sees_the_network_live_and_can_look_things_up() {
 #[tokio::test]
 #[ignore = "needs chromium and chromedriver on PATH; .ci/run includes it"]
 async fn a_browser_draws_a_benchmarks_report_with_its_fault_marked() {
-    let out = tempfile::tempdir().unwrap();
-    crate::benchmarks::bench(out.path()).await;
-    let url = format!("file://{}/report.html", out.path().display());
+    let (_turn, bench) = (turn().await, Bench::new(SHORT));
+    bench.run(&[]).await.success();
+    let url = format!("file://{}", bench.path("out/report.html").display());
     in_a_browser(async |browser| {
         browser.goto(&url).await.unwrap();
-        wait_for_text(browser, "#name", |text| text.contains("<b>short")).await;
+        wait_for_text(browser, "#name", |text| text.contains("<b>load")).await;
         let count = async |css| browser.find_all(Locator::Css(css)).await.unwrap().len();
         let plots = count("#plots figure").await;
         assert!(plots > 0 && count("#plots path[d^=M]").await >= plots);

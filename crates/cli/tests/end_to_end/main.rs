@@ -2,7 +2,6 @@
 
 mod bad_input;
 mod bench;
-mod benchmarks;
 mod credentials;
 mod docs;
 mod floods;

@@ -347,8 +347,9 @@ impl Hub {
                 self.reply(caller, prove_reply::Result::Proof(proof.bytes), false);
             }
             Output::Refused { caller, refusal } => {
-                let result =
-                    prove_reply::Result::Refusal(refusal::to_wire(&refusal, &self.tickets));
+                let result = prove_reply::Result::Refusal(refusal::to_wire(&refusal, |it| {
+                    self.tickets.sign(&it)
+                }));
                 self.reply(caller, result, refusal.cause == Cause::NoProvers);
             }
             Output::BadWitness { caller, fault } => {

@@ -4,7 +4,7 @@ mod checker;
 mod hub;
 mod job;
 mod monitor;
-mod refusal;
+pub(crate) mod refusal;
 mod revocations;
 mod services;
 mod ticket;

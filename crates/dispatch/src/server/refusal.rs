@@ -1,14 +1,15 @@
 //! The dispatcher's refusals, as the public API words them.
 
+use bytes::Bytes;
 use tally_api::{Cause as ApiCause, Refusal as ApiRefusal};
 
-use super::ticket::TicketKey;
-use crate::machine::{Cause, Refusal};
+use crate::machine::{Cause, Refusal, Ticket};
 
 /// No prover decides how large a reply is.
 const MAX_FAULT_BYTES: usize = 256;
 
-pub(super) fn to_wire(refusal: &Refusal, tickets: &TicketKey) -> ApiRefusal {
+/// `sign` gives a ticket the bytes that its holder will bring back.
+pub fn to_wire(refusal: &Refusal, sign: impl FnOnce(Ticket) -> Bytes) -> ApiRefusal {
     let (cause, message) = match refusal.cause {
         Cause::Busy => (ApiCause::PoolFull, "the proving pool is busy"),
         Cause::FasterOnDevice => (
@@ -37,10 +38,7 @@ pub(super) fn to_wire(refusal: &Refusal, tickets: &TicketKey) -> ApiRefusal {
             .as_millis()
             .try_into()
             .unwrap_or(u32::MAX),
-        ticket: refusal
-            .ticket
-            .map(|ticket| tickets.sign(&ticket))
-            .unwrap_or_default(),
+        ticket: refusal.ticket.map(sign).unwrap_or_default(),
         ..ApiRefusal::new(cause, message)
     }
 }
