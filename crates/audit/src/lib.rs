@@ -4,6 +4,9 @@
 //! the same header. The books use plain hash tables and none of that code, so a fault that all
 //! replicas share is found too.
 
+#[macro_use]
+extern crate anstream;
+
 mod auditor;
 mod books;
 mod chain;

@@ -3,6 +3,9 @@
 //! A store holds chunks, each named by its SHA-256, and one manifest for each backup, which lists
 //! every file's chunks. Most of a replica's files only grow, so backups share nearly all chunks.
 
+#[macro_use]
+extern crate anstream;
+
 mod command;
 mod manifest;
 mod restore;

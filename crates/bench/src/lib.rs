@@ -3,6 +3,9 @@
 //! A [`workload`] and its seed give a [`plan`]. The generator plays it and keeps a record, the
 //! audit holds that record against the chain, and the output is made from both.
 
+#[macro_use]
+extern crate anstream;
+
 mod accounts;
 mod audit;
 mod clock;

@@ -1,5 +1,8 @@
 //! The `tally` program: one subcommand for each role and tool.
 
+#[macro_use]
+extern crate anstream;
+
 mod credential;
 mod demo;
 mod init;

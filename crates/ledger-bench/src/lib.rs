@@ -2,6 +2,9 @@
 //! doing the work, and its sealed bytes are random ones of the real length. Everything from the
 //! gateway's door on is the product as shipped.
 
+#[macro_use]
+extern crate anstream;
+
 mod accounts;
 mod check;
 mod observed;

@@ -89,8 +89,9 @@ impl Up {
         }
     }
 
-    /// As a terminal sends it: to the whole foreground group.
+    /// As a terminal sends it: to the whole foreground group, so a `tee` that was reading ends too.
     pub async fn ctrl_c(mut self) {
+        drop(self.child.stdout.take());
         let group = Pid::from_raw(self.child.id().unwrap() as i32).unwrap();
         kill_process_group(group, Signal::INT).unwrap();
         assert!(self.child.wait().await.unwrap().success());
