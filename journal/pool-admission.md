@@ -51,3 +51,23 @@ by 2.6 to 3.6 s.
 
 The queue's length hardly moves the wait, only the number of returns, so we kept 8 s. The claims' share
 is paid for directly in payers' waiting, and 1 in 50 costs about a second.
+
+## A hiccup is not a surge
+
+After a dispatcher was cut off for 10 s, the line stayed non-empty for 50 s with the slots idle. We
+suspected tickets that nobody held. They were real. For a second the pool had looked as full as in a
+surge, so claims were quoted their guaranteed 2% and told to come back in up to a minute, and nobody can
+be called back early. The simulation never showed it, as nothing in it stalls.
+
+Smoothing the estimate would only move the edge, and a lower cap for claims would multiply their returns
+in a real surge, so we built neither. The time to come back is now at most as long as the overload has
+lasted, or 2 s (21e2f1f). Two runs side by side at a tenth of the peak, with one dispatcher cut off and
+one killed, on a machine so busy that it added stalls of its own and neither run counts as valid:
+
+| | Before | After |
+|---|---|---|
+| Claim lag p99.9, phones | 48 s | 8.0 s |
+| Claim lag p99, busiest merchant | 36 s | 6.0 s |
+| Claims unfinished 30 s after the load ends | 3 | 0 |
+
+In the simulated surge, seeds 3 to 5, it costs 1 to 3% more refusals and moves p99 by 0.1 s at most.

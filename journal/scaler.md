@@ -61,3 +61,17 @@ That costs more on a short spike, which is answered with nodes that arrive after
 - With no figures every node looked missing, and the wanted size was exported as 0. An outside
   autoscaler that followed the metric would have emptied the pool.
 - The slots behind a silent dispatcher were taken for a shortage, and nodes were ordered for it.
+
+## A forecast that is a little low
+
+On a starved machine, a small `expected-surge.toml` kept its peak pool almost to the end: 77 provers on
+average, against 53 in the simulation. Our reading is that taps delayed by a stall arrived together and
+passed the forecast by 10%, which made the whole peak a surprise to be held for 300 s. A day that is
+simply busier than the last ones does the same. Now only the excess over the forecast is held (153f5ae).
+
+| Peak, at a fifth of full size | Provers serving, before | After | Worst 10 s, both |
+|---|---|---|---|
+| As in the file | 109 | 109 | 0.83 s |
+| 16% higher | 157 | 122 | 0.83 s |
+
+A week at 3% of full size costs the same before and after.
