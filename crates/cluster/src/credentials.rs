@@ -24,6 +24,8 @@ use crate::Operator;
 const REGISTER: &str = "issued.json";
 /// Outlasts several elections.
 const REVOKE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Outlasts an election and a replica's restart.
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One line of the operator's register, which is how a stolen machine's key is found again.
@@ -129,7 +131,7 @@ impl Operator {
         let orderer = Orderer::new(self.folder().replica_channels()?);
         let deadline = Instant::now() + REVOKE_TIMEOUT;
         loop {
-            let trouble = match self.revoked().await {
+            let trouble = match self.read_revoked().await {
                 Ok((height, revoked)) if revoked.contains(&key) => return Ok(height),
                 Ok(_) => anyhow!("no block holds it yet"),
                 Err(error) => error,
@@ -145,6 +147,16 @@ impl Operator {
 
     /// The newest height, and every key revoked up to it.
     pub async fn revoked(&self) -> Result<(u64, BTreeSet<PublicKey>)> {
+        let deadline = Instant::now() + READ_TIMEOUT;
+        loop {
+            match self.read_revoked().await {
+                Err(_) if Instant::now() < deadline => sleep(self.genesis().block_interval()).await,
+                answer => return answer,
+            }
+        }
+    }
+
+    async fn read_revoked(&self) -> Result<(u64, BTreeSet<PublicKey>)> {
         let ask = |channel| {
             Box::pin(async move {
                 let mut replica =

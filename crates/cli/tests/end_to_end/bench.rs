@@ -287,8 +287,12 @@ async fn a_run_from_a_large_ledger_claims_notes_of_eras_on_disk_and_audits_clean
     let options = [&["--data", text(&data)], &size[..], &eras].concat();
     bench.run(&options).await.success();
 
-    let claims = &bench.json("summary.json")["phone_claim_lag"];
-    assert!(claims["count"].as_u64() > claims["unfinished"].as_u64());
+    let summary = bench.json("summary.json");
+    let claims = &summary["phone_claim_lag"];
+    assert!(
+        claims["count"].as_u64() > claims["unfinished"].as_u64(),
+        "{summary}"
+    );
     let files = fs::read_dir(data.join("replica-0/data/ledger")).unwrap();
     let names: Vec<_> = files.map(|file| file.unwrap().file_name()).collect();
     for era in ["era0-", "era1-", "era2-"] {

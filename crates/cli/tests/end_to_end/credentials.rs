@@ -68,6 +68,20 @@ async fn revoke(network: &Network, name: &str) {
 }
 
 #[tokio::test]
+async fn the_list_of_credentials_waits_out_a_short_outage() {
+    let network = Network::start().await;
+    let replicas = network.nodes_of(Role::Replica);
+    replicas.iter().for_each(|it| network.pause(*it).unwrap());
+    let resume = async {
+        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        replicas.iter().for_each(|it| network.resume(*it).unwrap());
+    };
+    let (list, ()) = tokio::join!(network.tally(&["credential", "list"]), resume);
+    assert!(list.success().lines().all(|line| line.contains("valid")));
+    network.finish().await;
+}
+
+#[tokio::test]
 async fn a_revoked_prover_is_dropped_and_a_new_one_takes_over() {
     let network = Network::start_with(|shape, _| shape.provers = 1).await;
     let (mut payer, payee, old) = (network.account(), network.account(), Peer::prover(0));
