@@ -1,0 +1,63 @@
+# Checkpoints of the ledger
+
+## The problem
+
+A restart may take 30 s, so it cannot replay the chain. But the state is gigabytes, saving it may not stall a
+block, and a kill at any step must leave something that loads. A peer with an empty disk needs the same bytes.
+
+## The choice: sorted leaves, not nodes
+
+Keys are random, so a minute of traffic touches most buckets but few leaves. A tree in memory is therefore saved as a
+**run**: the leaves written since the last one, sorted, with no inner hashes. Every subtree knows the newest height
+below it, so finding them skips what has not changed. A start hashes the tree again and compares the root with the
+attested header, which checks the files and the code that wrote them.
+
+We have both formats, because eras on disk are saved as pages, and can compare them on the same load.
+`measure --dir DIR --sizes 4000 --blocks 12 --old-shares 0,1` (the ledger's example) applies 48,000 transactions
+between checkpoints:
+
+| Saved as | Changes | Written | Each |
+|---|---|---|---|
+| Runs | 48,000 accounts and 48,000 nullifiers | 7 MB | 80 and 40 bytes |
+| Pages | About 36,000 nullifiers, in trees of 17 million | About 50 MB | About 1.5 KB |
+
+Pages need no loading, and runs do. That is the right way round: the trees that change fast are small enough to load, and
+those too large to load hardly change.
+
+Runs form a stack. A new one takes in those above it that are at most twice its size, so sizes halve along the stack,
+and a start reads less than twice the state.
+
+We did not build a state on a key-value store. The trials for the design had fjall at 452,000 inserts/s with
+stalls of 1.1 s, before any tree nodes, and the log already makes each block durable.
+
+## Making it safe
+
+- **Files are written once**, and named after their checksum. The manifest's rename is the only commit. So a peer is
+  sent only the names that it lacks, and the benchmark can share one copy among replicas by hard links.
+- **The writer holds a view**, on its own thread. The ledger hears of it only afterwards, to drop what is now on disk.
+- **It syncs every 4 MiB.** One sync of a whole gigabyte would queue ahead of the log's.
+- **Only attested blocks are saved**, with their block proof, so a replica never restarts on a state that the others
+  disowned.
+
+The tests stop a write at every step, and flip and cut bytes in every file.
+
+## Figures
+
+On a 32-core machine that was busy with other work:
+
+| State | What | Time |
+|---|---|---|
+| 3 million accounts | `tally init --bench-wallets 3000000` | 2.7 s |
+| | First start, until all three replicas serve | 1.1 s |
+| 4 million accounts, 3.2 million spent notes | Kill all, until all three serve, with little to replay | 1.9, 1.8, 1.8 s |
+| 30 million accounts, 536 million spent notes | One follower, under the evening peak | 16.4 s |
+
+Of the last, 12.5 s went to opening the data folder, at a load average of 250, and 3.8 s to applying the 278 blocks since the
+checkpoint. [growth.md](growth.md) has that run.
+
+## What it costs
+
+- The time to start follows the number of accounts, and the 8 threads that hash them.
+- Now and then one checkpoint rewrites a whole tree: 2.4 GB for 30 million accounts.
+- A wiped replica fetches every era before it serves, though it will hardly read the old ones. Fetching those behind, as
+  it does old blocks, would need a ledger that can wait for a page.
