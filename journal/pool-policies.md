@@ -78,6 +78,9 @@ A tenth of the size is 180 million payments and 5 CPU-minutes. Small pools cost 
 1.63. To check cutting the week into 56 parts, we also ran a tenth in one piece, with the scaler
 recording its own history (just before 087a8e7): 1.38 against 1.37, and the same p99.
 
+At full size (ab371a4) the shipped policy costs 1.34, with a p99 of 0.79 s, and 0.85 s in the worst
+10 s. We expected 50 CPU-minutes and it took 112, on a machine that was also compiling.
+
 ## Tuning the baseline
 
 It counts running jobs as well as queued ones, drops a job that could not commit in time, backs off
