@@ -4,8 +4,8 @@
 only memory of which keys were paid up to its own state, so a file that is ahead in its state and behind
 in its keys pays twice.
 
-**Choice.** One SQLite database, with a CRC on each row since SQLite has none, and a lock beside it. Phones
-ship SQLite, and it gives indexes for 100,000 keys and readers beside a writer. We built no other store.
+**Choice.** One SQLite database, with a CRC on each row since SQLite has none, and a lock beside it. It is well proven
+on phones, and gives indexes for 100,000 keys and readers beside a writer. We built no other store.
 A second lock file holds whoever is next, which lets `watch` step aside for a refund.
 
 **The write-ahead log was a mistake** (35a6c1f). We chose it so that readers never wait. But the log
