@@ -36,12 +36,22 @@ async fn until_serving(admin: &PoolAdmin, provers: u32) {
     eventually("the provers serve", serving).await;
 }
 
+/// The host confirms no command, but obeys them in order: once a later node has joined, the pause
+/// has taken effect.
+async fn start_paused(host: &Host, admin: &PoolAdmin, name: &str) {
+    host.start(name).unwrap();
+    until_serving(admin, 1).await;
+    host.pause(name).unwrap();
+    host.start("later").unwrap();
+    until_serving(admin, 2).await;
+    host.kill("later").unwrap();
+    until_serving(admin, 1).await;
+}
+
 #[tokio::test]
 async fn a_prover_that_wakes_after_its_lease_causes_no_second_commit() {
     let (network, host, admin) = hosted().await;
-    host.start("sleeper").unwrap();
-    until_serving(&admin, 1).await;
-    host.pause("sleeper").unwrap();
+    start_paused(&host, &admin, "sleeper").await;
     let (mut alice, bob) = (network.account(), network.account());
     tokio::join!(network.pay(&mut alice, &bob, 5), async {
         until_serving(&admin, 0).await;
@@ -81,9 +91,7 @@ async fn a_job_that_cannot_commit_takes_no_slot() {
 #[tokio::test]
 async fn a_proof_goes_on_to_the_ledger_after_the_phone_has_gone() {
     let (network, host, admin) = hosted().await;
-    host.start("node").unwrap();
-    until_serving(&admin, 1).await;
-    host.pause("node").unwrap();
+    start_paused(&host, &admin, "node").await;
     let (alice, bob) = (network.account(), network.account());
     let payment = alice.payment(&network.tip().await, &bob, 1);
     let phone = network.gateway(0);
