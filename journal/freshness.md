@@ -22,3 +22,18 @@ A replica asks a majority for their heights, and a gateway asks a replica. Any a
 time after its question, whatever delayed it. A replica whose last answered question is 3 s old refuses
 reads. A gateway that is in doubt passes the read on to a replica. The cost is ten small calls a second
 on each link. With the gateway's half taken out again, its test failed at the first try.
+
+## Our first fix was too lenient
+
+It let a server answer once it was within a few blocks of what it had been told. The check then cut a
+replica off, stalled the chain for 9 s and healed the cut: five blocks behind was now 11 s old. Blocks
+are no measure of time. A question now counts only once the server holds everything that its answer
+named, which also removed a constant.
+
+## The seal's time
+
+The same check put a leader's clock 400 days ahead. Blocks' times never fall, so every receipt would
+have carried that date for 400 days. Letting times fall would confine the damage, but a slow clock
+would then defeat the payout's guard against recent repeats. Instead the answers above carry each
+peer's clock, and a leader that is over a minute from the median uses the median. A majority of fast
+clocks still misdates the chain.

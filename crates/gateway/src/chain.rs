@@ -11,8 +11,6 @@ use tally_protocol::{CheckedHeader, Genesis, PublicKey};
 
 /// What an election may add to the wait for a block.
 const ELECTION_ALLOWANCE: Duration = Duration::from_millis(1250);
-/// A replica answers a read of a block a little before the gateway has checked that block's ids.
-const MOST_BLOCKS_BEHIND: u64 = 4;
 
 pub(crate) struct Chain {
     known: RwLock<Known>,
@@ -24,8 +22,8 @@ pub(crate) struct Chain {
 #[derive(Default)]
 struct Known {
     tip: Option<(CheckedHeader, Instant)>,
-    /// When the gateway last asked a replica for its height and was answered, and that height.
-    confirmed: Option<(Instant, u64)>,
+    /// The tip is no lower than that of a replica which was asked at this time.
+    confirmed: Option<Instant>,
     revoked: HashSet<PublicKey>,
     /// The last height that each replica sent, while its feed is open.
     replica_heights: Vec<Option<u64>>,
@@ -52,14 +50,20 @@ impl Chain {
     /// after a pause, old ones are still in the socket. A question asked lately does.
     pub fn fresh_tip(&self) -> Option<CheckedHeader> {
         let known = self.known.read();
-        let ((tip, came), (asked, height)) = (known.tip.as_ref()?, known.confirmed?);
-        let recent = came.min(&asked).elapsed() <= self.stall;
-        (recent && tip.height + MOST_BLOCKS_BEHIND >= height).then(|| tip.clone())
+        let ((tip, came), asked) = (known.tip.as_ref()?, known.confirmed?);
+        (came.min(&asked).elapsed() <= self.stall).then(|| tip.clone())
     }
 
+    /// A replica that was `asked` then is at `height`.
     pub fn confirm(&self, asked: Instant, height: u64) {
-        let confirmed = &mut self.known.write().confirmed;
-        *confirmed = (*confirmed).max(Some((asked, height)));
+        let mut known = self.known.write();
+        if known
+            .tip
+            .as_ref()
+            .is_some_and(|(tip, _)| tip.height >= height)
+        {
+            known.confirmed = known.confirmed.max(Some(asked));
+        }
     }
 
     pub fn height(&self) -> u64 {

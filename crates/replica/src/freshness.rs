@@ -1,7 +1,7 @@
-//! Keeps asking a majority how far the chain is.
+//! Keeps asking a majority how far the chain is, and what time it is.
 //!
 //! That a block has just arrived does not show that it is new: after a pause or a cut, old ones are
-//! still in the sockets. An answer to a question that was asked lately does.
+//! still in the sockets. Holding all that a majority had when it was asked lately does.
 
 use std::{
     future::ready,
@@ -11,22 +11,42 @@ use std::{
 
 use anyhow::Result;
 use futures::{StreamExt, stream::FuturesUnordered};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
 
-use crate::{health::Health, peers};
+use crate::{
+    clocks::Clocks,
+    health::{Health, MAX_BLOCK_DELAY},
+    peers,
+};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
-pub async fn keep_confirming(health: Arc<Health>, peers: Vec<(usize, Channel)>) -> Result<()> {
-    let rest_of_majority = peers.len().div_ceil(2);
+pub async fn keep_confirming(
+    health: Arc<Health>,
+    clocks: Arc<Clocks>,
+    peers: Vec<(usize, Channel)>,
+) -> Result<()> {
+    let (rest_of_majority, mut tip) = (peers.len().div_ceil(2), health.tip.subscribe());
+    let height_of = async |peer: usize, channel: Channel| {
+        let progress = peers::progress(&channel).await?;
+        clocks.note(peer, progress.clock_ms);
+        health.note_peers_tip(progress.attested);
+        Some(progress.attested)
+    };
     loop {
         let asked = Instant::now();
-        let asking = peers.iter().map(|(_, channel)| peers::progress(channel));
-        let answers = asking.collect::<FuturesUnordered<_>>().filter_map(ready);
-        let noted = answers.map(|progress| health.note_peers_tip(progress.attested));
-        if noted.take(rest_of_majority).count().await == rest_of_majority {
-            health.confirm(asked);
+        let asking = FuturesUnordered::new();
+        for (peer, channel) in &peers {
+            asking.push(height_of(*peer, channel.clone()));
+        }
+        let answers = asking.filter_map(ready).take(rest_of_majority);
+        let heights: Vec<u64> = answers.collect().await;
+        if heights.len() == rest_of_majority {
+            let reached = tip.wait_for(|tip| heights.iter().all(|it| *it <= tip.header.height));
+            if timeout(MAX_BLOCK_DELAY, reached).await.is_ok() {
+                health.confirm(asked);
+            }
         }
         sleep(ASK_EVERY).await;
     }

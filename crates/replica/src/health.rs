@@ -20,7 +20,7 @@ use tokio::sync::watch;
 /// A replica that is further behind a peer than this sends clients elsewhere.
 pub const MAX_LAG_BLOCKS: u64 = 10;
 /// So does one whose next block is this late: an election and a slow commit take less.
-const MAX_BLOCK_DELAY: Duration = Duration::from_secs(3);
+pub const MAX_BLOCK_DELAY: Duration = Duration::from_secs(3);
 
 /// An attested block, the state after it, and an archive that has been given it.
 pub struct Tip {
@@ -49,7 +49,7 @@ pub struct Health {
     consensus: OnceLock<watch::Receiver<Status>>,
     /// The highest tip that any peer has reported.
     peers_tip: AtomicU64,
-    /// When this replica last asked a majority for their tips, and was answered.
+    /// This replica holds every block that a majority reported when it was asked at this time.
     confirmed: RwLock<Option<Instant>>,
     alarm: Mutex<Option<String>>,
 }
@@ -100,11 +100,11 @@ impl Health {
                 "this replica disagrees with the majority, and has stopped serving",
             );
         }
-        let in_touch =
-            (self.confirmed.read()).is_some_and(|asked| asked.elapsed() <= MAX_BLOCK_DELAY);
-        if !(in_touch && (self.consensus.get()).is_some_and(|status| status.borrow().serving)) {
+        if !(self.consensus.get()).is_some_and(|status| status.borrow().serving) {
             return unavailable("this replica is rejoining, or is cut off from the others");
         }
+        // Read first, so that the tip is no older than what was confirmed.
+        let confirmed = *self.confirmed.read();
         let tip = self.tip.borrow().clone();
         let height = tip.header.height;
         let lags = height + MAX_LAG_BLOCKS < self.peers_tip.load(Relaxed);
@@ -114,6 +114,9 @@ impl Health {
         }
         if tip.published_at.elapsed() > tip.view.genesis().block_interval() + MAX_BLOCK_DELAY {
             return unavailable("this replica has seen no new block for seconds");
+        }
+        if confirmed.is_none_or(|asked| asked.elapsed() > MAX_BLOCK_DELAY) {
+            return unavailable("this replica cannot confirm that it is up to date");
         }
         Ok(tip)
     }

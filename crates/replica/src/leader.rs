@@ -3,7 +3,7 @@
 use std::{
     sync::Arc,
     thread,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
@@ -22,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     Admission, Overload, Sealer,
     attest::Attester,
+    clocks::Clocks,
     intake::{Checker, Checking},
 };
 
@@ -45,6 +46,7 @@ pub struct Leader {
     consensus: Consensus,
     checker: Checker,
     attester: Arc<Attester>,
+    clocks: Arc<Clocks>,
     interval: Duration,
     epoch: Instant,
     /// The term that this replica leads, and what it has admitted in it.
@@ -59,6 +61,7 @@ impl Leader {
         consensus: Consensus,
         checker: Checker,
         attester: Arc<Attester>,
+        clocks: Arc<Clocks>,
         interval: Duration,
     ) -> (Self, mpsc::Receiver<Arrival>) {
         let (arrivals, arrived) = mpsc::channel(MAX_UNCHECKED_ENTRIES);
@@ -66,6 +69,7 @@ impl Leader {
             consensus,
             checker,
             attester,
+            clocks,
             interval,
             epoch: Instant::now(),
             reign: Mutex::new(None),
@@ -137,8 +141,7 @@ impl Leader {
         while let Some(due) = sealer.due_at() {
             tokio::time::sleep(due.saturating_sub(self.now() + EXACT_WAIT)).await;
             thread::sleep(due.saturating_sub(self.now()));
-            let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-            let time_ms = since_1970.as_millis() as u64;
+            let time_ms = self.clocks.agreed_ms();
             let seal = Entry::Seal { time_ms }.to_bytes();
             let proposal = match self.consensus.propose(term, seal) {
                 Ok(proposal) => proposal,

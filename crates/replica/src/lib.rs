@@ -16,6 +16,7 @@ mod apply;
 mod attest;
 mod backfill;
 mod checkpoint;
+mod clocks;
 mod feed;
 mod freshness;
 mod health;

@@ -17,6 +17,7 @@ use tonic::{Request, Response, Status, transport::Channel};
 
 use crate::{
     attest::Attester,
+    clocks,
     health::Health,
     wire::{
         AttestRequest, Attested, BlockEnd, BlockPart, Entry, FetchRequest, ProgressRequest,
@@ -132,6 +133,7 @@ impl Blocks for Service {
         Ok(ProgressResponse {
             serving_tip,
             attested,
+            clock_ms: clocks::own_ms(),
         }
         .into())
     }

@@ -22,6 +22,7 @@ use crate::{
     attest::Attester,
     backfill::Backfill,
     checkpoint::{Schedule, Shelf},
+    clocks::Clocks,
     feed::Feed,
     freshness::keep_confirming,
     health::{Health, Tip},
@@ -123,7 +124,12 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
     let (restored, archive) = (storage.restored, Arc::new(storage.archive));
     let tip = Tip::new(restored.header, restored.ledger.view().clone());
     let health = Arc::new(Health::new(tip));
-    stages.task(keep_confirming(health.clone(), peers::channels(folder)?));
+    let clocks = Arc::<Clocks>::default();
+    stages.task(keep_confirming(
+        health.clone(),
+        clocks.clone(),
+        peers::channels(folder)?,
+    ));
     storage
         .alarm
         .into_iter()
@@ -160,7 +166,13 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
     health.follow_consensus(consensus.status());
 
     let interval = genesis.block_interval();
-    let (leader, arrived) = Leader::new(consensus.clone(), checker, attester.clone(), interval);
+    let (leader, arrived) = Leader::new(
+        consensus.clone(),
+        checker,
+        attester.clone(),
+        clocks,
+        interval,
+    );
     let leader = Arc::new(leader);
     start_leader(stages, &leader, arrived, last_seal_seen);
 
