@@ -1,15 +1,23 @@
 //! Holds the chain against the rules, and against what the senders were told.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result};
-use tally_client::{CheckedReader, Client};
+use tally_client::{CheckedReader, Client, ReadError};
 use tally_cluster::Operator;
+use tally_protocol::CheckedHeader;
 
 use crate::{
     accounts::Accounts,
     observed::{IdSet, Observed},
 };
+
+/// A majority sets the pace, so a replica on a slower link ends the run behind.
+const CATCH_UP: Duration = Duration::from_secs(300);
 
 /// A number of violations, and what they are.
 pub(crate) type Finding = (u64, String);
@@ -34,9 +42,8 @@ pub(crate) async fn against_chain(
 
     let mut findings = Vec::new();
     for (index, link) in replicas.links().iter().enumerate() {
-        let header = reader(Client::over(vec![link.clone()])?)
-            .header(tip.height)
-            .await;
+        let replica = reader(Client::over(vec![link.clone()])?);
+        let header = header_once_caught_up(&replica, tip.height).await;
         if header
             .with_context(|| format!("replica {index} does not have block {}", tip.height))?
             .hash()
@@ -72,6 +79,20 @@ pub(crate) async fn against_chain(
     findings.extend(mismatches(&observed.receipts_by_height, in_chain));
     findings.retain(|(count, _)| *count > 0);
     Ok(findings)
+}
+
+async fn header_once_caught_up(
+    replica: &CheckedReader,
+    height: u64,
+) -> Result<CheckedHeader, ReadError> {
+    let deadline = Instant::now() + CATCH_UP;
+    loop {
+        match replica.header(height).await {
+            Err(ReadError::Refused(refusal))
+                if refusal.cause().is_temporary() && Instant::now() < deadline => {}
+            result => return result,
+        }
+    }
 }
 
 /// Every receipt must be in its block, and every transaction in a block must have got its receipt.
