@@ -66,6 +66,8 @@ enum Command {
     Bench(Box<tally_bench::Args>),
     /// Measure the ledger alone, with proved transactions sent through the gateways.
     BenchLedger(tally_ledger_bench::Args),
+    /// Measure one gateway under many TLS connections that all arrive at once.
+    BenchConnections(tally_connection_bench::Args),
     /// Show what every node of a network is doing.
     Status(status::Args),
     /// Replay the chain from genesis, and recheck every proof, account, nullifier and root.
@@ -104,6 +106,9 @@ async fn run(command: Command) -> Result<()> {
         Command::Bench(args) => tally_bench::run(*args, process::shutdown_token()?).await,
         Command::BenchLedger(args) => {
             tally_ledger_bench::run(args, process::shutdown_token()?).await
+        }
+        Command::BenchConnections(args) => {
+            tally_connection_bench::run(args, process::shutdown_token()?).await
         }
         Command::Status(args) => status::run(args).await,
         Command::Audit(args) => tally_audit::run(args).await,

@@ -1,4 +1,4 @@
-//! `tally bench` and `tally bench-ledger`, on loads that two busy cores can carry.
+//! The benchmarks, on loads that two busy cores can carry.
 
 use std::{
     collections::BTreeMap,
@@ -315,4 +315,18 @@ async fn the_ledgers_own_benchmark_commits_and_audits_clean() {
     for figure in ["committed_per_s", "p50_ms", "p99_ms", "bytes_per_tx"] {
         assert!(summary[figure].as_f64().unwrap() > 0.0, "{summary}");
     }
+}
+
+#[tokio::test]
+async fn a_gateway_holds_a_crowd_of_connections_and_takes_them_back_after_a_crash() {
+    let _turn = turn().await;
+    let bench = Bench::new("");
+    let out = bench.path("out");
+    let load = ["--connections", "200", "--seconds", "1"];
+    run([&["bench-connections", "--out", text(&out)], &load[..]].concat())
+        .await
+        .success();
+    let summary = bench.json("summary.json");
+    assert_eq!(summary["watching"]["open"], 200);
+    assert!(summary["restart"]["max_ms"].as_u64().unwrap() > 0);
 }

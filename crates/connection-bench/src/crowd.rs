@@ -1,0 +1,101 @@
+//! Wallets that each have their own connection.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use tally_api::{Answer, Call, MAX_WAIT_MS, Refusal};
+use tally_client::Client;
+use tally_node::ClientFile;
+use tally_protocol::{HeaderChecker, Tag};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+const GIVE_UP: Duration = Duration::from_secs(120);
+
+/// How many calls failed for each reason.
+pub(crate) type Failures = BTreeMap<String, u64>;
+
+/// Dropping it closes every connection.
+pub(crate) struct Crowd {
+    wallets: Vec<Client>,
+    headers: Arc<HeaderChecker>,
+    watchers: JoinSet<()>,
+    failed_polls: Arc<Mutex<Failures>>,
+}
+
+impl Crowd {
+    pub fn dial(network: &ClientFile, count: u32) -> Result<Self> {
+        let dial = |_| Client::to_gateways(&network.authority_pem, &network.gateways);
+        Ok(Self {
+            wallets: (0..count).map(dial).collect::<Result<_>>()?,
+            headers: Arc::new(HeaderChecker::new(network.genesis.clone())),
+            watchers: JoinSet::new(),
+            failed_polls: Arc::default(),
+        })
+    }
+
+    /// How long after `since` each wallet held a checked header.
+    pub async fn all_served(&self, since: Instant) -> Result<Vec<Duration>> {
+        let serve = |wallet: &Client| {
+            let (wallet, headers) = (wallet.clone(), self.headers.clone());
+            async move {
+                headers.check(ask_until_answered(&wallet, Call::TIP).await?.try_into()?)?;
+                Ok(since.elapsed())
+            }
+        };
+        let served: JoinSet<_> = self.wallets.iter().map(serve).collect();
+        let waits = timeout(GIVE_UP, served.join_all()).await.with_context(|| {
+            let why = self.wallets.iter().find_map(|w| w.links()[0].failure());
+            let why = why.as_deref().unwrap_or("no answer");
+            format!("some wallets were not served in {GIVE_UP:?}: {why}")
+        })?;
+        waits.into_iter().collect()
+    }
+
+    /// From now on each wallet keeps a long poll open, as one that expects a payment does.
+    pub fn watch_mailboxes(&mut self) {
+        for wallet in &self.wallets {
+            let (wallet, failed) = (wallet.clone(), self.failed_polls.clone());
+            let poll = Call::Notes {
+                tag: Tag(rand::random()),
+                from_position: 0,
+                limit: 1,
+                wait_ms: MAX_WAIT_MS,
+            };
+            self.watchers.spawn(async move {
+                loop {
+                    if let Err(refusal) = ask(&wallet, poll.clone()).await {
+                        *failed.lock().entry(refusal.to_string()).or_default() += 1;
+                        sleep(refusal.retry_after()).await;
+                    }
+                }
+            });
+        }
+    }
+
+    /// Those since the last call.
+    pub fn take_failed_polls(&self) -> Failures {
+        std::mem::take(&mut self.failed_polls.lock())
+    }
+}
+
+async fn ask(wallet: &Client, call: Call) -> Result<Answer, Refusal> {
+    wallet.links()[0].wait_until_up().await;
+    Ok(wallet.call(call.at_least(0)).await?.answer)
+}
+
+pub(crate) async fn ask_until_answered(wallet: &Client, call: Call) -> Result<Answer, Refusal> {
+    loop {
+        match ask(wallet, call.clone()).await {
+            Err(refusal) if refusal.cause().is_temporary() => sleep(refusal.retry_after()).await,
+            answer => return answer,
+        }
+    }
+}

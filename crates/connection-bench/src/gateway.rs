@@ -1,0 +1,64 @@
+//! The gateway's process, seen from outside.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
+use tally_cluster::LocalCluster;
+use tally_node::{Peer, Role};
+
+pub(crate) struct Gateway<'a> {
+    cluster: &'a LocalCluster,
+    node: Peer,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Usage {
+    pub cpu: Duration,
+    /// Resident now.
+    pub bytes: u64,
+}
+
+impl Usage {
+    pub fn since(self, earlier: Self) -> Self {
+        Self {
+            cpu: self.cpu - earlier.cpu,
+            ..self
+        }
+    }
+}
+
+impl<'a> Gateway<'a> {
+    pub fn of(cluster: &'a LocalCluster) -> Self {
+        let node = Peer::new(Role::Gateway, 0);
+        Self { cluster, node }
+    }
+
+    pub fn crash_and_start(&self) -> Result<()> {
+        self.cluster.kill(self.node);
+        self.cluster.start(self.node)
+    }
+
+    pub fn usage(&self) -> Result<Usage> {
+        const GONE: &str = "the gateway is not running";
+        let pid = Pid::from_u32(self.cluster.pid(self.node).context(GONE)?);
+        let wanted = ProcessRefreshKind::nothing().with_cpu().with_memory();
+        let (mut system, only) = (System::new()?, ProcessesToUpdate::Some(&[pid]));
+        system.refresh_processes_specifics(only, true, wanted.without_tasks());
+        let process = system.process(pid).context(GONE)?;
+        Ok(Usage {
+            cpu: Duration::from_millis(process.accumulated_cpu_time()),
+            bytes: process.memory(),
+        })
+    }
+
+    /// By its own count.
+    pub async fn open_connections(&self) -> Result<u32> {
+        let metrics = self.cluster.operator().metrics(self.node).await?;
+        let mut lines = metrics.lines();
+        let count = lines.find_map(|line| line.strip_prefix("tally_connections "));
+        Ok(count
+            .context("the gateway counts no connections")?
+            .parse()?)
+    }
+}
