@@ -10,6 +10,7 @@ use tally_node::{Peer, Role};
 pub(crate) struct Gateway<'a> {
     cluster: &'a LocalCluster,
     node: Peer,
+    cores: Option<u16>,
 }
 
 #[derive(Clone, Copy)]
@@ -29,14 +30,23 @@ impl Usage {
 }
 
 impl<'a> Gateway<'a> {
-    pub fn of(cluster: &'a LocalCluster) -> Self {
+    pub fn of(cluster: &'a LocalCluster, cores: Option<u16>) -> Self {
         let node = Peer::new(Role::Gateway, 0);
-        Self { cluster, node }
+        Self {
+            cluster,
+            node,
+            cores,
+        }
     }
 
-    pub fn crash_and_start(&self) -> Result<()> {
+    /// Kills it first if it runs.
+    pub fn start_afresh(&self) -> Result<()> {
         self.cluster.kill(self.node);
-        self.cluster.start(self.node)
+        let start = || self.cluster.start(self.node);
+        match self.cores {
+            Some(cores) => on_cores(cores, start),
+            None => start(),
+        }
     }
 
     pub fn usage(&self) -> Result<Usage> {
@@ -61,4 +71,23 @@ impl<'a> Gateway<'a> {
             .context("the gateway counts no connections")?
             .parse()?)
     }
+}
+
+/// A process that `start` spawns inherits the limit.
+#[cfg(target_os = "linux")]
+fn on_cores(count: u16, start: impl FnOnce() -> Result<()>) -> Result<()> {
+    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+    let (all, mut some) = (sched_getaffinity(None)?, CpuSet::new());
+    let cores = (0..CpuSet::MAX_CPU).filter(|core| all.is_set(*core));
+    cores.take(count.into()).for_each(|core| some.set(core));
+    sched_setaffinity(None, &some)?;
+    let started = start();
+    sched_setaffinity(None, &all)?;
+    started
+}
+
+#[cfg(not(target_os = "linux"))]
+fn on_cores(_: u16, _: impl FnOnce() -> Result<()>) -> Result<()> {
+    anyhow::bail!("--gateway-cores needs Linux")
 }

@@ -34,6 +34,10 @@ pub struct Args {
     /// How long the connections are held idle, and again while they watch their mailboxes.
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=86_400))]
     seconds: u64,
+    /// Keep the gateway on this many cores. Otherwise the crowd, whose side of a handshake costs
+    /// more, sets the pace.
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
+    gateway_cores: Option<u16>,
     /// Where to write summary.json.
     #[arg(long)]
     out: PathBuf,
@@ -66,10 +70,12 @@ pub async fn run(args: Args, interrupted: CancellationToken) -> Result<()> {
 }
 
 async fn measure(args: &Args, cluster: &LocalCluster) -> Result<Summary> {
+    let gateway = Gateway::of(cluster, args.gateway_cores);
+    gateway.start_afresh()?;
     cluster.start_all().await?;
     let network = cluster.client_file();
     let mut run = Run {
-        gateway: Gateway::of(cluster),
+        gateway,
         bystander: Bystander::start(&network)?,
         hold_for: Duration::from_secs(args.seconds),
     };
@@ -124,7 +130,7 @@ impl Run<'_> {
 
     async fn restart(&mut self, crowd: Crowd) -> Result<(Crowd, Rush)> {
         self.bystander.take_longest_wait().await?;
-        self.gateway.crash_and_start()?;
+        self.gateway.start_afresh()?;
         self.time_rush(|| Ok(crowd)).await
     }
 
