@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tally_api::{
@@ -83,8 +83,17 @@ struct State {
     queue: Option<mpsc::UnboundedSender<Option<pb::Call>>>,
     last_id: u64,
     in_flight: HashMap<u64, Completion>,
+    /// Those in flight that the server may hold. They start no pings, which would keep a phone's
+    /// radio awake; the channel's slower keep-alive finds a silent server for them.
+    long_polls: HashSet<u64>,
     largest_unheard_call: usize,
     last_failure: Option<String>,
+}
+
+impl State {
+    fn expects_an_answer(&self) -> bool {
+        self.in_flight.len() > self.long_polls.len()
+    }
 }
 
 impl Link {
@@ -140,10 +149,12 @@ impl Link {
                 "too many calls are in flight on this link",
             ),
             Some(queue) => {
-                if state.in_flight.is_empty() {
+                state.last_id += 1;
+                if matches!(&body, CallBody::GetNotes(call) if call.wait_ms > 0) {
+                    state.long_polls.insert(state.last_id);
+                } else if !state.expects_an_answer() {
                     self.shared.became_busy.notify_one();
                 }
-                state.last_id += 1;
                 state.in_flight.insert(state.last_id, done);
                 state.largest_unheard_call = state.largest_unheard_call.max(bytes);
                 _ = queue.send(Some(pb::Call {
@@ -183,6 +194,7 @@ async fn keep_open(shared: Arc<Shared>, channel: Channel, patience: Patience) {
             let mut state = shared.state.lock();
             state.queue = None;
             state.last_failure = Some(failure.clone());
+            state.long_polls.clear();
             std::mem::take(&mut state.in_flight)
         };
         for done in abandoned.into_values() {
@@ -238,7 +250,7 @@ async fn run_session(
             }
             _ = checks.tick(), if busy => {
                 let state = shared.state.lock();
-                busy = !state.in_flight.is_empty();
+                busy = state.expects_an_answer();
                 let upload = state.largest_unheard_call as f64 / patience.bytes_per_second as f64;
                 if busy && period * silent_checks >= patience.silence + Duration::from_secs_f64(upload).saturating_sub(period) {
                     return "the server has gone silent".to_owned();
@@ -258,7 +270,10 @@ fn complete(shared: &Shared, replies: Vec<pb::Reply>) {
         state.largest_unheard_call = 0;
         replies
             .iter()
-            .map(|reply| state.in_flight.remove(&reply.id))
+            .map(|reply| {
+                state.long_polls.remove(&reply.id);
+                state.in_flight.remove(&reply.id)
+            })
             .collect()
     };
     for (reply, done) in replies.into_iter().zip(completions) {

@@ -7,13 +7,13 @@ use std::{
 };
 
 use tally_api::{
-    Answer, Call, CallBody, Cause, Refusal, Request, Response,
+    Answer, Call, CallBody, Cause, MAX_WAIT_MS, Refusal, Request, Response,
     pb::{GetAccountRequest, GetHeaderRequest, tally_client::TallyClient},
     serve::{Handler, Responder, service},
 };
 use tally_client::{CheckedReader, Client, ReadError};
 use tally_node::{Peer, public_channel, serve_public, testing::TestAuthority};
-use tally_protocol::{Header, testing::TestNetwork};
+use tally_protocol::{Header, Tag, testing::TestNetwork};
 use tokio_util::sync::CancellationToken;
 
 enum Script {
@@ -137,6 +137,21 @@ async fn a_call_moves_past_a_server_that_goes_silent() {
     let client = connect([Script::Freezes(frozen.into()), Script::At(9)]).await;
     assert_eq!(height_starting_at_first(&client, 0).await, Ok(9));
     assert!(!client.links()[0].is_up());
+}
+
+#[tokio::test]
+async fn a_long_poll_alone_moves_past_a_server_that_goes_silent() {
+    let (_thaw, frozen) = mpsc::channel();
+    let client = connect([Script::Freezes(frozen.into()), Script::At(9)]).await;
+    let poll = Call::Notes {
+        tag: Tag(Default::default()),
+        from_position: 0,
+        limit: 1,
+        wait_ms: MAX_WAIT_MS,
+    };
+    let (sender, reply) = tokio::sync::oneshot::channel();
+    client.send_from(0, poll.at_least(0).into(), |body| _ = sender.send(body));
+    assert_eq!(reply.await.unwrap().into_response().unwrap().height, 9);
 }
 
 #[tokio::test]
