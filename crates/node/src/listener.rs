@@ -4,7 +4,7 @@ use std::{
     io,
     net::SocketAddr,
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, LazyLock},
     task::{Context, Poll},
     time::Duration,
 };
@@ -14,6 +14,7 @@ use tally_protocol::PublicKey;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpSocket, TcpStream},
+    runtime::{Builder, Handle, Runtime},
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     time::timeout,
 };
@@ -74,6 +75,10 @@ pub(crate) fn accept(
 ) -> Result<mpsc::Receiver<Connection>> {
     let mutual = matches!(admit, Admit::Roles(_));
     let acceptor = TlsAcceptor::from(Arc::new(tls.server_config(mutual, protocol)?));
+    let handshakes = match admit {
+        Admit::Anyone => threads_for_strangers()?,
+        Admit::Roles(_) => Handle::current(),
+    };
     let (ready, connections) = mpsc::channel(READY_QUEUE);
     let door = Door {
         acceptor,
@@ -86,8 +91,25 @@ pub(crate) fn accept(
             "Connections closed for a failed handshake, a wrong role, a revoked key or a full port",
         ),
     };
-    tokio::spawn(accept_loop(listener, Arc::new(door)));
+    tokio::spawn(accept_loop(listener, Arc::new(door), handshakes));
     Ok(connections)
+}
+
+/// A crowd's handshakes take seconds of CPU. On the server's own threads, every call on an open
+/// connection would queue behind them.
+fn threads_for_strangers() -> Result<Handle> {
+    static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
+        let cores = std::thread::available_parallelism()?.get();
+        Builder::new_multi_thread()
+            .worker_threads(cores.div_ceil(2))
+            .thread_name("handshake")
+            .enable_time()
+            .build()
+    });
+    let runtime = RUNTIME
+        .as_ref()
+        .context("cannot start threads for handshakes")?;
+    Ok(runtime.handle().clone())
 }
 
 struct Door {
@@ -99,7 +121,7 @@ struct Door {
     refused: metrics::Counter,
 }
 
-async fn accept_loop(listener: TcpListener, door: Arc<Door>) {
+async fn accept_loop(listener: TcpListener, door: Arc<Door>, handshakes: Handle) {
     let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     loop {
         let accepted = tokio::select! {
@@ -119,7 +141,7 @@ async fn accept_loop(listener: TcpListener, door: Arc<Door>) {
             continue;
         };
         let door = door.clone();
-        tokio::spawn(async move {
+        handshakes.spawn(async move {
             match door.handshake(socket, address, place).await {
                 // Sending fails only while the server is stopping.
                 Ok(connection) => _ = door.ready.send(connection).await,
