@@ -4,21 +4,22 @@ use std::{
     io,
     net::SocketAddr,
     pin::Pin,
-    sync::{Arc, LazyLock},
+    sync::Arc,
     task::{Context, Poll},
     time::Duration,
 };
 
 use anyhow::{Context as _, Result, ensure};
+use rustls::{ServerConfig, server::Acceptor};
 use tally_protocol::PublicKey;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpSocket, TcpStream},
-    runtime::{Builder, Handle, Runtime},
+    runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     time::timeout,
 };
-use tokio_rustls::{TlsAcceptor, server::TlsStream};
+use tokio_rustls::{LazyConfigAcceptor, server::TlsStream};
 use tonic::transport::server::Connected;
 
 use crate::{
@@ -32,6 +33,8 @@ const ACCEPT_BACKLOG: u32 = 65_535;
 /// Connections on one port, handshakes included. Further ones are closed at once.
 const MAX_CONNECTIONS: usize = 50_000;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Well inside a client's patience, or a long line would serve only those who are about to hang up.
+const TURN_TIMEOUT: Duration = Duration::from_secs(5);
 /// Finished handshakes that the server has not picked up yet.
 const READY_QUEUE: usize = 1024;
 /// Accepting fails when file descriptors run out, and retrying at once would spin.
@@ -74,14 +77,10 @@ pub(crate) fn accept(
     protocol: &[u8],
 ) -> Result<mpsc::Receiver<Connection>> {
     let mutual = matches!(admit, Admit::Roles(_));
-    let acceptor = TlsAcceptor::from(Arc::new(tls.server_config(mutual, protocol)?));
-    let handshakes = match admit {
-        Admit::Anyone => threads_for_strangers()?,
-        Admit::Roles(_) => Handle::current(),
-    };
     let (ready, connections) = mpsc::channel(READY_QUEUE);
     let door = Door {
-        acceptor,
+        config: Arc::new(tls.server_config(mutual, protocol)?),
+        turns: Semaphore::new(Handle::current().metrics().num_workers()),
         admit,
         tls: tls.clone(),
         ready,
@@ -91,29 +90,14 @@ pub(crate) fn accept(
             "Connections closed for a failed handshake, a wrong role, a revoked key or a full port",
         ),
     };
-    tokio::spawn(accept_loop(listener, Arc::new(door), handshakes));
+    tokio::spawn(accept_loop(listener, Arc::new(door)));
     Ok(connections)
 }
 
-/// A crowd's handshakes take seconds of CPU. On the server's own threads, every call on an open
-/// connection would queue behind them.
-fn threads_for_strangers() -> Result<Handle> {
-    static RUNTIME: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
-        let cores = std::thread::available_parallelism()?.get();
-        Builder::new_multi_thread()
-            .worker_threads(cores.div_ceil(2))
-            .thread_name("handshake")
-            .enable_time()
-            .build()
-    });
-    let runtime = RUNTIME
-        .as_ref()
-        .context("cannot start threads for handshakes")?;
-    Ok(runtime.handle().clone())
-}
-
 struct Door {
-    acceptor: TlsAcceptor,
+    config: Arc<ServerConfig>,
+    /// For the costly step of a handshake. Nobody holds one while waiting for the network.
+    turns: Semaphore,
     admit: Admit,
     tls: Tls,
     ready: mpsc::Sender<Connection>,
@@ -121,7 +105,7 @@ struct Door {
     refused: metrics::Counter,
 }
 
-async fn accept_loop(listener: TcpListener, door: Arc<Door>, handshakes: Handle) {
+async fn accept_loop(listener: TcpListener, door: Arc<Door>) {
     let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     loop {
         let accepted = tokio::select! {
@@ -141,7 +125,7 @@ async fn accept_loop(listener: TcpListener, door: Arc<Door>, handshakes: Handle)
             continue;
         };
         let door = door.clone();
-        handshakes.spawn(async move {
+        tokio::spawn(async move {
             match door.handshake(socket, address, place).await {
                 // Sending fails only while the server is stopping.
                 Ok(connection) => _ = door.ready.send(connection).await,
@@ -155,6 +139,17 @@ async fn accept_loop(listener: TcpListener, door: Arc<Door>, handshakes: Handle)
 }
 
 impl Door {
+    /// A crowd's handshakes take seconds of CPU. They go a few at a time, each behind the work that
+    /// is ready, so that calls on open connections do not queue behind them all.
+    async fn secure(&self, socket: TcpStream) -> Result<TlsStream<TcpStream>> {
+        let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        let turn = timeout(TURN_TIMEOUT, self.turns.acquire()).await??;
+        tokio::task::yield_now().await;
+        let rest = hello.into_stream(self.config.clone());
+        drop(turn);
+        Ok(rest.await?)
+    }
+
     async fn handshake(
         &self,
         socket: TcpStream,
@@ -162,7 +157,7 @@ impl Door {
         place: OwnedSemaphorePermit,
     ) -> Result<Connection> {
         socket.set_nodelay(true)?;
-        let stream = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket)).await??;
+        let stream = timeout(HANDSHAKE_TIMEOUT, self.secure(socket)).await??;
         let certificate = stream
             .get_ref()
             .1
