@@ -26,7 +26,7 @@ paid, and no run had an election.
 | 3 | 17,123 | 563 | 891 | 909 | 915 | 1,714 | 6.7 |
 | 3 | 17,125 | 559 | 886 | 909 | 908 | 1,487 | 5.4 |
 
-Zones add 40 to 80 ms, so two runs of three pass the 850 ms that one machine is held to. That is four to eight
+Zones add 40 to 80 ms, so two runs of three are over the 850 ms that one machine is held to. That is four to eight
 round trips. We had expected about two, for the commit and the attestation; but a job also crosses zones on its way
 from gateway to dispatcher to prover and back, since nothing prefers a near one. We did not split the wait by stage,
 or try routing by zone.
@@ -55,8 +55,8 @@ gateways had one core each, so that they would be the limit. Three rounds, each 
 | 2 | 79,076; 75,349; 62,885 | 75,349 | 2.6 |
 | 4 | 125,295; 125,763; 107,212 | 125,295 | 4.4 |
 
-Round by round, two give 2.1 to 2.6 times one, and four give 3.4 to 4.4. The lone gateway's machine was the slowest of the
-first two, which explains ratios above the count. Each gateway's core was full: half went to the gateway, a quarter to the tunnel,
+Round by round, two give 2.1 to 2.6 times one, and four give 3.4 to 4.4. Ratios above the count probably mean that the lone
+gateway had a slower machine. Each gateway's core was full: half went to the gateway, a quarter to the tunnel,
 and a fifth was taken by the host. The replicas used under 3 cores of 8. We did not find why later rounds were slower.
 
 One cost does not divide. Each gateway gets the ids of every block from every replica and builds the block's tree,
@@ -103,9 +103,9 @@ core. Proofs a second are means of seconds 5 to 29. All audits were clean.
 | 100 | 13 | 436; 446; 444 | 4.4 | under 0.01% |
 | 392 | 54 | 1,733; 1,733; 1,728 | 4.4 | under 0.01% |
 
-The pool grows in step with its cores, which were 98% busy. A core makes 4.4 proofs a second rather than 5, since the work is
-calibrated on one core of an idle machine, and takes about 225 ms when every core is busy. The peak therefore needs 3,400 cores,
+The pool grows in step with its cores, which were 98% busy. A core makes 4.4 proofs a second rather than 5: the work is
+calibrated on an idle machine, and took about 225 ms with every core busy. The peak therefore needs 3,400 cores,
 not 3,000, and the sizing now says so. The 24 cores were offered the most for their size, and 3% of their taps gave up after 15 s.
 
-In the last run on 392 cores, one dispatcher did all the work and the other was idle. The provers had been started at the same
-moment as the dispatchers. It cost nothing at that rate.
+In the last run on 392 cores, one dispatcher did all the work and the other was idle. We had started every prover from a copy of
+one folder with no `--name`, and a prover picks its dispatcher by its name. It cost nothing at that rate, and the set-up now says to name them.
