@@ -1,0 +1,71 @@
+# The pool on real processes, against its simulation
+
+Everything about the pool was tuned in `tally pool-sim`. These are its first runs with `tally bench`, on
+one 32-core machine with timer proofs. Unless a run is called quiet, the machine was also compiling.
+
+## How closely the simulation matches
+
+`surge.toml` at full size, with the same seed and so the same 3,989,878 taps. The first real run is not
+valid: its generator was over 100 ms late in 20 of 600 seconds.
+
+| | Simulated (21e2f1f) | Real (21e2f1f) |
+|---|---|---|
+| p99 of all taps | 56.5 s | 57.0 s |
+| Worst 10 s, ordinary p99 | 58.1 s | 59.0 s |
+| Mean wait, patient and impatient | 13.76 s, 13.78 s | 14.11 s, 14.19 s |
+| Claim lag p99 | 175 s | 179 s |
+| Waste | 0.14% | 0.007% |
+| Lowest slot use | 97.3% | 95.5% |
+| Provers serving | 647 | 647 |
+| First new prover | 186 s | 183 s |
+| Ordinary p99 under 1 s from | 260 s | **344 s** |
+| Refusals | 6.5 million | 7.6 million |
+
+## What the simulation hid
+
+**A payment waited for its own wallet's claim.** Our model of a wallet let a payment replace a waiting
+claim. The real wallet did so only when the claim held a ticket. After the surge, claims stand 8 s in the
+queue, so the ordinary p99 stayed near 7 s for 80 s after the median had recovered.
+
+| Option | Verdict |
+|---|---|
+| A shorter queue for claims | Not built. It trades the wait for more returns, when returns are already the main load |
+| The wallet replaces the claim at once | Not built. In an idle pool the claim is already being proved, wins the nonce, and costs the payment a rebuild |
+| The wallet replaces it after 1 s, and the pool proves both | Simulated, with no delay: waste 0.14% |
+| The same, and the dispatcher drops the queued claim | Built (ab371a4). Simulated waste 0.03% |
+
+Dropping it also keeps the claim from taking the nonce that the payment's ticket is bound to.
+
+**Slot use had no margin.** It was 96.2% while the pool grew, of which about 2 points were the round trip
+between two jobs and 1 was commits trailing the provers that join. Seals also drift a little past 250 ms,
+so every few minutes a 10 s window has 39 blocks and loses 2.5 points. The two together would miss 95%.
+A prover now holds a spare job while the queue is long (9d51ac0), and the growing pool reached 97.7%
+or more in the next run. A job from a short queue is never a spare, because it would wait for one
+prover's slots instead of anyone's. Six small runs to compare the two versions directly were starved of
+CPU and showed nothing.
+
+Two more are in `pool-admission.md` and `scaler.md`: both need a stall, and the simulation has none.
+
+**Impatient phones do hammer.** We doubted the exact tie. They send a payment 14.9 times against 1.5,
+and 58 times against 3 at the worst of the surge, for a mean wait of 14.19 s against 14.11 s.
+
+## The other workloads
+
+One run each, all valid and with clean audits.
+
+| Run | Simulated | Real |
+|---|---|---|
+| `expected-surge.toml` (ab371a4) | Worst 10 s 0.80 s, 522 provers | 0.86 s, 523 provers |
+| `surge.toml`, `give_up_s = 15` (9d51ac0) | Slots at least 97.1% used | At least 96.1% from 70 to 290 s |
+| `prover-churn.toml` (9d51ac0) | Not run | 15,294 transactions/s, p99 811 ms, p99.9 1,037 ms, all paid |
+| `real-work.toml` (9d51ac0) | Not run | p99 753 ms, 193 ms of CPU a proof, all paid |
+
+With `give_up_s = 15` the summary's lowest window is 93.2%, from 290 to 300 s. The backlog ended at 297 s,
+and the 7 s before were at 98.2%. The summary counts that window because a few tickets were still out.
+
+## Runs that measured nothing
+
+We first ran the three surges at a tenth of the size, at low priority beside builds, with a load average
+near 280. The generator was up to 5 s late, and with `give_up_s = 15` the audit counted 133 unresolved
+payments, whose limit has 5 s of grace. The full-size run counted none. They were still worth having:
+the two faults that need a stall came from runs like these.
