@@ -51,9 +51,10 @@ On a 32-core machine that was busy with other work:
 | | First start, until all three replicas serve | 1.1 s |
 | 4 million accounts, 3.2 million spent notes | Kill all, until all three serve, with little to replay | 1.9, 1.8, 1.8 s |
 | 30 million accounts, 536 million spent notes | One follower, under the evening peak | 16.4 s |
+| 30 million accounts, 566 million spent notes, all on disk | The same, with no other work | 15.1 s |
 
-Of the last, 12.5 s went to opening the data folder, at a load average of 250, and 3.8 s to applying the 278 blocks since the
-checkpoint. [growth.md](growth.md) has that run.
+Of the 16.4 s, 12.5 went to opening the data folder, at a load average of 250, and 3.8 s to applying the 278 blocks since the
+checkpoint. Of the 15.1 s, 7.3 and 7.7. [growth.md](growth.md) has both runs.
 
 ## What it costs
 

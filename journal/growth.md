@@ -36,10 +36,32 @@ tally bench workloads/evening-peak.toml --out run --idle-accounts 27000000 --spe
   --set 'fault=[{at_s=290,role="follower",action="kill",for_s=1}]'
 ```
 
-The first run (29122f5's ledger, default settings, 535,870,912 notes in 27.4 GB) shared the machine with builds, at a
-load average of up to 270. The generator was late, so the benchmark marks it invalid, and its waits only bound the truth
-from above: 17,135 transactions/s, ordinary p99 934 ms, worst 10 s 1,037 ms, clean audit. An era left memory in
-the middle of it. The largest replica peaked at 8.5 GB, and the killed one served again 16.4 s after its start.
+| | Default settings | `--resident-eras 0` | Target |
+|---|---|---|---|
+| Code | 29122f5's ledger | 90541b3 | |
+| The machine | Shared with builds, load average up to 270 | No builds | |
+| Spent notes | 535,870,912 in 27.4 GB | 566,425,344 in 29.0 GB | 1 billion, or what fits |
+| Claims from disk | None | All | Some |
+| Valid | **No**: the generator was late in 20 s | Yes | |
+| Transactions/s | 17,135 | 17,133 | 15,000 |
+| Ordinary p99 | 934 ms | 829 ms | 850 ms |
+| Worst 10 s | 1,037 ms | 851 ms | 1 s |
+| Claim lag p99: phones, merchant | 956, 1,035 ms | 834, 1,003 ms | 2 s |
+| Payroll | 5.0 s | 5.0 s | 8 s |
+| Largest replica | 8.5 GB | 6.3 GB | 16 GB |
+| Restart under load, until serving | 16.4 s | 15.1 s | 30 s |
+| Audit | Clean | Clean | |
+
+Each ran once. The first shows the memory and the restart with both eras resident and nearly full, and an era left memory in the middle
+of it. Its waits missed the target and measure nothing, and we had no quiet machine to repeat it on. In the second, every claim went to one
+era on disk, which began with 12.8 million notes. That is far more claims from disk than real life has, but one era soon warms up:
+[nullifier-split.md](nullifier-split.md) has the cold case. Memory rose from 4.7 to 6.2 GB in its first two and a half minutes, and then by 0.1 GB.
+
+We did not reach a billion: that needs about 65 GB with the run's own blocks. A start reads no page of an old era, so nothing above should
+change with 26 more of them, but that is an inference.
+
+A smaller trial of the second run, at a low priority and a load average of 350, got about one core for the whole cluster. It left 24,477
+payments unresolved, and had no other violation. We put that down to starvation: it did not recur at half that rate on a calmer machine, or in the run above.
 
 ## Memory against age
 
