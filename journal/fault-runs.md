@@ -1,0 +1,77 @@
+# What the fault runs found
+
+Every run of `races.toml`, `faults.toml` and `blackouts.toml` at full rate, with timer proofs. Unless it says
+otherwise, a run had a 32-core AMD EPYC virtual machine to itself, whose host had other tenants. No run of these
+files had a violation, and every tap in them got its receipt.
+
+## One failure after another
+
+`tally bench workloads/faults.toml --replicas R --seed S`: 4.0 million taps and 15,300 transactions/s. Each cell is the
+worst of that kind of fault, in ms. Wipes and old disks count as kills, and partitions as pauses.
+
+| Commit | R | S | Late seconds | Stall: kill | Stall: pause | p99 of the next 10 s: kill | The same: pause | p99 elsewhere | Wiped replica back |
+|---|---|---|---|---|---|---|---|---|---|
+| Limit | | | 4 | 1,000 | 2,000 | 2,000 | 3,000 | 1,000 | 45 s |
+| 3fd559e | 3 | 1 | **17, invalid** | 386 | 430 | 1,055 | 1,634 | 948 | 17 s |
+| 3fd559e | 5 | 1 | **9, invalid** | 429 | 518 | 852 | 1,582 | 912 | 13 s |
+| 3fd559e | 3 | 2 | 1 | 539 | 440 | 826 | 1,438 | 881 | 11 s |
+| 3fd559e | 5 | 2 | 1 | 546 | 359 | 840 | 1,542 | 877 | 11 s |
+| 3fd559e | 3 | 3 | 0 | 523 | 423 | 818 | 1,426 | 868 | 10 s |
+| 3fd559e | 5 | 3 | 1 | 495 | 461 | 830 | 1,531 | 895 | 11 s |
+| 0520639 | 3 | 1 | 1 | 410 | 530 | 820 | 1,439 | 882 | 11 s |
+| 0520639 | 5 | 1 | **7, invalid** | 439 | 516 | 870 | 1,436 | 946 | 13 s |
+
+Seed 1 was run again because its first runs were invalid. With five replicas it never gave a valid run. In the three
+invalid runs the machine's cores waited 62 to 1,435 s in all for the host's, but a valid one waited 169 s, so that is
+not the whole cause. The run takes about 21 of the 32 cores.
+
+**A paused gateway costs more than a lost leader.** We had put our effort into elections. Yet the worst p99 of every run
+followed the gateway's pause, with no stall to show for it: the other gateway's receipts never stop, while half of the
+phones have to notice the silence. A stall alone would have missed it.
+
+**A stall is shorter than the gap between blocks.** A killed leader showed as little as 204 ms, though an election
+starts only after 410 ms. Phones' round trips spread each block's receipts out, so that with no fault the stall is
+about 110 ms rather than 250.
+
+**"Elsewhere" is one p99 over all other taps, and not each window's.** In the valid runs, the 10 s just before a fault had
+a p99 of up to 1,532 ms, which we put down to the taps that were under way when it struck. No other window that we sampled
+(one every 5 s) passed 839 ms. In two invalid runs the window in which the wiped replica finished catching up reached 1,316
+and 1,431 ms. We suspect that it took cores from its neighbours, and did not confirm that.
+
+The same effect made a shortened run look like a failure. With `--scale-time 0.3` (fbe595a) the p99 elsewhere was 1,117 ms
+with three replicas and 1,082 with five, and 1,219 in an invalid run beside builds. Only 38 s are left between the
+faults there, so the taps just before them pass 1%. We changed nothing, and ran the full length.
+
+## Races
+
+`tally bench workloads/races.toml --replicas R --seed S` at fbe595a. All six runs were valid. Each had about 337,000
+taps, 3,300 forgeries and 1,700 stale transactions.
+
+| Ordinary p99 | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| 3 replicas | 838 ms | 830 ms | 835 ms |
+| 5 replicas | 844 ms | 842 ms | 844 ms |
+
+## Blackouts
+
+`tally bench workloads/blackouts.toml --blackouts 20` at 025f967, with three replicas, on a machine shared with builds.
+The run was valid, and all 629,897 taps were paid once with no operator. Receipts stopped for 2.4 to 3.5 s each time,
+of which the processes were dead for 1 s. The stall grew from one blackout to the next and then fell back, twice,
+as it would if it followed the log that is replayed since the last checkpoint.
+
+## Every role and action
+
+We wrote 23 small workloads (100 payments/s) that the shipped ones do not cover: all 25 pairs of role and action, faults that
+never end, faults with no target left, and a whole role out at once. They ran beside builds, just before 991da6e. All ran to
+their end, and 21 paid every tap that a working cluster could. The other two took out both gateways, both dispatchers, all
+provers and two of three replicas in turn, for 5 s each.
+
+- **With pauses, 7.8% of the taps went unpaid.** Nearly all had tapped while no prover or no dispatcher answered, and most of them
+  tried once and waited out their 20 s. The pool could then send a phone away for 25 s, however short the outage. It now
+  sends nobody away for longer than the overload has lasted.
+- **With partitions, 1.9% went unpaid** at the same point, and the audit counted 99 `unresolved_payments`. The generator
+  was up to 5 s late.
+
+Three repeats on a machine under even more load measured nothing ([load-generator.md](load-generator.md)). On the quiet
+machine, at 0520639, the three versions (kills, pauses, partitions) were valid, paid every tap and had no violation. Each outage
+of 5 s stalled receipts for 5.0 to 5.6 s.
