@@ -39,7 +39,7 @@ a p99 of up to 1,532 ms, which we put down to the taps that were under way when 
 and 1,431 ms. We suspect that it took cores from its neighbours, and did not confirm that.
 
 The same effect made a shortened run look like a failure. With `--scale-time 0.3` (fbe595a) the p99 elsewhere was 1,117 ms
-with three replicas and 1,082 with five, and 1,219 in an invalid run beside builds. Only 38 s are left between the
+with three replicas and 1,082 with five, and 1,219 in an invalid run beside builds. Only 39 s are left between the
 faults there, so the taps just before them pass 1%. We changed nothing, and ran the full length.
 
 ## Races
@@ -62,13 +62,13 @@ as it would if it followed the log that is replayed since the last checkpoint.
 ## Every role and action
 
 We wrote 23 small workloads (100 payments/s) that the shipped ones do not cover: all 25 pairs of role and action, faults that
-never end, faults with no target left, and a whole role out at once. They ran beside builds, just before 991da6e. All ran to
+never end, faults with no target left, and a whole role out at once. They ran beside builds, with the fixes of 991da6e but without 21e2f1f. All ran to
 their end, and 21 paid every tap that a working cluster could. The other two took out both gateways, both dispatchers, all
 provers and two of three replicas in turn, for 5 s each.
 
 - **With pauses, 7.8% of the taps went unpaid.** Nearly all had tapped while no prover or no dispatcher answered, and most of them
   tried once and waited out their 20 s. The pool could then send a phone away for 25 s, however short the outage. It now
-  sends nobody away for longer than the overload has lasted.
+  sends nobody away for longer than the overload has lasted (21e2f1f).
 - **With partitions, 1.9% went unpaid** at the same point, and the audit counted 99 `unresolved_payments`. The generator
   was up to 5 s late.
 

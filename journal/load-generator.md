@@ -16,9 +16,9 @@ The alternatives in this table were rejected by argument, and not built.
 | Each draw from a stream named by its purpose and subject | One generator of random numbers | The same seed gives the same taps whatever the timing. With three replicas and with five, seed 1 of `races.toml` made 337,085 taps and 3,331 forgeries both times |
 | Phones' round trips as timers in the shard | Delays in the kernel | Each phone has its own, and no privileges are needed |
 | Signals, and a TCP proxy that keeps its sockets open | Switches inside the servers | The shipped program has no test hooks, and a cut that closes sockets is far easier to survive than a silent one |
-| An audit of every replica's blocks against the wallets' records | The servers' own counters | A wrong server would vouch for itself. Each count has a test that doctors a record until it fires |
+| An audit of every replica's blocks against the wallets' records | The servers' own counters | A wrong server would vouch for itself. Each count that it works out has a test that doctors a record until it fires |
 
-It costs about a third of the run. In `races.toml` (fbe595a, three replicas, three seeds) it took 177-183 CPU
+It costs under a quarter of the run. In `races.toml` (fbe595a, three replicas, three seeds) it took 177-183 CPU
 seconds, and all the servers and provers together 603-625.
 
 ## A late run measures nothing
@@ -36,7 +36,7 @@ marked invalid. The rule has earned its place twice.
 
 `old_disk` needs a crash-consistent copy of every replica, and a freeze of over 400 ms would be an election that the
 workload did not ask for. So files at rest are copied 15 s and 2 s ahead, and a replica is frozen only while the
-files that have changed since are read into memory. In `faults.toml` with `--scale-time 0.3` each freeze took 21-100 ms.
+files that have changed since are read into memory. In six full runs of `faults.toml` a freeze took 13-184 ms.
 
 ## What we got wrong
 
