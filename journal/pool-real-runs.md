@@ -8,18 +8,22 @@ one 32-core machine with timer proofs. Unless a run is called quiet, the machine
 `surge.toml` at full size, with the same seed and so the same 3,989,878 taps. The first real run is not
 valid: its generator was over 100 ms late in 20 of 600 seconds.
 
-| | Simulated (21e2f1f) | Real (21e2f1f) |
-|---|---|---|
-| p99 of all taps | 56.5 s | 57.0 s |
-| Worst 10 s, ordinary p99 | 58.1 s | 59.0 s |
-| Mean wait, patient and impatient | 13.76 s, 13.78 s | 14.11 s, 14.19 s |
-| Claim lag p99 | 175 s | 179 s |
-| Waste | 0.14% | 0.007% |
-| Lowest slot use | 97.3% | 95.5% |
-| Provers serving | 647 | 647 |
-| First new prover | 186 s | 183 s |
-| Ordinary p99 under 1 s from | 260 s | **344 s** |
-| Refusals | 6.5 million | 7.6 million |
+| | Simulated, 21e2f1f | Real, 21e2f1f | Simulated, 9d51ac0 | Real and quiet, 9d51ac0 |
+|---|---|---|---|---|
+| p99 of all taps | 56.5 s | 57.0 s | 56.6 s | 55.8 s |
+| Worst 10 s, ordinary p99 | 58.1 s | 59.0 s | 58.1 s | 58.4 s |
+| Mean wait, patient | 13.76 s | 14.11 s | 13.78 s | 13.61 s |
+| Mean wait, impatient | 13.78 s | 14.19 s | 13.80 s | 13.68 s |
+| Claim lag p99 | 175 s | 179 s | 175 s | 175 s |
+| Waste | 0.14% | 0.007% | 0.03% | 0.02% |
+| Lowest slot use | 97.3% | 95.5% | 97.3% | 96.2% |
+| Provers serving | 647 | 647 | 647 | 648 |
+| First new prover | 186 s | 183 s | 186 s | 183 s |
+| Ordinary p99 under 1 s from | 260 s | **344 s** | 260 s | 259 s |
+| Refusals | 6.5 million | 7.6 million | 6.5 million | 7.4 million |
+
+The second is valid, and its waits and pool size are within 2% of the simulation's. We did not look for
+the cause of the extra refusals. Both audits were clean, and every tap and claim finished.
 
 ## What the simulation hid
 
@@ -40,7 +44,8 @@ Dropping it also keeps the claim from taking the nonce that the payment's ticket
 between two jobs and 1 was commits trailing the provers that join. Seals also drift a little past 250 ms,
 so every few minutes a 10 s window has 39 blocks and loses 2.5 points. The two together would miss 95%.
 A prover now holds a spare job while the queue is long (9d51ac0), and the growing pool reached 97.7%
-or more in the next run. A job from a short queue is never a spare, because it would wait for one
+or more in the next run. In the quiet run a short window did fall in the growth, at 96.2%.
+A job from a short queue is never a spare, because it would wait for one
 prover's slots instead of anyone's. Six small runs to compare the two versions directly were starved of
 CPU and showed nothing.
 
