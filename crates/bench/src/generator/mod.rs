@@ -11,6 +11,7 @@ mod impatience;
 mod network;
 mod placement;
 mod shard;
+mod trunk;
 
 use std::{sync::Arc, thread};
 

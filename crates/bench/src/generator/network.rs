@@ -186,7 +186,8 @@ impl Shard<'_> {
         }: Outgoing,
     ) {
         let (inbox, clock) = (self.world.inboxes[self.index as usize].clone(), self.clock);
-        self.client
+        self.trunk
+            .next_client(self.now)
             .send_from(gateway, request.into(), move |reply| {
                 let now = clock.map_or(0, |clock| clock.now());
                 _ = inbox.send((now + downlink_ms, Task::Deliver((asker, reply).into())));
@@ -215,7 +216,7 @@ impl Shard<'_> {
             about: None,
         };
         let request = Call::Account(world.readers[phone as usize]).at_least(seen_height);
-        let gateway = self.rng.random_range(..self.client.links().len());
+        let gateway = self.rng.random_range(..self.trunk.gateways());
         self.travel(Traits::of(&world.workload, phone), gateway, asker, request);
     }
 

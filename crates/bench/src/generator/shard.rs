@@ -2,13 +2,12 @@
 
 use std::{collections::BTreeMap, iter::Peekable, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use foldhash::HashMap;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tally_api::{Call, ReplyBody};
-use tally_client::Client;
+use tally_api::ReplyBody;
 use tally_kernel::Transaction;
-use tally_protocol::{Hash, Header, HeaderChecker, SignedHeader};
+use tally_protocol::{Hash, Header, HeaderChecker};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::{
@@ -17,6 +16,7 @@ use super::{
     claims::Claims,
     device::{Device, DeviceId},
     network::{Asker, Outgoing},
+    trunk::Trunk,
 };
 use crate::{
     clock::Clock,
@@ -26,7 +26,6 @@ use crate::{
     workload::{FIRST_PHONE, Ms, WalletId},
 };
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The connections share the thread, so a shard that is behind stops this often to serve them.
 const LONGEST_TURN_MS: Ms = 3;
 
@@ -51,7 +50,7 @@ pub(super) enum Task {
 pub(super) struct Shard<'a> {
     pub world: &'a World,
     pub index: u32,
-    pub client: Client,
+    pub trunk: Trunk,
     pub headers: HeaderChecker,
     /// Set when the run starts.
     pub clock: Option<Clock>,
@@ -77,14 +76,7 @@ pub(super) struct Shard<'a> {
 impl<'a> Shard<'a> {
     pub async fn connect(world: &'a World, index: u32) -> Result<Self> {
         let (workload, network) = (&*world.workload, &world.network);
-        let client = Client::to_gateways(&network.authority_pem, &network.gateways)?;
-        let all_up =
-            futures::future::join_all(client.links().iter().map(|link| link.wait_until_up()));
-        _ = tokio::time::timeout(CONNECT_TIMEOUT, all_up).await;
-        client
-            .ask::<SignedHeader>(Call::TIP.at_least(0))
-            .await
-            .context("no gateway answers")?;
+        let trunk = Trunk::connect(network).await?;
 
         let is_here = |wallet| world.placement.holds(index, wallet);
         let taps = world
@@ -117,7 +109,7 @@ impl<'a> Shard<'a> {
         let mut shard = Self {
             world,
             index,
-            client,
+            trunk,
             headers: HeaderChecker::new(network.genesis.clone()),
             clock: None,
             now: 0,
