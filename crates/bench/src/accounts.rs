@@ -2,16 +2,19 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
 use tally_cluster::{Funded, Operator};
 use tally_node::Secret;
 use tally_protocol::{Namespace, PublicKey, SigningKey};
-use tally_wallet::Seed;
+use tally_wallet::{Keys, Seed};
 
 use crate::workload::WalletId;
 
 /// More than the longest run can take from one wallet, and a billion of them fit in the supply.
 const OPENING_BALANCE: u64 = 18_000_000_000;
+/// Enough to notice an earlier run that used one wallet in a hundred.
+const WALLETS_SAMPLED: usize = 1000;
 const KEY_FILE: &str = "bench.key";
 
 #[derive(Clone)]
@@ -63,6 +66,27 @@ impl Accounts {
             first,
             first_note: 0,
         })
+    }
+
+    /// Refuses wallets that an earlier run has used. It asks only about the first few.
+    pub(crate) async fn ensure_unused(
+        &self,
+        operator: &Operator,
+        wallets: impl Iterator<Item = WalletId>,
+    ) -> Result<()> {
+        let (reader, network) = (operator.reader()?, operator.genesis().network());
+        let check = async |wallet| {
+            let account = Keys::new(&self.seed(wallet), &network).account();
+            let (_, leaf) = reader.account(account).await?;
+            ensure!(
+                leaf.is_none_or(|leaf| leaf.nonce == 0),
+                "an earlier run has used wallet {wallet}: pass over its accounts with --skip-wallets"
+            );
+            Ok(())
+        };
+        try_join_all(wallets.take(WALLETS_SAMPLED).map(check))
+            .await
+            .map(drop)
     }
 
     pub(crate) fn seed(&self, wallet: WalletId) -> Seed {

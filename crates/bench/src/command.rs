@@ -250,6 +250,9 @@ impl Args {
             genesis.parameters().allow_timer_proofs || !workload.generator_proves(),
             "`self_prove`, `forged_share` and `stale_share` need a network made with --timer-proofs"
         );
+        let wallets = (plan.payments.iter()).flat_map(|payment| [payment.payer, payment.payee]);
+        let wallets = wallets.filter(|&wallet| part.holds(wallet));
+        accounts.ensure_unused(operator, wallets).await?;
         let generator =
             Generator::prepare(operator, accounts, workload, plan, part, self.shards).await?;
         let start = self

@@ -275,6 +275,8 @@ async fn two_generators_share_one_workload_on_a_running_cluster() {
         .run(&["--cluster", text(&dir), "--skip-wallets", "1"])
         .await;
     too_many.fails_with("needs 1401 funded accounts");
+    let again = bench.run(&["--cluster", text(&dir)]).await;
+    again.fails_with("an earlier run has used wallet");
 }
 
 #[tokio::test]
