@@ -2,7 +2,7 @@
 
 Every run of `races.toml`, `faults.toml` and `blackouts.toml` at full rate, with timer proofs. Unless it says
 otherwise, a run had a 32-core AMD EPYC virtual machine to itself, whose host had other tenants. No run of these
-files had a violation, and every tap in them got its receipt.
+files as they ship had a violation, and every tap in them got its receipt.
 
 ## One failure after another
 
@@ -42,6 +42,10 @@ The same effect made a shortened run look like a failure. With `--scale-time 0.3
 with three replicas and 1,082 with five, and 1,219 in an invalid run beside builds. Only 39 s are left between the
 faults there, so the taps just before them pass 1%. We changed nothing, and ran the full length.
 
+The full runs came before the last change to the replica (2a87abf). After it, at 84cafe2 and beside builds, we repeated only the
+shortened run with three replicas. It was valid, and much as before: a longest stall of 478 ms, a p99 of at most 822 ms after
+a kill and 1,484 after a pause, 1,105 elsewhere, and the wiped replica back in 4.5 s.
+
 ## Races
 
 `tally bench workloads/races.toml --replicas R --seed S` at fbe595a. All six runs were valid. Each had about 337,000
@@ -58,6 +62,16 @@ taps, 3,300 forgeries and 1,700 stale transactions.
 The run was valid, and all 629,897 taps were paid once with no operator. Receipts stopped for 2.4 to 3.5 s each time,
 of which the processes were dead for 1 s. The stall grew from one blackout to the next and then fell back, twice,
 as it would if it followed the log that is replayed since the last checkpoint.
+
+With `--replicas 5`, after 2a87abf and again beside builds, all 629,897 were paid too. Receipts stopped for 2.7 to 4.9 s, but
+that run was invalid (41 late seconds).
+
+## A long outage at the peak
+
+The load of `faults.toml` for 65 s, with both followers of three killed for 18 s (84cafe2, beside builds, invalid with 7 late
+seconds). Receipts stopped for 20.7 s, and the backlog then drained at 19,400-19,900 transactions/s, which is the pool's
+capacity. The audit was clean, and 7 of 621,897 taps went unpaid. By the outage's end the waiting phones were being refused
+427,000 times a second, so their retries are a load that a gateway must be sized for.
 
 ## Every role and action
 
