@@ -1,0 +1,83 @@
+# The independent check
+
+The Rust tests share their encoding, hashes and trees with the code that they test, so they cannot see
+a mistake that both make, or a page of the docs that is wrong. `tests/independent` was written by a model
+that read the design, the docs, the `.proto` files and `--help`, and no Rust source or journal.
+[PROMISES.md](../tests/independent/PROMISES.md) lists what it checks and what it does not.
+
+## Choices
+
+- **Record first, judge later.** The client only writes a record, and the checks only read it. That is what
+  lets a test doctor a record: 33 doctored records cover the 29 checks.
+- **Every root of every block.** The plan allowed for sparse roots at a few heights only. It was not needed:
+  four processes, each with a quarter of the keys in bare tuples, keep up with the evening peak on about 1.2
+  cores. The verdict comes about 2 minutes after the run, most of it spent on the client's own answers.
+- **No server's clock is believed**, since the faults move them. Block pace and staleness are bounded from
+  the client's monotonic clock. "A few seconds old" was fixed at 10 s before the first run.
+- **The chain is copied as it grows**, and compared with every replica at the end. A reverted block then
+  shows even if no receipt of the client's was in it.
+
+To see it fail on a real system, all three replicas were rolled back 4 s at once, which the guarantees
+exclude. It flagged 11 checks, among them `COPIES_AGREE` (109 blocks' copies) and `ONE_HISTORY` (180 answers).
+
+## Runs on separate machines
+
+Each replica, gateway and dispatcher had its own virtual machine. 1,002 prover processes (timer proofs) shared
+three more, and the checker had one. The load was `evening-peak.toml` with its plateau lengthened to 610 s,
+from one machine in the first run and from four in the others. A seed drew the faults' order, targets, sizes
+and times, and they overlapped. Only a minority of replicas, drawn for each run, was emptied, rolled back
+or damaged. A supervisor restarted any process that ended.
+
+| Commit | 90541b3 | **84cafe2** | **84cafe2** |
+|---|---|---|---|
+| Replicas, and seconds | 5, 620 | 3, 620 | 5, 620 |
+| Notes in an era | 1,000,000 | 1,000,000 | 16,777,216 |
+| Transactions replayed | 6,133,051 | 9,613,656 | 9,197,558 |
+| Blocks | 2,417 | 2,269 | 2,180 |
+| The client's calls | 512,237 | 441,701 | 369,836 |
+| Oldest read, and longest stall | 17.9 s, 55 s | 2.8 s, 29 s | 2.5 s, 42 s |
+| **Violations** | 22 of `FRESH` | **0** | **0** |
+| `tally bench`'s `unresolved_payments`; its other counts were 0 | 388,053 | 58 | 0 |
+| Crashes, but for exits on a full disk | 0 | 0 | 0 |
+| *Faults drawn* | 45 | 45 | 45 |
+| Power loss with unsynced writes dropped: one machine, all replicas | 6, 2 | 5, 2 | 6, 2 |
+| Pauses of 2 to 18 s; the leader paused; the leader killed | 4, 2, 1 | 5, 2, 1 | 5, 1, 1 |
+| Partitions: two-way, one-way | 5, 5 | 6, 5 | 6, 5 |
+| Disks: slow, full, damaged | 3, 3, 1 | 2, 3, 1 | 3, 2, 1 |
+| Packet loss of 3 to 30%; clock jumps of 30 s to 400 days | 4, 5 | 4, 5 | 4, 5 |
+| A replica emptied; rolled back | 2, 2 | 2, 2 | 2, 2 |
+
+Every role suffered power loss, pauses, both kinds of partition, packet loss and clock jumps. Each run also
+gave one other machine a slow disk and one a full disk.
+`tally bench` calls all three runs invalid as measures of speed. In the final two, 4.3% and 7.7% of its taps
+gave up unpaid, as outages outlasted their 20 s.
+
+## Runs on one machine
+
+| Commit | Set-up | Transactions | Result |
+|---|---|---|---|
+| A build from just before 025f967 | 4 runs of 150 to 200 s, 3 and 5 replicas, no other load. Random kills, pauses, wipes, rollbacks and damage | 42,196 | No violation, but one read was 7.9 s old, which led to finding 1 |
+| 90541b3 | 4 runs of 260 to 400 s, 3 and 5 replicas, 5% of the peak. Network namespaces, and ext4 images shut down unsynced. 184 faults | 1,026,163 | 5 of `FRESH`: finding 2. In two runs `tally bench` counted 2,872 and 848 unresolved payments, with its generator starved of CPU |
+
+## Findings
+
+| | What happened | Outcome |
+|---|---|---|
+| 1 | A replica or gateway that woke from a 16 s pause answered a new client from 16 s ago. `min_height` was honoured | Fixed in 0b6f908 and 90541b3. The same pauses then gave 0.3 s |
+| 2 | A replica that came back in touch served as soon as it was within 10 blocks, however old those were. After a stall, it and the gateways answered from 18 s ago | Fixed in 2a87abf |
+| 3 | One leader with a clock 400 days ahead put every later header's time there | Fixed in 2a87abf for a minority of clocks. If most replicas' clocks jump ahead, header times still stay there, and `tally bench` then miscounts its rate and waste |
+| 4 | After an 18 s stall at the peak, `tally bench` never recovered: 9,500 transactions/s and 130,000 refusals/s for 7 minutes. Its phones shared a few connections, and their retries passed the limit for one connection | Fixed in 84cafe2. The rate now returns to 20,000/s at once |
+| 5 | `tally bench --cluster` panicked on accounts that an earlier run had used | Refused since d22440e, which this check did not run |
+| 6 | After a long outage, a few payments (58 of 6.1 million in one final run, 0 in the other) learn that they failed later than `tally bench` allows: 60 blocks and 5 s after their last attempt. Every one got its answer, and none was wrong | **Open.** With one overloaded load machine there were thousands, so the generator's lateness is part of it. The rest is unexplained |
+| 7 | Claims wait behind payments, so through two outages and the backlog after them the busiest merchant claimed under 180 notes/s for 160 s, of 1,000 arriving. It then claimed 2,000/s, and was 32,993 behind at the end (86,777 with 5 replicas) | **Open.** No note is lost |
+| 8 | After a power loss a replica with 3 million accounts took 15 to 27 s to start on 4 cores, so a loss on all of them stalled the chain for up to 42 s in the final runs | Not changed |
+
+No run within the guarantees' assumptions showed a lost or reverted commit, a double spend, a wrong root, a
+late or forged commit, or a false "will never commit".
+
+## The docs
+
+`protocol.md` and its vectors were enough: every hash, root and sealed byte matched at the first try. The one
+gap was `issuer.key`, which is a wallet's seed and not an owner key, so the first mint was refused. `wallet.md`
+and `security.md` now say so, and how key files are written. The commands of `wallet.md` and of `operations.md`
+for one machine were tried by sample on the first build above, and behaved as written.
