@@ -31,3 +31,38 @@ fn every_test_that_the_guarantees_cite_exists() {
     let missing: Vec<_> = cited.iter().filter(is_missing).collect();
     assert!(!cited.is_empty() && missing.is_empty(), "{missing:?}");
 }
+
+fn has_heading(page: &Path, anchor: &str) -> bool {
+    let slug = |heading: &str| {
+        let words = heading.trim_matches(['#', ' ']).to_lowercase();
+        let kept = words.replace(|c: char| !c.is_alphanumeric() && !" -_".contains(c), "");
+        kept.replace(' ', "-")
+    };
+    let text = fs::read_to_string(page).unwrap();
+    (text.lines()).any(|line| line.starts_with('#') && slug(line) == anchor)
+}
+
+#[test]
+fn no_link_between_pages_is_dead() {
+    let root = Path::new(ROOT);
+    let mut pages = vec![root.join("README.md")];
+    pages.extend((["docs", "journal"].iter()).flat_map(|it| files(&root.join(it), "md")));
+    let mut dead = Vec::new();
+    for page in pages {
+        let text = fs::read_to_string(&page).unwrap();
+        let prose: String = text.split("```").step_by(2).collect();
+        let links = prose.split("](").skip(1);
+        let links = links.filter_map(|rest| Some(rest.split_once(')')?.0));
+        for link in links.filter(|link| !link.contains("://")) {
+            let (file, anchor) = link.split_once('#').unwrap_or((link, ""));
+            let target = match file {
+                "" => page.clone(),
+                _ => page.with_file_name(file),
+            };
+            if !target.exists() || !(anchor.is_empty() || has_heading(&target, anchor)) {
+                dead.push(format!("{}: {link}", page.display()));
+            }
+        }
+    }
+    assert!(dead.is_empty(), "{dead:#?}");
+}
