@@ -3,7 +3,7 @@
 ## The problem
 
 The target is 400,000 committed transactions/s for 60 s with a p99 under 1 s, on one 32-core machine that also runs
-the generator. The rate is just reached. **The p99 is not**: it is about 1.3 s.
+the generator. The rate was reached in two runs of three, and **the p99 in none**: it is 1.2 to 1.3 s.
 
 ## Where the time goes
 
