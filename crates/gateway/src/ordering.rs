@@ -15,8 +15,6 @@ use tonic::transport::Channel;
 
 /// How often replicas are asked in turn while none leads.
 const LEADER_SEARCH: Duration = Duration::from_millis(15);
-/// A busy leader is asked again within this, so that its pipeline never runs dry.
-const LONGEST_BACK_OFF: Duration = Duration::from_millis(20);
 
 pub struct Orderer {
     replicas: Vec<ReplicaClient<Channel>>,
@@ -64,7 +62,7 @@ impl Orderer {
                 return Err(refusal);
             }
             if !refusal.cause().is_local_to_server() {
-                sleep(refusal.retry_after().min(LONGEST_BACK_OFF)).await;
+                sleep(refusal.retry_after()).await;
                 continue;
             }
             // The pause comes first, so that a hint at a dead leader cannot start a tight loop.

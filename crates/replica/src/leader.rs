@@ -24,22 +24,26 @@ use crate::{
     attest::Attester,
     clocks::Clocks,
     intake::{Checker, Checking},
+    line::{Line, Place},
 };
 
-/// Entries that are admitted and not yet checked. Their bytes are bounded by [`Admission`].
+/// Entries that are admitted and not yet checked. Their bytes are bounded by the [`Line`].
 const MAX_UNCHECKED_ENTRIES: usize = 8192;
-/// Room comes back a block at a time, so this is a fraction of a block.
-const RETRY_OVERLOADED: Duration = Duration::from_millis(50);
+/// Only a full or stalled line refuses, and room comes back a block at a time.
+const RETRY_OVERLOADED: Duration = Duration::from_millis(250);
 const RETRY_SEAL: Duration = Duration::from_millis(5);
 /// The async timer is a millisecond or two late, which would add up to a block a minute. The end
 /// of each wait is therefore slept by the thread itself.
 const EXACT_WAIT: Duration = Duration::from_millis(5);
 
+type Proposed = Result<Proposal, Refusal>;
+
 pub struct Arrival {
     term: u64,
     bytes: Bytes,
     checking: Checking,
-    proposed: oneshot::Sender<Result<Proposal, Refusal>>,
+    place: Place,
+    proposed: oneshot::Sender<Proposed>,
 }
 
 pub struct Leader {
@@ -51,6 +55,7 @@ pub struct Leader {
     epoch: Instant,
     /// The term that this replica leads, and what it has admitted in it.
     reign: Mutex<Option<(u64, Admission)>>,
+    line: Line,
     arrivals: mpsc::Sender<Arrival>,
     overloaded: Counter,
     seal_seconds: Histogram,
@@ -73,6 +78,7 @@ impl Leader {
             interval,
             epoch: Instant::now(),
             reign: Mutex::new(None),
+            line: Line::new(),
             arrivals,
             overloaded: metrics::counter("orders_refused", "Entries refused for overload"),
             seal_seconds: metrics::histogram("seal_commit_seconds", "A seal's time to commit"),
@@ -85,27 +91,46 @@ impl Leader {
         if Entry::is_seal(&bytes) {
             return Err(Refusal::new(Cause::Malformed, "only the leader seals"));
         }
-        let term = self.admit(bytes.len()).map_err(|e| self.refusal(e))?;
-        let place = self.arrivals.try_reserve();
-        let place = place.map_err(|_| self.refusal(ProposeError::Busy))?;
-        let (proposed, proposal) = oneshot::channel();
-        place.send(Arrival {
-            term,
-            checking: self.checker.check(bytes.clone()),
-            bytes,
-            proposed,
-        });
+        let (term, proposal) = self.enter(bytes).await.map_err(|e| self.refusal(e))?;
         let stopped = |_| self.refusal(ProposeError::NotLeader);
         let proposal = proposal.await.map_err(stopped)??;
         (self.commit(term, proposal).await).map_err(|error| self.refusal(error))
+    }
+
+    /// Waits in line for admission, and then starts the entry's check.
+    async fn enter(
+        &self,
+        bytes: Bytes,
+    ) -> Result<(u64, oneshot::Receiver<Proposed>), ProposeError> {
+        let place = self.line.join(bytes.len())?;
+        let (proposed, proposal) = oneshot::channel();
+        let admit = || {
+            let slot = self.arrivals.try_reserve();
+            Ok((
+                slot.map_err(|_| ProposeError::Busy)?,
+                self.admit(bytes.len())?,
+            ))
+        };
+        let ((slot, term), _head) = self.line.in_turn(&place, admit).await?;
+        slot.send(Arrival {
+            term,
+            checking: self.checker.check(bytes.clone()),
+            bytes,
+            place,
+            proposed,
+        });
+        Ok((term, proposal))
     }
 
     /// Checks run side by side, but one account's consecutive transactions must not swap places.
     pub async fn propose_in_order(&self, mut arrived: mpsc::Receiver<Arrival>) -> Result<()> {
         while let Some(arrival) = arrived.recv().await {
             let proposal = match arrival.checking.await? {
-                Ok(_) => (self.consensus.propose(arrival.term, arrival.bytes))
-                    .map_err(|error| self.refusal(error)),
+                Ok(_) => {
+                    let propose = || self.consensus.propose(arrival.term, arrival.bytes.clone());
+                    let proposal = arrival.place.retry_while_busy(propose).await;
+                    proposal.map_err(|error| self.refusal(error))
+                }
                 Err(error) => Err(error.into()),
             };
             _ = arrival.proposed.send(proposal);

@@ -22,6 +22,7 @@ mod freshness;
 mod health;
 mod intake;
 mod leader;
+mod line;
 mod peers;
 mod publish;
 mod quorum;
