@@ -17,10 +17,19 @@ Row `n` is paid under the key `NAME:n`, so the ledger's records are the progress
 let a sorted file carry on, but a row whose amount was mended after it was paid would be paid again. With
 positions, a paid row that moved or changed is refused by number.
 
-No hash can tell a mended file from next week's. So with no `--key`, a file is refused if a row has the account
-and amount of a payout's payment from the last 4 days, or if another payout is unfinished in this wallet
-file. Four days is a judgement: longer than a weekend, and shorter than a weekly payroll. A daily job will
-be refused now and then until it passes `--key`. An edited file that comes later than that is paid in full.
+No hash can tell a mended file from next week's, so with no `--key` the wallet has to guess or ask. It refuses a
+file while another payout is unfinished in this wallet file, and also:
+
+| Refuse if a row has | Pays twice when | Asks for a key when |
+|---|---|---|
+| The account and amount of a payout's payment from the last 4 days (3fd559e) | The edited file comes on day 5, or every amount was mended | A job runs daily |
+| The same, from any time. Not built | Every amount was mended: a one-row file, or a wrong tax rate | Anyone's pay is the same as before |
+| The account of any payout's payment (chosen) | Two devices start different forms before either has committed a row | Anyone is paid by a second payout |
+
+We first chose 4 days as longer than a weekend and shorter than a weekly payroll. That weighed the two mistakes
+alike, and they are not: a refusal costs `--key june`, and a payroll paid twice has to be asked back from each
+person. It also leaned on two clocks, the device's and the headers'. A payroll now needs a name from its second
+month on. The check reads the wallet's orders from the newest, and all of them if the recipients are new.
 
 **Amounts** are whole minor units. `1,250` may be 1250, or 1.25 of a major unit, and `12.00` may be 12 or 1200,
 so both are refused with their row. `1.25E+06` is refused because the spreadsheet has already rounded it.

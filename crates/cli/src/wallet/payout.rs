@@ -15,7 +15,7 @@ use super::open::Wallet;
 pub struct Args {
     /// A CSV file with the columns address, amount (in minor units) and, if you like, memo.
     file: PathBuf,
-    /// Names the payout. Under a new name the same file is paid again. [default: a hash of its payments]
+    /// Names the payout. Needed once an earlier payout has paid anyone in the file. Under a new name every row is paid. [default: a hash of its payments]
     #[arg(long, value_name = "NAME")]
     key: Option<String>,
     /// Check the file and the funds, and pay nothing.

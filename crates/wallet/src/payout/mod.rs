@@ -2,11 +2,12 @@
 
 mod amount;
 mod sheet;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{HashMap, VecDeque},
     sync::Arc,
-    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use tally_protocol::{MAX_NOTES, Namespace, encode};
@@ -15,13 +16,11 @@ pub use self::{
     amount::{AmountError, parse_amount},
     sheet::{Problems, Row, SheetError, read_sheet},
 };
-use crate::{Action, Book, Error, Fate, Key, OrderError, Payment, Placed, Purse};
+use crate::{Action, Book, Error, Fate, Key, OrderError, Placed, Purse};
 
 /// Payments in the wallet at once. It keeps transactions full, while a payout that is stopped
 /// leaves little behind to be resumed by the next command.
 const WINDOW: usize = 3 * MAX_NOTES;
-/// Longer than a weekend, and short enough to let a weekly payroll through.
-const RECENT_DAYS: u64 = 4;
 
 #[derive(Debug, Clone, thiserror::Error)]
 pub enum PayoutError {
@@ -30,7 +29,7 @@ pub enum PayoutError {
     )]
     AnotherUnfinished(String),
     #[error(
-        "nothing was paid: row {row} repeats a payment of payout {name}, from the last {RECENT_DAYS} days. To mend or extend that payout, give its name as the key. Any other key pays every row of this file"
+        "nothing was paid: row {row} is for someone whom payout {name} has paid, so this file needs a key. To mend or extend that payout, give its name. A new name pays every row of this file"
     )]
     Repeats { row: usize, name: String },
     #[error(
@@ -178,27 +177,23 @@ fn find_earlier_form(
         Some(other) => return Ok(Some(PayoutError::AnotherUnfinished(other))),
         None => {}
     }
-    // Without the memo, which a spreadsheet may have rewritten.
-    let essence = |payment: &Payment| (payment.to.account, payment.amount);
-    let recently = SystemTime::now() - Duration::from_hours(24 * RECENT_DAYS);
-    let recently = recently.duration_since(UNIX_EPOCH).unwrap_or_default();
-    let orders = book.orders_since(recently.as_millis() as u64)?;
-    let paid = orders.iter().filter_map(|order| {
+    // By recipient alone: an edit may change any amount or memo, and may come at any time.
+    let recipients = rows.iter().rev();
+    let first_rows: HashMap<_, _> = recipients
+        .map(|(_, row)| (row.payment.to.account, row.number))
+        .collect();
+    book.find_newest_order(|order| {
         let (payout, index) = order.key.as_str().rsplit_once(':')?;
         let Action::Pay(payment) = &order.action else {
             return None;
         };
-        (payout != name && index.parse::<usize>().is_ok()).then(|| (essence(payment), payout))
-    });
-    // The newest payout is the one to name.
-    let paid: HashMap<_, _> = paid.rev().collect();
-    Ok(rows.iter().find_map(|(_, row)| {
-        let name = paid.get(&essence(&row.payment))?.to_string();
-        Some(PayoutError::Repeats {
-            row: row.number,
-            name,
+        let row = *first_rows.get(&payment.to.account)?;
+        let may_be_paid = !matches!(order.fate, Fate::Failed(_));
+        (may_be_paid && payout != name && index.parse::<usize>().is_ok()).then(|| {
+            let name = payout.to_owned();
+            PayoutError::Repeats { row, name }
         })
-    }))
+    })
 }
 
 /// The rows whose fate in the wallet's file is `wanted`.

@@ -119,24 +119,16 @@ impl Book {
         Ok(self.optional_setting("unanswered")?.unwrap_or_default())
     }
 
-    /// The unfinished orders, and those that committed at `time_ms` or later.
-    pub(crate) fn orders_since(&self, time_ms: u64) -> Result<Vec<StoredOrder>, Error> {
-        let mut orders: Vec<StoredOrder> =
-            self.bodies("SELECT body FROM orders WHERE NOT committed", [])?;
-        orders.retain(|order| matches!(order.fate, Fate::Pending { .. }));
-        let newest_first = "SELECT body FROM orders WHERE committed ORDER BY place DESC";
-        for order in self
-            .connection
-            .prepare(newest_first)?
-            .query_and_then([], body)?
-        {
-            let order: StoredOrder = order?;
-            match &order.fate {
-                Fate::Committed(commit) if commit.time_ms >= time_ms => orders.push(order),
-                _ => break,
-            }
-        }
-        Ok(orders)
+    /// What `pick` makes of the newest order that it takes.
+    pub(crate) fn find_newest_order<T>(
+        &self,
+        pick: impl Fn(&StoredOrder) -> Option<T>,
+    ) -> Result<Option<T>, Error> {
+        let newest_first = "SELECT body FROM orders ORDER BY place DESC";
+        let mut query = self.connection.prepare(newest_first)?;
+        let mut orders = query.query_and_then([], body)?;
+        let picked = orders.find_map(|order| order.map(|order| pick(&order)).transpose());
+        picked.transpose()
     }
 
     /// Whether a note that the account claimed has this [`Incoming::cursor`](super::Incoming).

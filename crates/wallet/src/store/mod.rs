@@ -132,6 +132,12 @@ impl Store {
         put(&self.book.connection, "unanswered", &keys)
     }
 
+    /// Stands in for a transaction and its receipt.
+    #[cfg(test)]
+    pub(crate) fn put_ended(&self, key: &Key, action: &Action, fate: Fate) {
+        put_order(&self.book.connection, key, action, fate).unwrap();
+    }
+
     pub fn load(&self) -> Result<Saved, Error> {
         let progress = self.mark.progress.clone();
         let open = "SELECT body FROM orders WHERE NOT committed ORDER BY place";

@@ -84,7 +84,7 @@ async fn a_payout_that_is_sorted_mended_or_run_on_another_device_pays_no_row_twi
     let sorted = laptop.run(&["payout", &sheet("sorted", &[2, 2, 1])]).await;
     sorted.fails_with("moved or changed since they were paid:\nrow 2");
     let extended = laptop.run(&["payout", &longer]).await;
-    extended.fails_with(&format!("row 2 repeats a payment of payout {name}"));
+    extended.fails_with(&format!("row 2 is for someone whom payout {name} has paid"));
     assert_eq!(
         laptop.json(&["payout", &longer, "--key", name]).await["paid_now"],
         1
@@ -93,10 +93,11 @@ async fn a_payout_that_is_sorted_mended_or_run_on_another_device_pays_no_row_twi
         laptop.json(&["payout", &first, "--key", "june"]).await["paid_now"],
         3
     );
-    assert_eq!(
-        laptop.json(&["payout", &sheet("other", &[100])]).await["paid_now"],
-        1
-    );
-    assert_eq!(ann.money().await, [0, 120, 0]);
+    let mended = laptop.run(&["payout", &sheet("mended", &[100])]).await;
+    mended.fails_with("row 2 is for someone whom payout june has paid");
+    let to_another = format!("address,amount\n{},100\n", issuer.address);
+    let to_another = town.write("another", to_another);
+    assert_eq!(laptop.json(&["payout", &to_another]).await["paid_now"], 1);
+    assert_eq!(ann.money().await, [0, 20, 0]);
     town.network.finish().await;
 }
