@@ -32,12 +32,19 @@ impl AccountReader {
     }
 }
 
+/// An account proof that passed its check.
+#[derive(Clone, Copy)]
+struct Reading {
+    call: CallId,
+    asked_at: Time,
+    height: u64,
+}
+
 /// The way back from the account's newest transaction to the wallet's state.
 #[derive(Clone)]
 struct Walk {
     /// The proof that started it.
-    call: CallId,
-    height: u64,
+    reading: Reading,
     /// The newest transaction that is still to be found, and its block.
     nonce: u64,
     block: u64,
@@ -118,12 +125,16 @@ impl Step<'_> {
         let tip = self.check_tip(question, answer.tip)?;
         let account = self.core.keys.account();
         let leaf = answer.proof.check(&tip, &account).map_err(unsound)?;
+        let reading = Reading {
+            call: question.id,
+            asked_at: question.sent_at.unwrap_or(self.now),
+            height: tip.height,
+        };
         match leaf {
             Some(AccountLeaf { nonce, height, .. }) if nonce > self.nonce() => {
                 self.work.stale = true;
                 self.work.account.walk = Some(Walk {
-                    call: question.id,
-                    height: tip.height,
+                    reading,
                     nonce,
                     block: height,
                     in_block: Vec::new(),
@@ -135,7 +146,7 @@ impl Step<'_> {
                     let commitment = leaf.map_or(EMPTY_COMMITMENT, |leaf| leaf.commitment);
                     self.core.progress.state = Some(self.opening_state(commitment));
                 }
-                self.caught_up(question.id, tip.height);
+                self.caught_up(reading);
             }
         }
         Ok(())
@@ -163,14 +174,15 @@ impl Step<'_> {
         {
             walk.found.into_iter().rev().for_each(|it| self.settle(it));
             if !self.work.locked_out {
-                self.caught_up(walk.call, walk.height);
+                self.caught_up(walk.reading);
             }
         }
         Ok(())
     }
 
-    /// `call` proved that, up to `height`, the account has no transaction that is still unread.
-    fn caught_up(&mut self, call: CallId, height: u64) {
+    /// Up to the reading's height, the account has no transaction that is still unread.
+    fn caught_up(&mut self, reading: Reading) {
+        let Reading { call, height, .. } = reading;
         self.work.stale = false;
         self.work.account.checked = call;
         if self.core.progress.open_until <= height {
@@ -190,7 +202,8 @@ impl Step<'_> {
             self.tell(Event::NoteLost(entry.held));
         }
         if let Some(verdict) = self.work.orders.next_verdict_height() {
-            let at = self.now + self.blocks(verdict.saturating_sub(height));
+            // The chain has gone on while the answer was on its way.
+            let at = reading.asked_at + self.blocks(verdict.saturating_sub(height));
             self.work.account.read_at.get_or_insert(at);
         }
     }

@@ -212,10 +212,6 @@ impl Step<'_> {
             };
         }
         let Transaction { statement, witness } = &*attempt.transaction;
-        let expiry = statement.expiry();
-        self.work.orders.mark_sent(attempt.keys.len(), expiry);
-        self.core.progress.open_until = self.core.progress.open_until.max(expiry);
-        self.save_progress();
         self.tell(Event::Submitted {
             transaction: attempt.transaction.clone(),
             keys: attempt.keys.clone(),
@@ -238,7 +234,7 @@ impl Step<'_> {
                         .clone(),
                     own_proof_ms,
                 };
-                self.ask(Lane::Attempt, call);
+                self.send_attempt(attempt.keys.len(), statement.expiry(), call);
                 self.work.attempts.current = Some(attempt);
             }
             Some(Err(error)) => {
@@ -247,6 +243,14 @@ impl Step<'_> {
                 self.tell(Event::Setback(Refusal::new(Cause::BadWitness, error)));
             }
         }
+    }
+
+    /// Only an attempt that has left the device can commit, so only that puts off a failure.
+    fn send_attempt(&mut self, orders: usize, expiry: u64, call: Call) {
+        self.work.orders.mark_sent(orders, expiry);
+        self.core.progress.open_until = self.core.progress.open_until.max(expiry);
+        self.save_progress();
+        self.ask(Lane::Attempt, call);
     }
 
     fn prove_on_device(&mut self, mut attempt: Attempt) {
@@ -287,10 +291,11 @@ impl Step<'_> {
             return;
         };
         let question = self.work.calls.on(Lane::Attempt);
-        let about_to_send = question.is_some_and(|it| it.ask_at <= self.now)
-            || matches!(attempt.stage, Stage::Proved(_));
+        // One that is on the device is dropped at once, before its order can fail and be renewed.
+        let still_to_send = question.is_some_and(|it| it.ask_at <= self.now)
+            || matches!(attempt.stage, Stage::OnDevice | Stage::Proved(_));
         let expires = attempt.reference_at + self.blocks(LIFETIME_BLOCKS);
-        if about_to_send && !attempt.keys.iter().all(|key| self.work.orders.is_live(key)) {
+        if still_to_send && !attempt.keys.iter().all(|key| self.work.orders.is_live(key)) {
             self.work.calls.cancel(Lane::Attempt);
             self.work.attempts.current = None;
             self.work.mark_stale();
@@ -302,8 +307,9 @@ impl Step<'_> {
             && let Stage::Proved(proof) = attempt.stage.clone()
         {
             attempt.stage = Stage::Submitted;
-            let statement = attempt.transaction.statement.bytes().clone();
-            self.ask(Lane::Attempt, Call::Submit { statement, proof });
+            let (orders, statement) = (attempt.keys.len(), &attempt.transaction.statement);
+            let (expiry, statement) = (statement.expiry(), statement.bytes().clone());
+            self.send_attempt(orders, expiry, Call::Submit { statement, proof });
         }
     }
 

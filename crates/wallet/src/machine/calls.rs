@@ -38,6 +38,8 @@ pub(super) struct Question {
     pub min_height: u64,
     pub failures: u32,
     pub ask_at: Time,
+    /// When it was first sent since its last failure. No answer to that is any older.
+    pub sent_at: Option<Time>,
 }
 
 impl Question {
@@ -83,6 +85,7 @@ impl Calls {
 
     pub fn retry(&mut self, now: Time, mut question: Question, hint: Duration) {
         question.ask_at = now + pause(question.failures).max(hint.min(LONGEST_HINT));
+        question.sent_at = None;
         question.failures = question.failures.saturating_add(1);
         self.put(question);
     }

@@ -123,7 +123,7 @@ pub struct Progress {
     pub last_height: u64,
     /// The highest header that the wallet has checked.
     pub seen_height: u64,
-    /// The last block that may hold an attempt that was built on `state`.
+    /// The last block that may hold an attempt that was sent on `state`.
     pub open_until: u64,
     /// Every note before this position has been read.
     pub cursor: u64,

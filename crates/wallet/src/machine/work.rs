@@ -82,6 +82,14 @@ impl<'a> Step<'a> {
 
         let min_height = self.core.progress.seen_height;
         while let Some(question) = self.work.calls.due(self.now) {
+            // A proof counts only for what happened before its call was numbered. Under a new
+            // number, the one that follows an outage serves the orders that were doomed in it.
+            let after_failure = question.failures > 0 && question.sent_at.is_none();
+            if after_failure && matches!(question.call, Call::Account(_)) {
+                question.id = self.core.next_call;
+                self.core.next_call += 1;
+            }
+            question.sent_at.get_or_insert(self.now);
             question.ask_at = self.now + question.timeout();
             self.work.outputs.push_back(Output::Send {
                 call: question.id,
@@ -124,6 +132,7 @@ impl<'a> Step<'a> {
             min_height: self.core.progress.seen_height,
             failures: 0,
             ask_at: self.now,
+            sent_at: None,
         });
         self.core.next_call += 1;
     }

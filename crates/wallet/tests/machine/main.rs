@@ -5,4 +5,5 @@ mod devices;
 mod notes;
 mod payments;
 mod pool;
+mod verdicts;
 mod world;

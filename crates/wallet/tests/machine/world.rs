@@ -28,6 +28,8 @@ pub enum Fate {
     LoseReply,
     /// Nothing arrives and nothing is said.
     Swallow,
+    /// A read is answered at once, and the answer takes this long to arrive.
+    Late(Duration),
     Reply(Box<Result<Response, Refusal>>),
 }
 
@@ -48,7 +50,10 @@ pub struct Device {
     pub events: Vec<Event>,
     pub sent: Vec<(Time, Call)>,
     pub network: Box<dyn FnMut(&Call) -> Fate>,
+    /// The test, not the world, says when a proof on the device is done.
+    pub slow_prover: bool,
     waiting: Vec<(CallId, Call)>,
+    on_the_way: Vec<(Time, CallId, Response)>,
     highest_sent: u64,
     /// The test has given the wallet an input since it was last polled.
     touched: bool,
@@ -84,7 +89,9 @@ impl Device {
             events: Vec::new(),
             sent: Vec::new(),
             network: Box::new(|_| Fate::Deliver),
+            slow_prover: false,
             waiting: Vec::new(),
+            on_the_way: Vec::new(),
             highest_sent: 0,
             touched: true,
         }
@@ -233,6 +240,10 @@ impl World {
     /// Passes messages until the device waits for a block or a timer. A device with no message
     /// is polled only at the time that it asked for.
     pub fn exchange(&mut self, device: &mut Device) {
+        let arrived = device.on_the_way.extract_if(.., |it| it.0 <= self.now);
+        for (_, call, response) in arrived.collect::<Vec<_>>() {
+            device.handle_reply(self.now, &self.headers, call, Ok(response));
+        }
         let woken = device.wake_at().is_some_and(|at| at <= self.now);
         let mut poll = std::mem::take(&mut device.touched) || woken;
         for _ in 0..10_000 {
@@ -263,6 +274,7 @@ impl World {
         match output {
             Output::Save(_) => {}
             Output::Event(event) => device.events.push(event),
+            Output::Prove(_) if device.slow_prover => {}
             Output::Prove(transaction) => {
                 let Transaction { statement, witness } = &*transaction;
                 execute(self.chain.genesis(), statement, witness).unwrap();
@@ -287,6 +299,10 @@ impl World {
                         device.wallet.handle_lost(self.now, call);
                     }
                     Fate::Swallow => {}
+                    Fate::Late(delay) => {
+                        let response = self.chain.answer(&request.call).unwrap();
+                        device.on_the_way.push((self.now + delay, call, response));
+                    }
                     Fate::Reply(reply) => {
                         device
                             .wallet
