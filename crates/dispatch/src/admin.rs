@@ -105,6 +105,7 @@ impl From<Report> for wire::Figures {
             started_at_ms: started_at.as_millis() as u64,
             payments: Some(class(Class::Payment)),
             claims: Some(class(Class::Claim)),
+            bulk_claims: Some(class(Class::BulkClaim)),
             refusals: counters.refusals,
             proofs_made: counters.proofs_made,
             proofs_wasted: counters.proofs_wasted,
@@ -126,6 +127,7 @@ impl From<wire::Figures> for Report {
         let classes = ByClass {
             payments: wire.payments.unwrap_or_default(),
             claims: wire.claims.unwrap_or_default(),
+            bulk_claims: wire.bulk_claims.unwrap_or_default(),
         };
         let counters = Counters {
             offered: ByClass::from_fn(|class| classes[class].offered),

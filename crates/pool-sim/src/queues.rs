@@ -129,7 +129,9 @@ impl PlainQueue {
 
     fn fill_slots(&mut self, now: Time) {
         while let Some(&prover) = self.free_slots.front() {
-            let ByClass { payments, claims } = &mut self.waiting;
+            let ByClass {
+                payments, claims, ..
+            } = &mut self.waiting;
             let next = match self.order {
                 Order::FirstCome => payments.pop_front(),
                 Order::NewestFirst => payments.pop_back().or_else(|| claims.pop_back()),

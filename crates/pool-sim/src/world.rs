@@ -271,7 +271,7 @@ impl<'a, Q: Queue> World<'a, Q> {
                 .map(|reading| count(&reading.figures))
                 .sum::<u64>()
         };
-        let queued = total(|figures| figures.queued.payments + figures.queued.claims);
+        let queued = total(|figures| figures.queued.total());
         let jobs = queued + total(|figures| figures.slots_busy.into());
         let second = self.record.second(now - 1);
         second.provers_joining = self
@@ -279,8 +279,7 @@ impl<'a, Q: Queue> World<'a, Q> {
             .values()
             .filter(|node| **node == Node::Joining)
             .count() as u32;
-        second.waiting =
-            queued + total(|figures| figures.in_line.payments + figures.in_line.claims);
+        second.waiting = queued + total(|figures| figures.in_line.total());
 
         match &mut self.controller {
             Controller::Tally(scaler) => {

@@ -35,8 +35,8 @@ pub use state_proof::{
     spent_leaf,
 };
 pub use statement::{
-    MAX_NOTES, MAX_RECORD_BYTES, MAX_SEALED_NOTE_BYTES, MAX_STATEMENT_BYTES, Output, Statement,
-    StatementFields, Supply,
+    BULK_CLAIM_NOTES, MAX_NOTES, MAX_RECORD_BYTES, MAX_SEALED_NOTE_BYTES, MAX_STATEMENT_BYTES,
+    Output, Statement, StatementFields, Supply,
 };
 pub use wire::{DecodeError, decode, encode};
 

@@ -9,6 +9,8 @@ use crate::{
 
 /// The most notes that one transaction consumes, and the most that it makes.
 pub const MAX_NOTES: usize = 1024;
+/// A claim of this many notes or more is a bulk claim. Only wallets and the pool heed it.
+pub const BULK_CLAIM_NOTES: usize = 32;
 pub const MAX_SEALED_NOTE_BYTES: usize = 512;
 /// Room to list `MAX_NOTES` made notes in full and as many consumed.
 pub const MAX_RECORD_BYTES: usize = 896 << 10;
@@ -284,6 +286,11 @@ impl Statement {
     /// A claim only consumes notes. The pool lets claims wait behind everything else.
     pub fn is_claim(&self) -> bool {
         self.output_count == 0 && self.nullifier_count > 0 && self.supply() == Supply::Unchanged
+    }
+
+    /// The pool has a line of its own for these, as one proof serves many notes.
+    pub fn is_bulk_claim(&self) -> bool {
+        self.is_claim() && usize::from(self.nullifier_count) >= BULK_CLAIM_NOTES
     }
 
     pub fn to_fields(&self) -> StatementFields {

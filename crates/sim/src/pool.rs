@@ -159,11 +159,7 @@ impl Pool {
         let applicant = Applicant {
             account: u64::from_le_bytes(statement.account().0.as_chunks().0[0]),
             nonce: statement.nonce(),
-            class: if statement.is_claim() {
-                Class::Claim
-            } else {
-                Class::Payment
-            },
+            class: Class::of(statement),
         };
         let ticket = (job.ticket.first_chunk())
             .map(|index| self.tickets[u64::from_le_bytes(*index) as usize])

@@ -52,8 +52,8 @@ impl<J: Job> Dispatcher<J> {
         let Some(slack) = time_left.checked_sub(self.proof_time + self.config.commit_margin) else {
             return self.refuse(caller, Refusal::plain(Cause::TooLate, Duration::ZERO));
         };
-        if applicant.class == Class::Payment {
-            self.displace_claims(now, applicant);
+        for &class in applicant.class.supersedes() {
+            self.displace(now, Applicant { class, ..applicant });
         }
         if self.jobs_of(applicant.account).len() >= self.config.max_jobs_per_account as usize {
             return self.refuse(caller, self.over_limit());
@@ -81,13 +81,9 @@ impl<J: Job> Dispatcher<J> {
         self.jobs_of.get(&account).map_or(&[], |ids| ids)
     }
 
-    /// A wallet folds a waiting claim into its payment. Proving that claim as well would waste a
-    /// proof, or take the nonce that the payment's ticket is for. Its own ticket stays good.
-    fn displace_claims(&mut self, now: Time, payment: Applicant) {
-        let claim = Applicant {
-            class: Class::Claim,
-            ..payment
-        };
+    /// A wallet folds a waiting claim into its payment, or into a larger claim. Proving it as well
+    /// would waste a proof, or take the nonce that the other's ticket is for. Its own ticket stays good.
+    fn displace(&mut self, now: Time, claim: Applicant) {
         while let Some(&id) = self.jobs_of(claim.account).iter().find(|id| {
             let entry = &self.jobs[id];
             entry.applicant == claim && entry.waiting == Waiting::InQueue
@@ -135,7 +131,7 @@ impl<J: Job> Dispatcher<J> {
         }
         let queued_ahead = self.queue.census(class).ahead_of(ticket.place);
         let rate = self.service_rate(class);
-        // One job a slot may always wait, so that a freed slot finds work of either class.
+        // One job a slot may always wait, so that a freed slot finds work of any class.
         let round = u64::from(self.provers.totals().slots_serving.max(1));
         let fits_in = |time: Duration| round.max((time.as_secs_f64() * rate) as u64);
         if now < ticket.come_back || queued_ahead >= fits_in(slack) {
@@ -273,7 +269,7 @@ impl<J: Job> Dispatcher<J> {
     fn max_come_back(&self, class: Class) -> Duration {
         match class {
             Class::Payment => self.config.max_payment_come_back,
-            Class::Claim => self.config.max_claim_come_back,
+            Class::Claim | Class::BulkClaim => self.config.max_claim_come_back,
         }
     }
 
@@ -288,17 +284,20 @@ impl<J: Job> Dispatcher<J> {
     fn service_rate(&self, class: Class) -> f64 {
         let slots = self.provers.totals().slots_serving.max(1);
         let capacity = f64::from(slots) / self.proof_time.as_secs_f64();
-        match class {
-            Class::Payment => capacity,
-            Class::Claim => {
-                // Waiting payments will take the coming window's slots before any claim does.
-                let backlog = self.queue.census(Class::Payment).total()
-                    + self.line.expected(Class::Payment).total();
-                let catching_up = backlog as f64 / self.config.queue_window.as_secs_f64();
-                let guaranteed = capacity / f64::from(self.config.claim_every);
-                guaranteed.max(capacity - self.payment_rate - catching_up)
-            }
-        }
+        let rival = match class {
+            Class::Payment => return capacity,
+            Class::Claim => Class::BulkClaim,
+            Class::BulkClaim => Class::Claim,
+        };
+        // Waiting payments will take the coming window's slots before any claim does.
+        let backlog_rate = |class| {
+            let backlog = self.queue.census(class).total() + self.line.expected(class).total();
+            backlog as f64 / self.config.queue_window.as_secs_f64()
+        };
+        let guaranteed = capacity / f64::from(self.config.claim_every);
+        let all_claims =
+            guaranteed.max(capacity - self.payment_rate - backlog_rate(Class::Payment));
+        all_claims - backlog_rate(rival).min(all_claims / 2.0)
     }
 
     fn over_limit(&self) -> Refusal {

@@ -28,7 +28,7 @@ pub struct Config {
     pub max_jobs_per_account: u32,
     /// The most callers that wait for one job.
     pub max_copies: usize,
-    /// While payments wait, one proof in this many still goes to a claim.
+    /// While payments wait, one proof in this many still goes to a claim, bulk or not.
     pub claim_every: u32,
     /// The soonest that anyone is told to come back.
     pub min_come_back: Duration,

@@ -16,6 +16,7 @@ pub(super) struct Queue<Id> {
     jobs: ByClass<BTreeMap<Rank, (Id, Time)>>,
     census: ByClass<Census>,
     payments_since_claim: u32,
+    last_claim_was_bulk: bool,
 }
 
 impl<Id: Copy> Queue<Id> {
@@ -24,6 +25,7 @@ impl<Id: Copy> Queue<Id> {
             jobs: ByClass::default(),
             census: ByClass::default(),
             payments_since_claim: 0,
+            last_claim_was_bulk: false,
         }
     }
 
@@ -45,23 +47,31 @@ impl<Id: Copy> Queue<Id> {
     /// Payments, unless none waits or it is a waiting claim's turn.
     pub fn next_class(&self, claim_every: u32) -> Class {
         let claims_turn = self.payments_since_claim + 1 >= claim_every;
-        if self.jobs.claims.is_empty() {
-            Class::Payment
-        } else if claims_turn || self.jobs.payments.is_empty() {
-            Class::Claim
+        let claims = self.next_claims();
+        let claims = claims.filter(|_| claims_turn || self.jobs.payments.is_empty());
+        claims.unwrap_or(Class::Payment)
+    }
+
+    /// The two kinds of claim take turns, so neither can shut the other out.
+    fn next_claims(&self) -> Option<Class> {
+        let order = if self.last_claim_was_bulk {
+            [Class::Claim, Class::BulkClaim]
         } else {
-            Class::Payment
-        }
+            [Class::BulkClaim, Class::Claim]
+        };
+        order.into_iter().find(|&it| !self.jobs[it].is_empty())
     }
 
     pub fn pop(&mut self, claim_every: u32) -> Option<Id> {
         let class = self.next_class(claim_every);
         let (rank, (id, _)) = self.jobs[class].pop_first()?;
         self.census[class].remove(rank.place);
-        self.payments_since_claim = match class {
-            Class::Payment => claim_every.min(self.payments_since_claim + 1),
-            Class::Claim => 0,
-        };
+        if class == Class::Payment {
+            self.payments_since_claim = claim_every.min(self.payments_since_claim + 1);
+        } else {
+            self.payments_since_claim = 0;
+            self.last_claim_was_bulk = class == Class::BulkClaim;
+        }
         Some(id)
     }
 
@@ -73,7 +83,7 @@ impl<Id: Copy> Queue<Id> {
 
     /// The jobs that had to start before `time`.
     pub fn due_before(&self, time: Time) -> Vec<Id> {
-        let jobs = self.jobs.payments.values().chain(self.jobs.claims.values());
+        let jobs = Class::ALL.iter().flat_map(|&it| self.jobs[it].values());
         jobs.filter(|(_, start_by)| *start_by < time)
             .map(|(id, _)| *id)
             .collect()

@@ -4,6 +4,8 @@ use std::hash::Hash;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
+use tally_protocol::Statement;
+
 /// Time since an epoch that all dispatchers share. It never moves backward on one of them.
 pub type Time = Duration;
 
@@ -38,16 +40,39 @@ pub enum Class {
     Payment,
     /// Consumes notes and makes none.
     Claim,
+    /// A claim of many notes. An account has one transaction out at a time, so a merchant who
+    /// stood in line with each of these could never keep up.
+    BulkClaim,
 }
 
 impl Class {
-    pub const ALL: [Self; 2] = [Self::Payment, Self::Claim];
+    pub const ALL: [Self; 3] = [Self::Payment, Self::Claim, Self::BulkClaim];
+
+    pub fn of(statement: &Statement) -> Self {
+        if statement.is_bulk_claim() {
+            Self::BulkClaim
+        } else if statement.is_claim() {
+            Self::Claim
+        } else {
+            Self::Payment
+        }
+    }
+
+    /// The classes whose waiting job a wallet folds into one of this class.
+    pub(super) fn supersedes(self) -> &'static [Self] {
+        match self {
+            Self::Payment => &[Self::Claim, Self::BulkClaim],
+            Self::BulkClaim => &[Self::Claim],
+            Self::Claim => &[],
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct ByClass<T> {
     pub payments: T,
     pub claims: T,
+    pub bulk_claims: T,
 }
 
 impl<T> ByClass<T> {
@@ -55,7 +80,18 @@ impl<T> ByClass<T> {
         Self {
             payments: value(Class::Payment),
             claims: value(Class::Claim),
+            bulk_claims: value(Class::BulkClaim),
         }
+    }
+}
+
+impl ByClass<u64> {
+    pub fn total(&self) -> u64 {
+        self.payments + self.all_claims()
+    }
+
+    pub fn all_claims(&self) -> u64 {
+        self.claims + self.bulk_claims
     }
 }
 
@@ -66,6 +102,7 @@ impl<T> Index<Class> for ByClass<T> {
         match class {
             Class::Payment => &self.payments,
             Class::Claim => &self.claims,
+            Class::BulkClaim => &self.bulk_claims,
         }
     }
 }
@@ -75,6 +112,7 @@ impl<T> IndexMut<Class> for ByClass<T> {
         match class {
             Class::Payment => &mut self.payments,
             Class::Claim => &mut self.claims,
+            Class::BulkClaim => &mut self.bulk_claims,
         }
     }
 }

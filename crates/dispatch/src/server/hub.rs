@@ -164,11 +164,7 @@ impl Hub {
         let applicant = Applicant {
             account: account_digest(&statement.account()),
             nonce: statement.nonce(),
-            class: if statement.is_claim() {
-                Class::Claim
-            } else {
-                Class::Payment
-            },
+            class: Class::of(statement),
         };
         let own_proof = Duration::from_millis(request.own_proof_ms.into());
         let request = Request {

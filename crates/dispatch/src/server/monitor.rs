@@ -59,7 +59,11 @@ impl Metrics {
             f.slots_busy.into()
         });
 
-        for (class, label) in [(Class::Payment, "payment"), (Class::Claim, "claim")] {
+        for (class, label) in [
+            (Class::Payment, "payment"),
+            (Class::Claim, "claim"),
+            (Class::BulkClaim, "bulk_claim"),
+        ] {
             let labels = [("class", label)];
             let help = "Transactions that asked for a proof, each counted once";
             let read = Box::new(move |f: &Figures| f.counters.offered[class]);
@@ -116,10 +120,10 @@ pub(super) fn publish_status(hub: Arc<Mutex<Hub>>) {
                 "provers_serving": figures.provers_serving,
                 "slots_serving": figures.slots_serving,
                 "slots_busy": figures.slots_busy,
-                "queued": queued.payments + queued.claims,
-                "in_line": in_line.payments + in_line.claims,
+                "queued": queued.total(),
+                "in_line": in_line.total(),
                 "expected_wait_ms": figures.expected_wait.payments.as_millis() as u64,
-                "offered": counters.offered.payments + counters.offered.claims,
+                "offered": counters.offered.total(),
                 "proofs_made": counters.proofs_made,
             }),
             ..NodeStatus::default()

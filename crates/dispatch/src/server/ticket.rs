@@ -3,7 +3,7 @@
 use aws_lc_rs::{constant_time, hmac};
 use bytes::{Buf, BufMut, Bytes};
 
-use crate::machine::{Applicant, Class, Ticket, Time};
+use crate::machine::{Applicant, Ticket, Time};
 
 const VERSION: u8 = 1;
 /// The version, then the place and the time to come back, each in microseconds since 1970.
@@ -44,7 +44,7 @@ impl TicketKey {
         context.update(b"tally/ticket");
         context.update(&applicant.account.to_le_bytes());
         context.update(&applicant.nonce.to_le_bytes());
-        context.update(&[u8::from(applicant.class == Class::Claim)]);
+        context.update(&[applicant.class as u8]);
         context.update(body);
         context.sign()
     }
@@ -53,6 +53,7 @@ impl TicketKey {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::machine::Class;
 
     const TICKET: Ticket = Ticket {
         applicant: Applicant {
@@ -89,6 +90,10 @@ mod tests {
             Applicant { nonce: 4, ..holder },
             Applicant {
                 class: Class::Payment,
+                ..holder
+            },
+            Applicant {
+                class: Class::BulkClaim,
                 ..holder
             },
         ] {

@@ -216,6 +216,55 @@ fn payments_go_before_claims_but_claims_keep_their_share() {
 }
 
 #[test]
+fn a_bulk_claim_does_not_stand_behind_the_line_of_claims() {
+    let mut pool = full_pool();
+    pool.ask(claim(100));
+    (101..200).for_each(|number| _ = pool.refusal_of(claim(number)));
+    pool.ask(bulk_claim(200));
+    keep_full(&mut pool, secs(12));
+    assert_eq!(pool.answer(200), Some(Answer::Proved(200)));
+}
+
+#[test]
+fn a_flood_of_bulk_claims_takes_no_turn_from_payments_and_half_from_claims() {
+    let config = Config {
+        claim_every: 5,
+        ..Config::default()
+    };
+    let mut pool = Pool::with(config, 1, 10);
+    (0..300).for_each(|number| pool.ask(bulk_claim(number)));
+    (1000..1300).for_each(|number| pool.ask(payment(number)));
+    (2000..2300).for_each(|number| pool.ask(claim(number)));
+    pool.run(secs(3));
+    // The first ten found idle slots.
+    let turns = &pool.assigned[10..110];
+    let share = |kind| turns.iter().filter(|(_, job)| job / 1000 == kind).count();
+    assert_eq!([0, 1, 2].map(share), [10, 80, 10]);
+}
+
+#[test]
+fn a_bulk_claim_displaces_its_own_claim_and_is_displaced_by_its_own_payment() {
+    let mut pool = full_pool();
+    let of_account = |request: Request<TestJob>| Request {
+        applicant: Applicant {
+            account: 100,
+            ..request.applicant
+        },
+        ..request
+    };
+    pool.ask(claim(100));
+    pool.ask(of_account(bulk_claim(101)));
+    let queued = pool.figures().queued;
+    assert_eq!((queued.claims, queued.bulk_claims), (0, 1));
+    pool.ask(of_account(payment(102)));
+    let figures = pool.figures();
+    assert_eq!(
+        figures.queued.all_claims() + figures.in_line.all_claims(),
+        0
+    );
+}
+
+#[test]
 fn a_payment_displaces_its_own_waiting_claim_and_no_other() {
     let mut pool = full_pool();
     pool.ask(claim(100));

@@ -28,7 +28,11 @@ fn every_request_gets_exactly_one_answer_and_only_its_own_proof() {
                 8..30 => pool.run(ms(rng.random_range(0..200))),
                 _ => {
                     let id = caller / 2 + rng.random_range(0..40);
-                    let mut request = if id % 3 == 0 { claim(id) } else { payment(id) };
+                    let mut request = match id % 6 {
+                        0 => bulk_claim(id),
+                        3 => claim(id),
+                        _ => payment(id),
+                    };
                     request.caller = caller;
                     request.applicant.account = id % 50;
                     request.time_left = ms(rng.random_range(500..15_000));
@@ -41,7 +45,7 @@ fn every_request_gets_exactly_one_answer_and_only_its_own_proof() {
                 }
             }
             let figures = pool.figures();
-            let queued = figures.queued.payments + figures.queued.claims;
+            let queued = figures.queued.total();
             assert!(
                 queued == 0 || figures.slots_busy >= figures.slots_serving,
                 "seed {seed}"

@@ -99,6 +99,12 @@ pub fn claim(number: u64) -> Request<TestJob> {
     request
 }
 
+pub fn bulk_claim(number: u64) -> Request<TestJob> {
+    let mut request = payment(number);
+    request.applicant.class = Class::BulkClaim;
+    request
+}
+
 impl Pool {
     pub fn new(provers: u64, slots: u32) -> Self {
         Self::with(Config::default(), provers, slots)

@@ -69,7 +69,7 @@ impl Load {
             let payments = rate(offered.payments, last.offered.payments);
             let sum: &mut Sample = sum.get_or_insert_default();
             sum.payments += payments;
-            sum.jobs += payments + rate(offered.claims, last.offered.claims);
+            sum.jobs += payments + rate(offered.all_claims(), last.offered.all_claims());
             sum.busy_slots += f64::from(reading.figures.slots_busy);
         }
         let sample = sum?;

@@ -120,15 +120,7 @@ impl Sizer {
         *proof += (measured - *proof) / PROOF_TIME_READINGS;
         let proof = *proof;
 
-        let waiting = total(|f| {
-            let counts = [
-                f.queued.payments,
-                f.queued.claims,
-                f.in_line.payments,
-                f.in_line.claims,
-            ];
-            counts.into_iter().map(|count| count as f64).sum()
-        });
+        let waiting = total(|f| f.queued.total() as f64 + f.in_line.total() as f64);
         let load = self.load.implied_jobs() * proof;
         // Slots that we cannot see are not a shortage.
         let short = if complete { load - slots } else { 0.0 };

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use rand::{CryptoRng, RngExt};
 use tally_api::{Call, Cause, Refusal};
 use tally_kernel::{Draft, KernelError, Transaction};
-use tally_protocol::{LIFETIME_BLOCKS, MAX_NOTES, NeverReason, Outcome, Supply, TxId};
+use tally_protocol::{
+    BULK_CLAIM_NOTES, LIFETIME_BLOCKS, MAX_NOTES, NeverReason, Outcome, Supply, TxId,
+};
 
 use super::{
     Change, Event, Output, Proving,
@@ -30,8 +32,8 @@ const HOPELESS_PAUSE: Duration = Duration::from_secs(2);
 #[derive(Clone, Default)]
 pub(super) struct Attempts {
     pub current: Option<Attempt>,
-    /// The pool has one line for payments and one for claims.
-    lines: [Line; 2],
+    /// The pool has one line for payments, one for claims and one for bulk claims.
+    lines: [Line; 3],
     /// Attempts that came to nothing, other than by a full pool.
     setbacks: u32,
     /// The device's proof failed, was refused or came too late.
@@ -70,8 +72,8 @@ impl Attempts {
         *self = Self::default();
     }
 
-    pub fn not_before(&self, goal: Goal) -> Time {
-        self.lines[line_of(goal)].not_before
+    pub fn not_before(&self, goal: Goal, notes: usize) -> Time {
+        self.lines[line_of(goal, notes)].not_before
     }
 
     pub fn proved(&mut self, now: Time, id: TxId, proof: Option<Bytes>) {
@@ -92,7 +94,7 @@ impl Attempts {
         (self.device_failed, self.pool_failed) = (on_device, !on_device);
         let backoff = self.setbacks.checked_sub(1).map_or(Duration::ZERO, pause);
         self.setbacks = self.setbacks.saturating_add(1);
-        self.lines[line_of(attempt.goal)].not_before = now + wait.max(backoff);
+        self.lines[attempt.line()].not_before = now + wait.max(backoff);
     }
 }
 
@@ -100,10 +102,18 @@ impl Attempt {
     fn id(&self) -> TxId {
         self.transaction.statement.id()
     }
+
+    fn line(&self) -> usize {
+        line_of(self.goal, self.consumed.len())
+    }
 }
 
-fn line_of(goal: Goal) -> usize {
-    usize::from(goal != Goal::Orders)
+fn line_of(goal: Goal, notes: usize) -> usize {
+    match (goal, notes) {
+        (Goal::Orders, _) => 0,
+        (_, ..BULK_CLAIM_NOTES) => 1,
+        _ => 2,
+    }
 }
 
 impl Step<'_> {
@@ -171,7 +181,8 @@ impl Step<'_> {
             }),
             Err(KernelError::Seal(_)) => self.doom_unusable_addresses(&record),
             Err(error) => {
-                self.work.attempts.lines[line_of(goal)].not_before = self.now + HOPELESS_PAUSE;
+                let line = line_of(goal, record.consumed.len());
+                self.work.attempts.lines[line].not_before = self.now + HOPELESS_PAUSE;
                 self.tell(Event::Setback(Refusal::new(Cause::BadWitness, error)));
             }
         }
@@ -229,9 +240,7 @@ impl Step<'_> {
                 let call = Call::Prove {
                     statement: statement.bytes().clone(),
                     sealed_witness,
-                    ticket: self.work.attempts.lines[line_of(attempt.goal)]
-                        .ticket
-                        .clone(),
+                    ticket: self.work.attempts.lines[attempt.line()].ticket.clone(),
                     own_proof_ms,
                 };
                 self.send_attempt(attempt.keys.len(), statement.expiry(), call);
@@ -411,7 +420,7 @@ impl Step<'_> {
             self.work.attempts.abandon(self.now, wait);
             return false;
         }
-        let line = &mut self.work.attempts.lines[line_of(attempt.goal)];
+        let line = &mut self.work.attempts.lines[attempt.line()];
         if !refusal.ticket.is_empty() {
             line.ticket = refusal.ticket.clone();
         }
@@ -423,7 +432,7 @@ impl Step<'_> {
             }
             None => {
                 let come_back = self.now + refusal.retry_after().clamp(pause(0), LONGEST_HINT);
-                self.work.attempts.lines[line_of(attempt.goal)].not_before = come_back;
+                self.work.attempts.lines[attempt.line()].not_before = come_back;
                 self.work.attempts.current = None;
                 self.core.tip = None;
                 self.tell(Event::Waiting { expected });

@@ -110,7 +110,7 @@ impl Step<'_> {
         let Some((goal, positions)) = self.choose() else {
             return self.await_reclaim_height();
         };
-        if !self.has_reached(self.work.attempts.not_before(goal)) {
+        if !self.has_reached(self.work.attempts.not_before(goal, positions.len())) {
             return;
         }
         let paths = self.work.planner.paths.take();
@@ -168,10 +168,11 @@ impl Step<'_> {
             (settled && !notes.is_empty()).then_some((Goal::ContestedNotes, notes))
         };
         // Payments never wait behind a claim that is itself waiting for the pool.
-        let their_turn = self.work.planner.turns >= CONTESTED_TURN
-            && self.work.attempts.not_before(Goal::ContestedNotes) <= self.now;
-        if their_turn && let Some(turn) = contested() {
-            return Some(turn);
+        if self.work.planner.turns >= CONTESTED_TURN
+            && let Some((goal, notes)) = contested()
+            && self.work.attempts.not_before(goal, notes.len()) <= self.now
+        {
+            return Some((goal, notes));
         }
         if payable {
             return Some((Goal::Orders, safe));

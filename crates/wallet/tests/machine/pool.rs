@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tally_api::{Call, Cause, Refusal};
+use tally_protocol::BULK_CLAIM_NOTES;
 use tally_wallet::{Event, Proving};
 
 use crate::world::{Device, Fate, World, is_attempt};
@@ -62,6 +63,26 @@ fn a_payment_does_not_wait_for_a_claims_ticket_and_takes_the_claim_along() {
     assert!(matches!(payee.outcome("out"), Some(Ok(_))));
     assert!(!payee.is_busy());
     assert_eq!(world.chain.committed().count(), 2);
+}
+
+#[test]
+fn a_merchant_leaves_the_line_of_claims_once_it_has_a_bulk_claim() {
+    let mut world = World::new();
+    let (mut payer, mut merchant) = (world.device(0), world.device(1));
+    merchant.spoil_attempts(1, || full(60, 200));
+    merchant.set_watching(true);
+    for sale in 1..BULK_CLAIM_NOTES {
+        world.tap(&mut payer, &sale.to_string(), merchant.address(), 1);
+        world.run(1, &mut [&mut payer, &mut merchant]);
+    }
+    assert_eq!(route(&merchant), "P");
+    world.tap(&mut payer, "last", merchant.address(), 1);
+    world.run(2, &mut [&mut payer, &mut merchant]);
+    assert!(merchant.attempts()[1].statement.is_bulk_claim());
+    assert_eq!(
+        merchant.balance(),
+        payer.balance() + 2 * BULK_CLAIM_NOTES as u64
+    );
 }
 
 #[test]
