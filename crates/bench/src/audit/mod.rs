@@ -1,5 +1,6 @@
 //! Holds the committed blocks against the wallets' own records.
 
+mod deadline;
 mod read_back;
 #[cfg(test)]
 mod tests;
@@ -7,20 +8,20 @@ mod tests;
 use foldhash::{HashMap, HashMapExt, HashSet, HashSetExt};
 use serde::Serialize;
 use tally_protocol::{
-    AccountId, Block, EMPTY_COMMITMENT, Entry, FundedAccount, Genesis, Hash, Header,
-    LIFETIME_BLOCKS, PublicKey, Statement,
+    AccountId, Block, EMPTY_COMMITMENT, Entry, FundedAccount, Genesis, Hash, Header, PublicKey,
+    Statement,
 };
 
 pub use read_back::read_back;
 
 use crate::{
     plan::Plan,
-    record::{Belief, Built, Fingerprint, Record, Row},
-    workload::{Ms, WalletId, Workload, ms},
+    record::{Belief, Built, Fingerprint, Record},
+    workload::{WalletId, Workload},
 };
 
-/// How long a wallet has to learn an outcome once its last attempt has expired.
-const GRACE_MS: i64 = 5000;
+/// So many unresolved payments are described, since a count alone cannot be traced.
+const EXAMPLES: u64 = 10;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
 pub struct Violations {
@@ -317,9 +318,18 @@ impl<'a> Audit<'a> {
                 .value_drift
                 .saturating_add(drift.try_into().unwrap_or(u64::MAX));
         }
-        violations.unresolved_payments += count(payments(), |(row, fate)| {
-            stayed_unsure(self.workload, &found.blocks, row, fate)
-        });
+        let interval = self.genesis.block_interval();
+        for (row, fate) in payments() {
+            let due = deadline::of(self.workload, &found.blocks, interval, row, fate);
+            let learned = row.receipt.or(row.failed);
+            let learned = learned.unwrap_or(self.workload.run_end());
+            if let Some(due) = due.filter(|&due| i64::from(learned) > due) {
+                violations.unresolved_payments += 1;
+                if violations.unresolved_payments <= EXAMPLES {
+                    eprintln!("a payment was still in doubt at {due} ms: {row:?}, {fate:?}");
+                }
+            }
+        }
         found.violations = violations;
         found
     }
@@ -327,20 +337,4 @@ impl<'a> Audit<'a> {
 
 fn count<T>(items: impl IntoIterator<Item = T>, counts: impl Fn(T) -> bool) -> u64 {
     items.into_iter().map(|item| u64::from(counts(item))).sum()
-}
-
-fn stayed_unsure(workload: &Workload, blocks: &[BlockFacts], row: &Row, fate: &Fate) -> bool {
-    let Some(tap) = row.tap.filter(|_| row.attempts > 0) else {
-        return false;
-    };
-    let next_block = blocks.partition_point(|block| block.at_ms <= row.last_attempt.into());
-    let Some(expired) = blocks.get(next_block + LIFETIME_BLOCKS as usize - 1) else {
-        return false;
-    };
-    // One who was told to wait knows where it stands, and may try again until it gives up.
-    let waits_until =
-        (row.told_to_wait && fate.commits == 0).then(|| tap + ms(workload.give_up_s.0));
-    let excused: Ms = row.dropped_until.max(waits_until).unwrap_or(0);
-    let learned = row.receipt.or(row.failed).unwrap_or(workload.run_end());
-    i64::from(learned) > expired.at_ms.max(excused.into()) + GRACE_MS
 }

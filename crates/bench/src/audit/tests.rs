@@ -8,7 +8,7 @@ use tally_protocol::{
 use super::*;
 use crate::{
     plan::{Kind, Payment},
-    record::Evidence,
+    record::{Evidence, Row},
 };
 
 const PAYER: WalletId = 1000;
@@ -25,6 +25,8 @@ struct Case {
     record: Record,
     /// What the second replica serves in place of block 1.
     second_copy: fn(Block) -> Option<Block>,
+    /// The ms between a block and its parent, by its height.
+    gap_before: fn(u64) -> u64,
 }
 
 impl Case {
@@ -64,6 +66,7 @@ impl Case {
             chain: Vec::new(),
             record,
             second_copy: Some,
+            gap_before: |_| 250,
         };
         let payment = case.commit(1, PAYER, |_| {});
         let claim = case.commit(2, PAYEE, |fields| fields.nullifiers.push(nullifier()));
@@ -120,7 +123,7 @@ impl Case {
             header = Header {
                 parent: header.hash(),
                 height,
-                time_ms: header.time_ms + 250,
+                time_ms: header.time_ms + (self.gap_before)(height),
                 ..header
             };
             let batch = |(_, prover, statement): &(u64, u8, Statement)| {
@@ -364,6 +367,28 @@ fn a_wallet_has_sixty_blocks_and_five_seconds_to_learn_an_outcome() {
         lose_everything(case);
         case.record.rows[0].dropped_until = Some(22_000);
     });
+}
+
+#[test]
+fn the_five_seconds_stop_while_the_ledger_is_down_and_at_no_other_time() {
+    let is_due_at = |gap_before: fn(u64) -> u64, dropped_until, due| {
+        for late in [0_u32, 1] {
+            assert_fires("unresolved_payments", late.into(), |case| {
+                case.gap_before = gap_before;
+                case.record.rows[0].dropped_until = dropped_until;
+                case.record.rows[0].receipt = Some(due + late);
+            });
+        }
+    };
+    // Down from 17 s, a second after block 64, until 26 s.
+    let outage = |height| if height == 65 { 10_000 } else { 250 };
+    is_due_at(outage, None, 29_000);
+    is_due_at(outage, Some(20_000), 31_000);
+    is_due_at(outage, Some(27_000), 32_000);
+    let later_outage = |height| if height == 77 { 10_000 } else { 250 };
+    is_due_at(later_outage, None, 20_000);
+    let slow_blocks = |height| if height > 60 { 1000 } else { 250 };
+    is_due_at(slow_blocks, None, 20_000);
 }
 
 #[test]
