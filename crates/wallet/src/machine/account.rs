@@ -30,6 +30,10 @@ impl AccountReader {
     pub fn is_resting(&self) -> bool {
         self.walk.is_none()
     }
+
+    pub fn read_by(&mut self, time: Time) {
+        self.read_at = Some(self.read_at.map_or(time, |at| at.min(time)));
+    }
 }
 
 /// An account proof that passed its check.
@@ -204,7 +208,7 @@ impl Step<'_> {
         if let Some(verdict) = self.work.orders.next_verdict_height() {
             // The chain has gone on while the answer was on its way.
             let at = reading.asked_at + self.blocks(verdict.saturating_sub(height));
-            self.work.account.read_at.get_or_insert(at);
+            self.work.account.read_by(at);
         }
     }
 

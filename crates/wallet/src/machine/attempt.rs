@@ -25,6 +25,8 @@ use crate::{
 const COMMIT_BLOCKS: u64 = 8;
 /// A claim that has no receipt after this and two blocks is taken to be in the pool's queue.
 const CLAIM_PATIENCE: Duration = Duration::from_millis(500);
+/// What a wallet needs to fetch a header and build again, over a slow network.
+const REBUILD_TIME: Duration = Duration::from_secs(3);
 /// Between attempts that are refused for a cause that no retry is likely to mend.
 const HOPELESS_PAUSE: Duration = Duration::from_secs(2);
 
@@ -392,6 +394,19 @@ impl Step<'_> {
         }
     }
 
+    /// A copy of a refused attempt may still get in. The next attempt would find that out, but an
+    /// order that gives up before there is one has to look.
+    fn look_for_stray_copy(&mut self, attempt: &Attempt, come_back: Time) {
+        let expires = attempt.reference_at + self.blocks(LIFETIME_BLOCKS);
+        let last_try = |(give_up, _)| give_up <= come_back + REBUILD_TIME;
+        if come_back > expires
+            && !attempt.keys.is_empty()
+            && self.work.orders.next_give_up().is_some_and(last_try)
+        {
+            self.work.account.read_by(expires);
+        }
+    }
+
     /// Whether to send the same bytes again.
     pub fn attempt_refused(&mut self, refusal: &Refusal) -> bool {
         let cause = refusal.cause();
@@ -435,6 +450,7 @@ impl Step<'_> {
                 self.work.attempts.lines[attempt.line()].not_before = come_back;
                 self.work.attempts.current = None;
                 self.core.tip = None;
+                self.look_for_stray_copy(&attempt, come_back);
                 self.tell(Event::Waiting { expected });
             }
         }

@@ -1,4 +1,4 @@
-//! A payment that has given up learns of its failure as soon as the ledger can prove it.
+//! A payment that makes no more attempts learns its outcome as soon as the ledger can prove it.
 
 use std::time::Duration;
 
@@ -89,4 +89,17 @@ fn a_phone_that_gave_up_while_offline_knows_two_round_trips_after_its_return() {
     phone.network = Box::new(|_| Fate::Late(6 * BLOCK));
     world.run(2 + 6 + 6, &mut [&mut phone]);
     assert_eq!(phone.outcome("k"), GAVE_UP);
+}
+
+#[test]
+fn a_ticket_holder_who_will_not_be_back_finds_a_stray_copy_by_its_expiry() {
+    let mut world = World::new();
+    let mut payer = world.device(0);
+    let full = Refusal::new(Cause::PoolFull, "full").with_retry_after(25 * SECOND);
+    payer.spoil_attempts(1, move || Fate::refuse(full.clone()));
+    order(&world, &mut payer, "k", 5, 24 * SECOND);
+    world.run(1, &mut [&mut payer]);
+    world.chain.receive(&payer.sent.last().unwrap().1);
+    world.run(LIFETIME_BLOCKS as usize - 1, &mut [&mut payer]);
+    assert!(matches!(payer.outcome("k"), Some(Ok(_))));
 }
