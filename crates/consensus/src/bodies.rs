@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -24,6 +24,9 @@ use crate::files;
 const SEGMENT_HEADER: &[u8] = b"tally bodies v1\n";
 /// A writer starts a new segment once its current one is this long.
 const SEGMENT_BYTES: u32 = 256 << 20;
+/// A segment that fills within this is part of a flood, which would push all else out of the page
+/// cache. It leaves the cache as the next one enters, so the same memory is used again.
+const FLOOD: Duration = Duration::from_secs(5);
 /// The longest body, chosen so that offsets fit 32 bits.
 const MAX_BODY_BYTES: usize = 1 << 30;
 const PAGE_BYTES: usize = 4096;
@@ -85,6 +88,7 @@ impl Bodies {
         BodyWriter {
             bodies: self.clone(),
             segment: None,
+            flooded: None,
         }
     }
 
@@ -151,12 +155,15 @@ impl Bodies {
 pub struct BodyWriter {
     bodies: Bodies,
     segment: Option<OpenSegment>,
+    /// The segment before, if it filled within [`FLOOD`].
+    flooded: Option<File>,
 }
 
 struct OpenSegment {
     id: u64,
     file: File,
     length: u32,
+    created: Instant,
 }
 
 impl BodyWriter {
@@ -177,6 +184,8 @@ impl BodyWriter {
                 Some(segment) if segment.length < SEGMENT_BYTES => segment,
                 Some(full) => {
                     full.file.sync_data()?;
+                    self.uncache_flooded(u32::MAX);
+                    self.flooded = (full.created.elapsed() < FLOOD).then_some(full.file);
                     OpenSegment::create(&self.bodies)?
                 }
                 None => OpenSegment::create(&self.bodies)?,
@@ -185,8 +194,15 @@ impl BodyWriter {
         }
         if let Some(segment) = self.segment.as_ref().filter(|_| !bodies.is_empty()) {
             segment.file.sync_data()?;
+            self.uncache_flooded(segment.length);
         }
         Ok(locations)
+    }
+
+    fn uncache_flooded(&self, first_bytes: u32) {
+        if let Some(file) = &self.flooded {
+            files::uncache(file, first_bytes.into());
+        }
     }
 }
 
@@ -205,6 +221,7 @@ impl OpenSegment {
             id,
             file,
             length: SEGMENT_HEADER.len() as u32,
+            created: Instant::now(),
         })
     }
 

@@ -33,3 +33,12 @@ pub fn naming(path: &Path, error: io::Error) -> io::Error {
 pub fn damaged(message: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message.into())
 }
+
+/// Advises the kernel that the start of a synced file need not stay in the page cache.
+pub fn uncache(file: &File, first_bytes: u64) {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::fs::{Advice, fadvise};
+        _ = fadvise(file, 0, first_bytes.try_into().ok(), Advice::DontNeed);
+    }
+}
