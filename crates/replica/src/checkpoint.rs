@@ -16,6 +16,7 @@ use tally_protocol::{Genesis, encode};
 
 use crate::{
     Settings,
+    cadence::Cadence,
     health::Tip,
     storage::{Bookmark, Restored},
 };
@@ -23,34 +24,24 @@ use crate::{
 /// A tip to save, and the position of its seal.
 pub type Order = (Arc<Tip>, Position);
 
-/// Decides which tips are saved.
+/// Passes on the tips that are due to be saved.
 pub struct Schedule {
-    settings: Settings,
+    cadence: Cadence,
     /// Holds nothing, so an order goes through only while the writer is idle.
     orders: mpsc::SyncSender<Order>,
-    blocks: u64,
-    transactions: u64,
 }
 
 impl Schedule {
-    pub fn new(settings: Settings) -> (Self, mpsc::Receiver<Order>) {
+    pub fn new(settings: Settings, replica: u32, replicas: u32) -> (Self, mpsc::Receiver<Order>) {
         let (orders, ordered) = mpsc::sync_channel(0);
-        let schedule = Self {
-            settings,
-            orders,
-            blocks: 0,
-            transactions: 0,
-        };
-        (schedule, ordered)
+        let cadence = Cadence::new(settings, replica, replicas);
+        (Self { cadence, orders }, ordered)
     }
 
     pub fn handle_block(&mut self, tip: Arc<Tip>, position: Position, transactions: u64) {
-        self.blocks += 1;
-        self.transactions += transactions;
-        let is_due = self.blocks >= self.settings.checkpoint_blocks
-            || self.transactions >= self.settings.checkpoint_transactions;
-        if is_due && self.orders.try_send((tip, position)).is_ok() {
-            (self.blocks, self.transactions) = (0, 0);
+        if self.cadence.is_due_after(transactions) && self.orders.try_send((tip, position)).is_ok()
+        {
+            self.cadence.handle_saved();
         }
     }
 }

@@ -15,6 +15,7 @@ mod admission;
 mod apply;
 mod attest;
 mod backfill;
+mod cadence;
 mod checkpoint;
 mod clocks;
 mod feed;

@@ -190,7 +190,7 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
         stages.task(attester.clone().gather(peer, channel));
     }
 
-    let (schedule, orders) = Schedule::new(settings);
+    let (schedule, orders) = Schedule::new(settings, index, genesis.replica_count() as u32);
     let publisher = Publisher::new(
         archive.clone(),
         health.clone(),
