@@ -33,7 +33,7 @@ pub(crate) struct Judge<'a> {
 impl<'a> Judge<'a> {
     /// Fetches all the state that `entries` can depend on.
     pub fn new(parent: &'a State, entries: &[Entry]) -> Result<Self, StorageError> {
-        let statements = || entries.par_iter().flat_map_iter(Entry::statements);
+        let statements = || entries.par_iter().flat_map_iter(Entry::read_statements);
         let (accounts, nullifiers) = rayon::join(
             || {
                 let ids: Vec<Place> = statements().map(|s| (0, s.account().0)).collect();
@@ -61,7 +61,7 @@ impl<'a> Judge<'a> {
     /// Must be given the entries that `new` was given, in order.
     pub fn entry(&mut self, entry: &Entry) -> Vec<Verdict> {
         match entry {
-            Entry::Batch(batch) => return self.batch(batch),
+            Entry::Batch(batch) => return self.batch(batch, entry.read_statements()),
             Entry::Directive(signed) if signed.is_issued_by(&self.parent.genesis) => {
                 Arc::make_mut(&mut self.directives).obey(signed.directive, self.height);
             }
@@ -70,7 +70,11 @@ impl<'a> Judge<'a> {
         Vec::new()
     }
 
-    fn batch(&mut self, batch: &Batch) -> Vec<Verdict> {
+    fn batch<'s>(
+        &mut self,
+        batch: &Batch,
+        statements: impl Iterator<Item = &'s Statement>,
+    ) -> Vec<Verdict> {
         let gateway_revoked = self.directives.is_revoked(batch.gateway());
         let judge = |(index, statement): (usize, &Statement)| {
             let verdict = if gateway_revoked {
@@ -84,7 +88,7 @@ impl<'a> Judge<'a> {
             self.nullifiers_seen += statement.nullifiers().len();
             verdict
         };
-        batch.statements().iter().enumerate().map(judge).collect()
+        statements.enumerate().map(judge).collect()
     }
 
     /// Every check comes before any write, so a rejected transaction leaves no trace.

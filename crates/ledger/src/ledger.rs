@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use tally_protocol::{
-    AccountLeaf, Entry, FundedAccount, Funding, Genesis, Header, ListTree, Statement, VERSION,
-    entries_hash,
+    AccountLeaf, Entry, FundedAccount, Funding, Genesis, Header, ListTree, VERSION, entries_hash,
 };
 
 use crate::judge::{Judge, Verdict};
@@ -82,17 +81,13 @@ impl Ledger {
         }
         let eras = vec![Tree::default()];
         let (summary, era_roots) = (Summary::genesis(&genesis), era_roots(&eras));
-        let state = State {
+        Ok(Self::new(State {
             genesis: Arc::new(genesis),
             summary,
             accounts,
             eras,
             era_roots,
-        };
-        Ok(Self {
-            view: View(Arc::new(state)),
-            adopted: 0,
-        })
+        }))
     }
 
     /// Reads the accounts and the recent eras into memory, and checks both roots.
@@ -133,17 +128,20 @@ impl Ledger {
                 "its trees have other roots",
             ));
         }
-        let state = State {
+        Ok(Self::new(State {
             genesis: Arc::new(genesis),
             summary,
             accounts,
             eras,
             era_roots,
-        };
-        Ok(Self {
+        }))
+    }
+
+    fn new(state: State) -> Self {
+        Self {
+            adopted: state.summary.header.height,
             view: View(Arc::new(state)),
-            adopted: checkpoint.height(),
-        })
+        }
     }
 
     /// The state after the latest block. Clone it to keep it.
@@ -278,22 +276,17 @@ fn next_block(
 
 /// The trees of the accepted transactions and of their notes.
 fn list_trees(entries: &[Entry], verdicts: &[Vec<Verdict>]) -> (ListTree, ListTree) {
-    let accepted = || {
-        let judged = entries
-            .iter()
-            .flat_map(Entry::statements)
-            .zip(verdicts.iter().flatten());
-        judged
-            .filter(|(_, verdict)| verdict.is_ok())
-            .map(|(statement, _)| statement)
-    };
-    rayon::join(
-        || ListTree::new(accepted().map(|statement| statement.id().into()).collect()),
-        || {
-            let outputs = accepted().flat_map(Statement::outputs);
-            ListTree::new(outputs.map(|output| output.commitment).collect())
-        },
-    )
+    let judged = entries
+        .iter()
+        .flat_map(Entry::read_statements)
+        .zip(verdicts.iter().flatten());
+    let count = verdicts.iter().map(Vec::len).sum();
+    let (mut ids, mut notes) = (Vec::with_capacity(count), Vec::with_capacity(count));
+    for (statement, _) in judged.filter(|(_, verdict)| verdict.is_ok()) {
+        ids.push(statement.id().into());
+        notes.extend(statement.outputs().map(|output| output.commitment));
+    }
+    rayon::join(|| ListTree::new(ids), || ListTree::new(notes))
 }
 
 fn funded_tree(mut funded: Vec<FundedAccount>) -> Result<Tree<Account>, FundingError> {

@@ -2,11 +2,14 @@
 
 use std::ops::Range;
 
+use prefetch_index::prefetch_index;
 use rayon::prelude::*;
 use tally_protocol::sparse::Key;
 
 use crate::StorageError;
 use crate::tree::{Leaf, Tree, prefix};
+
+const MENTIONS_AHEAD: usize = 8;
 
 /// A key, and the index of the tree that it belongs to.
 pub(crate) type Place = (u32, Key);
@@ -71,6 +74,11 @@ impl<L: Leaf> Touched<L> {
     }
 
     pub fn get(&self, mention: usize) -> Option<&L> {
+        // Mentions are judged in order, and their leaves are sorted by key.
+        if let Some(&upcoming) = self.slots.get(mention + MENTIONS_AHEAD) {
+            prefetch_index(&self.leaves, upcoming as usize);
+            prefetch_index(&self.leaves, upcoming as usize + 1);
+        }
         self.leaves[self.slots[mention] as usize].as_ref()
     }
 

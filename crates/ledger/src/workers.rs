@@ -8,7 +8,7 @@ use std::thread;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 /// More threads shorten a block very little, and their spinning takes time from the other roles.
-const MAX_WORKERS: usize = 8;
+const MAX_WORKERS: usize = 12;
 
 /// About a millisecond of work.
 const KEYS_WORTH_SHARING: usize = 200;

@@ -33,7 +33,7 @@ impl JudgedEntry {
     }
 
     pub fn transactions(&self) -> impl Iterator<Item = &Statement> {
-        let statements = self.entry.statements().iter().enumerate();
+        let statements = self.entry.read_statements().enumerate();
         statements
             .filter(|(index, _)| self.is_accepted(*index))
             .map(|(_, statement)| statement)

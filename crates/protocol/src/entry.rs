@@ -53,6 +53,17 @@ impl Entry {
             Self::Directive(_) | Self::Seal { .. } => &[],
         }
     }
+
+    /// The statements, for a pass that reads each one's fields. A large block outgrows the
+    /// processor's cache, so each is asked for a few steps before its turn.
+    pub fn read_statements(&self) -> impl ExactSizeIterator<Item = &Statement> {
+        const STEPS_AHEAD: usize = 6;
+        let statements = self.statements();
+        let mut ahead = statements.iter().skip(STEPS_AHEAD);
+        statements
+            .iter()
+            .inspect(move |_| ahead.next().map_or((), Statement::prefetch))
+    }
 }
 
 /// A header's `entries_hash`: the block's batches and directives in log order, rejected

@@ -1,6 +1,7 @@
 //! The public part of a transaction.
 
 use bytes::{BufMut, Bytes};
+use prefetch_index::prefetch_index;
 
 use crate::{
     AccountId, DecodeError, Hash, LIFETIME_BLOCKS, Namespace, NetworkId, Nullifier, Tag, TxId,
@@ -306,6 +307,15 @@ impl Statement {
             nullifiers: self.nullifiers().collect(),
             outputs: self.outputs().map(Output::to_owned).collect(),
             record: self.record().to_vec(),
+        }
+    }
+
+    /// Asks the processor for the fixed fields, and for the first few notes in and out.
+    pub(crate) fn prefetch(&self) {
+        const CACHE_LINE: usize = 64;
+        let wanted = (self.record_at as usize).min(8 * CACHE_LINE);
+        for offset in (0..wanted).step_by(CACHE_LINE) {
+            prefetch_index(&self.bytes, offset);
         }
     }
 
