@@ -8,6 +8,7 @@ extern crate anstream;
 mod accounts;
 mod check;
 mod observed;
+mod receipts;
 mod sender;
 mod signer;
 mod summary;
@@ -22,7 +23,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use tally_cluster::{LocalCluster, NetworkSpec, Operator, Shape};
 use tally_node::files;
-use tally_protocol::{Grant, HeaderChecker, Parameters};
+use tally_protocol::{Grant, Parameters};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -142,7 +143,6 @@ async fn measure(
     let start = Instant::now() + SET_UP;
     let plan = Arc::new(Plan {
         network: operator.client_file(),
-        headers: HeaderChecker::new(operator.genesis().clone()),
         accounts,
         senders,
         rate_per_sender: args.rate as f64 / senders as f64,

@@ -3,26 +3,8 @@
 use std::collections::BTreeMap;
 
 use hdrhistogram::Histogram;
-use tally_protocol::TxId;
 
-/// Stands for a set of random ids: equal sets give equal values in any order.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct IdSet {
-    pub count: u64,
-    sum: u128,
-}
-
-impl IdSet {
-    pub fn add(&mut self, id: TxId) {
-        let sum = u128::from_le_bytes(*id.0.first_chunk().expect("an id is 32 bytes"));
-        self.merge(Self { count: 1, sum });
-    }
-
-    fn merge(&mut self, other: Self) {
-        self.count += other.count;
-        self.sum = self.sum.wrapping_add(other.sum);
-    }
-}
+use crate::receipts::ReceiptSet;
 
 pub(crate) struct Observed {
     /// In the measured seconds.
@@ -30,11 +12,11 @@ pub(crate) struct Observed {
     pub refused: u64,
     pub committed: u64,
     pub committed_bytes: u64,
-    /// From first submission to checked receipt, for what was first sent in the measured seconds.
+    /// From first submission to receipt, for what was first sent in the measured seconds.
     pub waits_us: Histogram<u64>,
     /// In the whole run.
     pub expired: u64,
-    pub receipts_by_height: BTreeMap<u64, IdSet>,
+    pub receipts_by_height: BTreeMap<u64, ReceiptSet>,
     pub wrong_answers: u64,
     pub first_wrong_answer: Option<String>,
 }
@@ -70,11 +52,11 @@ impl Observed {
         self.committed_bytes += other.committed_bytes;
         self.waits_us += other.waits_us;
         self.expired += other.expired;
-        for (height, ids) in other.receipts_by_height {
+        for (height, receipts) in other.receipts_by_height {
             self.receipts_by_height
                 .entry(height)
                 .or_default()
-                .merge(ids);
+                .merge(receipts);
         }
         self.wrong_answers += other.wrong_answers;
         self.first_wrong_answer = self.first_wrong_answer.take().or(other.first_wrong_answer);

@@ -9,17 +9,16 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
-use tally_api::{Answer, Call, ReplyBody, Response};
+use tally_api::{Answer, Call, ReplyBody, Response, pb};
 use tally_client::{CheckedReader, Client};
 use tally_node::ClientFile;
-use tally_protocol::{
-    CheckedHeader, HeaderChecker, Never, NeverReason, Outcome, Receipt, Statement,
-};
+use tally_protocol::{CheckedHeader, Never, NeverReason, Outcome, Statement};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     accounts::Accounts,
     observed::Observed,
+    receipts::KnownHeaders,
     signer::Signer,
     traffic::{Account, Traffic},
 };
@@ -34,7 +33,6 @@ const SETTLING: Duration = Duration::from_secs(30);
 
 pub(crate) struct Plan {
     pub network: ClientFile,
-    pub headers: HeaderChecker,
     pub accounts: Accounts,
     pub senders: u64,
     pub rate_per_sender: f64,
@@ -55,6 +53,7 @@ struct Sender {
     signer: Signer,
     traffic: Traffic,
     reference: CheckedHeader,
+    headers: KnownHeaders,
     idle: Vec<Account>,
     refused: VecDeque<Box<Transaction>>,
     unresolved: u64,
@@ -102,6 +101,7 @@ async fn run(plan: Arc<Plan>, index: u64, signer: Signer) -> Result<Observed> {
     let sender = Sender {
         traffic: Traffic::new(accounts, index)?,
         reference: reader.tip().await?,
+        headers: KnownHeaders::default(),
         plan,
         client,
         signer,
@@ -190,7 +190,7 @@ impl Sender {
         let account = self.idle.swap_remove(self.traffic.below(self.idle.len()));
         let statement = self
             .traffic
-            .next(self.plan.headers.genesis(), &account, &self.reference);
+            .next(&self.plan.network.genesis, &account, &self.reference);
         let proof = self.signer.prove(statement.id());
         self.unresolved += 1;
         Some(Box::new(Transaction {
@@ -202,13 +202,21 @@ impl Sender {
     }
 
     fn take_reply(&mut self, transaction: Box<Transaction>, reply: ReplyBody) {
+        if let ReplyBody::Outcome(pb::OutcomeResponse {
+            outcome: Some(pb::outcome_response::Outcome::Committed(receipt)),
+            ..
+        }) = &reply
+        {
+            self.unresolved -= 1;
+            return self.take_receipt(&transaction, receipt);
+        }
         match reply.into_response() {
             Ok(Response {
                 answer: Answer::Outcome(outcome),
                 ..
             }) => match outcome {
                 Outcome::Pending { .. } => return self.refused.push_back(transaction),
-                Outcome::Committed(receipt) => self.take_receipt(&transaction, *receipt),
+                Outcome::Committed(_) => unreachable!("a receipt is taken undecoded"),
                 Outcome::Never(Never {
                     reason: NeverReason::Expired,
                     ..
@@ -235,23 +243,23 @@ impl Sender {
         self.unresolved -= 1;
     }
 
-    fn take_receipt(&mut self, transaction: &Transaction, receipt: Receipt) {
+    fn take_receipt(&mut self, transaction: &Transaction, receipt: &[u8]) {
         let Transaction {
             account,
             statement,
             first_sent,
             ..
         } = transaction;
-        let receipt = match receipt.check(&self.plan.headers, statement.id()) {
-            Ok(receipt) => receipt,
+        let (header, position) = match self.headers.split(&self.plan.network.genesis, receipt) {
+            Ok(halves) => halves,
             Err(error) => return self.observed.wrong_answer(error),
         };
         let (now, observed, measured) = (Instant::now(), &mut self.observed, &self.plan.measured);
         observed
             .receipts_by_height
-            .entry(receipt.header().height)
+            .entry(header.height)
             .or_default()
-            .add(statement.id());
+            .add(statement.id(), position);
         if measured.contains(&now) {
             observed.committed += 1;
             observed.committed_bytes += statement.bytes().len() as u64;
@@ -261,8 +269,8 @@ impl Sender {
                 .waits_us
                 .saturating_record((now - *first_sent).as_micros() as u64);
         }
-        if receipt.header().height > self.reference.height {
-            self.reference = receipt.header().clone();
+        if header.height > self.reference.height {
+            self.reference = header.clone();
         }
         self.idle.push(Account {
             id: account.id,

@@ -13,7 +13,7 @@ pub(crate) struct Summary {
     offered_per_s: u64,
     refused_per_s: u64,
     committed_per_s: u64,
-    /// From a transaction's first submission to its checked receipt. An expired one counts as over an hour.
+    /// From a transaction's first submission to its receipt. An expired one counts as over an hour.
     p50_ms: f64,
     p99_ms: f64,
     max_ms: f64,
