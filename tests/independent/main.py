@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import gc
 import json
+import math
 import sys
 from pathlib import Path
 
@@ -32,6 +33,12 @@ def main() -> int:
     record.add_argument("--households", type=int, default=100, help="pairs of wallets")
     record.add_argument("--seed", type=int, default=0)
     record.add_argument("--patience", type=float, default=120, help="seconds allowed for closing")
+    record.add_argument(
+        "--clocks-right-for",
+        type=float,
+        default=math.inf,
+        help="seconds before most replicas' clocks are moved, which ends the check of block times",
+    )
     check = commands.add_parser("judge", help="hold a record against the promises")
     check.add_argument("folder", type=Path)
     check.add_argument("--follow", action="store_true", help="keep up with a run until it ends")

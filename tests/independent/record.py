@@ -16,6 +16,8 @@ from protocol.encoding import uint
 from protocol.headers import HEADER, Genesis
 
 SETTING, FUNDED, EVENTS, BLOCKS = "setting.json", "funded.bin", "events.jsonl", "blocks.bin"
+UNCERTIFIED = " without a certificate"
+"""Ends the server's name in a call that a replica must not answer."""
 
 
 @dataclass
@@ -63,8 +65,17 @@ class Trouble:
     message: str
 
 
-Event = Exchange | Attempt | Copy | Trouble
-EVENT_KINDS = {kind.__name__: kind for kind in (Exchange, Attempt, Copy, Trouble)}
+@dataclass
+class Clock:
+    """Ties the client's monotonic clock to the date."""
+
+    unix_at_zero: float
+    majority_right_until: float
+    """After this, most replicas' clocks may be wrong."""
+
+
+Event = Exchange | Attempt | Copy | Trouble | Clock
+EVENT_KINDS = {kind.__name__: kind for kind in (Exchange, Attempt, Copy, Trouble, Clock)}
 
 
 def block_digest(block: api.GetBlockResponse) -> bytes:
@@ -129,6 +140,7 @@ class Record:
     attempts: list[Attempt] = field(default_factory=list)
     copies: list[Copy] = field(default_factory=list)
     troubles: list[Trouble] = field(default_factory=list)
+    clocks: list[Clock] = field(default_factory=list)
 
     @classmethod
     def load(cls, folder: Path) -> Self:

@@ -21,7 +21,7 @@ from protocol.headers import (
 )
 from protocol.pages import proved_page
 from protocol.transactions import Statement, transaction_id
-from record import Exchange
+from record import UNCERTIFIED, Exchange
 
 STATUS_OF_CAUSE = {
     cause: status
@@ -35,6 +35,8 @@ STATUS_OF_CAUSE = {
     for cause in causes.split()
 }
 PASSING = ("RESOURCE_EXHAUSTED", "UNAVAILABLE")
+LONGEST_PAYMENT_TICKET_MS = 25_000
+LONGEST_CLAIM_TICKET_MS = 60_000
 
 
 @dataclass(frozen=True)
@@ -70,7 +72,11 @@ class Answers:
         self.seen: Counter[str] = Counter()
 
     def check(self, each: Decoded) -> None:
-        if each.answered == "refusal":
+        if each.exchange.server.endswith(UNCERTIFIED):
+            self.seen["call without a certificate"] += 1
+            if each.answered:
+                self.findings.add(Check.STRANGER_REFUSED, str(each))
+        elif each.answered == "refusal":
             self.check_refusal(each)
         elif each.height is None:
             self.seen["no answer"] += 1
@@ -99,6 +105,15 @@ class Answers:
             self.findings.add(Check.REFUSAL_FORM, said)
         elif each.exchange.honest and status not in PASSING:
             self.findings.add(Check.HONEST_NOT_REFUSED, said)
+        if refusal.ticket:
+            self.check_ticket(each)
+
+    def check_ticket(self, each: Decoded) -> None:
+        self.seen["ticket"] += 1
+        statement, away_ms = Statement.decode(each.statement), each.reply.refusal.retry_after_ms
+        is_claim = statement.nullifiers and not statement.outputs
+        if away_ms > (LONGEST_CLAIM_TICKET_MS if is_claim else LONGEST_PAYMENT_TICKET_MS):
+            self.findings.add(Check.TICKET_TIME, f"{each}: {away_ms} ms")
 
     def in_chain(self, each: Decoded, header: Header) -> Header:
         if not self.chain.holds(header):

@@ -17,6 +17,7 @@ class Check(Enum):
     FIRST_WINS = "P2 a transaction that broke no rule was rejected"
     STATE_ROOTS = "P2 an account or nullifier root is not that of the replayed state"
     HEADER_FIELDS = "P3 a header does not follow from its parent and its body"
+    BLOCK_TIME = "P3 a block's time is over a minute out, though most replicas' clocks were right"
     ONE_HISTORY = "P3 an answer holds a header that is not in the final chain"
     NEVER_BACKWARD = "P3 an answer comes from below the height that its client had seen"
     READ_IS_TRUE = "P3 a read's proof fails, or its contents are not the chain's"
@@ -26,6 +27,8 @@ class Check(Enum):
     NOT_LATE = "P5 a transaction committed outside its lifetime"
     BLOCK_PACE = "P5 blocks came faster than the interval"
     REFUSAL_FORM = "P5 a refusal lacks its retry signal or has the wrong status"
+    TICKET_TIME = "P5 a ticket sends its holder away for too long"
+    STRANGER_REFUSED = "P6 a replica answered a caller that has no certificate"
     ENTRY_PROOF = "P6 an entry is malformed, or its proof fails"
     LEDGER_RULES = (
         "P6 a transaction with a revoked key, or a false reference, era or form committed"

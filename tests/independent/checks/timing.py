@@ -8,10 +8,13 @@ from checks.findings import Check, Findings
 from checks.replay import Chain
 from protocol.headers import Genesis
 from protocol.transactions import transaction_id
+from record import Clock
 
 STALEST_SECONDS = 10
 """What the docs' "a few seconds old" is taken to allow."""
 CLOCK_RATE_TOLERANCE = 0.01
+BLOCK_TIME_SECONDS = 60 + 2
+"""The docs' minute, and what the client's clock may differ from a right one."""
 
 
 def first_seen(exchanges: list[Decoded], blocks: int) -> list[float]:
@@ -35,11 +38,9 @@ def check_freshness(exchanges: list[Decoded], seen: list[float], findings: Findi
     findings.figures["stalest_answer_s"] = round(stalest, 2)
 
 
-def check_pace(
-    genesis: Genesis, chain: Chain, exchanges: list[Decoded], seen: list[float], findings: Findings
-) -> None:
-    """A block was sealed after its transactions were first sent, and each later one after that."""
-    sealed_after = [-math.inf] * len(seen)
+def last_sent(genesis: Genesis, chain: Chain, exchanges: list[Decoded]) -> list[float]:
+    """For each height and one more, when the last of that block's transactions was first sent."""
+    sealed_after = [-math.inf] * (len(chain.headers) + 1)
     first_sent: dict[bytes, float] = {}
     for each in exchanges:
         if each.statement:
@@ -48,7 +49,12 @@ def check_pace(
     for statement, sent in first_sent.items():
         if done := chain.committed.get(transaction_id(genesis.network, statement)):
             sealed_after[done.height] = max(sealed_after[done.height], sent)
+    return sealed_after
 
+
+def check_pace(
+    genesis: Genesis, sealed_after: list[float], seen: list[float], findings: Findings
+) -> None:
     interval = genesis.block_interval_ms / 1000 * (1 - CLOCK_RATE_TOLERANCE)
     earliest = -math.inf
     for height, (after, by) in enumerate(zip(sealed_after, seen, strict=True)):
@@ -58,11 +64,27 @@ def check_pace(
             earliest = after
 
 
+def check_block_times(
+    chain: Chain, clock: Clock, sealed_after: list[float], seen: list[float], findings: Findings
+) -> None:
+    errors = []
+    for header, after, by in zip(chain.headers, sealed_after, seen, strict=False):
+        if header.height and by < clock.majority_right_until:
+            stated = header.time_ms / 1000 - clock.unix_at_zero
+            errors.append(max(stated - by, after - stated, 0))
+            if errors[-1] > BLOCK_TIME_SECONDS:
+                findings.add(Check.BLOCK_TIME, f"block {header.height}, by {errors[-1]:.1f} s")
+    worst = round(max(errors, default=0), 2)
+    findings.figures["block_times"] = {"checked": len(errors), "worst_error_s": worst}
+
+
 def check_timing(
-    genesis: Genesis, chain: Chain, exchanges: list[Decoded], findings: Findings
+    genesis: Genesis, chain: Chain, exchanges: list[Decoded], clock: Clock, findings: Findings
 ) -> None:
     seen = first_seen(exchanges, len(chain.headers))
     check_freshness(exchanges, seen, findings)
-    check_pace(genesis, chain, exchanges, seen, findings)
+    sealed_after = last_sent(genesis, chain, exchanges)
+    check_pace(genesis, sealed_after, seen, findings)
+    check_block_times(chain, clock, sealed_after, seen, findings)
     gaps = [later - sooner for sooner, later in pairwise(seen) if later < math.inf]
     findings.figures["longest_stall_s"] = round(max(gaps, default=0), 2)

@@ -28,7 +28,7 @@ def check_record(genesis: Genesis, chain: Chain, record: Record, findings: Findi
         answers.check(each)
     findings.figures["calls"] = len(exchanges)
     findings.figures["answers"] = dict(sorted(answers.seen.items()))
-    check_timing(genesis, chain, exchanges, findings)
+    check_timing(genesis, chain, exchanges, record.clocks[0], findings)
     check_payments(genesis, chain, record.attempts, exchanges, findings)
     check_copies(genesis, chain, record.copies, findings)
     for trouble in record.troubles:

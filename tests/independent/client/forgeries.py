@@ -12,7 +12,7 @@ from client.wallet import Plan, Transaction, Wallet
 from protocol.crypto import Signer
 from protocol.encoding import uint
 from protocol.proofs import DEVICE_GRANT, GATEWAY_GRANT, PROVER_GRANT, Prover, revocation
-from protocol.transactions import Statement
+from protocol.transactions import MAX_LIFETIME, Statement
 
 
 async def send_forged(home: Household, forged: Transaction, call: api.Call, what: str) -> None:
@@ -130,3 +130,21 @@ async def cheat_the_ledger(home: Household, payer: Wallet, payee: Wallet) -> Non
     what, statement = home.rng.choice(list(changes.items()))
     forged = replace(base, statement=statement)
     await send_forged(home, forged, submission(forged, home.own_proof(forged)), what)
+
+
+async def break_the_form(home: Household, payer: Wallet, payee: Wallet) -> None:
+    """A certified device proves a statement that the protocol's table of fields rules out."""
+    base = await home.build(payment(home, payer, payee, "malformed"))
+    was, output = base.statement, base.statement.outputs[0]
+    changes: dict[str, Statement] = {
+        "an unknown version": was._replace(version=2),
+        "too long a lifetime": was._replace(lifetime=MAX_LIFETIME + 1),
+        "one nullifier twice": was._replace(nullifiers=[uint(0, 4) + os.urandom(32)] * 2),
+        "too long a sealed note": was._replace(outputs=[output._replace(sealed=bytes(513))]),
+    }
+    what, statement = home.rng.choice(list(changes.items()))
+    forged = replace(base, statement=statement)
+    home.save(forged, what)
+    # It is no transaction, so it has no outcome to wait for.
+    del home.undecided[forged.id]
+    await home.caller.ask(submission(forged, home.own_proof(forged)), honest=False)

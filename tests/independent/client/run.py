@@ -19,13 +19,14 @@ from client.servers import Network, Server
 from client.wallet import Plan, Wallet
 from protocol.crypto import Signer
 from protocol.encoding import Invalid
-from record import Recorder, Setting, Trouble
+from record import Clock, Recorder, Setting, Trouble
 
 Scenario = Callable[[Household, Wallet, Wallet], Awaitable[None]]
 WEIGHTS: dict[Scenario, int] = {
     scenarios.pay: 6,
     scenarios.pay_equal_notes: 1,
     scenarios.claim: 6,
+    scenarios.pay_and_claim_in_bulk: 1,
     scenarios.rotate_key: 1,
     scenarios.change_supply: 2,
     scenarios.race_two_devices: 3,
@@ -42,6 +43,7 @@ WEIGHTS: dict[Scenario, int] = {
     forgeries.cheat_the_kernel: 2,
     forgeries.reclaim_early: 1,
     forgeries.cheat_the_ledger: 2,
+    forgeries.break_the_form: 1,
 }
 OPENING_BALANCE = 10**9
 MOST_HOUSEHOLDS = 512  # One mint funds both wallets of each.
@@ -56,6 +58,7 @@ class Options:
     seed: int
     patience: float
     """How long the network may take to finish everything, once `seconds` are over."""
+    clocks_right_for: float
 
 
 async def play(home: Household, until: float) -> None:
@@ -71,11 +74,11 @@ async def play(home: Household, until: float) -> None:
     await home.close()
 
 
-async def probe(caller: Caller, server: Server) -> None:
+async def probe(caller: Caller, server: Server, every: float) -> None:
     """Asks as a client that has seen nothing, so only the server keeps the answer fresh."""
     while True:
         await caller.ask(api.Call(get_header=api.GetHeaderRequest()), server, forgetful=True)
-        await asyncio.sleep(0.1)
+        await asyncio.sleep(every)
 
 
 class Run:
@@ -88,6 +91,8 @@ class Run:
         accounts = {wallet.account for wallet in self.wallets}
         setting = Setting(network.genesis, accounts, {each.address.tag for each in self.wallets})
         self.recorder = Recorder(options.out, setting, network.operator / "funded.bin")
+        now = time.monotonic()
+        self.recorder.add(Clock(time.time() - now, now + options.clocks_right_for))
         self.callers: list[Caller] = []
         self.homes = [
             Household(self.caller(), self.wallets[first : first + 2])
@@ -116,10 +121,11 @@ class Run:
             caller.height = treasury.caller.height
 
     async def use_network(self) -> None:
-        options, servers = self.options, self.network.gateways + self.network.replicas
-        probers = [self.caller() for _ in servers]
+        options, network = self.options, self.network
+        probers = [(self.caller(), server, 0.1) for server in network.gateways + network.replicas]
+        probers += [(self.caller(), server, 2) for server in network.uncertified]
         await asyncio.wait_for(self.fund(), options.patience)
-        probes = [asyncio.create_task(probe(*pair)) for pair in zip(probers, servers, strict=True)]
+        probes = [asyncio.create_task(probe(*prober)) for prober in probers]
         until, limit = time.monotonic() + options.seconds, options.seconds + options.patience
         await asyncio.gather(
             *(self.within(limit, "a household", play(home, until)) for home in self.homes)

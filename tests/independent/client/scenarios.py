@@ -12,6 +12,8 @@ from protocol.encoding import uint
 from protocol.pages import Page
 from protocol.transactions import MAX_LIFETIME, Note
 
+BULK_CLAIM_NOTES = 32
+
 
 def some(home: Household, notes: dict[int, Note], most: int) -> dict[int, Note]:
     return dict(home.rng.sample(list(notes.items()), min(most, len(notes))))
@@ -36,6 +38,14 @@ async def claim(home: Household, wallet: Wallet, _: Wallet) -> None:
     await home.read_mailbox(wallet)
     if notes := some(home, wallet.unclaimed, home.rng.randint(1, 6)):
         await home.carry_out(Plan(wallet, "claim", notes))
+
+
+async def pay_and_claim_in_bulk(home: Household, payer: Wallet, payee: Wallet) -> None:
+    """The pool gives a claim of this many notes a line of its own."""
+    notes = [home.note_for(payee) for _ in range(BULK_CLAIM_NOTES)]
+    await home.carry_out(Plan(payer, "pay", pays=notes))
+    await home.read_mailbox(payee)
+    await home.carry_out(Plan(payee, "bulk claim", some(home, payee.unclaimed, BULK_CLAIM_NOTES)))
 
 
 async def rotate_key(home: Household, wallet: Wallet, _: Wallet) -> None:

@@ -13,6 +13,7 @@ from tally.v1 import replica_pb2
 
 from protocol.crypto import Signer, first_owner
 from protocol.headers import Genesis
+from record import UNCERTIFIED
 
 # The field of Reply that answers each field of Call.
 REPLY_FIELDS = {
@@ -148,15 +149,20 @@ class Network:
             Server(f"gateway-{index}", address, "gateway", as_anyone)
             for index, address in enumerate(public["gateways"])
         ]
-        self.replicas = [
-            Server(node["node"], f"{node['host']}:{node['port']}", node["node"], as_operator)
+        replicas = {
+            node["node"]: f"{node['host']}:{node['port']}"
             for node in json.loads((self.operator / "nodes.json").read_text())
             if node["node"].startswith("replica-")
+        }
+        self.replicas = [Server(name, at, name, as_operator) for name, at in replicas.items()]
+        self.uncertified = [
+            Server(name + UNCERTIFIED, at, name, as_anyone) for name, at in replicas.items()
         ]
+        """The replicas again, dialled with no certificate."""
 
     def _secret(self, name: str) -> bytes:
         return bytes.fromhex((self.operator / f"secrets/{name}.key").read_text())
 
     async def close(self) -> None:
-        for server in self.gateways + self.replicas:
+        for server in self.gateways + self.replicas + self.uncertified:
             await server.close()

@@ -19,7 +19,7 @@ from protocol.encoding import decode, uint
 from protocol.headers import Receipt, SignedHeader
 from protocol.proofs import BATCH, DIRECTIVE, REVOKE, Batch, decode_entry
 from protocol.transactions import Statement, Witness, transaction_id
-from record import Attempt, Record, Setting, read_blocks, read_funded
+from record import UNCERTIFIED, Attempt, Record, Setting, read_blocks, read_funded
 
 UNKNOWN_KEY = bytes(32)
 
@@ -145,6 +145,16 @@ def a_block_has_another_parent(run: Run) -> None:
     run.change_header(parent=run.chain.hashes[1])
 
 
+@flagged_as(Check.BLOCK_TIME)
+def blocks_are_dated_two_minutes_ahead(run: Run) -> None:
+    run.record.clocks[0].unix_at_zero -= 120
+
+
+@flagged_as(Check.BLOCK_TIME)
+def blocks_are_dated_two_minutes_behind(run: Run) -> None:
+    run.record.clocks[0].unix_at_zero += 120
+
+
 @flagged_as(Check.ONE_HISTORY)
 def a_block_that_was_read_is_replaced(run: Run) -> None:
     with run.answer(lambda each: each.asked == "get_account" and each.height) as each:
@@ -196,6 +206,22 @@ def blocks_come_four_times_as_fast(run: Run) -> None:
 def overload_has_no_retry_signal(run: Run) -> None:
     with run.answer(lambda each: committed(each) and not each.exchange.status) as each:
         each.reply.refusal.cause = api.Refusal.OVERLOADED
+
+
+@flagged_as(Check.TICKET_TIME)
+def a_payer_is_sent_away_as_long_as_a_claimant(run: Run) -> None:
+    def paid(each: Decoded) -> object:
+        return committed(each) and Statement.decode(each.statement).outputs
+
+    with run.answer(paid) as each:
+        each.reply.refusal.cause = api.Refusal.POOL_FULL
+        each.reply.refusal.ticket, each.reply.refusal.retry_after_ms = b"ticket", 60_000
+
+
+@flagged_as(Check.STRANGER_REFUSED)
+def a_replica_answers_a_caller_with_no_certificate(run: Run) -> None:
+    with run.answer(lambda each: each.exchange.server.endswith(UNCERTIFIED)) as each:
+        each.reply.header.header = run.blocks[0].header
 
 
 @flagged_as(Check.ENTRY_PROOF)

@@ -14,5 +14,6 @@ def test_the_promises_hold_through_every_local_fault(short_run: ShortRun) -> Non
     assert checked["chain"]["eras"] > 2
     assert checked["client"]["forged"]
     assert {"pay", "claim", "two devices", "near expiry"} <= checked["client"]["committed"].keys()
+    assert checked["block_times"]["checked"]
     endings = {"committed", "never EXPIRED", "never NONCE_TAKEN", "never NOTE_SPENT", "no answer"}
     assert endings <= checked["answers"].keys()
