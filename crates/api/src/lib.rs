@@ -25,6 +25,8 @@ pub const PUBLIC_DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/
 
 /// No gRPC message is larger, in either direction.
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
+/// What a gateway takes from one connection, which may carry many wallets, as an app's back end does.
+pub const MAX_CALLS_PER_SECOND: u32 = 50_000;
 /// A page of entries or transactions ends once it holds this much.
 pub const PAGE_BYTES: usize = 2 << 20;
 /// The most notes, positions or nullifiers in one read.

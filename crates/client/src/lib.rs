@@ -3,6 +3,7 @@
 
 mod failover;
 mod link;
+mod pace;
 mod reads;
 
 pub use failover::Client;

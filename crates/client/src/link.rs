@@ -12,15 +12,18 @@ use foldhash::{HashMap, HashSet};
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tally_api::{
-    CallBody, Cause, MAX_MESSAGE_BYTES, Refusal, ReplyBody, Request, Response, frames,
+    CallBody, Cause, MAX_CALLS_PER_SECOND, MAX_MESSAGE_BYTES, Refusal, ReplyBody, Request,
+    Response, frames,
     pb::{self, tally_client::TallyClient},
 };
 use tokio::{
     sync::{Notify, mpsc, oneshot},
     task::AbortHandle,
-    time::{MissedTickBehavior, interval, sleep, timeout},
+    time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout},
 };
 use tonic::transport::Channel;
+
+use crate::pace::{LONGEST_HOLD, Pace, Turn};
 
 const MAX_CALLS_IN_FLIGHT: usize = 1 << 18;
 const FIRST_RETRY: Duration = Duration::from_millis(25);
@@ -36,6 +39,8 @@ pub struct Patience {
     /// A large call holds up the ping behind it, so it earns more time at this rate.
     pub bytes_per_second: usize,
     pub connect: Duration,
+    /// The server's limit, if it has one. Calls past it wait their turn.
+    pub calls_per_second: Option<u32>,
 }
 
 impl Patience {
@@ -44,11 +49,13 @@ impl Patience {
         silence: Duration::from_secs(1),
         bytes_per_second: 64 << 10,
         connect: Duration::from_secs(20),
+        calls_per_second: Some(MAX_CALLS_PER_SECOND),
     };
     pub const SERVER: Self = Self {
         silence: Duration::from_millis(400),
         bytes_per_second: 16 << 20,
         connect: Duration::from_secs(2),
+        calls_per_second: None,
     };
 }
 
@@ -79,8 +86,9 @@ struct Shared {
 
 #[derive(Default)]
 struct State {
-    /// Present while a session is open. An item with no call is a ping.
-    queue: Option<mpsc::UnboundedSender<Option<pb::Call>>>,
+    /// Present while a session is open.
+    queues: Option<Queues>,
+    pace: Option<Pace>,
     last_id: u64,
     in_flight: HashMap<u64, Completion>,
     /// Those in flight that the server may hold. They start no pings, which would keep a phone's
@@ -88,6 +96,13 @@ struct State {
     long_polls: HashSet<u64>,
     largest_unheard_call: usize,
     last_failure: Option<String>,
+}
+
+struct Queues {
+    /// An item with no call is a ping.
+    outgoing: mpsc::UnboundedSender<Option<pb::Call>>,
+    /// Apart from the others, so that no ping waits behind them.
+    held: mpsc::UnboundedSender<(Instant, pb::Call)>,
 }
 
 impl State {
@@ -100,6 +115,8 @@ impl Link {
     /// Starts connecting in the background. Call it inside a Tokio runtime.
     pub fn new(channel: Channel, patience: Patience) -> Self {
         let shared = Arc::<Shared>::default();
+        let pace = |limit| Pace::new(Instant::now(), limit);
+        shared.state.lock().pace = patience.calls_per_second.map(pace);
         let driver = tokio::spawn(keep_open(shared.clone(), channel, patience));
         Self {
             shared,
@@ -136,7 +153,8 @@ impl Link {
         let done: Completion = Box::new(done);
         let mut guard = self.shared.state.lock();
         let state = &mut *guard;
-        let refusal = match &state.queue {
+        let take_turn = |pace: &mut Pace| pace.take_turn(Instant::now());
+        let refusal = match &state.queues {
             _ if bytes > MAX_MESSAGE_BYTES * 3 / 4 => {
                 Refusal::new(Cause::TooLarge, "the request is over 6 MiB")
             }
@@ -148,21 +166,30 @@ impl Link {
                 Cause::Overloaded,
                 "too many calls are in flight on this link",
             ),
-            Some(queue) => {
-                state.last_id += 1;
-                if matches!(&body, CallBody::GetNotes(call) if call.wait_ms > 0) {
-                    state.long_polls.insert(state.last_id);
-                } else if !state.expects_an_answer() {
-                    self.shared.became_busy.notify_one();
+            Some(queues) => match state.pace.as_mut().map_or(Turn::Now, take_turn) {
+                // With this cause, a client tries its next server.
+                Turn::None => Refusal::new(Cause::Unavailable, "too many calls wait for this link")
+                    .with_retry_after(LONGEST_HOLD),
+                turn => {
+                    state.last_id += 1;
+                    if matches!(&body, CallBody::GetNotes(call) if call.wait_ms > 0) {
+                        state.long_polls.insert(state.last_id);
+                    } else if !state.expects_an_answer() {
+                        self.shared.became_busy.notify_one();
+                    }
+                    state.in_flight.insert(state.last_id, done);
+                    state.largest_unheard_call = state.largest_unheard_call.max(bytes);
+                    let call = pb::Call {
+                        id: state.last_id,
+                        body: Some(body),
+                    };
+                    match turn {
+                        Turn::At(time) => _ = queues.held.send((time, call)),
+                        _ => _ = queues.outgoing.send(Some(call)),
+                    }
+                    return;
                 }
-                state.in_flight.insert(state.last_id, done);
-                state.largest_unheard_call = state.largest_unheard_call.max(bytes);
-                _ = queue.send(Some(pb::Call {
-                    id: state.last_id,
-                    body: Some(body),
-                }));
-                return;
-            }
+            },
         };
         drop(guard);
         done(ReplyBody::Refusal(refusal));
@@ -192,7 +219,7 @@ async fn keep_open(shared: Arc<Shared>, channel: Channel, patience: Patience) {
         }
         let abandoned = {
             let mut state = shared.state.lock();
-            state.queue = None;
+            state.queues = None;
             state.last_failure = Some(failure.clone());
             state.long_polls.clear();
             std::mem::take(&mut state.in_flight)
@@ -222,9 +249,11 @@ async fn run_session(
         Ok(Err(status)) => return describe(&status),
         Err(_) => return "the server did not answer a new connection".to_owned(),
     };
+    let (held, waiting) = mpsc::unbounded_channel();
+    let _releaser = AbortOnDrop(tokio::spawn(release(waiting, queue.clone())).abort_handle());
     {
-        let mut state = shared.state.lock();
-        (state.queue, state.last_failure) = (Some(queue.clone()), None);
+        let (mut state, outgoing) = (shared.state.lock(), queue.clone());
+        (state.queues, state.last_failure) = (Some(Queues { outgoing, held }), None);
     }
     shared.up.store(true, Relaxed);
     shared.came_up.notify_waiters();
@@ -261,6 +290,18 @@ async fn run_session(
                 }
             }
         }
+    }
+}
+
+async fn release(
+    mut held: mpsc::UnboundedReceiver<(Instant, pb::Call)>,
+    outgoing: mpsc::UnboundedSender<Option<pb::Call>>,
+) {
+    while let Some((time, call)) = held.recv().await {
+        if time > Instant::now() {
+            sleep_until(time).await;
+        }
+        _ = outgoing.send(Some(call));
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{
     net::SocketAddr,
     sync::{Arc, Mutex, mpsc},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use tally_api::{
@@ -11,7 +11,7 @@ use tally_api::{
     pb::{GetAccountRequest, GetHeaderRequest, tally_client::TallyClient},
     serve::{Handler, Responder, service},
 };
-use tally_client::{CheckedReader, Client, ReadError};
+use tally_client::{CheckedReader, Client, Patience, ReadError};
 use tally_node::{Peer, public_channel, serve_public, testing::TestAuthority};
 use tally_protocol::{Header, Tag, testing::TestNetwork};
 use tokio_util::sync::CancellationToken;
@@ -158,6 +158,30 @@ async fn a_long_poll_alone_moves_past_a_server_that_goes_silent() {
 async fn a_slow_answer_from_a_live_server_is_waited_for() {
     let client = connect([Script::AnswersAfter(Duration::from_secs(3)), Script::At(9)]).await;
     assert_eq!(height_starting_at_first(&client, 0).await, Ok(1));
+}
+
+#[tokio::test]
+async fn calls_past_a_servers_limit_wait_their_turn_and_then_move_to_the_next_server() {
+    const LIMIT: u32 = 4;
+    let (authority, addresses) = serve([Script::At(3), Script::At(9)]);
+    let channel = |address: &String| public_channel(&authority, address).unwrap();
+    let patience = Patience {
+        calls_per_second: Some(LIMIT),
+        ..Patience::WALLET
+    };
+    let client = Client::new(addresses.iter().map(channel).collect(), patience).unwrap();
+    for link in client.links() {
+        link.wait_until_up().await;
+    }
+    let start = Instant::now();
+    let calls = (0..10 * LIMIT).map(|_| height_starting_at_first(&client, 0));
+    let answers = futures::future::join_all(calls).await;
+
+    // Each link takes a burst of half a second, and holds two seconds more.
+    let taken = LIMIT as usize * 5 / 2;
+    assert!(answers[..taken].iter().all(|answer| *answer == Ok(3)));
+    assert!(answers.contains(&Ok(9)) && answers.contains(&Err(Cause::Unavailable)));
+    assert!(start.elapsed() >= Duration::from_secs(2));
 }
 
 #[tokio::test]

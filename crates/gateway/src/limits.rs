@@ -3,11 +3,10 @@
 use std::{net::SocketAddr, num::NonZeroU32, sync::Arc};
 
 use governor::{DefaultKeyedRateLimiter, Quota};
-use tally_api::{Cause, Refusal};
+use tally_api::{Cause, MAX_CALLS_PER_SECOND, Refusal};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// One connection may carry many wallets, as an app's back end does.
-const CALLS_PER_SECOND_PER_CONNECTION: NonZeroU32 = NonZeroU32::new(50_000).unwrap();
+const CALLS_PER_SECOND_PER_CONNECTION: NonZeroU32 = NonZeroU32::new(MAX_CALLS_PER_SECOND).unwrap();
 
 /// Transactions count by size, in whole units of this.
 const UNIT_BYTES: usize = 1024;
