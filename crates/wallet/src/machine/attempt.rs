@@ -13,6 +13,7 @@ use tally_protocol::{
 use super::{
     Change, Event, Output, Proving,
     calls::{LONGEST_HINT, Lane, pause},
+    orders::Pending,
     plan::Goal,
     work::{Step, unsound},
 };
@@ -280,15 +281,17 @@ impl Step<'_> {
         (!self.work.attempts.device_failed && self.now + time <= last_chance).then_some(time)
     }
 
-    /// The pool serves claims last, so an order does not wait long for one that it could take along.
+    /// The pool serves small claims last, so neither an order nor a bulk claim waits long for one
+    /// that it could take along.
     fn overtake_slow_claim(&mut self) {
-        let (Some(claim), Some(first)) = (&self.work.attempts.current, self.work.orders.first())
-        else {
+        let Some(claim) = &self.work.attempts.current else {
             return;
         };
+        let payable = |it: &Pending| it.order.action.cost() <= self.funds_with(&claim.consumed);
+        let outgrown = || claim.consumed.len() < BULK_CLAIM_NOTES && self.has_bulk_claim();
         if claim.goal == Goal::SafeNotes
             && claim.stage == Stage::InPool
-            && first.order.action.cost() <= self.funds_with(&claim.consumed)
+            && (self.work.orders.first().is_some_and(payable) || outgrown())
             && self.has_reached(claim.built_at + CLAIM_PATIENCE + self.blocks(2))
         {
             self.work.calls.cancel(Lane::Attempt);

@@ -8,7 +8,9 @@ use std::{
 use rand::CryptoRng;
 use tally_api::{Answer, Call, NotesPage, Refusal};
 use tally_kernel::{Draft, InputNote, Salt};
-use tally_protocol::{AccountId, BlockPath, CheckedHeader, LIFETIME_BLOCKS, MAX_NOTES, NotePath};
+use tally_protocol::{
+    AccountId, BULK_CLAIM_NOTES, BlockPath, CheckedHeader, LIFETIME_BLOCKS, MAX_NOTES, NotePath,
+};
 
 use super::{
     calls::{Lane, Question},
@@ -177,12 +179,16 @@ impl Step<'_> {
         if payable {
             return Some((Goal::Orders, safe));
         }
-        let due = self.pick(MAX_NOTES, |entry, it| entry.due && it == Standing::Safe);
+        let due = self.pick(MAX_NOTES, is_safe_and_due);
         if due.is_empty() {
             contested()
         } else {
             Some((Goal::SafeNotes, due))
         }
+    }
+
+    pub fn has_bulk_claim(&self) -> bool {
+        self.pick(BULK_CLAIM_NOTES, is_safe_and_due).len() == BULK_CLAIM_NOTES
     }
 
     /// Deals with first orders that `funds` cannot pay: claims for them, or looks for more, or
@@ -283,4 +289,8 @@ impl Step<'_> {
     fn is_recent(&self, tip_at: Time) -> bool {
         self.now.saturating_sub(tip_at) <= self.blocks(RECENT_BLOCKS)
     }
+}
+
+fn is_safe_and_due(entry: &Entry, standing: Standing) -> bool {
+    entry.due && standing == Standing::Safe
 }

@@ -66,23 +66,24 @@ fn a_payment_does_not_wait_for_a_claims_ticket_and_takes_the_claim_along() {
 }
 
 #[test]
-fn a_merchant_leaves_the_line_of_claims_once_it_has_a_bulk_claim() {
-    let mut world = World::new();
-    let (mut payer, mut merchant) = (world.device(0), world.device(1));
-    merchant.spoil_attempts(1, || full(60, 200));
-    merchant.set_watching(true);
-    for sale in 1..BULK_CLAIM_NOTES {
-        world.tap(&mut payer, &sale.to_string(), merchant.address(), 1);
-        world.run(1, &mut [&mut payer, &mut merchant]);
+fn a_merchant_leaves_the_line_or_the_queue_of_claims_once_it_has_a_bulk_claim() {
+    let ticketed_or_queued: [fn() -> Fate; 2] = [|| full(60, 200), || Fate::Swallow];
+    for fate in ticketed_or_queued {
+        let mut world = World::new();
+        let (mut payer, mut merchant) = (world.device(0), world.device(1));
+        merchant.spoil_attempts(1, fate);
+        merchant.set_watching(true);
+        for sale in 1..BULK_CLAIM_NOTES {
+            world.tap(&mut payer, &sale.to_string(), merchant.address(), 1);
+            world.run(1, &mut [&mut payer, &mut merchant]);
+        }
+        assert_eq!(route(&merchant), "P");
+        world.tap(&mut payer, "last", merchant.address(), 1);
+        world.run(2, &mut [&mut payer, &mut merchant]);
+        assert!(merchant.attempts()[1].statement.is_bulk_claim());
+        let sales = BULK_CLAIM_NOTES as u64;
+        assert_eq!(merchant.balance(), payer.balance() + 2 * sales);
     }
-    assert_eq!(route(&merchant), "P");
-    world.tap(&mut payer, "last", merchant.address(), 1);
-    world.run(2, &mut [&mut payer, &mut merchant]);
-    assert!(merchant.attempts()[1].statement.is_bulk_claim());
-    assert_eq!(
-        merchant.balance(),
-        payer.balance() + 2 * BULK_CLAIM_NOTES as u64
-    );
 }
 
 #[test]
