@@ -69,6 +69,11 @@ impl Consensus {
         self.0.status.subscribe()
     }
 
+    /// What the log has taken and the disk has yet to store.
+    pub fn unsynced_bytes(&self) -> u64 {
+        self.0.log.state.get().unsynced_bytes()
+    }
+
     pub fn progress(&self) -> Progress {
         let backlog_bytes = proposal::backlog_bytes(&self.0);
         let log = self.0.log.state.get();

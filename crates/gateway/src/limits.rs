@@ -11,7 +11,7 @@ const CALLS_PER_SECOND_PER_CONNECTION: NonZeroU32 = NonZeroU32::new(MAX_CALLS_PE
 /// Transactions count by size, in whole units of this.
 const UNIT_BYTES: usize = 1024;
 /// Proved transactions that a majority has not stored yet: about a block's worth at the highest rate.
-const UNORDERED_UNITS: usize = 48 << 10;
+const UNORDERED_UNITS: usize = 64 << 10;
 /// Jobs with the pool: its longest queue at twice the peak, with their witnesses.
 const PROVING_UNITS: usize = 512 << 10;
 const READS: usize = 32 << 10;

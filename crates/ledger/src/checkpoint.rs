@@ -3,8 +3,9 @@
 use std::collections::HashSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use crate::file::{FileWriter, UNFINISHED, sync_dir};
+use crate::file::{FileWriter, Pause, UNFINISHED, sync_dir};
 use crate::leaves::Spent;
 use crate::manifest::{self, Manifest, SavedEra, file_names};
 use crate::tree::{PAGES_EXTENSION, RUN_EXTENSION, Tree};
@@ -19,6 +20,7 @@ pub struct Checkpoints {
     dir: PathBuf,
     resident_eras: usize,
     latest: Option<Checkpoint>,
+    pause: Option<Pause>,
 }
 
 impl Checkpoints {
@@ -32,6 +34,7 @@ impl Checkpoints {
             dir,
             resident_eras: DEFAULT_RESIDENT_ERAS,
             latest,
+            pause: None,
         })
     }
 
@@ -42,6 +45,11 @@ impl Checkpoints {
             resident_eras,
             ..self
         }
+    }
+
+    /// `write` calls `pause` after every few megabytes, to let a more urgent writer have the disk.
+    pub fn set_pause(&mut self, pause: impl Fn() + Send + Sync + 'static) {
+        self.pause = Some(Pause(Arc::new(pause)));
     }
 
     pub fn latest(&self) -> Option<&Checkpoint> {
@@ -55,7 +63,7 @@ impl Checkpoints {
         self.check_not_superseded(height)?;
         let earlier = self.latest.as_ref().map(Checkpoint::manifest);
         let accounts = state.accounts.save_runs(
-            || FileWriter::create(&self.dir, format!("accounts-{height}")),
+            || self.create(format!("accounts-{height}")),
             earlier.map_or(&[], |earlier| &earlier.accounts),
             height,
         )?;
@@ -119,6 +127,10 @@ impl Checkpoints {
         Ok(())
     }
 
+    fn create(&self, stem: String) -> Result<FileWriter, StorageError> {
+        FileWriter::create(&self.dir, stem, self.pause.clone())
+    }
+
     fn check_not_superseded(&self, height: u64) -> Result<(), StorageError> {
         match self.latest.as_ref().map(Checkpoint::height) {
             Some(latest) if latest > height => Err(StorageError::Superseded { height, latest }),
@@ -133,7 +145,7 @@ impl Checkpoints {
         recent: bool,
         height: u64,
     ) -> Result<SavedEra, StorageError> {
-        let create = || FileWriter::create(&self.dir, format!("era{era}-{height}"));
+        let create = || self.create(format!("era{era}-{height}"));
         let Some(newest) = tree.newest() else {
             return Ok(SavedEra::Resident(Vec::new()));
         };

@@ -1,8 +1,10 @@
 //! The files of a checkpoint: written once, versioned, and named after their checksum.
 
+use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -67,10 +69,21 @@ pub(crate) struct FileWriter {
     pending: Vec<u8>,
     written: u64,
     checksum: crc32fast::Hasher,
+    pause: Option<Pause>,
+}
+
+/// Called after every few megabytes, to let a more urgent writer have the disk.
+#[derive(Clone)]
+pub(crate) struct Pause(pub Arc<dyn Fn() + Send + Sync>);
+
+impl fmt::Debug for Pause {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Pause")
+    }
 }
 
 impl FileWriter {
-    pub fn create(dir: &Path, stem: String) -> Result<Self, StorageError> {
+    pub fn create(dir: &Path, stem: String, pause: Option<Pause>) -> Result<Self, StorageError> {
         let path = dir.join(format!("{stem}.{UNFINISHED}"));
         let file = File::create(&path).map_err(StorageError::io(&path))?;
         let pending = [&MAGIC[..], &VERSION.to_le_bytes()].concat();
@@ -81,6 +94,7 @@ impl FileWriter {
             pending,
             written: 0,
             checksum: crc32fast::Hasher::new(),
+            pause,
         })
     }
 
@@ -90,6 +104,7 @@ impl FileWriter {
         encode(&mut self.pending);
         if self.pending.len() >= SYNC_BYTES {
             self.sync()?;
+            self.pause.iter().for_each(|Pause(pause)| pause());
         }
         Ok(offset)
     }
@@ -212,4 +227,28 @@ pub(crate) fn files_to_keep(sizes: &[u64], mut new_bytes: u64) -> usize {
         new_bytes += sizes[keep];
     }
     keep
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use super::*;
+
+    #[test]
+    fn a_writer_pauses_after_each_few_megabytes_and_loses_none() {
+        let (dir, pauses) = (tempfile::tempdir().unwrap(), Arc::<AtomicUsize>::default());
+        let counted = pauses.clone();
+        let pause = Pause(Arc::new(move || _ = counted.fetch_add(1, Relaxed)));
+        let mut writer = FileWriter::create(dir.path(), "large".into(), Some(pause)).unwrap();
+        let piece = vec![7; SYNC_BYTES / 2];
+        for _ in 0..5 {
+            writer.append(|out| out.extend(&piece)).unwrap();
+        }
+        let info = writer.finish("run").unwrap();
+        assert_eq!(pauses.load(Relaxed), 2);
+        let mut reader = FileReader::open(dir.path(), &info).unwrap();
+        assert!(reader.next(usize::MAX).unwrap() == piece.repeat(5));
+        reader.finish().unwrap();
+    }
 }

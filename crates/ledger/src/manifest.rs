@@ -99,7 +99,11 @@ impl Checkpoint {
     /// Makes a checkpoint of files that are already written. A crash leaves all of it or none.
     pub(crate) fn commit(dir: &Path, manifest: Manifest) -> Result<Self, StorageError> {
         sync_dir(dir)?;
-        let mut out = FileWriter::create(dir, format!("{STEM}{}", manifest.summary.header.height))?;
+        let mut out = FileWriter::create(
+            dir,
+            format!("{STEM}{}", manifest.summary.header.height),
+            None,
+        )?;
         out.append(|bytes| bytes.extend(tally_protocol::encode(&manifest)))?;
         let file = out.finish(EXTENSION)?;
         sync_dir(dir)?;

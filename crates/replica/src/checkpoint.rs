@@ -3,7 +3,8 @@
 use std::{
     path::Path,
     sync::{Arc, mpsc},
-    time::Instant,
+    thread,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
@@ -20,6 +21,12 @@ use crate::{
     health::Tip,
     storage::{Bookmark, Restored},
 };
+
+/// A log with this much waiting for the disk needs all of it. At the peak this is a second's worth.
+const PRESSING_LOG_BYTES: u64 = 8 << 20;
+/// A checkpoint gives way for at most this many pauses at a time, so that it ends in any flood.
+const MOST_PAUSES: usize = 20;
+const PAUSE: Duration = Duration::from_millis(10);
 
 /// A tip to save, and the position of its seal.
 pub type Order = (Arc<Tip>, Position);
@@ -81,6 +88,11 @@ impl Shelf {
         consensus: &Consensus,
     ) -> Result<()> {
         let seconds = metrics::histogram("checkpoint_seconds", "The time to write a checkpoint");
+        let log = consensus.clone();
+        self.checkpoints.lock().set_pause(move || {
+            let pauses = (0..MOST_PAUSES).take_while(|_| log.unsynced_bytes() > PRESSING_LOG_BYTES);
+            pauses.for_each(|_| thread::sleep(PAUSE));
+        });
         for order in orders {
             let start = Instant::now();
             // The log before a checkpoint may go, and is then no way to get its blocks back.

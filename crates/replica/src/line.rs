@@ -9,7 +9,7 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
-/// All that five gateways may have unordered, so that it is they who refuse first.
+/// All that four gateways may have unordered, so that it is they who refuse first.
 const MAX_BYTES: usize = 256 << 20;
 /// A waiting call takes memory however short its entry is.
 const LEAST_BYTES_PER_ENTRY: usize = 4 << 10;

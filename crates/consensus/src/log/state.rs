@@ -124,6 +124,10 @@ impl LogState {
         self.bytes_from(next_index(self.delivered))
     }
 
+    pub fn unsynced_bytes(&self) -> u64 {
+        self.bytes_from(self.unflushed)
+    }
+
     /// The last index that may be purged while keeping `retained_bytes` before the checkpoint.
     pub fn purgeable(&self, retained_bytes: u64) -> Option<u64> {
         let checkpoint = self.slot(self.checkpointed()?.index)?;
