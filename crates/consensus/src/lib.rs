@@ -24,6 +24,7 @@ mod raft;
 mod serve;
 #[cfg(test)]
 mod sim;
+mod stash;
 mod status;
 mod transport;
 mod upkeep;

@@ -228,6 +228,7 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
     publish_status(&health, &archive);
 
     let service = Service {
+        consensus: consensus.clone(),
         leader,
         feed,
         health: health.clone(),

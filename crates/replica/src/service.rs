@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::stream::BoxStream;
 use tally_api::{
-    MAX_MESSAGE_BYTES,
+    LEAST_STASHED_BYTES, MAX_MESSAGE_BYTES,
     pb::{
         BlockSummary, FollowRequest, OrderRequest, OrderResponse,
         replica_server::{Replica, ReplicaServer},
     },
 };
+use tally_consensus::Consensus;
 use tally_node::{Peer, Role};
 use tonic::{Request, Response, Status};
 
@@ -21,6 +23,7 @@ pub const CLIENTS: &[Role] = &[Role::Gateway, Role::Operator];
 pub const FOLLOWERS: &[Role] = &[Role::Gateway, Role::Operator, Role::Dispatcher];
 
 pub struct Service {
+    pub consensus: Consensus,
     pub leader: Arc<Leader>,
     pub feed: Arc<Feed>,
     pub health: Arc<Health>,
@@ -29,6 +32,12 @@ pub struct Service {
 impl Service {
     pub fn into_server(self) -> ReplicaServer<Self> {
         ReplicaServer::new(self).max_decoding_message_size(MAX_MESSAGE_BYTES)
+    }
+
+    fn stash_if_long(&self, entry: &Bytes) {
+        if entry.len() >= LEAST_STASHED_BYTES {
+            self.consensus.stash(entry.clone());
+        }
     }
 }
 
@@ -41,7 +50,18 @@ impl Replica for Service {
         request: Request<OrderRequest>,
     ) -> Result<Response<OrderResponse>, Status> {
         Peer::require(&request, CLIENTS)?;
-        self.leader.order(request.into_inner().entry).await?;
+        let entry = request.into_inner().entry;
+        self.stash_if_long(&entry);
+        self.leader.order(entry).await?;
+        Ok(OrderResponse {}.into())
+    }
+
+    async fn stash(
+        &self,
+        request: Request<OrderRequest>,
+    ) -> Result<Response<OrderResponse>, Status> {
+        Peer::require(&request, CLIENTS)?;
+        self.stash_if_long(&request.get_ref().entry);
         Ok(OrderResponse {}.into())
     }
 
