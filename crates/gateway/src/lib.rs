@@ -12,7 +12,6 @@ mod ordering;
 mod proving;
 mod reads;
 mod settling;
-mod spreading;
 pub mod waiting;
 
 use std::{sync::Arc, time::Duration};

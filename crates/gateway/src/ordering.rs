@@ -13,23 +13,18 @@ use tokio::{
 };
 use tonic::transport::Channel;
 
-use crate::spreading::Spreader;
-
 /// How often replicas are asked in turn while none leads.
 const LEADER_SEARCH: Duration = Duration::from_millis(15);
 
 pub struct Orderer {
     replicas: Vec<ReplicaClient<Channel>>,
-    spreader: Spreader,
     leader: watch::Sender<usize>,
 }
 
 impl Orderer {
     pub fn new(replicas: Vec<Channel>) -> Self {
-        let replicas: Vec<_> = replicas.into_iter().map(ReplicaClient::new).collect();
         Self {
-            spreader: Spreader::new(&replicas),
-            replicas,
+            replicas: replicas.into_iter().map(ReplicaClient::new).collect(),
             leader: watch::Sender::new(0),
         }
     }
@@ -52,7 +47,6 @@ impl Orderer {
 
     async fn keep_trying(&self, entry: Bytes) -> Result<(), Refusal> {
         let mut leader = self.leader.subscribe();
-        self.spreader.spread(&entry, *leader.borrow());
         loop {
             let target = *leader.borrow_and_update();
             let mut replica = self.replicas[target].clone();

@@ -15,15 +15,21 @@ use tally_consensus::Consensus;
 use tally_node::{Peer, Role};
 use tonic::{Request, Response, Status};
 
-use crate::{feed::Feed, health::Health, leader::Leader};
+use crate::{feed::Feed, health::Health, leader::Leader, spreading::Spreader};
 
 /// Who may order entries and read.
 pub const CLIENTS: &[Role] = &[Role::Gateway, Role::Operator];
 /// Dispatchers follow the feed too, to learn of revoked keys.
-pub const FOLLOWERS: &[Role] = &[Role::Gateway, Role::Operator, Role::Dispatcher];
+pub const FOLLOWERS: &[Role] = &[
+    Role::Gateway,
+    Role::Operator,
+    Role::Dispatcher,
+    Role::Replica,
+];
 
 pub struct Service {
     pub consensus: Consensus,
+    pub spreader: Spreader,
     pub leader: Arc<Leader>,
     pub feed: Arc<Feed>,
     pub health: Arc<Health>,
@@ -52,6 +58,9 @@ impl Replica for Service {
         Peer::require(&request, CLIENTS)?;
         let entry = request.into_inner().entry;
         self.stash_if_long(&entry);
+        if self.consensus.status().borrow().leading {
+            self.spreader.spread(&entry);
+        }
         self.leader.order(entry).await?;
         Ok(OrderResponse {}.into())
     }
@@ -60,7 +69,7 @@ impl Replica for Service {
         &self,
         request: Request<OrderRequest>,
     ) -> Result<Response<OrderResponse>, Status> {
-        Peer::require(&request, CLIENTS)?;
+        Peer::require(&request, &[Role::Replica])?;
         self.stash_if_long(&request.get_ref().entry);
         Ok(OrderResponse {}.into())
     }
