@@ -36,6 +36,3 @@ pub const MAX_WAIT_MS: u32 = 10_000;
 /// Holds the most notes in and out, with each consumed one from a different block.
 pub const MAX_SEALED_WITNESS_BYTES: usize = 3 << 20;
 pub const MAX_TICKET_BYTES: usize = 256;
-
-/// An entry this long goes to every replica. For a shorter one, the calls cost more than they save.
-pub const LEAST_STASHED_BYTES: usize = 32 << 10;

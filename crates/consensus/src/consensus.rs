@@ -14,7 +14,6 @@ use crate::disk::FileDisk;
 use crate::grpc::{self, Peers};
 use crate::log::{LogState, next_index};
 use crate::node::{Node, Surroundings};
-use crate::stash::Stash;
 use crate::wire::Standing;
 use crate::{
     Bodies, Checkpoint, Config, Machine, Progress, Proposal, ProposeError, ReplicaIndex, Service,
@@ -43,8 +42,7 @@ impl Consensus {
         machine: impl Machine,
     ) -> anyhow::Result<Self> {
         config.validate()?;
-        let stash = Arc::<Stash>::default();
-        let transport = Arc::new(Peers::new(&config, dial, &stash)?);
+        let transport = Arc::new(Peers::new(&config, dial)?);
         let (folder, replicas) = (config.folder.clone(), config.replicas);
         let position = checkpoint.as_ref().map(|checkpoint| checkpoint.position);
         let open = move || {
@@ -56,7 +54,6 @@ impl Consensus {
         let surroundings = Surroundings {
             nonce: rand::random(),
             transport,
-            stash,
             disk: Arc::new(disk),
             recovered,
         };
@@ -85,7 +82,6 @@ impl Consensus {
             committed: next_index(log.committed),
             purged: next_index(log.purged),
             backlog_bytes,
-            taken_from_stash: self.0.stash.taken(),
         }
     }
 
@@ -93,12 +89,6 @@ impl Consensus {
     /// for them. Refused unless the status says `leading` in that term.
     pub fn propose(&self, term: u64, payload: Bytes) -> Result<Proposal, ProposeError> {
         proposal::propose(&self.0, term, payload)
-    }
-
-    /// Keeps a payload that is about to be proposed, and that every replica is being sent. The leader
-    /// then only names it to its followers. If one of them lacks it, that costs only time.
-    pub fn stash(&self, payload: Bytes) {
-        self.0.stash.put(payload);
     }
 
     /// Reports a durable checkpoint, so that the log before it can go. The files of earlier ones

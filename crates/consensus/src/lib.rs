@@ -24,7 +24,6 @@ mod raft;
 mod serve;
 #[cfg(test)]
 mod sim;
-mod stash;
 mod status;
 mod transport;
 mod upkeep;

@@ -18,7 +18,6 @@ use crate::halt::Halt;
 use crate::log::{Disk, Log, Recovered};
 use crate::proposal::Proposals;
 use crate::raft::{self, Instance, Raft};
-use crate::stash::Stash;
 use crate::transport::{Staged, Transport};
 use crate::watched::Watched;
 use crate::wire::{Empty, Report, reply, request};
@@ -28,7 +27,6 @@ use crate::{Checkpoint, Config, Machine, Phase, ReplicaIndex, Status, campaign, 
 pub struct Surroundings {
     pub nonce: u64,
     pub transport: Arc<dyn Transport>,
-    pub stash: Arc<Stash>,
     pub disk: Arc<dyn Disk>,
     pub recovered: Recovered,
 }
@@ -60,7 +58,6 @@ pub struct Node {
     pub log: Log,
     pub feeder: Feeder,
     pub transport: Arc<dyn Transport>,
-    pub stash: Arc<Stash>,
     pub member: Mutex<Member>,
     pub ballot: Watched<Ballot>,
     pub proposals: Proposals,
@@ -79,7 +76,6 @@ impl Node {
         let Surroundings {
             nonce,
             transport,
-            stash,
             disk,
             mut recovered,
         } = surroundings;
@@ -97,7 +93,6 @@ impl Node {
             log,
             feeder,
             transport,
-            stash,
             member: Mutex::default(),
             ballot: Watched::default(),
             proposals,

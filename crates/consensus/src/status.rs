@@ -58,6 +58,4 @@ pub struct Progress {
     pub purged: u64,
     /// Bytes proposed or appended that the machine has not taken yet.
     pub backlog_bytes: u64,
-    /// Payloads that a leader only had to name, since the start.
-    pub taken_from_stash: u64,
 }

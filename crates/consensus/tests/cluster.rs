@@ -14,8 +14,6 @@ use tally_consensus::{
     Checkpoint, Committed, MAX_PAYLOAD_BYTES, Machine, Phase, Position, ProposeError, ReplicaIndex,
 };
 
-const STASHED: usize = 50_000;
-
 /// A machine whose state is the list of distinct payloads, so that a proposal can be retried.
 #[derive(Clone)]
 struct List {
@@ -111,45 +109,11 @@ impl Test {
         }
     }
 
-    fn next_payload(&self, length: usize) -> Bytes {
-        let mut payload = self.committed.len().to_le_bytes().to_vec();
-        payload.resize(length, 0xab);
-        payload.into()
-    }
-
-    /// Commits a payload that the leader has stashed, while each follower has what `given` makes of it.
-    async fn commit_stashed(&mut self, given: impl Fn(&Bytes) -> Vec<Bytes>) {
-        let (payload, (leader, _)) = (self.next_payload(STASHED), self.cluster.leader().await);
-        self.cluster.replica(leader).stash(payload.clone());
-        for follower in self.cluster.indexes().filter(|index| *index != leader) {
-            for copy in given(&payload) {
-                self.cluster.replica(follower).stash(copy);
-            }
-        }
-        self.commit(1, STASHED).await;
-        self.all_agree().await;
-    }
-
-    fn taken_from_stash(&self, index: ReplicaIndex) -> u64 {
-        self.cluster.replica(index).progress().taken_from_stash
-    }
-
-    /// A stream that broke, as at a start, carries whole entries for a while.
-    async fn commit_until_named_to(&mut self, follower: ReplicaIndex) {
-        let before = self.taken_from_stash(follower);
-        for _ in 0..300 {
-            self.commit_stashed(|payload| vec![payload.clone()]).await;
-            if self.taken_from_stash(follower) > before {
-                return;
-            }
-            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-        }
-        panic!("no payload was named to replica {follower}");
-    }
-
     async fn commit(&mut self, count: usize, length: usize) {
         for _ in 0..count {
-            let payload = self.next_payload(length);
+            let mut payload = self.committed.len().to_le_bytes().to_vec();
+            payload.resize(length, 0xab);
+            let payload = Bytes::from(payload);
             loop {
                 let (leader, term) = self.cluster.leader().await;
                 match self.cluster.replica(leader).propose(term, payload.clone()) {
@@ -382,45 +346,4 @@ async fn bad_proposals_and_a_second_process_are_refused_by_name() {
         format!("{error:#}").contains("another process has it open"),
         "{error:#}"
     );
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn followers_that_lack_a_named_payload_get_it_from_the_leader_and_names_resume() {
-    let mut test = Test::start(3).await;
-    let follower = test.follower().await;
-    test.commit_until_named_to(follower).await;
-    test.commit_stashed(|_| Vec::new()).await;
-    test.commit_until_named_to(test.follower().await).await;
-    test.stop_all().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn followers_that_were_given_another_payload_store_the_leaders() {
-    let mut test = Test::start(3).await;
-    test.commit_until_named_to(test.follower().await).await;
-    let one_bit_off = |payload: &Bytes| {
-        let mut wrong = payload.to_vec();
-        wrong[STASHED / 2] ^= 1;
-        vec![wrong.into()]
-    };
-    test.commit_stashed(one_bit_off).await;
-    test.stop_all().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn named_payloads_outlive_their_leader_and_every_stash() {
-    let mut test = Test::start(3).await;
-    let (old_leader, _) = test.cluster.leader().await;
-    test.commit_until_named_to(test.follower().await).await;
-    test.cluster.stop(old_leader).await;
-    test.commit(1, STASHED).await;
-    fs::remove_dir_all(test.cluster.folder(old_leader)).unwrap();
-    test.start_one(old_leader).await.unwrap();
-    test.all_agree().await;
-    test.commit_until_named_to(test.follower().await).await;
-
-    test.stop_all().await;
-    test.start_all().await;
-    test.all_agree().await;
-    test.stop_all().await;
 }

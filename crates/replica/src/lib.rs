@@ -33,7 +33,6 @@ mod run;
 mod sealer;
 mod service;
 mod settings;
-mod spreading;
 mod storage;
 mod workers;
 

@@ -228,8 +228,6 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
     publish_status(&health, &archive);
 
     let service = Service {
-        spreader: crate::spreading::Spreader::new(folder)?,
-        consensus: consensus.clone(),
         leader,
         feed,
         health: health.clone(),

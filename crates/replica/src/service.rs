@@ -2,34 +2,25 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::stream::BoxStream;
 use tally_api::{
-    LEAST_STASHED_BYTES, MAX_MESSAGE_BYTES,
+    MAX_MESSAGE_BYTES,
     pb::{
         BlockSummary, FollowRequest, OrderRequest, OrderResponse,
         replica_server::{Replica, ReplicaServer},
     },
 };
-use tally_consensus::Consensus;
 use tally_node::{Peer, Role};
 use tonic::{Request, Response, Status};
 
-use crate::{feed::Feed, health::Health, leader::Leader, spreading::Spreader};
+use crate::{feed::Feed, health::Health, leader::Leader};
 
 /// Who may order entries and read.
 pub const CLIENTS: &[Role] = &[Role::Gateway, Role::Operator];
 /// Dispatchers follow the feed too, to learn of revoked keys.
-pub const FOLLOWERS: &[Role] = &[
-    Role::Gateway,
-    Role::Operator,
-    Role::Dispatcher,
-    Role::Replica,
-];
+pub const FOLLOWERS: &[Role] = &[Role::Gateway, Role::Operator, Role::Dispatcher];
 
 pub struct Service {
-    pub consensus: Consensus,
-    pub spreader: Spreader,
     pub leader: Arc<Leader>,
     pub feed: Arc<Feed>,
     pub health: Arc<Health>,
@@ -38,12 +29,6 @@ pub struct Service {
 impl Service {
     pub fn into_server(self) -> ReplicaServer<Self> {
         ReplicaServer::new(self).max_decoding_message_size(MAX_MESSAGE_BYTES)
-    }
-
-    fn stash_if_long(&self, entry: &Bytes) {
-        if entry.len() >= LEAST_STASHED_BYTES {
-            self.consensus.stash(entry.clone());
-        }
     }
 }
 
@@ -56,21 +41,7 @@ impl Replica for Service {
         request: Request<OrderRequest>,
     ) -> Result<Response<OrderResponse>, Status> {
         Peer::require(&request, CLIENTS)?;
-        let entry = request.into_inner().entry;
-        self.stash_if_long(&entry);
-        if self.consensus.status().borrow().leading {
-            self.spreader.spread(&entry);
-        }
-        self.leader.order(entry).await?;
-        Ok(OrderResponse {}.into())
-    }
-
-    async fn stash(
-        &self,
-        request: Request<OrderRequest>,
-    ) -> Result<Response<OrderResponse>, Status> {
-        Peer::require(&request, &[Role::Replica])?;
-        self.stash_if_long(&request.get_ref().entry);
+        self.leader.order(request.into_inner().entry).await?;
         Ok(OrderResponse {}.into())
     }
 

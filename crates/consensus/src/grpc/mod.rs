@@ -1,6 +1,5 @@
 //! The transport over gRPC, from both ends.
 
-mod naming;
 mod receive;
 mod send;
 
@@ -10,18 +9,15 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
-use futures::channel::oneshot;
-use futures::stream::{self, BoxStream};
+use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tonic::transport::Channel;
 use tonic::{Request, Response, Status, Streaming};
 
-use self::naming::Namer;
 use self::receive::Staging;
 pub use self::receive::clear_staging;
 use crate::config::BATCH_BYTES;
 use crate::node::Node;
-use crate::stash::Stash;
 use crate::transport::{Answer, AppendReplies, Lane, Staged, Transport};
 use crate::wire::replication_client::ReplicationClient;
 use crate::wire::replication_server::{Replication, ReplicationServer};
@@ -35,7 +31,6 @@ type Client = ReplicationClient<Channel>;
 /// A client for each [`Lane`] of each peer.
 pub struct Peers {
     clients: BTreeMap<ReplicaIndex, [Client; 3]>,
-    namers: BTreeMap<ReplicaIndex, Arc<Namer>>,
     staging: Staging,
 }
 
@@ -43,17 +38,14 @@ impl Peers {
     pub fn new(
         config: &Config,
         dial: impl Fn(ReplicaIndex) -> anyhow::Result<Channel>,
-        stash: &Arc<Stash>,
     ) -> anyhow::Result<Self> {
         let client = |peer| {
             anyhow::Ok(Client::new(dial(peer)?).max_decoding_message_size(MAX_MESSAGE_BYTES))
         };
         let lanes = |peer| Ok((peer, [client(peer)?, client(peer)?, client(peer)?]));
         let clients = config.peers().map(lanes).collect::<anyhow::Result<_>>()?;
-        let namer = |peer| (peer, Arc::new(Namer::new(stash.clone())));
         Ok(Self {
             clients,
-            namers: config.peers().map(namer).collect(),
             staging: Staging::new(&config.folder),
         })
     }
@@ -93,21 +85,10 @@ impl Transport for Peers {
         requests: BoxStream<'static, wire::AppendRequest>,
     ) -> Answer<AppendReplies> {
         let client = self.client(peer, lane);
-        let namer = self
-            .namers
-            .get(&peer)
-            .filter(|_| lane == Lane::Entries)
-            .cloned();
+        let requests = Request::new(Appends(requests));
         async move {
-            let Some(namer) = namer else {
-                let replies = client?.append(Appends(requests)).await.map_err(brief)?;
-                return Ok(replies.into_inner().map_err(brief).boxed());
-            };
-            let naming = namer.clone();
-            let requests = Appends(requests.map(move |append| naming.name(append)).boxed());
-            let replies = client?.append_naming(requests).await.map_err(brief)?;
-            let replies = replies.into_inner().map_err(brief);
-            Ok(replies.inspect_err(move |_| namer.handle_failure()).boxed())
+            let replies = client?.append(requests).await.map_err(brief)?;
+            Ok(replies.into_inner().map_err(brief).boxed())
         }
         .boxed()
     }
@@ -119,10 +100,10 @@ impl Transport for Peers {
 }
 
 /// Hides the box's lifetime, without which the compiler cannot show that the call is `Send`.
-struct Appends<T>(BoxStream<'static, T>);
+struct Appends(BoxStream<'static, wire::AppendRequest>);
 
-impl<T> futures::Stream for Appends<T> {
-    type Item = T;
+impl futures::Stream for Appends {
+    type Item = wire::AppendRequest;
 
     fn poll_next(
         mut self: std::pin::Pin<&mut Self>,
@@ -154,7 +135,6 @@ type Served<T> = Result<Response<T>, Status>;
 #[tonic::async_trait]
 impl Replication for Handler {
     type AppendStream = BoxStream<'static, Result<wire::AppendReply, Status>>;
-    type AppendNamingStream = Self::AppendStream;
     type FetchCheckpointStream = BoxStream<'static, Result<wire::CheckpointPart, Status>>;
 
     async fn call(&self, request: Request<wire::Request>) -> Served<wire::Reply> {
@@ -172,30 +152,6 @@ impl Replication for Handler {
             .into_inner()
             .scan((), |(), request| ready(request.ok()));
         let replies = serve::append(self.0.clone(), requests).map_err(unavailable)?;
-        Ok(Response::new(replies.map_err(unavailable).boxed()))
-    }
-
-    async fn append_naming(
-        &self,
-        request: Request<Streaming<wire::NamingAppend>>,
-    ) -> Served<Self::AppendStream> {
-        let (report, failure) = oneshot::channel();
-        let state = (request.into_inner(), self.0.stash.clone(), report);
-        let restored = stream::unfold(state, |(mut requests, stash, report)| async move {
-            let request = requests.message().await.ok()??;
-            match naming::restore(&stash, request).await {
-                Ok(append) => Some((append, (requests, stash, report))),
-                Err(error) => {
-                    tracing::warn!("asking the leader for whole entries: {error}");
-                    _ = report.send(error);
-                    None
-                }
-            }
-        });
-        let replies = serve::append(self.0.clone(), restored).map_err(unavailable)?;
-        // Earlier appends are answered first.
-        let failure = stream::once(async { failure.now_or_never()?.ok().map(Err) });
-        let replies = replies.chain(failure.filter_map(ready));
         Ok(Response::new(replies.map_err(unavailable).boxed()))
     }
 

@@ -165,7 +165,6 @@ impl World {
             ..Config::new(index, self.replicas().len() as u32, "")
         };
         let surroundings = Surroundings {
-            stash: Arc::default(),
             nonce: process.nonce,
             transport: Arc::new(SimTransport(process.clone())),
             disk: Arc::new(SimDisk::new(process.clone())),
