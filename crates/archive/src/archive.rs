@@ -120,7 +120,7 @@ impl Archive {
 
     /// Makes a new block readable at once, and durable by the next [`Self::sync`]. A block that
     /// is replayed after a restart is not written twice.
-    pub fn append(&self, mut block: NewBlock) -> io::Result<()> {
+    pub fn append(&self, block: NewBlock) -> io::Result<()> {
         let Shared { store, mailbox, .. } = &*self.shared;
         let is_new = !store.is_on_disk(block.header.height);
         if is_new {
@@ -130,13 +130,6 @@ impl Archive {
                 .flat_map(Statement::outputs)
                 .map(|note| note.tag);
             mailbox.add(Run::of_block(&block.header, tags));
-            // The block gets files of its own, apart from the log's.
-            let entries = block.entries.iter();
-            let bytes: Vec<_> = entries.map(|(judged, _)| judged.entry.to_bytes()).collect();
-            let copies = self.restorer.lock().0.write(&bytes)?;
-            for ((_, location), copy) in block.entries.iter_mut().zip(copies) {
-                *location = copy;
-            }
         }
         let (block, index) = StoredBlock::build(block, &store.bodies)?;
         let block = Arc::new(block);
