@@ -15,6 +15,12 @@ const GRACE_MS: i64 = 5000;
 /// A ledger that has missed this many blocks is down, and no wallet can learn anything from it.
 const OUTAGE_BLOCKS: i64 = 4;
 
+pub(super) struct Deadline {
+    /// With a grace that runs whatever the ledger does.
+    pub by_the_clock: i64,
+    pub outages_excused: i64,
+}
+
 /// `None` if the payment was never sent, or the chain ends before its last attempt expires.
 pub(super) fn of(
     workload: &Workload,
@@ -22,7 +28,7 @@ pub(super) fn of(
     block_interval: Duration,
     row: &Row,
     fate: &Fate,
-) -> Option<i64> {
+) -> Option<Deadline> {
     let tap = row.tap.filter(|_| row.attempts > 0)?;
     let next_block = blocks.partition_point(|block| block.at_ms <= row.last_attempt.into());
     let expired = blocks.get(next_block + LIFETIME_BLOCKS as usize - 1)?;
@@ -31,7 +37,10 @@ pub(super) fn of(
         (row.told_to_wait && fate.commits == 0).then(|| tap + ms(workload.give_up_s.0));
     let excused: Ms = row.dropped_until.max(waits_until).unwrap_or(0);
     let start = expired.at_ms.max(excused.into());
-    Some(end_of_grace(blocks, block_interval, start))
+    Some(Deadline {
+        by_the_clock: start + GRACE_MS,
+        outages_excused: end_of_grace(blocks, block_interval, start),
+    })
 }
 
 /// The grace does not run during an outage. One that never ends excuses nothing.

@@ -82,6 +82,8 @@ pub struct BlockFacts {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Findings {
     pub violations: Violations,
+    /// The unresolved payments, and those that only an outage excuses.
+    pub late_by_the_clock: u64,
     /// By `PaymentId`.
     pub fates: Vec<Fate>,
     /// By height.
@@ -151,6 +153,7 @@ impl<'a> Audit<'a> {
             supply: first.supply,
             found: Findings {
                 violations: Violations::default(),
+                late_by_the_clock: 0,
                 fates: vec![Fate::default(); plan.payments.len()],
                 blocks: vec![block_0],
             },
@@ -320,10 +323,15 @@ impl<'a> Audit<'a> {
         }
         let interval = self.genesis.block_interval();
         for (row, fate) in payments() {
-            let due = deadline::of(self.workload, &found.blocks, interval, row, fate);
+            let Some(deadline) = deadline::of(self.workload, &found.blocks, interval, row, fate)
+            else {
+                continue;
+            };
             let learned = row.receipt.or(row.failed);
-            let learned = learned.unwrap_or(self.workload.run_end());
-            if let Some(due) = due.filter(|&due| i64::from(learned) > due) {
+            let learned = i64::from(learned.unwrap_or(self.workload.run_end()));
+            found.late_by_the_clock += u64::from(learned > deadline.by_the_clock);
+            let due = deadline.outages_excused;
+            if learned > due {
                 violations.unresolved_payments += 1;
                 if violations.unresolved_payments <= EXAMPLES {
                     eprintln!("a payment was still in doubt at {due} ms: {row:?}, {fate:?}");

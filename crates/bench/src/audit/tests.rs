@@ -392,6 +392,18 @@ fn the_five_seconds_stop_while_the_ledger_is_down_and_at_no_other_time() {
 }
 
 #[test]
+fn an_answer_that_an_outage_excuses_is_still_late_by_the_clock() {
+    for (receipt, late) in [(20_000, 0), (20_001, 1)] {
+        let mut case = Case::new();
+        case.gap_before = |height| if height == 65 { 10_000 } else { 250 };
+        case.record.rows[0].receipt = Some(receipt);
+        let found = case.audit();
+        assert!(found.violations.is_clean());
+        assert_eq!(found.late_by_the_clock, late);
+    }
+}
+
+#[test]
 fn what_only_the_replay_finds_fails_the_audit_too() {
     let mut violations = Violations::default();
     violations.include(&tally_audit::Violations {

@@ -37,6 +37,7 @@ pub struct Summary {
     pub valid: bool,
     pub late_seconds: usize,
     pub violations: Violations,
+    pub late_by_the_clock: u64,
     pub taps: usize,
     pub unpaid_share: f64,
     pub plateau_transactions_per_s: f64,
@@ -145,6 +146,7 @@ impl Summary {
             valid: late_seconds * 100 <= seconds.len(),
             late_seconds,
             violations: run.findings.violations,
+            late_by_the_clock: run.findings.late_by_the_clock,
             taps: taps.len(),
             unpaid_share: ratio((taps.len() - receipts.len()) as f64, taps.len() as f64)
                 .unwrap_or(0.0),

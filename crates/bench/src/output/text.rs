@@ -170,6 +170,11 @@ impl Summary {
     }
 
     fn write_verdict(&self, f: &mut Formatter) -> fmt::Result {
+        writeln!(
+            f,
+            "outcomes learnt late: {} by the clock, {} with outages excused",
+            self.late_by_the_clock, self.violations.unresolved_payments
+        )?;
         if !self.valid {
             let late = self.late_seconds;
             writeln!(
