@@ -32,3 +32,5 @@ phone with a 1.5 s round trip whose second device kept paying: account, records,
 6 s. Fewer trips would need the records to ride in the account's answer, which we have not built.
 
 A quiet account with 1,000 transactions over a year still takes 1,000 round trips to restore.
+
+The second "account, records" was later found to be needless in most cases ([late-verdicts.md](late-verdicts.md)).

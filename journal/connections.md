@@ -67,3 +67,30 @@ A long poll keeps its place among the gateway's 50,000 until it ends, up to 10 s
 times in 10 s, the places ran out, and 4,000 to 96,000 polls were refused with a retry signal. The memory that grows by 5 KB a connection with each quick redial
 is probably these polls too: it grew by 2 KB in all when the redials were 10 s apart. Payments use other allowances. Freeing the place at once needs a way to cancel a poll at
 the replica.
+
+## Many wallets on one connection
+
+A gateway refuses a connection's calls past 50,000 a second, at random, and each wallet tries again within 400 ms.
+The load generator fell into this after an outage ([load-generator.md](load-generator.md)), and so could any back end.
+
+| Option | Verdict |
+|---|---|
+| Open more connections, as the generator does | Not built. A library should not work around a server's limit |
+| A longer pause in each wallet | Not built. A lone phone would pay for it after every outage |
+| The link holds the excess in order for up to 2 s, then tries the next gateway, then refuses for 2 s | Built (338d7cf) |
+
+Pings pass the held calls. Otherwise a link full of jobs that the pool holds would take its server for silent.
+
+We measured at a 25th of the size, in a scratch build with a limit of 2,000 calls a second and one connection to each of
+two gateways: 600 payments/s, and two of three replicas killed for 18 s. Each pair ran side by side on a busy machine, and the
+first pair was not valid.
+
+| Seeds 1, 2 and 3 | Before | After |
+|---|---|---|
+| Refusals that wallets saw | 603,000; 668,000; 688,000 | 66,000; 71,000; 71,000 |
+| Taps unpaid | 6.3%; 5.7%; 5.8% | 2.5%; 2.9%; 2.7% |
+| Ordinary p50, ms | 573; 552; 561 | 745; 731; 792 |
+
+The median is worse because more payments are saved, and the backlog takes about 10 s longer to clear, with every call
+waiting in it. The old client also recovered in these runs, so we have not shown that this prevents the lasting collapse.
+Three more pairs ran only to trace a late outcome ([late-verdicts.md](late-verdicts.md)).

@@ -71,3 +71,35 @@ one killed, on a machine so busy that it added stalls of its own and neither run
 | Claims unfinished 30 s after the load ends | 3 | 0 |
 
 In the simulated surge, seeds 3 to 5, it costs 1 to 3% more refusals and moves p99 by 0.1 s at most.
+
+## Merchants could not keep up
+
+After two outages at the peak, the busiest merchant claimed under 180 notes/s of 1,000 for 160 s. An account has one
+transaction out at a time, so it claims at most 1,024 notes for each wait in line, and the claims' line was minutes long.
+
+| Option | Verdict |
+|---|---|
+| Count a large claim as a payment | Our first idea, not built. A full queue of payments is 8 s, which is 128 notes/s |
+| Put it ahead of payments | Not built. A stranger can name 1,024 nullifiers for nothing, and only a prover can tell |
+| An earlier place for more notes | Not built. The ticket would carry that place to a small claim, and a flood would starve phones |
+| A class of its own, which takes turns with other claims at their 1 proof in 50 | Built (f91b36e) |
+
+A bulk claim makes no note, so no payment can ride in it. A flood of false ones can halve other claims' share and
+delay merchants, and costs payments nothing. The threshold of 32 notes is from a sum, not a sweep: the surge's merchants get 1,900
+notes/s, and half the claims' share of its first pool is 43 proofs/s.
+
+`tally bench workloads/surge.toml --scale 0.5 --scale-time 0.2 --until 85 --set give_up_s=30 --set wallets=1000000`,
+alternately on a quiet 32-core machine, with timer proofs. All six runs were valid and clean.
+
+| | 9abfa5f | 8805f66 |
+|---|---|---|
+| Busiest merchant's claim lag p50, s | 14.5; 14.5; 12.2 | 2.0; 2.2; 1.5 |
+| Its p99, s | 28.0; 43.2; 40.7 | 9.5; 12.5; 9.5 |
+| Phones' claim lag p99, s | 48.6; 48.3; 48.8 | 49.2; 49.2; 49.3 |
+| Ordinary p99, s | 17.86; 17.83; 17.88 | 17.84; 17.89; 17.90 |
+| Lowest slot use | 96.1%; 97.4%; 96.3% | 97.0%; 97.0%; 97.3% |
+| Waste | 0.06% in each | 0.05%; 0.06%; 0.06% |
+
+We took the remaining 10 s to be a small claim that had got into the queue, with the later notes waiting behind it. A bulk claim now overtakes
+it after 1 s (719bfd2), which these runs do not include. A phone with one note still waits as long as the overload lasts: only
+proofs taken from payers could shorten that.
