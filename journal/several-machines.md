@@ -85,9 +85,8 @@ whole when it is refused as busy.
 | Four streams from the leader | 133 MB/s | Entries arrive out of order |
 | Gateways send bodies to each replica, and the log orders digests | 532 MB/s from four gateways at once | A committed digest must have its body on a majority; fetching missing bodies; collecting orphans |
 
-We kept one stream, and built neither of the others. The limit is nine times the evening peak, it does not exist on one machine,
-and sending bodies directly adds a second way for committed data to be missing. If the rate is ever needed across machines,
-several streams are the cheaper first step.
+We kept one stream: the limit is nine times the evening peak. We later built and measured both of the others, and stopped the
+resending ([direct-bodies.md](direct-bodies.md)).
 
 The first run at 300,000 gave no figure: the benchmark allowed a follower 10 s to reach the tip, and the far one needed more.
 It now waits.
