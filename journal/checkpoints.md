@@ -36,6 +36,7 @@ stalls of 1.1 s, before any tree nodes, and the log already makes each block dur
   sent only the names that it lacks, and the benchmark can share one copy among replicas by hard links.
 - **The writer holds a view**, on its own thread. The ledger hears of it only afterwards, to drop what is now on disk.
 - **It syncs every 4 MiB.** One sync of a whole gigabyte would queue ahead of the log's.
+- **Replicas take turns, and give way to a waiting log** ([ledger-speed.md](ledger-speed.md)).
 - **Only attested blocks are saved**, with their block proof, so a replica never restarts on a state that the others
   disowned.
 

@@ -12,10 +12,10 @@ they write once, and 1,200 MB/s if twice. The disk was known to manage 500-900 M
 - **Once.** The log appends payloads to segment files that are never deleted, and raft-log holds only each
   entry's position and a 16-byte location. The archive keeps locations. Purging the log drops index records only.
 
-We compared them at the level of the log, with `crates/consensus/examples/log_throughput.rs` (edbecba): three
+We first compared them at the level of the log, with `crates/consensus/examples/log_throughput.rs` (edbecba): three
 replicas in one process, on mutual TLS and real syncs. With `--twice`, each replica's machine writes and syncs every
-payload again on a thread of its own, and an entry counts when that copy is durable. We did not build a whole archive
-with its own block files, so this shows the cost of the extra bytes and syncs, not an end-to-end difference.
+payload again on a thread of its own, and an entry counts when that copy is durable. That shows the cost of the
+extra bytes and syncs. The whole ledger came later, and is at the end of the figures.
 
 ## Figures
 
@@ -37,6 +37,18 @@ Writing once kept up in five runs of six. Writing twice never quite did, and in 
 
 At the evening peak (`--rate 7.5 --entry-bytes 20000`) the choice hardly matters: p50 4.0 and 2.7 ms once, against 5.8
 and 3.5 ms twice. Six-second runs may flatter both designs if the host caches writes.
+
+**End to end.** In 8780f33 (reverted by d9c9f54) the archive writes and syncs its own copy of each block's entries, after the
+receipts have been released. It is the plainest form of "twice", and does not delete the log's copy.
+`tally bench-ledger --seconds 30`, 420,000 offered a second, in alternating runs with clean audits:
+
+| | Committed a second | p99, ms |
+|---|---|---|
+| Once (f9448c9) | 412,652; 416,464; 416,268 | 810; 648; 833 |
+| Twice | 309,437; 317,678; 323,681 | 1,369; 1,175; 1,280 |
+
+Builds or tests ran beside some of these. The host's cache takes the first 15 GB or so, so a longer run would be worse for "twice"
+([ledger-speed.md](ledger-speed.md)).
 
 ## What writing once costs
 
