@@ -8,7 +8,7 @@ that read the design, the docs, the `.proto` files and `--help`, and no Rust sou
 ## Choices
 
 - **Record first, judge later.** The client only writes a record, and the checks only read it. That is what
-  lets a test doctor a record: 33 doctored records cover the 29 checks.
+  lets a test doctor a record: 37 doctored records cover the 32 checks.
 - **Every root of every block.** The plan allowed for sparse roots at a few heights only. It was not needed:
   four processes, each with a quarter of the keys in bare tuples, keep up with the evening peak on about 1.2
   cores. The verdict comes about 2 minutes after the run, most of it spent on the client's own answers.
@@ -20,7 +20,45 @@ that read the design, the docs, the `.proto` files and `--help`, and no Rust sou
 To see it fail on a real system, all three replicas were rolled back 4 s at once, which the guarantees
 exclude. It flagged 11 checks, among them `COPIES_AGREE` (109 blocks' copies) and `ONE_HISTORY` (180 answers).
 
-## Runs on separate machines
+## The final runs, on one machine
+
+**The final commit was not checked on separate machines**: five requests for them in an hour were refused.
+The runs below used the fault plans that had been drawn for those machines, on one with 32 cores. Each host had
+its own network namespace, wall clock and ext4 image. A power loss shut the image down without a flush, and a slow
+disk was frozen for 0.2 to 1.5 s at a time. The load was the full evening peak for 610 s, with timer proofs from
+4,020 slots in 60 processes. Each plan was run once at this load, after a 60 s trial of the first at 1%, which was clean.
+
+| Commit | **d88dda7** | **d88dda7** |
+|---|---|---|
+| Replicas, and seconds | 3, 620 | 5, 620 |
+| Notes in an era | 1,000,000 | 16,777,216 |
+| Transactions replayed | 10,092,559 | 9,984,704 |
+| Blocks | 2,267 | 2,338 |
+| The client's calls | 460,823 | 467,661 |
+| Oldest read, and longest stall | 2.5 s, 18 s | 2.3 s, 22 s |
+| **Violations** | **0** | **0** |
+| `tally bench`'s violations, and its `late_by_the_clock` | 0, 0 | 0, 0 |
+| Its taps that gave up unpaid, and the longest from a tap to that answer | 2,400 (0.04%), 35 s | 63,437 (1.0%), 39 s |
+| The busiest merchant: most notes behind, longest lag, behind at the end | 8,116, 19 s, 0 | 5,226, 24 s, 0 |
+| Crashes, but for exits on a full disk | 0 | 0 |
+| *Faults drawn* | 50 | 50 |
+| Power loss with unsynced writes dropped: one host, all replicas | 5, 2 | 6, 2 |
+| Pauses of 2 to 18 s; the leader paused; the leader killed | 4, 1, 1 | 5, 1, 1 |
+| Partitions: two-way, one-way | 6, 5 | 5, 5 |
+| Disks: slow, full, damaged | 5, 4, 1 | 5, 5, 1 |
+| Packet loss of 3 to 30% | 4 | 4 |
+| Clock jumps: one host, the leader (400 days and 1 hour ahead), all replicas | 5, 2, 1 | 5, 2, 1 |
+| A replica emptied; rolled back | 2, 2 | 1, 1 |
+
+Every role suffered each kind of fault but the last row's and damage. `tally bench` calls both runs invalid as
+measures of speed. What they do not show:
+
+- **Damage to bodies.** No replica reported the bytes that were flipped there. One was emptied later, and the other
+  lost power 21 s after the unsynced flip, which probably undid it. A damaged mailbox run was found and rebuilt.
+- **Outages as long as the earlier ones.** This machine restarts a replica faster than the 4-core ones below, where
+  stalls reached 29 and 42 s. So findings 6 and 7 met a milder test than the one that found them.
+
+## Earlier runs on separate machines
 
 Each replica, gateway and dispatcher had its own virtual machine. 1,002 prover processes (timer proofs) shared
 three more, and the checker had one. The load was `evening-peak.toml` with its plateau lengthened to 610 s,
@@ -28,7 +66,7 @@ from one machine in the first run and from four in the others. A seed drew the f
 and times, and they overlapped. Only a minority of replicas, drawn for each run, was emptied, rolled back
 or damaged. A supervisor restarted any process that ended.
 
-| Commit | 90541b3 | **84cafe2** | **84cafe2** |
+| Commit | 90541b3 | 84cafe2 | 84cafe2 |
 |---|---|---|---|
 | Replicas, and seconds | 5, 620 | 3, 620 | 5, 620 |
 | Notes in an era | 1,000,000 | 1,000,000 | 16,777,216 |
@@ -49,10 +87,10 @@ or damaged. A supervisor restarted any process that ended.
 
 Every role suffered power loss, pauses, both kinds of partition, packet loss and clock jumps. Each run also
 gave one other machine a slow disk and one a full disk.
-`tally bench` calls all three runs invalid as measures of speed. In the final two, 4.3% and 7.7% of its taps
+`tally bench` calls all three runs invalid as measures of speed. In the last two, 4.3% and 7.7% of its taps
 gave up unpaid, as outages outlasted their 20 s.
 
-## Runs on one machine
+## Earlier runs on one machine
 
 | Commit | Set-up | Transactions | Result |
 |---|---|---|---|
@@ -65,12 +103,12 @@ gave up unpaid, as outages outlasted their 20 s.
 |---|---|---|
 | 1 | A replica or gateway that woke from a 16 s pause answered a new client from 16 s ago. `min_height` was honoured | Fixed in 0b6f908 and 90541b3. The same pauses then gave 0.3 s |
 | 2 | A replica that came back in touch served as soon as it was within 10 blocks, however old those were. After a stall, it and the gateways answered from 18 s ago | Fixed in 2a87abf |
-| 3 | One leader with a clock 400 days ahead put every later header's time there | Fixed in 2a87abf for a minority of clocks. If most replicas' clocks jump ahead, header times still stay there, and `tally bench` then miscounts its rate and waste |
-| 4 | After an 18 s stall at the peak, `tally bench` never recovered: 9,500 transactions/s and 130,000 refusals/s for 7 minutes. Its phones shared a few connections, and their retries passed the limit for one connection | Fixed in 84cafe2. The rate now returns to 20,000/s at once |
-| 5 | `tally bench --cluster` panicked on accounts that an earlier run had used | Refused since d22440e, which this check did not run |
-| 6 | After a long outage, a few payments (58 of 6.1 million in one final run, 0 in the other) learn that they failed later than `tally bench` allows: 60 blocks and 5 s after their last attempt. Every one got its answer, and none was wrong | **Open.** With one overloaded load machine there were thousands, so the generator's lateness is part of it. The rest is unexplained |
-| 7 | Claims wait behind payments, so through two outages and the backlog after them the busiest merchant claimed under 180 notes/s for 160 s, of 1,000 arriving. It then claimed 2,000/s, and was 32,993 behind at the end (86,777 with 5 replicas) | **Open.** No note is lost |
-| 8 | After a power loss a replica with 3 million accounts took 15 to 27 s to start on 4 cores, so a loss on all of them stalled the chain for up to 42 s in the final runs | Not changed |
+| 3 | One leader with a clock 400 days ahead put every later header's time there | Fixed in 2a87abf for a minority of clocks: at d88dda7 four such jumps misdated no block. **If most replicas' clocks jump ahead, header times still stay there**, as a jump of an hour on all three showed, and `tally bench` then miscounts its rate and waste |
+| 4 | After an 18 s stall at the peak, `tally bench` never recovered: 9,500 transactions/s and 130,000 refusals/s for 7 minutes. Its phones shared a few connections, and their retries passed the limit for one connection | Fixed in 84cafe2. The rate now returns to 20,000/s at once ([connections.md](connections.md)) |
+| 5 | `tally bench --cluster` panicked on accounts that an earlier run had used | Refused since d22440e, which this check did not try |
+| 6 | After a long outage, a few payments (58 of 6.1 million in one run at 84cafe2, 0 in the other) learnt that they failed later than `tally bench` allowed: 60 blocks and 5 s after their last attempt. Every one got its answer, and none was wrong | Partly fixed in the wallet, and the audit now excuses outages ([late-verdicts.md](late-verdicts.md)). At d88dda7: 0 of 12.2 million, by the old rule too. Both rules go by header times, so they say little of the 3-replica run's last 80 s, after all clocks had jumped. By the wallets' own clock every failure was known within 39 s of its tap |
+| 7 | Claims wait behind payments, so through two outages and the backlog after them the busiest merchant claimed under 180 notes/s for 160 s, of 1,000 arriving. It then claimed 2,000/s, and was 32,993 behind at the end (86,777 with 5 replicas) | Changed in f91b36e ([pool-admission.md](pool-admission.md)). At d88dda7 it was at most 8,116 behind, in outages, and claimed every note. Phones' claims still waited up to 73 s |
+| 8 | After a power loss a replica with 3 million accounts took 15 to 27 s to start on 4 cores, so a loss on all of them stalled the chain for up to 42 s | Not changed. At d88dda7, on 32 shared cores, such a start took 11 to 12 s and the stalls were 18 to 22 s |
 
 No run within the guarantees' assumptions showed a lost or reverted commit, a double spend, a wrong root, a
 late or forged commit, or a false "will never commit".
@@ -81,3 +119,6 @@ late or forged commit, or a false "will never commit".
 gap was `issuer.key`, which is a wallet's seed and not an owner key, so the first mint was refused. `wallet.md`
 and `security.md` now say so, and how key files are written. The commands of `wallet.md` and of `operations.md`
 for one machine were tried by sample on the first build above, and behaved as written.
+
+At d88dda7, every `tally` option and metric that the docs name exists, as do the tests that they name. About 45 commands
+of `wallet.md` and `operations.md` behaved as written. The docs lacked one known limit, the misdating in finding 3.
