@@ -20,8 +20,12 @@ worst of that kind of fault, in ms. Wipes and old disks count as kills, and part
 | 3fd559e | 5 | 3 | 1 | 495 | 461 | 830 | 1,531 | 895 | 11 s |
 | 0520639 | 3 | 1 | 1 | 410 | 530 | 820 | 1,439 | 882 | 11 s |
 | 0520639 | 5 | 1 | **7, invalid** | 439 | 516 | 870 | 1,436 | 946 | 13 s |
+| d88dda7 | 3 | 1 | 1 | 431 | 509 | 813 | 1,421 | 874 | 11 s |
+| d88dda7 | 5 | 1 | 2 | 428 | 507 | 834 | 1,482 | 900 | 12 s |
+| d88dda7 | 3 | 4 | 1 | 551 | 439 | 835 | 1,507 | 878 | 10 s |
+| d88dda7 | 5 | 4 | 4 | 477 | 435 | 893 | 1,542 | 887 | 11 s |
 
-Seed 1 was run again because its first runs were invalid. With five replicas it never gave a valid run. In the three
+Seed 1 was run again because its first runs were invalid. With five replicas its first valid run was at d88dda7. In the three
 invalid runs the machine's cores waited 62 to 1,435 s in all for the host's, but a valid one waited 169 s, so that is
 not the whole cause. The run takes about 21 of the 32 cores.
 
@@ -42,7 +46,7 @@ The same effect made a shortened run look like a failure. With `--scale-time 0.3
 with three replicas and 1,082 with five, and 1,219 in an invalid run beside builds. Only 39 s are left between the
 faults there, so the taps just before them pass 1%. We changed nothing, and ran the full length.
 
-The full runs came before the last change to the replica (2a87abf). After it, at 84cafe2 and beside builds, we repeated only the
+The first eight runs came before the last change to the replica (2a87abf). After it, at 84cafe2 and beside builds, we repeated only the
 shortened run with three replicas. It was valid, and much as before: a longest stall of 478 ms, a p99 of at most 822 ms after
 a kill and 1,484 after a pause, 1,105 elsewhere, and the wiped replica back in 4.5 s.
 
@@ -56,6 +60,8 @@ taps, 3,300 forgeries and 1,700 stale transactions.
 | 3 replicas | 838 ms | 830 ms | 835 ms |
 | 5 replicas | 844 ms | 842 ms | 844 ms |
 
+At d88dda7 seed 4 gave 822 ms with three replicas and 830 with five, both valid.
+
 ## Blackouts
 
 `tally bench workloads/blackouts.toml --blackouts 20` at 025f967, with three replicas, on a machine shared with builds.
@@ -65,6 +71,8 @@ as it would if it followed the log that is replayed since the last checkpoint.
 
 With `--replicas 5`, after 2a87abf and again beside builds, all 629,897 were paid too. Receipts stopped for 2.7 to 4.9 s, but
 that run was invalid (41 late seconds).
+
+At d88dda7, with three replicas on a quiet machine, all were paid again, and receipts stopped for 2.3 to 3.2 s. That run was invalid (4 late seconds).
 
 ## A long outage at the peak
 

@@ -57,8 +57,9 @@ of it. Its waits missed the target and measure nothing, and we had no quiet mach
 era on disk, which began with 12.8 million notes. That is far more claims from disk than real life has, but one era soon warms up:
 [nullifier-split.md](nullifier-split.md) has the cold case. Memory rose from 4.7 to 6.2 GB in its first two and a half minutes, and then by 0.1 GB.
 
-We did not reach a billion: that needs about 65 GB with the run's own blocks. A start reads no page of an old era, so nothing above should
-change with 26 more of them, but that is an inference.
+**A billion**, which needs about 65 GB with the run's own blocks, came later, at d88dda7 with the default settings on a quiet machine:
+49.2 GB, made in 195 s. The run was valid and clean: 17,229 transactions/s, an ordinary p99 of 789 ms and 799 in the worst 10 s, claim lags of 793 and
+736 ms, the payroll in 5.0 s, 8.8 GB in the largest replica, and a restart in 9.0 s. None of its claims was from disk.
 
 A smaller trial of the second run, at a low priority and a load average of 350, got about one core for the whole cluster. It left 24,477
 payments unresolved, and had no other violation. We put that down to starvation: it did not recur at half that rate on a calmer machine, or in the run above.

@@ -77,6 +77,12 @@ with 96,000 transactions allowed in flight and 250 ms to commit, the gateways th
 The price is that under a lasting flood a checkpoint takes up to 33 s instead of 3, so a restart then has more to replay.
 The pause is tied to the log's unsynced bytes, which stay far below the threshold at the evening peak.
 
+## A wrong yardstick for overload
+
+To see whether the ledger keeps 90% of its rate at twice the load, we compared offers of 560,000 and 1,100,000. But the ledger now took nearly
+all of the 560,000, so that was no proof of its limit. An offer of 680,000 then showed that the limit is about 555,000, so the first
+comparison stands. Doubling 680,000 gave 88 to 90%, and performance.md has both.
+
 ## Not tried
 
 - Writing the trees in place, which [state-trees.md](state-trees.md) measured at a quarter of their CPU, and rejected for the readers' sake.

@@ -25,6 +25,9 @@ valid: its generator was over 100 ms late in 20 of 600 seconds.
 The second is valid, and its waits and pool size are within 2% of the simulation's. We did not look for
 the cause of the extra refusals. Both audits were clean, and every tap and claim finished.
 
+A third, at d88dda7 and quiet, came after bulk claims got their own line ([pool-admission.md](pool-admission.md)). The busiest merchant's
+claim lag p99 fell from 203 s to 1.5 s. The p99 of all taps was 56.0 s, the phones' claim lag 178 s, and the lowest slot use 98.5%.
+
 ## What the simulation hid
 
 **A payment waited for its own wallet's claim.** Our model of a wallet let a payment replace a waiting
