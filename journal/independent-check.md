@@ -122,3 +122,5 @@ for one machine were tried by sample on the first build above, and behaved as wr
 
 At d88dda7, every `tally` option and metric that the docs name exists, as do the tests that they name. About 45 commands
 of `wallet.md` and `operations.md` behaved as written. The docs lacked one known limit, the misdating in finding 3.
+Each figure that `performance.md` gives for d88dda7 was compared with its run's output, and matched but for one rounding.
+Its figures from older commits were not compared with raw output.
