@@ -26,7 +26,7 @@ The second is valid, and its waits and pool size are within 2% of the simulation
 the cause of the extra refusals. Both audits were clean, and every tap and claim finished.
 
 A third, at d88dda7 and quiet, came after bulk claims got their own line ([pool-admission.md](pool-admission.md)). The busiest merchant's
-claim lag p99 fell from 203 s to 1.5 s. The p99 of all taps was 56.0 s, the phones' claim lag 178 s, and the lowest slot use 98.5%.
+claim lag p99 fell from 203 s to 1.5 s. The p99 of all taps was 56.0 s, the phones' claim lag 178 s, and the lowest slot use 98.4%.
 
 ## What the simulation hid
 
