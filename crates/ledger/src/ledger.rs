@@ -280,7 +280,8 @@ fn list_trees(entries: &[Entry], verdicts: &[Vec<Verdict>]) -> (ListTree, ListTr
         .iter()
         .flat_map(Entry::read_statements)
         .zip(verdicts.iter().flatten());
-    let count = verdicts.iter().map(Vec::len).sum();
+    // The archive keeps these trees, and budgets its memory by what was accepted.
+    let count = verdicts.iter().flatten().filter(|it| it.is_ok()).count();
     let (mut ids, mut notes) = (Vec::with_capacity(count), Vec::with_capacity(count));
     for (statement, _) in judged.filter(|(_, verdict)| verdict.is_ok()) {
         ids.push(statement.id().into());
