@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
-use tally_api::Call;
+use tally_api::{Call, MAX_CALLS_PER_SECOND};
 use tally_client::Client;
 use tally_node::ClientFile;
 use tally_protocol::SignedHeader;
@@ -15,7 +15,7 @@ use tally_protocol::SignedHeader;
 use crate::workload::Ms;
 
 /// Half of what a gateway allows a connection.
-const CALLS_PER_SECOND_PER_CLIENT: usize = 25_000;
+const CALLS_PER_SECOND_PER_CLIENT: usize = MAX_CALLS_PER_SECOND as usize / 2;
 /// Together they carry more calls than one thread can make.
 const CLIENTS: usize = 16;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
