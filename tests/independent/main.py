@@ -4,7 +4,6 @@ import argparse
 import asyncio
 import gc
 import json
-import math
 import sys
 from pathlib import Path
 
@@ -34,10 +33,13 @@ def main() -> int:
     record.add_argument("--seed", type=int, default=0)
     record.add_argument("--patience", type=float, default=120, help="seconds allowed for closing")
     record.add_argument(
-        "--clocks-right-for",
+        "--clocks-wrong",
         type=float,
-        default=math.inf,
-        help="seconds before most replicas' clocks are moved, which ends the check of block times",
+        nargs=2,
+        action="append",
+        default=[],
+        metavar=("FROM", "UNTIL"),
+        help="seconds between which most replicas' clocks may be wrong, and so may block times",
     )
     check = commands.add_parser("judge", help="hold a record against the promises")
     check.add_argument("folder", type=Path)

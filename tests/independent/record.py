@@ -70,8 +70,8 @@ class Clock:
     """Ties the client's monotonic clock to the date."""
 
     unix_at_zero: float
-    majority_right_until: float
-    """After this, most replicas' clocks may be wrong."""
+    majority_wrong: list[list[float]]
+    """The start and end of each spell in which most replicas' clocks may be wrong."""
 
 
 Event = Exchange | Attempt | Copy | Trouble | Clock

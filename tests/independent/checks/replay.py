@@ -18,6 +18,8 @@ from record import Setting, block_digest
 
 ACCOUNT_VALUE = struct.Struct("<32sQQ")
 UNOPENED = ACCOUNT_VALUE.pack(ZERO, 0, 0)
+IGNORED_FALL_MS = 60_000
+"""A seal up to this much before the parent's time leaves the time as it was."""
 
 
 @dataclass(frozen=True)
@@ -104,12 +106,14 @@ class Replay:
 
     def expected_header(self, block: OpenBlock, stated: Header) -> Header:
         """All but the two sparse roots, which StateRoots recomputes."""
+        parent_time = self.chain.headers[-1].time_ms
+        fell_slightly = 0 < parent_time - stated.time_ms <= IGNORED_FALL_MS
         return stated._replace(
             version=1,
             network=self.genesis.network,
             parent=self.chain.hashes[-1],
             height=block.height,
-            time_ms=max(stated.time_ms, self.chain.headers[-1].time_ms),
+            time_ms=parent_time if fell_slightly else stated.time_ms,
             first_position=block.first_position,
             note_count=len(block.notes),
             transaction_count=len(block.ids),

@@ -67,15 +67,21 @@ def check_pace(
 def check_block_times(
     chain: Chain, clock: Clock, sealed_after: list[float], seen: list[float], findings: Findings
 ) -> None:
-    errors = []
-    for header, after, by in zip(chain.headers, sealed_after, seen, strict=False):
-        if header.height and by < clock.majority_right_until:
-            stated = header.time_ms / 1000 - clock.unix_at_zero
-            errors.append(max(stated - by, after - stated, 0))
-            if errors[-1] > BLOCK_TIME_SECONDS:
-                findings.add(Check.BLOCK_TIME, f"block {header.height}, by {errors[-1]:.1f} s")
-    worst = round(max(errors, default=0), 2)
-    findings.figures["block_times"] = {"checked": len(errors), "worst_error_s": worst}
+    errors, misdated = [], 0
+    for header, after, by in zip(chain.headers, accumulate(sealed_after, max), seen, strict=False):
+        stated = header.time_ms / 1000 - clock.unix_at_zero
+        error = max(stated - by, after - stated, 0)
+        if any(start <= by and after <= end for start, end in clock.majority_wrong):
+            misdated += error > BLOCK_TIME_SECONDS
+        elif header.height:
+            errors.append(error)
+            if error > BLOCK_TIME_SECONDS:
+                findings.add(Check.BLOCK_TIME, f"block {header.height}, by {error:.1f} s")
+    findings.figures["block_times"] = {
+        "checked": len(errors),
+        "worst_error_s": round(max(errors, default=0), 2),
+        "misdated_while_clocks_were_wrong": misdated,
+    }
 
 
 def check_timing(

@@ -58,7 +58,7 @@ class Options:
     seed: int
     patience: float
     """How long the network may take to finish everything, once `seconds` are over."""
-    clocks_right_for: float
+    clocks_wrong: list[list[float]]
 
 
 async def play(home: Household, until: float) -> None:
@@ -92,7 +92,8 @@ class Run:
         setting = Setting(network.genesis, accounts, {each.address.tag for each in self.wallets})
         self.recorder = Recorder(options.out, setting, network.operator / "funded.bin")
         now = time.monotonic()
-        self.recorder.add(Clock(time.time() - now, now + options.clocks_right_for))
+        spells = [[now + start, now + end] for start, end in options.clocks_wrong]
+        self.recorder.add(Clock(time.time() - now, spells))
         self.callers: list[Caller] = []
         self.homes = [
             Household(self.caller(), self.wallets[first : first + 2])

@@ -145,6 +145,23 @@ def a_block_has_another_parent(run: Run) -> None:
     run.change_header(parent=run.chain.hashes[1])
 
 
+@flagged_as(Check.HEADER_FIELDS)
+def the_time_falls_by_only_a_minute(run: Run) -> None:
+    run.change_header(time_ms=run.chain.headers[-2].time_ms - 60_000)
+
+
+@flagged_as(Check.BLOCK_TIME)
+def the_time_falls_though_the_clocks_are_right(run: Run) -> None:
+    run.change_header(time_ms=run.chain.headers[-2].time_ms - 3_600_000)
+
+
+@flagged_as(Check.BLOCK_TIME)
+def blocks_stay_ahead_once_the_clocks_are_right_again(run: Run) -> None:
+    start = run.record.exchanges[0].sent
+    run.record.clocks[0].majority_wrong = [[start, start + 10]]
+    run.record.clocks[0].unix_at_zero -= 3600
+
+
 @flagged_as(Check.BLOCK_TIME)
 def blocks_are_dated_two_minutes_ahead(run: Run) -> None:
     run.record.clocks[0].unix_at_zero -= 120
