@@ -35,5 +35,18 @@ named, which also removed a constant.
 The same check put a leader's clock 400 days ahead. Blocks' times never fall, so every receipt would
 have carried that date for 400 days. Letting times fall would confine the damage, but a slow clock
 would then defeat the payout's guard against recent repeats. Instead the answers above carry each
-peer's clock, and a leader that is over a minute from the median uses the median. A majority of fast
-clocks still misdates the chain.
+peer's clock, and a leader that is over a minute from the median uses the median.
+
+That left a majority of fast clocks, which one bad time server is enough for. The check put all three
+an hour ahead and back again, and every later block kept the wrong time. Nothing an operator could do
+would have mended it. By then the payout's guard no longer looked at times, so we weighed it again:
+
+| Option | Result |
+|---|---|
+| Follow the monotonic clock, and only creep toward the wall clock | A majority that restarts during the jump still misdates the chain for good |
+| A block's time is simply its seal's | Every change of leader could step back a few ms, and one slow clock with a peer unheard could step back a year |
+| **Stand still for up to a minute, and otherwise follow the seal** | Chosen. A leader seals behind its tip only as far as a majority of all the clocks says |
+
+The price is that times are no longer sorted, which only `tally bench` relied on, and that a majority
+of slow clocks now misdates blocks backward, where it used to stop their time. Either way the damage
+ends with the fault.

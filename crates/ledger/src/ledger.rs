@@ -242,7 +242,7 @@ fn next_block(
         network: previous.network,
         parent: previous.hash(),
         height,
-        time_ms: time_ms.max(previous.time_ms),
+        time_ms: previous.next_time_ms(time_ms),
         first_position,
         note_count,
         transaction_count,

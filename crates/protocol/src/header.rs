@@ -8,6 +8,9 @@ use serde::Serialize;
 
 use crate::{Genesis, Hash, Namespace, NetworkId, Signature, SigningKey, VERSION};
 
+/// Clocks that are this close count as the same.
+pub const CLOCK_TOLERANCE_MS: u64 = 60_000;
+
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct Header {
     pub version: u8,
@@ -42,6 +45,15 @@ impl Header {
     /// The position of the first note after this block.
     pub fn next_position(&self) -> u64 {
         self.first_position.saturating_add(self.note_count.into())
+    }
+
+    /// The time of the next block. It stands still while a slower clock catches up, but follows
+    /// one that was put right: else a year's jump would misdate a year of receipts.
+    pub fn next_time_ms(&self, seal_ms: u64) -> u64 {
+        match self.time_ms.saturating_sub(seal_ms) {
+            1..=CLOCK_TOLERANCE_MS => self.time_ms,
+            _ => seal_ms,
+        }
     }
 }
 

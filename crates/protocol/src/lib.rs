@@ -25,7 +25,10 @@ pub use credential::{Credential, Grant};
 pub use entry::{Directive, Entry, SignedDirective, entries_hash};
 pub use genesis::{FundedAccount, Funding, Genesis, GenesisError, Parameters};
 pub use hash::{Hash, Hasher, Namespace, hash_pair, hash_pairs};
-pub use header::{Attestation, CheckedHeader, Header, HeaderChecker, HeaderError, SignedHeader};
+pub use header::{
+    Attestation, CLOCK_TOLERANCE_MS, CheckedHeader, Header, HeaderChecker, HeaderError,
+    SignedHeader,
+};
 pub use ids::{AccountId, NetworkId, Nullifier, Tag, TxId};
 pub use keys::{PublicKey, SealingKey, Signature, SignatureBatch, SigningKey};
 pub use list_tree::ListTree;

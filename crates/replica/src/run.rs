@@ -115,7 +115,10 @@ impl Stages {
 
 async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
     let (settings, opened): (Settings, _) = (folder.settings()?, folder.clone());
+    let began = Instant::now();
     let storage = spawn_blocking(move || Storage::open(&opened, &settings)).await??;
+    let (height, after) = (storage.restored.header.height, began.elapsed());
+    tracing::info!(height, ?after, "loaded the ledger");
     let (genesis, index) = (folder.genesis(), folder.config.index);
     let signer = (u8::try_from(index)?, folder.signing_key()?);
     let listener = folder.bind()?;
@@ -124,7 +127,7 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
     let (restored, archive) = (storage.restored, Arc::new(storage.archive));
     let tip = Tip::new(restored.header, restored.ledger.view().clone());
     let health = Arc::new(Health::new(tip));
-    let clocks = Arc::<Clocks>::default();
+    let clocks = Arc::new(Clocks::new(health.clone()));
     stages.task(keep_confirming(
         health.clone(),
         clocks.clone(),
@@ -163,6 +166,7 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
     };
     let consensus = Consensus::start(config, storage.bodies, dial, restored.checkpoint, intake);
     let consensus = consensus.await.context(LogNotOpened)?;
+    tracing::info!(after = ?began.elapsed(), "opened the log");
     health.follow_consensus(consensus.status());
 
     let interval = genesis.block_interval();

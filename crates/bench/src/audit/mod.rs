@@ -201,9 +201,11 @@ impl<'a> Audit<'a> {
     fn add_header(&mut self, header: &Header, pool_committed: u32) {
         self.found.violations.value_drift += header.supply.abs_diff(self.supply);
         self.supply = header.supply;
+        // Deadlines are found by searching these times, so a clock that is set back must not unsort them.
+        let earliest = self.found.blocks.last().map_or(i64::MIN, |last| last.at_ms);
         self.found.blocks.push(BlockFacts {
             hash: header.hash(),
-            at_ms: header.time_ms as i64 - self.record.start_unix_ms as i64,
+            at_ms: earliest.max(header.time_ms as i64 - self.record.start_unix_ms as i64),
             committed: header.transaction_count,
             pool_committed,
         });

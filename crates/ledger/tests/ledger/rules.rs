@@ -246,17 +246,14 @@ fn an_upgrade_that_is_late_or_called_off_changes_nothing() {
 }
 
 #[test]
-fn a_blocks_time_never_goes_back() {
+fn a_blocks_time_goes_back_only_by_over_a_minute() {
     let mut chain = chain();
     let later = chain.view().header().time_ms + 500;
-    assert_eq!(
-        chain.ledger.apply(&[], later).unwrap().header.time_ms,
-        later
-    );
-    assert_eq!(
-        chain.ledger.apply(&[], later - 100).unwrap().header.time_ms,
-        later
-    );
+    let mut seal = |time_ms| chain.ledger.apply(&[], time_ms).unwrap().header.time_ms;
+    assert_eq!(seal(later), later);
+    assert_eq!(seal(later - 100), later);
+    assert_eq!(seal(later - 60_000), later);
+    assert_eq!(seal(later - 60_001), later - 60_001);
 }
 
 #[test]
