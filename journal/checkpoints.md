@@ -57,6 +57,27 @@ On a 32-core machine that was busy with other work:
 Of the 16.4 s, 12.5 went to opening the data folder, at a load average of 250, and 3.8 s to applying the 278 blocks since the
 checkpoint. Of the 15.1 s, 7.3 and 7.7. [growth.md](growth.md) has both runs.
 
+## A cold start was mostly the log
+
+Those figures had the log in the page cache. After a real loss of power, the independent check saw starts of 15 to 27 s
+with only 3 million accounts. We blamed the slow machines and the loading of the trees, and left it for two rounds. Two log lines
+then showed the trees taking 1.4 s, and the log 13.3.
+
+A start checks every payload in the log, which keeps 1 GiB from before the checkpoint. It wanted the last damaged one
+there, so it read them newest first, and the kernel reads nothing ahead for a reader that goes backward. It now reads forward
+and remembers the last.
+
+Three replicas on 4 cores each and one disk, with 3 million accounts, 844 MB of log each and nothing in the page cache. The
+runs alternated on copies of one folder, beside other work.
+
+| Seconds until a majority serves | | | |
+|---|---|---|---|
+| Backward | 13.6 | 22.0 | 19.9 |
+| Forward | 4.7 | 4.4 | 5.4 |
+
+Of those, 2 to 3 s are still the log. Not checking the old part at all would save most of that, but a leader would then
+find the damage while feeding a follower, and stop. We kept the check.
+
 ## What it costs
 
 - The time to start follows the number of accounts, and the 8 threads that hash them.

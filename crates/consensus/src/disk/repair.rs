@@ -11,7 +11,7 @@ use raft_log::chunked_wal::{ChunkedWal, Config};
 use raft_log::codeq::Span;
 
 use super::index::{Index, Records};
-use crate::{Bodies, Position, files};
+use crate::{Bodies, Location, Position, files};
 
 type Wal = ChunkedWal<RaftWalTypes<Records>>;
 
@@ -75,31 +75,64 @@ pub fn drop_damaged_bodies(
         .position(|(at, _)| Some(*at) == checkpoint)
         .map_or(0, |i| i + 1);
     let (before, after) = entries.split_at(covered);
-    if let Some((position, error)) = first_damaged(bodies, before.iter().rev())? {
+    // Read forward, though only the last is wanted: backward, a cold disk reads nothing ahead.
+    let last = damaged(bodies, before).try_fold(None, |_, found| found.map(Some))?;
+    if let Some((position, error)) = last {
         index.purge(position)?;
         alarms.push(format!("dropped the log up to {position}: {error}"));
     }
-    if let Some((position, error)) = first_damaged(bodies, after.iter())? {
+    if let Some((position, error)) = damaged(bodies, after).next().transpose()? {
         index.truncate(position.index)?;
         alarms.push(format!("dropped the log from {position} on: {error}"));
     }
     Ok(())
 }
 
-fn first_damaged<'a>(
+fn damaged(
     bodies: &Bodies,
-    entries: impl Iterator<Item = &'a (Position, Option<crate::Location>)>,
-) -> io::Result<Option<(Position, io::Error)>> {
-    for (position, location) in entries {
-        let Some(Err(error)) = location.map(|location| bodies.read(location)) else {
-            continue;
-        };
-        return match error.kind() {
+    entries: &[(Position, Option<Location>)],
+) -> impl Iterator<Item = io::Result<(Position, io::Error)>> {
+    entries.iter().filter_map(|(position, location)| {
+        let error = bodies.read((*location)?).err()?;
+        Some(match error.kind() {
             ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound => {
-                Ok(Some((*position, error)))
+                Ok((*position, error))
             }
             _ => Err(error),
-        };
+        })
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    #[test]
+    fn the_log_keeps_the_whole_entries_around_the_checkpoint() {
+        let folder = tempfile::tempdir().unwrap();
+        let at = |index| Position { term: 1, index };
+        let bodies = Bodies::open(&folder.path().join("bodies")).unwrap();
+        let locations = bodies.writer().write(&[[7; 100]; 10]).unwrap();
+        let mut index = Index::open(folder.path(), 3, &mut Vec::new()).unwrap();
+        for (number, location) in (0..).zip(&locations) {
+            index.append(at(number), Some(*location)).unwrap();
+        }
+        index.recover().unwrap();
+        let mut segments = fs::read_dir(folder.path().join("bodies")).unwrap();
+        let segment = segments.next().unwrap().unwrap().path();
+        let segment = File::options().write(true).open(segment).unwrap();
+        for damaged in [0, 2, 7, 9] {
+            let inside = u64::from(locations[damaged].offset) + 50;
+            segment.write_all_at(&[0], inside).unwrap();
+        }
+
+        let mut alarms = Vec::new();
+        drop_damaged_bodies(&mut index, &bodies, Some(at(4)), &mut alarms).unwrap();
+        let kept = index.recover().unwrap().entries;
+        let kept: Vec<_> = kept.iter().map(|(position, _)| position.index).collect();
+        assert_eq!(kept, [3, 4, 5, 6]);
+        assert_eq!(alarms.len(), 2, "{alarms:?}");
     }
-    Ok(None)
 }
