@@ -97,3 +97,18 @@ provers and two of three replicas in turn, for 5 s each.
 Three repeats on a machine under even more load measured nothing ([load-generator.md](load-generator.md)). On the quiet
 machine, at 0520639, the three versions (kills, pauses, partitions) were valid, paid every tap and had no violation. Each outage
 of 5 s stalled receipts for 5.0 to 5.6 s.
+
+## A pause that had not begun
+
+At a load average of 70, `nothing_is_answered_before_a_majority_has_it_and_a_late_majority_reverts_nothing` failed: the
+leader said that an entry was ordered while both followers were paused. That would break P1. But `kill` only queues
+SIGSTOP. The process stops once one of its threads is scheduled to take the signal, and until then the others can store an entry.
+
+We ran that test 30 at a time beside 40 busy loops on 16 cores, 120 times a round, in alternating rounds:
+
+| `pause` returns | Failures |
+|---|---|
+| Once the signal is sent | 10; 15; 12, all at that assertion |
+| Once `waitid` reports the whole process stopped | 0; 0; 0 |
+
+The replicas were the same program in both, and the test's own lines did not change.

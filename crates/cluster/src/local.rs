@@ -198,10 +198,7 @@ impl LocalCluster {
 
     /// SIGSTOP: the node keeps its sockets and says nothing.
     pub fn pause(&self, node: Peer) -> Result<()> {
-        self.with(node, |process| {
-            process.paused = true;
-            process.signal(Signal::STOP)
-        })
+        self.with(node, Process::pause)
     }
 
     pub fn resume(&self, node: Peer) -> Result<()> {

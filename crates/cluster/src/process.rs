@@ -8,7 +8,10 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::{
+    io::retry_on_intr,
+    process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid},
+};
 use tally_node::Peer;
 
 /// Killed when dropped. If we die first, its standard input closes and it exits by itself.
@@ -55,6 +58,18 @@ impl Process {
         // Once it has been reaped, its id may be another process's.
         if self.exit_status().is_none() {
             kill_process(Pid::from_child(&self.child), signal)?;
+        }
+        Ok(())
+    }
+
+    /// Returns once every thread has stopped. On a busy machine they run on for a while after the
+    /// signal, which is long enough to store an entry.
+    pub(crate) fn pause(&mut self) -> Result<()> {
+        self.paused = true;
+        self.signal(Signal::STOP)?;
+        if self.exit_status().is_none() {
+            let stopped = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            retry_on_intr(|| waitid(WaitId::Pid(Pid::from_child(&self.child)), stopped))?;
         }
         Ok(())
     }
