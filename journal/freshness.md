@@ -50,3 +50,8 @@ would have mended it. By then the payout's guard no longer looked at times, so w
 The price is that times are no longer sorted, which only `tally bench` relied on, and that a majority
 of slow clocks now misdates blocks backward, where it used to stop their time. Either way the damage
 ends with the fault.
+
+A review of the first version found three holes. The clocks rode on the questions above, which stop at the first majority
+of answers, so a far peer's reading could be arbitrarily old. Readings never expired. And a fast leader that had heard nobody yet
+believed itself. Each peer's clock is now read by a loop of its own, a reading lasts 2 s, and a move either way needs a
+majority. The test tries every mix of right, fast, slow and unheard clocks.

@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
+use futures::FutureExt;
 use tally_consensus::{Config, Consensus};
 use tally_node::{InternalServer, NodeFolder, Peer, Role, status};
 use tally_proof::Verifier;
@@ -74,11 +75,13 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     let mut errors = Vec::new();
     tokio::select! {
         () = shutdown.cancelled() => consensus.hand_over().await,
-        error = consensus.failed() => errors.push(error),
+        _ = consensus.failed() => {}
         Some(ended) = stages.running.join_next() => errors.extend(ended?.err()),
     }
     stages.stop.cancel();
     consensus.stop().await;
+    // A failed log also ends the stages that it feeds, cleanly, and they may be noticed first.
+    errors.extend(consensus.failed().now_or_never());
     while let Some(ended) = stages.running.join_next().await {
         errors.extend(ended?.err());
     }
@@ -128,11 +131,11 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
     let tip = Tip::new(restored.header, restored.ledger.view().clone());
     let health = Arc::new(Health::new(tip));
     let clocks = Arc::new(Clocks::new(health.clone()));
-    stages.task(keep_confirming(
-        health.clone(),
-        clocks.clone(),
-        peers::channels(folder)?,
-    ));
+    let for_progress = peers::channels(folder)?;
+    for (peer, channel) in for_progress.clone() {
+        stages.task(clocks.clone().keep_reading(peer, channel));
+    }
+    stages.task(keep_confirming(health.clone(), for_progress));
     storage
         .alarm
         .into_iter()

@@ -107,7 +107,12 @@ impl Chain {
     }
 
     pub fn seal(&mut self, entries: &[Entry]) -> Vec<Verdict> {
-        self.ledger.apply(entries, 0).unwrap().verdicts.concat()
+        let time_ms = self.view().header().time_ms;
+        self.ledger
+            .apply(entries, time_ms)
+            .unwrap()
+            .verdicts
+            .concat()
     }
 
     pub fn commit(&mut self, all: &[&StatementFields]) -> Vec<Verdict> {
