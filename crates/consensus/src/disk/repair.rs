@@ -76,8 +76,7 @@ pub fn drop_damaged_bodies(
         .map_or(0, |i| i + 1);
     let (before, after) = entries.split_at(covered);
     // Read forward, though only the last is wanted: backward, a cold disk reads nothing ahead.
-    let last = damaged(bodies, before).try_fold(None, |_, found| found.map(Some))?;
-    if let Some((position, error)) = last {
+    if let Some((position, error)) = damaged(bodies, before).last().transpose()? {
         index.purge(position)?;
         alarms.push(format!("dropped the log up to {position}: {error}"));
     }
