@@ -12,7 +12,6 @@ use anyhow::{Context, Result};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
-use sysinfo::{Pid, ProcessRefreshKind, ProcessStatus, ProcessesToUpdate, System};
 use tally_node::{NodeStatus, Peer, Role};
 use tokio::{
     task::{block_in_place, spawn_blocking},
@@ -30,8 +29,6 @@ use crate::{
 /// The bulk of a disk is copied this long before the moment that the copy is of.
 const COPY_LEAD_MS: [Ms; 2] = [15_000, 2_000];
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
-const FREEZE_POLL: Duration = Duration::from_micros(200);
-const FREEZE_POLLS: usize = 1000;
 
 /// Returns when the run ends, with the faults that happened.
 pub async fn inflict(
@@ -281,15 +278,11 @@ impl Faults {
     /// Holds off other faults meanwhile, and so freezes one node at a time.
     fn while_frozen<T>(&self, node: Peer, work: impl FnOnce() -> T) -> Result<T> {
         let (cluster, ailing) = (&self.servers.cluster, self.ailing.lock());
-        let Some(pid) = cluster
-            .pid(node)
-            .filter(|_| ailing.get(&node) != Some(&Action::Pause))
-        else {
+        if cluster.pid(node).is_none() || ailing.get(&node) == Some(&Action::Pause) {
             return Ok(work());
-        };
+        }
         let started = std::time::Instant::now();
         cluster.pause(node)?;
-        wait_until_stopped(Pid::from_u32(pid));
         let result = work();
         cluster.resume(node)?;
         eprintln!(
@@ -297,23 +290,5 @@ impl Faults {
             started.elapsed().as_millis()
         );
         Ok(result)
-    }
-}
-
-/// A signal takes effect only when its process next runs.
-fn wait_until_stopped(pid: Pid) {
-    let Ok(mut system) = System::new() else {
-        return;
-    };
-    for _ in 0..FREEZE_POLLS {
-        let nothing = ProcessRefreshKind::nothing().without_tasks();
-        system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), true, nothing);
-        if system
-            .process(pid)
-            .is_none_or(|process| process.status() == ProcessStatus::Stop)
-        {
-            return;
-        }
-        std::thread::sleep(FREEZE_POLL);
     }
 }
