@@ -112,3 +112,10 @@ We ran that test 30 at a time beside 40 busy loops on 16 cores, 120 times a roun
 | Once `waitid` reports the whole process stopped | 0; 0; 0 |
 
 The replicas were the same program in both, and the test's own lines did not change.
+
+## A full disk that looked like a clean stop
+
+The same busy machine failed `a_replica_with_a_full_disk_stops_and_says_why_and_resumes_once_there_is_room`, and this time the
+replica was wrong: it exited with 0 and no reason, so a supervisor that restarts only on failure would have left it down. A failed log
+drops the ledger's feed, whose thread then ends cleanly, and the replica reported whichever of the two it noticed first. It now always
+asks the log. With 45 copies of the test at a time, 4 and 8 of 90 failed before, and 0 and 0 after, in alternating rounds.
