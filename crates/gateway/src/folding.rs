@@ -1,39 +1,35 @@
 //! Gathers proved transactions for a few milliseconds, verifies them together and folds them into
 //! one batch.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
 use tally_api::{Cause, Refusal};
 use tally_node::{NodeFolder, metrics};
 use tally_proof::{Folder, Proved, Verifier};
-use tally_protocol::{Batch, LIFETIME_BLOCKS, MAX_BATCH_BYTES, Rejection, Statement};
-use tokio::{
-    runtime::Handle,
-    sync::{Semaphore, mpsc},
-};
+use tally_protocol::{LIFETIME_BLOCKS, Rejection, Statement};
+use tokio::sync::mpsc;
 
 use crate::{
     Gateway,
+    gathering::{Gatherer, Queued},
     limits::Permit,
     settling::{Caller, IfPending},
     waiting::Arrival,
 };
 
-/// Every payment waits half of this on average, and a longer one makes each signature cheaper.
-const GATHER: Duration = Duration::from_millis(2);
-/// Verifying gains little from more.
-const MOST_PER_BATCH: usize = 1024;
+/// Full ones hold twice what may be unordered, so this costs no throughput. Without it, a slow
+/// leader is sent ever more small batches, which keep it slow.
+const MOST_UNORDERED_BATCHES: usize = 128;
+
+/// A verified transaction, on its way to the leader.
+type Verified = Queued<(Proved, Permit)>;
 
 pub(crate) struct Submission {
     statement: Bytes,
     proof: Bytes,
     caller: Caller,
-    since: Instant,
     /// Held until a majority has stored the batch, which is how a slow ledger closes the door.
     permit: Permit,
 }
@@ -44,19 +40,18 @@ impl Submission {
             statement,
             proof,
             caller,
-            since: Instant::now(),
             permit,
         }
-    }
-
-    fn bytes_in_batch(&self) -> usize {
-        self.statement.len() + Batch::BYTES_PER_STATEMENT
     }
 }
 
 impl Gateway {
     pub(crate) fn fold(&self, submission: Submission) {
-        _ = self.submissions.send(submission);
+        _ = self.submissions.send(Queued {
+            statement_bytes: submission.statement.len(),
+            since: Instant::now().into(),
+            item: submission,
+        });
     }
 }
 
@@ -64,70 +59,83 @@ pub(crate) struct Stage {
     gateway: Arc<Gateway>,
     verifier: Verifier,
     folder: Folder,
-    runtime: Handle,
+    verified: mpsc::UnboundedSender<Verified>,
 }
 
 impl Stage {
-    pub fn new(gateway: Arc<Gateway>, folder: &NodeFolder) -> Result<Self> {
-        Ok(Self {
+    /// Returns the work of both halves: verifying, and then ordering.
+    pub fn start(
+        gateway: Arc<Gateway>,
+        folder: &NodeFolder,
+        submissions: mpsc::UnboundedReceiver<Queued<Submission>>,
+    ) -> Result<(
+        impl Future<Output = ()> + use<>,
+        impl Future<Output = ()> + use<>,
+    )> {
+        let (verified, to_order) = mpsc::unbounded_channel();
+        let stage = Arc::new(Self {
             verifier: Verifier::new(gateway.genesis.clone()),
             folder: Folder::new(
                 &gateway.genesis,
                 folder.signing_key()?,
                 folder.credential()?,
             ),
-            runtime: Handle::current(),
+            verified,
             gateway,
-        })
+        });
+        let to_verify = Gatherer::new(submissions, rayon::current_num_threads());
+        let to_order = Gatherer::new(to_order, MOST_UNORDERED_BATCHES);
+        Ok((
+            stage.clone().verify_all(to_verify),
+            stage.order_all(to_order),
+        ))
     }
 
-    pub async fn run(self, mut submissions: mpsc::UnboundedReceiver<Submission>) {
-        let stage = Arc::new(self);
-        // While every core is verifying, the next batch keeps growing.
-        let cores = Arc::new(Semaphore::new(rayon::current_num_threads()));
-        let mut gathered = Vec::new();
-        while !gathered.is_empty() || submissions.recv_many(&mut gathered, MOST_PER_BATCH).await > 0
-        {
-            if gathered.len() + submissions.len() < MOST_PER_BATCH {
-                tokio::time::sleep_until((gathered[0].since + GATHER).into()).await;
-            }
-            let core = cores.clone().acquire_owned().await;
-            let room = MOST_PER_BATCH - gathered.len();
-            gathered.extend(std::iter::from_fn(|| submissions.try_recv().ok()).take(room));
-            let rest = gathered.split_off(fitting_one_batch(&gathered));
-            let (stage, batch) = (stage.clone(), std::mem::replace(&mut gathered, rest));
+    async fn verify_all(self: Arc<Self>, mut batches: Gatherer<Submission>) {
+        while let Some((batch, core)) = batches.next().await {
+            let stage = self.clone();
             tokio::task::spawn_blocking(move || {
-                stage.verify_and_order(batch);
+                stage.verify_and_queue(batch);
                 drop(core);
             });
         }
     }
 
-    fn verify_and_order(self: Arc<Self>, submissions: Vec<Submission>) {
+    async fn order_all(self: Arc<Self>, mut batches: Gatherer<(Proved, Permit)>) {
+        while let Some((batch, turn)) = batches.next().await {
+            let stage = self.clone();
+            tokio::spawn(async move {
+                stage.order(batch).await;
+                drop(turn);
+            });
+        }
+    }
+
+    fn verify_and_queue(self: Arc<Self>, batch: Vec<Queued<Submission>>) {
         let gateway = &self.gateway;
-        let (mut fresh, mut permits, mut seen_before) = (Vec::new(), Vec::new(), Vec::new());
-        let verified = self.verify(submissions);
-        let now = Instant::now();
+        let (oldest, middle) = (batch[0].since, batch[batch.len() / 2].since);
+        let verified = self.verify(batch.into_iter().map(|queued| queued.item));
+        metrics::Stage::Batch.observe(middle.elapsed());
+        let (mut fresh, mut seen_before, now) = (Vec::new(), Vec::new(), Instant::now());
         let mut waiting = gateway.waiting.lock();
         for (proved, Submission { caller, permit, .. }) in verified {
             match waiting.arrive(now, proved.statement(), *proved.prover(), caller) {
-                Arrival::First => {
-                    fresh.push(proved);
-                    permits.push(permit);
-                }
+                Arrival::First => fresh.push((proved, permit)),
                 Arrival::Joined => {}
                 Arrival::SeenBefore(caller) => seen_before.push((proved, caller, permit)),
             }
         }
         drop(waiting);
-        self.order(&fresh, permits);
+        for (proved, permit) in fresh {
+            self.queue(proved, permit, oldest.into());
+        }
         for (proved, caller, permit) in seen_before {
             self.clone().order_again_if_pending(proved, caller, permit);
         }
     }
 
     /// Answers those that fail or cannot commit, and returns the rest.
-    fn verify(&self, submissions: Vec<Submission>) -> Vec<(Proved, Submission)> {
+    fn verify(&self, submissions: impl Iterator<Item = Submission>) -> Vec<(Proved, Submission)> {
         let gateway = &self.gateway;
         let (mut statements, mut well_formed) = (Vec::new(), Vec::new());
         for submission in submissions {
@@ -141,9 +149,6 @@ impl Stage {
         }
         let proofs = well_formed.iter().map(|submission| &submission.proof[..]);
         let verdicts = self.verifier.verify_all(statements.into_iter().zip(proofs));
-        if let Some(middle) = well_formed.get(well_formed.len() / 2) {
-            metrics::Stage::Batch.observe(middle.since.elapsed());
-        }
 
         let height = gateway.chain.height();
         let mut verified = Vec::with_capacity(verdicts.len());
@@ -181,7 +186,7 @@ impl Stage {
                 waiting.arrive_again(Instant::now(), proved.statement(), *proved.prover(), caller);
             drop(waiting);
             match arrival {
-                Arrival::First => self.order(&[proved], vec![permit]),
+                Arrival::First => self.queue(proved, permit, Instant::now()),
                 Arrival::Joined => {}
                 Arrival::SeenBefore(caller) => {
                     let why = "too many copies of this transaction are waiting";
@@ -193,32 +198,23 @@ impl Stage {
         gateway.ask_replicas(statement, caller, gateway.chain.height(), order);
     }
 
-    fn order(&self, proved: &[Proved], permits: Vec<Permit>) {
-        if proved.is_empty() {
-            return;
-        }
-        let batch = self
-            .folder
-            .fold(proved)
-            .expect("only what fits one batch was gathered");
-        let gateway = self.gateway.clone();
-        gateway.metrics.folded.inc_by(proved.len() as u64);
-        self.runtime.spawn(async move {
-            let lifetime = gateway.genesis.block_interval() * LIFETIME_BLOCKS as u32;
-            if let Err(refusal) = gateway.orderer.order(batch, lifetime).await {
-                tracing::warn!(%refusal, "a batch was not ordered");
-            }
-            drop(permits);
+    fn queue(&self, proved: Proved, permit: Permit, since: Instant) {
+        _ = self.verified.send(Queued {
+            statement_bytes: proved.statement().bytes().len(),
+            since: since.into(),
+            item: (proved, permit),
         });
     }
-}
 
-/// At least one: a statement too large for any batch fails to decode.
-fn fitting_one_batch(submissions: &[Submission]) -> usize {
-    let mut bytes = Batch::FIXED_BYTES;
-    let fits = |submission: &&Submission| {
-        bytes += submission.bytes_in_batch();
-        bytes <= MAX_BATCH_BYTES
-    };
-    submissions.iter().take_while(fits).count().max(1)
+    async fn order(&self, batch: Vec<Verified>) {
+        let gateway = &self.gateway;
+        let (proved, _permits): (Vec<_>, Vec<_>) = batch.into_iter().map(|it| it.item).unzip();
+        let entry = (self.folder.fold(&proved)).expect("only what fits one batch was gathered");
+        gateway.metrics.folded.inc_by(proved.len() as u64);
+        drop(proved);
+        let lifetime = gateway.genesis.block_interval() * LIFETIME_BLOCKS as u32;
+        if let Err(refusal) = gateway.orderer.order(entry, lifetime).await {
+            tracing::warn!(%refusal, "a batch was not ordered");
+        }
+    }
 }

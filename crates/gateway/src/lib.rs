@@ -6,6 +6,7 @@ mod chain;
 mod door;
 mod feed;
 mod folding;
+mod gathering;
 mod limits;
 mod metrics;
 mod ordering;
@@ -30,8 +31,8 @@ use tonic_health::{ServingStatus, server::HealthReporter};
 pub use ordering::Orderer;
 
 use crate::{
-    chain::Chain, folding::Submission, limits::Limits, metrics::Metrics, reads::Replicas,
-    settling::Caller, waiting::Waiting,
+    chain::Chain, folding::Submission, gathering::Queued, limits::Limits, metrics::Metrics,
+    reads::Replicas, settling::Caller, waiting::Waiting,
 };
 
 /// A transaction's lifetime: after that, nothing that was under way can still commit.
@@ -46,7 +47,7 @@ pub(crate) struct Gateway {
     orderer: Orderer,
     pool: PoolClient,
     limits: Limits,
-    submissions: mpsc::UnboundedSender<Submission>,
+    submissions: mpsc::UnboundedSender<Queued<Submission>>,
     waiting: Mutex<Waiting<Caller>>,
     metrics: Metrics,
     draining: CancellationToken,
@@ -71,7 +72,9 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     });
     let (health, health_service) = tonic_health::server::health_reporter();
     let mut tasks = JoinSet::new();
-    tasks.spawn(folding::Stage::new(gateway.clone(), &folder)?.run(to_fold));
+    let (verifying, ordering) = folding::Stage::start(gateway.clone(), &folder, to_fold)?;
+    tasks.spawn(verifying);
+    tasks.spawn(ordering);
     tasks.spawn(feed::follow(gateway.clone(), folder.replica_channels()?));
     tasks.spawn(keep_house(gateway.clone(), health));
     status::publish({
