@@ -82,6 +82,11 @@ impl Attester {
         self.quorum.lock().attested()
     }
 
+    /// `None` until the replay has passed all that this replica may have signed before its start.
+    pub fn highest_signed(&self) -> Option<u64> {
+        (self.health.caught_up_at.get()).map(|_| *self.applied.borrow())
+    }
+
     /// This replica's attestation of a recent block.
     pub fn own(&self, height: u64) -> Option<(Hash, Attestation)> {
         self.own.lock().get(&height).copied()

@@ -1,7 +1,8 @@
 //! Keeps asking a majority how far the chain is.
 //!
 //! That a block has just arrived does not show that it is new: after a pause or a cut, old ones are
-//! still in the sockets. Holding all that a majority had when it was asked lately does.
+//! still in the sockets. But any block that a client has seen was signed by a majority, so by one
+//! of any majority. Holding all that a majority had signed when it was asked lately does show it.
 
 use std::{
     future::ready,
@@ -10,38 +11,85 @@ use std::{
 };
 
 use anyhow::Result;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
 
 use crate::{
+    attest::Attester,
     health::{Health, MAX_BLOCK_DELAY},
     peers,
+    wire::ProgressResponse,
 };
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
-pub async fn keep_confirming(health: Arc<Health>, peers: Vec<(usize, Channel)>) -> Result<()> {
+pub async fn keep_confirming(
+    health: Arc<Health>,
+    attester: Arc<Attester>,
+    peers: Vec<(usize, Channel)>,
+) -> Result<()> {
     let (rest_of_majority, mut tip) = (peers.len().div_ceil(2), health.tip.subscribe());
-    let height_of = async |channel: Channel| {
+    let progress_of = async |channel: Channel| {
         let progress = peers::progress(&channel).await?;
         health.note_peers_tip(progress.attested);
-        Some(progress.attested)
+        Some(progress)
     };
     loop {
-        let asked = Instant::now();
+        let (asked, own) = (Instant::now(), *attester.applied().borrow());
         let asking = FuturesUnordered::new();
         for (_, channel) in &peers {
-            asking.push(height_of(channel.clone()));
+            asking.push(progress_of(channel.clone()));
         }
-        let answers = asking.filter_map(ready).take(rest_of_majority);
-        let heights: Vec<u64> = answers.collect().await;
-        if heights.len() == rest_of_majority {
-            let reached = tip.wait_for(|tip| heights.iter().all(|it| *it <= tip.header.height));
+        if let Some(height) = highest_signed(own, asking, rest_of_majority).await {
+            let reached = tip.wait_for(|tip| height <= tip.header.height);
             if timeout(MAX_BLOCK_DELAY, reached).await.is_ok() {
                 health.confirm(asked);
             }
         }
         sleep(ASK_EVERY).await;
+    }
+}
+
+/// By this replica and the first `wanted` peers that know.
+async fn highest_signed(
+    own: u64,
+    answers: impl Stream<Item = Option<ProgressResponse>>,
+    wanted: usize,
+) -> Option<u64> {
+    let known = answers.filter_map(|answer| ready(answer.and_then(|it| it.signed)));
+    let heights: Vec<u64> = known.take(wanted).collect().await;
+    (heights.len() == wanted).then(|| heights.into_iter().fold(own, u64::max))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::stream;
+
+    use super::*;
+
+    fn answer(attested: u64, signed: Option<u64>) -> Option<ProgressResponse> {
+        Some(ProgressResponse {
+            attested,
+            signed,
+            ..ProgressResponse::default()
+        })
+    }
+
+    #[tokio::test]
+    async fn a_peer_that_is_still_replaying_confirms_nothing() {
+        let (replaying, current) = (answer(1200, None), answer(1401, Some(1401)));
+        let both = stream::iter([replaying, current]);
+        assert_eq!(highest_signed(1396, both, 1).await, Some(1401));
+        let alone = stream::iter([replaying, None]);
+        assert_eq!(highest_signed(1396, alone, 1).await, None);
+    }
+
+    #[tokio::test]
+    async fn a_signed_block_counts_before_its_signer_holds_the_proof() {
+        let ahead = stream::iter([answer(7, Some(7)), answer(7, Some(9))]);
+        assert_eq!(highest_signed(7, ahead, 2).await, Some(9));
+        let behind = stream::iter([answer(7, Some(7))]);
+        assert_eq!(highest_signed(8, behind, 1).await, Some(8));
     }
 }

@@ -133,6 +133,7 @@ impl Blocks for Service {
         Ok(ProgressResponse {
             serving_tip,
             attested,
+            signed: self.attester.highest_signed(),
             clock_ms: clocks::own_ms(),
         }
         .into())

@@ -135,7 +135,6 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
     for (peer, channel) in for_progress.clone() {
         stages.task(clocks.clone().keep_reading(peer, channel));
     }
-    stages.task(keep_confirming(health.clone(), for_progress));
     storage
         .alarm
         .into_iter()
@@ -148,6 +147,11 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
     let (events, attested) = blocking::channel();
     let attester = Attester::new(signer, health.clone(), feed.clone(), events.clone());
     let attester = Arc::new(attester);
+    stages.task(keep_confirming(
+        health.clone(),
+        attester.clone(),
+        for_progress,
+    ));
 
     let (steps, sealed) = mpsc::channel(MAX_UNAPPLIED_BLOCKS);
     let (seal_seen, last_seal_seen) = watch::channel(Instant::now());
