@@ -10,6 +10,8 @@ pub fn init(default_filter: &str) {
         EnvFilter::try_from_env("TALLY_LOG").unwrap_or_else(|_| EnvFilter::new(default_filter));
     let logger = tracing_subscriber::fmt()
         .with_env_filter(filter)
+        // It would report a failed write on standard error, and panic when that fails too.
+        .log_internal_errors(false)
         .with_writer(stderr);
     let _ = if stderr().is_terminal() {
         logger.try_init()

@@ -1,12 +1,12 @@
 //! The procedures of docs/operations.md, on a network that is in use.
 
-use std::{cell::Cell, fs};
+use std::{cell::Cell, fs, fs::File};
 
 use futures::future::join_all;
 use tally_client::{CheckedReader, Client, Patience};
 use tally_node::{Peer, Role};
 
-use crate::harness::{Network, OPENING_BALANCE, Paid, Ran, eventually, run, settle, text};
+use crate::harness::{Network, OPENING_BALANCE, Paid, Ran, TALLY, eventually, run, settle, text};
 
 const PAYERS: usize = 4;
 
@@ -163,5 +163,27 @@ async fn one_backup_brings_the_ledger_back_after_every_disk_is_lost() {
     network.commit(&claim).await;
     payee.state = claim.witness.new;
     network.pay(&mut payee, &payer, OPENING_BALANCE + 70).await;
+    network.finish().await;
+}
+
+#[tokio::test]
+async fn a_node_whose_log_is_on_a_full_disk_goes_on_serving() {
+    let network = Network::start().await;
+    let gateway = Peer::gateway(0);
+    network.stop(gateway).await.unwrap();
+    let mut muted = tokio::process::Command::new(TALLY)
+        .args(["gateway", "--dir"])
+        .arg(network.folder_path(gateway))
+        .stderr(File::create("/dev/full").unwrap())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let reader = CheckedReader::new(network.gateway(0), network.genesis().clone());
+    let serves = eventually("it serves", async || reader.tip().await.ok());
+    tokio::select! {
+        ended = muted.wait() => panic!("it ended: {ended:?}"),
+        _ = serves => muted.kill().await.unwrap(),
+    }
+    network.start(gateway).unwrap();
     network.finish().await;
 }
