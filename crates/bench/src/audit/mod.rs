@@ -201,14 +201,30 @@ impl<'a> Audit<'a> {
     fn add_header(&mut self, header: &Header, pool_committed: u32) {
         self.found.violations.value_drift += header.supply.abs_diff(self.supply);
         self.supply = header.supply;
-        // Deadlines are found by searching these times, so a clock that is set back must not unsort them.
-        let earliest = self.found.blocks.last().map_or(i64::MIN, |last| last.at_ms);
+        let at_ms =
+            self.keep_times_sorted(header.time_ms as i64 - self.record.start_unix_ms as i64);
         self.found.blocks.push(BlockFacts {
             hash: header.hash(),
-            at_ms: earliest.max(header.time_ms as i64 - self.record.start_unix_ms as i64),
+            at_ms,
             committed: header.transaction_count,
             pool_committed,
         });
+    }
+
+    /// Deadlines are found by searching the blocks' times, which fall when clocks are set back. Blocks
+    /// that were dated after the run get the time of the next one within it. Other falls stand still.
+    fn keep_times_sorted(&mut self, stated_ms: i64) -> i64 {
+        let (blocks, end) = (&mut self.found.blocks, self.workload.run_end().into());
+        let believed = match (0..end).contains(&stated_ms) {
+            true => blocks.partition_point(|block| block.at_ms < end),
+            false => blocks.len(),
+        };
+        let (believed, misdated) = blocks.split_at_mut(believed);
+        let at_ms = believed
+            .last()
+            .map_or(stated_ms, |it| it.at_ms.max(stated_ms));
+        misdated.iter_mut().for_each(|block| block.at_ms = at_ms);
+        at_ms
     }
 
     fn add_transaction(&mut self, height: u64, statement: &Statement, prover: &PublicKey) {

@@ -27,6 +27,7 @@ struct Case {
     second_copy: fn(Block) -> Option<Block>,
     /// The ms between a block and its parent, by its height.
     gap_before: fn(u64) -> u64,
+    clock_error: fn(u64) -> i64,
 }
 
 impl Case {
@@ -67,6 +68,7 @@ impl Case {
             record,
             second_copy: Some,
             gap_before: |_| 250,
+            clock_error: |_| 0,
         };
         let payment = case.commit(1, PAYER, |_| {});
         let claim = case.commit(2, PAYEE, |fields| fields.nullifiers.push(nullifier()));
@@ -119,11 +121,13 @@ impl Case {
             Audit::new(&workload, &plan, &self.record, genesis, &[]),
             genesis.header(),
         );
+        let mut time_ms = header.time_ms;
         for height in 1..=BLOCKS {
+            time_ms += (self.gap_before)(height);
             header = Header {
                 parent: header.hash(),
                 height,
-                time_ms: header.time_ms + (self.gap_before)(height),
+                time_ms: time_ms.strict_add_signed((self.clock_error)(height)),
                 ..header
             };
             let batch = |(_, prover, statement): &(u64, u8, Statement)| {
@@ -389,6 +393,18 @@ fn the_five_seconds_stop_while_the_ledger_is_down_and_at_no_other_time() {
     is_due_at(later_outage, None, 20_000);
     let slow_blocks = |height| if height > 60 { 1000 } else { 250 };
     is_due_at(slow_blocks, None, 20_000);
+}
+
+#[test]
+fn deadlines_hold_again_once_the_clocks_are_put_right() {
+    let ahead: fn(u64) -> i64 = |height| 3_600_000 * i64::from((10..30).contains(&height));
+    let behind: fn(u64) -> i64 = |height| -3_600_000 * i64::from((10..30).contains(&height));
+    for (clock_error, late) in [(ahead, 0_u32), (ahead, 1), (behind, 0), (behind, 1)] {
+        assert_fires("unresolved_payments", late.into(), |case| {
+            case.clock_error = clock_error;
+            case.record.rows[0].receipt = Some(20_000 + late);
+        });
+    }
 }
 
 #[test]
