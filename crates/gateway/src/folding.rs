@@ -5,10 +5,12 @@ use std::{sync::Arc, time::Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
+use foldhash::HashSet;
+use parking_lot::Mutex;
 use tally_api::{Cause, Refusal};
 use tally_node::{NodeFolder, metrics};
 use tally_proof::{Folder, Proved, Verifier};
-use tally_protocol::{LIFETIME_BLOCKS, Rejection, Statement};
+use tally_protocol::{LIFETIME_BLOCKS, PublicKey, Rejection, Statement, TxId};
 use tokio::sync::mpsc;
 
 use crate::{
@@ -19,8 +21,8 @@ use crate::{
     waiting::Arrival,
 };
 
-/// Full ones hold twice what may be unordered, so this costs no throughput. Without it, a slow
-/// leader is sent ever more small batches, which keep it slow.
+/// Without a limit, a slow leader is sent ever more small batches, which keep it slow. Full ones
+/// hold more than a block at the highest rate, so it costs no throughput.
 const MOST_UNORDERED_BATCHES: usize = 128;
 
 /// A verified transaction, on its way to the leader.
@@ -47,11 +49,11 @@ impl Submission {
 
 impl Gateway {
     pub(crate) fn fold(&self, submission: Submission) {
-        _ = self.submissions.send(Queued {
+        _ = self.submissions.send([Queued {
             statement_bytes: submission.statement.len(),
             since: Instant::now().into(),
             item: submission,
-        });
+        }]);
     }
 }
 
@@ -59,7 +61,9 @@ pub(crate) struct Stage {
     gateway: Arc<Gateway>,
     verifier: Verifier,
     folder: Folder,
-    verified: mpsc::UnboundedSender<Verified>,
+    verified: mpsc::UnboundedSender<Vec<Verified>>,
+    /// Queued or with the leader. A caller who has lost patience and sends one again only waits.
+    unordered: Mutex<HashSet<(TxId, PublicKey)>>,
 }
 
 impl Stage {
@@ -67,7 +71,7 @@ impl Stage {
     pub fn start(
         gateway: Arc<Gateway>,
         folder: &NodeFolder,
-        submissions: mpsc::UnboundedReceiver<Queued<Submission>>,
+        submissions: mpsc::UnboundedReceiver<[Queued<Submission>; 1]>,
     ) -> Result<(
         impl Future<Output = ()> + use<>,
         impl Future<Output = ()> + use<>,
@@ -81,6 +85,7 @@ impl Stage {
                 folder.credential()?,
             ),
             verified,
+            unordered: Mutex::default(),
             gateway,
         });
         let to_verify = Gatherer::new(submissions, rayon::current_num_threads());
@@ -91,7 +96,7 @@ impl Stage {
         ))
     }
 
-    async fn verify_all(self: Arc<Self>, mut batches: Gatherer<Submission>) {
+    async fn verify_all(self: Arc<Self>, mut batches: Gatherer<[Queued<Submission>; 1]>) {
         while let Some((batch, core)) = batches.next().await {
             let stage = self.clone();
             tokio::task::spawn_blocking(move || {
@@ -101,7 +106,7 @@ impl Stage {
         }
     }
 
-    async fn order_all(self: Arc<Self>, mut batches: Gatherer<(Proved, Permit)>) {
+    async fn order_all(self: Arc<Self>, mut batches: Gatherer<Vec<Verified>>) {
         while let Some((batch, turn)) = batches.next().await {
             let stage = self.clone();
             tokio::spawn(async move {
@@ -126,9 +131,7 @@ impl Stage {
             }
         }
         drop(waiting);
-        for (proved, permit) in fresh {
-            self.queue(proved, permit, oldest.into());
-        }
+        self.queue(fresh, oldest.into());
         for (proved, caller, permit) in seen_before {
             self.clone().order_again_if_pending(proved, caller, permit);
         }
@@ -186,7 +189,7 @@ impl Stage {
                 waiting.arrive_again(Instant::now(), proved.statement(), *proved.prover(), caller);
             drop(waiting);
             match arrival {
-                Arrival::First => self.queue(proved, permit, Instant::now()),
+                Arrival::First => self.queue(vec![(proved, permit)], Instant::now()),
                 Arrival::Joined => {}
                 Arrival::SeenBefore(caller) => {
                     let why = "too many copies of this transaction are waiting";
@@ -198,23 +201,39 @@ impl Stage {
         gateway.ask_replicas(statement, caller, gateway.chain.height(), order);
     }
 
-    fn queue(&self, proved: Proved, permit: Permit, since: Instant) {
-        _ = self.verified.send(Queued {
-            statement_bytes: proved.statement().bytes().len(),
+    fn queue(&self, mut verified: Vec<(Proved, Permit)>, since: Instant) {
+        let mut unordered = self.unordered.lock();
+        verified.retain(|(proved, _)| unordered.insert(copy_of(proved)));
+        drop(unordered);
+        let queued = verified.into_iter().map(|item| Queued {
+            statement_bytes: item.0.statement().bytes().len(),
             since: since.into(),
-            item: (proved, permit),
+            item,
         });
+        _ = self.verified.send(queued.collect());
     }
 
     async fn order(&self, batch: Vec<Verified>) {
         let gateway = &self.gateway;
-        let (proved, _permits): (Vec<_>, Vec<_>) = batch.into_iter().map(|it| it.item).unzip();
-        let entry = (self.folder.fold(&proved)).expect("only what fits one batch was gathered");
-        gateway.metrics.folded.inc_by(proved.len() as u64);
-        drop(proved);
-        let lifetime = gateway.genesis.block_interval() * LIFETIME_BLOCKS as u32;
-        if let Err(refusal) = gateway.orderer.order(entry, lifetime).await {
-            tracing::warn!(%refusal, "a batch was not ordered");
+        let (mut proved, _permits): (Vec<_>, Vec<_>) = batch.into_iter().map(|it| it.item).unzip();
+        let (copies, height): (Vec<_>, _) =
+            (proved.iter().map(copy_of).collect(), gateway.chain.height());
+        proved.retain(|it| it.statement().expiry() > height);
+        if !proved.is_empty() {
+            let entry = (self.folder.fold(&proved)).expect("only what fits one batch was gathered");
+            gateway.metrics.folded.inc_by(proved.len() as u64);
+            drop(proved);
+            let lifetime = gateway.genesis.block_interval() * LIFETIME_BLOCKS as u32;
+            if let Err(refusal) = gateway.orderer.order(entry, lifetime).await {
+                tracing::warn!(%refusal, "a batch was not ordered");
+            }
         }
+        let mut unordered = self.unordered.lock();
+        copies.iter().for_each(|copy| _ = unordered.remove(copy));
     }
+}
+
+/// A copy with another key's proof is ordered too, since either key may be about to be revoked.
+fn copy_of(proved: &Proved) -> (TxId, PublicKey) {
+    (proved.statement().id(), *proved.prover())
 }

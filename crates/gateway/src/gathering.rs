@@ -21,14 +21,15 @@ pub(crate) struct Queued<T> {
     pub since: Instant,
 }
 
-pub(crate) struct Gatherer<T> {
-    queue: mpsc::UnboundedReceiver<Queued<T>>,
-    gathered: Vec<Queued<T>>,
+/// Each message is a group `G`, which is split only if it does not fit.
+pub(crate) struct Gatherer<G: IntoIterator> {
+    queue: mpsc::UnboundedReceiver<G>,
+    gathered: Vec<G::Item>,
     turns: Arc<Semaphore>,
 }
 
-impl<T> Gatherer<T> {
-    pub fn new(queue: mpsc::UnboundedReceiver<Queued<T>>, most_under_way: usize) -> Self {
+impl<T, G: IntoIterator<Item = Queued<T>>> Gatherer<G> {
+    pub fn new(queue: mpsc::UnboundedReceiver<G>, most_under_way: usize) -> Self {
         Self {
             queue,
             gathered: Vec::new(),
@@ -39,17 +40,20 @@ impl<T> Gatherer<T> {
     /// The batch is under way until its turn is dropped.
     pub async fn next(&mut self) -> Option<(Vec<Queued<T>>, OwnedSemaphorePermit)> {
         let (queue, gathered) = (&mut self.queue, &mut self.gathered);
-        if gathered.is_empty() {
-            queue.recv_many(gathered, MOST_PER_BATCH).await;
+        while gathered.is_empty() {
+            gathered.extend(queue.recv().await?);
         }
-        let due = gathered.first()?.since + GATHER;
+        let due = gathered[0].since + GATHER;
         if gathered.len() + queue.len() < MOST_PER_BATCH && Instant::now() < due {
             sleep_until(due).await;
         }
         let turn = self.turns.clone().acquire_owned().await.ok()?;
-        let room = MOST_PER_BATCH - gathered.len();
-        gathered.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(room));
-        let rest = gathered.split_off(fitting_one_batch(gathered));
+        while gathered.len() < MOST_PER_BATCH
+            && let Ok(group) = queue.try_recv()
+        {
+            gathered.extend(group);
+        }
+        let rest = gathered.split_off(fitting_one_batch(gathered).min(MOST_PER_BATCH));
         Some((std::mem::replace(gathered, rest), turn))
     }
 }
@@ -75,11 +79,11 @@ mod tests {
         let (sender, queue) = mpsc::unbounded_channel();
         tokio::spawn(async move {
             for item in 0..count {
-                _ = sender.send(Queued {
+                _ = sender.send([Queued {
                     item,
                     statement_bytes: bytes,
                     since: Instant::now(),
-                });
+                }]);
                 sleep(Duration::from_millis(1)).await;
             }
         });

@@ -47,7 +47,7 @@ pub(crate) struct Gateway {
     orderer: Orderer,
     pool: PoolClient,
     limits: Limits,
-    submissions: mpsc::UnboundedSender<Queued<Submission>>,
+    submissions: mpsc::UnboundedSender<[Queued<Submission>; 1]>,
     waiting: Mutex<Waiting<Caller>>,
     metrics: Metrics,
     draining: CancellationToken,
