@@ -5,7 +5,11 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, mpsc},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+        mpsc,
+    },
     time::Duration,
 };
 
@@ -43,6 +47,8 @@ pub struct Attester {
     feed: Arc<Feed>,
     /// This replica's attestations of the blocks that it applied last.
     own: Mutex<BTreeMap<u64, (Hash, Attestation)>>,
+    /// Raised before a signature can be seen.
+    signed: AtomicU64,
     /// The last block that `quorum` was given.
     applied: watch::Sender<u64>,
     quorum: Mutex<Quorum<(AppliedBlock, tally_api::pb::BlockSummary)>>,
@@ -64,6 +70,7 @@ impl Attester {
             quorum: Mutex::new(Quorum::new(genesis.majority(), health.height())),
             applied: watch::Sender::new(health.height()),
             own: Mutex::default(),
+            signed: AtomicU64::new(0),
             seal_to_feed: metrics::histogram("seal_to_feed_seconds", help),
             genesis,
             index,
@@ -84,7 +91,8 @@ impl Attester {
 
     /// `None` until the replay has passed all that this replica may have signed before its start.
     pub fn highest_signed(&self) -> Option<u64> {
-        (self.health.caught_up_at.get()).map(|_| *self.applied.borrow())
+        let before_start = self.health.caught_up_at.get()?;
+        Some(self.signed.load(SeqCst).max(*before_start))
     }
 
     /// This replica's attestation of a recent block.
@@ -95,6 +103,7 @@ impl Attester {
     pub fn handle_applied(&self, block: AppliedBlock) {
         let (height, hash) = (block.view.height(), block.view.header_hash());
         let own = Attestation::new(self.index, &self.key, &hash);
+        self.signed.fetch_max(height, SeqCst);
         let mut recent = self.own.lock();
         recent.insert(height, (hash, own));
         if recent.len() > REMEMBERED {

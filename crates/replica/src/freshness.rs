@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::Result;
 use futures::{Stream, StreamExt, stream::FuturesUnordered};
-use tokio::time::{sleep, timeout};
+use tokio::time::{MissedTickBehavior, interval, timeout};
 use tonic::transport::Channel;
 
 use crate::{
@@ -29,26 +29,32 @@ pub async fn keep_confirming(
     attester: Arc<Attester>,
     peers: Vec<(usize, Channel)>,
 ) -> Result<()> {
-    let (rest_of_majority, mut tip) = (peers.len().div_ceil(2), health.tip.subscribe());
-    let progress_of = async |channel: Channel| {
-        let progress = peers::progress(&channel).await?;
-        health.note_peers_tip(progress.attested);
-        Some(progress)
-    };
+    let (mut rounds, mut ticks) = (FuturesUnordered::new(), interval(ASK_EVERY));
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    // Rounds overlap: one after another, a slow one would be twice as old before it was replaced.
     loop {
-        let (asked, own) = (Instant::now(), *attester.applied().borrow());
-        let asking = FuturesUnordered::new();
-        for (_, channel) in &peers {
-            asking.push(progress_of(channel.clone()));
+        tokio::select! {
+            _ = ticks.tick() => rounds.push(timeout(MAX_BLOCK_DELAY, confirm(&health, &attester, &peers))),
+            Some(_) = rounds.next() => {}
         }
-        if let Some(height) = highest_signed(own, asking, rest_of_majority).await {
-            let reached = tip.wait_for(|tip| height <= tip.header.height);
-            if timeout(MAX_BLOCK_DELAY, reached).await.is_ok() {
-                health.confirm(asked);
-            }
-        }
-        sleep(ASK_EVERY).await;
     }
+}
+
+async fn confirm(health: &Health, attester: &Attester, peers: &[(usize, Channel)]) -> Option<()> {
+    let (asked, own) = (Instant::now(), attester.highest_signed()?);
+    let asking = FuturesUnordered::new();
+    for (_, channel) in peers {
+        asking.push(async move {
+            let progress = peers::progress(channel).await?;
+            health.note_peers_tip(progress.attested);
+            Some(progress)
+        });
+    }
+    let height = highest_signed(own, asking, peers.len().div_ceil(2)).await?;
+    let mut tip = health.tip.subscribe();
+    (tip.wait_for(|tip| height <= tip.header.height).await).ok()?;
+    health.confirm(asked);
+    Some(())
 }
 
 /// By this replica and the first `wanted` peers that know.

@@ -84,7 +84,8 @@ impl Health {
     }
 
     pub fn confirm(&self, asked: Instant) {
-        *self.confirmed.write() = Some(asked);
+        let mut confirmed = self.confirmed.write();
+        *confirmed = Some(asked).max(*confirmed);
     }
 
     pub fn raise_alarm(&self, alarm: String) {

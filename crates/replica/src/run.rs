@@ -80,8 +80,10 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     }
     stages.stop.cancel();
     consensus.stop().await;
-    // A failed log also ends the stages that it feeds, cleanly, and they may be noticed first.
-    errors.extend(consensus.failed().now_or_never());
+    if !shutdown.is_cancelled() {
+        // A failed log also ends the stages that it feeds, cleanly, and they may be noticed first.
+        errors.extend(consensus.failed().now_or_never());
+    }
     while let Some(ended) = stages.running.join_next().await {
         errors.extend(ended?.err());
     }
@@ -95,6 +97,7 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     // One failure brings down its neighbours, and any of them may be noticed first.
     let causes: Vec<_> = errors.iter().map(|error| format!("{error:#}")).collect();
     ensure!(causes.is_empty(), "{}", causes.join("; "));
+    ensure!(shutdown.is_cancelled(), "a stage ended by itself");
     Ok(())
 }
 
