@@ -15,7 +15,7 @@ mod status;
 mod up;
 mod wallet;
 
-use std::process::ExitCode;
+use std::{io::Write, process::ExitCode};
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
@@ -127,7 +127,8 @@ fn main() -> ExitCode {
     match process::block_on(run(command)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            // The disk that failed may hold standard error too.
+            _ = writeln!(std::io::stderr(), "error: {error:#}");
             ExitCode::FAILURE
         }
     }
