@@ -30,6 +30,19 @@ replica off, stalled the chain for 9 s and healed the cut: five blocks behind wa
 are no measure of time. A question now counts only once the server holds everything that its answer
 named, which also removed a constant.
 
+## And the second took a restarted peer's word
+
+On separate machines the check found it once more, for a tenth of a second. A replica was five blocks behind when the
+chain stalled for 16 s. A peer then restarted, and answered the question with the height that its replay had reached, 200
+blocks back. That made a majority, so the replica believed itself current and answered from before the stall.
+
+We had asked the wrong thing. A client can have seen only a block that a majority signed, so any majority holds one of its
+signers, but only if each reports what it has *ever signed*. It had reported what it held a proof of now. A peer now reports the
+first, and says nothing until its replay has passed everything that was committed before its start. The asker counts its own signatures too.
+
+That makes each question wait for blocks that are applied and not yet published. A review worked out that with one question
+at a time, a lag of 1.5 s would have every replica refuse reads, so the questions now overlap.
+
 ## The seal's time
 
 The same check put a leader's clock 400 days ahead. Blocks' times never fall, so every receipt would
