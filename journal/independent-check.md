@@ -44,9 +44,9 @@ Seeds 7003 and 7005 drew the faults' order, targets, sizes and times before the 
 | A replica's start after a power loss, until its log is open | 1.3 to 4.0 s | 1.5 to 4.8 s | 0.8 to 3.7 s | 1.3 to 4.3 s |
 | The same until it serves, but for one of five that was paused meanwhile | 3.8 to 9.1 s | 3.8 to 12.1 s | 3.3 to 9.3 s | 4.5 to 15.6 s |
 | Blocks misdated while all clocks were wrong; at other times | 23; 0 | 91; 0 | 64; 0 | 91; 0 |
-| Of 13 damaged blocks: named in its log, only cut off with the Raft log, served damaged | 8, 2, 0 | 10, 3, 0 | 13, 0, 0 | 10, 3, 0 |
+| Of 13 damaged blocks: named in its log, only cut off with the Raft log, served damaged | 9, 1, 0 | 10, 3, 0 | 13, 0, 0 | 10, 3, 0 |
 
-Each run had these 53 faults, some of them overlapping. Every role suffered each kind in the first six rows.
+Each run had these 53 faults, some of them overlapping. Every role suffered each kind of fault but the last row's.
 
 | Fault | In each run |
 |---|---|
