@@ -24,6 +24,9 @@ worst of that kind of fault, in ms. Wipes and old disks count as kills, and part
 | d88dda7 | 5 | 1 | 2 | 428 | 507 | 834 | 1,482 | 900 | 12 s |
 | d88dda7 | 3 | 4 | 1 | 551 | 439 | 835 | 1,507 | 878 | 10 s |
 | d88dda7 | 5 | 4 | 4 | 477 | 435 | 893 | 1,542 | 887 | 11 s |
+| fdf2007 | 3 | 5 | Not kept | 441 | 426 | 818 | 1,454 | 877 | 11 s |
+| de9decd | 3 | 6 | Valid | 560 | 476 | 811 | 1,425 | 870 | 10 s |
+| de9decd | 5 | 6 | 0 | 482 | 355 | 791 | 1,388 | 840 | 6 s |
 
 Seed 1 was run again because its first runs were invalid. With five replicas its first valid run was at d88dda7. In the three
 invalid runs the machine's cores waited 62 to 1,435 s in all for the host's, but a valid one waited 169 s, so that is
@@ -60,7 +63,7 @@ taps, 3,300 forgeries and 1,700 stale transactions.
 | 3 replicas | 838 ms | 830 ms | 835 ms |
 | 5 replicas | 844 ms | 842 ms | 844 ms |
 
-At d88dda7 seed 4 gave 822 ms with three replicas and 830 with five, both valid.
+At d88dda7 seed 4 gave 822 ms with three replicas and 830 with five, both valid. At de9decd seed 6 gave 810 and 816, both valid.
 
 ## Blackouts
 
@@ -73,6 +76,7 @@ With `--replicas 5`, after 2a87abf and again beside builds, all 629,897 were pai
 that run was invalid (41 late seconds).
 
 At d88dda7, with three replicas on a quiet machine, all were paid again, and receipts stopped for 2.3 to 3.2 s. That run was invalid (4 late seconds).
+At de9decd the same run was valid, all were paid, and receipts stopped for 1.9 to 2.7 s.
 
 ## A long outage at the peak
 

@@ -6,7 +6,7 @@ Every figure so far came from loopback, where a link costs nothing and all proce
 We did not know whether `docs/operations.md` worked, what a real network adds, or what stops the ledger when
 each role has cores of its own.
 
-All runs are of 025f967, on AMD EPYC virtual machines. Their network is tunnelled: a round trip takes at least
+The runs are of 025f967 but for the last section's, on AMD EPYC virtual machines. Their network is tunnelled: a round trip takes at least
 2 ms, a busy machine spends about one core on the tunnel, and one TCP stream carries 61-71 MB/s between some
 pairs and 190-250 MB/s between others. Processors differ between machines too. Trust ratios more than levels.
 
@@ -108,3 +108,41 @@ not 3,000, and the sizing now says so. The 24 cores were offered the most for th
 
 In the last run on 392 cores, one dispatcher did all the work and the other was idle. We had started every prover from a copy of
 one folder with no `--name`, and a prover picks its dispatcher by its name. It cost nothing at that rate, and the set-up now says to name them.
+
+## Again at de9decd
+
+**The evening peak** ran on 14 machines whose hosts took 3 to 25% of the cores' time.
+
+| Zones | Length | Commit | Ordinary p99, ms | Worst 10 s, ms |
+|---|---|---|---|---|
+| 1 | Full | de9decd | 844 | 878 |
+| 3 | Full | de9decd | 958 | **1,853** |
+| 3 | 60 s, alternating with the next row | fdf2007 | 941; 906; 899 | 1,030; 918; 913 |
+| 3 | 60 s | de9decd | 890; **2,076**; 889 | 906; **3,009**; 900 |
+
+Two of de9decd's four runs in three zones had a slow spell, and none of fdf2007's three. We did not find the cause. Commits kept pace with
+proofs and nothing was refused, which points away from the replicas and the batching that had changed. The hosts were noisy, but so few runs
+cannot clear the program.
+
+**Gateways**, by the method above, with rounds that went through 1, 2 and 4 in turn. These machines were Zen 5 and much faster, so 50,000 for each gateway
+no longer filled one or two of them. We added rounds at 80,000; those of four gateways came last, in a row.
+
+| Gateways | Offered 50,000 each | Offered 80,000 each |
+|---|---|---|
+| 1 | 50,004; 49,967; 50,076 | 59,334; 57,658; 56,554 |
+| 2 | 100,973; 100,043; 99,953 | 103,835; 105,635; 109,619 |
+| 4 | 189,710; 190,041; 190,939 | 164,761; 165,068; no figure |
+
+Two carry 1.8 times what one does, and four 3.3 times. Offered 1.7 times their limit, four keep only 87% of it. We suspect that the refusals
+take the same single cores, and did not profile it. The run with no figure filled the disks of two replicas, because we had kept all three chains.
+Both stopped and named the cause. None of the gain over 025f967 can be credited to the program: on the noisy machines of the evening peak, one such gateway
+carried 22,811 a second at de9decd.
+
+**Real proofs**, offering 150 and 550 payments a second, with clean audits:
+
+| Cores | Machines | Proofs/s | For each core | Waste | Taps that gave up after 15 s |
+|---|---|---|---|---|---|
+| 24 | 3 | 105; 109; 104 | 4.4 | at most 0.14% | 0.1%; 0.02%; 1.5% |
+| 96 | 12 | 421; 417; 418 | 4.4 | 0% | None |
+
+We did not repeat the run on 392 cores.
