@@ -23,3 +23,8 @@ One run each, on a 32-core AMD EPYC (Zen 4) virtual machine, release build.
 We expected to have to tune the evening peak's p99. It came out at the floor on the first
 quiet run. Earlier runs, at 1,061 ms, had shared the machine with compilers, and the generator had
 rightly called them invalid.
+
+## Later comparisons
+
+The evening peak's ordinary p99 never moved, in alternating runs: 803, 811 and 805 ms at d88dda7 against 808, 805 and 808 (Zen 3), and
+792, 791 and 804 at de9decd against 796, 795 and 797 (Zen 5). Two lone runs of de9decd gave 779 and 804. The machine makes more difference than the commit does.

@@ -61,6 +61,9 @@ era on disk, which began with 12.8 million notes. That is far more claims from d
 49.2 GB, made in 195 s. The run was valid and clean: 17,229 transactions/s, an ordinary p99 of 789 ms and 799 in the worst 10 s, claim lags of 793 and
 736 ms, the payroll in 5.0 s, 8.8 GB in the largest replica, and a restart in 9.0 s. None of its claims was from disk.
 
+At de9decd both settings ran with a billion, valid and clean. With the default: 783 ms, 8.2 GB and a restart in 8 s. With every claim
+from disk: 816 ms, 6.1 GB and 14 s, for about 40% more of the replicas' CPU. Part of that may be the host, since the gateways also took 13% more.
+
 A smaller trial of the second run, at a low priority and a load average of 350, got about one core for the whole cluster. It left 24,477
 payments unresolved, and had no other violation. We put that down to starvation: it did not recur at half that rate on a calmer machine, or in the run above.
 

@@ -81,7 +81,22 @@ The pause is tied to the log's unsynced bytes, which stay far below the threshol
 
 To see whether the ledger keeps 90% of its rate at twice the load, we compared offers of 560,000 and 1,100,000. But the ledger now took nearly
 all of the 560,000, so that was no proof of its limit. An offer of 680,000 then showed that the limit is about 555,000, so the first
-comparison stands. Doubling 680,000 gave 88 to 90%, and performance.md has both.
+comparison stands. Doubling 680,000 gave 88 to 90%. At d88dda7, for 15 s each:
+
+| Offered a second | Committed a second | Offered twice that |
+|---|---|---|
+| 560,000 | 569,734; 560,550; 556,137 | 553,244; 572,147; 572,831 |
+| 680,000 | 546,220; 563,930; 551,687 | 481,448; 507,379; 486,269 |
+
+## The margin is the host's
+
+| 60 s, alternating | `baseline`, a second | New, a second | New p99, ms |
+|---|---|---|---|
+| d88dda7, Zen 4 | 358,187; 393,498; 392,654 | 414,645; 407,564; 404,785 | 841; 781; 926 |
+| de9decd, Zen 5 | 401,158; 354,732; 398,642 | 419,989; 405,012; 394,939 | 494; 799; 855 |
+| de9decd, Zen 5, the next day | 407,587; 402,754; 405,634 | 416,197; 418,776; 420,257 | 700; 584; 484 |
+
+We ran the third set because one run of the second had missed the target, and we report both. We did not profile the run that missed.
 
 ## Not tried
 

@@ -71,6 +71,16 @@ One run each, all valid and with clean audits.
 With `give_up_s = 15` the summary's lowest window is 93.2%, from 290 to 300 s. The backlog ended at 297 s,
 and the 7 s before were at 98.2%. The summary counts that window because a few tickets were still out.
 
+| Later runs | d88dda7 | de9decd |
+|---|---|---|
+| `surge.toml`: p99 of all taps, and lowest slot use | 56.0 s, 98.4% | 56.3 s, 96.9%; 56.2 s, 96.3% |
+| The same with `give_up_s = 15`: lowest slot use | 95.0%, **invalid** with 9 late seconds | 98.7% |
+| `expected-surge.toml`: worst 10 s, and provers | 799 ms, 518 | 781 ms, 516 |
+| `prover-churn.toml`: p99 and p99.9 | 785, 1,017 ms | 780, 1,012 ms |
+| `real-work.toml`: CPU a proof, and p99 | 210, 765 ms | 227, 792 ms |
+
+A surge at fdf2007 was invalid, with 27 late seconds: 56.6 s, and slots at 90.7%. The pool's code is the same in all three commits.
+
 ## Runs that measured nothing
 
 We first ran the three surges at a tenth of the size, at low priority beside builds, with a load average
