@@ -185,3 +185,7 @@ At d88dda7, every `tally` option and metric that the docs name exists, as do the
 of `wallet.md` and `operations.md` behaved as written. The docs lacked one known limit, the misdating in finding 3.
 Each figure that `performance.md` gives for d88dda7 was compared with its run's output, and matched but for one rounding.
 Its figures from older commits were not compared with raw output.
+
+For de9decd, another model compared `performance.md` with the raw output that was still at hand. It found no miscopied figure, and
+about ten sentences that claimed too much, which we corrected. The output of seeds 301 to 303, the ledger's first set, the faults with three replicas,
+the first surge and double peak, and the runs on several machines had not been kept, so those were compared only with this journal, where it has them.
