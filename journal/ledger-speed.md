@@ -83,12 +83,14 @@ To see whether the ledger keeps 90% of its rate at twice the load, we compared o
 all of the 560,000, so that was no proof of its limit. An offer of 680,000 then showed that the limit is about 555,000, so the first
 comparison stands. Doubling 680,000 gave 88 to 90%. At d88dda7, for 15 s each:
 
-| Offered a second | Committed a second | Offered twice that |
+| Offered a second | Committed a second | Offered 1,100,000 and 1,360,000 |
 |---|---|---|
 | 560,000 | 569,734; 560,550; 556,137 | 553,244; 572,147; 572,831 |
 | 680,000 | 546,220; 563,930; 551,687 | 481,448; 507,379; 486,269 |
 
-## The margin is the host's
+A little other work overlapped the first two pairs of the last row.
+
+## A thin margin
 
 | 60 s, alternating | `baseline`, a second | New, a second | New p99, ms |
 |---|---|---|---|

@@ -32,8 +32,8 @@ prints as it claims, where it used to print nothing until the end.
 **A wrong guess.** Every online command takes 40 ms or more, which looked like a delayed TCP acknowledgement.
 It is CPU: page faults, and the TLS library seeding its generator from timing jitter. We left it.
 
-## A slowdown that was the host's
+## A slowdown that alternating runs did not confirm
 
 One run at d88dda7 claimed 100,000 notes in 23 s, and one at de9decd took 40. The gateway's batching had changed in between, so we ran the two
-alternately. d88dda7 took 26, 40 and 43 s, and de9decd 38, 32 and 32. The payout took 34, 49 and 49 s against 50, 48 and 49. A transaction either just makes
+alternately. d88dda7 took 26, 40 and 43 s, and de9decd 38, 32 and 32. The payout took 34, 49 and 49 s against 50, 48 and 49. Our guess is that a transaction either just makes
 the next block or waits for the one after, so a small change in the machine's speed moves these a long way.
