@@ -61,13 +61,17 @@ enum Command {
     /// Run the scaler, which sizes the proving pool to the load.
     Scaler(serve::Args),
     /// Run the dispatcher's and the scaler's logic in virtual time, and compare policies.
+    #[cfg(feature = "lab")]
     PoolSim(tally_pool_sim::Args),
     /// Run a workload of real wallets against a real cluster, and audit the result.
+    #[cfg(feature = "lab")]
     Bench(Box<tally_bench::Args>),
     /// Measure the ledger alone, with proved transactions sent through the gateways.
-    BenchLedger(tally_ledger_bench::Args),
+    #[cfg(feature = "lab")]
+    BenchLedger(tally_bench::ledger::Args),
     /// Measure one gateway under many TLS connections that all arrive at once.
-    BenchConnections(tally_connection_bench::Args),
+    #[cfg(feature = "lab")]
+    BenchConnections(tally_bench::connections::Args),
     /// Show what every node of a network is doing.
     Status(status::Args),
     /// Replay the chain from genesis, and recheck every proof, account, nullifier and root.
@@ -102,13 +106,17 @@ async fn run(command: Command) -> Result<()> {
             serve::run(Role::Prover, node, run).await
         }
         Command::Scaler(args) => serve::run(Role::Scaler, args, tally_scaler::run).await,
+        #[cfg(feature = "lab")]
         Command::PoolSim(args) => tally_pool_sim::run(args),
+        #[cfg(feature = "lab")]
         Command::Bench(args) => tally_bench::run(*args, process::shutdown_token()?).await,
+        #[cfg(feature = "lab")]
         Command::BenchLedger(args) => {
-            tally_ledger_bench::run(args, process::shutdown_token()?).await
+            tally_bench::ledger::run(args, process::shutdown_token()?).await
         }
+        #[cfg(feature = "lab")]
         Command::BenchConnections(args) => {
-            tally_connection_bench::run(args, process::shutdown_token()?).await
+            tally_bench::connections::run(args, process::shutdown_token()?).await
         }
         Command::Status(args) => status::run(args).await,
         Command::Audit(args) => tally_audit::run(args).await,

@@ -200,7 +200,9 @@ async fn the_pool_names_the_rule_that_a_witness_breaks() {
 #[tokio::test]
 async fn plain_grpc_clients_get_standard_codes_for_bad_requests() {
     let network = Network::start().await;
-    let channel = network.client_file().channels().unwrap().remove(0);
+    let file = network.client_file();
+    let channel =
+        tally_client::channel::public_channel(&file.authority_pem, &file.gateways[0]).unwrap();
     let mut gateway = pb::tally_client::TallyClient::new(channel);
 
     let short_id = pb::GetAccountRequest {

@@ -20,7 +20,8 @@ fn files(folder: &Path, extension: &str) -> Vec<PathBuf> {
 fn every_test_that_the_guarantees_cite_exists() {
     let root = Path::new(ROOT);
     let read = |path: PathBuf| fs::read_to_string(path).unwrap();
-    let sources: String = (files(&root.join("crates"), "rs").into_iter().map(read)).collect();
+    let sources = ["crates", "lab"].map(|folder| files(&root.join(folder), "rs"));
+    let sources: String = sources.into_iter().flatten().map(read).collect();
     let page = read(root.join("docs/guarantees.md"));
     let is_name = |text: &&str| {
         let plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '_';

@@ -2,7 +2,6 @@
 
 use futures::future::join_all;
 use tally_api::{Call, Response};
-use tally_client::Client;
 use tally_node::Peer;
 use tokio::time::timeout;
 
@@ -13,7 +12,7 @@ async fn a_server_that_wakes_from_a_pause_never_takes_its_backlog_for_the_tip() 
     let network = Network::start().await;
     let (gateway, other) = (network.gateway(0), network.gateway(1));
     let folder = network.operator().folder();
-    let replicas = Client::to_replicas(&folder.tls, &folder.config.replicas).unwrap();
+    let replicas = folder.tls.replica_client(&folder.config.replicas).unwrap();
     let follower = (network.wait_for_leader().await.unwrap().index + 1) % 3;
     let sleepers = [Peer::gateway(0), Peer::replica(follower)];
     // A bare link checks nothing, so what it returns is what the server said.

@@ -37,7 +37,9 @@ async fn a_gateway_that_is_behind_its_caller_never_answers_from_its_own_tip() {
 #[tokio::test]
 async fn standard_tools_can_list_the_api_and_see_whether_a_gateway_is_of_use() {
     let network = Network::start().await;
-    let channel = network.client_file().channels().unwrap().remove(0);
+    let file = network.client_file();
+    let channel =
+        tally_client::channel::public_channel(&file.authority_pem, &file.gateways[0]).unwrap();
     let request = ServerReflectionRequest {
         host: String::new(),
         message_request: Some(MessageRequest::ListServices(String::new())),

@@ -3,7 +3,7 @@ use tally_api::Call;
 use tally_gateway::Orderer;
 use tally_kernel::{Note, Reclaim, Transaction};
 use tally_node::Peer;
-use tally_proof::{Effort, Folder, Verifier};
+use tally_proof::{Batcher, Effort, Verifier};
 use tally_protocol::{LIFETIME_BLOCKS, NeverReason, Outcome, Statement};
 
 use crate::harness::{Network, OPENING_BALANCE, PATIENCE, never, settle};
@@ -52,7 +52,7 @@ async fn reference_plus_60_commits_and_reference_plus_61_never_does() {
         gateway.signing_key().unwrap(),
         gateway.credential().unwrap(),
     );
-    let folder = Folder::new(network.genesis(), key, credential);
+    let folder = Batcher::new(network.genesis(), key, credential);
     let batch = folder.fold(&proved.collect::<Vec<_>>()).unwrap();
     let orderer = Orderer::new(gateway.replica_channels().unwrap());
     orderer.order(batch, PATIENCE).await.unwrap();

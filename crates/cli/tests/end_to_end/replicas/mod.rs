@@ -13,7 +13,7 @@ use tally_client::{CheckedReader, Client};
 use tally_cluster::{LocalCluster, NetworkSpec, Shape};
 use tally_gateway::Orderer;
 use tally_node::{Peer, Role};
-use tally_proof::{Effort, Folder, Prover, Verifier};
+use tally_proof::{Batcher, Effort, Prover, Verifier};
 use tally_protocol::{
     AccountId, CheckedHeader, Grant, Hash, Outcome, Output, Receipt, Statement, StatementFields,
     Tag, testing::opening_fields,
@@ -34,7 +34,7 @@ pub struct Replicas {
     pub reader: CheckedReader,
     orderer: Orderer,
     prover: Prover,
-    folder: Folder,
+    folder: Batcher,
     verifier: Verifier,
     _dir: TempDir,
     _turn: SemaphorePermit<'static>,
@@ -73,12 +73,12 @@ impl Replicas {
         cluster.wait_ready(&ALL).await.unwrap();
         let (operator, genesis) = (cluster.operator(), cluster.genesis());
         let (folder, gateway) = (operator.folder(), operator.certify(Grant::Gateway).unwrap());
-        let client = Client::to_replicas(&folder.tls, &folder.config.replicas).unwrap();
+        let client = folder.tls.replica_client(&folder.config.replicas).unwrap();
         Self {
             reader: CheckedReader::new(client, genesis.clone()),
             orderer: Orderer::new(folder.replica_channels().unwrap()),
             prover: harness::prover(genesis, &operator.certify(Grant::Prover).unwrap()),
-            folder: Folder::new(genesis, gateway.secret.signing_key(), gateway.credential),
+            folder: Batcher::new(genesis, gateway.secret.signing_key(), gateway.credential),
             verifier: Verifier::new(genesis.clone()),
             cluster,
             _dir: dir,

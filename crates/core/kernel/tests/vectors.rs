@@ -1,0 +1,149 @@
+//! Pins every hashed and signed format to `docs/vectors.json`.
+
+mod common;
+
+use common::{FIRST_POSITION, Person};
+use serde_json::{Value, json};
+use tally_kernel::{Draft, Note, Reclaim, SealingSecret, Transaction, Witness, execute};
+use tally_proof::{Batcher, Effort, Prover, Verifier};
+use tally_protocol::{
+    AccountLeaf, Directive, Entry, Grant, Hash, Header, ListTree, Receipt, encode, entries_hash,
+    era_leaf,
+    sparse::{Value as _, subtree_root},
+    spent_leaf,
+    testing::{TestNetwork, key},
+};
+
+const PINNED: &str = include_str!("../../../../docs/vectors.json");
+
+fn bytes(value: &impl borsh::BorshSerialize) -> String {
+    hex::encode(encode(value))
+}
+
+#[test]
+fn the_formats_match_the_published_vectors() {
+    let pinned: Value = serde_json::from_str(PINNED).unwrap();
+    // Sealing is random, so sealed bytes are inputs, and must open.
+    let sealed = |value: &Value| value.as_str().map(|text| hex::decode(text).unwrap());
+    let test = TestNetwork::default();
+    let (genesis, network) = (&test.genesis, test.genesis.network());
+    let (payer, payee) = (Person::new(genesis, 30), Person::new(genesis, 31));
+    let account = payer.address.account;
+
+    let consumed = payer.note(7);
+    let reclaim = Some(Reclaim {
+        sender: account,
+        height: 500,
+    });
+    let made = Note {
+        return_address: Some(payer.address),
+        reclaim,
+        ..payee.note(30)
+    };
+    let draft = Draft {
+        outputs: vec![(made.clone(), payee.address)],
+        ..payer.draft(
+            genesis,
+            100,
+            &[consumed.clone(), payer.note(8), payer.note(9)],
+        )
+    };
+    let Transaction {
+        statement,
+        mut witness,
+    } = draft.sign(genesis, &payer.key, b"record".to_vec()).unwrap();
+    let mut fields = statement.to_fields();
+    let sealed_note =
+        sealed(&pinned["made_note"]["sealed"]).unwrap_or(fields.outputs[0].sealed.clone());
+    let payee_secret = SealingSecret::new(&payee.sealing_secret);
+    assert_eq!(
+        Note::open(
+            &payee_secret,
+            &made.recipient,
+            &made.commitment(),
+            &sealed_note
+        ),
+        Ok(made.clone())
+    );
+    fields.outputs[0].sealed = sealed_note.clone();
+    let statement = fields.encode(&network).unwrap();
+    let id = statement.id();
+    witness.signature = payer.key.sign(&id.into());
+    let sealed_witness =
+        sealed(&pinned["witness"]["sealed"]).unwrap_or(witness.seal(genesis, id).unwrap().into());
+    assert_eq!(
+        Witness::open(
+            &SealingSecret::new(&TestNetwork::POOL_SECRET),
+            id,
+            &sealed_witness
+        ),
+        Ok(witness.clone())
+    );
+
+    let prover = Prover::new(genesis, key(20), test.certify(Grant::Prover, &key(20)));
+    let proof = execute(genesis, &statement, &witness)
+        .unwrap()
+        .prove(&prover, Effort::Work);
+    let proved = Verifier::new(genesis.clone())
+        .verify(statement.clone(), &proof)
+        .unwrap();
+    let folder = Batcher::new(genesis, key(21), test.certify(Grant::Gateway, &key(21)));
+    let batch = Entry::decode(&network, folder.fold(&[proved]).unwrap()).unwrap();
+    let directive =
+        Entry::Directive(Directive::Revoke(key(22).public()).sign(&network, &test.authority));
+
+    let ids = ListTree::new(vec![Hash([1; 32]), Hash([2; 32]), id.into()]);
+    let header = Header {
+        height: 3,
+        transaction_count: 3,
+        transaction_root: ids.root(),
+        ..genesis.header()
+    };
+    let leaf = AccountLeaf {
+        commitment: statement.new_commitment(),
+        nonce: 1,
+        height: 3,
+    };
+    let spent = [[0x20; 32], [0x30; 32], [0xc0; 32]].map(|digest| (digest, spent_leaf(&digest, 3)));
+    let seed = |byte: u8| hex::encode([byte; 32]);
+
+    let computed = json!({
+        "secrets": {
+            "authority": seed(1), "issuer": seed(2), "pool": hex::encode(TestNetwork::POOL_SECRET),
+            "replicas": [seed(10), seed(11), seed(12)], "prover": seed(20), "gateway": seed(21),
+            "payer": seed(30), "payee_sealing": hex::encode(payee.sealing_secret),
+        },
+        "genesis": {
+            "json": genesis, "network": network,
+            "header": bytes(&genesis.header()), "header_hash": genesis.header().hash(),
+        },
+        "payer": {
+            "owner": payer.key.public(), "account": account,
+            "address": payer.address, "address_bytes": bytes(&payer.address),
+            "old_state": bytes(&witness.old), "old_commitment": statement.old_commitment(),
+            "new_state": bytes(&witness.new), "new_commitment": statement.new_commitment(),
+        },
+        "consumed_note": {
+            "bytes": bytes(&consumed), "commitment": consumed.commitment(), "position": FIRST_POSITION,
+            "nullifier": bytes(&consumed.nullifier(genesis, FIRST_POSITION)),
+        },
+        "made_note": { "bytes": bytes(&made), "commitment": made.commitment(), "sealed": hex::encode(sealed_note) },
+        "statement": { "bytes": hex::encode(statement.bytes()), "id": id },
+        "witness": { "bytes": bytes(&witness), "sealed": hex::encode(sealed_witness) },
+        "proof": hex::encode(proof),
+        "entries": {
+            "batch": hex::encode(batch.to_bytes()), "directive": hex::encode(directive.to_bytes()),
+            "hash": entries_hash(&network, [&batch, &directive]),
+        },
+        "receipt": {
+            "leaves": ids.leaves(), "root": ids.root(), "header_hash": header.hash(),
+            "bytes": bytes(&Receipt { block: test.sign(header), index: 2, path: ids.path(2) }),
+        },
+        "account_leaf": { "key": account, "value": bytes(&leaf), "hash": leaf.leaf_hash(&account.0) },
+        "nullifier_tree": {
+            "digests": spent.map(|(digest, _)| hex::encode(digest)), "spent_at": 3,
+            "root": subtree_root(&spent, 0), "era_leaf": era_leaf(&subtree_root(&spent, 0)),
+        },
+    });
+    assert!(computed == pinned, "the formats now give:\n{computed:#}\n");
+}

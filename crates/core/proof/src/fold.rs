@@ -1,0 +1,45 @@
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tally_protocol::{
+    Batch, Credential, DecodeError, Genesis, NetworkId, Signature, SigningKey, encode,
+};
+
+use crate::Proved;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct BatchProof {
+    pub credential: Credential,
+    pub signature: Signature,
+}
+
+/// Replaces many verified proofs with one.
+#[derive(Debug)]
+pub struct Batcher {
+    network: NetworkId,
+    key: SigningKey,
+    credential: Credential,
+}
+
+impl Batcher {
+    pub fn new(genesis: &Genesis, key: SigningKey, credential: Credential) -> Self {
+        Self {
+            network: genesis.network(),
+            key,
+            credential,
+        }
+    }
+
+    /// Returns the batch's bytes, which are also a log entry. Fails only if they would pass
+    /// `MAX_BATCH_BYTES`.
+    pub fn fold(&self, proved: &[Proved]) -> Result<Bytes, DecodeError> {
+        let pairs = proved
+            .iter()
+            .map(|proved| (proved.statement(), proved.prover()));
+        Batch::encode(&self.network, &self.key.public(), pairs, |digest| {
+            encode(&BatchProof {
+                credential: self.credential,
+                signature: self.key.sign(digest),
+            })
+        })
+    }
+}

@@ -1,0 +1,255 @@
+//! The archive's public face.
+
+use std::{
+    io,
+    ops::Range,
+    path::Path,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+        mpsc::{self, Sender, SyncSender},
+    },
+    thread::{self, JoinHandle},
+};
+
+use parking_lot::Mutex;
+use tally_files::{Bodies, BodyWriter};
+use tally_protocol::{
+    BlockPath, CheckedHeader, Genesis, Hash, Header, JudgedEntry, ListTree, Statement, Tag,
+};
+
+use crate::{
+    NewBlock, ReadError, StoredBlock,
+    mailbox::{Mailbox, Run},
+    store::Store,
+    upkeep::{self, Job},
+};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Memory for the indexes and trees of the newest blocks.
+    pub recent_bytes: usize,
+    /// Blocks that may wait for the disk before [`Archive::append`] does.
+    pub unwritten_blocks: usize,
+    /// Blocks whose mailbox rows are written as one file.
+    pub blocks_per_flush: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            // Two minutes of blocks at 15,000 transactions a second.
+            recent_bytes: 256 << 20,
+            unwritten_blocks: 16,
+            blocks_per_flush: 32,
+        }
+    }
+}
+
+pub(crate) struct Shared {
+    pub store: Store,
+    pub mailbox: Mailbox,
+    pub limits: Limits,
+    pub stopping: AtomicBool,
+    /// Why the writing thread stopped.
+    failure: OnceLock<String>,
+}
+
+/// Every method may block on the disk. Dropping it waits for its threads but syncs nothing.
+pub struct Archive {
+    shared: Arc<Shared>,
+    /// For fetched blocks: the writers of their entries and of their indexes.
+    restorer: Mutex<(BodyWriter, BodyWriter)>,
+    jobs: SyncSender<Job>,
+    _tidying: Sender<()>,
+    /// Last, so that the threads have been told to stop when it is dropped.
+    _threads: Joined,
+}
+
+struct Joined(Vec<JoinHandle<()>>);
+
+impl Drop for Joined {
+    fn drop(&mut self) {
+        self.0.drain(..).for_each(|thread| _ = thread.join());
+    }
+}
+
+impl Drop for Archive {
+    fn drop(&mut self) {
+        self.shared.stopping.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Archive {
+    /// `bodies` are the log's, where the entries of appended blocks are.
+    pub fn open(dir: &Path, bodies: Bodies, genesis: &Genesis, limits: Limits) -> io::Result<Self> {
+        let store = Store::open(dir, bodies, limits.recent_bytes)?;
+        let restorer = Mutex::new((store.bodies.writer(), store.indexes.writer()));
+        let shared = Arc::new(Shared {
+            mailbox: Mailbox::open(&dir.join("mailbox"), store.damage.clone())?,
+            store,
+            limits,
+            stopping: AtomicBool::new(false),
+            failure: OnceLock::new(),
+        });
+        let (jobs, queued) = mpsc::sync_channel(limits.unwritten_blocks);
+        let (tidying, closed) = mpsc::channel();
+        let writer = spawn("archive-write", &shared, move |shared| {
+            if let Err(error) = upkeep::write_blocks(shared, &queued) {
+                _ = shared.failure.set(error.to_string());
+            }
+        })?;
+        let tidier = spawn("archive-tidy", &shared, move |shared| {
+            upkeep::tidy(shared, &closed);
+        })?;
+        let archive = Self {
+            shared,
+            restorer,
+            jobs,
+            _tidying: tidying,
+            _threads: Joined(vec![writer, tidier]),
+        };
+        archive.append(NewBlock {
+            header: CheckedHeader::genesis(genesis),
+            entries: Vec::new(),
+            transactions: ListTree::new(Vec::new()),
+            notes: ListTree::new(Vec::new()),
+        })?;
+        Ok(archive)
+    }
+
+    /// Makes a new block readable at once, and durable by the next [`Self::sync`]. A block that
+    /// is replayed after a restart is not written twice.
+    pub fn append(&self, block: NewBlock) -> io::Result<()> {
+        let Shared { store, mailbox, .. } = &*self.shared;
+        let is_new = !store.is_on_disk(block.header.height);
+        if is_new {
+            let entries = block.entries.iter();
+            let transactions = entries.flat_map(|(judged, _)| judged.transactions());
+            let tags = transactions
+                .flat_map(Statement::outputs)
+                .map(|note| note.tag);
+            mailbox.add(Run::of_block(&block.header, tags));
+        }
+        let (block, index) = StoredBlock::build(block, &store.bodies)?;
+        let block = Arc::new(block);
+        store.remember(block.clone());
+        if is_new {
+            let queued = self.jobs.send(Job::Write(block, index));
+            queued.map_err(|_| self.failure())?;
+        }
+        Ok(())
+    }
+
+    /// Fills gaps with blocks from a peer, which the caller has checked against the chain.
+    pub fn restore(&self, blocks: Vec<(CheckedHeader, tally_protocol::Block)>) -> io::Result<()> {
+        let store = &self.shared.store;
+        let (entry_writer, index_writer) = &mut *self.restorer.lock();
+        let entries = blocks.iter().flat_map(|(_, block)| &block.entries);
+        let bytes = |judged: &JudgedEntry| judged.entry.to_bytes();
+        let mut locations = entry_writer
+            .write(&entries.map(bytes).collect::<Vec<_>>())?
+            .into_iter();
+        let mut built = Vec::with_capacity(blocks.len());
+        for (header, block) in blocks {
+            let block = NewBlock {
+                header,
+                transactions: block.transaction_tree(),
+                notes: block.note_tree(),
+                entries: block.entries.into_iter().zip(&mut locations).collect(),
+            };
+            let (block, index) = StoredBlock::build(block, &store.bodies)?;
+            built.push((Arc::new(block), index));
+        }
+        store.write(index_writer, &built)
+    }
+
+    /// Returns once every block so far would outlast a loss of power.
+    pub fn sync(&self) -> io::Result<()> {
+        let (done, synced) = mpsc::sync_channel(1);
+        self.jobs
+            .send(Job::Sync(done))
+            .map_err(|_| self.failure())?;
+        synced.recv().map_err(|_| self.failure())
+    }
+
+    /// The stretches of heights below `end` that are missing or damaged, oldest first.
+    pub fn gaps(&self, end: u64) -> Vec<Range<u64>> {
+        self.shared.store.gaps(end)
+    }
+
+    /// Runs `read` on a block. If that meets damage, the block becomes a gap.
+    pub fn read<T>(
+        &self,
+        height: u64,
+        read: impl FnOnce(&StoredBlock) -> io::Result<T>,
+    ) -> Result<T, ReadError> {
+        self.shared.store.read(height, read)
+    }
+
+    /// The height of the block that holds the note at `position`, which must be in the chain.
+    pub fn height_of(&self, position: u64) -> Result<u64, ReadError> {
+        self.shared.store.height_of(position)
+    }
+
+    /// The first `limit` of these positions, all in the chain, that hold a note with the tag.
+    pub fn find_notes(
+        &self,
+        tag: Tag,
+        positions: Range<u64>,
+        limit: usize,
+    ) -> Result<Vec<u64>, ReadError> {
+        self.shared.mailbox.find(tag, positions, limit)
+    }
+
+    /// Shows that block `height` is block `later`, or one of its ancestors.
+    pub fn block_path(&self, height: u64, later: u64) -> Result<BlockPath, ReadError> {
+        let store = &self.shared.store;
+        let header = store.read(height, |block| Ok(block.header().clone()))?;
+        let path = match height < later {
+            true => (store.chain).path(height, later, &|leaf| store.header_hash(leaf))?,
+            false => Vec::new(),
+        };
+        Ok(BlockPath { header, path })
+    }
+
+    /// What a peer needs to give paths from block `height` on, without any older block.
+    pub fn chain_peaks(&self, height: u64) -> Result<Vec<Hash>, ReadError> {
+        let store = &self.shared.store;
+        store.chain.peaks(height, &|leaf| store.header_hash(leaf))
+    }
+
+    /// Takes a peer's [`Self::chain_peaks`], unless they do not match the header.
+    pub fn learn_chain_peaks(&self, header: &Header, peaks: &[Hash]) -> bool {
+        self.shared.store.chain.learn_peaks(header, peaks)
+    }
+
+    /// How many damaged blocks and index files have been found since the start.
+    pub fn damage_count(&self) -> u64 {
+        self.shared.store.damage.count()
+    }
+
+    pub fn latest_damage(&self) -> Option<String> {
+        self.shared.store.damage.latest()
+    }
+
+    /// The runs of the mailbox index, in memory and on disk. A read from position 0 searches all.
+    pub fn mailbox_runs(&self) -> usize {
+        self.shared.mailbox.runs().len()
+    }
+
+    fn failure(&self) -> io::Error {
+        let cause = self.shared.failure.wait();
+        io::Error::other(format!("the archive cannot be written: {cause}"))
+    }
+}
+
+fn spawn(
+    name: &str,
+    shared: &Arc<Shared>,
+    work: impl FnOnce(&Shared) + Send + 'static,
+) -> io::Result<JoinHandle<()>> {
+    let shared = shared.clone();
+    let thread = thread::Builder::new().name(name.to_owned());
+    thread.spawn(move || work(&shared))
+}

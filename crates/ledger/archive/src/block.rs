@@ -1,0 +1,294 @@
+//! Answers from one block, whether its index is in memory or on disk.
+
+use std::{io, ops::Range};
+
+use bytes::Bytes;
+use tally_files::{Bodies, Location};
+use tally_protocol::{
+    AccountId, CheckedHeader, Hash, Header, ListTree, NotePath, Output, Receipt, SignedHeader,
+    Statement, TxId,
+};
+
+use crate::{
+    catalog::Listing,
+    files,
+    index::{self, AccountRow, GROUP_LEAVES, Head, Layout, Span, Table},
+    slots::Slot,
+};
+
+/// Bodies are read by the page, so spans this close together are read at once.
+const NEARBY_BYTES: usize = 8 << 10;
+/// A search of a table on disk reads its last steps at once.
+const ROWS_AT_ONCE: usize = 256;
+
+/// A committed block on its way into the archive.
+pub struct NewBlock {
+    pub header: CheckedHeader,
+    /// Each with the place where its bytes are already durable.
+    pub entries: Vec<(tally_protocol::JudgedEntry, Location)>,
+    pub transactions: ListTree,
+    pub notes: ListTree,
+}
+
+/// Its methods may block on the disk. Indexes count the block's accepted transactions, or notes.
+pub struct StoredBlock {
+    signed: SignedHeader,
+    layout: Layout,
+    home: Home,
+    bodies: Bodies,
+}
+
+enum Home {
+    Memory {
+        index: Bytes,
+        transactions: ListTree,
+        notes: ListTree,
+    },
+    Disk {
+        indexes: Bodies,
+        index: Location,
+    },
+}
+
+impl StoredBlock {
+    /// Also returns the bytes of the block's index.
+    pub(crate) fn build(block: NewBlock, bodies: &Bodies) -> io::Result<(Self, Bytes)> {
+        let (index, layout) = index::build(&block)?;
+        let stored = Self {
+            signed: block.header.signed().clone(),
+            layout,
+            home: Home::Memory {
+                index: index.clone(),
+                transactions: block.transactions,
+                notes: block.notes,
+            },
+            bodies: bodies.clone(),
+        };
+        Ok((stored, index))
+    }
+
+    pub(crate) fn load(listing: &Listing, indexes: &Bodies, bodies: &Bodies) -> io::Result<Self> {
+        let head_bytes = listing.head_bytes as usize;
+        let head = Head::decode(&indexes.read_range(listing.index, 0..head_bytes)?)?;
+        Ok(Self {
+            layout: Layout::new(&head, head_bytes),
+            signed: head.signed,
+            home: Home::Disk {
+                indexes: indexes.clone(),
+                index: listing.index,
+            },
+            bodies: bodies.clone(),
+        })
+    }
+
+    pub(crate) fn listing(&self, index: Location) -> Listing {
+        Listing {
+            index,
+            head_bytes: self.layout.head_bytes as u32,
+            positions: self.positions(),
+        }
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        let leaves = self.layout.transactions.rows + self.layout.notes.rows;
+        size_of::<Self>()
+            + match &self.home {
+                Home::Memory { index, .. } => index.len() + 2 * leaves * size_of::<Hash>(),
+                Home::Disk { .. } => 0,
+            }
+    }
+
+    pub fn signed(&self) -> &SignedHeader {
+        &self.signed
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.signed.header
+    }
+
+    /// The positions of the block's notes.
+    pub fn positions(&self) -> Range<u64> {
+        self.header().first_position..self.header().next_position()
+    }
+
+    pub fn entry_count(&self) -> usize {
+        self.layout.entries.rows
+    }
+
+    /// An entry's bytes, and its accepted bits.
+    pub fn entry(&self, number: usize) -> io::Result<(Bytes, Vec<u8>)> {
+        let row = self.row(&self.layout.entries, number)?;
+        let accepted = row.accepted.start as usize..row.accepted.end as usize;
+        let accepted = self.rows(&self.layout.accepted, accepted)?;
+        Ok((self.bodies.read(row.body)?, accepted))
+    }
+
+    pub fn notes(&self, indexes: Range<usize>) -> io::Result<Vec<Output>> {
+        let spans = self.rows(&self.layout.notes, indexes)?;
+        let decode = |bytes: Bytes| Output::decode(&bytes).map(Output::to_owned);
+        let notes = self.read_spans(&spans)?.into_iter().map(decode);
+        notes.collect::<Result<_, _>>().map_err(files::damaged)
+    }
+
+    /// The path of each note under the block's note root. Neighbours share their work.
+    pub fn note_paths(&self, indexes: &[usize]) -> io::Result<Vec<NotePath>> {
+        let paths = if let Home::Memory { notes, .. } = &self.home {
+            indexes.iter().map(|index| notes.path(*index)).collect()
+        } else {
+            let (groups, count) = (&self.layout.note_groups, self.layout.notes.rows);
+            self.paths_by_group(groups, count, indexes, |group| {
+                let notes = self.notes(group)?;
+                Ok(notes.iter().map(|note| note.commitment).collect())
+            })?
+        };
+        let placed = |(path, index): (Vec<Hash>, &usize)| NotePath {
+            height: self.header().height,
+            index: *index as u32,
+            path,
+        };
+        Ok(paths.into_iter().zip(indexes).map(placed).collect())
+    }
+
+    /// The path of the first note that a transaction made, if it made any.
+    pub fn first_note(&self, transaction: usize) -> io::Result<Option<NotePath>> {
+        let (notes, statement) = (
+            &self.layout.notes,
+            self.row(&self.layout.transactions, transaction)?,
+        );
+        let first = self.rows_below(notes, statement)?;
+        if first == notes.rows || !statement.holds(self.row(notes, first)?) {
+            return Ok(None);
+        }
+        Ok(self.note_paths(&[first])?.pop())
+    }
+
+    pub fn statement(&self, index: usize) -> io::Result<Statement> {
+        Ok(self.statements(index..index + 1)?.remove(0))
+    }
+
+    /// The indexes of the transactions that may be the account's, in order. All of its own are
+    /// among them; so, rarely, is one of an account whose id starts alike.
+    pub fn candidates(&self, account: &AccountId) -> io::Result<Vec<usize>> {
+        let first = self.rows_below(&self.layout.accounts, AccountRow::new(account, 0))?;
+        let end = self.rows_below(&self.layout.accounts, AccountRow::new(account, u32::MAX))?;
+        let rows = self.rows(&self.layout.accounts, first..end)?;
+        Ok(rows.into_iter().map(AccountRow::transaction).collect())
+    }
+
+    /// The receipt of the account's transaction with this id, if this block holds it.
+    pub fn find_receipt(&self, account: &AccountId, id: TxId) -> io::Result<Option<Receipt>> {
+        for index in self.candidates(account)? {
+            let found = match &self.home {
+                Home::Memory { transactions, .. } => transactions.leaves()[index] == id.into(),
+                Home::Disk { .. } => self.statement(index)?.id() == id,
+            };
+            if found {
+                return self.receipt(index).map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn receipt(&self, index: usize) -> io::Result<Receipt> {
+        let path = if let Home::Memory { transactions, .. } = &self.home {
+            transactions.path(index)
+        } else {
+            let groups = &self.layout.transaction_groups;
+            let ids = |group| {
+                let statements = self.statements(group)?;
+                Ok(statements.iter().map(|one| one.id().into()).collect())
+            };
+            let count = self.layout.transactions.rows;
+            self.paths_by_group(groups, count, &[index], ids)?.remove(0)
+        };
+        Ok(Receipt {
+            block: self.signed.clone(),
+            index: index as u32,
+            path,
+        })
+    }
+
+    fn statements(&self, indexes: Range<usize>) -> io::Result<Vec<Statement>> {
+        let spans = self.rows(&self.layout.transactions, indexes)?;
+        let decode = |bytes| Statement::decode(&self.header().network, bytes);
+        let statements = self.read_spans(&spans)?.into_iter().map(decode);
+        statements.collect::<Result<_, _>>().map_err(files::damaged)
+    }
+
+    /// A path is the leaf's path in its group, followed by the group's path among the groups.
+    fn paths_by_group(
+        &self,
+        groups: &Table<Hash>,
+        leaf_count: usize,
+        indexes: &[usize],
+        leaves: impl Fn(Range<usize>) -> io::Result<Vec<Hash>>,
+    ) -> io::Result<Vec<Vec<Hash>>> {
+        let above = ListTree::new(self.rows(groups, 0..groups.rows)?);
+        let mut paths = Vec::with_capacity(indexes.len());
+        for neighbours in indexes.chunk_by(|a, b| a / GROUP_LEAVES == b / GROUP_LEAVES) {
+            let group = neighbours[0] / GROUP_LEAVES;
+            let first = group * GROUP_LEAVES;
+            let below = ListTree::new(leaves(first..leaf_count.min(first + GROUP_LEAVES))?);
+            let path = |index: &usize| [below.path(index - first), above.path(group)].concat();
+            paths.extend(neighbours.iter().map(path));
+        }
+        Ok(paths)
+    }
+
+    /// How many rows of a sorted table come before `key`.
+    fn rows_below<Row: Slot + Ord>(&self, table: &Table<Row>, key: Row) -> io::Result<usize> {
+        let at_once = match self.home {
+            Home::Memory { .. } => 0,
+            Home::Disk { .. } => ROWS_AT_ONCE,
+        };
+        let mut open = 0..table.rows;
+        while open.len() > at_once {
+            let middle = open.start.midpoint(open.end);
+            if self.row(table, middle)? < key {
+                open.start = middle + 1;
+            } else {
+                open.end = middle;
+            }
+        }
+        Ok(open.start + self.rows(table, open)?.partition_point(|row| *row < key))
+    }
+
+    /// `spans` must be in the block's order.
+    fn read_spans(&self, spans: &[Span]) -> io::Result<Vec<Bytes>> {
+        let nearby = |a: &Span, b: &Span| {
+            a.entry() == b.entry() && b.range().start <= a.range().end + NEARBY_BYTES
+        };
+        let mut parts = Vec::with_capacity(spans.len());
+        for together in spans.chunk_by(nearby) {
+            let (first, last) = (together[0], together[together.len() - 1]);
+            let body = self.row(&self.layout.entries, first.entry())?.body;
+            let start = first.range().start;
+            let bytes = self.bodies.read_range(body, start..last.range().end)?;
+            let ranges = together.iter().map(|span| span.range());
+            parts.extend(ranges.map(|range| bytes.slice(range.start - start..range.end - start)));
+        }
+        Ok(parts)
+    }
+
+    fn row<Row: Slot>(&self, table: &Table<Row>, row: usize) -> io::Result<Row> {
+        self.read_index(table.bytes(row..row + 1)?, borsh::from_slice)
+    }
+
+    fn rows<Row: Slot>(&self, table: &Table<Row>, rows: Range<usize>) -> io::Result<Vec<Row>> {
+        self.read_index(table.bytes(rows)?, |bytes| {
+            bytes.chunks(Row::BYTES).map(borsh::from_slice).collect()
+        })
+    }
+
+    fn read_index<T>(
+        &self,
+        range: Range<usize>,
+        decode: impl FnOnce(&[u8]) -> io::Result<T>,
+    ) -> io::Result<T> {
+        match &self.home {
+            Home::Memory { index, .. } => decode(&index[range]),
+            Home::Disk { .. } if range.is_empty() => decode(&[]),
+            Home::Disk { indexes, index } => decode(&indexes.read_range(*index, range)?),
+        }
+    }
+}

@@ -1,0 +1,251 @@
+//! Finds a block in memory or on disk, and keeps count of which blocks there are.
+
+use std::{
+    collections::VecDeque,
+    io,
+    ops::Range,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use quick_cache::sync::Cache;
+use rangemap::RangeSet;
+use tally_files::{Bodies, BodyWriter};
+use tally_protocol::Hash;
+
+use crate::{StoredBlock, catalog::Catalog, chain::ChainTree, files};
+
+/// Old blocks whose header stays in memory, at about 1 KB each.
+const CACHED_HEADERS: usize = 1 << 13;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    /// The block is older than this replica's disk, or was damaged. A peer has it.
+    #[error("block {height} is not here yet")]
+    NotHereYet { height: u64 },
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// What has been found damaged since the start.
+#[derive(Default)]
+pub struct DamageLog {
+    count: AtomicU64,
+    latest: Mutex<Option<String>>,
+}
+
+impl DamageLog {
+    pub fn report(&self, what: String) {
+        tracing::error!("{what}");
+        self.count.fetch_add(1, Ordering::Relaxed);
+        *self.latest.lock() = Some(what);
+    }
+
+    pub fn count(&self) -> u64 {
+        self.count.load(Ordering::Relaxed)
+    }
+
+    pub fn latest(&self) -> Option<String> {
+        self.latest.lock().clone()
+    }
+}
+
+#[derive(Default)]
+struct Inventory {
+    /// Blocks with a slot in the catalog.
+    on_disk: RangeSet<u64>,
+    /// By rising height. A block stays at least until it is on disk.
+    recent: VecDeque<Arc<StoredBlock>>,
+    recent_bytes: usize,
+}
+
+impl Inventory {
+    fn find_recent(&self, height: u64) -> Result<usize, usize> {
+        let search = |block: &Arc<StoredBlock>| block.header().height;
+        self.recent.binary_search_by_key(&height, search)
+    }
+
+    fn drop_recent(&mut self, at: usize) {
+        let dropped = self.recent.remove(at);
+        self.recent_bytes -= dropped.map_or(0, |block| block.memory_bytes());
+    }
+}
+
+pub struct Store {
+    pub bodies: Bodies,
+    pub indexes: Bodies,
+    pub chain: ChainTree,
+    pub damage: Arc<DamageLog>,
+    catalog: Catalog,
+    inventory: RwLock<Inventory>,
+    old: Cache<u64, Arc<StoredBlock>>,
+    recent_limit: usize,
+}
+
+impl Store {
+    pub fn open(dir: &Path, bodies: Bodies, recent_limit: usize) -> io::Result<Self> {
+        let indexes = Bodies::open(&dir.join("indexes"))?;
+        let catalog = Catalog::open(dir)?;
+        Ok(Self {
+            bodies,
+            indexes,
+            chain: ChainTree::open(&dir.join("chain"))?,
+            damage: Arc::default(),
+            inventory: RwLock::new(Inventory {
+                on_disk: catalog.load_held()?,
+                ..Inventory::default()
+            }),
+            catalog,
+            old: Cache::new(CACHED_HEADERS),
+            recent_limit,
+        })
+    }
+
+    pub fn is_on_disk(&self, height: u64) -> bool {
+        self.inventory.read().on_disk.contains(&height)
+    }
+
+    pub fn on_disk(&self) -> RangeSet<u64> {
+        self.inventory.read().on_disk.clone()
+    }
+
+    /// The stretches of heights below `end` that are neither on disk nor on their way there.
+    pub fn gaps(&self, end: u64) -> Vec<Range<u64>> {
+        let inventory = self.inventory.read();
+        let mut held = inventory.on_disk.clone();
+        let recent = inventory.recent.iter().map(|block| block.header().height);
+        held.extend(recent.map(|height| height..height + 1));
+        held.gaps(&(0..end)).collect()
+    }
+
+    pub fn remember(&self, block: Arc<StoredBlock>) {
+        let inventory = &mut *self.inventory.write();
+        if let Err(at) = inventory.find_recent(block.header().height) {
+            inventory.recent_bytes += block.memory_bytes();
+            inventory.recent.insert(at, block);
+        }
+        while inventory.recent_bytes > self.recent_limit
+            && let Some(oldest) = inventory.recent.front()
+            && inventory.on_disk.contains(&oldest.header().height)
+        {
+            inventory.drop_recent(0);
+        }
+    }
+
+    /// Writes blocks with their indexes. They outlast a crash once [`Self::sync`] has returned.
+    pub fn write(
+        &self,
+        writer: &mut BodyWriter,
+        blocks: &[(Arc<StoredBlock>, Bytes)],
+    ) -> io::Result<()> {
+        let indexes: Vec<_> = blocks.iter().map(|(_, index)| index).collect();
+        for ((block, _), index) in blocks.iter().zip(writer.write(&indexes)?) {
+            let height = block.header().height;
+            self.catalog.list(height, &block.listing(index))?;
+            self.old.remove(&height);
+            self.inventory.write().on_disk.insert(height..height + 1);
+            self.chain.extend(height, &|leaf| match leaf == height {
+                true => Ok(block.header().hash()),
+                false => self.header_hash(leaf),
+            });
+        }
+        Ok(())
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.catalog.save_held(&self.on_disk())
+    }
+
+    /// Runs `read` on a block. If that meets damage, the block counts as missing from then on.
+    pub fn read<T>(
+        &self,
+        height: u64,
+        read: impl FnOnce(&StoredBlock) -> io::Result<T>,
+    ) -> Result<T, ReadError> {
+        let block = self.block(height)?;
+        read(&block).map_err(|error| self.judge(height, error))
+    }
+
+    pub fn header_hash(&self, height: u64) -> Result<Hash, ReadError> {
+        self.read(height, |block| Ok(block.header().hash()))
+    }
+
+    /// The height of the block that holds the note at `position`, which must be in the chain.
+    pub fn height_of(&self, position: u64) -> Result<u64, ReadError> {
+        let on_disk = {
+            let Inventory {
+                on_disk, recent, ..
+            } = &*self.inventory.read();
+            let at = recent.partition_point(|block| block.positions().end <= position);
+            match recent.get(at) {
+                Some(block) if block.positions().contains(&position) => {
+                    return Ok(block.header().height);
+                }
+                _ => on_disk.clone(),
+            }
+        };
+        let mut first_missing = 0;
+        for stretch in on_disk {
+            let mut open = stretch.clone();
+            while !open.is_empty() {
+                let middle = open.start.midpoint(open.end);
+                let listing = self.catalog.listing(middle);
+                let positions = listing.map_err(|e| self.judge(middle, e))?.positions;
+                if positions.contains(&position) {
+                    return Ok(middle);
+                } else if positions.end <= position {
+                    open.start = middle + 1;
+                } else {
+                    open.end = middle;
+                }
+            }
+            if open.end < stretch.end {
+                break;
+            }
+            first_missing = stretch.end;
+        }
+        Err(ReadError::NotHereYet {
+            height: first_missing,
+        })
+    }
+
+    fn block(&self, height: u64) -> Result<Arc<StoredBlock>, ReadError> {
+        {
+            let inventory = self.inventory.read();
+            if let Ok(at) = inventory.find_recent(height) {
+                return Ok(inventory.recent[at].clone());
+            }
+            if !inventory.on_disk.contains(&height) {
+                return Err(ReadError::NotHereYet { height });
+            }
+        }
+        let load = || {
+            let listing = self.catalog.listing(height)?;
+            StoredBlock::load(&listing, &self.indexes, &self.bodies).map(Arc::new)
+        };
+        let block = self.old.get_or_insert_with(&height, load);
+        block.map_err(|error| self.judge(height, error))
+    }
+
+    fn judge(&self, height: u64, error: io::Error) -> ReadError {
+        if !files::is_damage(&error) {
+            return error.into();
+        }
+        let mut inventory = self.inventory.write();
+        inventory.on_disk.remove(height..height + 1);
+        if let Ok(at) = inventory.find_recent(height) {
+            inventory.drop_recent(at);
+        }
+        drop(inventory);
+        self.old.remove(&height);
+        self.damage.report(format!(
+            "block {height} was damaged, and is fetched again from a peer: {error}"
+        ));
+        ReadError::NotHereYet { height }
+    }
+}

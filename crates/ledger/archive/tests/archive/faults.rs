@@ -1,0 +1,157 @@
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tally_archive::Archive;
+use tally_files::Bodies;
+use tempfile::{TempDir, tempdir};
+
+use crate::model::{Chain, ON_DISK};
+
+/// Every file under `dir`, by its path from there.
+fn files(dir: &Path) -> Vec<PathBuf> {
+    let mut found = Vec::new();
+    for entry in dir.read_dir().unwrap().map(Result::unwrap) {
+        let name = PathBuf::from(entry.file_name());
+        match entry.path().is_dir() {
+            true => found.extend(files(&entry.path()).iter().map(|file| name.join(file))),
+            false => found.push(name),
+        }
+    }
+    found.sort();
+    found
+}
+
+fn put(dir: &Path, file: &Path, bytes: &[u8]) {
+    fs::create_dir_all(dir.join(file).parent().unwrap()).unwrap();
+    fs::write(dir.join(file), bytes).unwrap();
+}
+
+fn copy(dir: &Path) -> TempDir {
+    let copy = tempdir().unwrap();
+    for file in files(dir) {
+        put(copy.path(), &file, &fs::read(dir.join(&file)).unwrap());
+    }
+    copy
+}
+
+fn store(chain: &Chain, dir: &Path, heights: std::ops::Range<u64>) {
+    let archive = chain.open(dir, ON_DISK);
+    chain.append(dir, &archive, heights);
+    archive.sync().unwrap();
+}
+
+#[test]
+fn a_damaged_file_is_never_served_and_is_repaired() {
+    let (sound, chain) = (tempdir().unwrap(), Chain::new(11, [25; 5]));
+    store(&chain, sound.path(), 1..chain.end());
+    let rng = &mut ChaCha8Rng::seed_from_u64(11);
+    let mut noticed = 0;
+    for file in files(sound.path()) {
+        let bytes = fs::read(sound.path().join(&file)).unwrap();
+        let flipped = |at: usize| {
+            let mut bytes = bytes.clone();
+            bytes[at] ^= 0x10;
+            Some(bytes)
+        };
+        let anywhere = [(); 3].map(|()| rng.random_range(..bytes.len()));
+        let mut harms = vec![flipped(0), flipped(bytes.len() - 1)];
+        harms.extend(anywhere.map(flipped));
+        harms.extend([Some(bytes[..bytes.len() / 2].to_vec()), None]);
+        harms.extend(tally_fuzz::mutants(&[&bytes]).take(6).map(Some));
+        for harm in harms {
+            let dir = copy(sound.path());
+            match harm {
+                Some(bytes) => put(dir.path(), &file, &bytes),
+                None => fs::remove_file(dir.path().join(&file)).unwrap(),
+            }
+            let archive = chain.open(dir.path(), ON_DISK);
+            chain.repair_and_compare(&archive);
+            noticed += usize::from(archive.latest_damage().is_some());
+        }
+    }
+    assert!(noticed > 0);
+}
+
+/// Between two syncs any file may be missing, old or new, and any sector of one old or new.
+#[test]
+fn a_loss_of_power_keeps_every_synced_block_and_a_replay_restores_the_rest() {
+    let (after, chain) = (tempdir().unwrap(), Chain::new(12, [10; 24]));
+    let synced = 9;
+    store(&chain, after.path(), 1..synced);
+    let before = copy(after.path());
+    store(&chain, after.path(), synced..chain.end());
+
+    let rng = &mut ChaCha8Rng::seed_from_u64(12);
+    for _ in 0..12 {
+        let dir = copy(before.path());
+        for file in files(after.path()) {
+            let mut bytes = fs::read(after.path().join(&file)).unwrap();
+            let old = fs::read(before.path().join(&file)).unwrap_or_default();
+            if file.ends_with("catalog") || file.ends_with("chain") {
+                for (sector, new) in bytes.chunks_mut(512).enumerate() {
+                    if rng.random_bool(0.5) {
+                        let old = old.iter().skip(512 * sector).chain([&0; 512]);
+                        new.iter_mut().zip(old).for_each(|(new, old)| *new = *old);
+                    }
+                }
+            } else if file.ends_with("held") || (old.is_empty() && rng.random_bool(0.3)) {
+                put(dir.path(), &file.with_extension("unfinished"), &bytes[..9]);
+                continue;
+            }
+            put(dir.path(), &file, &bytes);
+        }
+
+        let archive = chain.open(dir.path(), ON_DISK);
+        for height in 0..synced {
+            chain.compare_block(&archive, height).unwrap();
+        }
+        chain.append(dir.path(), &archive, synced..chain.end());
+        archive.sync().unwrap();
+        crate::model::eventually(|| chain.compare(&archive).is_ok());
+        assert_eq!(archive.latest_damage(), None);
+    }
+}
+
+#[test]
+fn a_replayed_block_is_not_written_twice() {
+    let (dir, chain) = (tempdir().unwrap(), Chain::new(13, [10; 4]));
+    store(&chain, dir.path(), 1..chain.end());
+    let written = files(&dir.path().join("archive"));
+    store(&chain, dir.path(), 1..chain.end());
+    assert_eq!(files(&dir.path().join("archive")), written);
+    chain.compare(&chain.open(dir.path(), ON_DISK)).unwrap();
+}
+
+#[test]
+fn a_failed_write_is_never_reported_as_synced() {
+    let (dir, chain) = (tempdir().unwrap(), Chain::new(14, [10; 2]));
+    let archive = chain.open(dir.path(), ON_DISK);
+    archive.sync().unwrap();
+    fs::create_dir(dir.path().join("archive/held.unfinished")).unwrap();
+    chain.append(dir.path(), &archive, 1..2);
+    for _ in 0..2 {
+        let error = archive.sync().unwrap_err().to_string();
+        assert!(error.contains("archive/held"), "{error}");
+    }
+}
+
+#[test]
+fn a_file_of_a_later_version_is_refused_and_left_alone() {
+    let (dir, chain) = (tempdir().unwrap(), Chain::new(15, [10]));
+    store(&chain, dir.path(), 1..chain.end());
+    let version = 2u32.to_le_bytes();
+    let checksum = crc32fast::hash(&[&0u64.to_le_bytes()[..], &version].concat());
+    let held = [version, checksum.to_le_bytes()].concat();
+    put(dir.path(), "archive/held".as_ref(), &held);
+
+    let bodies = Bodies::open(&dir.path().join("bodies")).unwrap();
+    let genesis = &chain.network.genesis;
+    let opened = Archive::open(&dir.path().join("archive"), bodies, genesis, ON_DISK);
+    let error = opened.err().unwrap();
+    assert_eq!(error.kind(), io::ErrorKind::Unsupported, "{error}");
+    assert_eq!(fs::read(dir.path().join("archive/held")).unwrap(), held);
+}

@@ -1,0 +1,41 @@
+//! A durable replicated log of opaque bytes, which stays right when a minority of replicas comes
+//! back with an old or empty disk.
+//!
+//! Raft is openraft, unmodified ([`raft`]). In front of it stands the rejoin [`gate`]. Behind it,
+//! the [`log`] keeps each payload once, in [`Bodies`], and the [`feeder`] hands committed entries
+//! to the application's [`Machine`]. `docs/replication.md` gives the rules.
+#![allow(rustdoc::private_intra_doc_links)]
+
+mod campaign;
+mod config;
+mod consensus;
+mod disk;
+mod feeder;
+mod gate;
+mod grpc;
+mod halt;
+mod log;
+mod machine;
+mod node;
+mod proposal;
+mod raft;
+mod serve;
+#[cfg(test)]
+mod sim;
+mod status;
+mod transport;
+mod upkeep;
+mod watched;
+
+mod wire {
+    tonic::include_proto!("tally.replication.v1");
+}
+
+pub use config::{Config, MAX_PAYLOAD_BYTES};
+pub use consensus::Consensus;
+pub use grpc::Service;
+pub use machine::{Checkpoint, Committed, Machine, Position};
+pub use proposal::{Proposal, ProposeError};
+pub use status::{Phase, Progress, ReplicaIndex, Status};
+use tally_files as files;
+pub use tally_files::{Bodies, BodyWriter, Location};

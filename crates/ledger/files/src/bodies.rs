@@ -1,0 +1,311 @@
+//! Append-only, checksummed files that hold each payload once, for the log and the archive alike.
+//!
+//! A segment is [`SEGMENT_HEADER`] followed by records. A record is the body's length (`u32`), a
+//! CRC-32 for each [`PAGE_BYTES`] of the body, and the body, so that a small part of a large body
+//! can be read and checked alone. Each checksum also covers its page's address. All integers are
+//! little-endian.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{self, IoSlice, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use parking_lot::RwLock;
+
+use crate::folders;
+
+/// Names the format and its version.
+const SEGMENT_HEADER: &[u8] = b"tally bodies v1\n";
+/// A writer starts a new segment once its current one is this long.
+const SEGMENT_BYTES: u32 = 256 << 20;
+/// A segment that fills within this is part of a flood, which would push all else out of the page
+/// cache. It leaves the cache as the next one enters, so the same memory is used again.
+const FLOOD: Duration = Duration::from_secs(5);
+/// The longest body, chosen so that offsets fit 32 bits.
+const MAX_BODY_BYTES: usize = 1 << 30;
+const PAGE_BYTES: usize = 4096;
+const WORD_BYTES: usize = size_of::<u32>();
+/// Segments kept open for reading.
+const MAX_OPEN_SEGMENTS: usize = 256;
+
+/// Where one replica keeps a body. It means nothing on another replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Location {
+    pub segment: u64,
+    pub offset: u32,
+    pub length: u32,
+}
+
+impl Location {
+    /// The body's length in bytes.
+    pub fn length(&self) -> usize {
+        self.length as usize
+    }
+
+    fn checksum_offset(&self, page: usize) -> u64 {
+        u64::from(self.offset) + (WORD_BYTES * (1 + page)) as u64
+    }
+
+    fn body_offset(&self) -> u64 {
+        self.checksum_offset(self.length().div_ceil(PAGE_BYTES))
+    }
+
+    fn checksum(&self, page: usize, bytes: &[u8]) -> [u8; WORD_BYTES] {
+        let address = self.segment as u32 ^ self.checksum_offset(page) as u32;
+        let mut hasher = crc32fast::Hasher::new_with_initial(address);
+        hasher.update(bytes);
+        hasher.finalize().to_le_bytes()
+    }
+}
+
+/// A folder of segments. Cheap to clone. Every method blocks on the disk.
+#[derive(Clone)]
+pub struct Bodies(Arc<Folder>);
+
+struct Folder {
+    path: PathBuf,
+    open: RwLock<HashMap<u64, Arc<File>>>,
+}
+
+impl Bodies {
+    /// Opens the folder, making it if need be.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        folders::create_folder(path)?;
+        Ok(Self(Arc::new(Folder {
+            path: path.to_owned(),
+            open: RwLock::default(),
+        })))
+    }
+
+    /// A writer with segments of its own, which therefore never waits for another writer.
+    pub fn writer(&self) -> BodyWriter {
+        BodyWriter {
+            bodies: self.clone(),
+            segment: None,
+            flooded: None,
+        }
+    }
+
+    /// Reads a whole body. A damaged or missing one is an error that names the file.
+    pub fn read(&self, location: Location) -> io::Result<Bytes> {
+        self.read_range(location, 0..location.length())
+    }
+
+    /// Reads and checks only the pages that hold `range` of a body.
+    pub fn read_range(&self, location: Location, range: Range<usize>) -> io::Result<Bytes> {
+        self.read_pages(location, range)
+            .map_err(|error| folders::naming(&self.path(location.segment), error))
+    }
+
+    fn read_pages(&self, location: Location, range: Range<usize>) -> io::Result<Bytes> {
+        if range.start > range.end || range.end > location.length() {
+            let message = format!("{range:?} is outside a body of {} bytes", location.length);
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        let pages = range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES);
+        let start = pages.start * PAGE_BYTES;
+        let mut checksums = vec![0; pages.len() * WORD_BYTES];
+        let mut bytes = vec![0; location.length().min(pages.end * PAGE_BYTES) - start];
+        let file = self.segment(location.segment)?;
+        file.read_exact_at(&mut checksums, location.checksum_offset(pages.start))?;
+        file.read_exact_at(&mut bytes, location.body_offset() + start as u64)?;
+
+        let contents = bytes.chunks(PAGE_BYTES).zip(checksums.chunks(WORD_BYTES));
+        for (page, (content, checksum)) in pages.zip(contents) {
+            if location.checksum(page, content) != checksum {
+                let message = format!("the body at offset {} fails its checksum", location.offset);
+                return Err(folders::damaged(message));
+            }
+        }
+        Ok(Bytes::from(bytes).slice(range.start - start..range.end - start))
+    }
+
+    fn segment(&self, id: u64) -> io::Result<Arc<File>> {
+        if let Some(file) = self.0.open.read().get(&id) {
+            return Ok(file.clone());
+        }
+        let file = Arc::new(File::open(self.path(id))?);
+        let mut header = [0; SEGMENT_HEADER.len()];
+        file.read_exact_at(&mut header, 0)?;
+        if header != SEGMENT_HEADER {
+            return Err(folders::damaged("not a version 1 segment"));
+        }
+        let mut open = self.0.open.write();
+        if open.len() >= MAX_OPEN_SEGMENTS
+            && let Some(oldest) = open.keys().min().copied()
+        {
+            open.remove(&oldest);
+        }
+        open.insert(id, file.clone());
+        Ok(file)
+    }
+
+    fn path(&self, segment: u64) -> PathBuf {
+        self.0.path.join(format!("{segment:016x}.bodies"))
+    }
+}
+
+/// Appends bodies. It never reopens a segment, so a tail torn by a crash is just unused space.
+pub struct BodyWriter {
+    bodies: Bodies,
+    segment: Option<OpenSegment>,
+    /// The segment before, if it filled within [`FLOOD`].
+    flooded: Option<File>,
+}
+
+struct OpenSegment {
+    id: u64,
+    file: File,
+    length: u32,
+    created: Instant,
+}
+
+impl BodyWriter {
+    /// Appends the bodies, and returns their locations once all are durable.
+    pub fn write<B: AsRef<[u8]>>(&mut self, bodies: &[B]) -> io::Result<Vec<Location>> {
+        let written = self.append_and_sync(bodies);
+        if written.is_err() {
+            // Neither its length nor its unsynced pages can be trusted now.
+            self.segment = None;
+        }
+        written.map_err(|error| folders::naming(&self.bodies.0.path, error))
+    }
+
+    fn append_and_sync<B: AsRef<[u8]>>(&mut self, bodies: &[B]) -> io::Result<Vec<Location>> {
+        let mut locations = Vec::with_capacity(bodies.len());
+        for body in bodies {
+            let segment = match self.segment.take() {
+                Some(segment) if segment.length < SEGMENT_BYTES => segment,
+                Some(full) => {
+                    full.file.sync_data()?;
+                    self.uncache_flooded(u32::MAX);
+                    self.flooded = (full.created.elapsed() < FLOOD).then_some(full.file);
+                    OpenSegment::create(&self.bodies)?
+                }
+                None => OpenSegment::create(&self.bodies)?,
+            };
+            locations.push(self.segment.insert(segment).append(body.as_ref())?);
+        }
+        if let Some(segment) = self.segment.as_ref().filter(|_| !bodies.is_empty()) {
+            segment.file.sync_data()?;
+            self.uncache_flooded(segment.length);
+        }
+        Ok(locations)
+    }
+
+    fn uncache_flooded(&self, first_bytes: u32) {
+        if let Some(file) = &self.flooded {
+            folders::uncache(file, first_bytes.into());
+        }
+    }
+}
+
+impl OpenSegment {
+    fn create(bodies: &Bodies) -> io::Result<Self> {
+        // The time sorts the files. The random half keeps a restored disk from reusing a name.
+        let seconds = SystemTime::UNIX_EPOCH
+            .elapsed()
+            .unwrap_or_default()
+            .as_secs();
+        let id = seconds << 32 | u64::from(rand::random::<u32>());
+        let mut file = fs::File::create_new(bodies.path(id))?;
+        file.write_all(SEGMENT_HEADER)?;
+        folders::sync_folder(&bodies.0.path)?;
+        Ok(Self {
+            id,
+            file,
+            length: SEGMENT_HEADER.len() as u32,
+            created: Instant::now(),
+        })
+    }
+
+    fn append(&mut self, body: &[u8]) -> io::Result<Location> {
+        if body.len() > MAX_BODY_BYTES {
+            let message = format!("a body of {} bytes exceeds {MAX_BODY_BYTES}", body.len());
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        let location = Location {
+            segment: self.id,
+            offset: self.length,
+            length: body.len() as u32,
+        };
+        let mut head = location.length.to_le_bytes().to_vec();
+        for (page, content) in body.chunks(PAGE_BYTES).enumerate() {
+            head.extend(location.checksum(page, content));
+        }
+        let mut parts = &mut [IoSlice::new(&head), IoSlice::new(body)][..];
+        while !parts.is_empty() {
+            match self.file.write_vectored(parts) {
+                Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Ok(written) => IoSlice::advance_slices(&mut parts, written),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        self.length += (head.len() + body.len()) as u32;
+        Ok(location)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn body(length: usize) -> Vec<u8> {
+        (0..length).map(|i| (i % 251) as u8).collect()
+    }
+
+    #[test]
+    fn any_range_of_any_body_reads_back_after_reopening() {
+        let folder = tempfile::tempdir().unwrap();
+        let written = [0, 1, PAGE_BYTES, PAGE_BYTES + 1, 5 * PAGE_BYTES - 1].map(body);
+        let locations = Bodies::open(folder.path())
+            .unwrap()
+            .writer()
+            .write(&written)
+            .unwrap();
+
+        let bodies = Bodies::open(folder.path()).unwrap();
+        for (body, location) in written.iter().zip(locations) {
+            let edges = [
+                0,
+                1,
+                PAGE_BYTES - 1,
+                PAGE_BYTES,
+                2 * PAGE_BYTES + 7,
+                body.len(),
+            ];
+            for (start, end) in edges
+                .iter()
+                .flat_map(|start| edges.map(|end| (*start, end)))
+            {
+                let read = bodies.read_range(location, start..end).ok();
+                assert_eq!(read.as_deref(), body.get(start..end), "{start}..{end}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_damaged_page_is_never_served_and_spares_the_others() {
+        let folder = tempfile::tempdir().unwrap();
+        let bodies = Bodies::open(folder.path()).unwrap();
+        let location = bodies.writer().write(&[body(3 * PAGE_BYTES)]).unwrap()[0];
+        let file = File::options()
+            .write(true)
+            .open(bodies.path(location.segment))
+            .unwrap();
+        file.write_all_at(&[0xff], location.body_offset() + PAGE_BYTES as u64)
+            .unwrap();
+
+        let error = bodies.read(location).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::InvalidData);
+        assert!(error.to_string().contains(".bodies"), "{error}");
+        assert_eq!(bodies.read_range(location, 0..100).unwrap(), body(100));
+    }
+}

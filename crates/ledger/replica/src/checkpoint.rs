@@ -1,0 +1,122 @@
+//! Writes checkpoints in the background, and takes a peer's.
+
+use std::{
+    path::Path,
+    sync::{Arc, mpsc},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use tally_archive::Archive;
+use tally_consensus::{Consensus, Position};
+use tally_ledger::{Checkpoint, Checkpoints, StorageError};
+use tally_node::metrics;
+use tally_protocol::{Genesis, encode};
+
+use crate::{
+    Settings,
+    cadence::Cadence,
+    health::Tip,
+    storage::{Bookmark, Restored},
+};
+
+/// A log with this much waiting for the disk needs all of it. At the peak this is a second's worth.
+const PRESSING_LOG_BYTES: u64 = 8 << 20;
+/// A checkpoint gives way for at most this many pauses at a time, so that it ends in any flood.
+const MOST_PAUSES: usize = 20;
+const PAUSE: Duration = Duration::from_millis(10);
+
+/// A tip to save, and the position of its seal.
+pub type Order = (Arc<Tip>, Position);
+
+/// Passes on the tips that are due to be saved.
+pub struct Schedule {
+    cadence: Cadence,
+    /// Holds nothing, so an order goes through only while the writer is idle.
+    orders: mpsc::SyncSender<Order>,
+}
+
+impl Schedule {
+    pub fn new(settings: Settings, replica: u32, replicas: u32) -> (Self, mpsc::Receiver<Order>) {
+        let (orders, ordered) = mpsc::sync_channel(0);
+        let cadence = Cadence::new(settings, replica, replicas);
+        (Self { cadence, orders }, ordered)
+    }
+
+    pub fn handle_block(&mut self, tip: Arc<Tip>, position: Position, transactions: u64) {
+        if self.cadence.is_due_after(transactions) && self.orders.try_send((tip, position)).is_ok()
+        {
+            self.cadence.handle_saved();
+        }
+    }
+}
+
+/// The folder of checkpoints, which the writer and the ledger's thread share.
+pub struct CheckpointStore {
+    checkpoints: Mutex<Checkpoints>,
+    /// Written, and not yet adopted by the ledger.
+    fresh: Mutex<Option<Checkpoint>>,
+}
+
+impl CheckpointStore {
+    pub fn new(checkpoints: Checkpoints) -> Self {
+        Self {
+            checkpoints: Mutex::new(checkpoints),
+            fresh: Mutex::new(None),
+        }
+    }
+
+    /// Hands the newest checkpoint to `adopt` once. Its files stay until `adopt` returns.
+    pub fn offer_fresh(
+        &self,
+        adopt: impl FnOnce(&Checkpoint) -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
+        self.fresh.lock().take().as_ref().map_or(Ok(()), adopt)
+    }
+
+    pub fn install(&self, genesis: &Genesis, staging: &Path) -> Result<Restored> {
+        let mut checkpoints = self.checkpoints.lock();
+        Restored::from_checkpoint(genesis, &checkpoints.install(staging)?)
+    }
+
+    pub fn write_all(
+        &self,
+        orders: mpsc::Receiver<Order>,
+        archive: &Archive,
+        consensus: &Consensus,
+    ) -> Result<()> {
+        let seconds = metrics::histogram("checkpoint_seconds", "The time to write a checkpoint");
+        let log = consensus.clone();
+        self.checkpoints.lock().set_pause(move || {
+            let pauses = (0..MOST_PAUSES).take_while(|_| log.unsynced_bytes() > PRESSING_LOG_BYTES);
+            pauses.for_each(|_| thread::sleep(PAUSE));
+        });
+        for order in orders {
+            let start = Instant::now();
+            // The log before a checkpoint may go, and is then no way to get its blocks back.
+            archive.sync()?;
+            (self.write(order, consensus)).context("cannot write a checkpoint")?;
+            seconds.observe(start.elapsed().as_secs_f64());
+        }
+        Ok(())
+    }
+
+    fn write(&self, (tip, position): Order, consensus: &Consensus) -> Result<(), StorageError> {
+        let bookmark = Bookmark {
+            position,
+            block_proof: tip.header.signed().attestations.clone(),
+        };
+        let mut checkpoints = self.checkpoints.lock();
+        let checkpoint = match checkpoints.write(&tip.view, encode(&bookmark)) {
+            Err(StorageError::Superseded { .. }) => return Ok(()),
+            written => written?,
+        };
+        let files = checkpoint.files();
+        consensus.checkpointed(tally_consensus::Checkpoint { position, files });
+        *self.fresh.lock() = Some(checkpoint);
+        tracing::debug!(height = tip.header.height, "wrote a checkpoint");
+        checkpoints.prune()
+    }
+}

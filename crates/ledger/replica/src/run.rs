@@ -1,0 +1,293 @@
+//! Starts a replica's stages, and stops them together.
+
+use std::{
+    sync::{Arc, mpsc as blocking},
+    time::Instant,
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::FutureExt;
+use tally_consensus::{Config, Consensus};
+use tally_node::{InternalServer, NodeFolder, Peer, Role, status};
+use tally_proof::Verifier;
+use tokio::{
+    runtime::Handle,
+    sync::{mpsc, watch},
+    task::{JoinSet, spawn_blocking},
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Settings,
+    apply::Applier,
+    attest::Attester,
+    backfill::Backfill,
+    checkpoint::{CheckpointStore, Schedule},
+    clocks::Clocks,
+    feed::Feed,
+    freshness::keep_confirming,
+    health::{Health, Tip},
+    intake::{Checker, Intake},
+    leader::Leader,
+    peers,
+    publish::{Event, Publisher},
+    reads::Reads,
+    repair,
+    service::{self, Service},
+    storage::{self, Storage},
+    workers::stage,
+};
+
+/// Sealed blocks that may wait for the ledger. Later ones wait in the log.
+const MAX_UNAPPLIED_BLOCKS: usize = 2;
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot open the log")]
+struct LogNotOpened;
+
+/// Runs a replica until `shutdown`, and then hands over the lead if it has it.
+pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
+    let (listed, known) = (
+        folder.config.replicas.len(),
+        folder.genesis().replica_count(),
+    );
+    ensure!(
+        listed == known,
+        "node.toml lists {listed} replicas, and genesis has {known}"
+    );
+    let mut stages = Stages::default();
+    let consensus = match start(&folder, &mut stages).await {
+        Err(error)
+            if error.is::<LogNotOpened>() && storage::lost_its_ledger(&folder.data_dir()) =>
+        {
+            match shutdown
+                .run_until_cancelled(repair::forget_log(&folder))
+                .await
+            {
+                Some(forgotten) => forgotten?,
+                None => return Ok(()),
+            }
+            start(&folder, &mut stages).await?
+        }
+        started => started?,
+    };
+
+    let mut errors = Vec::new();
+    tokio::select! {
+        () = shutdown.cancelled() => consensus.hand_over().await,
+        _ = consensus.failed() => {}
+        Some(ended) = stages.running.join_next() => errors.extend(ended?.err()),
+    }
+    stages.stop.cancel();
+    consensus.stop().await;
+    if !shutdown.is_cancelled() {
+        // A failed log also ends the stages that it feeds, cleanly, and they may be noticed first.
+        errors.extend(consensus.failed().now_or_never());
+    }
+    while let Some(ended) = stages.running.join_next().await {
+        errors.extend(ended?.err());
+    }
+    if errors.iter().any(storage::is_ledger_damage) {
+        let kept_at = storage::set_ledger_aside(&folder.data_dir())?;
+        errors.push(anyhow!(
+            "the ledger's files are now in {}, and the next start rebuilds them",
+            kept_at.display()
+        ));
+    }
+    // One failure brings down its neighbours, and any of them may be noticed first.
+    let causes: Vec<_> = errors.iter().map(|error| format!("{error:#}")).collect();
+    ensure!(causes.is_empty(), "{}", causes.join("; "));
+    ensure!(shutdown.is_cancelled(), "a stage ended by itself");
+    Ok(())
+}
+
+/// Everything that runs for as long as the replica does. If one ends, all are stopped.
+#[derive(Default)]
+struct Stages {
+    running: JoinSet<Result<()>>,
+    stop: CancellationToken,
+}
+
+impl Stages {
+    fn task(&mut self, work: impl Future<Output = Result<()>> + Send + 'static) {
+        let work = self.stop.clone().run_until_cancelled_owned(work);
+        self.running.spawn(async { work.await.unwrap_or(Ok(())) });
+    }
+
+    fn thread(&mut self, name: &'static str, work: impl FnOnce() -> Result<()> + Send + 'static) {
+        self.running.spawn(stage(name, work));
+    }
+}
+
+async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
+    let (settings, opened): (Settings, _) = (folder.settings()?, folder.clone());
+    let began = Instant::now();
+    let storage = spawn_blocking(move || Storage::open(&opened, &settings)).await??;
+    let (height, after) = (storage.restored.header.height, began.elapsed());
+    tracing::info!(height, ?after, "loaded the ledger");
+    let (genesis, index) = (folder.genesis(), folder.config.index);
+    let signer = (u8::try_from(index)?, folder.signing_key()?);
+    let listener = folder.bind()?;
+    let (for_attestations, for_blocks) = (peers::channels(folder)?, peers::channels(folder)?);
+
+    let (restored, archive) = (storage.restored, Arc::new(storage.archive));
+    let tip = Tip::new(restored.header, restored.ledger.view().clone());
+    let health = Arc::new(Health::new(tip));
+    let clocks = Arc::new(Clocks::new(health.clone()));
+    let for_progress = peers::channels(folder)?;
+    for (peer, channel) in for_progress.clone() {
+        stages.task(clocks.clone().keep_reading(peer, channel));
+    }
+    storage
+        .alarm
+        .into_iter()
+        .for_each(|a| health.raise_alarm(a));
+    let verifier = Arc::new(Verifier::new(genesis.clone()));
+    let checker = Checker::new(verifier.clone())?;
+    let (damage, mut damaged) = mpsc::channel(1);
+    let reads = Reads::new(health.clone(), archive.clone(), &settings, damage);
+    let (reads, feed) = (Arc::new(reads?), Arc::new(Feed::new()));
+    let (events, attested) = blocking::channel();
+    let attester = Attester::new(signer, health.clone(), feed.clone(), events.clone());
+    let attester = Arc::new(attester);
+    stages.task(keep_confirming(
+        health.clone(),
+        attester.clone(),
+        for_progress,
+    ));
+
+    let (steps, sealed) = mpsc::channel(MAX_UNAPPLIED_BLOCKS);
+    let (seal_seen, last_seal_seen) = watch::channel(Instant::now());
+    let intake = Intake {
+        network: genesis.network(),
+        checker: checker.clone(),
+        health: health.clone(),
+        steps,
+        last_seal_seen: seal_seen,
+        open_block: Vec::new(),
+    };
+    let config = Config {
+        retained_bytes: settings.retained_log_bytes,
+        ..Config::new(index, genesis.replica_count() as u32, storage.log_dir)
+    };
+    let dial = |peer: u32| {
+        let address = &folder.config.replicas[peer as usize];
+        folder.tls.channel(Peer::replica(peer), address)
+    };
+    let consensus = Consensus::start(config, storage.bodies, dial, restored.checkpoint, intake);
+    let consensus = consensus.await.context(LogNotOpened)?;
+    tracing::info!(after = ?began.elapsed(), "opened the log");
+    health.follow_consensus(consensus.status());
+
+    let interval = genesis.block_interval();
+    let (leader, arrived) = Leader::new(
+        consensus.clone(),
+        checker,
+        attester.clone(),
+        clocks,
+        interval,
+    );
+    let leader = Arc::new(leader);
+    start_leader(stages, &leader, arrived, last_seal_seen);
+
+    let shelf = Arc::new(CheckpointStore::new(storage.checkpoints));
+    let applier = Applier {
+        ledger: restored.ledger,
+        shelf: shelf.clone(),
+        attester: attester.clone(),
+        health: health.clone(),
+        runtime: Handle::current(),
+        stop: stages.stop.clone(),
+    };
+    stages.thread("apply", || applier.run(sealed));
+    for (peer, channel) in for_attestations {
+        stages.task(attester.clone().gather(peer, channel));
+    }
+
+    let (schedule, orders) = Schedule::new(settings, index, genesis.replica_count() as u32);
+    let publisher = Publisher::new(
+        archive.clone(),
+        health.clone(),
+        reads.clone(),
+        schedule,
+        folder.tls.clone(),
+    );
+    stages.thread("publish", move || publisher.run(&attested));
+    let stop = stages.stop.clone();
+    tokio::spawn(async move {
+        stop.cancelled().await;
+        _ = events.send(Event::Stop);
+    });
+    let (synced, log) = (archive.clone(), consensus.clone());
+    stages.thread("checkpoint", move || {
+        shelf.write_all(orders, &synced, &log)?;
+        Ok(synced.sync()?)
+    });
+
+    let backfill = Backfill {
+        genesis: genesis.clone(),
+        verifier,
+        archive: archive.clone(),
+        health: health.clone(),
+    };
+    stages.task(Arc::new(backfill).run(for_blocks));
+    stages.task(reads.clone().expire_polls());
+    stages.task(async move {
+        damaged
+            .recv()
+            .await
+            .map_or(Ok(()), |error| Err(error.into()))
+    });
+    stages.task(resign_if_diverged(health.clone(), consensus.clone()));
+    publish_status(&health, &archive);
+
+    let service = Service {
+        leader,
+        feed,
+        health: health.clone(),
+    };
+    let server = InternalServer::new(&folder.tls)
+        .service(consensus.service(), &[Role::Replica])
+        .service(peers::server(attester, archive, health), &[Role::Replica])
+        .service(service.into_server(), service::FOLLOWERS)
+        .service(tally_api::serve::service(reads), service::CLIENTS);
+    (stages.running).spawn(server.serve(listener, stages.stop.clone()));
+    Ok(consensus)
+}
+
+fn start_leader(
+    stages: &mut Stages,
+    leader: &Arc<Leader>,
+    arrived: mpsc::Receiver<crate::leader::Arrival>,
+    last_seal_seen: watch::Receiver<Instant>,
+) {
+    let (proposer, sealer) = (leader.clone(), leader.clone());
+    stages.task(async move { proposer.propose_in_order(arrived).await });
+    let (runtime, stop) = (Handle::current(), stages.stop.clone());
+    stages.thread("seal", move || {
+        sealer.seal_blocks(&last_seal_seen, &runtime, &stop);
+        Ok(())
+    });
+}
+
+/// The process stays up, to show its alarm and to go on storing the log for the others.
+async fn resign_if_diverged(health: Arc<Health>, consensus: Consensus) -> Result<()> {
+    health
+        .diverged
+        .subscribe()
+        .wait_for(Option::is_some)
+        .await?;
+    consensus.hand_over().await;
+    std::future::pending().await
+}
+
+/// Holds neither, so that a stopped replica's files are closed.
+fn publish_status(health: &Arc<Health>, archive: &Arc<tally_archive::Archive>) {
+    let (health, archive) = (Arc::downgrade(health), Arc::downgrade(archive));
+    status::publish(move || {
+        let running = health.upgrade().zip(archive.upgrade());
+        running.map_or_else(Default::default, |(health, archive)| {
+            health.status(&archive)
+        })
+    });
+}

@@ -1,0 +1,46 @@
+//! `client.json`: everything public that a wallet needs to reach and check a network.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use tally_protocol::Genesis;
+
+use crate::files;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientFile {
+    pub version: u32,
+    pub genesis: Genesis,
+    /// The certificate that every gateway's certificate is signed by.
+    pub authority_pem: String,
+    /// Each gateway's `host:port`.
+    pub gateways: Vec<String>,
+}
+
+impl ClientFile {
+    pub const VERSION: u32 = 1;
+    pub const FILE_NAME: &str = "client.json";
+
+    /// `path` is the file, or a folder that holds it.
+    pub fn read(path: &Path) -> Result<Self> {
+        let path = if path.is_dir() {
+            path.join(Self::FILE_NAME)
+        } else {
+            path.to_owned()
+        };
+        let file: Self = files::read_json(&path)?;
+        files::check_version(&path, file.version, Self::VERSION)?;
+        ensure!(
+            !file.gateways.is_empty(),
+            "{} lists no gateway",
+            path.display()
+        );
+        Ok(file)
+    }
+
+    pub fn write(&self, path: &Path) -> Result<()> {
+        files::write_json(path, self)
+    }
+}

@@ -1,0 +1,26 @@
+//! What every Tally process shares: its folder, TLS links, metrics, status and logs.
+
+mod certificates;
+mod channel;
+mod config;
+mod folder;
+pub mod funded;
+mod listener;
+pub mod logs;
+pub mod metrics;
+pub mod monitor;
+mod role;
+mod scrape;
+pub use scrape::Scraper;
+mod server;
+pub mod status;
+pub mod testing;
+
+pub use certificates::{CertificateAuthority, Tls};
+pub use config::{NodeConfig, ProveMode, ProverConfig};
+pub use folder::NodeFolder;
+pub use listener::{Caller, bind};
+pub use role::{Peer, Role};
+pub use server::{InternalServer, serve_public};
+pub use status::NodeStatus;
+pub use tally_config::{CertifiedKey, ClientFile, Secret, SecretName, files};

@@ -1,0 +1,123 @@
+use tally_client::channel::public_channel;
+use tally_node::{
+    InternalServer, Peer, Role, Scraper, monitor, serve_public,
+    testing::{TestAuthority, loopback_listener},
+};
+use tally_protocol::testing::key;
+use tokio_util::sync::CancellationToken;
+use tonic::{Request, Status, service::Routes, transport::Channel};
+use tonic_health::{
+    pb::{HealthCheckRequest, health_client::HealthClient},
+    server::health_reporter,
+};
+
+async fn call(channel: Channel) -> Result<(), Status> {
+    let request = Request::new(HealthCheckRequest::default());
+    HealthClient::new(channel).check(request).await.map(drop)
+}
+
+fn replica_for_gateways(authority: &TestAuthority) -> String {
+    let (listener, address) = loopback_listener();
+    let server = InternalServer::new(&authority.identity(Peer::replica(1)))
+        .service(health_reporter().1, &[Role::Gateway]);
+    tokio::spawn(server.serve(listener, CancellationToken::new()));
+    address
+}
+
+#[tokio::test]
+async fn a_service_admits_only_its_roles() {
+    let authority = TestAuthority::new();
+    let address = replica_for_gateways(&authority);
+    for role in Role::ALL {
+        let tls = authority.identity(Peer::new(role, 0));
+        let answer = call(tls.channel(Peer::replica(1), &address).unwrap()).await;
+        assert_eq!(answer.is_ok(), role == Role::Gateway, "{role}: {answer:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_certificate_from_another_network_is_refused() {
+    let authority = TestAuthority::new();
+    let address = replica_for_gateways(&authority);
+    let other = TestAuthority::new().identity(Peer::gateway(0));
+    let trusting = authority.certificate_pem();
+    let tls = tally_node::Tls::from_pem(trusting, other.certificate_pem(), other.key_pem());
+    assert!(
+        call(tls.unwrap().channel(Peer::replica(1), &address).unwrap())
+            .await
+            .is_err()
+    );
+}
+
+#[tokio::test]
+async fn a_client_refuses_a_server_with_another_role_or_index() {
+    let authority = TestAuthority::new();
+    let address = replica_for_gateways(&authority);
+    let gateway = authority.identity(Peer::gateway(0));
+    for expected in [Peer::replica(0), Peer::dispatcher(1)] {
+        assert!(
+            call(gateway.channel(expected, &address).unwrap())
+                .await
+                .is_err()
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_wallet_needs_no_certificate_but_talks_only_to_gateways() {
+    let authority = TestAuthority::new();
+    for server in [Peer::gateway(3), Peer::prover(0)] {
+        let (listener, address) = loopback_listener();
+        let tls = authority.identity(server);
+        let routes = Routes::new(health_reporter().1);
+        tokio::spawn(async move {
+            serve_public(&tls, routes, listener, CancellationToken::new()).await
+        });
+        let answer = call(public_channel(authority.certificate_pem(), &address).unwrap()).await;
+        assert_eq!(
+            answer.is_ok(),
+            server.role == Role::Gateway,
+            "{server}: {answer:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn metrics_off_loopback_are_only_for_monitors_and_operators() {
+    let authority = TestAuthority::new();
+    let (node, (listener, address)) = (Peer::prover(4), loopback_listener());
+    let tls = authority.identity(node);
+    tokio::spawn(async move { monitor::serve_mutual_tls(listener, &tls).await });
+    for role in Role::ALL {
+        let scraper = Scraper::new(&authority.identity(Peer::new(role, 0))).unwrap();
+        let answer = scraper.get(node, &address, false, "/metrics").await;
+        assert_eq!(
+            answer.is_ok(),
+            matches!(role, Role::Monitor | Role::Operator),
+            "{role}"
+        );
+        assert!(
+            scraper.status(node, &address, true).await.is_err(),
+            "it answered plain HTTP"
+        );
+    }
+}
+
+#[tokio::test]
+async fn revoking_a_key_ends_its_holders_connection_and_refuses_new_ones() {
+    let (authority, (listener, address)) = (TestAuthority::new(), loopback_listener());
+    let replica = authority.identity(Peer::replica(0));
+    let server = InternalServer::new(&replica).service(health_reporter().1, &[Role::Gateway]);
+    tokio::spawn(server.serve(listener, CancellationToken::new()));
+    let [stolen, honest] = [0, 1].map(|index| {
+        let tls = authority.identity_tied_to(Peer::gateway(index.into()), key(index).public());
+        tls.channel(Peer::replica(0), &address).unwrap()
+    });
+    call(stolen.clone()).await.unwrap();
+
+    replica.refuse_key(key(0).public());
+    for _ in 0..3 {
+        assert!(call(stolen.clone()).await.is_err());
+    }
+    call(honest).await.unwrap();
+}

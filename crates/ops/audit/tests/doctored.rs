@@ -1,0 +1,268 @@
+//! The audit passes an honest chain, and flags each kind of doctored one even when a majority of
+//! replicas has signed it.
+
+use tally_audit::{Auditor, Report, Violations};
+use tally_ledger::{Ledger, Verdict};
+use tally_proof::{Batcher, Effort, Prover, Verifier};
+use tally_protocol::testing::{TestNetwork, key, opening_fields};
+use tally_protocol::{
+    AccountId, Block, Directive, Entry, FundedAccount, Grant, Hash, JudgedEntry, Nullifier,
+    StatementFields, Supply,
+};
+
+const PROVER: u8 = 20;
+const GATEWAY: u8 = 21;
+const NOTE: Nullifier = Nullifier {
+    era: 0,
+    digest: Hash([9; 32]),
+};
+
+struct Chain {
+    network: TestNetwork,
+    ledger: Ledger,
+    blocks: Vec<Block>,
+}
+
+impl Chain {
+    fn new() -> Self {
+        let network = TestNetwork::default();
+        let ledger = Ledger::from_genesis(network.genesis.clone(), Vec::new()).unwrap();
+        Self {
+            network,
+            ledger,
+            blocks: Vec::new(),
+        }
+    }
+
+    fn opening(&self, account: u8) -> StatementFields {
+        opening_fields(AccountId([account; 32]), self.ledger.view().header())
+    }
+
+    fn batch(&self, fields: &StatementFields) -> Entry {
+        let (genesis, network) = (&self.network.genesis, self.network.genesis.network());
+        let certify = |grant, seed| self.network.certify(grant, &key(seed));
+        let statement = fields.encode(&network).unwrap();
+        let prover = Prover::new(genesis, key(PROVER), certify(Grant::Prover, PROVER));
+        let proof = prover.prove(statement.id(), Effort::Timer);
+        let proved = Verifier::new(genesis.clone())
+            .verify(statement, &proof)
+            .unwrap();
+        let folder = Batcher::new(genesis, key(GATEWAY), certify(Grant::Gateway, GATEWAY));
+        Entry::decode(&network, folder.fold(&[proved]).unwrap()).unwrap()
+    }
+
+    fn seal(&mut self, entries: Vec<Entry>) -> &mut Block {
+        let applied = self.ledger.apply(&entries, 0).unwrap();
+        let judged = |(entry, verdicts): (_, Vec<_>)| {
+            JudgedEntry::new(entry, verdicts.iter().map(Verdict::is_ok))
+        };
+        let entries = entries
+            .into_iter()
+            .zip(applied.verdicts)
+            .map(judged)
+            .collect();
+        self.blocks.push_mut(Block {
+            signed: self.network.sign(applied.header),
+            entries,
+        })
+    }
+
+    fn commit(&mut self, fields: &StatementFields) -> &mut Block {
+        self.seal(vec![self.batch(fields)])
+    }
+
+    /// Has the block claim to have accepted a transaction that the rules reject.
+    fn force(&mut self, fields: &StatementFields) -> Violations {
+        let judged = &mut self.commit(fields).entries[0];
+        assert!(!judged.is_accepted(0));
+        judged.accepted = vec![1];
+        self.audit().violations
+    }
+
+    fn audit(&self) -> Report {
+        let mut auditor = Auditor::new(self.network.genesis.clone(), Vec::new()).unwrap();
+        self.blocks
+            .iter()
+            .for_each(|block| auditor.check(block).unwrap());
+        auditor.report().clone()
+    }
+}
+
+fn wrong_block() -> Violations {
+    Violations {
+        wrong_blocks: 1,
+        ..Violations::default()
+    }
+}
+
+#[test]
+fn an_honest_chain_is_clean_and_its_supply_adds_up() {
+    let mut chain = Chain::new();
+    let account = chain.network.genesis.issuer_account();
+    let mint = StatementFields {
+        account,
+        supply: Supply::Mint(70),
+        ..chain.opening(0)
+    };
+    let (nonce, old_commitment) = (2, mint.new_commitment);
+    let redeem = StatementFields {
+        nonce,
+        old_commitment,
+        supply: Supply::Redeem(20),
+        ..mint.clone()
+    };
+    for fields in [&mint, &mint, &redeem] {
+        chain.commit(fields);
+    }
+    let report = chain.audit();
+    assert_eq!(report.findings, [""; 0]);
+    assert_eq!(
+        (report.transactions, report.rejected, report.accounts),
+        (2, 1, 1)
+    );
+    assert_eq!(
+        (report.minted, report.redeemed, report.supply),
+        (70, 20, 50)
+    );
+}
+
+#[test]
+fn a_note_spent_twice_is_flagged() {
+    let mut chain = Chain::new();
+    chain.commit(&StatementFields {
+        nullifiers: vec![NOTE],
+        ..chain.opening(1)
+    });
+    let found = chain.force(&StatementFields {
+        nullifiers: vec![NOTE],
+        ..chain.opening(2)
+    });
+    assert_eq!(
+        found,
+        Violations {
+            notes_spent_twice: 1,
+            ..wrong_block()
+        }
+    );
+}
+
+#[test]
+fn a_broken_account_chain_is_flagged() {
+    let mut chain = Chain::new();
+    chain.commit(&chain.opening(1));
+    let found = chain.force(&StatementFields {
+        nonce: 2,
+        ..chain.opening(1)
+    });
+    assert_eq!(
+        found,
+        Violations {
+            broken_chains: 1,
+            ..wrong_block()
+        }
+    );
+}
+
+#[test]
+fn a_late_transaction_is_flagged() {
+    let mut chain = Chain::new();
+    let late = StatementFields {
+        expiry: 1,
+        ..chain.opening(1)
+    };
+    chain.seal(Vec::new());
+    assert_eq!(
+        chain.force(&late),
+        Violations {
+            stale_committed: 1,
+            ..wrong_block()
+        }
+    );
+}
+
+#[test]
+fn a_revoked_key_counts_before_its_revocation_and_is_flagged_after() {
+    let mut chain = Chain::new();
+    let revoke = Directive::Revoke(key(PROVER).public());
+    let revoke = revoke.sign(&chain.network.genesis.network(), &chain.network.authority);
+    chain.seal(vec![
+        chain.batch(&chain.opening(1)),
+        Entry::Directive(revoke),
+    ]);
+    assert!(chain.audit().is_clean());
+    let found = chain.force(&chain.opening(2));
+    assert_eq!(
+        found,
+        Violations {
+            revoked_committed: 1,
+            ..wrong_block()
+        }
+    );
+}
+
+#[test]
+fn a_strangers_mint_is_flagged() {
+    let mut chain = Chain::new();
+    let found = chain.force(&StatementFields {
+        supply: Supply::Mint(5),
+        ..chain.opening(1)
+    });
+    assert_eq!(
+        found,
+        Violations {
+            wrong_supplies: 2,
+            ..wrong_block()
+        }
+    );
+}
+
+#[test]
+fn a_wrong_root_is_flagged_though_a_majority_signed_it() {
+    let mut chain = Chain::new();
+    let mut header = chain.commit(&chain.opening(1)).signed.header.clone();
+    header.account_root = Hash([5; 32]);
+    chain.blocks[0].signed = chain.network.sign(header);
+    let report = chain.audit();
+    assert_eq!(report.violations, wrong_block());
+    assert_eq!(
+        report.findings,
+        ["block 1: its account root is not what the rules give"]
+    );
+}
+
+#[test]
+fn a_forged_batch_proof_and_a_minoritys_block_proof_are_flagged() {
+    let mut chain = Chain::new();
+    let mut bytes = chain.batch(&chain.opening(1)).to_bytes().to_vec();
+    let in_signature = bytes.len() - 20;
+    bytes[in_signature] ^= 1;
+    let forged = Entry::decode(&chain.network.genesis.network(), bytes.into()).unwrap();
+    chain.seal(vec![forged]);
+    chain.seal(Vec::new()).signed.attestations.pop();
+    assert_eq!(
+        chain.audit().violations,
+        Violations {
+            bad_proofs: 2,
+            ..Violations::default()
+        }
+    );
+}
+
+#[test]
+fn a_missing_block_or_another_funded_list_stops_the_audit() {
+    let mut chain = Chain::new();
+    chain.seal(Vec::new());
+    chain.seal(Vec::new());
+    let genesis = chain.network.genesis;
+    assert!(
+        Auditor::new(genesis.clone(), Vec::new())
+            .unwrap()
+            .check(&chain.blocks[1])
+            .is_err()
+    );
+    let stranger = FundedAccount {
+        account: AccountId([1; 32]),
+        commitment: Hash([1; 32]),
+    };
+    assert!(Auditor::new(genesis, vec![stranger]).is_err());
+}

@@ -1,0 +1,57 @@
+//! The wallet library for Python, Kotlin and Swift, through UniFFI.
+//!
+//! Calls block, so an app makes them off its main thread. They may overlap on one wallet.
+
+mod error;
+mod types;
+mod wallet;
+
+use tally_config::ClientFile;
+use tally_protocol::HeaderChecker;
+use tally_wallet::PaymentProof;
+
+use crate::{
+    error::{WalletError, invalid},
+    types::{PaymentRequest, ProvedPayment},
+};
+
+uniffi::setup_scaffolding!("tally_wallet");
+
+/// A new recovery phrase of 24 words. Show it to the user once: no wallet stores it.
+#[uniffi::export]
+fn new_phrase() -> String {
+    tally_wallet::new_phrase(&mut rand::rng()).to_string()
+}
+
+/// Checks a receipt offline. `network` is the text of `client.json`.
+#[uniffi::export]
+fn verify_receipt(network: &str, receipt: &str) -> Result<ProvedPayment, WalletError> {
+    let headers = HeaderChecker::new(client_file(network)?.genesis);
+    let proof = PaymentProof::from_json(receipt).map_err(invalid)?;
+    Ok(proof.verify(&headers).map_err(invalid)?.into())
+}
+
+/// The account that an address pays, to compare with a receipt's recipient.
+#[uniffi::export]
+fn account_of(address: &str) -> Result<String, WalletError> {
+    let address: tally_kernel::Address = address.parse().map_err(invalid)?;
+    Ok(address.account.to_string())
+}
+
+/// Reads a `tally:` URI or a bare address.
+#[uniffi::export]
+fn parse_request(uri: &str) -> Result<PaymentRequest, WalletError> {
+    let request: tally_wallet::PaymentRequest = uri.parse().map_err(invalid)?;
+    Ok(request.into())
+}
+
+fn client_file(json: &str) -> Result<ClientFile, WalletError> {
+    let file: ClientFile = serde_json::from_str(json)
+        .map_err(|why| invalid(format!("client.json is not valid: {why}")))?;
+    match file.version {
+        ClientFile::VERSION => Ok(file),
+        other => Err(invalid(format!(
+            "client.json has version {other}, which this library does not read"
+        ))),
+    }
+}

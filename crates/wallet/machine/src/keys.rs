@@ -1,0 +1,178 @@
+//! Every key of a wallet, derived from its recovery phrase.
+
+use std::fmt;
+
+use bip39::{Language, Mnemonic};
+use borsh::{BorshDeserialize, BorshSerialize};
+use rand::{CryptoRng, RngExt};
+use tally_kernel::{Address, SealingSecret};
+use tally_protocol::{AccountId, Namespace, NetworkId, PublicKey, SealingKey, SigningKey, Tag};
+use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
+
+/// How many times an account's key has been rotated.
+pub type Generation = u8;
+
+type Secret = [u8; 32];
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum PhraseError {
+    #[error("a recovery phrase has 12, 15, 18, 21 or 24 words, and this has {0}")]
+    WordCount(usize),
+    #[error("word {0} of the recovery phrase is not in the BIP-39 English list")]
+    UnknownWord(usize),
+    #[error("the recovery phrase is mistyped or out of order: its checksum does not match")]
+    Mistyped,
+}
+
+/// Makes a BIP-39 phrase of 24 words.
+pub fn new_phrase(rng: &mut impl CryptoRng) -> Zeroizing<String> {
+    let entropy = Zeroizing::new(rng.random::<Secret>());
+    let phrase = Mnemonic::from_entropy(&*entropy).expect("32 bytes make 24 words");
+    Zeroizing::new(phrase.to_string())
+}
+
+/// The root of all generations' keys. A device never stores it, so a thief cannot follow a rotation.
+#[derive(Clone, Zeroize, ZeroizeOnDrop)]
+pub struct Seed(Secret);
+
+impl Seed {
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(bytes)
+    }
+
+    /// The first half of the phrase's BIP-39 seed. Case, spacing and numbering do not matter.
+    pub fn from_phrase(phrase: &str) -> Result<Self, PhraseError> {
+        let phrase = Zeroizing::new(phrase.to_lowercase());
+        let phrase = Zeroizing::new(phrase.replace(|it: char| !it.is_alphabetic(), " "));
+        let words = Mnemonic::parse_in(Language::English, &*phrase).map_err(|why| match why {
+            bip39::Error::BadWordCount(count) => PhraseError::WordCount(count),
+            bip39::Error::UnknownWord(index) => PhraseError::UnknownWord(index + 1),
+            _ => PhraseError::Mistyped,
+        })?;
+        let seed = Zeroizing::new(words.to_seed(""));
+        Ok(Self(*seed.first_chunk().expect("a seed is 64 bytes")))
+    }
+
+    /// What genesis names for the issuer or a funded account. It is the same on every network.
+    pub fn first_owner(&self) -> PublicKey {
+        owner_key(&self.generation(0)).public()
+    }
+
+    fn generation(&self, generation: Generation) -> Secret {
+        derive(&self.0, "generation", &[generation])
+    }
+}
+
+/// What one device holds: its account's keys up to some generation. The earlier ones can no longer
+/// sign, but they read old records, and notes that were sent to old addresses.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
+pub struct Keys {
+    #[zeroize(skip)]
+    network: [u8; 4],
+    #[zeroize(skip)]
+    account: AccountId,
+    #[zeroize(skip)]
+    first_owner: PublicKey,
+    first: Secret,
+    later: Box<[Secret]>,
+}
+
+impl Keys {
+    /// The keys of generation 0.
+    pub fn new(seed: &Seed, network: &NetworkId) -> Self {
+        let first_owner = seed.first_owner();
+        Self {
+            network: network.prefix(),
+            account: AccountId::derive(network, &first_owner),
+            first_owner,
+            first: seed.generation(0),
+            later: Box::default(),
+        }
+    }
+
+    pub fn account(&self) -> AccountId {
+        self.account
+    }
+
+    pub fn first_owner(&self) -> PublicKey {
+        self.first_owner
+    }
+
+    /// The first address. Like every later one, it stays good for ever.
+    pub fn address(&self) -> Address {
+        self.address_of(0)
+    }
+
+    pub fn address_of(&self, generation: Generation) -> Address {
+        let secret = Zeroizing::new(derive(self.secret(generation), "sealing", &[]));
+        Address {
+            network: self.network,
+            account: self.account,
+            sealing_key: SealingKey::from_secret(&secret),
+            tag: self.tag(),
+        }
+    }
+
+    /// One mailbox serves all generations.
+    pub(crate) fn tag(&self) -> Tag {
+        Tag(leading(derive(&self.first, "tag", &self.account.0)))
+    }
+
+    pub(crate) fn newest(&self) -> Generation {
+        self.later.len() as Generation
+    }
+
+    /// These keys with those of all generations to come, if `seed` is this account's.
+    pub(crate) fn with_all_generations(&self, seed: &Seed) -> Option<Self> {
+        (seed.generation(0) == self.first)
+            .then(|| self.with_later((1..=Generation::MAX).map(|n| seed.generation(n)).collect()))
+    }
+
+    pub(crate) fn through(&self, generation: Generation) -> Self {
+        self.with_later(self.later[..generation.into()].into())
+    }
+
+    pub(crate) fn owner(&self, generation: Generation) -> SigningKey {
+        owner_key(self.secret(generation))
+    }
+
+    pub(crate) fn sealing(&self, generation: Generation) -> SealingSecret {
+        SealingSecret::new(&derive(self.secret(generation), "sealing", &[]))
+    }
+
+    /// Bound to the account, so that no two networks share one.
+    pub(crate) fn record_secret(&self, generation: Generation) -> Zeroizing<Secret> {
+        Zeroizing::new(derive(self.secret(generation), "record", &self.account.0))
+    }
+
+    fn with_later(&self, later: Box<[Secret]>) -> Self {
+        let mut keys = self.clone();
+        std::mem::replace(&mut keys.later, later).zeroize();
+        keys
+    }
+
+    fn secret(&self, generation: Generation) -> &Secret {
+        match generation.checked_sub(1) {
+            None => &self.first,
+            Some(index) => &self.later[usize::from(index)],
+        }
+    }
+}
+
+impl fmt::Debug for Keys {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Keys(of {})", self.account)
+    }
+}
+
+fn owner_key(generation: &Secret) -> SigningKey {
+    SigningKey::from_seed(&Zeroizing::new(derive(generation, "owner", &[])))
+}
+
+pub(crate) fn derive(secret: &Secret, purpose: &str, context: &[u8]) -> Secret {
+    Namespace::WalletKey.hash(&(secret, purpose, context)).0
+}
+
+pub(crate) fn leading<const N: usize>(secret: Secret) -> [u8; N] {
+    *secret.first_chunk().expect("no caller asks for over 32")
+}

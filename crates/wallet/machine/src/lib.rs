@@ -1,0 +1,19 @@
+//! A wallet's keys and payment logic. [`Wallet`] is a state machine with no I/O.
+
+mod keys;
+mod machine;
+mod order;
+mod payment_proof;
+mod record;
+mod request;
+
+pub use keys::{Generation, Keys, PhraseError, Seed, new_phrase};
+pub use machine::{
+    CallId, Change, Done, Event, HeldNote, Output, Progress, Proving, Saved, Settled, Wallet,
+};
+pub use order::{
+    Action, Failure, Key, MAX_KEY_BYTES, MAX_ORDERS, Order, OrderError, Payment, Time,
+};
+pub use payment_proof::{PaymentProof, ProofError, ProvedPayment};
+pub use record::TYPICAL_RECORD_BYTES;
+pub use request::{PaymentRequest, RequestError};

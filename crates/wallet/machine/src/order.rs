@@ -1,0 +1,221 @@
+//! What a caller asks of a wallet, and the ways it can go wrong.
+
+use std::{fmt, io, str::FromStr, sync::Arc, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tally_kernel::{Address, AddressError, MAX_MEMO_BYTES, Note, Salt};
+use tally_protocol::{AccountId, Genesis};
+
+/// Time since an epoch that stays the same across restarts.
+pub type Time = Duration;
+
+pub const MAX_KEY_BYTES: usize = 64;
+/// The most unfinished orders that a wallet holds: ten of the largest payrolls.
+pub const MAX_ORDERS: usize = 1_000_000;
+
+/// An idempotency key. An account carries out at most one order under each.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Key(Arc<str>);
+
+impl Key {
+    pub fn new(text: &str) -> Result<Self, OrderError> {
+        if text.is_empty() || text.len() > MAX_KEY_BYTES || text.contains(char::is_control) {
+            return Err(OrderError::BadKey);
+        }
+        Ok(Self(text.into()))
+    }
+
+    /// For a caller that will not repeat its order.
+    pub fn random() -> Self {
+        Self::from(rand::random::<u64>())
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+/// Sixteen hex digits.
+impl From<u64> for Key {
+    fn from(number: u64) -> Self {
+        Self(format!("{number:016x}").into())
+    }
+}
+
+impl FromStr for Key {
+    type Err = OrderError;
+
+    fn from_str(text: &str) -> Result<Self, OrderError> {
+        Self::new(text)
+    }
+}
+
+impl fmt::Display for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl BorshSerialize for Key {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        write_short_text(&self.0, writer)
+    }
+}
+
+impl BorshDeserialize for Key {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Self::new(&read_short_text(reader)?).map_err(io::Error::other)
+    }
+}
+
+/// Text behind a one-byte length: Borsh's four would be paid for in every transaction.
+pub(crate) fn write_short_text(text: &str, writer: &mut impl io::Write) -> io::Result<()> {
+    let length = u8::try_from(text.len()).map_err(io::Error::other)?;
+    writer.write_all(&[length])?;
+    writer.write_all(text.as_bytes())
+}
+
+pub(crate) fn read_short_text(reader: &mut impl io::Read) -> io::Result<String> {
+    let mut bytes = vec![0; u8::deserialize_reader(reader)?.into()];
+    reader.read_exact(&mut bytes)?;
+    String::from_utf8(bytes).map_err(io::Error::other)
+}
+
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Payment {
+    pub to: Address,
+    pub amount: u64,
+    pub memo: String,
+    /// Whether the recipient is told the payer's address.
+    pub return_address: bool,
+    /// Lets the payer take back an unclaimed note, this many blocks after the reference block.
+    pub reclaim_after: Option<u64>,
+}
+
+impl Payment {
+    /// A final payment with no memo.
+    pub fn new(to: Address, amount: u64) -> Self {
+        Self {
+            to,
+            amount,
+            memo: String::new(),
+            return_address: false,
+            reclaim_after: None,
+        }
+    }
+
+    /// Refuses an address whose key is a weak point of the curve. It costs as much as a seal.
+    pub fn check_sealable(&self) -> Result<(), Failure> {
+        let note = Note {
+            recipient: self.to.account,
+            amount: 0,
+            serial: Salt::default(),
+            memo: String::new(),
+            return_address: None,
+            reclaim: None,
+        };
+        let sealed = note.seal(&self.to);
+        sealed.map(drop).map_err(|_| Failure::UnusableAddress)
+    }
+}
+
+/// Leaves out the amount and the memo, so that no log can hold them.
+impl fmt::Debug for Payment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Payment(to {})", self.to.account)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Action {
+    Pay(Payment),
+    Mint(u64),
+    Redeem(u64),
+    /// Moves the account to the next generation of keys. It needs `Wallet::lend_seed` first.
+    Rotate,
+}
+
+impl Action {
+    /// Refuses what no state of the account could make right.
+    pub fn check(&self, genesis: &Genesis, account: &AccountId) -> Result<(), OrderError> {
+        match self {
+            Self::Pay(Payment { amount: 0, .. }) | Self::Mint(0) | Self::Redeem(0) => {
+                Err(OrderError::ZeroAmount)
+            }
+            Self::Pay(payment) if payment.memo.len() > MAX_MEMO_BYTES => {
+                Err(OrderError::MemoTooLong(payment.memo.len()))
+            }
+            Self::Pay(payment) => Ok(payment.to.check_network(&genesis.network())?),
+            Self::Mint(_) | Self::Redeem(_) if *account != genesis.issuer_account() => {
+                Err(OrderError::NotIssuer)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// What it takes from the balance.
+    pub fn cost(&self) -> u64 {
+        match self {
+            Self::Pay(Payment { amount, .. }) | Self::Redeem(amount) => *amount,
+            Self::Mint(_) | Self::Rotate => 0,
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Order {
+    pub key: Key,
+    pub action: Action,
+    /// No new attempt starts after this. An earlier one may still commit.
+    pub give_up_at: Time,
+}
+
+/// The wallet did not take the order, and nothing has changed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum OrderError {
+    #[error("an idempotency key is 1 to {MAX_KEY_BYTES} bytes of text, with no control characters")]
+    BadKey,
+    #[error("idempotency key {0:?} was already used with other details")]
+    KeyReused(Key),
+    #[error("an amount must be at least 1")]
+    ZeroAmount,
+    #[error("a memo may have at most {MAX_MEMO_BYTES} bytes, and this has {0}")]
+    MemoTooLong(usize),
+    #[error(transparent)]
+    Address(#[from] AddressError),
+    #[error("only the issuer mints and redeems")]
+    NotIssuer,
+    #[error("this recovery phrase belongs to another account")]
+    WrongPhrase,
+    #[error(
+        "that payment cannot be reclaimed: it is final, or has been claimed or reclaimed already"
+    )]
+    NotReclaimable,
+    #[error("the wallet already has {MAX_ORDERS} unfinished orders")]
+    TooManyOrders,
+}
+
+/// Why an order will never commit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Failure {
+    #[error("overdraft: the account and the notes waiting for it do not hold enough")]
+    Overdraft,
+    #[error("overflow: the supply would pass 2^64 - 1")]
+    Overflow,
+    #[error("it was not committed by its give-up time")]
+    GaveUp,
+    #[error("its idempotency key was already used with other details")]
+    KeyReused,
+    #[error("nothing can be sealed to the key in that address")]
+    UnusableAddress,
+    #[error("the account is not open yet: it must receive a payment first")]
+    NotOpen,
+    #[error("rotating needs the recovery phrase, and works at most 255 times")]
+    NoNextKey,
+}

@@ -1,0 +1,129 @@
+//! Shows a third party, offline, what one payment paid and to whom.
+
+use serde::{Deserialize, Serialize};
+use tally_api::CommittedTransaction;
+use tally_kernel::{Address, Note};
+use tally_protocol::{
+    AccountId, DecodeError, Hash, HeaderChecker, Receipt, ReceiptError, Statement, TxId, decode,
+    encode,
+};
+
+use crate::HeldNote;
+
+const VERSION: u32 = 1;
+
+/// A receipt with one note's opening. The transaction's other notes stay sealed. Its JSON form
+/// holds each part's canonical bytes in hex, so that nothing in it can be read without a check.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PaymentProof {
+    version: u32,
+    #[serde(with = "hex")]
+    statement: Vec<u8>,
+    #[serde(with = "hex")]
+    receipt: Vec<u8>,
+    #[serde(with = "hex")]
+    note: Vec<u8>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    #[error("not a Tally receipt: {0}")]
+    NotAReceipt(String),
+    #[error("the receipt has version {0}, and this program reads version {VERSION}")]
+    UnknownVersion(u32),
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error(transparent)]
+    Receipt(#[from] ReceiptError),
+    #[error("the transaction did not make this note")]
+    OtherNote,
+    #[error("the payment is to another address")]
+    OtherRecipient,
+}
+
+#[derive(Debug, Clone)]
+pub struct ProvedPayment {
+    pub transaction: TxId,
+    pub payer: AccountId,
+    pub nonce: u64,
+    pub height: u64,
+    pub time_ms: u64,
+    pub note: Note,
+    /// Among the transaction's outputs.
+    index: usize,
+    first_output: Hash,
+}
+
+impl PaymentProof {
+    pub fn new(statement: Vec<u8>, receipt: &Receipt, note: &Note) -> Self {
+        Self {
+            version: VERSION,
+            statement,
+            receipt: encode(receipt),
+            note: encode(note),
+        }
+    }
+
+    pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("a proof is plain data")
+    }
+
+    pub fn from_json(text: &str) -> Result<Self, ProofError> {
+        serde_json::from_str(text).map_err(|why| ProofError::NotAReceipt(why.to_string()))
+    }
+
+    pub fn verify(&self, headers: &HeaderChecker) -> Result<ProvedPayment, ProofError> {
+        if self.version != VERSION {
+            return Err(ProofError::UnknownVersion(self.version));
+        }
+        let network = headers.genesis().network();
+        let statement = Statement::decode(&network, self.statement.clone().into())?;
+        let receipt: Receipt = decode("receipt", &self.receipt)?;
+        let receipt = receipt.check(headers, statement.id())?;
+        let note: Note = decode("note", &self.note)?;
+        let commitment = note.commitment();
+        let outputs: Vec<_> = statement.outputs().map(|it| it.commitment).collect();
+        let index = outputs.iter().position(|output| *output == commitment);
+        let index = index.ok_or(ProofError::OtherNote)?;
+        Ok(ProvedPayment {
+            transaction: statement.id(),
+            payer: statement.account(),
+            nonce: statement.nonce(),
+            height: receipt.header().height,
+            time_ms: receipt.header().time_ms,
+            index,
+            first_output: outputs[0],
+            note,
+        })
+    }
+}
+
+impl ProvedPayment {
+    /// The note with its position, if `listed` proves where the transaction's notes are.
+    pub fn locate(
+        &self,
+        headers: &HeaderChecker,
+        listed: &CommittedTransaction,
+    ) -> Option<HeldNote> {
+        let receipt = listed
+            .receipt
+            .clone()
+            .check(headers, self.transaction)
+            .ok()?;
+        let path = listed.first_note.as_ref()?;
+        let first = path.check(receipt.header(), &self.first_output).ok()?;
+        Some(HeldNote {
+            position: first + self.index as u64,
+            height: self.height,
+            time_ms: self.time_ms,
+            commitment: self.note.commitment(),
+            note: self.note.clone(),
+        })
+    }
+
+    pub fn check_recipient(&self, address: &Address) -> Result<(), ProofError> {
+        let same = self.note.recipient == address.account;
+        same.then_some(()).ok_or(ProofError::OtherRecipient)
+    }
+}

@@ -1,0 +1,281 @@
+//! The record that each transaction seals to its owner: all that another device, or a restored
+//! one, needs to carry on. It leaves out whatever the statement shows or its nonce derives.
+
+use std::io;
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tally_kernel::{Address, Note, Reclaim, Salt};
+use tally_protocol::{Statement, Supply};
+use zeroize::Zeroizing;
+
+use crate::{
+    Action, Generation, Key, Keys, Payment,
+    keys::{derive, leading},
+    order::{read_short_text, write_short_text},
+};
+
+/// The sealed record of one note in and one out, under a key of 16 bytes and with no memo.
+pub const TYPICAL_RECORD_BYTES: usize = 144;
+
+const RECORD_VERSION: u8 = 1;
+
+// The byte before each order. A payment is the sum of its options.
+const RETURN_ADDRESS: u8 = 1;
+const RECLAIMABLE: u8 = 2;
+const SUPPLY_CHANGE: u8 = 4;
+const ROTATION: u8 = 8;
+
+pub(crate) type RecordNonce = [u8; 12];
+
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Record {
+    /// The block of the account's previous transaction, or 0.
+    pub previous_height: u64,
+    pub balance: u64,
+    /// The position of each consumed note, in the order of the nullifiers.
+    pub consumed: Vec<u64>,
+    /// Payments stand in the order of the outputs.
+    pub orders: Vec<(Key, Action)>,
+}
+
+/// The secrets of one transaction, which its record's key and random nonce fix.
+pub(crate) struct Envelope {
+    pub generation: Generation,
+    nonce: RecordNonce,
+    secret: Zeroizing<[u8; 32]>,
+}
+
+impl Envelope {
+    pub fn new(keys: &Keys, generation: Generation, nonce: RecordNonce) -> Self {
+        let secret = derive(&keys.record_secret(generation), "transaction", &nonce);
+        Self {
+            generation,
+            nonce,
+            secret: Zeroizing::new(secret),
+        }
+    }
+
+    /// Tries each generation that `keys` has, from `likely` on. `None` if none opens the record.
+    pub fn open(keys: &Keys, likely: Generation, statement: &Statement) -> Option<(Self, Record)> {
+        let (nonce, sealed) = statement.record().split_first_chunk()?;
+        let mut generations = (likely..=keys.newest()).chain(0..likely);
+        generations.find_map(|generation| {
+            let envelope = Self::new(keys, generation, *nonce);
+            let mut buffer = sealed.to_vec();
+            let (key, nonce) = envelope.cipher();
+            let plain = key.open_in_place(nonce, Aad::empty(), &mut buffer).ok()?;
+            Some((envelope, Record::read(plain, statement).ok()?))
+        })
+    }
+
+    pub fn seal(&self, record: &Record) -> Vec<u8> {
+        let mut buffer = Vec::with_capacity(TYPICAL_RECORD_BYTES);
+        record.write(&mut buffer).expect("orders are checked");
+        let (key, nonce) = self.cipher();
+        key.seal_in_place_append_tag(nonce, Aad::empty(), &mut buffer)
+            .expect("a record is far below the cipher's limit");
+        [&self.nonce[..], &buffer].concat()
+    }
+
+    pub fn salt(&self) -> Salt {
+        leading(derive(&self.secret, "salt", &[]))
+    }
+
+    /// The note that each of `payments` makes, in a transaction on block `reference`.
+    pub fn notes<'a>(
+        &self,
+        keys: &Keys,
+        reference: u64,
+        payments: impl Iterator<Item = &'a Payment>,
+    ) -> Vec<Note> {
+        let mut own_address = None;
+        let note = |(payment, index): (&Payment, u16)| Note {
+            recipient: payment.to.account,
+            amount: payment.amount,
+            serial: leading(derive(&self.secret, "serial", &index.to_le_bytes())),
+            memo: payment.memo.clone(),
+            return_address: payment
+                .return_address
+                .then(|| *own_address.get_or_insert_with(|| keys.address_of(self.generation))),
+            reclaim: payment.reclaim_after.map(|blocks| Reclaim {
+                sender: keys.account(),
+                height: reference.saturating_add(blocks),
+            }),
+        };
+        payments.zip(0..).map(note).collect()
+    }
+
+    fn cipher(&self) -> (LessSafeKey, Nonce) {
+        let secret = Zeroizing::new(derive(&self.secret, "cipher", &[]));
+        let key = UnboundKey::new(&AES_256_GCM, &*secret).expect("the key is 32 bytes");
+        let nonce = Nonce::assume_unique_for_key(self.nonce);
+        (LessSafeKey::new(key), nonce)
+    }
+}
+
+impl Record {
+    pub fn payments(&self) -> impl Iterator<Item = &Payment> {
+        self.orders.iter().filter_map(|(_, action)| match action {
+            Action::Pay(payment) => Some(payment),
+            _ => None,
+        })
+    }
+
+    fn write(&self, out: &mut Vec<u8>) -> io::Result<()> {
+        (RECORD_VERSION, self.previous_height, self.balance).serialize(out)?;
+        out.extend(self.consumed.iter().flat_map(|at| at.to_le_bytes()));
+        for (key, action) in &self.orders {
+            match action {
+                Action::Mint(_) | Action::Redeem(_) => (SUPPLY_CHANGE, key).serialize(out)?,
+                Action::Rotate => (ROTATION, key).serialize(out)?,
+                Action::Pay(payment) => {
+                    let Payment { to, amount, .. } = payment;
+                    let kind = RETURN_ADDRESS * u8::from(payment.return_address)
+                        + RECLAIMABLE * u8::from(payment.reclaim_after.is_some());
+                    (kind, key, to.account, to.sealing_key, amount).serialize(out)?;
+                    write_short_text(&payment.memo, out)?;
+                    out.extend(payment.reclaim_after.iter().flat_map(|n| n.to_le_bytes()));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn read(mut plain: &[u8], statement: &Statement) -> io::Result<Self> {
+        let malformed = || io::Error::from(io::ErrorKind::InvalidData);
+        let input = &mut plain;
+        let (RECORD_VERSION, previous_height, balance) = next(input)? else {
+            return Err(malformed());
+        };
+        let consumed = statement.nullifiers().map(|_| next(input));
+        let consumed = consumed.collect::<io::Result<_>>()?;
+        let network = *statement.bytes()[1..].first_chunk().ok_or_else(malformed)?;
+        let (mut orders, mut outputs) = (Vec::new(), statement.outputs());
+        while !input.is_empty() {
+            let (kind, key) = next(input)?;
+            let action = match (kind, statement.supply()) {
+                (SUPPLY_CHANGE, Supply::Mint(amount)) => Action::Mint(amount),
+                (SUPPLY_CHANGE, Supply::Redeem(amount)) => Action::Redeem(amount),
+                (ROTATION, _) => Action::Rotate,
+                (..SUPPLY_CHANGE, _) => Action::Pay(Payment {
+                    to: Address {
+                        network,
+                        account: next(input)?,
+                        sealing_key: next(input)?,
+                        tag: outputs.next().ok_or_else(malformed)?.tag,
+                    },
+                    amount: next(input)?,
+                    memo: read_short_text(input)?,
+                    return_address: kind & RETURN_ADDRESS != 0,
+                    reclaim_after: (kind & RECLAIMABLE != 0).then(|| next(input)).transpose()?,
+                }),
+                _ => return Err(malformed()),
+            };
+            orders.push((key, action));
+        }
+        Ok(Self {
+            previous_height,
+            balance,
+            consumed,
+            orders,
+        })
+    }
+}
+
+fn next<T: BorshDeserialize>(input: &mut &[u8]) -> io::Result<T> {
+    T::deserialize(input)
+}
+
+#[cfg(test)]
+mod tests {
+    use tally_protocol::testing::{TestNetwork, opening_fields};
+    use tally_protocol::{Hash, NetworkId, Nullifier, Output, StatementFields};
+
+    use super::*;
+    use crate::Seed;
+
+    /// A thief with the owner key can seal any bytes to the account's other devices.
+    #[test]
+    fn any_record_that_is_read_is_written_back_the_same() {
+        let genesis = TestNetwork::default().genesis;
+        let keys = Keys::new(&Seed::from_bytes([1; 32]), &genesis.network());
+        let (to, digest) = (keys.address(), Hash([2; 32]));
+        let output = Output {
+            commitment: digest,
+            tag: to.tag,
+            sealed: Vec::new(),
+        };
+        let fields = StatementFields {
+            supply: Supply::Mint(3),
+            nullifiers: vec![Nullifier { era: 0, digest }],
+            outputs: vec![output; 2],
+            ..opening_fields(to.account, &genesis.header())
+        };
+        let statement = fields.encode(&genesis.network()).unwrap();
+        let full = Payment {
+            memo: "thé".into(),
+            return_address: true,
+            reclaim_after: Some(4),
+            ..Payment::new(to, 5)
+        };
+        let payments = [Payment::new(to, 6), full].map(Action::Pay);
+        let actions = payments
+            .into_iter()
+            .chain([Action::Mint(3), Action::Rotate]);
+        let write = |record: Record| {
+            let mut bytes = Vec::new();
+            record.write(&mut bytes).unwrap();
+            bytes
+        };
+        let sample = write(Record {
+            previous_height: 7,
+            balance: 8,
+            consumed: vec![9],
+            orders: (0..).map(Key::from).zip(actions).collect(),
+        });
+        tally_fuzz::fuzz(&[sample], |bytes| {
+            let read = Record::read(bytes, &statement);
+            read.map(|it| assert_eq!(write(it), bytes)).is_ok()
+        });
+    }
+
+    /// If this fails, existing phrases no longer restore their accounts.
+    #[test]
+    fn the_documented_vectors_hold() {
+        let seed = Seed::from_phrase(&format!("{}about", "abandon ".repeat(11))).unwrap();
+        let keys = Keys::new(&seed, &NetworkId([1; 32]));
+        let keys = keys.with_all_generations(&seed).unwrap();
+        let envelope = Envelope::new(&keys, 0, [2; 12]);
+        let payment = Payment {
+            memo: "hi".to_owned(),
+            return_address: true,
+            reclaim_after: Some(240),
+            ..Payment::new(keys.address_of(1), 250)
+        };
+        let record = Record {
+            previous_height: 7,
+            balance: 1000,
+            consumed: vec![5],
+            orders: vec![(Key::new("k").unwrap(), Action::Pay(payment))],
+        };
+        let serial = envelope.notes(&keys, 0, record.payments())[0].serial;
+        let vectors = [
+            ("owner 0", keys.first_owner().to_string()),
+            ("owner 1", keys.owner(1).public().to_string()),
+            ("sealing key 0", keys.address().sealing_key.to_string()),
+            ("account", keys.account().to_string()),
+            ("tag", keys.tag().to_string()),
+            ("salt", hex::encode(envelope.salt())),
+            ("serial 0", hex::encode(serial)),
+            ("record", hex::encode(envelope.seal(&record))),
+        ];
+        for (name, value) in vectors {
+            let line = format!("\n{name:14} {value}\n");
+            assert!(
+                include_str!("../../../../docs/wallet.md").contains(&line),
+                "{line}"
+            );
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! Several devices of one account: races, old backups, restores and rotations.
+
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tally_protocol::NeverReason;
+use tally_wallet_machine::{Action, Event, Failure, OrderError, Payment};
+
+use crate::{
+    chain::{OPENING_BALANCE, seed},
+    world::{Device, Fate, World, is_attempt},
+};
+
+#[test]
+fn the_loser_of_a_race_between_devices_catches_up_and_pays() {
+    let mut world = World::new();
+    let (mut phone, mut tablet, to) = (world.device(0), world.device(0), world.keys(1).address());
+    world.tap(&mut phone, "a", to, 5);
+    world.tap(&mut tablet, "b", to, 7);
+    world.finish(&mut [&mut phone, &mut tablet]);
+    assert_eq!(
+        (world.notes_made(), tablet.balance()),
+        (2, OPENING_BALANCE - 12)
+    );
+}
+
+#[test]
+fn one_key_on_two_devices_is_paid_once_or_refused() {
+    for (amount, same) in [(5, true), (6, false)] {
+        let mut world = World::new();
+        let (mut phone, mut tablet, to) =
+            (world.device(0), world.device(0), world.keys(1).address());
+        world.tap(&mut phone, "k", to, 5);
+        world.tap(&mut tablet, "k", to, amount);
+        world.finish(&mut [&mut phone, &mut tablet]);
+        let expected = if same {
+            phone.outcome("k")
+        } else {
+            Some(Err(Failure::KeyReused))
+        };
+        assert_eq!((tablet.outcome("k"), world.notes_made()), (expected, 1));
+    }
+}
+
+#[test]
+fn an_old_backup_finds_its_key_paid_even_if_it_has_given_up_or_cannot_afford_it() {
+    for (amount, give_up) in [(5, 120), (5, 0), (OPENING_BALANCE + 1, 120)] {
+        let mut world = World::new();
+        let (mut phone, mut friend) = (world.device(0), world.device(1));
+        let mut backup = phone.restarted();
+        world.pay(&mut friend, "gift", phone.address(), 100);
+        let note = world.pay(&mut phone, "k", friend.address(), amount);
+        for n in 0..3 {
+            world.seal(70);
+            world.pay(&mut phone, &n.to_string(), friend.address(), 1);
+        }
+        let action = Action::Pay(Payment::new(friend.address(), amount));
+        world.order_until(&mut backup, "k", action, Duration::from_secs(give_up));
+        world.finish(&mut [&mut backup]);
+        assert_eq!(
+            (backup.note("k"), backup.balance()),
+            (note, phone.balance())
+        );
+        assert_eq!(world.notes_made(), 5);
+    }
+}
+
+#[test]
+fn the_seed_alone_restores_the_balance_the_history_and_the_notes() {
+    let mut world = World::new();
+    let (mut phone, mut friend) = (world.device(50), world.device(1));
+    world.pay(&mut friend, "claimed", phone.address(), 100);
+    for name in ["still out", "taken back", "claimed by friend"] {
+        world.tap_reclaimable(&mut phone, name, friend.address(), 0);
+    }
+    world.finish(&mut [&mut phone]);
+    let (taken_back, claimed) = (phone.note("taken back"), phone.note("claimed by friend"));
+    phone.reclaim(taken_back).unwrap();
+    friend.claim_note(claimed);
+    world.finish(&mut [&mut phone, &mut friend]);
+    let waiting = world.pay(&mut friend, "waiting", phone.address(), 7);
+
+    let mut restored = world.restore(50);
+    let notes: Vec<_> = restored.notes().map(|it| it.commitment).collect();
+    assert_eq!(
+        (restored.balance(), notes),
+        (80, vec![phone.note("still out"), waiting])
+    );
+    assert_eq!(restored.count(|it| matches!(it, Event::Settled(_))), 2);
+    assert_eq!(
+        restored.saved().keys,
+        world.keys(50),
+        "it keeps no later generation"
+    );
+    restored.claim();
+    restored.reclaim_all();
+    world.finish(&mut [&mut restored]);
+    assert_eq!(restored.balance(), 97);
+}
+
+#[test]
+fn after_a_rotation_the_thief_is_out_and_old_addresses_and_the_seed_still_work() {
+    let mut world = World::new();
+    let (mut thief, mut friend) = (world.device(0), world.device(1));
+    let old_address = thief.address();
+    world.pay(&mut thief, "stolen", friend.address(), 10);
+    for round in ["first", "second"] {
+        let mut owner = world.restore(0);
+        assert_eq!(owner.lend_seed(&seed(1)), Err(OrderError::WrongPhrase));
+        owner.lend_seed(&seed(0)).unwrap();
+        world.order(&mut owner, round, Action::Rotate);
+        // It dies with the rotation in flight, and comes back without the seed.
+        world.exchange(&mut owner);
+        let mut owner = owner.restarted();
+        world.finish(&mut [&mut owner]);
+        assert_eq!(owner.outcome(round), Some(Ok(None)));
+        assert_ne!(owner.address(), old_address);
+        world.pay(&mut friend, &format!("{round} new"), owner.address(), 2);
+        world.pay(&mut friend, &format!("{round} old"), old_address, 1);
+    }
+
+    world.tap(&mut thief, "again", friend.address(), 10);
+    world.run(10, &mut [&mut thief]);
+    assert_eq!(thief.count(|it| matches!(it, Event::LockedOut)), 1);
+    assert_eq!((thief.outcome("again"), thief.wake_at()), (None, None));
+
+    let mut owner = world.restore(0);
+    owner.claim();
+    world.order(&mut owner, "no seed", Action::Rotate);
+    world.finish(&mut [&mut owner]);
+    assert_eq!(owner.outcome("no seed"), Some(Err(Failure::NoNextKey)));
+    assert_eq!(
+        (owner.balance(), owner.progress().generation),
+        (OPENING_BALANCE - 4, 2)
+    );
+}
+
+/// Three devices get the same orders over a network that loses and lies, and they crash.
+#[test]
+fn whatever_happens_each_key_is_paid_at_most_once_and_answered_truly() {
+    for run in 0..25 {
+        let (mut world, mut rng) = (World::new(), ChaCha8Rng::seed_from_u64(run));
+        let to = world.keys(1).address();
+        let mut devices = [0; 3].map(|number| world.device(number));
+        let mut answers = Vec::new();
+        for step in 0..120u64 {
+            let device = &mut devices[rng.random_range(..3usize)];
+            if rng.random_ratio(1, 8) {
+                world.exchange(device);
+                answers.append(&mut device.events);
+                *device = device.restarted();
+            }
+            let mut luck = ChaCha8Rng::seed_from_u64(rng.random());
+            device.network = Box::new(move |call| match luck.random_range(..10u8) {
+                0 => Fate::Swallow,
+                1 | 2 => Fate::LoseReply,
+                3 if is_attempt(call) => Fate::never(NeverReason::Expired),
+                4 if is_attempt(call) => Fate::never(NeverReason::NonceTaken),
+                _ => Fate::Deliver,
+            });
+            if step % 6 == 0 {
+                let (name, amount) = (step.to_string(), step + 1);
+                let give_up = Duration::from_secs(rng.random_range(1..20));
+                let copies = if step % 12 == 0 { 3 } else { 1 };
+                for device in devices.iter_mut().take(copies) {
+                    world.order_until(
+                        device,
+                        &name,
+                        Action::Pay(Payment::new(to, amount)),
+                        give_up,
+                    );
+                }
+            }
+            world.run(1, &mut devices.each_mut());
+        }
+        devices
+            .iter_mut()
+            .for_each(|it| it.network = Box::new(|_| Fate::Deliver));
+        world.finish(&mut devices.each_mut());
+        world.seal(70);
+        answers.extend(
+            devices
+                .iter_mut()
+                .flat_map(|it| std::mem::take(&mut it.events)),
+        );
+        check_answers(&world.restore(0), &answers, run);
+    }
+}
+
+fn check_answers(restored: &Device, answers: &[Event], run: u64) {
+    let paid = restored.events.iter().flat_map(|event| match event {
+        Event::Settled(transaction) => &transaction.orders[..],
+        _ => &[],
+    });
+    let spent: u64 = paid.clone().map(|done| done.action.cost()).sum();
+    assert_eq!(restored.balance(), OPENING_BALANCE - spent, "run {run}");
+    for step in (0..120).step_by(6) {
+        let name = step.to_string();
+        let times = paid
+            .clone()
+            .filter(|done| done.key.as_str() == name)
+            .count();
+        let told = answers.iter().filter_map(|event| match event {
+            Event::Committed { key, .. } if key.as_str() == name => Some(1),
+            Event::Failed { key, .. } if key.as_str() == name => Some(0),
+            _ => None,
+        });
+        let told: Vec<_> = told.collect();
+        // A device answers for its own attempts: another one may still pay the same key.
+        let copies = if step % 12 == 0 { 3 } else { 1 };
+        assert_eq!(told.len(), copies, "run {run}, key {name}");
+        assert_eq!(told.iter().max(), Some(&times), "run {run}, key {name}");
+    }
+}

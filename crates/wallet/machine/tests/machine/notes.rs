@@ -1,0 +1,201 @@
+//! Finding, claiming and reclaiming notes.
+
+use tally_api::{Call, Cause, Refusal};
+use tally_wallet_machine::{Event, OrderError};
+
+use crate::{
+    chain::OPENING_BALANCE,
+    world::{Fate, World},
+};
+
+const NEWCOMER: u8 = 50;
+
+#[test]
+fn a_claim_takes_one_read_and_one_proof() {
+    let mut world = World::new();
+    let (mut payer, mut payee) = (world.device(0), world.device(1));
+    let note = world.pay(&mut payer, "k", payee.address(), 5);
+    payee.claim_note(note);
+    world.finish(&mut [&mut payee]);
+    let calls: Vec<_> = payee.sent.iter().map(|(_, call)| call).collect();
+    assert!(matches!(
+        calls[..],
+        [Call::Notes { .. }, Call::Prove { .. }]
+    ));
+    assert_eq!(payee.balance(), OPENING_BALANCE + 5);
+}
+
+#[test]
+fn a_new_account_pays_from_notes_that_it_has_not_looked_for() {
+    let mut world = World::new();
+    let (mut payer, mut newcomer) = (world.device(0), world.device(NEWCOMER));
+    world.pay(&mut payer, "a", newcomer.address(), 5);
+    world.pay(&mut payer, "b", newcomer.address(), 5);
+    world.pay(&mut newcomer, "k", payer.address(), 8);
+    let only = &newcomer.attempts()[0].statement;
+    assert_eq!((only.nullifiers().len(), only.outputs().len()), (2, 1));
+    assert_eq!((newcomer.attempts().len(), newcomer.balance()), (1, 2));
+}
+
+#[test]
+fn a_payment_that_needs_more_notes_than_one_transaction_holds_claims_first() {
+    let mut world = World::new();
+    let (mut payer, mut newcomer) = (world.device(0), world.device(NEWCOMER));
+    let to = newcomer.address();
+    (0..2200).for_each(|n| world.tap(&mut payer, &n.to_string(), to, 1));
+    world.finish(&mut [&mut payer]);
+    world.pay(&mut newcomer, "k", payer.address(), 2200);
+    assert_eq!((newcomer.balance(), newcomer.notes().count()), (0, 0));
+}
+
+#[test]
+fn each_note_arrives_once_at_any_page_size_and_an_unreadable_one_holds_up_nothing() {
+    for page_size in [1, 2, 7, 1024] {
+        let mut world = World::new();
+        let (mut payer, mut payee) = (world.device(0), world.device(NEWCOMER));
+        (0..20).for_each(|n| world.tap(&mut payer, &n.to_string(), payee.address(), 1));
+        world.finish(&mut [&mut payer]);
+        world.chain.garble_note(0);
+        world.chain.page_size = page_size;
+        payee.claim();
+        world.finish(&mut [&mut payee]);
+        assert_eq!(payee.count(|it| matches!(it, Event::NoteFound(_))), 19);
+        assert_eq!(payee.balance(), 19);
+    }
+}
+
+#[test]
+fn a_watching_merchant_claims_each_block_of_notes_in_the_next() {
+    let mut world = World::new();
+    let (mut payer, mut merchant) = (world.device(0), world.device(NEWCOMER));
+    let to = merchant.address();
+    merchant.set_watching(true);
+    for round in 0..10 {
+        (0..50).for_each(|n| world.tap(&mut payer, &format!("{round}-{n}"), to, 1));
+        world.run(1, &mut [&mut payer, &mut merchant]);
+        assert_eq!(merchant.balance(), 50 * round);
+    }
+    merchant.set_watching(false);
+    world.finish(&mut [&mut merchant]);
+    assert_eq!((merchant.balance(), merchant.wake_at()), (500, None));
+}
+
+#[test]
+fn a_note_that_its_sender_could_reclaim_never_rides_with_a_payment_or_a_safe_note() {
+    let mut world = World::new();
+    let (mut payer, mut payee) = (world.device(0), world.device(1));
+    world.tap_reclaimable(&mut payer, "contested", payee.address(), 30);
+    world.tap_reclaimable(&mut payer, "safe for now", payee.address(), 1000);
+    world.pay(&mut payer, "final", payee.address(), 1);
+    payee.sync();
+    world.finish(&mut [&mut payee]);
+    payee.claim();
+    world.pay(&mut payee, "k", payer.address(), 1);
+    let shape = |it: &&std::sync::Arc<tally_kernel::Transaction>| {
+        (it.witness.inputs.len(), it.witness.outputs.len())
+    };
+    assert_eq!(
+        payee.attempts().iter().map(shape).collect::<Vec<_>>(),
+        [(2, 1), (1, 0)]
+    );
+    assert_eq!(
+        payee.attempts()[1].witness.inputs[0].note.commitment(),
+        payer.note("contested")
+    );
+}
+
+#[test]
+fn of_a_claim_and_a_reclaim_exactly_one_wins_and_the_other_is_told() {
+    for sender_first in [true, false] {
+        let mut world = World::new();
+        let (mut sender, mut payee) = (world.device(0), world.device(1));
+        world.tap_reclaimable(&mut sender, "k", payee.address(), 0);
+        world.finish(&mut [&mut sender]);
+        let note = sender.note("k");
+        sender.reclaim(note).unwrap();
+        payee.claim_note(note);
+        let (winner, loser) = if sender_first {
+            (&mut sender, &mut payee)
+        } else {
+            (&mut payee, &mut sender)
+        };
+        world.finish(&mut [&mut *winner, &mut *loser]);
+        assert_eq!(
+            winner.count(|it| matches!(it, Event::NoteConsumed { .. })),
+            1
+        );
+        assert_eq!(loser.count(|it| matches!(it, Event::NoteLost(_))), 1);
+        assert_eq!(sender.balance() + payee.balance(), 2 * OPENING_BALANCE);
+        assert_eq!(sender.reclaim(note), Err(OrderError::NotReclaimable));
+    }
+}
+
+#[test]
+fn a_reclaim_waits_for_its_height() {
+    let mut world = World::new();
+    let mut sender = world.device(0);
+    world.tap_reclaimable(&mut sender, "k", world.keys(1).address(), 40);
+    world.finish(&mut [&mut sender]);
+    let note = sender.note("k");
+    sender.reclaim(note).unwrap();
+    world.finish(&mut [&mut sender]);
+    assert_eq!(
+        (world.chain.tip().height, sender.balance()),
+        (41, OPENING_BALANCE)
+    );
+}
+
+#[test]
+fn a_sender_who_reclaims_one_note_a_block_cannot_hold_up_the_others() {
+    let mut world = World::new();
+    let (mut griefer, mut honest, mut merchant) =
+        (world.device(0), world.device(1), world.device(2));
+    (0..200)
+        .for_each(|n| world.tap_reclaimable(&mut griefer, &n.to_string(), merchant.address(), 0));
+    world.finish(&mut [&mut griefer]);
+    world.tap_reclaimable(&mut honest, "k", merchant.address(), 0);
+    world.finish(&mut [&mut honest]);
+    merchant.set_watching(true);
+    // Oldest first, which is also where a claim starts.
+    for n in 0..20 {
+        let note = griefer.note(&n.to_string());
+        griefer.reclaim(note).unwrap();
+        world.exchange(&mut griefer);
+        world.exchange(&mut merchant);
+        world.seal(1);
+    }
+    let claimed = |it: &Event| matches!(it, Event::NoteConsumed { note, .. } if note.commitment == honest.note("k"));
+    assert_eq!(merchant.count(claimed), 1);
+}
+
+#[test]
+fn contested_notes_get_a_turn_among_endless_payments() {
+    let mut world = World::new();
+    let (mut payer, mut busy) = (world.device(0), world.device(1));
+    world.tap_reclaimable(&mut payer, "k", busy.address(), 0);
+    world.finish(&mut [&mut payer]);
+    busy.claim();
+    for n in 0..8 {
+        world.tap(&mut busy, &n.to_string(), payer.address(), 1);
+        world.exchange(&mut busy);
+        world.seal(1);
+    }
+    assert_eq!(busy.count(|it| matches!(it, Event::NoteConsumed { .. })), 1);
+}
+
+#[test]
+fn paths_that_no_server_has_yet_hold_up_no_payment() {
+    let mut world = World::new();
+    let (mut payer, mut payee) = (world.device(0), world.device(1));
+    world.pay(&mut payer, "in", payee.address(), 5);
+    payee.sync();
+    world.finish(&mut [&mut payee]);
+    world.seal(20);
+    payee.network = Box::new(|call| match call {
+        Call::NotePaths(_) => Fate::refuse(Refusal::new(Cause::NotHereYet, "backfilling")),
+        _ => Fate::Deliver,
+    });
+    world.tap(&mut payee, "out", payer.address(), 1);
+    world.run(1, &mut [&mut payee]);
+    assert!(matches!(payee.outcome("out"), Some(Ok(_))));
+}

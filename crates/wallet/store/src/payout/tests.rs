@@ -1,0 +1,53 @@
+use tally_config::ClientFile;
+use tally_protocol::{TxId, testing::TestNetwork};
+
+use super::*;
+use crate::{Commit, Failure, Keys, Payment, Seed, Store};
+
+#[test]
+fn an_unnamed_file_is_refused_if_any_payout_has_ever_paid_one_of_its_recipients() {
+    let network = ClientFile {
+        version: ClientFile::VERSION,
+        genesis: TestNetwork::default().genesis,
+        authority_pem: String::new(),
+        gateways: Vec::new(),
+    };
+    let keys = |person| Keys::new(&Seed::from_bytes([person; 32]), &network.genesis.network());
+    let payment = |person, amount| Payment::new(keys(person).address(), amount);
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("wallet");
+    Store::create(&path, &network, &keys(0), None).unwrap();
+    let store = Store::open(&path, None).unwrap();
+
+    let paid_in_1970 = Fate::Committed(Box::new(Commit {
+        transaction: TxId([0; 32]),
+        nonce: 1,
+        height: 1,
+        time_ms: 0,
+        note: None,
+    }));
+    for (key, person, fate) in [
+        ("april:1", 1, paid_in_1970.clone()),
+        ("may:1", 1, paid_in_1970.clone()),
+        ("may:2", 2, Fate::Failed(Failure::GaveUp)),
+        ("may:3", 3, Fate::Pending { give_up_ms: 0 }),
+        ("invoice", 4, paid_in_1970),
+    ] {
+        let action = Action::Pay(payment(person, 10));
+        store.put_ended(&Key::new(key).unwrap(), &action, fate);
+    }
+    let repeat = |person, amount| {
+        let row = |number, payment| (Key::from(number as u64), Row { number, payment });
+        let rows = [row(2, payment(9, 10)), row(3, payment(person, amount))];
+        match find_earlier_form(store.book(), "edited", &rows).unwrap()? {
+            PayoutError::Repeats { row, name } => Some((row, name)),
+            other => panic!("{other}"),
+        }
+    };
+    let of_may = Some((3, "may".to_owned()));
+    assert_eq!(repeat(1, 10), of_may, "however long ago");
+    assert_eq!(repeat(1, 11), of_may, "with its amount mended");
+    assert_eq!(repeat(3, 10), of_may, "it may yet commit");
+    assert_eq!(repeat(2, 10), None, "it was never paid");
+    assert_eq!(repeat(4, 10), None, "it was in no payout");
+}

@@ -1,0 +1,175 @@
+//! Reads a wallet's file. It needs no passphrase and no key, and works while another process pays.
+
+use std::{fs::File, path::Path, time::Duration};
+
+use borsh::BorshDeserialize;
+use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
+use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Row, Transaction};
+use tally_config::ClientFile;
+use tally_kernel::Address;
+
+use super::{
+    APPLICATION_ID, Fate, StoredOrder, VERSION,
+    lock::{LONGEST_WAIT, Lock, beside},
+    rows::{Mark, StoredTransaction},
+    unpack,
+    vault::Vault,
+};
+use crate::{Error, Key, PaymentProof, Progress};
+
+pub struct Book {
+    pub(super) connection: Connection,
+}
+
+impl Book {
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        if !path.is_file() {
+            return Err(Error::Missing(path.to_owned()));
+        }
+        Self::drop_foreign_journal(path)?;
+        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+        let connection = Connection::open_with_flags(path, flags)?;
+        connection.busy_timeout(LONGEST_WAIT)?;
+        let pragma = |name| connection.pragma_query_value(None, name, |row| row.get::<_, u32>(0));
+        match pragma("application_id") {
+            Ok(APPLICATION_ID) => {}
+            Err(error) if error.sqlite_error_code() != Some(ErrorCode::NotADatabase) => {
+                return Err(error.into());
+            }
+            _ => return Err(Error::NotAWallet(path.to_owned())),
+        }
+        match pragma("user_version")? {
+            VERSION => Ok(Self { connection }),
+            other => Err(Error::UnknownVersion(other)),
+        }
+    }
+
+    /// A crash in a write leaves a journal, which SQLite plays back into whatever file has the
+    /// name. If that is a backup, it would become a mix of two ages.
+    fn drop_foreign_journal(path: &Path) -> Result<(), Error> {
+        let path = path.canonicalize()?;
+        let journal = beside(&path, "-journal");
+        if !journal.metadata().is_ok_and(|it| it.len() > 0) {
+            return Ok(());
+        }
+        let lock = match Lock::take(&path, Duration::ZERO) {
+            Err(Error::InUse(_)) => return Ok(()),
+            lock => lock?,
+        };
+        // An immutable file is read as it stands, without its journal.
+        let name = percent_encode(path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
+        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
+        let connection = Connection::open_with_flags(format!("file:{name}?immutable=1"), flags)?;
+        let mark = Self { connection }.setting::<Mark>("mark");
+        if mark.is_ok_and(|mark| mark.writes < lock.writes()) {
+            let journal = File::options().write(true).truncate(true).open(journal)?;
+            journal.sync_all()?;
+        }
+        Ok(())
+    }
+
+    /// While this lives, all reads see one moment and share one lock on the file.
+    pub(crate) fn snapshot(&self) -> Result<Option<Transaction<'_>>, Error> {
+        let begin = || self.connection.unchecked_transaction();
+        Ok(self.connection.is_autocommit().then(begin).transpose()?)
+    }
+
+    pub fn address(&self) -> Result<Address, Error> {
+        self.setting("address")
+    }
+
+    pub fn network(&self) -> Result<ClientFile, Error> {
+        serde_json::from_str(&self.setting::<String>("network")?).map_err(|_| Error::Damaged)
+    }
+
+    pub fn has_passphrase(&self) -> Result<bool, Error> {
+        Ok(matches!(self.setting("keys")?, Vault::Sealed { .. }))
+    }
+
+    /// The order under `key`, from this device or from any whose records it has read.
+    pub fn order(&self, key: &Key) -> Result<Option<StoredOrder>, Error> {
+        let sql = "SELECT body FROM orders WHERE key = ?";
+        Ok(self.bodies(sql, [key.as_str()])?.pop())
+    }
+
+    /// The receipt of the payment under `key`, with its note's opening.
+    pub fn payment_proof(&self, key: &Key) -> Result<PaymentProof, Error> {
+        let missing = || Error::NoSuchPayment(key.clone());
+        let Some(Fate::Committed(commit)) = self.order(key)?.map(|order| order.fate) else {
+            return Err(missing());
+        };
+        let sql = "SELECT body FROM transactions WHERE nonce = ?";
+        let stored = self.bodies(sql, [commit.nonce])?.pop();
+        let StoredTransaction { statement, receipt } = stored.ok_or(Error::Damaged)?;
+        let note = commit.note.ok_or_else(missing)?;
+        Ok(PaymentProof::new(statement, &receipt, &note))
+    }
+
+    pub(crate) fn has_consumed(&self, position: u64) -> Result<bool, Error> {
+        let sql = "SELECT 1 FROM consumed WHERE position = ?";
+        Ok(self.connection.prepare_cached(sql)?.exists([position])?)
+    }
+
+    pub(crate) fn unfinished_payout(&self) -> Result<Option<String>, Error> {
+        Ok(self.optional_setting("payout")?.flatten())
+    }
+
+    /// The keys that the wallet chose for orders whose caller has not had the answer.
+    pub(crate) fn unanswered(&self) -> Result<Vec<Key>, Error> {
+        Ok(self.optional_setting("unanswered")?.unwrap_or_default())
+    }
+
+    /// What `pick` makes of the newest order that it takes.
+    pub(crate) fn find_newest_order<T>(
+        &self,
+        pick: impl Fn(&StoredOrder) -> Option<T>,
+    ) -> Result<Option<T>, Error> {
+        let newest_first = "SELECT body FROM orders ORDER BY place DESC";
+        let mut query = self.connection.prepare(newest_first)?;
+        let mut orders = query.query_and_then([], body)?;
+        let picked = orders.find_map(|order| order.map(|order| pick(&order)).transpose());
+        picked.transpose()
+    }
+
+    /// Whether a note that the account claimed has this [`Incoming::cursor`](super::Incoming).
+    pub fn has_cursor(&self, cursor: u64) -> Result<bool, Error> {
+        let mut query = self
+            .connection
+            .prepare("SELECT 1 FROM consumed WHERE cursor = ?")?;
+        Ok(query.exists([i64::try_from(cursor).unwrap_or(i64::MAX)])?)
+    }
+
+    pub(super) fn progress(&self) -> Result<Progress, Error> {
+        Ok(self.setting::<Mark>("mark")?.progress)
+    }
+
+    /// By the index that finds a key. SQLite counts a whole index by its pages, which is quick.
+    pub(super) fn count_committed_keys(&self) -> Result<u64, Error> {
+        let sql = "SELECT max(0, (SELECT count(*) FROM orders)
+            - (SELECT count(*) FROM orders WHERE NOT committed))";
+        Ok(self.connection.query_one(sql, [], |row| row.get(0))?)
+    }
+
+    pub(super) fn setting<T: BorshDeserialize>(&self, name: &str) -> Result<T, Error> {
+        self.optional_setting(name)?.ok_or(Error::Damaged)
+    }
+
+    fn optional_setting<T: BorshDeserialize>(&self, name: &str) -> Result<Option<T>, Error> {
+        let sql = "SELECT body FROM settings WHERE name = ?";
+        Ok(self.bodies(sql, [name])?.pop())
+    }
+
+    /// Runs a query whose first column is a `body`.
+    pub(super) fn bodies<T: BorshDeserialize>(
+        &self,
+        sql: &str,
+        values: impl Params,
+    ) -> Result<Vec<T>, Error> {
+        let mut query = self.connection.prepare_cached(sql)?;
+        query.query_and_then(values, body)?.collect()
+    }
+}
+
+fn body<T: BorshDeserialize>(row: &Row) -> Result<T, Error> {
+    unpack(row.get_ref(0)?.as_blob().map_err(|_| Error::Damaged)?)
+}

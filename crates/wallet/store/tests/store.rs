@@ -1,0 +1,219 @@
+//! The wallet's file.
+
+use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf, sync::mpsc, thread, time::Duration};
+
+use tally_config::ClientFile;
+use tally_protocol::testing::TestNetwork;
+use tally_wallet::{Action, Book, Change, Error, Key, Keys, Order, Payment, Progress, Seed, Store};
+use tempfile::TempDir;
+
+struct Fixture {
+    dir: TempDir,
+    path: PathBuf,
+    network: ClientFile,
+    keys: Keys,
+}
+
+fn wallet(passphrase: Option<&str>) -> Fixture {
+    let network = ClientFile {
+        version: ClientFile::VERSION,
+        genesis: TestNetwork::default().genesis,
+        authority_pem: String::new(),
+        gateways: Vec::new(),
+    };
+    let keys = Keys::new(&Seed::from_bytes([1; 32]), &network.genesis.network());
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("wallet");
+    Store::create(&path, &network, &keys, passphrase).unwrap();
+    Fixture {
+        dir,
+        path,
+        network,
+        keys,
+    }
+}
+
+impl Fixture {
+    fn order(&self) -> Order {
+        let payment = Payment {
+            memo: "a memo to look for".into(),
+            ..Payment::new(self.keys.address(), 5)
+        };
+        Order {
+            key: Key::from(1),
+            action: Action::Pay(payment),
+            give_up_at: Duration::from_secs(9),
+        }
+    }
+
+    fn files(&self) -> impl Iterator<Item = PathBuf> {
+        fs::read_dir(self.dir.path())
+            .unwrap()
+            .map(|entry| entry.unwrap().path())
+    }
+
+    fn shows_its_secret(&self) -> bool {
+        // Generation 0's secret stands before the length of an empty list.
+        let keys = borsh::to_vec(&self.keys).unwrap();
+        let secret = &keys[keys.len() - 36..][..32];
+        self.files()
+            .any(|file| find(&fs::read(file).unwrap(), secret).is_some())
+    }
+}
+
+fn find(bytes: &[u8], part: &[u8]) -> Option<usize> {
+    bytes.windows(part.len()).position(|window| window == part)
+}
+
+#[test]
+fn a_saved_order_survives_in_files_that_only_the_owner_can_read() {
+    let wallet = wallet(None);
+    let mut store = Store::open(&wallet.path, None).unwrap();
+    store.apply(&[Change::Ordered(wallet.order())]).unwrap();
+    for file in wallet.files() {
+        assert_eq!(
+            file.metadata().unwrap().permissions().mode() & 0o777,
+            0o600,
+            "{file:?}"
+        );
+    }
+    drop(store);
+    let saved = Store::open(&wallet.path, None).unwrap().load().unwrap();
+    assert_eq!(
+        (saved.orders, saved.keys),
+        (vec![wallet.order()], wallet.keys.clone())
+    );
+    let again = Store::create(&wallet.path, &wallet.network, &wallet.keys, None);
+    assert!(matches!(again, Err(Error::Exists(_))));
+}
+
+#[test]
+fn a_passphrase_leaves_no_trace_of_the_plain_keys() {
+    let wallet = wallet(None);
+    assert!(wallet.shows_its_secret());
+    let mut store = Store::open(&wallet.path, None).unwrap();
+    store.set_passphrase(Some("café")).unwrap();
+    store.apply(&[Change::Keys(wallet.keys.clone())]).unwrap();
+    assert!(!wallet.shows_its_secret());
+    drop(store);
+    assert!(matches!(
+        Store::open(&wallet.path, None),
+        Err(Error::NeedsPassphrase)
+    ));
+    assert!(matches!(
+        Store::open(&wallet.path, Some("cafe")),
+        Err(Error::WrongPassphrase)
+    ));
+    let store = Store::open(&wallet.path, Some("cafe\u{301}")).unwrap();
+    assert_eq!(store.load().unwrap().keys, wallet.keys);
+}
+
+#[test]
+fn a_second_opener_waits_for_the_first_while_readers_do_not() {
+    let wallet = wallet(None);
+    let mut first = Store::open(&wallet.path, None).unwrap();
+    assert!(!first.is_wanted());
+    let (path, (opened, second)) = (wallet.path.clone(), mpsc::channel());
+    thread::spawn(move || _ = opened.send(Store::open(&path, None).unwrap().load().unwrap()));
+    while !first.is_wanted() {
+        thread::sleep(Duration::from_millis(5));
+    }
+    first.apply(&[Change::Ordered(wallet.order())]).unwrap();
+    assert_eq!(
+        Book::open(&wallet.path).unwrap().history().unwrap().len(),
+        1
+    );
+    assert!(second.try_recv().is_err());
+    drop(first);
+    assert_eq!(second.recv().unwrap().orders, [wallet.order()]);
+}
+
+#[test]
+fn a_damaged_newer_or_foreign_file_is_refused() {
+    let wallet = wallet(None);
+    let mut store = Store::open(&wallet.path, None).unwrap();
+    store.apply(&[Change::Ordered(wallet.order())]).unwrap();
+    drop(store);
+    let good = fs::read(&wallet.path).unwrap();
+    let load_with_bit_flipped = |at: usize| {
+        let mut bytes = good.clone();
+        bytes[at] ^= 2;
+        fs::write(&wallet.path, bytes).unwrap();
+        Store::open(&wallet.path, None).and_then(|store| store.load())
+    };
+    let amount = find(&good, b"a memo to look for").unwrap() - 12;
+    assert!(matches!(load_with_bit_flipped(amount), Err(Error::Damaged)));
+    // SQLite's header holds its magic at 0, and ends the user's version at 63.
+    assert!(matches!(
+        load_with_bit_flipped(63),
+        Err(Error::UnknownVersion(1))
+    ));
+    assert!(matches!(
+        load_with_bit_flipped(0),
+        Err(Error::NotAWallet(_))
+    ));
+}
+
+#[test]
+fn a_file_whose_committed_keys_do_not_add_up_is_refused() {
+    let wallet = wallet(None);
+    let mut store = Store::open(&wallet.path, None).unwrap();
+    store.apply(&[Change::Ordered(wallet.order())]).unwrap();
+    drop(store);
+    let database = rusqlite::Connection::open(&wallet.path).unwrap();
+    database
+        .execute("UPDATE orders SET committed = 1", [])
+        .unwrap();
+    assert!(matches!(
+        Store::open(&wallet.path, None),
+        Err(Error::Damaged)
+    ));
+}
+
+#[test]
+fn a_file_that_is_replaced_while_it_is_open_takes_no_more_orders() {
+    let wallet = wallet(None);
+    let backup = fs::read(&wallet.path).unwrap();
+    let mut store = Store::open(&wallet.path, None).unwrap();
+    let progress = Progress {
+        cursor: 7,
+        ..Progress::default()
+    };
+    store.apply(&[Change::Progress(progress)]).unwrap();
+    fs::write(&wallet.path, backup).unwrap();
+    let refused = store.apply(&[Change::Ordered(wallet.order())]).unwrap_err();
+    assert!(refused.to_string().contains("changed it while it was open"));
+}
+
+#[test]
+fn a_torn_write_is_undone_in_its_own_file_and_never_in_a_backup() {
+    let wallet = wallet(None);
+    let backup = fs::read(&wallet.path).unwrap();
+    let mut store = Store::open(&wallet.path, None).unwrap();
+    let progress = Progress {
+        cursor: 7,
+        ..Progress::default()
+    };
+    let changes = [Change::Progress(progress), Change::Ordered(wallet.order())];
+    store.apply(&changes).unwrap();
+    drop(store);
+
+    // The files as a crash leaves them, once a write has reached the database.
+    let journal = wallet.path.with_file_name("wallet-journal");
+    let database = rusqlite::Connection::open(&wallet.path).unwrap();
+    let write = "BEGIN; DELETE FROM orders; INSERT INTO settings VALUES ('new', x'00')";
+    database.execute_batch(write).unwrap();
+    database.cache_flush().unwrap();
+    let (torn, undo) = (fs::read(&wallet.path).unwrap(), fs::read(&journal).unwrap());
+    drop(database);
+
+    for (file, orders, cursor) in [(torn, 1, 7), (backup, 0, 0)] {
+        fs::write(&wallet.path, file).unwrap();
+        fs::write(&journal, &undo).unwrap();
+        let saved = Store::open(&wallet.path, None).unwrap().load().unwrap();
+        assert_eq!(
+            (saved.orders.len(), saved.progress.cursor),
+            (orders, cursor)
+        );
+    }
+}

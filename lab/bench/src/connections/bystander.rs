@@ -1,0 +1,62 @@
+//! One wallet that keeps reading from the replicas while the crowd rushes in. It has a thread of its
+//! own, so that it waits for the gateway and not behind the crowd's tasks.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use tally_api::Call;
+use tally_client::Client;
+use tally_node::ClientFile;
+use tally_protocol::AccountId;
+use tokio::{runtime::Builder, sync::watch, time::sleep};
+
+use super::crowd::ask_until_answered;
+
+const BETWEEN_READS: Duration = Duration::from_millis(10);
+
+pub(crate) struct Bystander {
+    longest: Arc<Mutex<Duration>>,
+    answered: watch::Receiver<()>,
+}
+
+impl Bystander {
+    /// It reads until it is dropped.
+    pub fn start(network: &ClientFile) -> Result<Self> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let wallet = {
+            let _inside = runtime.enter();
+            Client::to_gateways(&network.authority_pem, &network.gateways)?
+        };
+        let (longest, (answers, answered)) =
+            (Arc::<Mutex<Duration>>::default(), watch::channel(()));
+        let noted = longest.clone();
+        let read = async move {
+            loop {
+                let (began, call) = (Instant::now(), Call::Account(AccountId(rand::random())));
+                let answer = ask_until_answered(&wallet, call).await;
+                {
+                    let mut longest = noted.lock();
+                    *longest = began.elapsed().max(*longest);
+                }
+                if answer.is_err() || answers.send(()).is_err() {
+                    return;
+                }
+                sleep(BETWEEN_READS).await;
+            }
+        };
+        std::thread::spawn(move || runtime.block_on(read));
+        Ok(Self { longest, answered })
+    }
+
+    /// Since the last call, and with the read that is under way.
+    pub async fn take_longest_wait(&mut self) -> Result<Duration> {
+        self.answered.mark_unchanged();
+        let answered = self.answered.changed().await;
+        answered.context("the bystander's read was refused for good")?;
+        Ok(std::mem::take(&mut self.longest.lock()))
+    }
+}

@@ -1,0 +1,81 @@
+use std::fmt;
+
+use serde::Serialize;
+
+use super::{accounts::Accounts, check::Finding, observed::Observed};
+
+/// `summary.json`. Rates count what happened in the measured seconds.
+#[derive(Serialize)]
+pub(crate) struct Summary {
+    seed: u64,
+    accounts: u64,
+    seconds: u64,
+    offered_per_s: u64,
+    refused_per_s: u64,
+    committed_per_s: u64,
+    /// From a transaction's first submission to its receipt. An expired one counts as over an hour.
+    p50_ms: f64,
+    p99_ms: f64,
+    max_ms: f64,
+    /// Of a statement, as the ledger stores it.
+    bytes_per_tx: u64,
+    expired: u64,
+    pub violations: u64,
+    findings: Vec<String>,
+}
+
+impl Summary {
+    pub fn new(
+        accounts: &Accounts,
+        seconds: u64,
+        observed: &Observed,
+        findings: Vec<Finding>,
+    ) -> Self {
+        let wait_ms = |quantile| observed.waits_us.value_at_quantile(quantile) as f64 / 1000.0;
+        Self {
+            seed: accounts.seed,
+            accounts: accounts.count,
+            seconds,
+            offered_per_s: observed.offered / seconds,
+            refused_per_s: observed.refused / seconds,
+            committed_per_s: observed.committed / seconds,
+            p50_ms: wait_ms(0.5),
+            p99_ms: wait_ms(0.99),
+            max_ms: wait_ms(1.0),
+            bytes_per_tx: observed.committed_bytes / observed.committed.max(1),
+            expired: observed.expired,
+            violations: findings.iter().map(|(count, _)| count).sum(),
+            findings: findings.into_iter().map(|(_, what)| what).collect(),
+        }
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            committed_per_s,
+            offered_per_s,
+            refused_per_s,
+            p50_ms,
+            p99_ms,
+            ..
+        } = self;
+        self.findings
+            .iter()
+            .try_for_each(|finding| writeln!(f, "{finding}"))?;
+        write!(
+            f,
+            "{committed_per_s} committed/s of {offered_per_s} offered, {refused_per_s} refused; "
+        )?;
+        write!(
+            f,
+            "p50 {p50_ms:.0} ms, p99 {p99_ms:.0} ms, max {:.0} ms; ",
+            self.max_ms
+        )?;
+        write!(
+            f,
+            "{} bytes each; {} violations",
+            self.bytes_per_tx, self.violations
+        )
+    }
+}

@@ -1,0 +1,26 @@
+//! `tally bench`: runs a workload of real wallets against a real cluster, and audits the result.
+//!
+//! A [`workload`] and its seed give a [`plan`]. The generator plays it and keeps a record, the
+//! audit holds that record against the chain, and the output is made from both.
+
+#[macro_use]
+extern crate anstream;
+
+mod accounts;
+mod audit;
+mod clock;
+mod command;
+pub mod connections;
+pub mod draws;
+mod generator;
+mod history;
+pub mod ledger;
+mod output;
+mod parts;
+pub mod plan;
+mod record;
+mod servers;
+pub mod workload;
+
+pub use accounts::Accounts;
+pub use command::{Args, run};
