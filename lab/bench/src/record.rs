@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
-use tally_protocol::{Hash, PublicKey, TxId};
+use tally_protocol::{Hash, IntentId, PublicKey};
 
 use crate::{
     plan::PaymentId,
@@ -21,8 +21,8 @@ impl From<Hash> for Fingerprint {
     }
 }
 
-impl From<TxId> for Fingerprint {
-    fn from(id: TxId) -> Self {
+impl From<IntentId> for Fingerprint {
+    fn from(id: IntentId) -> Self {
         Hash::from(id).into()
     }
 }
@@ -96,7 +96,7 @@ pub struct Evidence {
     pub bad_answers: u64,
     pub beliefs: Vec<Belief>,
     pub forged_sent: u64,
-    /// The forged statements that differ from the honest one. The rest differ only in their proof.
+    /// The forged intents that differ from the honest one. The rest differ only in their proof.
     pub forged: Vec<Fingerprint>,
     /// The keys that proved forgeries, and nothing else.
     pub forger_keys: BTreeSet<PublicKey>,

@@ -184,9 +184,9 @@ impl Device {
                     net.send(self.node(), gateway, Message::Call(caller, request));
                 }
                 Output::Prove(transaction) => {
-                    let (statement, life) = (&transaction.statement, self.life);
-                    let executed = execute(setting.genesis(), statement, &transaction.witness)?;
-                    let (id, proof) = (statement.id(), executed.prove(&self.prover, Effort::Timer));
+                    let (intent, life) = (&transaction.intent, self.life);
+                    let executed = execute(setting.genesis(), intent, &transaction.witness)?;
+                    let (id, proof) = (intent.id(), executed.prove(&self.prover, Effort::Timer));
                     net.note(self.node(), "proofs on devices");
                     net.set_timer(
                         self.node(),
@@ -219,9 +219,9 @@ impl Device {
                 net.trace(&format!(
                     "{:?} builds nonce {} for {keys:?}",
                     self.node(),
-                    transaction.statement.nonce()
+                    transaction.intent.nonce()
                 ));
-                oracle.built(transaction.statement.id(), keys);
+                oracle.built(transaction.intent.id(), keys);
             }
             Event::Committed {
                 key,
@@ -229,7 +229,7 @@ impl Device {
                 transaction,
             } => {
                 net.note(self.node(), "orders committed");
-                oracle.reported_committed(&key, transaction.statement.id())?;
+                oracle.reported_committed(&key, transaction.intent.id())?;
                 self.sent_notes.extend(note);
                 self.end(key);
             }

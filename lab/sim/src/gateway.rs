@@ -9,7 +9,7 @@ use tally_api::{Answer, BlockSummary, Call, Request, Response};
 use tally_gateway::waiting::{Arrival, Sent, Waiting};
 use tally_proof::{Batcher, Proved};
 use tally_protocol::testing::key;
-use tally_protocol::{Grant, ListTree, Outcome, Receipt, Statement};
+use tally_protocol::{Grant, Intent, ListTree, Outcome, Receipt};
 
 use crate::log::Log;
 use crate::message::{Caller, IfPending, Job, Message, Node, Reply};
@@ -49,7 +49,7 @@ impl Gateway {
             Message::Call(caller, request) => self.call(net, setting, caller, request)?,
             Message::ReadDone(caller, reply, then) => match (pending_at(&reply), then) {
                 (Some(height), IfPending::Prove(job)) => {
-                    let blocks_left = job.statement.expiry().saturating_sub(height) as u32;
+                    let blocks_left = job.intent.expiry().saturating_sub(height) as u32;
                     let time_left = setting.genesis().block_interval() * blocks_left;
                     let dispatcher = Node::Dispatcher(net.rng.random_range(0..DISPATCHERS));
                     net.send(
@@ -63,10 +63,10 @@ impl Gateway {
                     );
                 }
                 (Some(_), IfPending::Order(proved)) => {
-                    let (now, statement) = (self.instant(net), proved.statement());
+                    let (now, intent) = (self.instant(net), proved.intent());
                     match self
                         .waiting
-                        .arrive_again(now, statement, *proved.prover(), caller)
+                        .arrive_again(now, intent, *proved.prover(), caller)
                     {
                         Arrival::First => self.unfolded.push(proved),
                         Arrival::Joined => {}
@@ -75,8 +75,8 @@ impl Gateway {
                 }
                 _ => self.reply(net, caller, reply),
             },
-            Message::ProveDone(caller, Ok((statement, proof))) => {
-                self.submit(net, setting, caller, statement, &proof)?;
+            Message::ProveDone(caller, Ok((intent, proof))) => {
+                self.submit(net, setting, caller, intent, &proof)?;
             }
             Message::ProveDone(caller, Err(refusal)) => self.reply(net, caller, Err(refusal)),
             Message::Block(summary) if summary.header.header.height > self.height => {
@@ -107,23 +107,23 @@ impl Gateway {
         caller: Caller,
         request: Request,
     ) -> Result<()> {
-        let decode = |bytes| Statement::decode(&setting.genesis().network(), bytes);
+        let decode = |bytes| Intent::decode(&setting.genesis().network(), bytes);
         match request.call {
-            Call::Submit { statement, proof } => {
-                self.submit(net, setting, caller, decode(statement)?, &proof)?;
+            Call::Submit { intent, proof } => {
+                self.submit(net, setting, caller, decode(intent)?, &proof)?;
             }
             Call::Prove {
-                statement,
+                intent,
                 sealed_witness,
                 ticket,
                 own_proof_ms,
             } => {
-                let (bytes, statement) = (statement.clone(), decode(statement)?);
-                if self.waiting.join(statement.id(), caller).is_err() {
+                let (bytes, intent) = (intent.clone(), decode(intent)?);
+                if self.waiting.join(intent.id(), caller).is_err() {
                     let own_proof =
                         (own_proof_ms > 0).then(|| Duration::from_millis(own_proof_ms.into()));
                     let job = Job {
-                        statement,
+                        intent,
                         sealed_witness,
                         ticket,
                         own_proof,
@@ -141,14 +141,14 @@ impl Gateway {
         net: &mut Network,
         setting: &Setting,
         caller: Caller,
-        statement: Statement,
+        intent: Intent,
         proof: &[u8],
     ) -> Result<()> {
         // Devices and dispatchers pass on only proofs that hold.
-        let proved = setting.verifier.verify(statement.clone(), proof)?;
+        let proved = setting.verifier.verify(intent.clone(), proof)?;
         match self
             .waiting
-            .arrive(self.instant(net), &statement, *proved.prover(), caller)
+            .arrive(self.instant(net), &intent, *proved.prover(), caller)
         {
             Arrival::First => self.unfolded.push(proved),
             Arrival::Joined => {}
@@ -156,7 +156,7 @@ impl Gateway {
                 self.ask_outcome(
                     net,
                     caller,
-                    statement.bytes().clone(),
+                    intent.bytes().clone(),
                     IfPending::Order(proved),
                 );
             }
@@ -171,10 +171,10 @@ impl Gateway {
             let (block, path) = (summary.header.clone(), tree.path(index as usize));
             let answer =
                 Answer::Outcome(Outcome::Committed(Box::new(Receipt { block, index, path })));
-            let statement = sent.statement.clone();
+            let intent = sent.intent.clone();
             for caller in sent.into_waiters() {
                 if caller.min_height > self.height {
-                    self.ask_outcome(net, caller, statement.clone(), IfPending::Report);
+                    self.ask_outcome(net, caller, intent.clone(), IfPending::Report);
                 } else {
                     self.reply(
                         net,
@@ -195,14 +195,14 @@ impl Gateway {
     }
 
     fn look_up(&self, net: &mut Network, sent: Sent<Caller>) {
-        let statement = sent.statement.clone();
+        let intent = sent.intent.clone();
         for caller in sent.into_waiters() {
-            self.ask_outcome(net, caller, statement.clone(), IfPending::Report);
+            self.ask_outcome(net, caller, intent.clone(), IfPending::Report);
         }
     }
 
-    fn ask_outcome(&self, net: &mut Network, caller: Caller, statement: Bytes, then: IfPending) {
-        let request = Call::Outcome { statement }.at_least(caller.min_height);
+    fn ask_outcome(&self, net: &mut Network, caller: Caller, intent: Bytes, then: IfPending) {
+        let request = Call::Outcome { intent }.at_least(caller.min_height);
         self.read(net, caller, request, then);
     }
 

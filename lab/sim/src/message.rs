@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tally_api::{Answer, BlockSummary, Call, Refusal, Request, Response};
 use tally_proof::Proved;
-use tally_protocol::{Attestation, Hash, Outcome, Statement, TxId};
+use tally_protocol::{Attestation, Hash, Intent, IntentId, Outcome};
 use tally_wallet::CallId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,7 +29,7 @@ pub struct Caller {
 
 #[derive(Clone)]
 pub struct Job {
-    pub statement: Statement,
+    pub intent: Intent,
     pub sealed_witness: Bytes,
     pub ticket: Bytes,
     pub own_proof: Option<Duration>,
@@ -54,7 +54,7 @@ pub enum Message {
     /// The device has finished a proof of its own.
     OwnProof {
         life: u32,
-        id: TxId,
+        id: IntentId,
         proof: Bytes,
     },
     Read(Caller, Request, IfPending),
@@ -64,7 +64,7 @@ pub enum Message {
         job: Job,
         time_left: Duration,
     },
-    ProveDone(Caller, Result<(Statement, Bytes), Refusal>),
+    ProveDone(Caller, Result<(Intent, Bytes), Refusal>),
     /// A prover has finished a job that it took over `connection`.
     Worked {
         connection: u64,
@@ -96,10 +96,7 @@ impl Message {
             Self::Lost(caller) => format!("{caller:?} loses its connection"),
             Self::OwnProof { .. } => "own proof".to_owned(),
             Self::Prove { caller, job, .. } => {
-                format!(
-                    "{caller:?} needs a proof of nonce {}",
-                    job.statement.nonce()
-                )
+                format!("{caller:?} needs a proof of nonce {}", job.intent.nonce())
             }
             Self::ProveDone(caller, result) => {
                 format!(

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
 use tally_audit::{Auditor, Report};
-use tally_protocol::{Block, Outcome, Rejection, TxId};
+use tally_protocol::{Block, IntentId, Outcome, Rejection};
 use tally_wallet::{Failure, Key};
 
 use crate::message::Node;
@@ -16,9 +16,9 @@ pub struct Oracle {
     chain: Vec<Block>,
     auditor: Auditor,
     block_interval_ms: u64,
-    committed_at: HashMap<TxId, u64>,
-    said_never: HashSet<TxId>,
-    keys_in: HashMap<TxId, Vec<Key>>,
+    committed_at: HashMap<IntentId, u64>,
+    said_never: HashSet<IntentId>,
+    keys_in: HashMap<IntentId, Vec<Key>>,
     orders: BTreeMap<Key, Fate>,
 }
 
@@ -29,7 +29,7 @@ struct Fate {
     /// one. It still commits at most once.
     shared: bool,
     failed: bool,
-    committed_in: Option<TxId>,
+    committed_in: Option<IntentId>,
 }
 
 impl Oracle {
@@ -69,7 +69,7 @@ impl Oracle {
         self.fate(key).shared = true;
     }
 
-    pub fn built(&mut self, id: TxId, keys: Vec<Key>) {
+    pub fn built(&mut self, id: IntentId, keys: Vec<Key>) {
         self.keys_in.insert(id, keys);
     }
 
@@ -78,7 +78,7 @@ impl Oracle {
         net: &mut Network,
         replica: Node,
         block: Block,
-        rejected: &[(TxId, Rejection)],
+        rejected: &[(IntentId, Rejection)],
     ) -> Result<()> {
         let header = &block.signed.header;
         let height = header.height;
@@ -100,9 +100,9 @@ impl Oracle {
             "P2, P5 or P6: {}",
             self.report().findings.join("; ")
         );
-        for statement in block.transactions() {
+        for intent in block.transactions() {
             net.note(replica, "transactions committed");
-            self.committed(statement.id(), height)?;
+            self.committed(intent.id(), height)?;
         }
         for (_, rejection) in rejected {
             net.note(
@@ -121,7 +121,7 @@ impl Oracle {
     }
 
     /// A replica gave this outcome.
-    pub fn answered(&mut self, id: TxId, outcome: &Outcome) -> Result<()> {
+    pub fn answered(&mut self, id: IntentId, outcome: &Outcome) -> Result<()> {
         let committed_at = self.committed_at.get(&id).copied();
         match outcome {
             Outcome::Committed(receipt) => {
@@ -148,7 +148,7 @@ impl Oracle {
         Ok(())
     }
 
-    pub fn reported_committed(&mut self, key: &Key, id: TxId) -> Result<()> {
+    pub fn reported_committed(&mut self, key: &Key, id: IntentId) -> Result<()> {
         let holds = self.fate(key).committed_in == Some(id);
         ensure!(
             holds,
@@ -180,7 +180,7 @@ impl Oracle {
             .map(|(key, _)| key)
     }
 
-    fn committed(&mut self, id: TxId, height: u64) -> Result<()> {
+    fn committed(&mut self, id: IntentId, height: u64) -> Result<()> {
         ensure!(
             !self.said_never.contains(&id),
             "P8: a transaction committed after a 'never'"

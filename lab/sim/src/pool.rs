@@ -10,21 +10,21 @@ use tally_api::Refusal;
 use tally_dispatch::machine::{self, Applicant, Class, Config, Dispatcher, Output, Ticket};
 use tally_kernel::{Witness, execute};
 use tally_proof::{Effort, Prover};
-use tally_protocol::{Grant, PublicKey, SigningKey, Statement, TxId};
+use tally_protocol::{Grant, Intent, IntentId, PublicKey, SigningKey};
 
 use crate::message::{Caller, Job, Message, Node};
 use crate::network::{Network, Outage};
 use crate::setting::{DISPATCHERS, Setting, millis};
 
 impl machine::Job for Job {
-    type Id = TxId;
+    type Id = IntentId;
     /// With the gateway that asked.
     type Caller = (Node, Caller);
-    type Proof = (Statement, Bytes);
+    type Proof = (Intent, Bytes);
     type Fault = ();
 
-    fn id(&self) -> TxId {
-        self.statement.id()
+    fn id(&self) -> IntentId {
+        self.intent.id()
     }
 }
 
@@ -155,11 +155,11 @@ impl Pool {
         job: Job,
         time_left: Duration,
     ) -> machine::Request<Job> {
-        let statement = &job.statement;
+        let intent = &job.intent;
         let applicant = Applicant {
-            account: u64::from_le_bytes(statement.account().0.as_chunks().0[0]),
-            nonce: statement.nonce(),
-            class: Class::of(statement),
+            account: u64::from_le_bytes(intent.account().0.as_chunks().0[0]),
+            nonce: intent.nonce(),
+            class: Class::of(intent),
         };
         let ticket = (job.ticket.first_chunk())
             .map(|index| self.tickets[u64::from_le_bytes(*index) as usize])
@@ -182,25 +182,25 @@ impl Pool {
         connection: u64,
         job: &Job,
     ) -> Result<()> {
-        let (worker, statement) = (&mut self.provers[index], &job.statement);
+        let (worker, intent) = (&mut self.provers[index], &job.intent);
         let Some((dispatcher, _)) = worker.link.filter(|(_, current)| *current == connection)
         else {
             return Ok(());
         };
-        let witness = Witness::open(&setting.pool_secret, statement.id(), &job.sealed_witness)?;
-        let executed = execute(setting.genesis(), statement, &witness);
+        let witness = Witness::open(&setting.pool_secret, intent.id(), &job.sealed_witness)?;
+        let executed = execute(setting.genesis(), intent, &witness);
         let executed = executed.context("a wallet built a transaction that the kernel refuses")?;
         if !net.chance(self.swap_chance) {
             worker.last_proof = executed.prove(&worker.prover, Effort::Timer);
         }
         let (dispatcher, proof) = (&mut self.dispatchers[dispatcher], worker.last_proof.clone());
         if dispatcher
-            .handle_returned(net.now, connection, statement.id())
+            .handle_returned(net.now, connection, intent.id())
             .is_some()
         {
-            let holds = setting.verifier.verify(statement.clone(), &proof).is_ok();
-            let checked = holds.then(|| (statement.clone(), proof));
-            dispatcher.handle_checked(net.now, connection, statement.id(), checked);
+            let holds = setting.verifier.verify(intent.clone(), &proof).is_ok();
+            let checked = holds.then(|| (intent.clone(), proof));
+            dispatcher.handle_checked(net.now, connection, intent.id(), checked);
         }
         Ok(())
     }

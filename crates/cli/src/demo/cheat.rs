@@ -92,17 +92,17 @@ impl<'a> Cheat<'a> {
             balance: 1_000_000,
             ..honest.witness.new
         };
-        let mut fields = honest.statement.to_fields();
+        let mut fields = honest.intent.to_fields();
         fields.new_commitment = rich.commitment(&account);
-        let statement = fields.encode(&genesis.network())?;
+        let intent = fields.encode(&genesis.network())?;
 
         let credential = self.cluster.folder(Peer::prover(0))?.credential()?;
         let forger = Prover::new(genesis, self.secret.signing_key(), credential);
-        let proof = forger.prove(statement.id(), Effort::Work);
+        let proof = forger.prove(intent.id(), Effort::Work);
         match self
             .reader
             .ask::<Outcome>(Call::Submit {
-                statement: statement.bytes().clone(),
+                intent: intent.bytes().clone(),
                 proof,
             })
             .await
@@ -120,13 +120,10 @@ impl<'a> Cheat<'a> {
         )?)
     }
 
-    async fn send_to_pool(
-        &self,
-        Transaction { statement, witness }: &Transaction,
-    ) -> Result<Outcome> {
+    async fn send_to_pool(&self, Transaction { intent, witness }: &Transaction) -> Result<Outcome> {
         let call = Call::Prove {
-            statement: statement.bytes().clone(),
-            sealed_witness: witness.seal(self.cluster.genesis(), statement.id())?,
+            intent: intent.bytes().clone(),
+            sealed_witness: witness.seal(self.cluster.genesis(), intent.id())?,
             ticket: Bytes::new(),
             own_proof_ms: 0,
         };

@@ -5,7 +5,7 @@ use tally_api::{Call, Cause, MAX_MESSAGE_BYTES, pb};
 use tally_kernel::Transaction;
 use tally_proof::{Effort, Prover};
 use tally_protocol::{
-    Grant, MAX_STATEMENT_BYTES, Supply, encode,
+    Grant, MAX_INTENT_BYTES, Supply, encode,
     testing::{TestNetwork, key, opening_fields},
 };
 
@@ -23,7 +23,7 @@ async fn assert_refused(network: &Network, call: Call, cause: Cause, words: &str
 }
 
 #[tokio::test]
-async fn a_gateway_names_what_is_wrong_with_a_statement_or_its_proof() {
+async fn a_gateway_names_what_is_wrong_with_an_intent_or_its_proof() {
     let network = Network::start().await;
     let (mut payer, payee) = (network.account(), network.account());
     let notes = [
@@ -31,10 +31,10 @@ async fn a_gateway_names_what_is_wrong_with_a_statement_or_its_proof() {
         network.pay(&mut payer, &payee, 2).await,
     ];
     let claim = payee.sign(network.consuming(&payee, &[&notes[0], &notes[1]]).await);
-    let (statement, good) = (&claim.statement, claim.statement.bytes());
-    let proof = network.prover.prove(statement.id(), Effort::Work);
-    let submit = |statement: Bytes| Call::Submit {
-        statement,
+    let (intent, good) = (&claim.intent, claim.intent.bytes());
+    let proof = network.prover.prove(intent.id(), Effort::Work);
+    let submit = |intent: Bytes| Call::Submit {
+        intent,
         proof: proof.clone(),
     };
     let refused = async |call, cause, words| assert_refused(&network, call, cause, words).await;
@@ -42,16 +42,11 @@ async fn a_gateway_names_what_is_wrong_with_a_statement_or_its_proof() {
     refused(
         submit(good.slice(..100)),
         Cause::Malformed,
-        "malformed statement",
+        "malformed intent",
     )
     .await;
-    refused(
-        submit(Bytes::new()),
-        Cause::Malformed,
-        "malformed statement",
-    )
-    .await;
-    let oversized = [good, &vec![0; MAX_STATEMENT_BYTES][..]].concat();
+    refused(submit(Bytes::new()), Cause::Malformed, "malformed intent").await;
+    let oversized = [good, &vec![0; MAX_INTENT_BYTES][..]].concat();
     refused(submit(oversized.into()), Cause::TooLarge, "over the limit").await;
 
     let elsewhere = TestNetwork::default();
@@ -64,7 +59,7 @@ async fn a_gateway_names_what_is_wrong_with_a_statement_or_its_proof() {
     )
     .await;
 
-    let nullifiers: Vec<_> = statement
+    let nullifiers: Vec<_> = intent
         .nullifiers()
         .map(|nullifier| encode(&nullifier))
         .collect();
@@ -87,15 +82,15 @@ async fn a_gateway_names_what_is_wrong_with_a_statement_or_its_proof() {
 
     let altered = payee.tamper(claim.clone(), |fields, _| fields.new_commitment.0[0] ^= 1);
     refused(
-        submit(altered.statement.bytes().clone()),
+        submit(altered.intent.bytes().clone()),
         Cause::BadProof,
         "does not hold",
     )
     .await;
-    let timer = network.prover.prove(statement.id(), Effort::Timer);
+    let timer = network.prover.prove(intent.id(), Effort::Timer);
     refused(
         Call::Submit {
-            statement: good.clone(),
+            intent: good.clone(),
             proof: timer,
         },
         Cause::BadProof,
@@ -104,12 +99,7 @@ async fn a_gateway_names_what_is_wrong_with_a_statement_or_its_proof() {
     .await;
     let credential = elsewhere.certify(Grant::Prover, &key(9));
     let stranger = Prover::new(network.genesis(), key(9), credential);
-    refused(
-        submit_with(&stranger, statement),
-        Cause::UnknownKey,
-        "unknown",
-    )
-    .await;
+    refused(submit_with(&stranger, intent), Cause::UnknownKey, "unknown").await;
 
     let certified = network.operator().certify(Grant::Prover).unwrap();
     let height = network
@@ -119,12 +109,7 @@ async fn a_gateway_names_what_is_wrong_with_a_statement_or_its_proof() {
         .unwrap();
     network.wait_for_height(height + 1).await;
     let revoked = prover(network.genesis(), &certified);
-    refused(
-        submit_with(&revoked, statement),
-        Cause::RevokedKey,
-        "revoked",
-    )
-    .await;
+    refused(submit_with(&revoked, intent), Cause::RevokedKey, "revoked").await;
 
     // None of those copies shadows the honest one.
     network.commit(&claim).await;
@@ -183,10 +168,10 @@ async fn the_pool_names_the_rule_that_a_witness_breaks() {
     });
     refused(theft, "another account").await;
 
-    let statement = claim.statement.bytes().clone();
+    let intent = claim.intent.bytes().clone();
     let (sealed_witness, ticket) = (Bytes::from_static(&[7; 300]), Bytes::new());
     let garbled = Call::Prove {
-        statement,
+        intent,
         sealed_witness,
         ticket,
         own_proof_ms: 0,
@@ -212,10 +197,10 @@ async fn plain_grpc_clients_get_standard_codes_for_bad_requests() {
     let status = gateway.get_account(short_id).await.unwrap_err();
     assert_eq!(status.code(), tonic::Code::InvalidArgument, "{status}");
 
-    let statement = vec![1; MAX_MESSAGE_BYTES + 1].into();
+    let intent = vec![1; MAX_MESSAGE_BYTES + 1].into();
     let status = gateway
         .submit(pb::SubmitRequest {
-            statement,
+            intent,
             ..Default::default()
         })
         .await

@@ -41,9 +41,9 @@ async fn keys_behind(network: &Network, paid: &Paid) -> (PublicKey, PublicKey) {
             return None;
         };
         let index = batch
-            .statements()
+            .intents()
             .iter()
-            .position(|s| s.id() == paid.statement.id())?;
+            .position(|s| s.id() == paid.intent.id())?;
         judged
             .is_accepted(index)
             .then(|| (*batch.gateway(), *batch.prover_of(index)))
@@ -125,7 +125,7 @@ async fn a_revoked_gateway_commits_nothing_and_a_new_one_takes_over() {
     let before = network
         .account()
         .payment(&network.tip().await, &payee, 1)
-        .statement;
+        .intent;
     network.receipt(
         &before,
         settle(&through_old, network.submit(&before)).await.unwrap(),
@@ -133,9 +133,9 @@ async fn a_revoked_gateway_commits_nothing_and_a_new_one_takes_over() {
 
     revoke(&network, "gateway-0").await;
     assert_eq!(ClientFile::read(network.dir()).unwrap().gateways.len(), 1);
-    let statement = payer.payment(&network.tip().await, &payee, 1).statement;
+    let intent = payer.payment(&network.tip().await, &payee, 1).intent;
     let refusal = through_old
-        .call(network.submit(&statement).at_least(0))
+        .call(network.submit(&intent).at_least(0))
         .await
         .unwrap_err();
     assert_eq!(refusal.cause(), Cause::Unavailable, "{refusal}");
@@ -167,14 +167,12 @@ async fn a_revoked_gateway_commits_nothing_and_a_new_one_takes_over() {
 
     let new = issue_and_start(&network, Role::Gateway, old).await;
     assert_eq!(ClientFile::read(network.dir()).unwrap().gateways.len(), 2);
-    let outcome = settle(&through_old, network.submit(&statement))
-        .await
-        .unwrap();
-    let receipt = network.receipt(&statement, outcome);
+    let outcome = settle(&through_old, network.submit(&intent)).await.unwrap();
+    let receipt = network.receipt(&intent, outcome);
     let paid = Paid {
         note: payee.note(1),
         tag: payee.address.tag,
-        statement,
+        intent,
         receipt,
     };
     assert_eq!(
@@ -201,19 +199,18 @@ async fn a_device_key_proves_for_one_account_until_it_is_revoked() {
     network.tally(&issue).await.success();
     network.tally(&issue).await.fails_with("already exists");
     let device = prover(network.genesis(), &CertifiedKey::read(&file).unwrap());
-    let send =
-        async |statement| settle(network.reader.client(), submit_with(&device, &statement)).await;
+    let send = async |intent| settle(network.reader.client(), submit_with(&device, &intent)).await;
 
     let own = owner.payment(&network.tip().await, &other, 1);
-    network.receipt(&own.statement, send(own.statement.clone()).await.unwrap());
+    network.receipt(&own.intent, send(own.intent.clone()).await.unwrap());
     owner.state = own.witness.new;
-    let anothers = other.payment(&network.tip().await, &owner, 1).statement;
+    let anothers = other.payment(&network.tip().await, &owner, 1).intent;
     assert_eq!(send(anothers).await.unwrap_err().cause(), Cause::UnknownKey);
 
     revoke(&network, "device-0").await;
     let later = owner.payment(&network.tip().await, &other, 1);
     assert_eq!(
-        send(later.statement.clone()).await.unwrap_err().cause(),
+        send(later.intent.clone()).await.unwrap_err().cause(),
         Cause::RevokedKey
     );
     network.commit(&later).await;

@@ -17,13 +17,13 @@ const POLLERS: usize = 2000;
 async fn payments_commit_through_a_flood_of_status_checks() {
     let network = Network::start().await;
     let (mut payer, payee) = (network.account(), network.account());
-    let statement = network.pay(&mut payer, &payee, 1).await.statement;
+    let intent = network.pay(&mut payer, &payee, 1).await.intent;
     let gateways = [network.gateway(0), network.gateway(1)];
     let (done, answered) = (Cell::new(false), Cell::new(0));
     let poll = async |poller: usize| {
         while !done.get() {
-            let statement = statement.bytes().clone();
-            let request = Call::Outcome { statement }.at_least(0);
+            let intent = intent.bytes().clone();
+            let request = Call::Outcome { intent }.at_least(0);
             match gateways[poller % 2].ask(request).await {
                 Ok(Outcome::Committed(_) | Outcome::Pending { .. }) => answered.update(|n| n + 1),
                 Ok(never) => panic!("a committed payment was denied: {never:?}"),
@@ -49,10 +49,10 @@ async fn every_mangled_call_is_answered_and_no_server_panics() {
     let (mut payer, payee) = (network.account(), network.account());
     let paid = network.pay(&mut payer, &payee, 1).await;
     let claim = payee.sign(network.consuming(&payee, &[&paid]).await);
-    let mut calls = vec![network.submit(&paid.statement), network.prove(&claim)];
-    for statement in [&paid.statement, &claim.statement] {
-        let statement = statement.bytes().clone();
-        calls.push(Call::Outcome { statement });
+    let mut calls = vec![network.submit(&paid.intent), network.prove(&claim)];
+    for intent in [&paid.intent, &claim.intent] {
+        let intent = intent.bytes().clone();
+        calls.push(Call::Outcome { intent });
     }
     for number in [0, paid.receipt.height(), u32::MAX.into(), u64::MAX] {
         let (block, small) = (number, number as u32);

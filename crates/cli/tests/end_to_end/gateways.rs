@@ -28,7 +28,7 @@ async fn a_gateway_that_is_behind_its_caller_never_answers_from_its_own_tip() {
         link.wait_until_up().await;
         let payment = (network.account()).payment(&network.tip().await, &network.account(), 1);
         let seen = network.tip().await.height + ahead;
-        let calls = [Call::TIP, Call::Genesis, network.submit(&payment.statement)];
+        let calls = [Call::TIP, Call::Genesis, network.submit(&payment.intent)];
         join_all(calls.map(|call| assert_not_older(call, seen))).await;
     }
     network.finish().await;

@@ -18,7 +18,7 @@ use tally_kernel::{AccountState, Address, Draft, InputNote, Note, Transaction};
 use tally_node::{CertifiedKey, Peer, Role};
 use tally_proof::{Effort, Prover};
 use tally_protocol::{
-    AccountId, CheckedHeader, Genesis, Grant, NeverReason, Outcome, Receipt, SealingKey, Statement,
+    AccountId, CheckedHeader, Genesis, Grant, Intent, NeverReason, Outcome, Receipt, SealingKey,
     Tag, testing::key,
 };
 use tempfile::TempDir;
@@ -122,15 +122,15 @@ impl Network {
     }
 
     /// A call that carries the test's own proof.
-    pub fn submit(&self, statement: &Statement) -> Call {
-        submit_with(&self.prover, statement)
+    pub fn submit(&self, intent: &Intent) -> Call {
+        submit_with(&self.prover, intent)
     }
 
     /// A call that asks the pool for the proof.
-    pub fn prove(&self, Transaction { statement, witness }: &Transaction) -> Call {
+    pub fn prove(&self, Transaction { intent, witness }: &Transaction) -> Call {
         Call::Prove {
-            statement: statement.bytes().clone(),
-            sealed_witness: witness.seal(self.genesis(), statement.id()).unwrap(),
+            intent: intent.bytes().clone(),
+            sealed_witness: witness.seal(self.genesis(), intent.id()).unwrap(),
             ticket: Bytes::new(),
             own_proof_ms: 0,
         }
@@ -139,16 +139,16 @@ impl Network {
     /// Has the pool prove it through any gateway, and checks the receipt.
     pub async fn commit(&self, transaction: &Transaction) -> Receipt {
         let outcome = settle(self.reader.client(), self.prove(transaction)).await;
-        self.receipt(&transaction.statement, outcome.unwrap())
+        self.receipt(&transaction.intent, outcome.unwrap())
     }
 
-    pub fn receipt(&self, statement: &Statement, outcome: Outcome) -> Receipt {
+    pub fn receipt(&self, intent: &Intent, outcome: Outcome) -> Receipt {
         let Outcome::Committed(receipt) = outcome else {
             panic!("expected a receipt, got {outcome:?}");
         };
         receipt
             .clone()
-            .check(self.reader.headers(), statement.id())
+            .check(self.reader.headers(), intent.id())
             .unwrap();
         *receipt
     }
@@ -167,7 +167,7 @@ impl Network {
         Paid {
             note,
             tag: to.address.tag,
-            statement: transaction.statement,
+            intent: transaction.intent,
             receipt,
         }
     }
@@ -225,7 +225,7 @@ impl Network {
 pub struct Paid {
     pub note: Note,
     pub tag: Tag,
-    pub statement: Statement,
+    pub intent: Intent,
     pub receipt: Receipt,
 }
 
@@ -295,16 +295,16 @@ impl Account {
     pub fn tamper(
         &self,
         Transaction {
-            statement,
+            intent,
             mut witness,
         }: Transaction,
-        change: impl FnOnce(&mut tally_protocol::StatementFields, &mut tally_kernel::Witness),
+        change: impl FnOnce(&mut tally_protocol::IntentFields, &mut tally_kernel::Witness),
     ) -> Transaction {
-        let mut fields = statement.to_fields();
+        let mut fields = intent.to_fields();
         change(&mut fields, &mut witness);
-        let statement = fields.encode(&self.genesis.network()).unwrap();
-        witness.signature = key(self.seed).sign(&statement.id().into());
-        Transaction { statement, witness }
+        let intent = fields.encode(&self.genesis.network()).unwrap();
+        witness.signature = key(self.seed).sign(&intent.id().into());
+        Transaction { intent, witness }
     }
 }
 
@@ -312,10 +312,10 @@ pub fn prover(genesis: &Genesis, key: &CertifiedKey) -> Prover {
     Prover::new(genesis, key.secret.signing_key(), key.credential)
 }
 
-pub fn submit_with(prover: &Prover, statement: &Statement) -> Call {
-    let proof = prover.prove(statement.id(), Effort::Work);
+pub fn submit_with(prover: &Prover, intent: &Intent) -> Call {
+    let proof = prover.prove(intent.id(), Effort::Work);
     Call::Submit {
-        statement: statement.bytes().clone(),
+        intent: intent.bytes().clone(),
         proof,
     }
 }

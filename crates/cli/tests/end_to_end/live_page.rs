@@ -132,7 +132,7 @@ async fn use_the_page(network: &Network, browser: &Client, address: &str) {
     look_up(
         browser,
         &paid.receipt.height().to_string(),
-        &paid.statement.id().to_string(),
+        &paid.intent.id().to_string(),
     )
     .await;
     look_up(

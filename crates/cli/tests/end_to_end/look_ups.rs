@@ -10,7 +10,7 @@ async fn blocks_accounts_and_nullifiers_are_shown_present_and_absent() {
     let paid = network.pay(&mut payer, &payee, 25).await;
     let show = async |what, which: String| network.tally(&[what, &which, "--json"]).await;
     let claim = payee.sign(network.consuming(&payee, &[&paid]).await);
-    let nullifier = claim.statement.nullifiers().next().unwrap().to_string();
+    let nullifier = claim.intent.nullifiers().next().unwrap().to_string();
     assert_eq!(
         show("nullifier", nullifier.clone()).await.json()["spent"],
         false
@@ -26,7 +26,7 @@ async fn blocks_accounts_and_nullifiers_are_shown_present_and_absent() {
     let block = show("block", paid.receipt.height().to_string())
         .await
         .json();
-    assert_eq!(block["transactions"][0]["id"], json!(paid.statement.id()));
+    assert_eq!(block["transactions"][0]["id"], json!(paid.intent.id()));
     assert_eq!(
         block["transactions"][0]["notes"],
         json!([paid.note.commitment()])

@@ -46,7 +46,7 @@ async fn assert_holds(network: &Network, replica: Peer, payments: &[Paid]) {
         assert!(
             block
                 .transactions()
-                .any(|statement| statement.id() == paid.statement.id())
+                .any(|intent| intent.id() == paid.intent.id())
         );
     }
 }
@@ -152,11 +152,11 @@ async fn one_backup_brings_the_ledger_back_after_every_disk_is_lost() {
     }
     network.start_all().await.unwrap();
 
-    let outcome = settle(network.reader.client(), network.submit(&paid.statement))
+    let outcome = settle(network.reader.client(), network.submit(&paid.intent))
         .await
         .unwrap();
     assert_eq!(
-        network.receipt(&paid.statement, outcome).block.header,
+        network.receipt(&paid.intent, outcome).block.header,
         paid.receipt.block.header
     );
     let claim = payee.sign(network.consuming(&payee, &[&paid]).await);

@@ -4,7 +4,7 @@ use tally_gateway::Orderer;
 use tally_kernel::{Note, Reclaim, Transaction};
 use tally_node::Peer;
 use tally_proof::{Batcher, Effort, Verifier};
-use tally_protocol::{LIFETIME_BLOCKS, NeverReason, Outcome, Statement};
+use tally_protocol::{Intent, LIFETIME_BLOCKS, NeverReason, Outcome};
 
 use crate::harness::{Network, OPENING_BALANCE, PATIENCE, never, settle};
 
@@ -39,14 +39,14 @@ async fn reference_plus_60_commits_and_reference_plus_61_never_does() {
     let tip = network.wait_for_height(LIFETIME_BLOCKS + 2).await.height;
     let payment = async |reference| {
         let header = network.reader.header(reference).await.unwrap();
-        network.account().payment(&header, &payee, 1).statement
+        network.account().payment(&header, &payee, 1).intent
     };
-    let statements: Vec<Statement> = join_all((tip - LIFETIME_BLOCKS - 2..=tip).map(payment)).await;
+    let intents: Vec<Intent> = join_all((tip - LIFETIME_BLOCKS - 2..=tip).map(payment)).await;
 
     let verifier = Verifier::new(network.genesis().clone());
-    let proved = statements.iter().map(|statement| {
-        let proof = network.prover.prove(statement.id(), Effort::Work);
-        verifier.verify(statement.clone(), &proof).unwrap()
+    let proved = intents.iter().map(|intent| {
+        let proof = network.prover.prove(intent.id(), Effort::Work);
+        verifier.verify(intent.clone(), &proof).unwrap()
     });
     let (key, credential) = (
         gateway.signing_key().unwrap(),
@@ -57,34 +57,32 @@ async fn reference_plus_60_commits_and_reference_plus_61_never_does() {
     let orderer = Orderer::new(gateway.replica_channels().unwrap());
     orderer.order(batch, PATIENCE).await.unwrap();
 
-    let outcome = async |statement: &Statement| {
+    let outcome = async |intent: &Intent| {
         let call = Call::Outcome {
-            statement: statement.bytes().clone(),
+            intent: intent.bytes().clone(),
         };
         settle(network.reader.client(), call).await.unwrap()
     };
-    let newest = statements.last().unwrap();
+    let newest = intents.last().unwrap();
     let landed = network.receipt(newest, outcome(newest).await).height();
-    let ages: Vec<_> = statements
+    let ages: Vec<_> = intents
         .iter()
         .map(|s| landed - s.reference_height())
         .collect();
     assert!(ages.contains(&60) && ages.contains(&61));
-    for (statement, age) in statements.iter().zip(ages) {
+    for (intent, age) in intents.iter().zip(ages) {
         if age <= 60 {
             assert_eq!(
-                network
-                    .receipt(statement, outcome(statement).await)
-                    .height(),
+                network.receipt(intent, outcome(intent).await).height(),
                 landed
             );
         } else {
             assert_eq!(
-                never(&outcome(statement).await),
+                never(&outcome(intent).await),
                 Some(NeverReason::Expired),
                 "at {age}"
             );
-            let again = settle(network.reader.client(), network.submit(statement))
+            let again = settle(network.reader.client(), network.submit(intent))
                 .await
                 .unwrap();
             assert_eq!(never(&again), Some(NeverReason::Expired));
@@ -97,7 +95,7 @@ async fn reference_plus_60_commits_and_reference_plus_61_never_does() {
 async fn race(network: &Network, rivals: [Transaction; 2]) -> NeverReason {
     let gateways = [network.gateway(0), network.gateway(1)];
     join_all(gateways.iter().map(|gateway| gateway.connected())).await;
-    let send = async |i: usize| settle(&gateways[i], network.submit(&rivals[i].statement)).await;
+    let send = async |i: usize| settle(&gateways[i], network.submit(&rivals[i].intent)).await;
     let outcomes: Vec<_> = join_all([send(0), send(1)])
         .await
         .into_iter()
@@ -108,7 +106,7 @@ async fn race(network: &Network, rivals: [Transaction; 2]) -> NeverReason {
         [Outcome::Never(loser), Outcome::Committed(_)] => (1, loser),
         other => panic!("exactly one must commit: {other:?}"),
     };
-    network.receipt(&rivals[winner].statement, outcomes[winner].clone());
+    network.receipt(&rivals[winner].intent, outcomes[winner].clone());
     loser.reason
 }
 
@@ -144,7 +142,7 @@ async fn of_two_transactions_racing_for_a_note_exactly_one_commits() {
         let paid = network.send(&mut sender, note, &recipient).await;
         let claim = recipient.sign(network.consuming(&recipient, &[&paid]).await);
         let reclaim = sender.sign(network.consuming(&sender, &[&paid]).await);
-        let nullifier = claim.statement.nullifiers().next().unwrap();
+        let nullifier = claim.intent.nullifiers().next().unwrap();
         assert_eq!(
             race(&network, [claim, reclaim]).await,
             NeverReason::NoteSpent(nullifier)
@@ -166,9 +164,9 @@ async fn a_resubmission_returns_the_first_receipt_however_late() {
     payer.state = payment.witness.new;
     let resubmit = async || {
         for gateway in [0, 1] {
-            for call in [network.submit(&payment.statement), network.prove(&payment)] {
+            for call in [network.submit(&payment.intent), network.prove(&payment)] {
                 let outcome = settle(&network.gateway(gateway), call).await.unwrap();
-                let again = network.receipt(&payment.statement, outcome);
+                let again = network.receipt(&payment.intent, outcome);
                 // Any majority's attestations are as good as another's.
                 assert_eq!(again.block.header, first.block.header);
                 assert_eq!((again.index, &again.path), (first.index, &first.path));
@@ -177,9 +175,7 @@ async fn a_resubmission_returns_the_first_receipt_however_late() {
     };
     resubmit().await;
     network.pay(&mut payer, &payee, 6).await;
-    network
-        .wait_for_height(payment.statement.expiry() + 5)
-        .await;
+    network.wait_for_height(payment.intent.expiry() + 5).await;
     resubmit().await;
     assert_eq!(
         network.tally(&["audit", "--json"]).await.json()["transactions"],
@@ -201,8 +197,8 @@ async fn the_cluster_restarts_whole_after_a_stop_and_after_a_blackout() {
         }
         network.start_all().await.unwrap();
 
-        let outcome = settle(network.reader.client(), network.submit(&paid.statement)).await;
-        let receipt = network.receipt(&paid.statement, outcome.unwrap());
+        let outcome = settle(network.reader.client(), network.submit(&paid.intent)).await;
+        let receipt = network.receipt(&paid.intent, outcome.unwrap());
         assert_eq!(receipt.block.header, paid.receipt.block.header);
         let claim = payee.sign(network.consuming(&payee, &[&paid]).await);
         network.commit(&claim).await;

@@ -102,13 +102,9 @@ async fn a_proof_goes_on_to_the_ledger_after_the_phone_has_gone() {
     drop(phone);
 
     host.resume("node").unwrap();
-    let statement = payment.statement.bytes().clone();
-    let outcome = settle(
-        network.reader.client(),
-        tally_api::Call::Outcome { statement },
-    )
-    .await;
-    network.receipt(&payment.statement, outcome.unwrap());
+    let intent = payment.intent.bytes().clone();
+    let outcome = settle(network.reader.client(), tally_api::Call::Outcome { intent }).await;
+    network.receipt(&payment.intent, outcome.unwrap());
     network.finish().await;
 }
 

@@ -1,8 +1,8 @@
 //! Builds a transaction that the kernel will accept.
 
 use tally_protocol::{
-    AccountId, BlockPath, Genesis, Header, LIFETIME_BLOCKS, PublicKey, SigningKey, Statement,
-    StatementFields, Supply,
+    AccountId, BlockPath, Genesis, Header, Intent, IntentFields, LIFETIME_BLOCKS, PublicKey,
+    SigningKey, Supply,
 };
 
 use crate::{
@@ -30,7 +30,7 @@ pub struct Draft {
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Transaction {
-    pub statement: Statement,
+    pub intent: Intent,
     pub witness: Witness,
 }
 
@@ -108,7 +108,7 @@ impl Draft {
             }
             Ok(note.seal(to)?)
         };
-        let statement = StatementFields {
+        let intent = IntentFields {
             account,
             nonce: new.nonce,
             old_commitment: old.commitment(&account),
@@ -123,7 +123,7 @@ impl Draft {
         }
         .encode(&genesis.network())?;
 
-        let signature = owner.sign(&statement.id().into());
+        let signature = owner.sign(&intent.id().into());
         let outputs = outputs.into_iter().map(|(note, _)| note).collect();
         let witness = Witness {
             old,
@@ -134,6 +134,6 @@ impl Draft {
             outputs,
             signature,
         };
-        Ok(Transaction { statement, witness })
+        Ok(Transaction { intent, witness })
     }
 }

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use tally_proof::{Effort, Prover};
 use tally_protocol::{
-    AccountId, BlockPath, DecodeError, Genesis, Header, Nullifier, ProofError, Statement, Supply,
-    TxId,
+    AccountId, BlockPath, DecodeError, Genesis, Header, Intent, IntentId, Nullifier, ProofError,
+    Supply,
 };
 
 use crate::{AddressError, InputNote, MAX_MEMO_BYTES, Note, SealError, Witness};
@@ -14,7 +14,7 @@ use crate::{AddressError, InputNote, MAX_MEMO_BYTES, Note, SealError, Witness};
 pub enum KernelError {
     #[error("the account's owner did not sign this transaction")]
     NotSignedByOwner,
-    #[error("the witness does not match the statement's {0}")]
+    #[error("the witness does not match the intent's {0}")]
     Mismatch(&'static str),
     #[error("an account is opened by consuming a note")]
     OpensWithNothing,
@@ -37,7 +37,7 @@ pub enum KernelError {
     #[error("value is not conserved")]
     NotConserved,
     #[error(transparent)]
-    Statement(#[from] DecodeError),
+    Intent(#[from] DecodeError),
     #[error(transparent)]
     Address(#[from] AddressError),
     #[error(transparent)]
@@ -46,7 +46,7 @@ pub enum KernelError {
 
 /// A transaction that the kernel has accepted.
 #[derive(Debug, Clone, Copy)]
-pub struct Executed(TxId);
+pub struct Executed(IntentId);
 
 impl Executed {
     pub fn prove(self, prover: &Prover, effort: Effort) -> Bytes {
@@ -56,7 +56,7 @@ impl Executed {
 
 pub fn execute(
     genesis: &Genesis,
-    statement: &Statement,
+    intent: &Intent,
     witness: &Witness,
 ) -> Result<Executed, KernelError> {
     let Witness {
@@ -68,21 +68,21 @@ pub fn execute(
         outputs,
         signature,
     } = witness;
-    let account = statement.account();
+    let account = intent.account();
 
-    if !old.owner.signed(&statement.id().into(), signature) {
+    if !old.owner.signed(&intent.id().into(), signature) {
         return Err(KernelError::NotSignedByOwner);
     }
     matches(
-        old.commitment(&account) == statement.old_commitment(),
+        old.commitment(&account) == intent.old_commitment(),
         "old commitment",
     )?;
     matches(
-        new.commitment(&account) == statement.new_commitment(),
+        new.commitment(&account) == intent.new_commitment(),
         "new commitment",
     )?;
     matches(
-        old.nonce.checked_add(1) == Some(new.nonce) && new.nonce == statement.nonce(),
+        old.nonce.checked_add(1) == Some(new.nonce) && new.nonce == intent.nonce(),
         "nonce",
     )?;
     if old.is_unopened() {
@@ -90,25 +90,25 @@ pub fn execute(
         if AccountId::derive(&genesis.network(), &old.owner) != account {
             return Err(KernelError::NotSignedByOwner);
         }
-        if inputs.is_empty() && !matches!(statement.supply(), Supply::Mint(_)) {
+        if inputs.is_empty() && !matches!(intent.supply(), Supply::Mint(_)) {
             return Err(KernelError::OpensWithNothing);
         }
     }
     matches(
-        reference.hash() == statement.reference_hash()
-            && reference.height == statement.reference_height(),
+        reference.hash() == intent.reference_hash()
+            && reference.height == intent.reference_height(),
         "reference block",
     )?;
 
     matches(blocks.len() <= inputs.len(), "nullifiers")?;
     blocks.iter().try_for_each(|block| block.check(reference))?;
     let nullifiers = nullifiers(genesis, &account, reference, blocks, inputs)?;
-    matches(statement.nullifiers().eq(nullifiers), "nullifiers")?;
+    matches(intent.nullifiers().eq(nullifiers), "nullifiers")?;
 
     outputs
         .iter()
         .try_for_each(|note| check_output(&account, note))?;
-    let commitments = statement.outputs().map(|output| output.commitment);
+    let commitments = intent.outputs().map(|output| output.commitment);
     matches(
         commitments.eq(outputs.iter().map(Note::commitment)),
         "output notes",
@@ -118,14 +118,14 @@ pub fn execute(
         genesis,
         &account,
         old.balance,
-        statement.supply(),
+        intent.supply(),
         inputs,
         outputs,
     )? != new.balance
     {
         return Err(KernelError::NotConserved);
     }
-    Ok(Executed(statement.id()))
+    Ok(Executed(intent.id()))
 }
 
 /// Each position comes from the note's path, never from the witness's word.

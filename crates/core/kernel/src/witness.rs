@@ -1,12 +1,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tally_protocol::{BlockPath, Genesis, Header, NotePath, Signature, TxId, decode, encode};
+use tally_protocol::{BlockPath, Genesis, Header, IntentId, NotePath, Signature, decode, encode};
 
 use crate::{AccountState, Note, SealError, SealingSecret, seal::seal};
 
 const SEALED_WITNESS: &[u8] = b"tally1 sealed witness\n";
 
-/// What the kernel needs beside the statement. It gives no power to spend: the owner has signed
+/// What the kernel needs beside the intent. It gives no power to spend: the owner has signed
 /// the id, which fixes everything.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Witness {
@@ -29,7 +29,7 @@ pub struct InputNote {
 
 impl Witness {
     /// Seals the witness to the pool, for this one job.
-    pub fn seal(&self, genesis: &Genesis, id: TxId) -> Result<Bytes, SealError> {
+    pub fn seal(&self, genesis: &Genesis, id: IntentId) -> Result<Bytes, SealError> {
         seal(
             &genesis.parameters().pool,
             SEALED_WITNESS,
@@ -39,7 +39,11 @@ impl Witness {
         .map(Bytes::from)
     }
 
-    pub fn open(pool_secret: &SealingSecret, id: TxId, sealed: &[u8]) -> Result<Self, SealError> {
+    pub fn open(
+        pool_secret: &SealingSecret,
+        id: IntentId,
+        sealed: &[u8],
+    ) -> Result<Self, SealError> {
         let plain = pool_secret.open(SEALED_WITNESS, &id.0, sealed)?;
         decode("witness", &plain).map_err(|_| SealError::Unreadable)
     }

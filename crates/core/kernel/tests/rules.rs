@@ -6,7 +6,7 @@ use tally_kernel::{
     SealError, SealingSecret, Transaction, Witness, execute,
 };
 use tally_protocol::{
-    Genesis, Hash, MAX_SEALED_NOTE_BYTES, NetworkId, SigningKey, StatementFields, Supply, TxId,
+    Genesis, Hash, IntentFields, IntentId, MAX_SEALED_NOTE_BYTES, NetworkId, SigningKey, Supply,
     testing::TestNetwork,
 };
 
@@ -18,7 +18,7 @@ fn cast() -> (Genesis, Person, Person) {
 
 fn run(genesis: &Genesis, draft: Draft, key: &SigningKey) -> Result<Transaction, KernelError> {
     let transaction = draft.sign(genesis, key, Vec::new())?;
-    execute(genesis, &transaction.statement, &transaction.witness)?;
+    execute(genesis, &transaction.intent, &transaction.witness)?;
     Ok(transaction)
 }
 
@@ -27,13 +27,13 @@ fn cheat(
     genesis: &Genesis,
     honest: &Transaction,
     key: &SigningKey,
-    change: impl FnOnce(&mut StatementFields, &mut Witness),
+    change: impl FnOnce(&mut IntentFields, &mut Witness),
 ) -> KernelError {
-    let (mut fields, mut witness) = (honest.statement.to_fields(), honest.witness.clone());
+    let (mut fields, mut witness) = (honest.intent.to_fields(), honest.witness.clone());
     change(&mut fields, &mut witness);
-    let statement = fields.encode(&genesis.network()).unwrap();
-    witness.signature = key.sign(&statement.id().into());
-    execute(genesis, &statement, &witness).unwrap_err()
+    let intent = fields.encode(&genesis.network()).unwrap();
+    witness.signature = key.sign(&intent.id().into());
+    execute(genesis, &intent, &witness).unwrap_err()
 }
 
 fn payment(genesis: &Genesis, from: &Person, to: &Person) -> Transaction {
@@ -47,9 +47,9 @@ fn payment(genesis: &Genesis, from: &Person, to: &Person) -> Transaction {
 #[test]
 fn a_payment_moves_value_into_a_note_that_only_its_recipient_opens() {
     let (genesis, ann, bo) = cast();
-    let Transaction { statement, witness } = payment(&genesis, &ann, &bo);
+    let Transaction { intent, witness } = payment(&genesis, &ann, &bo);
     assert_eq!(witness.new.balance, 77);
-    let output = statement.outputs().next().unwrap();
+    let output = intent.outputs().next().unwrap();
     let open = |who: &Person, commitment| {
         Note::open(
             &SealingSecret::new(&who.sealing_secret),
@@ -67,7 +67,7 @@ fn a_payment_moves_value_into_a_note_that_only_its_recipient_opens() {
 fn an_owner_cannot_make_value_or_misstate_anything() {
     let (genesis, ann, bo) = cast();
     let honest = payment(&genesis, &ann, &bo);
-    let cheat = |change: &dyn Fn(&mut StatementFields, &mut Witness)| {
+    let cheat = |change: &dyn Fn(&mut IntentFields, &mut Witness)| {
         cheat(&genesis, &honest, &ann.key, change)
     };
     let richer = cheat(&|fields, witness| {
@@ -124,14 +124,14 @@ fn an_owner_cannot_make_value_or_misstate_anything() {
 #[test]
 fn a_prover_cannot_redirect_money_or_move_the_expiry() {
     let (genesis, ann, bo) = cast();
-    let Transaction { statement, witness } = payment(&genesis, &ann, &bo);
-    let changes: [fn(&mut StatementFields); 3] = [
+    let Transaction { intent, witness } = payment(&genesis, &ann, &bo);
+    let changes: [fn(&mut IntentFields); 3] = [
         |f| f.expiry -= 1,
         |f| f.outputs[0].tag.0[0] ^= 1,
         |f| f.outputs[0].sealed[0] ^= 1,
     ];
     for change in changes {
-        let mut fields = statement.to_fields();
+        let mut fields = intent.to_fields();
         change(&mut fields);
         let changed = fields.encode(&genesis.network()).unwrap();
         assert_eq!(
@@ -148,7 +148,7 @@ fn two_equal_notes_are_both_spendable_and_one_note_only_once() {
     let both = run(&genesis, draft.clone(), &ann.key).unwrap();
     assert_eq!(both.witness.new.balance, 14);
     assert_eq!(
-        both.statement
+        both.intent
             .nullifiers()
             .map(|nullifier| nullifier.era)
             .collect::<Vec<_>>(),
@@ -179,7 +179,7 @@ fn a_sender_reclaims_from_its_height_on_and_races_for_the_same_nullifier() {
         consume(&ann, reclaimable(3)),
         Err(KernelError::AnothersNote)
     );
-    let [reclaim, claim] = [&ann, &bo].map(|who| consume(who, reclaimable(2)).unwrap().statement);
+    let [reclaim, claim] = [&ann, &bo].map(|who| consume(who, reclaimable(2)).unwrap().intent);
     assert!(reclaim.nullifiers().eq(claim.nullifiers()));
 }
 
@@ -258,7 +258,7 @@ fn amounts_and_memos_stay_in_range() {
     assert!(
         pay(fullest)
             .unwrap()
-            .statement
+            .intent
             .outputs()
             .all(|output| output.sealed.len() <= MAX_SEALED_NOTE_BYTES)
     );
@@ -297,14 +297,14 @@ fn the_issuer_opens_by_minting_and_redeems_only_what_it_holds() {
 #[test]
 fn a_sealed_witness_opens_only_for_its_own_job() {
     let (genesis, ann, bo) = cast();
-    let Transaction { statement, witness } = payment(&genesis, &ann, &bo);
+    let Transaction { intent, witness } = payment(&genesis, &ann, &bo);
     let (sealed, pool) = (
-        witness.seal(&genesis, statement.id()).unwrap(),
+        witness.seal(&genesis, intent.id()).unwrap(),
         SealingSecret::new(&TestNetwork::POOL_SECRET),
     );
-    assert_eq!(Witness::open(&pool, statement.id(), &sealed), Ok(witness));
+    assert_eq!(Witness::open(&pool, intent.id(), &sealed), Ok(witness));
     assert_eq!(
-        Witness::open(&pool, TxId([0; 32]), &sealed),
+        Witness::open(&pool, IntentId([0; 32]), &sealed),
         Err(SealError::Unreadable)
     );
 }

@@ -49,10 +49,10 @@ fn the_formats_match_the_published_vectors() {
         )
     };
     let Transaction {
-        statement,
+        intent,
         mut witness,
     } = draft.sign(genesis, &payer.key, b"record".to_vec()).unwrap();
-    let mut fields = statement.to_fields();
+    let mut fields = intent.to_fields();
     let sealed_note =
         sealed(&pinned["made_note"]["sealed"]).unwrap_or(fields.outputs[0].sealed.clone());
     let payee_secret = SealingSecret::new(&payee.sealing_secret);
@@ -66,8 +66,8 @@ fn the_formats_match_the_published_vectors() {
         Ok(made.clone())
     );
     fields.outputs[0].sealed = sealed_note.clone();
-    let statement = fields.encode(&network).unwrap();
-    let id = statement.id();
+    let intent = fields.encode(&network).unwrap();
+    let id = intent.id();
     witness.signature = payer.key.sign(&id.into());
     let sealed_witness =
         sealed(&pinned["witness"]["sealed"]).unwrap_or(witness.seal(genesis, id).unwrap().into());
@@ -81,11 +81,11 @@ fn the_formats_match_the_published_vectors() {
     );
 
     let prover = Prover::new(genesis, key(20), test.certify(Grant::Prover, &key(20)));
-    let proof = execute(genesis, &statement, &witness)
+    let proof = execute(genesis, &intent, &witness)
         .unwrap()
         .prove(&prover, Effort::Work);
     let proved = Verifier::new(genesis.clone())
-        .verify(statement.clone(), &proof)
+        .verify(intent.clone(), &proof)
         .unwrap();
     let folder = Batcher::new(genesis, key(21), test.certify(Grant::Gateway, &key(21)));
     let batch = Entry::decode(&network, folder.fold(&[proved]).unwrap()).unwrap();
@@ -100,7 +100,7 @@ fn the_formats_match_the_published_vectors() {
         ..genesis.header()
     };
     let leaf = AccountLeaf {
-        commitment: statement.new_commitment(),
+        commitment: intent.new_commitment(),
         nonce: 1,
         height: 3,
     };
@@ -120,15 +120,15 @@ fn the_formats_match_the_published_vectors() {
         "payer": {
             "owner": payer.key.public(), "account": account,
             "address": payer.address, "address_bytes": bytes(&payer.address),
-            "old_state": bytes(&witness.old), "old_commitment": statement.old_commitment(),
-            "new_state": bytes(&witness.new), "new_commitment": statement.new_commitment(),
+            "old_state": bytes(&witness.old), "old_commitment": intent.old_commitment(),
+            "new_state": bytes(&witness.new), "new_commitment": intent.new_commitment(),
         },
         "consumed_note": {
             "bytes": bytes(&consumed), "commitment": consumed.commitment(), "position": FIRST_POSITION,
             "nullifier": bytes(&consumed.nullifier(genesis, FIRST_POSITION)),
         },
         "made_note": { "bytes": bytes(&made), "commitment": made.commitment(), "sealed": hex::encode(sealed_note) },
-        "statement": { "bytes": hex::encode(statement.bytes()), "id": id },
+        "statement": { "bytes": hex::encode(intent.bytes()), "id": id },
         "witness": { "bytes": bytes(&witness), "sealed": hex::encode(sealed_witness) },
         "proof": hex::encode(proof),
         "entries": {

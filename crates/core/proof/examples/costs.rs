@@ -19,22 +19,17 @@ fn micros_each(work: impl FnOnce()) -> f64 {
 fn main() {
     let network = TestNetwork::default();
     let genesis = &network.genesis;
-    let statement = |index: u64| {
+    let intent = |index: u64| {
         let account = AccountId(Namespace::AccountId.hash(&index).0);
         opening_fields(account, &genesis.header())
             .encode(&genesis.network())
             .expect("well-formed")
     };
-    let statements: Vec<_> = (0..PROOFS as u64).map(statement).collect();
+    let intents: Vec<_> = (0..PROOFS as u64).map(intent).collect();
     let prover = Prover::new(genesis, key(20), network.certify(Grant::Prover, &key(20)));
     let mut proofs = Vec::new();
-    let signing = micros_each(|| {
-        proofs.extend(
-            statements
-                .iter()
-                .map(|s| prover.prove(s.id(), Effort::Timer)),
-        )
-    });
+    let signing =
+        micros_each(|| proofs.extend(intents.iter().map(|s| prover.prove(s.id(), Effort::Timer))));
     println!("sign: {signing:.1} µs");
 
     let verifier = Verifier::new(genesis.clone());
@@ -43,7 +38,7 @@ fn main() {
         let offered: Vec<_> = (0..PROOFS)
             .map(|index| {
                 (
-                    statements[index].clone(),
+                    intents[index].clone(),
                     &proofs[index ^ usize::from(is_forged(index))][..],
                 )
             })

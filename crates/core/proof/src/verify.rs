@@ -3,8 +3,8 @@ use std::{collections::HashSet, ops::Deref};
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tally_protocol::{
-    Batch, Credential, DecodeError, Entry, Genesis, Grant, Hash, PublicKey, Signature,
-    SignatureBatch, Statement, decode,
+    Batch, Credential, DecodeError, Entry, Genesis, Grant, Hash, Intent, PublicKey, Signature,
+    SignatureBatch, decode,
 };
 
 use crate::{
@@ -28,22 +28,22 @@ pub enum VerifyError {
     WrongGrant,
     #[error("this network does not accept timer proofs")]
     TimerNotAllowed,
-    #[error("the proof does not hold for this statement")]
+    #[error("the proof does not hold for this intent")]
     Forged,
     #[error("the directive is not signed by this network's authority")]
     ForgedDirective,
 }
 
-/// A statement whose proof holds. Whether its key is revoked is for the ledger to say.
+/// An intent whose proof holds. Whether its key is revoked is for the ledger to say.
 #[derive(Debug, Clone)]
 pub struct Proved {
-    statement: Statement,
+    intent: Intent,
     prover: PublicKey,
 }
 
 impl Proved {
-    pub fn statement(&self) -> &Statement {
-        &self.statement
+    pub fn intent(&self) -> &Intent {
+        &self.intent
     }
 
     pub fn prover(&self) -> &PublicKey {
@@ -92,8 +92,8 @@ impl Verifier {
         }
     }
 
-    pub fn verify(&self, statement: Statement, proof: &[u8]) -> Result<Proved, VerifyError> {
-        self.verify_all([(statement, proof)])
+    pub fn verify(&self, intent: Intent, proof: &[u8]) -> Result<Proved, VerifyError> {
+        self.verify_all([(intent, proof)])
             .pop()
             .expect("one result for one proof")
     }
@@ -102,18 +102,18 @@ impl Verifier {
     /// one fails alone.
     pub fn verify_all<'a>(
         &self,
-        proofs: impl IntoIterator<Item = (Statement, &'a [u8])>,
+        proofs: impl IntoIterator<Item = (Intent, &'a [u8])>,
     ) -> Vec<Result<Proved, VerifyError>> {
         let mut signatures = Vec::new();
         let mut results: Vec<_> = (proofs.into_iter().enumerate())
-            .map(|(index, (statement, proof))| {
+            .map(|(index, (intent, proof))| {
                 let Proof {
                     credential,
                     effort,
                     result,
                     signature,
-                } = self.admit(&statement, proof)?;
-                let digest = proof_digest(statement.id(), effort, &result);
+                } = self.admit(&intent, proof)?;
+                let digest = proof_digest(intent.id(), effort, &result);
                 signatures.push(Signed {
                     index,
                     key: credential.key,
@@ -121,7 +121,7 @@ impl Verifier {
                     signature,
                 });
                 Ok(Proved {
-                    statement,
+                    intent,
                     prover: credential.key,
                 })
             })
@@ -164,10 +164,10 @@ impl Verifier {
             .ok_or(VerifyError::Forged)
     }
 
-    fn admit(&self, statement: &Statement, proof: &[u8]) -> Result<Proof, VerifyError> {
+    fn admit(&self, intent: &Intent, proof: &[u8]) -> Result<Proof, VerifyError> {
         let proof: Proof = decode("proof", proof)?;
         self.check_issued(&proof.credential)?;
-        if ![Grant::Prover, Grant::Device(statement.account())].contains(&proof.credential.grant) {
+        if ![Grant::Prover, Grant::Device(intent.account())].contains(&proof.credential.grant) {
             return Err(VerifyError::WrongGrant);
         }
         if proof.effort == Effort::Timer && !self.genesis.parameters().allow_timer_proofs {

@@ -1,13 +1,13 @@
 use bytes::Bytes;
 use tally_proof::{Batcher, Effort, Prover, Verifier, VerifyError};
 use tally_protocol::{
-    AccountId, Credential, Directive, Entry, Funding, Grant, Hash, Nullifier, Output, Statement,
-    StatementFields, Supply, Tag,
+    AccountId, Credential, Directive, Entry, Funding, Grant, Hash, Intent, IntentFields, Nullifier,
+    Output, Supply, Tag,
     testing::{TestNetwork, key, opening_fields},
 };
 
-fn statement(network: &TestNetwork, account: u8) -> Statement {
-    let fields = StatementFields {
+fn intent(network: &TestNetwork, account: u8) -> Intent {
+    let fields = IntentFields {
         supply: Supply::Mint(6),
         nullifiers: vec![Nullifier {
             era: 0,
@@ -37,19 +37,16 @@ fn each_with_one_bit_changed(bytes: &Bytes) -> impl Iterator<Item = Bytes> {
 }
 
 #[test]
-fn changing_any_bit_of_a_statement_or_its_proof_fails_the_proof() {
+fn changing_any_bit_of_an_intent_or_its_proof_fails_the_proof() {
     let network = TestNetwork::default();
-    let (statement, verifier) = (
-        statement(&network, 1),
-        Verifier::new(network.genesis.clone()),
-    );
-    let proof = prover(&network, Grant::Prover).prove(statement.id(), Effort::Work);
-    assert!(verifier.verify(statement.clone(), &proof).is_ok());
-    let decode = |bytes| Statement::decode(&network.genesis.network(), bytes).ok();
-    let still_well_formed: Vec<_> = each_with_one_bit_changed(statement.bytes())
+    let (intent, verifier) = (intent(&network, 1), Verifier::new(network.genesis.clone()));
+    let proof = prover(&network, Grant::Prover).prove(intent.id(), Effort::Work);
+    assert!(verifier.verify(intent.clone(), &proof).is_ok());
+    let decode = |bytes| Intent::decode(&network.genesis.network(), bytes).ok();
+    let still_well_formed: Vec<_> = each_with_one_bit_changed(intent.bytes())
         .filter_map(decode)
         .collect();
-    assert!(still_well_formed.len() > statement.bytes().len() * 7);
+    assert!(still_well_formed.len() > intent.bytes().len() * 7);
     for changed in still_well_formed {
         assert_eq!(
             verifier.verify(changed, &proof).unwrap_err(),
@@ -57,7 +54,7 @@ fn changing_any_bit_of_a_statement_or_its_proof_fails_the_proof() {
         );
     }
     for changed in each_with_one_bit_changed(&proof) {
-        assert!(verifier.verify(statement.clone(), &changed).is_err());
+        assert!(verifier.verify(intent.clone(), &changed).is_err());
     }
 }
 
@@ -65,17 +62,15 @@ fn changing_any_bit_of_a_statement_or_its_proof_fails_the_proof() {
 fn a_bad_proof_costs_only_its_own_transaction() {
     let network = TestNetwork::default();
     let prover = prover(&network, Grant::Prover);
-    let statements: Vec<_> = (0..200)
-        .map(|account| statement(&network, account))
-        .collect();
-    let mut proofs: Vec<_> = statements
+    let intents: Vec<_> = (0..200).map(|account| intent(&network, account)).collect();
+    let mut proofs: Vec<_> = intents
         .iter()
         .map(|s| prover.prove(s.id(), Effort::Timer))
         .collect();
     proofs.swap(7, 150);
     proofs[199].truncate(10);
     let results = Verifier::new(network.genesis)
-        .verify_all(statements.into_iter().zip(proofs.iter().map(|p| &p[..])));
+        .verify_all(intents.into_iter().zip(proofs.iter().map(|p| &p[..])));
     assert_eq!(
         (0..200)
             .filter(|index| results[*index].is_err())
@@ -87,16 +82,10 @@ fn a_bad_proof_costs_only_its_own_transaction() {
 #[test]
 fn a_key_proves_only_what_it_is_certified_for() {
     let network = TestNetwork::default();
-    let (statement, verifier) = (
-        statement(&network, 1),
-        Verifier::new(network.genesis.clone()),
-    );
+    let (intent, verifier) = (intent(&network, 1), Verifier::new(network.genesis.clone()));
     let verify = |prover: Prover| {
         verifier
-            .verify(
-                statement.clone(),
-                &prover.prove(statement.id(), Effort::Work),
-            )
+            .verify(intent.clone(), &prover.prove(intent.id(), Effort::Work))
             .map(drop)
     };
     assert_eq!(
@@ -130,11 +119,11 @@ fn a_timer_proof_counts_only_where_genesis_allows_it() {
         |parameters| parameters.allow_timer_proofs = false,
         |_| Funding::NONE,
     );
-    let statement = statement(&network, 1);
-    let proof = prover(&network, Grant::Prover).prove(statement.id(), Effort::Timer);
+    let intent = intent(&network, 1);
+    let proof = prover(&network, Grant::Prover).prove(intent.id(), Effort::Timer);
     assert_eq!(
         Verifier::new(network.genesis)
-            .verify(statement, &proof)
+            .verify(intent, &proof)
             .unwrap_err(),
         VerifyError::TimerNotAllowed
     );
@@ -143,12 +132,9 @@ fn a_timer_proof_counts_only_where_genesis_allows_it() {
 #[test]
 fn a_batch_holds_only_as_a_certified_gateway_folded_it() {
     let network = TestNetwork::default();
-    let (statement, verifier) = (
-        statement(&network, 1),
-        Verifier::new(network.genesis.clone()),
-    );
-    let proof = prover(&network, Grant::Prover).prove(statement.id(), Effort::Work);
-    let proved = [verifier.verify(statement.clone(), &proof).unwrap()];
+    let (intent, verifier) = (intent(&network, 1), Verifier::new(network.genesis.clone()));
+    let proof = prover(&network, Grant::Prover).prove(intent.id(), Effort::Work);
+    let proved = [verifier.verify(intent.clone(), &proof).unwrap()];
     let fold = |grant| {
         Batcher::new(&network.genesis, key(21), network.certify(grant, &key(21)))
             .fold(&proved)
@@ -159,8 +145,8 @@ fn a_batch_holds_only_as_a_certified_gateway_folded_it() {
         verifier
             .verify_entry_bytes(batch.clone())
             .unwrap()
-            .statements(),
-        [statement]
+            .intents(),
+        [intent]
     );
     assert_eq!(
         verifier.verify_entry_bytes(fold(Grant::Prover)),

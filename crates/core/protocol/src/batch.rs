@@ -1,14 +1,14 @@
-//! Statements that a gateway folded under one proof.
+//! Intents that a gateway folded under one proof.
 
 use std::{collections::HashMap, sync::Arc};
 
 use bytes::{BufMut, Bytes};
 
 use crate::{
-    DecodeError, Hash, Namespace, NetworkId, PublicKey, Statement, VERSION, entry, wire::Cursor,
+    DecodeError, Hash, Intent, Namespace, NetworkId, PublicKey, VERSION, entry, wire::Cursor,
 };
 
-/// Holds the largest statement, and stays far below `u16::MAX` of the smallest.
+/// Holds the largest intent, and stays far below `u16::MAX` of the smallest.
 pub const MAX_BATCH_BYTES: usize = 2 << 20;
 
 /// A well-formed batch, read in place from its bytes. Its proof has not been checked. Cloning is
@@ -22,28 +22,28 @@ struct Parsed {
     digest: Hash,
     gateway: PublicKey,
     provers: Vec<PublicKey>,
-    /// For each statement, an index into `provers`.
+    /// For each intent, an index into `provers`.
     proved_by: Vec<u16>,
-    statements: Vec<Statement>,
+    intents: Vec<Intent>,
     proof_at: usize,
 }
 
 impl Batch {
-    /// What a statement adds to a batch beyond its own bytes, at most.
-    pub const BYTES_PER_STATEMENT: usize = 38;
-    /// What a batch takes with no statements, at most.
+    /// What an intent adds to a batch beyond its own bytes, at most.
+    pub const BYTES_PER_INTENT: usize = 38;
+    /// What a batch takes with no intents, at most.
     pub const FIXED_BYTES: usize = 512;
 
     /// Returns a log entry's bytes. `prove` gets the batch's digest and returns its proof.
     pub fn encode<'a>(
         network: &NetworkId,
         gateway: &PublicKey,
-        proved: impl ExactSizeIterator<Item = (&'a Statement, &'a PublicKey)> + Clone,
+        proved: impl ExactSizeIterator<Item = (&'a Intent, &'a PublicKey)> + Clone,
         prove: impl FnOnce(&Hash) -> Vec<u8>,
     ) -> Result<Bytes, DecodeError> {
         let size: usize = proved
             .clone()
-            .map(|(s, _)| s.bytes().len() + Self::BYTES_PER_STATEMENT)
+            .map(|(s, _)| s.bytes().len() + Self::BYTES_PER_INTENT)
             .sum();
         DecodeError::check_limit(
             "the batch's size",
@@ -67,10 +67,10 @@ impl Batch {
         bytes.put_slice(bytemuck::cast_slice(&provers));
         bytes.put_u16_le(proved.len() as u16);
         let preamble = bytes.len();
-        for ((statement, _), prover) in proved.clone().zip(&proved_by) {
+        for ((intent, _), prover) in proved.clone().zip(&proved_by) {
             bytes.put_u16_le(*prover);
-            bytes.put_u32_le(statement.bytes().len() as u32);
-            bytes.put_slice(statement.bytes());
+            bytes.put_u32_le(intent.bytes().len() as u32);
+            bytes.put_slice(intent.bytes());
         }
         let digest = digest(
             network,
@@ -94,20 +94,19 @@ impl Batch {
         let provers = bytemuck::cast_slice(cursor.take(32 * prover_count)?).to_vec();
         let count = cursor.u16()?;
         let preamble = &bytes[..bytes.len() - cursor.rest().len()];
-        let (mut proved_by, mut statements) =
-            (Vec::with_capacity(count), Vec::with_capacity(count));
+        let (mut proved_by, mut intents) = (Vec::with_capacity(count), Vec::with_capacity(count));
         for _ in 0..count {
             let (prover, length) = (cursor.u16()?, cursor.u32()?);
             if prover >= prover_count {
-                return Err(cursor.malformed("a statement names a key that is not listed"));
+                return Err(cursor.malformed("an intent names a key that is not listed"));
             }
             proved_by.push(prover as u16);
-            statements.push(Statement::decode(
+            intents.push(Intent::decode(
                 network,
                 bytes.slice_ref(cursor.take(length)?),
             )?);
         }
-        let digest = digest(network, preamble, &proved_by, statements.iter());
+        let digest = digest(network, preamble, &proved_by, intents.iter());
         let proof_at = bytes.len() - cursor.rest().len();
         Ok(Self(Arc::new(Parsed {
             bytes,
@@ -115,7 +114,7 @@ impl Batch {
             gateway,
             provers,
             proved_by,
-            statements,
+            intents,
             proof_at,
         })))
     }
@@ -133,16 +132,16 @@ impl Batch {
         &self.0.gateway
     }
 
-    /// The distinct keys that proved the statements.
+    /// The distinct keys that proved the intents.
     pub fn provers(&self) -> &[PublicKey] {
         &self.0.provers
     }
 
-    pub fn statements(&self) -> &[Statement] {
-        &self.0.statements
+    pub fn intents(&self) -> &[Intent] {
+        &self.0.intents
     }
 
-    /// The key that proved `statements()[index]`.
+    /// The key that proved `intents()[index]`.
     pub fn prover_of(&self, index: usize) -> &PublicKey {
         &self.0.provers[usize::from(self.0.proved_by[index])]
     }
@@ -152,19 +151,19 @@ impl Batch {
     }
 }
 
-/// Covers ids in place of statements, so that no byte is hashed twice.
+/// Covers ids in place of intents, so that no byte is hashed twice.
 fn digest<'a>(
     network: &NetworkId,
     preamble: &[u8],
     proved_by: &[u16],
-    statements: impl Iterator<Item = &'a Statement>,
+    intents: impl Iterator<Item = &'a Intent>,
 ) -> Hash {
     let mut hasher = Namespace::Batch.hasher();
     hasher.bytes(&network.0);
     hasher.bytes(preamble);
-    for (prover, statement) in proved_by.iter().zip(statements) {
+    for (prover, intent) in proved_by.iter().zip(intents) {
         hasher.bytes(&prover.to_le_bytes());
-        hasher.bytes(&statement.id().0);
+        hasher.bytes(&intent.id().0);
     }
     hasher.finish()
 }

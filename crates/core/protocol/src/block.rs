@@ -1,6 +1,6 @@
 //! A committed block with everything that was ordered into it.
 
-use crate::{Entry, Hash, ListTree, SignedHeader, Statement, entries_hash};
+use crate::{Entry, Hash, Intent, ListTree, SignedHeader, entries_hash};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Block {
@@ -12,14 +12,14 @@ pub struct Block {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct JudgedEntry {
     pub entry: Entry,
-    /// Bit `i % 8` of byte `i / 8` is set if statement `i` was accepted.
+    /// Bit `i % 8` of byte `i / 8` is set if intent `i` was accepted.
     pub accepted: Vec<u8>,
 }
 
 impl JudgedEntry {
-    /// `verdicts` has one item for each of the entry's statements.
+    /// `verdicts` has one item for each of the entry's intents.
     pub fn new(entry: Entry, verdicts: impl IntoIterator<Item = bool>) -> Self {
-        let mut accepted = vec![0; entry.statements().len().div_ceil(8)];
+        let mut accepted = vec![0; entry.intents().len().div_ceil(8)];
         for (index, verdict) in verdicts.into_iter().enumerate() {
             accepted[index / 8] |= u8::from(verdict) << (index % 8);
         }
@@ -32,11 +32,11 @@ impl JudgedEntry {
             .is_some_and(|byte| byte >> (index % 8) & 1 == 1)
     }
 
-    pub fn transactions(&self) -> impl Iterator<Item = &Statement> {
-        let statements = self.entry.read_statements().enumerate();
-        statements
+    pub fn transactions(&self) -> impl Iterator<Item = &Intent> {
+        let intents = self.entry.read_intents().enumerate();
+        intents
             .filter(|(index, _)| self.is_accepted(*index))
-            .map(|(_, statement)| statement)
+            .map(|(_, intent)| intent)
     }
 }
 
@@ -49,20 +49,20 @@ pub struct BlockError {
 
 impl Block {
     /// The accepted transactions, in order.
-    pub fn transactions(&self) -> impl Iterator<Item = &Statement> {
+    pub fn transactions(&self) -> impl Iterator<Item = &Intent> {
         self.entries.iter().flat_map(JudgedEntry::transactions)
     }
 
     pub fn transaction_tree(&self) -> ListTree {
         ListTree::new(
             self.transactions()
-                .map(|statement| statement.id().into())
+                .map(|intent| intent.id().into())
                 .collect(),
         )
     }
 
     pub fn note_tree(&self) -> ListTree {
-        let outputs = self.transactions().flat_map(Statement::outputs);
+        let outputs = self.transactions().flat_map(Intent::outputs);
         ListTree::new(outputs.map(|output| output.commitment).collect())
     }
 

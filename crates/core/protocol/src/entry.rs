@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Batch, DecodeError, Genesis, Hash, Namespace, NetworkId, PublicKey, Signature, SigningKey,
-    Statement, decode, encode,
+    Batch, DecodeError, Genesis, Hash, Intent, Namespace, NetworkId, PublicKey, Signature,
+    SigningKey, decode, encode,
 };
 
 // An entry's first byte.
@@ -47,22 +47,22 @@ impl Entry {
     }
 
     /// Empty unless this is a batch.
-    pub fn statements(&self) -> &[Statement] {
+    pub fn intents(&self) -> &[Intent] {
         match self {
-            Self::Batch(batch) => batch.statements(),
+            Self::Batch(batch) => batch.intents(),
             Self::Directive(_) | Self::Seal { .. } => &[],
         }
     }
 
-    /// The statements, for a pass that reads each one's fields. A large block outgrows the
+    /// The intents, for a pass that reads each one's fields. A large block outgrows the
     /// processor's cache, so each is asked for a few steps before its turn.
-    pub fn read_statements(&self) -> impl ExactSizeIterator<Item = &Statement> {
+    pub fn read_intents(&self) -> impl ExactSizeIterator<Item = &Intent> {
         const STEPS_AHEAD: usize = 6;
-        let statements = self.statements();
-        let mut ahead = statements.iter().skip(STEPS_AHEAD);
-        statements
+        let intents = self.intents();
+        let mut ahead = intents.iter().skip(STEPS_AHEAD);
+        intents
             .iter()
-            .inspect(move |_| ahead.next().map_or((), Statement::prefetch))
+            .inspect(move |_| ahead.next().map_or((), Intent::prefetch))
     }
 }
 

@@ -52,8 +52,8 @@ byte_string!(
     AccountId, 32
 );
 byte_string!(
-    /// The hash of a statement. It is also the id of the job that proves it.
-    TxId, 32
+    /// The hash of an intent. It is also the id of the job that proves it.
+    IntentId, 32
 );
 byte_string!(
     /// Names a mailbox.
@@ -61,7 +61,7 @@ byte_string!(
 );
 
 impl NetworkId {
-    /// Statements and addresses carry this, so that a mix-up of networks can be named as such.
+    /// Intents and addresses carry this, so that a mix-up of networks can be named as such.
     pub fn prefix(&self) -> [u8; 4] {
         [self.0[0], self.0[1], self.0[2], self.0[3]]
     }
@@ -73,8 +73,8 @@ impl AccountId {
     }
 }
 
-impl From<TxId> for Hash {
-    fn from(id: TxId) -> Self {
+impl From<IntentId> for Hash {
+    fn from(id: IntentId) -> Self {
         Self(id.0)
     }
 }

@@ -10,12 +10,12 @@ mod genesis;
 mod hash;
 mod header;
 mod ids;
+mod intent;
 mod keys;
 pub mod list_tree;
 mod outcome;
 pub mod sparse;
 mod state_proof;
-mod statement;
 pub mod testing;
 mod wire;
 
@@ -29,17 +29,17 @@ pub use header::{
     Attestation, CLOCK_TOLERANCE_MS, CheckedHeader, Header, HeaderChecker, HeaderError,
     SignedHeader,
 };
-pub use ids::{AccountId, NetworkId, Nullifier, Tag, TxId};
+pub use ids::{AccountId, IntentId, NetworkId, Nullifier, Tag};
+pub use intent::{
+    BULK_CLAIM_NOTES, Intent, IntentFields, MAX_INTENT_BYTES, MAX_NOTES, MAX_RECORD_BYTES,
+    MAX_SEALED_NOTE_BYTES, Output, Supply,
+};
 pub use keys::{PublicKey, SealingKey, Signature, SignatureBatch, SigningKey};
 pub use list_tree::ListTree;
 pub use outcome::{CheckedReceipt, Never, NeverReason, Outcome, Receipt, ReceiptError, Rejection};
 pub use state_proof::{
     AccountLeaf, AccountProof, BlockPath, NotePath, NullifierProof, ProofError, era_leaf,
     spent_leaf,
-};
-pub use statement::{
-    BULK_CLAIM_NOTES, MAX_NOTES, MAX_RECORD_BYTES, MAX_SEALED_NOTE_BYTES, MAX_STATEMENT_BYTES,
-    Output, Statement, StatementFields, Supply,
 };
 pub use wire::{DecodeError, decode, encode};
 

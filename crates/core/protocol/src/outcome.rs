@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    CheckedHeader, Hash, HeaderChecker, HeaderError, Nullifier, SignedHeader, TxId, list_tree,
+    CheckedHeader, Hash, HeaderChecker, HeaderError, IntentId, Nullifier, SignedHeader, list_tree,
 };
 
 /// Proves, offline, that a transaction is committed.
@@ -34,7 +34,11 @@ impl Receipt {
         self.block.header.height
     }
 
-    pub fn check(self, headers: &HeaderChecker, id: TxId) -> Result<CheckedReceipt, ReceiptError> {
+    pub fn check(
+        self,
+        headers: &HeaderChecker,
+        id: IntentId,
+    ) -> Result<CheckedReceipt, ReceiptError> {
         let Self { block, index, path } = self;
         let header = headers.check(block)?;
         let count = header.transaction_count.into();
@@ -59,14 +63,14 @@ impl Receipt {
 /// A receipt that has been checked for one transaction.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct CheckedReceipt {
-    id: TxId,
+    id: IntentId,
     header: CheckedHeader,
     index: u32,
     path: Vec<Hash>,
 }
 
 impl CheckedReceipt {
-    pub fn id(&self) -> TxId {
+    pub fn id(&self) -> IntentId {
         self.id
     }
 

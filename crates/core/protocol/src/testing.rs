@@ -1,8 +1,8 @@
 //! A network whose keys everyone knows, for tests and simulations.
 
 use crate::{
-    AccountId, Attestation, Credential, Funding, Genesis, Grant, Hash, Header, LIFETIME_BLOCKS,
-    Parameters, SealingKey, SignedHeader, SigningKey, StatementFields, Supply, VERSION,
+    AccountId, Attestation, Credential, Funding, Genesis, Grant, Hash, Header, IntentFields,
+    LIFETIME_BLOCKS, Parameters, SealingKey, SignedHeader, SigningKey, Supply, VERSION,
 };
 
 pub struct TestNetwork {
@@ -80,8 +80,8 @@ pub fn key(seed: u8) -> SigningKey {
 }
 
 /// An account's first transaction, with no notes and the longest lifetime.
-pub fn opening_fields(account: AccountId, reference: &Header) -> StatementFields {
-    StatementFields {
+pub fn opening_fields(account: AccountId, reference: &Header) -> IntentFields {
+    IntentFields {
         account,
         nonce: 1,
         old_commitment: crate::EMPTY_COMMITMENT,

@@ -3,16 +3,15 @@
 use bytes::Bytes;
 use tally_fuzz::fuzz;
 use tally_protocol::{
-    AccountId, Batch, DecodeError, Entry, Hash, MAX_BATCH_BYTES, MAX_NOTES, MAX_RECORD_BYTES,
-    MAX_SEALED_NOTE_BYTES, NetworkId, Nullifier, Output, PublicKey, Statement, StatementFields,
-    Supply, Tag,
+    AccountId, Batch, DecodeError, Entry, Hash, Intent, IntentFields, MAX_BATCH_BYTES, MAX_NOTES,
+    MAX_RECORD_BYTES, MAX_SEALED_NOTE_BYTES, NetworkId, Nullifier, Output, PublicKey, Supply, Tag,
     testing::{TestNetwork, opening_fields},
 };
 
 const NETWORK: NetworkId = NetworkId([7; 32]);
 
-fn fields(inputs: usize, outputs: usize) -> StatementFields {
-    StatementFields {
+fn fields(inputs: usize, outputs: usize) -> IntentFields {
+    IntentFields {
         nullifiers: (0..inputs)
             .map(|era| Nullifier {
                 era: era as u32,
@@ -33,32 +32,30 @@ fn fields(inputs: usize, outputs: usize) -> StatementFields {
     }
 }
 
-fn batch(statements: &[Statement]) -> Result<Bytes, DecodeError> {
-    let proved = statements
-        .iter()
-        .map(|statement| (statement, &PublicKey([9; 32])));
+fn batch(intents: &[Intent]) -> Result<Bytes, DecodeError> {
+    let proved = intents.iter().map(|intent| (intent, &PublicKey([9; 32])));
     Batch::encode(&NETWORK, &PublicKey([10; 32]), proved, |digest| {
         digest.0.to_vec()
     })
 }
 
-fn refusal(fields: StatementFields) -> String {
+fn refusal(fields: IntentFields) -> String {
     fields.encode(&NETWORK).unwrap_err().to_string()
 }
 
 #[test]
-fn the_largest_statement_round_trips_and_fits_a_batch() {
+fn the_largest_intent_round_trips_and_fits_a_batch() {
     let mut fields = fields(MAX_NOTES, MAX_NOTES);
     fields
         .outputs
         .iter_mut()
         .for_each(|output| output.sealed = vec![0; MAX_SEALED_NOTE_BYTES]);
     fields.record = vec![0; MAX_RECORD_BYTES];
-    let statement = fields.encode(&NETWORK).unwrap();
-    assert_eq!(statement.to_fields(), fields);
-    assert!(batch(std::slice::from_ref(&statement)).unwrap().len() <= MAX_BATCH_BYTES);
+    let intent = fields.encode(&NETWORK).unwrap();
+    assert_eq!(intent.to_fields(), fields);
+    assert!(batch(std::slice::from_ref(&intent)).unwrap().len() <= MAX_BATCH_BYTES);
     assert!(matches!(
-        batch(&[statement.clone(), statement]),
+        batch(&[intent.clone(), intent]),
         Err(DecodeError::TooLarge { .. })
     ));
 }
@@ -69,7 +66,7 @@ fn each_refusal_names_its_cause() {
     assert!(refusal(fields(0, MAX_NOTES + 1)).contains("notes made is 1025"));
     for expiry in [0, 61, 256 + 5] {
         assert!(
-            refusal(StatementFields {
+            refusal(IntentFields {
                 expiry,
                 ..fields(1, 1)
             })
@@ -81,25 +78,25 @@ fn each_refusal_names_its_cause() {
     assert!(refusal(repeated).contains("the same note twice"));
     let bytes = fields(1, 1).encode(&NETWORK).unwrap().bytes().clone();
     assert_eq!(
-        Statement::decode(&NetworkId([8; 32]), bytes),
+        Intent::decode(&NetworkId([8; 32]), bytes),
         Err(DecodeError::WrongNetwork)
     );
 }
 
 #[test]
-fn a_statement_that_decodes_encodes_to_the_same_bytes() {
+fn an_intent_that_decodes_encodes_to_the_same_bytes() {
     let sample = fields(2, 2).encode(&NETWORK).unwrap();
     fuzz(&[sample.bytes()], |bytes| {
-        let same = |it: Statement| assert_eq!(it.to_fields().encode(&NETWORK), Ok(it));
-        let statement = Statement::decode(&NETWORK, bytes.to_vec().into());
-        statement.map(same).is_ok()
+        let same = |it: Intent| assert_eq!(it.to_fields().encode(&NETWORK), Ok(it));
+        let intent = Intent::decode(&NETWORK, bytes.to_vec().into());
+        intent.map(same).is_ok()
     });
 }
 
 #[test]
 fn a_batch_digest_covers_every_byte_but_the_proof() {
-    let statements = [fields(1, 0), fields(0, 2)].map(|fields| fields.encode(&NETWORK).unwrap());
-    let original = Batch::decode(&NETWORK, batch(&statements).unwrap()).unwrap();
+    let intents = [fields(1, 0), fields(0, 2)].map(|fields| fields.encode(&NETWORK).unwrap());
+    let original = Batch::decode(&NETWORK, batch(&intents).unwrap()).unwrap();
     let body = |it: &Batch| it.bytes().slice(..it.bytes().len() - it.proof().len());
     fuzz(&[original.bytes()], |bytes| {
         let Ok(Entry::Batch(batch)) = Entry::decode(&NETWORK, bytes.to_vec().into()) else {
@@ -107,7 +104,7 @@ fn a_batch_digest_covers_every_byte_but_the_proof() {
         };
         let same_body = body(&batch) == body(&original);
         assert_eq!(batch.digest() == original.digest(), same_body);
-        (0..batch.statements().len()).for_each(|index| _ = batch.prover_of(index));
+        (0..batch.intents().len()).for_each(|index| _ = batch.prover_of(index));
         true
     });
 }

@@ -1,6 +1,6 @@
 use tally_protocol::{
-    Attestation, Funding, Hash, Header, HeaderChecker, HeaderError, ListTree, Receipt,
-    ReceiptError, SignedHeader, TxId, encode,
+    Attestation, Funding, Hash, Header, HeaderChecker, HeaderError, IntentId, ListTree, Receipt,
+    ReceiptError, SignedHeader, encode,
     testing::{TestNetwork, key},
 };
 
@@ -74,13 +74,13 @@ fn swapped_receipts_are_both_refused() {
         index,
         path: tree.path(index as usize),
     };
-    assert!(receipt(0).check(&headers, TxId([1; 32])).is_ok());
+    assert!(receipt(0).check(&headers, IntentId([1; 32])).is_ok());
     assert_eq!(
-        receipt(0).check(&headers, TxId([2; 32])),
+        receipt(0).check(&headers, IntentId([2; 32])),
         Err(ReceiptError::OtherTransaction)
     );
     assert_eq!(
-        receipt(1).check(&headers, TxId([1; 32])),
+        receipt(1).check(&headers, IntentId([1; 32])),
         Err(ReceiptError::OtherTransaction)
     );
     assert_eq!(
@@ -104,6 +104,6 @@ fn a_kept_receipt_holds_attestations_that_were_checked() {
         index: 0,
         path: tree.path(0),
     }
-    .check(&headers, TxId([1; 32]));
+    .check(&headers, IntentId([1; 32]));
     assert_eq!(checked.unwrap().to_receipt().block, block);
 }

@@ -16,7 +16,7 @@ enum Admitted {
     Answer(Box<Response>),
     Forward(Lane, CallBody, Permit),
     Submit {
-        statement: bytes::Bytes,
+        intent: bytes::Bytes,
         proof: bytes::Bytes,
         min_height: u64,
         permit: Permit,
@@ -39,13 +39,13 @@ impl Handler for Gateway {
                 responder.reply(reply);
             }),
             Ok(Admitted::Submit {
-                statement,
+                intent,
                 proof,
                 min_height,
                 permit,
             }) => {
                 self.fold(Submission::new(
-                    statement,
+                    intent,
                     proof,
                     caller(responder, min_height),
                     permit,
@@ -73,18 +73,18 @@ impl Gateway {
         let Request { min_height, call } = body.try_into()?;
         let limits = &self.limits;
         let (lane, allowance) = match call {
-            Call::Submit { statement, proof } => {
+            Call::Submit { intent, proof } => {
                 self.require_fit_to_order()?;
-                let permit = limits.unordered.take_bytes(statement.len())?;
+                let permit = limits.unordered.take_bytes(intent.len())?;
                 return Ok(Admitted::Submit {
-                    statement,
+                    intent,
                     proof,
                     min_height,
                     permit,
                 });
             }
             Call::Prove {
-                statement,
+                intent,
                 sealed_witness,
                 ticket,
                 own_proof_ms,
@@ -94,10 +94,10 @@ impl Gateway {
                 drop(limits.unordered.take_one()?);
                 let permit = limits
                     .proving
-                    .take_bytes(statement.len() + sealed_witness.len())?;
+                    .take_bytes(intent.len() + sealed_witness.len())?;
                 return Ok(Admitted::Prove(
                     Job {
-                        statement,
+                        intent,
                         sealed_witness,
                         ticket,
                         own_proof_ms,
@@ -115,8 +115,8 @@ impl Gateway {
             Call::Notes { wait_ms: 1.., .. } => (Lane::Reads, &limits.long_polls),
             _ => (Lane::Reads, &limits.reads),
         };
-        let size = if let Call::Outcome { statement } = &call {
-            statement.len()
+        let size = if let Call::Outcome { intent } = &call {
+            intent.len()
         } else {
             0
         };

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tally_api::{Cause, Refusal};
 use tally_node::{NodeFolder, metrics};
 use tally_proof::{Batcher, Proved, Verifier};
-use tally_protocol::{LIFETIME_BLOCKS, PublicKey, Rejection, Statement, TxId};
+use tally_protocol::{Intent, IntentId, LIFETIME_BLOCKS, PublicKey, Rejection};
 use tokio::sync::mpsc;
 
 use crate::{
@@ -29,7 +29,7 @@ const MOST_UNORDERED_BATCHES: usize = 128;
 type Verified = Queued<(Proved, Permit)>;
 
 pub(crate) struct Submission {
-    statement: Bytes,
+    intent: Bytes,
     proof: Bytes,
     caller: Caller,
     /// Held until a majority has stored the batch, which is how a slow ledger closes the door.
@@ -37,9 +37,9 @@ pub(crate) struct Submission {
 }
 
 impl Submission {
-    pub fn new(statement: Bytes, proof: Bytes, caller: Caller, permit: Permit) -> Self {
+    pub fn new(intent: Bytes, proof: Bytes, caller: Caller, permit: Permit) -> Self {
         Self {
-            statement,
+            intent,
             proof,
             caller,
             permit,
@@ -50,7 +50,7 @@ impl Submission {
 impl Gateway {
     pub(crate) fn fold(&self, submission: Submission) {
         _ = self.submissions.send([Queued {
-            statement_bytes: submission.statement.len(),
+            intent_bytes: submission.intent.len(),
             since: Instant::now().into(),
             item: submission,
         }]);
@@ -63,7 +63,7 @@ pub(crate) struct Stage {
     folder: Batcher,
     verified: mpsc::UnboundedSender<Vec<Verified>>,
     /// Queued or with the leader. A caller who has lost patience and sends one again only waits.
-    unordered: Mutex<HashSet<(TxId, PublicKey)>>,
+    unordered: Mutex<HashSet<(IntentId, PublicKey)>>,
 }
 
 impl Stage {
@@ -124,7 +124,7 @@ impl Stage {
         let (mut fresh, mut seen_before, now) = (Vec::new(), Vec::new(), Instant::now());
         let mut waiting = gateway.waiting.lock();
         for (proved, Submission { caller, permit, .. }) in verified {
-            match waiting.arrive(now, proved.statement(), *proved.prover(), caller) {
+            match waiting.arrive(now, proved.intent(), *proved.prover(), caller) {
                 Arrival::First => fresh.push((proved, permit)),
                 Arrival::Joined => {}
                 Arrival::SeenBefore(caller) => seen_before.push((proved, caller, permit)),
@@ -140,18 +140,18 @@ impl Stage {
     /// Answers those that fail or cannot commit, and returns the rest.
     fn verify(&self, submissions: impl Iterator<Item = Submission>) -> Vec<(Proved, Submission)> {
         let gateway = &self.gateway;
-        let (mut statements, mut well_formed) = (Vec::new(), Vec::new());
+        let (mut intents, mut well_formed) = (Vec::new(), Vec::new());
         for submission in submissions {
-            match Statement::decode(&gateway.genesis.network(), submission.statement.clone()) {
-                Ok(statement) => {
-                    statements.push(statement);
+            match Intent::decode(&gateway.genesis.network(), submission.intent.clone()) {
+                Ok(intent) => {
+                    intents.push(intent);
                     well_formed.push(submission);
                 }
                 Err(error) => gateway.refuse(submission.caller.responder, error),
             }
         }
         let proofs = well_formed.iter().map(|submission| &submission.proof[..]);
-        let verdicts = self.verifier.verify_all(statements.into_iter().zip(proofs));
+        let verdicts = self.verifier.verify_all(intents.into_iter().zip(proofs));
 
         let height = gateway.chain.height();
         let mut verified = Vec::with_capacity(verdicts.len());
@@ -164,11 +164,11 @@ impl Stage {
                         Cause::RevokedKey,
                         Rejection::RevokedProver,
                     ));
-                    gateway.ask_replicas(submission.statement, submission.caller, height, revoked);
+                    gateway.ask_replicas(submission.intent, submission.caller, height, revoked);
                 }
-                Ok(proved) if proved.statement().expiry() <= height => {
+                Ok(proved) if proved.intent().expiry() <= height => {
                     gateway.ask_replicas(
-                        submission.statement,
+                        submission.intent,
                         submission.caller,
                         height,
                         IfPending::Report,
@@ -182,11 +182,11 @@ impl Stage {
 
     /// Keeps replays of a decided transaction out of the log.
     fn order_again_if_pending(self: Arc<Self>, proved: Proved, caller: Caller, permit: Permit) {
-        let (gateway, statement) = (self.gateway.clone(), proved.statement().bytes().clone());
+        let (gateway, intent) = (self.gateway.clone(), proved.intent().bytes().clone());
         let order = IfPending::Then(Box::new(move |caller| {
             let mut waiting = self.gateway.waiting.lock();
             let arrival =
-                waiting.arrive_again(Instant::now(), proved.statement(), *proved.prover(), caller);
+                waiting.arrive_again(Instant::now(), proved.intent(), *proved.prover(), caller);
             drop(waiting);
             match arrival {
                 Arrival::First => self.queue(vec![(proved, permit)], Instant::now()),
@@ -198,7 +198,7 @@ impl Stage {
                 }
             }
         }));
-        gateway.ask_replicas(statement, caller, gateway.chain.height(), order);
+        gateway.ask_replicas(intent, caller, gateway.chain.height(), order);
     }
 
     fn queue(&self, mut verified: Vec<(Proved, Permit)>, since: Instant) {
@@ -206,7 +206,7 @@ impl Stage {
         verified.retain(|(proved, _)| unordered.insert(copy_of(proved)));
         drop(unordered);
         let queued = verified.into_iter().map(|item| Queued {
-            statement_bytes: item.0.statement().bytes().len(),
+            intent_bytes: item.0.intent().bytes().len(),
             since: since.into(),
             item,
         });
@@ -218,7 +218,7 @@ impl Stage {
         let (mut proved, _permits): (Vec<_>, Vec<_>) = batch.into_iter().map(|it| it.item).unzip();
         let (copies, height): (Vec<_>, _) =
             (proved.iter().map(copy_of).collect(), gateway.chain.height());
-        proved.retain(|it| it.statement().expiry() > height);
+        proved.retain(|it| it.intent().expiry() > height);
         if !proved.is_empty() {
             let entry = (self.folder.fold(&proved)).expect("only what fits one batch was gathered");
             gateway.metrics.folded.inc_by(proved.len() as u64);
@@ -234,6 +234,6 @@ impl Stage {
 }
 
 /// A copy with another key's proof is ordered too, since either key may be about to be revoked.
-fn copy_of(proved: &Proved) -> (TxId, PublicKey) {
-    (proved.statement().id(), *proved.prover())
+fn copy_of(proved: &Proved) -> (IntentId, PublicKey) {
+    (proved.intent().id(), *proved.prover())
 }

@@ -16,7 +16,7 @@ const MOST_PER_BATCH: usize = 1024;
 
 pub(crate) struct Queued<T> {
     pub item: T,
-    pub statement_bytes: usize,
+    pub intent_bytes: usize,
     /// Its batch waits for company until [`GATHER`] after this.
     pub since: Instant,
 }
@@ -58,11 +58,11 @@ impl<T, G: IntoIterator<Item = Queued<T>>> Gatherer<G> {
     }
 }
 
-/// At least one: a statement too large for any batch fails to decode.
+/// At least one: an intent too large for any batch fails to decode.
 fn fitting_one_batch<T>(gathered: &[Queued<T>]) -> usize {
     let mut bytes = Batch::FIXED_BYTES;
     let fits = |queued: &&Queued<T>| {
-        bytes += queued.statement_bytes + Batch::BYTES_PER_STATEMENT;
+        bytes += queued.intent_bytes + Batch::BYTES_PER_INTENT;
         bytes <= MAX_BATCH_BYTES
     };
     gathered.iter().take_while(fits).count().max(1)
@@ -81,7 +81,7 @@ mod tests {
             for item in 0..count {
                 _ = sender.send([Queued {
                     item,
-                    statement_bytes: bytes,
+                    intent_bytes: bytes,
                     since: Instant::now(),
                 }]);
                 sleep(Duration::from_millis(1)).await;

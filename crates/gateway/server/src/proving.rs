@@ -7,13 +7,13 @@ use tally_api::{
     Call, ReplyBody,
     pb::{OutcomeResponse, outcome_response::Outcome},
 };
-use tally_protocol::Statement;
+use tally_protocol::Intent;
 use tokio::sync::oneshot;
 
 use crate::{Gateway, folding::Submission, limits::Permit, reads::Lane, settling::Caller};
 
 pub(crate) struct Job {
-    pub statement: Bytes,
+    pub intent: Bytes,
     pub sealed_witness: Bytes,
     pub ticket: Bytes,
     pub own_proof_ms: u32,
@@ -23,18 +23,18 @@ pub(crate) struct Job {
 impl Gateway {
     /// Runs to its end whether or not the caller is still there.
     pub(crate) async fn prove(self: Arc<Self>, job: Job, caller: Caller) {
-        let statement = match Statement::decode(&self.genesis.network(), job.statement) {
-            Ok(statement) => statement,
+        let intent = match Intent::decode(&self.genesis.network(), job.intent) {
+            Ok(intent) => intent,
             Err(error) => return self.refuse(caller.responder, error),
         };
-        let Err(caller) = self.waiting.lock().join(statement.id(), caller) else {
+        let Err(caller) = self.waiting.lock().join(intent.id(), caller) else {
             return;
         };
 
         // A job that is already decided must not take a slot.
-        let min_height = caller.min_height.max(statement.reference_height());
+        let min_height = caller.min_height.max(intent.reference_height());
         let call = Call::Outcome {
-            statement: statement.bytes().clone(),
+            intent: intent.bytes().clone(),
         }
         .at_least(min_height);
         let (sender, reply) = oneshot::channel();
@@ -48,12 +48,12 @@ impl Gateway {
             Err(_) => return,
         };
 
-        let blocks_left = statement.expiry().saturating_sub(height) as u32;
+        let blocks_left = intent.expiry().saturating_sub(height) as u32;
         let time_left = self.genesis.block_interval() * blocks_left;
         match self
             .pool
             .prove(
-                &statement,
+                &intent,
                 job.sealed_witness,
                 job.ticket,
                 job.own_proof_ms,
@@ -62,7 +62,7 @@ impl Gateway {
             .await
         {
             Ok(proof) => self.fold(Submission::new(
-                statement.bytes().clone(),
+                intent.bytes().clone(),
                 proof,
                 caller,
                 job.permit,

@@ -13,7 +13,7 @@ use tally_api::{
     serve::Responder,
 };
 use tally_node::metrics::Stage;
-use tally_protocol::{CheckedHeader, ListTree, Rejection, TxId, encode};
+use tally_protocol::{CheckedHeader, IntentId, ListTree, Rejection, encode};
 
 use crate::{Gateway, reads::Lane, waiting::Sent};
 
@@ -40,7 +40,7 @@ impl Gateway {
         self: &Arc<Self>,
         header: &CheckedHeader,
         transactions: &ListTree,
-        rejected: &[(TxId, Rejection)],
+        rejected: &[(IntentId, Rejection)],
     ) {
         let mut waiting = self.waiting.lock();
         // Accepted first: one block can accept a transaction and reject its copy.
@@ -77,11 +77,11 @@ impl Gateway {
     }
 
     fn hand_out(self: &Arc<Self>, sent: Sent<Caller>, height: u64, receipt: Bytes) {
-        let statement = sent.statement.clone();
+        let intent = sent.intent.clone();
         for caller in sent.into_waiters() {
             if caller.min_height > height {
                 // The receipt is right, but this gateway is behind the caller.
-                self.ask_replicas(statement.clone(), caller, height, IfPending::Report);
+                self.ask_replicas(intent.clone(), caller, height, IfPending::Report);
             } else {
                 let outcome = Some(Outcome::Committed(receipt.clone()));
                 caller
@@ -119,24 +119,24 @@ impl Gateway {
     }
 
     fn look_up(self: &Arc<Self>, sent: Sent<Caller>, height: u64, if_pending: Option<Refusal>) {
-        let statement = sent.statement.clone();
+        let intent = sent.intent.clone();
         for caller in sent.into_waiters() {
             let if_pending = if_pending
                 .clone()
                 .map_or(IfPending::Report, IfPending::Refuse);
-            self.ask_replicas(statement.clone(), caller, height, if_pending);
+            self.ask_replicas(intent.clone(), caller, height, if_pending);
         }
     }
 
     /// Only a replica says "never", since only it can look in the transaction's 60 blocks.
     pub(crate) fn ask_replicas(
         self: &Arc<Self>,
-        statement: Bytes,
+        intent: Bytes,
         caller: Caller,
         height: u64,
         if_pending: IfPending,
     ) {
-        let call = Call::Outcome { statement }.at_least(height.max(caller.min_height));
+        let call = Call::Outcome { intent }.at_least(height.max(caller.min_height));
         let gateway = self.clone();
         self.read(Lane::Payments, call.into(), move |reply| {
             let pending = matches!(

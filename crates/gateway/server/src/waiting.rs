@@ -5,13 +5,13 @@ use std::{collections::hash_map::Entry, time::Instant};
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
-use tally_protocol::{Hash, LIFETIME_BLOCKS, PublicKey, Statement, TxId};
+use tally_protocol::{Hash, Intent, IntentId, LIFETIME_BLOCKS, PublicKey};
 
 /// Callers past this many for one transaction are not kept waiting, but asked to come back.
 const MOST_WAITERS: usize = 16;
 
 pub struct Waiting<W> {
-    by_id: HashMap<TxId, Sent<W>>,
+    by_id: HashMap<IntentId, Sent<W>>,
     /// Fingerprints of what was sent in this lifetime of blocks, and in the one before. A false
     /// match costs one question to a replica.
     seen: [HashSet<u64>; 2],
@@ -20,7 +20,7 @@ pub struct Waiting<W> {
 
 /// One transaction on its way.
 pub struct Sent<W> {
-    pub statement: Bytes,
+    pub intent: Bytes,
     /// The key of the last copy that was sent.
     pub prover: PublicKey,
     pub since: Instant,
@@ -71,16 +71,16 @@ impl<W> Waiting<W> {
     pub fn arrive(
         &mut self,
         now: Instant,
-        statement: &Statement,
+        intent: &Intent,
         prover: PublicKey,
         waiter: W,
     ) -> Arrival<W> {
-        let id = statement.id();
+        let id = intent.id();
         let fingerprint = u64::from_le_bytes(*id.0.first_chunk().expect("an id is 32 bytes"));
         let [current, previous] = &mut self.seen;
         let is_new = current.insert(fingerprint) && !previous.contains(&fingerprint);
         if is_new || self.by_id.contains_key(&id) {
-            self.arrive_again(now, statement, prover, waiter)
+            self.arrive_again(now, intent, prover, waiter)
         } else {
             Arrival::SeenBefore(waiter)
         }
@@ -90,15 +90,15 @@ impl<W> Waiting<W> {
     pub fn arrive_again(
         &mut self,
         now: Instant,
-        statement: &Statement,
+        intent: &Intent,
         prover: PublicKey,
         waiter: W,
     ) -> Arrival<W> {
-        match self.by_id.entry(statement.id()) {
+        match self.by_id.entry(intent.id()) {
             Entry::Vacant(slot) => {
-                let statement = statement.bytes().clone();
+                let intent = intent.bytes().clone();
                 slot.insert(Sent {
-                    statement,
+                    intent,
                     prover,
                     since: now,
                     first: waiter,
@@ -123,7 +123,7 @@ impl<W> Waiting<W> {
     }
 
     /// Waits for a copy that is already on its way, or gives the waiter back.
-    pub fn join(&mut self, id: TxId, waiter: W) -> Result<(), W> {
+    pub fn join(&mut self, id: IntentId, waiter: W) -> Result<(), W> {
         match self.by_id.get_mut(&id) {
             Some(sent) if sent.others.len() < MOST_WAITERS => {
                 sent.others.push(waiter);
@@ -141,11 +141,11 @@ impl<W> Waiting<W> {
         }
         (0..)
             .zip(ids)
-            .filter_map(|(index, id)| Some((index, self.by_id.remove(&TxId(id.0))?)))
+            .filter_map(|(index, id)| Some((index, self.by_id.remove(&IntentId(id.0))?)))
             .collect()
     }
 
-    pub fn take(&mut self, id: TxId) -> Option<Sent<W>> {
+    pub fn take(&mut self, id: IntentId) -> Option<Sent<W>> {
         self.by_id.remove(&id)
     }
 

@@ -2,13 +2,13 @@ use std::time::{Duration, Instant};
 
 use tally_gateway::waiting::{Arrival, Waiting};
 use tally_protocol::{
-    AccountId, Hash, PublicKey, Statement,
+    AccountId, Hash, Intent, PublicKey,
     testing::{TestNetwork, opening_fields},
 };
 
 const KEY: PublicKey = PublicKey([1; 32]);
 
-fn statement(account: u8) -> Statement {
+fn intent(account: u8) -> Intent {
     let genesis = TestNetwork::default().genesis;
     opening_fields(AccountId([account; 32]), &genesis.header())
         .encode(&genesis.network())
@@ -17,7 +17,7 @@ fn statement(account: u8) -> Statement {
 
 #[test]
 fn copies_are_ordered_once_and_all_answered() {
-    let (mut waiting, now, paid) = (Waiting::default(), Instant::now(), statement(1));
+    let (mut waiting, now, paid) = (Waiting::default(), Instant::now(), intent(1));
     assert_eq!(waiting.arrive(now, &paid, KEY, "first"), Arrival::First);
     assert_eq!(waiting.arrive(now, &paid, KEY, "copy"), Arrival::Joined);
     assert_eq!(waiting.join(paid.id(), "job"), Ok(()));
@@ -34,7 +34,7 @@ fn copies_are_ordered_once_and_all_answered() {
 
 #[test]
 fn a_copy_with_another_key_is_ordered_too() {
-    let (mut waiting, now, paid) = (Waiting::default(), Instant::now(), statement(1));
+    let (mut waiting, now, paid) = (Waiting::default(), Instant::now(), intent(1));
     assert_eq!(waiting.arrive(now, &paid, KEY, ()), Arrival::First);
     assert_eq!(
         waiting.arrive(now, &paid, PublicKey([2; 32]), ()),
@@ -45,7 +45,7 @@ fn a_copy_with_another_key_is_ordered_too() {
 #[test]
 fn a_replay_is_looked_up_for_a_whole_lifetime_and_then_forgotten() {
     let (mut waiting, now) = (Waiting::default(), Instant::now());
-    let (replayed, forgotten) = (statement(1), statement(2));
+    let (replayed, forgotten) = (intent(1), intent(2));
     waiting.take_accepted(59, &[]);
     waiting.arrive(now, &replayed, KEY, ());
     waiting.arrive(now, &forgotten, KEY, ());
@@ -61,7 +61,7 @@ fn a_replay_is_looked_up_for_a_whole_lifetime_and_then_forgotten() {
 
 #[test]
 fn waiters_for_one_transaction_are_bounded() {
-    let (mut waiting, now, paid) = (Waiting::default(), Instant::now(), statement(1));
+    let (mut waiting, now, paid) = (Waiting::default(), Instant::now(), intent(1));
     let kept = (0..100).filter(|copy| {
         !matches!(
             waiting.arrive(now, &paid, KEY, *copy),
@@ -74,8 +74,8 @@ fn waiters_for_one_transaction_are_bounded() {
 #[test]
 fn only_overdue_transactions_are_let_go() {
     let (mut waiting, start, second) = (Waiting::default(), Instant::now(), Duration::from_secs(1));
-    waiting.arrive(start, &statement(1), KEY, "old");
-    waiting.arrive(start + 2 * second, &statement(2), KEY, "new");
+    waiting.arrive(start, &intent(1), KEY, "old");
+    waiting.arrive(start + 2 * second, &intent(2), KEY, "new");
     let overdue = waiting
         .take_sent_before(start + second)
         .into_iter()

@@ -120,8 +120,8 @@ fn make_block(network: &TestNetwork, height: u64, body: Location) -> Result<NewB
     let entry = |_| {
         let mut fields = opening_fields(AccountId(rand::random()), &genesis);
         fields.outputs = (0..NOTES_PER_BATCH).map(note).collect();
-        let statement = fields.encode(&genesis.network)?;
-        let proved = [(&statement, &signer)].into_iter();
+        let intent = fields.encode(&genesis.network)?;
+        let proved = [(&intent, &signer)].into_iter();
         let bytes = Batch::encode(&genesis.network, &signer, proved, |_| Vec::new())?;
         Ok((
             JudgedEntry::new(Entry::decode(&genesis.network, bytes)?, [true]),

@@ -15,7 +15,7 @@ use std::{
 use parking_lot::Mutex;
 use tally_files::{Bodies, BodyWriter};
 use tally_protocol::{
-    BlockPath, CheckedHeader, Genesis, Hash, Header, JudgedEntry, ListTree, Statement, Tag,
+    BlockPath, CheckedHeader, Genesis, Hash, Header, Intent, JudgedEntry, ListTree, Tag,
 };
 
 use crate::{
@@ -126,9 +126,7 @@ impl Archive {
         if is_new {
             let entries = block.entries.iter();
             let transactions = entries.flat_map(|(judged, _)| judged.transactions());
-            let tags = transactions
-                .flat_map(Statement::outputs)
-                .map(|note| note.tag);
+            let tags = transactions.flat_map(Intent::outputs).map(|note| note.tag);
             mailbox.add(Run::of_block(&block.header, tags));
         }
         let (block, index) = StoredBlock::build(block, &store.bodies)?;

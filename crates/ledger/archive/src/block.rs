@@ -5,8 +5,8 @@ use std::{io, ops::Range};
 use bytes::Bytes;
 use tally_files::{Bodies, Location};
 use tally_protocol::{
-    AccountId, CheckedHeader, Hash, Header, ListTree, NotePath, Output, Receipt, SignedHeader,
-    Statement, TxId,
+    AccountId, CheckedHeader, Hash, Header, Intent, IntentId, ListTree, NotePath, Output, Receipt,
+    SignedHeader,
 };
 
 use crate::{
@@ -151,19 +151,19 @@ impl StoredBlock {
 
     /// The path of the first note that a transaction made, if it made any.
     pub fn first_note(&self, transaction: usize) -> io::Result<Option<NotePath>> {
-        let (notes, statement) = (
+        let (notes, intent) = (
             &self.layout.notes,
             self.row(&self.layout.transactions, transaction)?,
         );
-        let first = self.rows_below(notes, statement)?;
-        if first == notes.rows || !statement.holds(self.row(notes, first)?) {
+        let first = self.rows_below(notes, intent)?;
+        if first == notes.rows || !intent.holds(self.row(notes, first)?) {
             return Ok(None);
         }
         Ok(self.note_paths(&[first])?.pop())
     }
 
-    pub fn statement(&self, index: usize) -> io::Result<Statement> {
-        Ok(self.statements(index..index + 1)?.remove(0))
+    pub fn intent(&self, index: usize) -> io::Result<Intent> {
+        Ok(self.intents(index..index + 1)?.remove(0))
     }
 
     /// The indexes of the transactions that may be the account's, in order. All of its own are
@@ -176,11 +176,11 @@ impl StoredBlock {
     }
 
     /// The receipt of the account's transaction with this id, if this block holds it.
-    pub fn find_receipt(&self, account: &AccountId, id: TxId) -> io::Result<Option<Receipt>> {
+    pub fn find_receipt(&self, account: &AccountId, id: IntentId) -> io::Result<Option<Receipt>> {
         for index in self.candidates(account)? {
             let found = match &self.home {
                 Home::Memory { transactions, .. } => transactions.leaves()[index] == id.into(),
-                Home::Disk { .. } => self.statement(index)?.id() == id,
+                Home::Disk { .. } => self.intent(index)?.id() == id,
             };
             if found {
                 return self.receipt(index).map(Some);
@@ -195,8 +195,8 @@ impl StoredBlock {
         } else {
             let groups = &self.layout.transaction_groups;
             let ids = |group| {
-                let statements = self.statements(group)?;
-                Ok(statements.iter().map(|one| one.id().into()).collect())
+                let intents = self.intents(group)?;
+                Ok(intents.iter().map(|one| one.id().into()).collect())
             };
             let count = self.layout.transactions.rows;
             self.paths_by_group(groups, count, &[index], ids)?.remove(0)
@@ -208,11 +208,11 @@ impl StoredBlock {
         })
     }
 
-    fn statements(&self, indexes: Range<usize>) -> io::Result<Vec<Statement>> {
+    fn intents(&self, indexes: Range<usize>) -> io::Result<Vec<Intent>> {
         let spans = self.rows(&self.layout.transactions, indexes)?;
-        let decode = |bytes| Statement::decode(&self.header().network, bytes);
-        let statements = self.read_spans(&spans)?.into_iter().map(decode);
-        statements.collect::<Result<_, _>>().map_err(files::damaged)
+        let decode = |bytes| Intent::decode(&self.header().network, bytes);
+        let intents = self.read_spans(&spans)?.into_iter().map(decode);
+        intents.collect::<Result<_, _>>().map_err(files::damaged)
     }
 
     /// A path is the leaf's path in its group, followed by the group's path among the groups.

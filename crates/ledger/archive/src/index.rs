@@ -169,13 +169,13 @@ pub fn build(block: &NewBlock) -> io::Result<(Bytes, Layout)> {
             body: *body,
             accepted: accepted_from..accepted.len() as u32,
         });
-        // Statements and outputs are views of their batch's bytes.
+        // Intents and outputs are views of their batch's bytes.
         let base = judged.entry.to_bytes().as_ptr().addr();
-        for statement in judged.transactions() {
-            let bytes = statement.bytes();
-            accounts.push(AccountRow::new(&statement.account(), accounts.len() as u32));
+        for intent in judged.transactions() {
+            let bytes = intent.bytes();
+            accounts.push(AccountRow::new(&intent.account(), accounts.len() as u32));
             transactions.push(Span::new(number, bytes.as_ptr().addr() - base, bytes.len()));
-            notes.extend(statement.outputs().map(|Output { sealed, .. }| {
+            notes.extend(intent.outputs().map(|Output { sealed, .. }| {
                 let offset = sealed.as_ptr().addr() - base - Output::HEAD_BYTES;
                 Span::new(number, offset, Output::HEAD_BYTES + sealed.len())
             }));

@@ -126,7 +126,7 @@ impl Backfill {
             accepted: accepted.into(),
         };
         // No header covers the spare bits, so they are not copied.
-        let verdicts = (0..entry.statements().len()).map(|index| claimed.is_accepted(index));
+        let verdicts = (0..entry.intents().len()).map(|index| claimed.is_accepted(index));
         Ok(JudgedEntry::new(entry, verdicts))
     }
 }

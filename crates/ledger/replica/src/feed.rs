@@ -33,9 +33,9 @@ impl Subscribers {
 
 /// All of a block's summary but its header, which has no proof yet.
 pub fn summarize(block: &AppliedBlock) -> BlockSummary {
-    let statements = block.entries.iter().flat_map(Entry::statements);
-    let judged = statements.zip(block.applied.verdicts.iter().flatten());
-    let rejected = judged.filter_map(|(statement, verdict)| Some((statement.id(), verdict.err()?)));
+    let intents = block.entries.iter().flat_map(Entry::intents);
+    let judged = intents.zip(block.applied.verdicts.iter().flatten());
+    let rejected = judged.filter_map(|(intent, verdict)| Some((intent.id(), verdict.err()?)));
     BlockSummary {
         accepted: Bytes::copy_from_slice(bytemuck::cast_slice(block.applied.transactions.leaves())),
         rejected: encode(&rejected.collect::<Vec<_>>()).into(),

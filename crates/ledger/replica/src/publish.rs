@@ -9,7 +9,7 @@ use tally_node::{
     Tls,
     metrics::{self, Counter},
 };
-use tally_protocol::{CheckedHeader, JudgedEntry, PublicKey, SignedHeader, Statement};
+use tally_protocol::{CheckedHeader, Intent, JudgedEntry, PublicKey, SignedHeader};
 
 use crate::{
     apply::AppliedBlock,
@@ -90,7 +90,7 @@ impl Publisher {
         self.health.tip.send_replace(tip.clone());
 
         let transactions = entries.iter().flat_map(JudgedEntry::transactions);
-        let notes = transactions.flat_map(Statement::outputs);
+        let notes = transactions.flat_map(Intent::outputs);
         self.reads.wake(header.height, notes.map(|note| note.tag));
         self.committed.inc_by(header.transaction_count.into());
         (self.rejected).inc_by(ordered - u64::from(header.transaction_count));

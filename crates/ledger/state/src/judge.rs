@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use tally_protocol::{
-    AccountId, AccountLeaf, Batch, EMPTY_COMMITMENT, Entry, Rejection, Statement, Supply,
+    AccountId, AccountLeaf, Batch, EMPTY_COMMITMENT, Entry, Intent, Rejection, Supply,
 };
 
 use crate::StorageError;
@@ -25,22 +25,22 @@ pub(crate) struct Judge<'a> {
     pub nullifiers: Touched<Spent>,
     pub directives: Arc<Directives>,
     pub supply: u64,
-    /// How many statements, and how many of their nullifiers, have been judged.
-    statements_seen: usize,
+    /// How many intents, and how many of their nullifiers, have been judged.
+    intents_seen: usize,
     nullifiers_seen: usize,
 }
 
 impl<'a> Judge<'a> {
     /// Fetches all the state that `entries` can depend on.
     pub fn new(parent: &'a State, entries: &[Entry]) -> Result<Self, StorageError> {
-        let statements = || entries.par_iter().flat_map_iter(Entry::read_statements);
+        let intents = || entries.par_iter().flat_map_iter(Entry::read_intents);
         let (accounts, nullifiers) = rayon::join(
             || {
-                let ids: Vec<Place> = statements().map(|s| (0, s.account().0)).collect();
+                let ids: Vec<Place> = intents().map(|s| (0, s.account().0)).collect();
                 Touched::fetch(std::slice::from_ref(&parent.accounts), &ids)
             },
             || {
-                let spent = statements().flat_map_iter(Statement::nullifiers);
+                let spent = intents().flat_map_iter(Intent::nullifiers);
                 let spent: Vec<Place> = spent.map(|n| (n.era, n.digest.0)).collect();
                 Touched::fetch(&parent.eras, &spent)
             },
@@ -53,7 +53,7 @@ impl<'a> Judge<'a> {
             nullifiers: nullifiers?,
             directives: parent.summary.directives.clone(),
             supply: parent.summary.header.supply,
-            statements_seen: 0,
+            intents_seen: 0,
             nullifiers_seen: 0,
         })
     }
@@ -61,7 +61,7 @@ impl<'a> Judge<'a> {
     /// Must be given the entries that `new` was given, in order.
     pub fn entry(&mut self, entry: &Entry) -> Vec<Verdict> {
         match entry {
-            Entry::Batch(batch) => return self.batch(batch, entry.read_statements()),
+            Entry::Batch(batch) => return self.batch(batch, entry.read_intents()),
             Entry::Directive(signed) if signed.is_issued_by(&self.parent.genesis) => {
                 Arc::make_mut(&mut self.directives).obey(signed.directive, self.height);
             }
@@ -73,44 +73,41 @@ impl<'a> Judge<'a> {
     fn batch<'s>(
         &mut self,
         batch: &Batch,
-        statements: impl Iterator<Item = &'s Statement>,
+        intents: impl Iterator<Item = &'s Intent>,
     ) -> Vec<Verdict> {
         let gateway_revoked = self.directives.is_revoked(batch.gateway());
-        let judge = |(index, statement): (usize, &Statement)| {
+        let judge = |(index, intent): (usize, &Intent)| {
             let verdict = if gateway_revoked {
                 Err(Rejection::RevokedGateway)
             } else if self.directives.is_revoked(batch.prover_of(index)) {
                 Err(Rejection::RevokedProver)
             } else {
-                self.statement(statement)
+                self.intent(intent)
             };
-            self.statements_seen += 1;
-            self.nullifiers_seen += statement.nullifiers().len();
+            self.intents_seen += 1;
+            self.nullifiers_seen += intent.nullifiers().len();
             verdict
         };
-        statements.enumerate().map(judge).collect()
+        intents.enumerate().map(judge).collect()
     }
 
     /// Every check comes before any write, so a rejected transaction leaves no trace.
-    fn statement(&mut self, statement: &Statement) -> Verdict {
+    fn intent(&mut self, intent: &Intent) -> Verdict {
         let height = self.height;
-        if height > statement.expiry() {
+        if height > intent.expiry() {
             return Err(Rejection::Expired);
         }
-        let reference = self
-            .parent
-            .summary
-            .recent_hash(statement.reference_height());
-        if reference != Some(statement.reference_hash()) {
+        let reference = self.parent.summary.recent_hash(intent.reference_height());
+        if reference != Some(intent.reference_hash()) {
             return Err(Rejection::UnknownReference);
         }
-        let current = current_state(self.accounts.get(self.statements_seen));
-        if Some(statement.nonce()) != current.nonce.checked_add(1)
-            || statement.old_commitment() != current.commitment
+        let current = current_state(self.accounts.get(self.intents_seen));
+        if Some(intent.nonce()) != current.nonce.checked_add(1)
+            || intent.old_commitment() != current.commitment
         {
             return Err(Rejection::StaleAccount);
         }
-        let nullifiers = statement.nullifiers().zip(self.nullifiers_seen..);
+        let nullifiers = intent.nullifiers().zip(self.nullifiers_seen..);
         for (nullifier, mention) in nullifiers.clone() {
             if nullifier.era as usize >= self.parent.eras.len() {
                 return Err(Rejection::UnknownEra);
@@ -119,22 +116,22 @@ impl<'a> Judge<'a> {
                 return Err(Rejection::NoteSpent);
             }
         }
-        let change = statement.supply();
-        if change != Supply::Unchanged && statement.account() != self.issuer {
+        let change = intent.supply();
+        if change != Supply::Unchanged && intent.account() != self.issuer {
             return Err(Rejection::Supply);
         }
         self.supply = change.apply_to(self.supply).ok_or(Rejection::Supply)?;
 
-        let (commitment, nonce) = (statement.new_commitment(), statement.nonce());
+        let (commitment, nonce) = (intent.new_commitment(), intent.nonce());
         let state = AccountLeaf {
             commitment,
             nonce,
             height,
         };
         self.accounts.set(
-            self.statements_seen,
+            self.intents_seen,
             Account {
-                id: statement.account().0,
+                id: intent.account().0,
                 state,
             },
         );

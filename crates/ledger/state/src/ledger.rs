@@ -27,7 +27,7 @@ pub struct Ledger {
 #[derive(Clone, Debug)]
 pub struct Applied {
     pub header: Header,
-    /// For each entry, one verdict for each of its statements.
+    /// For each entry, one verdict for each of its intents.
     pub verdicts: Vec<Vec<Verdict>>,
     /// The accepted transactions' ids.
     pub transactions: ListTree,
@@ -158,10 +158,8 @@ impl Ledger {
         if version != VERSION {
             return Err(ApplyError::UnknownRules { version, height });
         }
-        let statements = entries.iter().flat_map(Entry::statements);
-        let keys = statements
-            .map(|statement| 1 + statement.nullifiers().len())
-            .sum();
+        let intents = entries.iter().flat_map(Entry::intents);
+        let keys = intents.map(|intent| 1 + intent.nullifiers().len()).sum();
         let (state, applied) = workers::run_for(keys, || next_block(parent, entries, time_ms))?;
         self.view = View(Arc::new(state));
         Ok(applied)
@@ -278,14 +276,14 @@ fn next_block(
 fn list_trees(entries: &[Entry], verdicts: &[Vec<Verdict>]) -> (ListTree, ListTree) {
     let judged = entries
         .iter()
-        .flat_map(Entry::read_statements)
+        .flat_map(Entry::read_intents)
         .zip(verdicts.iter().flatten());
     // The archive keeps these trees, and budgets its memory by what was accepted.
     let count = verdicts.iter().flatten().filter(|it| it.is_ok()).count();
     let (mut ids, mut notes) = (Vec::with_capacity(count), Vec::with_capacity(count));
-    for (statement, _) in judged.filter(|(_, verdict)| verdict.is_ok()) {
-        ids.push(statement.id().into());
-        notes.extend(statement.outputs().map(|output| output.commitment));
+    for (intent, _) in judged.filter(|(_, verdict)| verdict.is_ok()) {
+        ids.push(intent.id().into());
+        notes.extend(intent.outputs().map(|output| output.commitment));
     }
     rayon::join(|| ListTree::new(ids), || ListTree::new(notes))
 }

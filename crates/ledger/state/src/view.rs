@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::list_tree::Frontier;
 use tally_protocol::sparse::SparseProof;
 use tally_protocol::{
-    AccountId, AccountLeaf, AccountProof, Genesis, Hash, Header, LIFETIME_BLOCKS, ListTree,
-    NeverReason, Nullifier, NullifierProof, PublicKey, Statement, era_leaf,
+    AccountId, AccountLeaf, AccountProof, Genesis, Hash, Header, Intent, LIFETIME_BLOCKS, ListTree,
+    NeverReason, Nullifier, NullifierProof, PublicKey, era_leaf,
 };
 
 use crate::directives::Directives;
@@ -132,24 +132,24 @@ impl View {
     }
 
     /// `Never` holds at every later height too. Revocation plays no part, since another key can
-    /// prove the same statement.
-    pub fn outlook(&self, statement: &Statement) -> Result<Outlook, StorageError> {
-        let account = current_state(self.0.accounts.get(&statement.account().0)?.as_ref());
-        if account.nonce >= statement.nonce() {
-            return Ok(where_nonce_went(statement, &account));
+    /// prove the same intent.
+    pub fn outlook(&self, intent: &Intent) -> Result<Outlook, StorageError> {
+        let account = current_state(self.0.accounts.get(&intent.account().0)?.as_ref());
+        if account.nonce >= intent.nonce() {
+            return Ok(where_nonce_went(intent, &account));
         }
-        for nullifier in statement.nullifiers() {
+        for nullifier in intent.nullifiers() {
             if self.spent_at(&nullifier)?.is_some() {
                 return Ok(Outlook::Never(NeverReason::NoteSpent(nullifier)));
             }
         }
-        let is_next = account.nonce + 1 == statement.nonce();
-        let reference = self.0.summary.recent_hash(statement.reference_height());
-        Ok(if self.height() >= statement.expiry() {
+        let is_next = account.nonce + 1 == intent.nonce();
+        let reference = self.0.summary.recent_hash(intent.reference_height());
+        Ok(if self.height() >= intent.expiry() {
             Outlook::Never(NeverReason::Expired)
-        } else if reference.is_some_and(|hash| hash != statement.reference_hash()) {
+        } else if reference.is_some_and(|hash| hash != intent.reference_hash()) {
             Outlook::Never(NeverReason::UnknownReference)
-        } else if is_next && account.commitment != statement.old_commitment() {
+        } else if is_next && account.commitment != intent.old_commitment() {
             Outlook::Never(NeverReason::WrongState)
         } else {
             Outlook::Possible
@@ -159,15 +159,15 @@ impl View {
 
 const ACCOUNTS_ARE_IN_MEMORY: &str = "the account tree never reads the disk";
 
-/// Narrows down the blocks that could hold a statement whose nonce the account has reached.
-fn where_nonce_went(statement: &Statement, account: &AccountLeaf) -> Outlook {
-    let mut first = statement.reference_height() + 1;
-    let last = statement.expiry().min(account.height);
-    let was_latest = account.nonce == statement.nonce();
+/// Narrows down the blocks that could hold an intent whose nonce the account has reached.
+fn where_nonce_went(intent: &Intent, account: &AccountLeaf) -> Outlook {
+    let mut first = intent.reference_height() + 1;
+    let last = intent.expiry().min(account.height);
+    let was_latest = account.nonce == intent.nonce();
     if was_latest {
         first = first.max(account.height);
     }
-    if first > last || (was_latest && account.commitment != statement.new_commitment()) {
+    if first > last || (was_latest && account.commitment != intent.new_commitment()) {
         return Outlook::Never(NeverReason::NonceTaken);
     }
     Outlook::NonceUsed {

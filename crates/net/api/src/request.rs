@@ -13,7 +13,7 @@ pub struct Request {
     pub call: Call,
 }
 
-/// `public.proto` says what each call means. Statements stay bytes, as decoding one needs its network.
+/// `public.proto` says what each call means. Intents stay bytes, as decoding one needs its network.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Call {
     Genesis,
@@ -40,14 +40,14 @@ pub enum Call {
         from_nonce: u64,
     },
     Outcome {
-        statement: Bytes,
+        intent: Bytes,
     },
     Submit {
-        statement: Bytes,
+        intent: Bytes,
         proof: Bytes,
     },
     Prove {
-        statement: Bytes,
+        intent: Bytes,
         sealed_witness: Bytes,
         ticket: Bytes,
         own_proof_ms: u32,
@@ -122,23 +122,22 @@ impl From<Request> for CallBody {
                     from_nonce,
                 })
             }
-            Call::Outcome { statement } => Self::GetOutcome(pb::GetOutcomeRequest {
+            Call::Outcome { intent } => {
+                Self::GetOutcome(pb::GetOutcomeRequest { min_height, intent })
+            }
+            Call::Submit { intent, proof } => Self::Submit(pb::SubmitRequest {
                 min_height,
-                statement,
-            }),
-            Call::Submit { statement, proof } => Self::Submit(pb::SubmitRequest {
-                min_height,
-                statement,
+                intent,
                 proof,
             }),
             Call::Prove {
-                statement,
+                intent,
                 sealed_witness,
                 ticket,
                 own_proof_ms,
             } => Self::Prove(pb::ProveRequest {
                 min_height,
-                statement,
+                intent,
                 sealed_witness,
                 ticket,
                 own_proof_ms,
@@ -196,21 +195,18 @@ impl TryFrom<CallBody> for Request {
                 }
                 .at_least(r.min_height)
             }
-            CallBody::GetOutcome(r) => Call::Outcome {
-                statement: r.statement,
-            }
-            .at_least(r.min_height),
+            CallBody::GetOutcome(r) => Call::Outcome { intent: r.intent }.at_least(r.min_height),
             CallBody::Submit(r) => {
                 limit("the proof's size", r.proof.len(), MAX_PROOF_BYTES)?;
                 Call::Submit {
-                    statement: r.statement,
+                    intent: r.intent,
                     proof: r.proof,
                 }
                 .at_least(r.min_height)
             }
             CallBody::Prove(pb::ProveRequest {
                 min_height,
-                statement,
+                intent,
                 sealed_witness,
                 ticket,
                 own_proof_ms,
@@ -222,7 +218,7 @@ impl TryFrom<CallBody> for Request {
                 )?;
                 limit("the ticket's size", ticket.len(), MAX_TICKET_BYTES)?;
                 Call::Prove {
-                    statement,
+                    intent,
                     sealed_witness,
                     ticket,
                     own_proof_ms,

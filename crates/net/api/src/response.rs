@@ -76,7 +76,7 @@ pub struct TransactionsPage {
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct CommittedTransaction {
-    pub statement: Bytes,
+    pub intent: Bytes,
     pub receipt: Receipt,
     pub first_note: Option<NotePath>,
 }
@@ -284,7 +284,7 @@ fn note_from_wire(note: pb::LedgerNote) -> Result<LedgerNote, DecodeError> {
 
 fn transaction_to_wire(transaction: CommittedTransaction) -> pb::CommittedTransaction {
     pb::CommittedTransaction {
-        statement: transaction.statement,
+        intent: transaction.intent,
         receipt: to_bytes(&transaction.receipt),
         first_note: transaction.first_note.as_ref().map(to_bytes),
     }
@@ -294,7 +294,7 @@ fn transaction_from_wire(
     wire: pb::CommittedTransaction,
 ) -> Result<CommittedTransaction, DecodeError> {
     Ok(CommittedTransaction {
-        statement: wire.statement,
+        intent: wire.intent,
         receipt: decode("receipt", &wire.receipt)?,
         first_note: wire
             .first_note

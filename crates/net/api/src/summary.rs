@@ -1,7 +1,7 @@
 //! What a gateway needs of each block to answer those who wait for it.
 
 use bytes::Bytes;
-use tally_protocol::{DecodeError, Hash, PublicKey, Rejection, SignedHeader, TxId, decode};
+use tally_protocol::{DecodeError, Hash, IntentId, PublicKey, Rejection, SignedHeader, decode};
 
 use crate::{pb, request::to_bytes};
 
@@ -10,7 +10,7 @@ pub struct BlockSummary {
     pub header: SignedHeader,
     /// The leaves of the transaction tree.
     pub accepted: Vec<Hash>,
-    pub rejected: Vec<(TxId, Rejection)>,
+    pub rejected: Vec<(IntentId, Rejection)>,
     pub revoked: Vec<PublicKey>,
     pub leader: Option<u32>,
 }

@@ -6,7 +6,7 @@ use std::io;
 use foldhash::{HashMap, HashSet};
 use tally_protocol::{
     AccountId, Block, Directive, EMPTY_COMMITMENT, Entry, FundedAccount, Genesis, Hash, Header,
-    LIFETIME_BLOCKS, PublicKey, Statement, Supply,
+    Intent, LIFETIME_BLOCKS, PublicKey, Supply,
 };
 
 use crate::spent::Spent;
@@ -62,10 +62,10 @@ impl Books {
                 Entry::Seal { .. } => continue,
             };
             self.report.batches += 1;
-            for (index, statement) in batch.statements().iter().enumerate() {
+            for (index, intent) in batch.intents().iter().enumerate() {
                 if judged.is_accepted(index) {
-                    self.transaction(statement, [batch.gateway(), batch.prover_of(index)])?;
-                    supply = supply.and_then(|supply| statement.supply().apply_to(supply));
+                    self.transaction(intent, [batch.gateway(), batch.prover_of(index)])?;
+                    supply = supply.and_then(|supply| intent.supply().apply_to(supply));
                 } else {
                     self.report.rejected += 1;
                 }
@@ -82,14 +82,14 @@ impl Books {
         Ok(())
     }
 
-    fn transaction(&mut self, statement: &Statement, keys: [&PublicKey; 2]) -> io::Result<()> {
-        let (report, id) = (&mut self.report, statement.id());
+    fn transaction(&mut self, intent: &Intent, keys: [&PublicKey; 2]) -> io::Result<()> {
+        let (report, id) = (&mut self.report, intent.id());
         report.transactions += 1;
-        report.notes_made += statement.outputs().len() as u64;
-        report.notes_spent += statement.nullifiers().len() as u64;
+        report.notes_made += intent.outputs().len() as u64;
+        report.notes_spent += intent.nullifiers().len() as u64;
 
-        let reference = (statement.reference_height(), statement.reference_hash());
-        if report.height > statement.expiry() || !self.recent.contains(&reference) {
+        let reference = (intent.reference_height(), intent.reference_hash());
+        if report.height > intent.expiry() || !self.recent.contains(&reference) {
             let what = format_args!("{id} has expired, or refers to a block of another chain");
             report.flag(Violation::StaleCommitted, what);
         }
@@ -99,27 +99,27 @@ impl Books {
                 format_args!("{id} rests on a revoked key"),
             );
         }
-        let new = (statement.nonce(), statement.new_commitment());
+        let new = (intent.nonce(), intent.new_commitment());
         let (nonce, commitment) = self
             .accounts
-            .insert(statement.account(), new)
+            .insert(intent.account(), new)
             .unwrap_or((0, EMPTY_COMMITMENT));
-        if nonce.checked_add(1) != Some(new.0) || commitment != statement.old_commitment() {
-            let what = format_args!("{id} does not follow the state of {}", statement.account());
+        if nonce.checked_add(1) != Some(new.0) || commitment != intent.old_commitment() {
+            let what = format_args!("{id} does not follow the state of {}", intent.account());
             report.flag(Violation::BrokenChain, what);
         }
-        for nullifier in statement.nullifiers() {
+        for nullifier in intent.nullifiers() {
             if !self.spent.insert(&nullifier)? {
                 let what = format_args!("{id} spends {nullifier} again");
                 report.flag(Violation::NoteSpentTwice, what);
             }
         }
-        match statement.supply() {
+        match intent.supply() {
             Supply::Unchanged => return Ok(()),
             Supply::Mint(amount) => report.minted += u128::from(amount),
             Supply::Redeem(amount) => report.redeemed += u128::from(amount),
         }
-        if statement.account() != self.issuer {
+        if intent.account() != self.issuer {
             let what = format_args!("{id} mints or redeems, and is not the issuer's");
             report.flag(Violation::WrongSupply, what);
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tally_client::CheckedReader;
-use tally_protocol::{Block, FundedAccount, Header, Statement};
+use tally_protocol::{Block, FundedAccount, Header, Intent};
 use tokio::sync::mpsc;
 
 use crate::{Auditor, Report};
@@ -34,7 +34,7 @@ pub async fn audit(
     reader: Arc<CheckedReader>,
     funded: Vec<FundedAccount>,
     last: u64,
-    mut visit: impl FnMut(&Header, &Statement),
+    mut visit: impl FnMut(&Header, &Intent),
 ) -> Result<Report> {
     let genesis = reader.headers().genesis().clone();
     let (sender, mut receiver) = mpsc::channel(1);
@@ -49,7 +49,7 @@ pub async fn audit(
     while let Some(block) = blocks.try_next().await? {
         block
             .transactions()
-            .for_each(|statement| visit(&block.signed.header, statement));
+            .for_each(|intent| visit(&block.signed.header, intent));
         if sender.send(block).await.is_err() {
             break;
         }

@@ -6,8 +6,8 @@ use tally_ledger::{Ledger, Verdict};
 use tally_proof::{Batcher, Effort, Prover, Verifier};
 use tally_protocol::testing::{TestNetwork, key, opening_fields};
 use tally_protocol::{
-    AccountId, Block, Directive, Entry, FundedAccount, Grant, Hash, JudgedEntry, Nullifier,
-    StatementFields, Supply,
+    AccountId, Block, Directive, Entry, FundedAccount, Grant, Hash, IntentFields, JudgedEntry,
+    Nullifier, Supply,
 };
 
 const PROVER: u8 = 20;
@@ -34,18 +34,18 @@ impl Chain {
         }
     }
 
-    fn opening(&self, account: u8) -> StatementFields {
+    fn opening(&self, account: u8) -> IntentFields {
         opening_fields(AccountId([account; 32]), self.ledger.view().header())
     }
 
-    fn batch(&self, fields: &StatementFields) -> Entry {
+    fn batch(&self, fields: &IntentFields) -> Entry {
         let (genesis, network) = (&self.network.genesis, self.network.genesis.network());
         let certify = |grant, seed| self.network.certify(grant, &key(seed));
-        let statement = fields.encode(&network).unwrap();
+        let intent = fields.encode(&network).unwrap();
         let prover = Prover::new(genesis, key(PROVER), certify(Grant::Prover, PROVER));
-        let proof = prover.prove(statement.id(), Effort::Timer);
+        let proof = prover.prove(intent.id(), Effort::Timer);
         let proved = Verifier::new(genesis.clone())
-            .verify(statement, &proof)
+            .verify(intent, &proof)
             .unwrap();
         let folder = Batcher::new(genesis, key(GATEWAY), certify(Grant::Gateway, GATEWAY));
         Entry::decode(&network, folder.fold(&[proved]).unwrap()).unwrap()
@@ -67,12 +67,12 @@ impl Chain {
         })
     }
 
-    fn commit(&mut self, fields: &StatementFields) -> &mut Block {
+    fn commit(&mut self, fields: &IntentFields) -> &mut Block {
         self.seal(vec![self.batch(fields)])
     }
 
     /// Has the block claim to have accepted a transaction that the rules reject.
-    fn force(&mut self, fields: &StatementFields) -> Violations {
+    fn force(&mut self, fields: &IntentFields) -> Violations {
         let judged = &mut self.commit(fields).entries[0];
         assert!(!judged.is_accepted(0));
         judged.accepted = vec![1];
@@ -99,13 +99,13 @@ fn wrong_block() -> Violations {
 fn an_honest_chain_is_clean_and_its_supply_adds_up() {
     let mut chain = Chain::new();
     let account = chain.network.genesis.issuer_account();
-    let mint = StatementFields {
+    let mint = IntentFields {
         account,
         supply: Supply::Mint(70),
         ..chain.opening(0)
     };
     let (nonce, old_commitment) = (2, mint.new_commitment);
-    let redeem = StatementFields {
+    let redeem = IntentFields {
         nonce,
         old_commitment,
         supply: Supply::Redeem(20),
@@ -129,11 +129,11 @@ fn an_honest_chain_is_clean_and_its_supply_adds_up() {
 #[test]
 fn a_note_spent_twice_is_flagged() {
     let mut chain = Chain::new();
-    chain.commit(&StatementFields {
+    chain.commit(&IntentFields {
         nullifiers: vec![NOTE],
         ..chain.opening(1)
     });
-    let found = chain.force(&StatementFields {
+    let found = chain.force(&IntentFields {
         nullifiers: vec![NOTE],
         ..chain.opening(2)
     });
@@ -150,7 +150,7 @@ fn a_note_spent_twice_is_flagged() {
 fn a_broken_account_chain_is_flagged() {
     let mut chain = Chain::new();
     chain.commit(&chain.opening(1));
-    let found = chain.force(&StatementFields {
+    let found = chain.force(&IntentFields {
         nonce: 2,
         ..chain.opening(1)
     });
@@ -166,7 +166,7 @@ fn a_broken_account_chain_is_flagged() {
 #[test]
 fn a_late_transaction_is_flagged() {
     let mut chain = Chain::new();
-    let late = StatementFields {
+    let late = IntentFields {
         expiry: 1,
         ..chain.opening(1)
     };
@@ -203,7 +203,7 @@ fn a_revoked_key_counts_before_its_revocation_and_is_flagged_after() {
 #[test]
 fn a_strangers_mint_is_flagged() {
     let mut chain = Chain::new();
-    let found = chain.force(&StatementFields {
+    let found = chain.force(&IntentFields {
         supply: Supply::Mint(5),
         ..chain.opening(1)
     });

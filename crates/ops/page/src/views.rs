@@ -6,8 +6,8 @@ use serde_json::Value;
 use tally_client::CheckedReader;
 use tally_kernel::Address;
 use tally_protocol::{
-    AccountId, AccountLeaf, Directive, Entry, Hash, Header, NetworkId, Nullifier, Statement,
-    Supply, TxId,
+    AccountId, AccountLeaf, Directive, Entry, Hash, Header, Intent, IntentId, NetworkId, Nullifier,
+    Supply,
 };
 
 #[derive(Serialize)]
@@ -23,7 +23,7 @@ pub struct BlockView {
 
 #[derive(Serialize)]
 pub struct TransactionView {
-    id: TxId,
+    id: IntentId,
     account: AccountId,
     nonce: u64,
     nullifiers: Vec<Nullifier>,
@@ -59,7 +59,7 @@ pub async fn block(reader: &CheckedReader, height: Option<u64>) -> Result<BlockV
     let block = reader.block(height).await?;
     let entries = || block.entries.iter().map(|judged| &judged.entry);
     let transactions: Vec<_> = block.transactions().map(transaction).collect();
-    let ordered: usize = entries().map(|entry| entry.statements().len()).sum();
+    let ordered: usize = entries().map(|entry| entry.intents().len()).sum();
     Ok(BlockView {
         hash: block.signed.header.hash(),
         header: block.signed.header.clone(),
@@ -133,21 +133,18 @@ fn flatten(name: String, value: Value, rows: &mut Vec<(String, String)>) {
     }
 }
 
-fn transaction(statement: &Statement) -> TransactionView {
-    let (minted, redeemed) = match statement.supply() {
+fn transaction(intent: &Intent) -> TransactionView {
+    let (minted, redeemed) = match intent.supply() {
         Supply::Unchanged => (None, None),
         Supply::Mint(amount) => (Some(amount), None),
         Supply::Redeem(amount) => (None, Some(amount)),
     };
     TransactionView {
-        id: statement.id(),
-        account: statement.account(),
-        nonce: statement.nonce(),
-        nullifiers: statement.nullifiers().collect(),
-        notes: statement
-            .outputs()
-            .map(|output| output.commitment)
-            .collect(),
+        id: intent.id(),
+        account: intent.account(),
+        nonce: intent.nonce(),
+        nullifiers: intent.nullifiers().collect(),
+        notes: intent.outputs().map(|output| output.commitment).collect(),
         minted,
         redeemed,
     }

@@ -24,7 +24,7 @@ impl std::fmt::Debug for Job {
         write!(
             f,
             "Job({} bytes)",
-            self.statement.len() + self.sealed_witness.len()
+            self.intent.len() + self.sealed_witness.len()
         )
     }
 }

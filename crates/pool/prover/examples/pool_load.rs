@@ -15,14 +15,14 @@ use tally_cluster::{LocalCluster, NetworkSpec, Shape};
 use tally_dispatch::PoolClient;
 use tally_kernel::{AccountState, Draft};
 use tally_node::{Peer, ProveMode, ProverConfig, Role};
-use tally_protocol::{AccountId, Genesis, SigningKey, Statement};
+use tally_protocol::{AccountId, Genesis, Intent, SigningKey};
 use tally_prover::Host;
 use tokio::time::{Instant, sleep, sleep_until};
 
 const WITNESS_LIFE: Duration = Duration::from_secs(15);
 /// A job is sent again only after the dispatchers have forgotten its proof.
 const REUSE_AFTER_S: u32 = 8;
-/// Brings the statement to the size of a payment's.
+/// Brings the intent to the size of a payment's.
 const RECORD_BYTES: usize = 330;
 
 #[derive(Parser)]
@@ -136,7 +136,7 @@ fn name(number: u32) -> String {
     format!("node-{number}")
 }
 
-fn job(genesis: &Genesis, number: u32) -> Result<(Statement, Bytes)> {
+fn job(genesis: &Genesis, number: u32) -> Result<(Intent, Bytes)> {
     let mut seed = [0; 32];
     seed[..4].copy_from_slice(&number.to_le_bytes());
     let owner = SigningKey::from_seed(&seed);
@@ -144,26 +144,24 @@ fn job(genesis: &Genesis, number: u32) -> Result<(Statement, Bytes)> {
     let state = AccountState::funded(owner.public(), 1);
     let draft = Draft::new(account, state, [0; 16], genesis.header());
     let transaction = draft.sign(genesis, &owner, vec![0; RECORD_BYTES])?;
-    let sealed = transaction
-        .witness
-        .seal(genesis, transaction.statement.id())?;
-    Ok((transaction.statement, sealed))
+    let sealed = transaction.witness.seal(genesis, transaction.intent.id())?;
+    Ok((transaction.intent, sealed))
 }
 
 /// The wait of each job that was proved, from its scheduled time. A refused one is not retried.
 async fn offer(
     args: &Args,
     client: &PoolClient,
-    jobs: &[(Statement, Bytes)],
+    jobs: &[(Intent, Bytes)],
 ) -> Result<Vec<Duration>> {
     let (start, mut calls) = (Instant::now(), Vec::new());
     for (number, job) in (0..args.rate * args.seconds).zip(jobs.iter().cycle()) {
         let due = start + Duration::from_secs(number.into()) / args.rate;
         sleep_until(due).await;
-        let (client, (statement, sealed)) = (client.clone(), job.clone());
+        let (client, (intent, sealed)) = (client.clone(), job.clone());
         calls.push(tokio::spawn(async move {
             let proof = client
-                .prove(&statement, sealed, Bytes::new(), 0, WITNESS_LIFE)
+                .prove(&intent, sealed, Bytes::new(), 0, WITNESS_LIFE)
                 .await;
             proof.map(|_| due.elapsed())
         }));

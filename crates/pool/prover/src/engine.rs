@@ -9,7 +9,7 @@ use tally_dispatch::wire::{Answer, Job, answer};
 use tally_kernel::{KernelError, SealingSecret, Witness, execute};
 use tally_node::{NodeFolder, ProveMode, metrics};
 use tally_proof::{Effort, PROOF_TIME, Prover};
-use tally_protocol::{Credential, Genesis, SigningKey, Statement, encode};
+use tally_protocol::{Credential, Genesis, Intent, SigningKey, encode};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
 
@@ -77,17 +77,17 @@ impl Engine {
     pub(crate) async fn answer(self: &Arc<Self>, job: Job) -> Result<Answer> {
         let started = Instant::now();
         let Job {
-            statement,
+            intent,
             sealed_witness,
         } = job;
-        let statement = Statement::decode(&self.genesis.network(), statement)
-            .context("the dispatcher sent a bad statement")?;
-        let id = statement.id();
+        let intent = Intent::decode(&self.genesis.network(), intent)
+            .context("the dispatcher sent a bad intent")?;
+        let id = intent.id();
         let proof = if self.effort == Effort::Timer && sealed_witness.len() <= SMALL_WITNESS_BYTES {
-            self.prove(&statement, &sealed_witness)
+            self.prove(&intent, &sealed_witness)
         } else {
             let engine = self.clone();
-            spawn_blocking(move || engine.prove(&statement, &sealed_witness)).await?
+            spawn_blocking(move || engine.prove(&intent, &sealed_witness)).await?
         };
         let result = match proof {
             Ok(proof) => {
@@ -109,8 +109,8 @@ impl Engine {
         })
     }
 
-    fn prove(&self, statement: &Statement, sealed_witness: &[u8]) -> Result<Bytes, KernelError> {
-        let witness = Witness::open(&self.pool_secret, statement.id(), sealed_witness)?;
-        Ok(execute(&self.genesis, statement, &witness)?.prove(&self.prover, self.effort))
+    fn prove(&self, intent: &Intent, sealed_witness: &[u8]) -> Result<Bytes, KernelError> {
+        let witness = Witness::open(&self.pool_secret, intent.id(), sealed_witness)?;
+        Ok(execute(&self.genesis, intent, &witness)?.prove(&self.prover, self.effort))
     }
 }

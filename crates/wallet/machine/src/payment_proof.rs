@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tally_api::CommittedTransaction;
 use tally_kernel::{Address, Note};
 use tally_protocol::{
-    AccountId, DecodeError, Hash, HeaderChecker, Receipt, ReceiptError, Statement, TxId, decode,
+    AccountId, DecodeError, Hash, HeaderChecker, Intent, IntentId, Receipt, ReceiptError, decode,
     encode,
 };
 
@@ -18,8 +18,8 @@ const VERSION: u32 = 1;
 #[serde(deny_unknown_fields)]
 pub struct PaymentProof {
     version: u32,
-    #[serde(with = "hex")]
-    statement: Vec<u8>,
+    #[serde(rename = "statement", with = "hex")]
+    intent: Vec<u8>,
     #[serde(with = "hex")]
     receipt: Vec<u8>,
     #[serde(with = "hex")]
@@ -44,7 +44,7 @@ pub enum ProofError {
 
 #[derive(Debug, Clone)]
 pub struct ProvedPayment {
-    pub transaction: TxId,
+    pub transaction: IntentId,
     pub payer: AccountId,
     pub nonce: u64,
     pub height: u64,
@@ -56,10 +56,10 @@ pub struct ProvedPayment {
 }
 
 impl PaymentProof {
-    pub fn new(statement: Vec<u8>, receipt: &Receipt, note: &Note) -> Self {
+    pub fn new(intent: Vec<u8>, receipt: &Receipt, note: &Note) -> Self {
         Self {
             version: VERSION,
-            statement,
+            intent,
             receipt: encode(receipt),
             note: encode(note),
         }
@@ -78,18 +78,18 @@ impl PaymentProof {
             return Err(ProofError::UnknownVersion(self.version));
         }
         let network = headers.genesis().network();
-        let statement = Statement::decode(&network, self.statement.clone().into())?;
+        let intent = Intent::decode(&network, self.intent.clone().into())?;
         let receipt: Receipt = decode("receipt", &self.receipt)?;
-        let receipt = receipt.check(headers, statement.id())?;
+        let receipt = receipt.check(headers, intent.id())?;
         let note: Note = decode("note", &self.note)?;
         let commitment = note.commitment();
-        let outputs: Vec<_> = statement.outputs().map(|it| it.commitment).collect();
+        let outputs: Vec<_> = intent.outputs().map(|it| it.commitment).collect();
         let index = outputs.iter().position(|output| *output == commitment);
         let index = index.ok_or(ProofError::OtherNote)?;
         Ok(ProvedPayment {
-            transaction: statement.id(),
-            payer: statement.account(),
-            nonce: statement.nonce(),
+            transaction: intent.id(),
+            payer: intent.account(),
+            nonce: intent.nonce(),
             height: receipt.header().height,
             time_ms: receipt.header().time_ms,
             index,

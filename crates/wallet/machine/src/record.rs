@@ -1,12 +1,12 @@
 //! The record that each transaction seals to its owner: all that another device, or a restored
-//! one, needs to carry on. It leaves out whatever the statement shows or its nonce derives.
+//! one, needs to carry on. It leaves out whatever the intent shows or its nonce derives.
 
 use std::io;
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_kernel::{Address, Note, Reclaim, Salt};
-use tally_protocol::{Statement, Supply};
+use tally_protocol::{Intent, Supply};
 use zeroize::Zeroizing;
 
 use crate::{
@@ -57,15 +57,15 @@ impl Envelope {
     }
 
     /// Tries each generation that `keys` has, from `likely` on. `None` if none opens the record.
-    pub fn open(keys: &Keys, likely: Generation, statement: &Statement) -> Option<(Self, Record)> {
-        let (nonce, sealed) = statement.record().split_first_chunk()?;
+    pub fn open(keys: &Keys, likely: Generation, intent: &Intent) -> Option<(Self, Record)> {
+        let (nonce, sealed) = intent.record().split_first_chunk()?;
         let mut generations = (likely..=keys.newest()).chain(0..likely);
         generations.find_map(|generation| {
             let envelope = Self::new(keys, generation, *nonce);
             let mut buffer = sealed.to_vec();
             let (key, nonce) = envelope.cipher();
             let plain = key.open_in_place(nonce, Aad::empty(), &mut buffer).ok()?;
-            Some((envelope, Record::read(plain, statement).ok()?))
+            Some((envelope, Record::read(plain, intent).ok()?))
         })
     }
 
@@ -142,19 +142,19 @@ impl Record {
         Ok(())
     }
 
-    fn read(mut plain: &[u8], statement: &Statement) -> io::Result<Self> {
+    fn read(mut plain: &[u8], intent: &Intent) -> io::Result<Self> {
         let malformed = || io::Error::from(io::ErrorKind::InvalidData);
         let input = &mut plain;
         let (RECORD_VERSION, previous_height, balance) = next(input)? else {
             return Err(malformed());
         };
-        let consumed = statement.nullifiers().map(|_| next(input));
+        let consumed = intent.nullifiers().map(|_| next(input));
         let consumed = consumed.collect::<io::Result<_>>()?;
-        let network = *statement.bytes()[1..].first_chunk().ok_or_else(malformed)?;
-        let (mut orders, mut outputs) = (Vec::new(), statement.outputs());
+        let network = *intent.bytes()[1..].first_chunk().ok_or_else(malformed)?;
+        let (mut orders, mut outputs) = (Vec::new(), intent.outputs());
         while !input.is_empty() {
             let (kind, key) = next(input)?;
-            let action = match (kind, statement.supply()) {
+            let action = match (kind, intent.supply()) {
                 (SUPPLY_CHANGE, Supply::Mint(amount)) => Action::Mint(amount),
                 (SUPPLY_CHANGE, Supply::Redeem(amount)) => Action::Redeem(amount),
                 (ROTATION, _) => Action::Rotate,
@@ -190,7 +190,7 @@ fn next<T: BorshDeserialize>(input: &mut &[u8]) -> io::Result<T> {
 #[cfg(test)]
 mod tests {
     use tally_protocol::testing::{TestNetwork, opening_fields};
-    use tally_protocol::{Hash, NetworkId, Nullifier, Output, StatementFields};
+    use tally_protocol::{Hash, IntentFields, NetworkId, Nullifier, Output};
 
     use super::*;
     use crate::Seed;
@@ -206,13 +206,13 @@ mod tests {
             tag: to.tag,
             sealed: Vec::new(),
         };
-        let fields = StatementFields {
+        let fields = IntentFields {
             supply: Supply::Mint(3),
             nullifiers: vec![Nullifier { era: 0, digest }],
             outputs: vec![output; 2],
             ..opening_fields(to.account, &genesis.header())
         };
-        let statement = fields.encode(&genesis.network()).unwrap();
+        let intent = fields.encode(&genesis.network()).unwrap();
         let full = Payment {
             memo: "thé".into(),
             return_address: true,
@@ -235,7 +235,7 @@ mod tests {
             orders: (0..).map(Key::from).zip(actions).collect(),
         });
         tally_fuzz::fuzz(&[sample], |bytes| {
-            let read = Record::read(bytes, &statement);
+            let read = Record::read(bytes, &intent);
             read.map(|it| assert_eq!(write(it), bytes)).is_ok()
         });
     }

@@ -8,8 +8,8 @@ mod tests;
 use foldhash::{HashMap, HashMapExt, HashSet, HashSetExt};
 use serde::Serialize;
 use tally_protocol::{
-    AccountId, Block, EMPTY_COMMITMENT, Entry, FundedAccount, Genesis, Hash, Header, PublicKey,
-    Statement,
+    AccountId, Block, EMPTY_COMMITMENT, Entry, FundedAccount, Genesis, Hash, Header, Intent,
+    PublicKey,
 };
 
 pub use read_back::read_back;
@@ -186,11 +186,11 @@ impl<'a> Audit<'a> {
             let Entry::Batch(batch) = &judged.entry else {
                 continue;
             };
-            for (index, statement) in batch.statements().iter().enumerate() {
+            for (index, intent) in batch.intents().iter().enumerate() {
                 if judged.is_accepted(index) {
                     let prover = batch.prover_of(index);
                     pool_committed += u32::from(!self.record.evidence.own_keys.contains(prover));
-                    self.add_transaction(header.height, statement, prover);
+                    self.add_transaction(header.height, intent, prover);
                 }
             }
         }
@@ -227,22 +227,19 @@ impl<'a> Audit<'a> {
         at_ms
     }
 
-    fn add_transaction(&mut self, height: u64, statement: &Statement, prover: &PublicKey) {
-        let (id, account) = (Fingerprint::from(statement.id()), statement.account());
+    fn add_transaction(&mut self, height: u64, intent: &Intent, prover: &PublicKey) {
+        let (id, account) = (Fingerprint::from(intent.id()), intent.account());
         let violations = &mut self.found.violations;
         self.committed.entry(id).or_insert(height);
         // The issuer may mint and redeem beside a run.
-        self.supply = statement
-            .supply()
-            .apply_to(self.supply)
-            .unwrap_or(self.supply);
+        self.supply = intent.supply().apply_to(self.supply).unwrap_or(self.supply);
 
         let forged = self.forged.contains(&id) || self.record.evidence.forger_keys.contains(prover);
         violations.forged_committed += u64::from(forged);
-        let in_time = (statement.reference_height() + 1..=statement.expiry()).contains(&height);
+        let in_time = (intent.reference_height() + 1..=intent.expiry()).contains(&height);
         violations.stale_committed += u64::from(!in_time);
 
-        let next = (statement.nonce(), statement.new_commitment().into());
+        let next = (intent.nonce(), intent.new_commitment().into());
         let (nonce, commitment) = self.accounts.insert(account, next).unwrap_or_else(|| {
             let row = self
                 .funded
@@ -253,11 +250,10 @@ impl<'a> Audit<'a> {
                     .into(),
             )
         });
-        let follows =
-            statement.nonce() == nonce + 1 && commitment == statement.old_commitment().into();
+        let follows = intent.nonce() == nonce + 1 && commitment == intent.old_commitment().into();
         violations.broken_chains += u64::from(!follows);
 
-        let repeats = statement
+        let repeats = intent
             .nullifiers()
             .filter(|spent| !self.nullifiers.insert(spent.digest.into()));
         let repeated_nullifiers = repeats.count();
@@ -265,7 +261,7 @@ impl<'a> Audit<'a> {
             .built
             .get(&id)
             .copied()
-            .map_or(0, |built| self.settle(built, statement.nonce()));
+            .map_or(0, |built| self.settle(built, intent.nonce()));
         self.found.violations.notes_spent_twice += repeated_nullifiers.max(repeated_notes) as u64;
     }
 

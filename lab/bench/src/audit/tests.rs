@@ -1,7 +1,7 @@
 //! An honest run, doctored one way at a time.
 
 use tally_protocol::{
-    Header, JudgedEntry, Nullifier, StatementFields,
+    Header, IntentFields, JudgedEntry, Nullifier,
     testing::{TestNetwork, key, opening_fields},
 };
 
@@ -21,7 +21,7 @@ const BLOCKS: u64 = 100;
 struct Case {
     network: TestNetwork,
     /// With its height and the seed of its prover's key.
-    chain: Vec<(u64, u8, Statement)>,
+    chain: Vec<(u64, u8, Intent)>,
     record: Record,
     /// What the second replica serves in place of block 1.
     second_copy: fn(Block) -> Option<Block>,
@@ -85,14 +85,14 @@ impl Case {
         &mut self,
         height: u64,
         wallet: WalletId,
-        alter: impl FnOnce(&mut StatementFields),
+        alter: impl FnOnce(&mut IntentFields),
     ) -> Fingerprint {
         let genesis = &self.network.genesis;
         let mut fields = opening_fields(AccountId([wallet as u8; 32]), &genesis.header());
         alter(&mut fields);
-        let statement = fields.encode(&genesis.network()).unwrap();
-        let id = statement.id().into();
-        self.chain.push((height, POOL, statement));
+        let intent = fields.encode(&genesis.network()).unwrap();
+        let id = intent.id().into();
+        self.chain.push((height, POOL, intent));
         id
     }
 
@@ -130,12 +130,12 @@ impl Case {
                 time_ms: time_ms.strict_add_signed((self.clock_error)(height)),
                 ..header
             };
-            let batch = |(_, prover, statement): &(u64, u8, Statement)| {
+            let batch = |(_, prover, intent): &(u64, u8, Intent)| {
                 let (network, prover) = (genesis.network(), key(*prover).public());
                 let bytes = tally_protocol::Batch::encode(
                     &network,
                     &prover,
-                    [(statement, &prover)].into_iter(),
+                    [(intent, &prover)].into_iter(),
                     |_| vec![],
                 );
                 JudgedEntry::new(Entry::decode(&network, bytes.unwrap()).unwrap(), [true])
@@ -177,7 +177,7 @@ fn built(id: Fingerprint, wallet: WalletId, pays: &[u32], consumes: &[u32]) -> B
     }
 }
 
-fn second_transaction(fields: &mut StatementFields) {
+fn second_transaction(fields: &mut IntentFields) {
     (fields.nonce, fields.old_commitment) = (2, fields.new_commitment);
 }
 

@@ -7,7 +7,7 @@ use rand::RngExt;
 use tally_api::{Call, Response};
 use tally_cluster::Operator;
 use tally_proof::{Effort, Prover};
-use tally_protocol::{Grant, Hash, Nullifier, PublicKey, Statement, StatementFields};
+use tally_protocol::{Grant, Hash, Intent, IntentFields, Nullifier, PublicKey};
 use tally_wallet::{Action, Order, Output, Payment, Proving, Time};
 
 use super::{
@@ -49,17 +49,17 @@ impl Cheats {
 /// Proved payments that wait for their expiry.
 #[derive(Default)]
 pub(super) struct Held {
-    by_expiry: BTreeMap<u64, Vec<Statement>>,
+    by_expiry: BTreeMap<u64, Vec<Intent>>,
     polling: bool,
 }
 
 /// A copy of `honest` with a valid proof, and then one thing altered. `turn` picks which.
 fn forgery(
-    honest: &Statement,
+    honest: &Intent,
     mut proof: Vec<u8>,
     turn: u64,
     noise: [u8; 32],
-) -> (StatementFields, Vec<u8>) {
+) -> (IntentFields, Vec<u8>) {
     let (mut fields, other) = (honest.to_fields(), Hash(noise));
     match turn % 6 {
         0 => fields.old_commitment = other,
@@ -84,7 +84,7 @@ fn forgery(
 
 impl Shard<'_> {
     /// `honest` makes at least one note.
-    pub fn forge(&mut self, honest: &Statement) -> Call {
+    pub fn forge(&mut self, honest: &Intent) -> Call {
         let proof = self.world.cheats.forger.prove(honest.id(), Effort::Timer);
         let (fields, proof) = forgery(
             honest,
@@ -100,7 +100,7 @@ impl Shard<'_> {
             self.evidence.forged.push(forged.id().into());
         }
         Call::Submit {
-            statement: forged.bytes().clone(),
+            intent: forged.bytes().clone(),
             proof: proof.into(),
         }
     }
@@ -138,12 +138,12 @@ impl Shard<'_> {
                     wallet.handle_reply(now, &self.headers, call, Ok(tip.clone()))
                 }
                 Output::Prove(transaction) => {
-                    let statement = transaction.statement.clone();
+                    let intent = transaction.intent.clone();
                     self.held
                         .by_expiry
-                        .entry(statement.expiry())
+                        .entry(intent.expiry())
                         .or_default()
-                        .push(statement);
+                        .push(intent);
                 }
                 _ => {}
             }
@@ -168,21 +168,17 @@ impl Shard<'_> {
     /// Block `height` is sealed, so the next one is the first that cannot hold these.
     pub fn release_stale(&mut self, height: u64) {
         let later = self.held.by_expiry.split_off(&(height + 1));
-        for statement in std::mem::replace(&mut self.held.by_expiry, later)
+        for intent in std::mem::replace(&mut self.held.by_expiry, later)
             .into_values()
             .flatten()
         {
-            let proof = self
-                .world
-                .cheats
-                .laggard
-                .prove(statement.id(), Effort::Timer);
+            let proof = self.world.cheats.laggard.prove(intent.id(), Effort::Timer);
             let call = Call::Submit {
-                statement: statement.bytes().clone(),
+                intent: intent.bytes().clone(),
                 proof,
             };
             let gateway = self.evidence.stale.len();
-            self.evidence.stale.push(statement.id().into());
+            self.evidence.stale.push(intent.id().into());
             self.hand_to_gateway(Outgoing::direct(call, Purpose::Unheeded, gateway));
         }
     }

@@ -197,12 +197,12 @@ impl Shard<'_> {
             key.public(),
         );
         self.evidence.own_keys.insert(key.public());
-        let executed = execute(genesis, &transaction.statement, &transaction.witness).ok();
+        let executed = execute(genesis, &transaction.intent, &transaction.witness).ok();
         let proof = executed
             .map(|executed| executed.prove(&Prover::new(genesis, key, credential), Effort::Timer));
         device
             .wallet
-            .handle_proof(self.time(), transaction.statement.id(), proof);
+            .handle_proof(self.time(), transaction.intent.id(), proof);
         self.drive(device);
     }
 
@@ -214,7 +214,7 @@ impl Shard<'_> {
                 let inputs = transaction.witness.inputs.iter();
                 device.built = self.evidence.built.len();
                 self.evidence.built.push(Built {
-                    id: transaction.statement.id().into(),
+                    id: transaction.intent.id().into(),
                     wallet: device.owner,
                     pays: keys.iter().map(payment_under).collect(),
                     consumes: inputs.filter_map(|input| payment_of(&input.note)).collect(),
@@ -223,10 +223,9 @@ impl Shard<'_> {
             Event::Committed { key, note, .. } => self.resolve(device, payment_under(&key), note),
             Event::Failed { key, .. } => self.resolve(device, payment_under(&key), None),
             Event::Settled(settled) => {
-                self.evidence.receipts.push((
-                    settled.statement.id().into(),
-                    settled.receipt.header().height,
-                ));
+                self.evidence
+                    .receipts
+                    .push((settled.intent.id().into(), settled.receipt.header().height));
                 if let Some(pestering) = &mut device.pestering {
                     pestering.forget();
                 }

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use tally_api::{Call, Refusal, Request};
-use tally_protocol::Statement;
+use tally_protocol::Intent;
 use tally_wallet::CallId;
 
 use super::{
@@ -18,7 +18,7 @@ use crate::workload::ms;
 
 #[derive(Default)]
 pub(super) struct Pestering {
-    latest: Option<(CallId, Statement, Request)>,
+    latest: Option<(CallId, Intent, Request)>,
     ticket: Bytes,
 }
 
@@ -62,10 +62,10 @@ impl Shard<'_> {
         &mut self,
         device: &mut Device,
         call: CallId,
-        statement: &Statement,
+        intent: &Intent,
         request: &mut Request,
     ) {
-        if !device.traits.impatient || statement.is_claim() {
+        if !device.traits.impatient || intent.is_claim() {
             return;
         }
         if device.pestering.is_none() {
@@ -77,7 +77,7 @@ impl Shard<'_> {
         }
         let pestering = device.pestering.get_or_insert_default();
         pestering.present_ticket(request);
-        pestering.latest = Some((call, statement.clone(), request.clone()));
+        pestering.latest = Some((call, intent.clone(), request.clone()));
     }
 
     pub fn pester(&mut self, device: &mut Device) {
@@ -94,7 +94,7 @@ impl Shard<'_> {
             self.now.saturating_add(workload.impatient.every_ms),
             Task::Pester(device.id),
         );
-        let Some((call, statement, mut request)) = pestering.latest.clone() else {
+        let Some((call, intent, mut request)) = pestering.latest.clone() else {
             return;
         };
         if !device.wallet.awaits(call) {
@@ -103,13 +103,13 @@ impl Shard<'_> {
         pestering.present_ticket(&mut request);
         request.min_height = device.seen_height;
         let status = Call::Outcome {
-            statement: statement.bytes().clone(),
+            intent: intent.bytes().clone(),
         }
         .at_least(device.seen_height);
         self.transmit(
             device,
             Purpose::Status(device.line(call)),
-            Some(statement.id()),
+            Some(intent.id()),
             status,
         );
         let given_up = |&payment| {
@@ -122,7 +122,7 @@ impl Shard<'_> {
             device.wallet.handle_lost(self.time(), call);
             self.drive(device);
         } else {
-            self.submit(device, call, &statement, request);
+            self.submit(device, call, &intent, request);
         }
     }
 }

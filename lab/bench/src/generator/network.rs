@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use tally_api::{Call, Request};
-use tally_protocol::{Statement, TxId};
+use tally_protocol::{Intent, IntentId};
 use tally_wallet::CallId;
 
 use super::{
@@ -32,7 +32,7 @@ pub(super) struct Asker {
     /// The highest header that it had been sent when it asked.
     pub seen_height: u64,
     /// The transaction that the call is about.
-    pub about: Option<TxId>,
+    pub about: Option<IntentId>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -81,23 +81,17 @@ impl Shard<'_> {
                 .retain(|&earlier| earlier != call && device.wallet.awaits(earlier));
             device.calls.push(call);
         }
-        let (Call::Prove { statement, .. } | Call::Submit { statement, .. }) = &request.call else {
+        let (Call::Prove { intent, .. } | Call::Submit { intent, .. }) = &request.call else {
             return self.transmit(device, Purpose::Wallet(device.line(call)), None, request);
         };
-        let statement = Statement::decode(&self.headers.genesis().network(), statement.clone());
-        let statement = statement.expect("the wallet built it");
-        self.start_pestering(device, call, &statement, &mut request);
-        self.submit(device, call, &statement, request);
+        let intent = Intent::decode(&self.headers.genesis().network(), intent.clone());
+        let intent = intent.expect("the wallet built it");
+        self.start_pestering(device, call, &intent, &mut request);
+        self.submit(device, call, &intent, request);
     }
 
     /// Sends the device's latest transaction, unless the connection breaks.
-    pub fn submit(
-        &mut self,
-        device: &mut Device,
-        call: CallId,
-        statement: &Statement,
-        request: Request,
-    ) {
+    pub fn submit(&mut self, device: &mut Device, call: CallId, intent: &Intent, request: Request) {
         if device.offline_until.is_some() {
             return;
         }
@@ -113,10 +107,9 @@ impl Shard<'_> {
         device.submissions += 1;
         let subject = device.id.number() << 24 ^ u64::from(device.submissions);
         let mut rng = stream(workload.seed, draws::Purpose::Submission, subject);
-        let (arrival, about) = (self.now + device.traits.uplink_ms(), Some(statement.id()));
+        let (arrival, about) = (self.now + device.traits.uplink_ms(), Some(intent.id()));
         for _ in 0..forgeries {
-            let forgery =
-                Outgoing::direct(self.forge(statement), Purpose::Unheeded, device.gateway());
+            let forgery = Outgoing::direct(self.forge(intent), Purpose::Unheeded, device.gateway());
             self.schedule(arrival, Task::Arrive(forgery.into()));
         }
         if rng.random_bool(workload.duplicate_share.0) {
@@ -153,7 +146,7 @@ impl Shard<'_> {
         &mut self,
         device: &Device,
         purpose: Purpose,
-        about: Option<TxId>,
+        about: Option<IntentId>,
         request: Request,
     ) {
         if device.offline_until.is_none() {

@@ -7,8 +7,8 @@ use rand::prelude::*;
 use rayon::prelude::*;
 use tally_ledger::Ledger;
 use tally_protocol::{
-    AccountId, Batch, EMPTY_COMMITMENT, Entry, Hash, Header, LIFETIME_BLOCKS, MAX_NOTES, Nullifier,
-    Output, PublicKey, StatementFields, Supply, Tag,
+    AccountId, Batch, EMPTY_COMMITMENT, Entry, Hash, Header, IntentFields, LIFETIME_BLOCKS,
+    MAX_NOTES, Nullifier, Output, PublicKey, Supply, Tag,
 };
 
 /// Few enough that all can refer to the block before the era.
@@ -72,7 +72,7 @@ impl Filler {
                 tag: Tag([0; 8]),
                 sealed: Vec::new(),
             };
-            let fields = StatementFields {
+            let fields = IntentFields {
                 account: AccountId([0; 32]),
                 nonce: first_nonce + index as u64,
                 old_commitment: EMPTY_COMMITMENT,
@@ -85,8 +85,8 @@ impl Filler {
                 outputs: vec![note; count],
                 record: Vec::new(),
             };
-            let (statement, nobody) = (fields.encode(network)?, PublicKey([0; 32]));
-            let unproved = [(&statement, &nobody)].into_iter();
+            let (intent, nobody) = (fields.encode(network)?, PublicKey([0; 32]));
+            let unproved = [(&intent, &nobody)].into_iter();
             let batch = Batch::encode(network, &nobody, unproved, |_| Vec::new())?;
             Ok(Entry::decode(network, batch)?)
         };

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use tally_client::{CheckedReader, Client, ReadError};
 use tally_cluster::Operator;
-use tally_protocol::{CheckedHeader, Hash, ListTree, Statement};
+use tally_protocol::{CheckedHeader, Hash, Intent, ListTree};
 
 use super::{accounts::Accounts, observed::Observed, receipts::ReceiptSet};
 
@@ -59,11 +59,11 @@ pub(crate) async fn against_chain(
         any,
         folder.funded_accounts()?,
         tip.height,
-        |header, statement| {
+        |header, intent| {
             in_chain
                 .entry(header.height)
                 .or_default()
-                .push(statement, accounts);
+                .push(intent, accounts);
         },
     )
     .await?;
@@ -99,11 +99,11 @@ struct BlockIds {
 }
 
 impl BlockIds {
-    fn push(&mut self, statement: &Statement, accounts: &Accounts) {
-        if accounts.holds(&statement.account()) {
+    fn push(&mut self, intent: &Intent, accounts: &Accounts) {
+        if accounts.holds(&intent.account()) {
             self.sent.push(self.all.len() as u32);
         }
-        self.all.push(statement.id().into());
+        self.all.push(intent.id().into());
     }
 }
 
@@ -129,7 +129,7 @@ fn mismatches(
 
 #[cfg(test)]
 mod tests {
-    use tally_protocol::{Receipt, TxId};
+    use tally_protocol::{IntentId, Receipt};
 
     use super::*;
 
@@ -150,7 +150,7 @@ mod tests {
             let path: Vec<_> = path.iter().map(|byte| Hash([*byte; 32])).collect();
             let position = Receipt::encode_with(&[], *index, &path);
             let set = sets.entry(*height).or_default();
-            set.add(TxId([*id; 32]), &position);
+            set.add(IntentId([*id; 32]), &position);
         }
         sets
     }

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, hash::BuildHasher};
 
 use anyhow::Result;
 use foldhash::quality::FixedState;
-use tally_protocol::{CheckedHeader, Genesis, ListTree, Receipt, TxId, decode, encode};
+use tally_protocol::{CheckedHeader, Genesis, IntentId, ListTree, Receipt, decode, encode};
 
 /// Each gateway may have other attestations for a block, and a few blocks are answered at once.
 const REMEMBERED_HEADERS: usize = 16;
@@ -25,13 +25,13 @@ impl ReceiptSet {
         let mut set = Self::default();
         for &index in indexes {
             let position = Receipt::encode_with(&[], index, &transactions.path(index as usize));
-            set.add(TxId(transactions.leaves()[index as usize].0), &position);
+            set.add(IntentId(transactions.leaves()[index as usize].0), &position);
         }
         set
     }
 
     /// `position` is all of a receipt that follows its signed header.
-    pub fn add(&mut self, id: TxId, position: &[u8]) {
+    pub fn add(&mut self, id: IntentId, position: &[u8]) {
         let sum = FixedState::default().hash_one((id, position));
         self.merge(Self { count: 1, sum });
     }

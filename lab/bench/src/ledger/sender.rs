@@ -12,7 +12,7 @@ use bytes::Bytes;
 use tally_api::{Answer, Call, ReplyBody, Response, pb};
 use tally_client::{CheckedReader, Client};
 use tally_node::ClientFile;
-use tally_protocol::{CheckedHeader, Never, NeverReason, Outcome, Statement};
+use tally_protocol::{CheckedHeader, Intent, Never, NeverReason, Outcome};
 use tokio::sync::{mpsc, oneshot};
 
 use super::{
@@ -42,7 +42,7 @@ pub(crate) struct Plan {
 
 struct Transaction {
     account: Account,
-    statement: Statement,
+    intent: Intent,
     proof: Bytes,
     first_sent: Instant,
 }
@@ -170,7 +170,7 @@ impl Sender {
             return;
         };
         let call = Call::Submit {
-            statement: transaction.statement.bytes().clone(),
+            intent: transaction.intent.bytes().clone(),
             proof: transaction.proof.clone(),
         };
         let replies = self.replies.clone();
@@ -188,14 +188,14 @@ impl Sender {
             return None;
         }
         let account = self.idle.swap_remove(self.traffic.below(self.idle.len()));
-        let statement = self
+        let intent = self
             .traffic
             .next(&self.plan.network.genesis, &account, &self.reference);
-        let proof = self.signer.prove(statement.id());
+        let proof = self.signer.prove(intent.id());
         self.unresolved += 1;
         Some(Box::new(Transaction {
             account,
-            statement,
+            intent,
             proof,
             first_sent: now,
         }))
@@ -246,7 +246,7 @@ impl Sender {
     fn take_receipt(&mut self, transaction: &Transaction, receipt: &[u8]) {
         let Transaction {
             account,
-            statement,
+            intent,
             first_sent,
             ..
         } = transaction;
@@ -259,10 +259,10 @@ impl Sender {
             .receipts_by_height
             .entry(header.height)
             .or_default()
-            .add(statement.id(), position);
+            .add(intent.id(), position);
         if measured.contains(&now) {
             observed.committed += 1;
-            observed.committed_bytes += statement.bytes().len() as u64;
+            observed.committed_bytes += intent.bytes().len() as u64;
         }
         if measured.contains(first_sent) {
             observed
@@ -274,8 +274,8 @@ impl Sender {
         }
         self.idle.push(Account {
             id: account.id,
-            commitment: statement.new_commitment(),
-            nonce: statement.nonce(),
+            commitment: intent.new_commitment(),
+            nonce: intent.nonce(),
         });
     }
 }

@@ -17,7 +17,7 @@ pub(crate) struct Summary {
     p50_ms: f64,
     p99_ms: f64,
     max_ms: f64,
-    /// Of a statement, as the ledger stores it.
+    /// Of an intent, as the ledger stores it.
     bytes_per_tx: u64,
     expired: u64,
     pub violations: u64,

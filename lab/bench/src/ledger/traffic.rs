@@ -1,11 +1,11 @@
-//! Statements of the sizes that real wallets make.
+//! Intents of the sizes that real wallets make.
 
 use anyhow::Result;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use rand_distr::Zipf;
 use tally_protocol::{
-    AccountId, CheckedHeader, Genesis, Hash, LIFETIME_BLOCKS, Nullifier, Output, Statement,
-    StatementFields, Supply, Tag,
+    AccountId, CheckedHeader, Genesis, Hash, Intent, IntentFields, LIFETIME_BLOCKS, Nullifier,
+    Output, Supply, Tag,
 };
 use tally_wallet::TYPICAL_RECORD_BYTES;
 
@@ -54,9 +54,9 @@ impl Traffic {
         genesis: &Genesis,
         account: &Account,
         reference: &CheckedHeader,
-    ) -> Statement {
+    ) -> Intent {
         let (inputs, outputs) = SHAPES[self.below(SHAPES.len())];
-        let fields = StatementFields {
+        let fields = IntentFields {
             account: account.id,
             nonce: account.nonce + 1,
             old_commitment: account.commitment,

@@ -49,9 +49,9 @@ impl Chain {
         let mut ledger = Ledger::from_genesis(genesis.clone(), Vec::new()).unwrap();
         let mut commit = |draft: Draft| {
             let transaction = draft.sign(genesis, &network.issuer, vec![4; 30]).unwrap();
-            let statement = transaction.statement.clone();
-            let proof = prover.prove(statement.id(), Effort::Timer).to_vec();
-            let proved = Verifier::new(genesis.clone()).verify(statement, &proof);
+            let intent = transaction.intent.clone();
+            let proof = prover.prove(intent.id(), Effort::Timer).to_vec();
+            let proved = Verifier::new(genesis.clone()).verify(intent, &proof);
             let batch = Entry::decode(&id, folder.fold(&[proved.unwrap()]).unwrap()).unwrap();
             let applied = ledger.apply(std::slice::from_ref(&batch), 0).unwrap();
             assert_eq!(applied.verdicts, [[Ok(())]]);

@@ -15,8 +15,8 @@ use crate::chain::Chain;
 #[test]
 fn a_request_that_decodes_can_be_passed_on_unchanged() {
     let chain = Chain::new();
-    let (decoded, account) = (&chain.transaction.statement, chain.address.account);
-    let statement = || decoded.bytes().slice(..20);
+    let (decoded, account) = (&chain.transaction.intent, chain.address.account);
+    let intent = || decoded.bytes().slice(..20);
     let calls = [
         Call::Genesis,
         Call::Header { block: Some(1) },
@@ -38,17 +38,15 @@ fn a_request_that_decodes_can_be_passed_on_unchanged() {
             block: 1,
             from_nonce: 1,
         },
-        Call::Outcome {
-            statement: statement(),
-        },
+        Call::Outcome { intent: intent() },
         Call::Submit {
-            statement: statement(),
-            proof: statement(),
+            intent: intent(),
+            proof: intent(),
         },
         Call::Prove {
-            statement: statement(),
-            sealed_witness: statement(),
-            ticket: statement(),
+            intent: intent(),
+            sealed_witness: intent(),
+            ticket: intent(),
             own_proof_ms: 1,
         },
     ];
@@ -64,10 +62,10 @@ fn a_request_that_decodes_can_be_passed_on_unchanged() {
 }
 
 fn answers(chain: &Chain) -> Vec<Answer> {
-    let (statement, witness) = (&chain.transaction.statement, &chain.transaction.witness);
+    let (intent, witness) = (&chain.transaction.intent, &chain.transaction.witness);
     let (nullifier, output) = (
-        statement.nullifiers().next().unwrap(),
-        statement.outputs().next().unwrap(),
+        intent.nullifiers().next().unwrap(),
+        intent.outputs().next().unwrap(),
     );
     let path = &witness.inputs[0].path;
     vec![
@@ -80,7 +78,7 @@ fn answers(chain: &Chain) -> Vec<Answer> {
         }),
         Answer::Account(AccountAnswer {
             tip: chain.tip(),
-            proof: chain.view.account_proof(&statement.account()),
+            proof: chain.view.account_proof(&intent.account()),
         }),
         Answer::Nullifiers(NullifiersAnswer {
             tip: chain.tip(),
@@ -100,7 +98,7 @@ fn answers(chain: &Chain) -> Vec<Answer> {
         }),
         Answer::Transactions(TransactionsPage {
             transactions: vec![CommittedTransaction {
-                statement: statement.bytes().clone(),
+                intent: intent.bytes().clone(),
                 receipt: chain.receipt.clone(),
                 first_note: Some(path.clone()),
             }],
@@ -148,7 +146,7 @@ fn any_refusal_has_a_cause_a_wait_and_a_text() {
 #[test]
 fn a_block_summary_that_decodes_encodes_to_the_same_fields() {
     let chain = Chain::new();
-    let id = chain.transaction.statement.id();
+    let id = chain.transaction.intent.id();
     let sample = pb::BlockSummary::from(BlockSummary {
         header: chain.tip(),
         accepted: vec![id.into(); 2],

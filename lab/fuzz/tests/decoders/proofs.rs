@@ -13,12 +13,12 @@ use crate::chain::{Chain, SEALING_SECRET};
 #[test]
 fn no_other_bytes_pass_as_a_transactions_proof() {
     let chain = Chain::new();
-    let (verifier, statement) = (
+    let (verifier, intent) = (
         Verifier::new(chain.genesis().clone()),
-        &chain.transaction.statement,
+        &chain.transaction.intent,
     );
     fuzz(&[&chain.proof], |bytes| {
-        let holds = verifier.verify(statement.clone(), bytes).is_ok();
+        let holds = verifier.verify(intent.clone(), bytes).is_ok();
         assert_eq!(holds, bytes == chain.proof);
         holds
     });
@@ -56,7 +56,7 @@ fn a_receipt_that_holds_names_the_true_block_and_place() {
     let chain = Chain::new();
     let (headers, id) = (
         HeaderChecker::new(chain.genesis().clone()),
-        chain.transaction.statement.id(),
+        chain.transaction.intent.id(),
     );
     fuzz(&[encode(&chain.receipt)], |bytes| {
         let receipt = decode::<Receipt>("receipt", bytes).ok();
@@ -79,7 +79,7 @@ fn a_proof_about_an_account_or_a_nullifier_never_gives_another_answer() {
         });
     }
     let Witness { outputs, .. } = &chain.transaction.witness;
-    let spent = chain.transaction.statement.nullifiers().next().unwrap();
+    let spent = chain.transaction.intent.nullifiers().next().unwrap();
     for (nullifier, spent_at) in [(spent, Some(2)), (outputs[0].nullifier(genesis, 3), None)] {
         let sample = encode(&view.nullifier_proof(&nullifier).unwrap());
         fuzz(&[sample], |bytes| {
@@ -93,10 +93,10 @@ fn a_proof_about_an_account_or_a_nullifier_never_gives_another_answer() {
 #[test]
 fn the_kernel_accepts_no_other_witness() {
     let chain = Chain::new();
-    let (statement, sample) = (&chain.transaction.statement, &chain.transaction.witness);
+    let (intent, sample) = (&chain.transaction.intent, &chain.transaction.witness);
     fuzz(&[encode(sample)], |bytes| {
         let witness = decode::<Witness>("witness", bytes).ok();
-        let accepted = witness.filter(|it| execute(chain.genesis(), statement, it).is_ok());
+        let accepted = witness.filter(|it| execute(chain.genesis(), intent, it).is_ok());
         accepted.inspect(|it| assert_eq!(it, sample)).is_some()
     });
 }
@@ -104,7 +104,7 @@ fn the_kernel_accepts_no_other_witness() {
 #[test]
 fn no_other_bytes_open_as_a_sealed_note() {
     let chain = Chain::new();
-    let output = chain.transaction.statement.outputs().next().unwrap();
+    let output = chain.transaction.intent.outputs().next().unwrap();
     let (secret, recipient) = (SealingSecret::new(&SEALING_SECRET), chain.address.account);
     fuzz(&[output.sealed], |bytes| {
         let opens = Note::open(&secret, &recipient, &output.commitment, bytes).is_ok();

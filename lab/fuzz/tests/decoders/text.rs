@@ -22,7 +22,7 @@ fn reads_back<T: FromStr + Display + Debug + PartialEq>(sample: impl ToString) {
 fn a_name_or_a_request_that_is_read_prints_as_the_same_one() {
     let chain = Chain::new();
     reads_back::<AccountId>(chain.address.account);
-    reads_back::<Nullifier>(chain.transaction.statement.nullifiers().next().unwrap());
+    reads_back::<Nullifier>(chain.transaction.intent.nullifiers().next().unwrap());
     reads_back::<Peer>(Peer::dispatcher(10));
     reads_back::<Key>("order-17");
     let query = "amount=250&memo=Table+4%C3%A9&id=order-17&label=x";
@@ -76,20 +76,20 @@ fn a_damaged_payroll_pays_no_stranger() {
 #[test]
 fn a_receipt_file_proves_no_other_payment() {
     let chain = Chain::new();
-    let (statement, note) = (
-        &chain.transaction.statement,
+    let (intent, note) = (
+        &chain.transaction.intent,
         &chain.transaction.witness.outputs[0],
     );
     let sample = serde_json::json!({
         "version": 1,
-        "statement": hex::encode(statement.bytes()),
+        "statement": hex::encode(intent.bytes()),
         "receipt": hex::encode(encode(&chain.receipt)),
         "note": hex::encode(encode(note)),
     });
     let headers = HeaderChecker::new(chain.genesis().clone());
     let proves = |text: &str| {
         let paid = PaymentProof::from_json(text).and_then(|proof| proof.verify(&headers));
-        paid.inspect(|it| assert_eq!((it.transaction, &it.note), (statement.id(), note)))
+        paid.inspect(|it| assert_eq!((it.transaction, &it.note), (intent.id(), note)))
             .is_ok()
     };
     fuzz_text(&[sample.to_string()], proves);

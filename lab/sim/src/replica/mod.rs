@@ -307,14 +307,14 @@ impl Replica {
             header,
             attestations,
         })?;
-        let statements = entries
+        let intents = entries
             .iter()
-            .flat_map(Entry::statements)
+            .flat_map(Entry::intents)
             .zip(verdicts.concat());
         let summary = BlockSummary {
             header: header.signed().clone(),
             accepted: transactions.leaves().to_vec(),
-            rejected: statements
+            rejected: intents
                 .filter_map(|(it, verdict)| Some((it.id(), verdict.err()?)))
                 .collect(),
             revoked: Vec::new(),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tally_api::{Answer, Call, Cause, Request};
-use tally_protocol::Statement;
+use tally_protocol::Intent;
 use tally_replica::{Answers, Failure};
 
 use super::Replica;
@@ -108,11 +108,11 @@ impl Replica {
             Err(Failure::Refused(refusal)) => return Ok(Err(refusal)),
             Err(Failure::Ledger(error)) => return Err(error.into()),
         };
-        if let (Call::Outcome { statement }, Answer::Outcome(outcome)) =
+        if let (Call::Outcome { intent }, Answer::Outcome(outcome)) =
             (&request.call, &response.answer)
         {
-            let statement = Statement::decode(&self.tip.header.network, statement.clone())?;
-            oracle.answered(statement.id(), outcome)?;
+            let intent = Intent::decode(&self.tip.header.network, intent.clone())?;
+            oracle.answered(intent.id(), outcome)?;
         }
         Ok(Ok(response))
     }

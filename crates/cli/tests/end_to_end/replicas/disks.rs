@@ -108,8 +108,8 @@ async fn damaged_blocks_are_never_served_and_are_fetched_again() {
     for path in files_in(&data.join("bodies")) {
         let mut bytes = fs::read(&path).unwrap();
         let file = fs::File::options().write(true).open(&path).unwrap();
-        for (statement, _) in &paid {
-            let (length, wanted) = (statement.bytes().len(), &statement.bytes()[..]);
+        for (intent, _) in &paid {
+            let (length, wanted) = (intent.bytes().len(), &intent.bytes()[..]);
             if let Some(at) = bytes.windows(length).position(|here| here == wanted) {
                 let at = at + length - 1;
                 bytes[at] ^= 1;

@@ -15,8 +15,8 @@ use tally_gateway::Orderer;
 use tally_node::{Peer, Role};
 use tally_proof::{Batcher, Effort, Prover, Verifier};
 use tally_protocol::{
-    AccountId, CheckedHeader, Grant, Hash, Outcome, Output, Receipt, Statement, StatementFields,
-    Tag, testing::opening_fields,
+    AccountId, CheckedHeader, Grant, Hash, Intent, IntentFields, Outcome, Output, Receipt, Tag,
+    testing::opening_fields,
 };
 use tempfile::TempDir;
 use tokio::sync::SemaphorePermit;
@@ -120,50 +120,47 @@ impl Replicas {
     }
 
     /// Opens a new account, which pays the merchant `notes` times.
-    pub fn draft(&self, reference: &CheckedHeader, notes: usize) -> StatementFields {
+    pub fn draft(&self, reference: &CheckedHeader, notes: usize) -> IntentFields {
         let account = AccountId(rand::random());
         let note = |_| Output {
             commitment: Hash(rand::random()),
             tag: MERCHANT,
             sealed: vec![rand::random(); 100],
         };
-        StatementFields {
+        IntentFields {
             outputs: (0..notes).map(note).collect(),
             ..opening_fields(account, reference)
         }
     }
 
-    pub fn encode(&self, fields: &StatementFields) -> Statement {
+    pub fn encode(&self, fields: &IntentFields) -> Intent {
         fields.encode(&self.genesis().network()).unwrap()
     }
 
-    pub fn batch(&self, statements: &[Statement]) -> Bytes {
-        let prove = |statement: &Statement| {
-            let proof = self.prover.prove(statement.id(), Effort::Work);
-            self.verifier.verify(statement.clone(), &proof).unwrap()
+    pub fn batch(&self, intents: &[Intent]) -> Bytes {
+        let prove = |intent: &Intent| {
+            let proof = self.prover.prove(intent.id(), Effort::Work);
+            self.verifier.verify(intent.clone(), &proof).unwrap()
         };
-        let proved: Vec<_> = statements.iter().map(prove).collect();
+        let proved: Vec<_> = intents.iter().map(prove).collect();
         self.folder.fold(&proved).unwrap()
     }
 
-    pub async fn order(&self, statements: &[Statement]) {
-        let ordered = self.orderer.order(self.batch(statements), PATIENCE).await;
+    pub async fn order(&self, intents: &[Intent]) {
+        let ordered = self.orderer.order(self.batch(intents), PATIENCE).await;
         ordered.unwrap();
     }
 
     /// Builds the transactions on the tip, orders them in one batch, and waits for the receipts.
-    pub async fn commit(
-        &self,
-        build: impl Fn(&CheckedHeader) -> Vec<StatementFields>,
-    ) -> Vec<Paid> {
+    pub async fn commit(&self, build: impl Fn(&CheckedHeader) -> Vec<IntentFields>) -> Vec<Paid> {
         'expired: loop {
             let drafts = build(&self.tip().await);
-            let statements: Vec<_> = drafts.iter().map(|draft| self.encode(draft)).collect();
-            self.order(&statements).await;
+            let intents: Vec<_> = drafts.iter().map(|draft| self.encode(draft)).collect();
+            self.order(&intents).await;
             let mut paid = Vec::new();
-            for statement in statements {
-                match final_outcome(&self.reader, &statement).await {
-                    Outcome::Committed(receipt) => paid.push((statement, *receipt)),
+            for intent in intents {
+                match final_outcome(&self.reader, &intent).await {
+                    Outcome::Committed(receipt) => paid.push((intent, *receipt)),
                     outcome => {
                         let expired = Some(tally_protocol::NeverReason::Expired);
                         assert_eq!(harness::never(&outcome), expired);
@@ -185,15 +182,15 @@ impl Replicas {
         let (reader, floor) = (self.only(replica), self.tip().await.height);
         let caught_up = async || reader.tip().await.ok().filter(|tip| tip.height >= floor);
         eventually("the replica has caught up", caught_up).await;
-        for (statement, receipt) in paid {
-            let Outcome::Committed(again) = final_outcome(&reader, statement).await else {
-                panic!("{replica} has lost {statement:?}");
+        for (intent, receipt) in paid {
+            let Outcome::Committed(again) = final_outcome(&reader, intent).await else {
+                panic!("{replica} has lost {intent:?}");
             };
             assert_eq!(again.block.header, receipt.block.header);
-            again.check(reader.headers(), statement.id()).unwrap();
+            again.check(reader.headers(), intent.id()).unwrap();
         }
         let found = mailbox(&reader, 1024).await;
-        for note in paid.iter().flat_map(|(statement, _)| statement.outputs()) {
+        for note in paid.iter().flat_map(|(intent, _)| intent.outputs()) {
             let copies = found.iter().filter(|other| **other == note.commitment);
             assert_eq!(copies.count(), 1);
         }
@@ -216,15 +213,15 @@ impl Replicas {
     }
 }
 
-pub type Paid = (Statement, Receipt);
+pub type Paid = (Intent, Receipt);
 
-pub fn outcome_of(statement: &Statement) -> Call {
-    let statement = statement.bytes().clone();
-    Call::Outcome { statement }
+pub fn outcome_of(intent: &Intent) -> Call {
+    let intent = intent.bytes().clone();
+    Call::Outcome { intent }
 }
 
-pub async fn final_outcome(reader: &CheckedReader, statement: &Statement) -> Outcome {
-    let settled = harness::settle(reader.client(), outcome_of(statement)).await;
+pub async fn final_outcome(reader: &CheckedReader, intent: &Intent) -> Outcome {
+    let settled = harness::settle(reader.client(), outcome_of(intent)).await;
     settled.unwrap()
 }
 

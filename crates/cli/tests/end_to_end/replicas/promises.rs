@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use tally_api::{BlockSummary, Call, Cause, pb};
-use tally_protocol::{Hash, Outcome, Rejection, SignedHeader, StatementFields};
+use tally_protocol::{Hash, IntentFields, Outcome, Rejection, SignedHeader};
 use tokio::time::{sleep, timeout};
 
 use super::{ALL, INTERVAL_MS, Replicas, final_outcome, notes_call, outcome_of};
@@ -15,13 +15,13 @@ async fn nothing_is_answered_before_a_majority_has_it_and_a_late_majority_revert
     let (mut service, alone) = (replicas.service(leader), replicas.only(leader));
     let feed = service.follow(pb::FollowRequest {}).await;
     let mut feed = feed.unwrap().into_inner();
-    let statement = replicas.encode(&replicas.draft(&replicas.tip().await, 1));
-    let entry = replicas.batch(std::slice::from_ref(&statement));
+    let intent = replicas.encode(&replicas.draft(&replicas.tip().await, 1));
+    let entry = replicas.batch(std::slice::from_ref(&intent));
 
     followers.iter().for_each(|f| replicas.pause(*f).unwrap());
     let ordering = service.order(pb::OrderRequest { entry });
     let ordered = timeout(Duration::from_secs(3), ordering);
-    let cut_off = async || match alone.client().ask(outcome_of(&statement).at_least(0)).await {
+    let cut_off = async || match alone.client().ask(outcome_of(&intent).at_least(0)).await {
         Ok(Outcome::Pending { .. }) => None,
         Ok(outcome) => panic!("one replica answered {outcome:?}"),
         Err(refusal) => Some(refusal.cause()),
@@ -32,17 +32,17 @@ async fn nothing_is_answered_before_a_majority_has_it_and_a_late_majority_revert
     assert_eq!(cause, Cause::Unavailable);
     while let Ok(Ok(Some(summary))) = timeout(Duration::from_millis(300), feed.message()).await {
         let summary = BlockSummary::try_from(summary).unwrap();
-        assert!(!summary.accepted.contains(&statement.id().into()));
+        assert!(!summary.accepted.contains(&intent.id().into()));
         assert!(summary.header.attestations.len() >= 2);
         summary.header.check(replicas.genesis()).unwrap();
     }
 
     followers.iter().for_each(|f| replicas.resume(*f).unwrap());
-    replicas.order(std::slice::from_ref(&statement)).await;
-    let Outcome::Committed(receipt) = final_outcome(&replicas.reader, &statement).await else {
+    replicas.order(std::slice::from_ref(&intent)).await;
+    let Outcome::Committed(receipt) = final_outcome(&replicas.reader, &intent).await else {
         panic!("no block was made in the meantime, so it cannot have expired");
     };
-    paid.push((statement, *receipt));
+    paid.push((intent, *receipt));
     for replica in ALL {
         replicas.assert_keeps(replica, &paid).await;
     }
@@ -83,11 +83,11 @@ async fn two_replicas_that_lack_a_commit_wait_for_the_one_that_holds_it() {
 async fn a_made_up_old_state_and_a_passed_early_expiry_commit_nothing() {
     let replicas = Replicas::start().await;
     let tip = replicas.tip().await;
-    let made_up = replicas.encode(&StatementFields {
+    let made_up = replicas.encode(&IntentFields {
         old_commitment: Hash([9; 32]),
         ..replicas.draft(&tip, 1)
     });
-    let late = replicas.encode(&StatementFields {
+    let late = replicas.encode(&IntentFields {
         expiry: tip.height + 1,
         ..replicas.draft(&tip, 1)
     });
@@ -96,9 +96,9 @@ async fn a_made_up_old_state_and_a_passed_early_expiry_commit_nothing() {
     replicas.order(&refused).await;
     // Its receipt shows that the two before it have been judged.
     let (_, receipt) = replicas.pay(1).await;
-    for statement in refused {
+    for intent in refused {
         let read = async || {
-            let (tip, account) = replicas.reader.account(statement.account()).await.ok()?;
+            let (tip, account) = replicas.reader.account(intent.account()).await.ok()?;
             (tip.height >= receipt.height()).then_some(account)
         };
         assert_eq!(eventually("a replica answers", read).await, None);
@@ -125,8 +125,8 @@ async fn moving_to_an_older_replica_never_shows_an_older_state() {
     }
     for _ in 0..3 {
         replicas.pause(lagging).unwrap();
-        let (statement, receipt) = replicas.pay(1).await;
-        let read = assert_not_older(Call::Account(statement.account()), receipt.height());
+        let (intent, receipt) = replicas.pay(1).await;
+        let read = assert_not_older(Call::Account(intent.account()), receipt.height());
         tokio::join!(read, async { replicas.resume(lagging).unwrap() });
     }
     replicas.finish().await;
@@ -172,10 +172,8 @@ async fn the_feed_gives_every_block_in_order_with_what_it_accepted_and_rejected(
         BlockSummary::try_from(summary.unwrap()).unwrap()
     };
     let mut parent = next().await.header.header.hash();
-    let statement = replicas.encode(&replicas.draft(&replicas.tip().await, 1));
-    replicas
-        .order(&[statement.clone(), statement.clone()])
-        .await;
+    let intent = replicas.encode(&replicas.draft(&replicas.tip().await, 1));
+    replicas.order(&[intent.clone(), intent.clone()]).await;
     let summary = loop {
         let summary = next().await;
         let header = summary.header.clone().check(replicas.genesis()).unwrap();
@@ -184,10 +182,7 @@ async fn the_feed_gives_every_block_in_order_with_what_it_accepted_and_rejected(
             break summary;
         }
     };
-    assert_eq!(summary.accepted, [statement.id().into()]);
-    assert_eq!(
-        summary.rejected[0],
-        (statement.id(), Rejection::StaleAccount)
-    );
+    assert_eq!(summary.accepted, [intent.id().into()]);
+    assert_eq!(summary.rejected[0], (intent.id(), Rejection::StaleAccount));
     replicas.finish().await;
 }

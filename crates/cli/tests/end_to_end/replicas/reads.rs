@@ -1,14 +1,14 @@
 use tally_api::{BlockPage, Call, Cause, NotesPage, TransactionsPage, pb};
 use tally_protocol::{
-    CheckedHeader, Entry, Hash, LIFETIME_BLOCKS, NeverReason, Outcome, StatementFields, Tag,
+    CheckedHeader, Entry, Hash, IntentFields, LIFETIME_BLOCKS, NeverReason, Outcome, Tag,
 };
 
 use super::{ALL, Replicas, ask, check_page, final_outcome, mailbox, notes_call};
 use crate::harness::never;
 
 /// `count` transactions of one account, each building on the one before.
-fn chained(first: StatementFields, count: u8) -> Vec<StatementFields> {
-    let next = |last: &StatementFields| StatementFields {
+fn chained(first: IntentFields, count: u8) -> Vec<IntentFields> {
+    let next = |last: &IntentFields| IntentFields {
         nonce: last.nonce + 1,
         old_commitment: last.new_commitment,
         new_commitment: Hash(rand::random()),
@@ -34,7 +34,7 @@ async fn each_note_of_a_large_block_arrives_exactly_once_at_any_page_size() {
     let mut paid = vec![replicas.pay(3).await];
     paid.extend(replicas.commit(mixed).await);
     paid.push(replicas.pay(2).await);
-    let notes = paid.iter().flat_map(|(statement, _)| statement.outputs());
+    let notes = paid.iter().flat_map(|(intent, _)| intent.outputs());
     let merchants = notes.filter(|note| note.tag == super::MERCHANT);
     let expected: Vec<_> = merchants.map(|note| note.commitment).collect();
 
@@ -69,9 +69,9 @@ async fn a_long_poll_ends_with_the_note_or_empty_at_its_deadline() {
         replicas.pass_blocks(3).await;
         replicas.pay(1).await
     };
-    let (page, (statement, _)) = tokio::join!(poll, pay_later);
+    let (page, (intent, _)) = tokio::join!(poll, pay_later);
     assert_eq!(check_page(&replicas.reader, &page), [0]);
-    let note = statement.outputs().next().unwrap();
+    let note = intent.outputs().next().unwrap();
     assert_eq!(page.notes[0].sealed, note.sealed);
     replicas.finish().await;
 }
@@ -80,7 +80,7 @@ async fn a_long_poll_ends_with_the_note_or_empty_at_its_deadline() {
 async fn an_outcome_stays_the_same_however_old_it_is() {
     let replicas = Replicas::start().await;
     let paid = (replicas.commit(|tip| chained(replicas.draft(tip, 1), 3))).await;
-    let rival = replicas.encode(&StatementFields {
+    let rival = replicas.encode(&IntentFields {
         record: vec![1],
         ..paid[0].0.to_fields()
     });
@@ -90,14 +90,14 @@ async fn an_outcome_stays_the_same_however_old_it_is() {
 
     for replica in ALL {
         let reader = replicas.only(replica);
-        for (statement, receipt) in &paid {
-            let Outcome::Committed(again) = final_outcome(&reader, statement).await else {
-                panic!("{statement:?} is no longer committed");
+        for (intent, receipt) in &paid {
+            let Outcome::Committed(again) = final_outcome(&reader, intent).await else {
+                panic!("{intent:?} is no longer committed");
             };
             assert_eq!((again.index, &again.path), (receipt.index, &receipt.path));
             assert_eq!(again.block.header, receipt.block.header);
         }
-        let reason = async |statement| never(&final_outcome(&reader, statement).await);
+        let reason = async |intent| never(&final_outcome(&reader, intent).await);
         assert_eq!(reason(&rival).await, Some(NeverReason::NonceTaken));
         assert_eq!(reason(&unsent).await, Some(NeverReason::Expired));
     }
@@ -107,7 +107,7 @@ async fn an_outcome_stays_the_same_however_old_it_is() {
 #[tokio::test]
 async fn an_accounts_transactions_in_one_block_come_in_pages() {
     let replicas = Replicas::start().await;
-    let large = |tip: &CheckedHeader| StatementFields {
+    let large = |tip: &CheckedHeader| IntentFields {
         record: vec![9; 9500],
         ..replicas.draft(tip, 2)
     };
@@ -124,15 +124,12 @@ async fn an_accounts_transactions_in_one_block_come_in_pages() {
     assert!(first.more && !rest.more);
     assert_eq!(taken + rest.transactions.len(), paid.len());
     let all = first.transactions.into_iter().chain(rest.transactions);
-    for (found, (statement, _)) in all.zip(&paid) {
-        assert_eq!(found.statement, statement.bytes());
-        (found
-            .receipt
-            .check(replicas.reader.headers(), statement.id()))
-        .unwrap();
-        let first = statement.outputs().next().unwrap().commitment;
+    for (found, (intent, _)) in all.zip(&paid) {
+        assert_eq!(found.intent, intent.bytes());
+        (found.receipt.check(replicas.reader.headers(), intent.id())).unwrap();
+        let first = intent.outputs().next().unwrap().commitment;
         let position = found.first_note.unwrap().check(header, &first).unwrap();
-        assert_eq!(position, 2 * (statement.nonce() - 1));
+        assert_eq!(position, 2 * (intent.nonce() - 1));
     }
 
     let past_the_end = Call::Block {
@@ -151,7 +148,7 @@ async fn one_page_reaches_back_over_the_blocks_of_a_busy_account() {
     let mut paid = Vec::new();
     for together in drafts.chunks(2) {
         let renewed = |tip: &CheckedHeader| {
-            let renew = |draft: &StatementFields| StatementFields {
+            let renew = |draft: &IntentFields| IntentFields {
                 reference_height: tip.height,
                 reference_hash: tip.hash(),
                 expiry: tip.height + LIFETIME_BLOCKS,
@@ -168,7 +165,7 @@ async fn one_page_reaches_back_over_the_blocks_of_a_busy_account() {
             from_nonce: from_nonce as u64,
         };
         let page: TransactionsPage = ask(&replicas.reader, call).await;
-        let found: Vec<_> = page.transactions.iter().map(|it| &it.statement).collect();
+        let found: Vec<_> = page.transactions.iter().map(|it| &it.intent).collect();
         let expected = &paid[from_nonce.max(1) - 1..last];
         let expected: Vec<_> = expected.iter().map(|(it, _)| it.bytes()).collect();
         assert_eq!((found, page.more), (expected, false));
@@ -180,8 +177,8 @@ async fn one_page_reaches_back_over_the_blocks_of_a_busy_account() {
 async fn only_the_leader_orders_and_only_entries_that_hold() {
     let replicas = Replicas::start().await;
     let [leader, follower, _] = replicas.roles().await;
-    let statement = replicas.encode(&replicas.draft(&replicas.tip().await, 1));
-    let batch = replicas.batch(&[statement]);
+    let intent = replicas.encode(&replicas.draft(&replicas.tip().await, 1));
+    let batch = replicas.batch(&[intent]);
     let mut forged = batch.to_vec();
     forged[150] ^= 1;
     let refusal = async |replica, entry: &[u8]| {

@@ -146,7 +146,7 @@ async fn a_request_is_paid_once_and_its_receipt_convinces_a_stranger_offline() {
     verify(&receipt, &issuer)
         .await
         .fails_with("another address");
-    // The note's amount, the statement's nonce and the header's parent.
+    // The note's amount, the intent's nonce and the header's parent.
     for (part, byte, cause) in [
         ("note", 32, "did not make"),
         ("statement", 37, "not for this"),

@@ -9,8 +9,8 @@ use rand_chacha::ChaCha8Rng;
 use tally_archive::{Archive, Limits, NewBlock, ReadError};
 use tally_files::Bodies;
 use tally_protocol::{
-    AccountId, Batch, Block, CheckedHeader, Directive, Entry, Hash, Header, JudgedEntry, Output,
-    Statement, Tag, entries_hash,
+    AccountId, Batch, Block, CheckedHeader, Directive, Entry, Hash, Header, Intent, JudgedEntry,
+    Output, Tag, entries_hash,
     list_tree::{self, Frontier},
     testing::{TestNetwork, key, opening_fields},
 };
@@ -116,7 +116,7 @@ impl Chain {
 
     pub fn mailbox(&self, tag: Tag) -> Vec<u64> {
         let transactions = self.blocks.iter().flat_map(Block::transactions);
-        let notes = transactions.flat_map(Statement::outputs).zip(0..);
+        let notes = transactions.flat_map(Intent::outputs).zip(0..);
         let tagged = notes.filter(|(note, _)| note.tag == tag);
         tagged.map(|(_, position)| position).collect()
     }
@@ -132,18 +132,18 @@ impl Chain {
                 assert_eq!(block.entry(number)?, entry);
             }
             let mut first_note = 0;
-            for (index, statement) in expected.transactions().enumerate() {
-                assert_eq!(&block.statement(index)?, statement);
-                let receipt = block.find_receipt(&statement.account(), statement.id())?;
+            for (index, intent) in expected.transactions().enumerate() {
+                assert_eq!(&block.intent(index)?, intent);
+                let receipt = block.find_receipt(&intent.account(), intent.id())?;
                 let receipt = receipt.expect("the block holds it");
                 assert!(list_tree::includes(
                     &header.transaction_root,
                     header.transaction_count.into(),
                     receipt.index.into(),
-                    &statement.id().into(),
+                    &intent.id().into(),
                     &receipt.path
                 ));
-                let notes: Vec<_> = statement.outputs().map(Output::to_owned).collect();
+                let notes: Vec<_> = intent.outputs().map(Output::to_owned).collect();
                 let indexes = first_note..first_note + notes.len();
                 assert_eq!(block.notes(indexes.clone())?, notes);
                 let paths = block.note_paths(&indexes.clone().collect::<Vec<_>>())?;
@@ -155,7 +155,7 @@ impl Chain {
                 first_note += notes.len();
             }
             for judged in &expected.entries {
-                for (index, ordered) in judged.entry.statements().iter().enumerate() {
+                for (index, ordered) in judged.entry.intents().iter().enumerate() {
                     if !judged.is_accepted(index) {
                         assert_eq!(block.find_receipt(&ordered.account(), ordered.id())?, None);
                     }
@@ -237,8 +237,8 @@ fn entries(
     let (mut entries, signer) = (Vec::new(), key(9).public());
     while left > 0 {
         let count = rng.random_range(1..=left.min(60));
-        let statements: Vec<_> = (0..count).map(|_| statement(parent, rng)).collect();
-        let proved = statements.iter().map(|statement| (statement, &signer));
+        let intents: Vec<_> = (0..count).map(|_| intent(parent, rng)).collect();
+        let proved = intents.iter().map(|intent| (intent, &signer));
         let bytes = Batch::encode(&parent.network, &signer, proved, |_| vec![7; 20]).unwrap();
         let entry = Entry::decode(&parent.network, bytes).unwrap();
         let verdicts = (0..count).map(|_| rng.random_bool(0.8));
@@ -252,7 +252,7 @@ fn entries(
     entries
 }
 
-fn statement(reference: &Header, rng: &mut ChaCha8Rng) -> Statement {
+fn intent(reference: &Header, rng: &mut ChaCha8Rng) -> Intent {
     // Few accounts, whose ids often start alike.
     let mut account = AccountId([rng.random_range(0..=u8::MAX) & 0xf1; 32]);
     account.0[31] = rng.random_range(0..4);

@@ -9,9 +9,7 @@ use tally_api::{
 };
 use tally_archive::{Archive, ReadError, StoredBlock};
 use tally_ledger::{Outlook, StorageError};
-use tally_protocol::{
-    Never, NeverReason, NotePath, Nullifier, Outcome, SignedHeader, Statement, Tag,
-};
+use tally_protocol::{Intent, Never, NeverReason, NotePath, Nullifier, Outcome, SignedHeader, Tag};
 
 use super::history;
 use crate::health::Tip;
@@ -105,7 +103,7 @@ impl Answers<'_> {
                 block,
                 from_nonce,
             } => Answer::Transactions(history::page(self.archive, account, *block, *from_nonce)?),
-            Call::Outcome { statement } => Answer::Outcome(self.outcome(&self.decode(statement)?)?),
+            Call::Outcome { intent } => Answer::Outcome(self.outcome(&self.decode(intent)?)?),
             Call::Submit { .. } | Call::Prove { .. } => {
                 let why = "a replica only answers reads: send transactions to a gateway";
                 return Err(Refusal::new(Cause::Malformed, why).into());
@@ -113,11 +111,8 @@ impl Answers<'_> {
         })
     }
 
-    pub(super) fn decode(&self, statement: &Bytes) -> Result<Statement, Refusal> {
-        Ok(Statement::decode(
-            &self.tip.header.network,
-            statement.clone(),
-        )?)
+    pub(super) fn decode(&self, intent: &Bytes) -> Result<Intent, Refusal> {
+        Ok(Intent::decode(&self.tip.header.network, intent.clone())?)
     }
 
     fn header(&self, height: u64) -> Result<SignedHeader, Failure> {
@@ -208,22 +203,22 @@ impl Answers<'_> {
     /// The outcome, if the state alone settles it, or else the blocks to look in.
     pub(super) fn outlook(
         &self,
-        statement: &Statement,
+        intent: &Intent,
     ) -> Result<Result<Outcome, RangeInclusive<u64>>, Failure> {
         let height = self.tip.header.height;
-        Ok(match self.tip.view.outlook(statement)? {
+        Ok(match self.tip.view.outlook(intent)? {
             Outlook::Possible => Ok(Outcome::Pending { height }),
             Outlook::Never(reason) => Ok(Outcome::Never(Never { height, reason })),
             Outlook::NonceUsed { blocks } => Err(blocks),
         })
     }
 
-    fn outcome(&self, statement: &Statement) -> Result<Outcome, Failure> {
-        let blocks = match self.outlook(statement)? {
+    fn outcome(&self, intent: &Intent) -> Result<Outcome, Failure> {
+        let blocks = match self.outlook(intent)? {
             Ok(outcome) => return Ok(outcome),
             Err(blocks) => blocks,
         };
-        let (account, id) = (statement.account(), statement.id());
+        let (account, id) = (intent.account(), intent.id());
         let mut unread = None;
         for height in blocks {
             match (self.archive).read(height, |block| block.find_receipt(&account, id)) {

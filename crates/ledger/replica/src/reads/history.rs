@@ -61,8 +61,8 @@ fn find(
 ) -> io::Result<Found> {
     let mut found = Found::default();
     for index in block.candidates(account)? {
-        let statement = block.statement(index)?;
-        if statement.account() != *account || statement.nonce() < from_nonce {
+        let intent = block.intent(index)?;
+        if intent.account() != *account || intent.nonce() < from_nonce {
             continue;
         }
         if found.bytes >= room {
@@ -70,10 +70,10 @@ fn find(
             break;
         }
         let (receipt, first_note) = (block.receipt(index)?, block.first_note(index)?);
-        found.bytes += statement.bytes().len() + encode(&(&receipt, &first_note)).len();
-        found.first_nonce.get_or_insert(statement.nonce());
+        found.bytes += intent.bytes().len() + encode(&(&receipt, &first_note)).len();
+        found.first_nonce.get_or_insert(intent.nonce());
         found.transactions.push(CommittedTransaction {
-            statement: statement.bytes().clone(),
+            intent: intent.bytes().clone(),
             receipt,
             first_note,
         });

@@ -46,8 +46,8 @@ const MAX_QUEUED_LOOKUPS: usize = 1 << 15;
 /// Whole blocks have threads of their own, so that an audit never holds up a wallet.
 const BLOCK_THREADS: usize = 2;
 const MAX_QUEUED_BLOCKS: usize = 256;
-/// A larger statement takes over 10 µs to hash and look up, which is too long for a connection's task.
-const MAX_INLINE_STATEMENT_BYTES: usize = 4096;
+/// A larger intent takes over 10 µs to hash and look up, which is too long for a connection's task.
+const MAX_INLINE_INTENT_BYTES: usize = 4096;
 const EXPIRE_POLLS_EVERY: Duration = Duration::from_millis(20);
 
 pub struct Reads {
@@ -174,14 +174,14 @@ impl Reads {
             Call::Genesis | Call::Header { block: None } | Call::Account(_) => {
                 answers.answer(call).map(Some)
             }
-            Call::Outcome { statement } if statement.len() <= MAX_INLINE_STATEMENT_BYTES => {
-                let statement = answers.decode(statement)?;
+            Call::Outcome { intent } if intent.len() <= MAX_INLINE_INTENT_BYTES => {
+                let intent = answers.decode(intent)?;
                 let eras = tip.view.genesis().era_count(tip.header.next_position());
                 let first_resident = eras.saturating_sub(self.resident_eras);
-                if (statement.nullifiers()).any(|spent| u64::from(spent.era) < first_resident) {
+                if (intent.nullifiers()).any(|spent| u64::from(spent.era) < first_resident) {
                     return Ok(None);
                 }
-                Ok(answers.outlook(&statement)?.ok().map(Answer::Outcome))
+                Ok(answers.outlook(&intent)?.ok().map(Answer::Outcome))
             }
             _ => Ok(None),
         }

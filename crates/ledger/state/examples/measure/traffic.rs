@@ -5,10 +5,10 @@ use rayon::prelude::*;
 use tally_ledger::View;
 use tally_protocol::testing::{key, opening_fields};
 use tally_protocol::{
-    AccountId, Batch, Entry, FundedAccount, Hash, Nullifier, Output, StatementFields, Tag,
+    AccountId, Batch, Entry, FundedAccount, Hash, IntentFields, Nullifier, Output, Tag,
 };
 
-const STATEMENTS_PER_BATCH: usize = 16;
+const INTENTS_PER_BATCH: usize = 16;
 
 pub struct Traffic {
     nonces: Vec<u32>,
@@ -64,9 +64,9 @@ impl Traffic {
         let (network, signer) = (view.genesis().network(), key(20).public());
         let newest_era = view.genesis().era_of(view.header().next_position());
         let template = opening_fields(account(0), view.header());
-        // With one note each way, this makes a statement of the real size, 490 bytes.
+        // With one note each way, this makes an intent of the real size, 490 bytes.
         let sealed_bytes = if shape.notes == 1 { 110 } else { 0 };
-        let statement = |&(payer, nonce, seed): &(usize, u32, u64)| {
+        let intent = |&(payer, nonce, seed): &(usize, u32, u64)| {
             let mut rng = SmallRng::seed_from_u64(seed);
             let nullifier = |_| {
                 let old = rng.random_bool(shape.old_share);
@@ -85,7 +85,7 @@ impl Traffic {
                 tag: Tag([0; 8]),
                 sealed: vec![0; sealed_bytes],
             };
-            let fields = StatementFields {
+            let fields = IntentFields {
                 account: account(payer),
                 nonce: nonce.into(),
                 old_commitment: commitment(nonce - 1),
@@ -97,15 +97,15 @@ impl Traffic {
             };
             fields
                 .encode(&network)
-                .expect("the statement is within the limits")
+                .expect("the intent is within the limits")
         };
         let batch = |payers: &[_]| {
-            let statements: Vec<_> = payers.iter().map(statement).collect();
-            let proved = statements.iter().map(|statement| (statement, &signer));
+            let intents: Vec<_> = payers.iter().map(intent).collect();
+            let proved = intents.iter().map(|intent| (intent, &signer));
             let bytes = Batch::encode(&network, &signer, proved, |_| Vec::new());
             Entry::decode(&network, bytes.expect("it fits")).expect("it was just encoded")
         };
-        let per_batch = STATEMENTS_PER_BATCH * if shape.notes == 1 { 16 } else { 1 };
+        let per_batch = INTENTS_PER_BATCH * if shape.notes == 1 { 16 } else { 1 };
         payers.par_chunks(per_batch).map(batch).collect()
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use tally_ledger::{Checkpoint, Checkpoints, Ledger, StorageError};
-use tally_protocol::{Directive, Genesis, Rejection, StatementFields};
+use tally_protocol::{Directive, Genesis, IntentFields, Rejection};
 use tempfile::{TempDir, tempdir};
 
 use crate::support::{Chain, account, notes, nullifier, prover};
@@ -24,7 +24,7 @@ impl Saved {
         let mut chain = Chain::new(2000, ERA);
         for _ in 0..2 {
             let outputs = notes(ERA as usize);
-            chain.commit(&[&StatementFields {
+            chain.commit(&[&IntentFields {
                 outputs,
                 ..chain.next(account(0))
             }]);
@@ -118,10 +118,10 @@ fn a_restart_keeps_the_position_the_revocations_and_the_reference_blocks() {
 
     let mut restarted = saved.restart(saved.dir.path()).unwrap();
     let other = tally_protocol::testing::key(50).public();
-    let statement = saved.chain.statement(&waiting);
+    let intent = saved.chain.intent(&waiting);
     let entries = [saved
         .chain
-        .batch_by(other, &[(statement.clone(), prover()), (statement, other)])];
+        .batch_by(other, &[(intent.clone(), prover()), (intent, other)])];
     let applied = restarted.apply(&entries, 0).unwrap();
     assert_eq!(applied.verdicts, [[Err(Rejection::RevokedProver), Ok(())]]);
     assert_eq!(

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tally_protocol::sparse::{Key, Value, subtree_root};
 use tally_protocol::{
-    AccountLeaf, Directive, Entry, FundedAccount, Genesis, Hash, Header, ListTree, PublicKey,
-    Statement, Supply, entries_hash, era_leaf,
+    AccountLeaf, Directive, Entry, FundedAccount, Genesis, Hash, Header, Intent, ListTree,
+    PublicKey, Supply, entries_hash, era_leaf,
 };
 
 #[derive(Clone)]
@@ -55,20 +55,20 @@ impl Model {
         }
     }
 
-    /// Returns which statements were accepted, and adds a header.
+    /// Returns which intents were accepted, and adds a header.
     pub fn apply(&mut self, entries: &[Entry]) -> Vec<bool> {
         let (mut verdicts, mut ids, mut notes) = (Vec::new(), Vec::new(), Vec::new());
         for entry in entries {
             match entry {
                 Entry::Batch(batch) => {
-                    for (index, statement) in batch.statements().iter().enumerate() {
+                    for (index, intent) in batch.intents().iter().enumerate() {
                         let accepted = !self.revoked.contains(batch.gateway())
                             && !self.revoked.contains(batch.prover_of(index))
-                            && self.accept(statement);
+                            && self.accept(intent);
                         verdicts.push(accepted);
                         if accepted {
-                            ids.push(Hash::from(statement.id()));
-                            notes.extend(statement.outputs().map(|output| output.commitment));
+                            ids.push(Hash::from(intent.id()));
+                            notes.extend(intent.outputs().map(|output| output.commitment));
                         }
                     }
                 }
@@ -102,39 +102,39 @@ impl Model {
         verdicts
     }
 
-    fn accept(&mut self, statement: &Statement) -> bool {
+    fn accept(&mut self, intent: &Intent) -> bool {
         let height = self.headers.len() as u64;
         let reference = self
             .headers
-            .get(statement.reference_height() as usize)
+            .get(intent.reference_height() as usize)
             .map(Header::hash);
-        let account = self.accounts.get(&statement.account().0);
+        let account = self.accounts.get(&intent.account().0);
         let (nonce, commitment) = account.map_or((0, Hash::ZERO), |a| (a.nonce, a.commitment));
-        let change = match statement.supply() {
+        let change = match intent.supply() {
             Supply::Unchanged => 0,
             Supply::Mint(amount) => i128::from(amount),
             Supply::Redeem(amount) => -i128::from(amount),
         };
-        let valid = reference == Some(statement.reference_hash())
-            && height <= statement.expiry()
-            && (statement.nonce(), statement.old_commitment()) == (nonce + 1, commitment)
-            && statement.nullifiers().all(|nullifier| {
+        let valid = reference == Some(intent.reference_hash())
+            && height <= intent.expiry()
+            && (intent.nonce(), intent.old_commitment()) == (nonce + 1, commitment)
+            && intent.nullifiers().all(|nullifier| {
                 let era = self.eras.get(nullifier.era as usize);
                 era.is_some_and(|era| !era.contains_key(&nullifier.digest.0))
             })
-            && (change == 0 || statement.account() == self.genesis.issuer_account())
+            && (change == 0 || intent.account() == self.genesis.issuer_account())
             && u64::try_from(self.supply + change).is_ok();
         if valid {
-            let (commitment, nonce) = (statement.new_commitment(), statement.nonce());
+            let (commitment, nonce) = (intent.new_commitment(), intent.nonce());
             self.accounts.insert(
-                statement.account().0,
+                intent.account().0,
                 AccountLeaf {
                     commitment,
                     nonce,
                     height,
                 },
             );
-            for nullifier in statement.nullifiers() {
+            for nullifier in intent.nullifiers() {
                 self.eras[nullifier.era as usize].insert(nullifier.digest.0, height);
             }
             self.supply += change;

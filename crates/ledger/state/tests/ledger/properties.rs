@@ -6,8 +6,8 @@ use proptest::prelude::{ProptestConfig, any, proptest};
 use rand::prelude::*;
 use tally_ledger::{Checkpoint, Checkpoints, Ledger, Outlook, View};
 use tally_protocol::{
-    AccountId, Directive, Entry, Hash, NeverReason, Nullifier, PublicKey, Statement,
-    StatementFields, Supply, TxId,
+    AccountId, Directive, Entry, Hash, Intent, IntentFields, IntentId, NeverReason, Nullifier,
+    PublicKey, Supply,
 };
 
 use crate::model::Model;
@@ -20,9 +20,9 @@ struct Run {
     accounts: u64,
     /// Keys share this many leading bytes, so that the trees have long one-sided stretches.
     shared_bytes: usize,
-    sent: Vec<Statement>,
-    committed_at: HashMap<TxId, u64>,
-    doomed: BTreeSet<TxId>,
+    sent: Vec<Intent>,
+    committed_at: HashMap<IntentId, u64>,
+    doomed: BTreeSet<IntentId>,
 }
 
 impl Run {
@@ -74,7 +74,7 @@ impl Run {
         }
     }
 
-    fn statement(&mut self) -> Statement {
+    fn intent(&mut self) -> Intent {
         let recent = &self.sent[self.sent.len().saturating_sub(40)..];
         let earlier = recent.choose(&mut self.rng).cloned();
         let (payer, most) = (
@@ -87,7 +87,7 @@ impl Run {
         let tip = self.chain.view().height();
         let age = *[0, 0, 0, 0, 1, 3, 59, 60].choose(&mut self.rng).unwrap();
         let reference = &self.model.headers[tip.saturating_sub(age) as usize];
-        let mut fields = StatementFields {
+        let mut fields = IntentFields {
             reference_height: reference.height,
             reference_hash: reference.hash(),
             expiry: reference.height + [1, 4, 60, 60, 60].choose(&mut self.rng).unwrap(),
@@ -110,7 +110,7 @@ impl Run {
             (10, _) => fields.supply = Supply::Redeem(amount),
             _ => {}
         }
-        self.sent.push_mut(self.chain.statement(&fields)).clone()
+        self.sent.push_mut(self.chain.intent(&fields)).clone()
     }
 
     fn entry(&mut self) -> Entry {
@@ -120,7 +120,7 @@ impl Run {
             return self.chain.directive(Directive::Revoke(gateway));
         }
         let count = *[0, 1, 5, 5, 20, 150].choose(&mut self.rng).unwrap();
-        let proved = |_| (self.statement(), *signers.choose(&mut self.rng).unwrap());
+        let proved = |_| (self.intent(), *signers.choose(&mut self.rng).unwrap());
         let proved: Vec<_> = (0..count).map(proved).collect();
         self.chain.batch_by(gateway, &proved)
     }
@@ -140,35 +140,35 @@ impl Run {
             self.chain.view().header(),
             self.model.headers.last().unwrap()
         );
-        let statements = entries.iter().flat_map(Entry::statements).zip(verdicts);
-        for (statement, _) in statements.filter(|(_, accepted)| *accepted) {
+        let intents = entries.iter().flat_map(Entry::intents).zip(verdicts);
+        for (intent, _) in intents.filter(|(_, accepted)| *accepted) {
             assert!(
-                !self.doomed.contains(&statement.id()),
+                !self.doomed.contains(&intent.id()),
                 "a 'never' was taken back"
             );
             let earlier = self
                 .committed_at
-                .insert(statement.id(), self.chain.view().height());
+                .insert(intent.id(), self.chain.view().height());
             assert_eq!(earlier, None, "a transaction committed twice");
         }
     }
 
     fn check_outlooks(&mut self) {
         let recent = self.sent.iter().rev().take(40);
-        for statement in self.sent.sample(&mut self.rng, 20).chain(recent) {
-            let outlook = self.chain.view().outlook(statement).unwrap();
-            match (self.committed_at.get(&statement.id()), outlook) {
+        for intent in self.sent.sample(&mut self.rng, 20).chain(recent) {
+            let outlook = self.chain.view().outlook(intent).unwrap();
+            match (self.committed_at.get(&intent.id()), outlook) {
                 (Some(height), Outlook::NonceUsed { blocks }) => assert!(blocks.contains(height)),
                 (Some(_), outlook) => panic!("a committed transaction's outlook is {outlook:?}"),
                 (None, Outlook::Possible) => {
-                    assert!(!self.doomed.contains(&statement.id()));
-                    assert!(self.chain.view().height() < statement.expiry());
+                    assert!(!self.doomed.contains(&intent.id()));
+                    assert!(self.chain.view().height() < intent.expiry());
                 }
                 (None, Outlook::Never(NeverReason::NoteSpent(note))) => {
                     assert!(self.model.eras[note.era as usize].contains_key(&note.digest.0));
-                    self.doomed.insert(statement.id());
+                    self.doomed.insert(intent.id());
                 }
-                (None, _) => _ = self.doomed.insert(statement.id()),
+                (None, _) => _ = self.doomed.insert(intent.id()),
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use tally_ledger::{ApplyError, FundingError, Ledger, Outlook};
 use tally_protocol::testing::key;
-use tally_protocol::{Directive, Entry, Hash, NeverReason, Rejection, StatementFields, Supply};
+use tally_protocol::{Directive, Entry, Hash, IntentFields, NeverReason, Rejection, Supply};
 
 use crate::support::{Chain, account, funded, gateway, notes, nullifier, prover};
 
@@ -10,8 +10,8 @@ fn chain() -> Chain {
     Chain::new(4, 8)
 }
 
-fn outlook(chain: &Chain, fields: &StatementFields) -> Outlook {
-    chain.view().outlook(&chain.statement(fields)).unwrap()
+fn outlook(chain: &Chain, fields: &IntentFields) -> Outlook {
+    chain.view().outlook(&chain.intent(fields)).unwrap()
 }
 
 #[test]
@@ -28,7 +28,7 @@ fn reference_plus_60_commits_and_reference_plus_61_never_does() {
 #[test]
 fn an_earlier_expiry_is_kept_to() {
     let mut chain = chain();
-    let brief = StatementFields {
+    let brief = IntentFields {
         expiry: 2,
         ..chain.next(account(0))
     };
@@ -39,11 +39,11 @@ fn an_earlier_expiry_is_kept_to() {
 #[test]
 fn the_reference_block_must_be_an_ancestor() {
     let mut chain = chain();
-    let forked = StatementFields {
+    let forked = IntentFields {
         reference_hash: Hash([1; 32]),
         ..chain.next(account(0))
     };
-    let own_block = StatementFields {
+    let own_block = IntentFields {
         reference_height: 1,
         ..chain.next(account(1))
     };
@@ -82,7 +82,7 @@ fn of_two_spends_of_one_note_the_first_wins_and_blocks_go_on() {
 fn of_two_transactions_on_one_state_the_first_wins() {
     let mut chain = chain();
     let first = chain.next(account(0));
-    let second = StatementFields {
+    let second = IntentFields {
         new_commitment: Hash([2; 32]),
         ..first.clone()
     };
@@ -108,15 +108,15 @@ fn of_two_transactions_on_one_state_the_first_wins() {
 #[test]
 fn the_right_nonce_on_another_commitment_is_rejected() {
     let mut chain = chain();
-    let wrong = StatementFields {
+    let wrong = IntentFields {
         old_commitment: Hash([2; 32]),
         ..chain.next(account(0))
     };
-    let reopening = StatementFields {
+    let reopening = IntentFields {
         old_commitment: Hash::ZERO,
         ..chain.next(account(1))
     };
-    let skipping = StatementFields {
+    let skipping = IntentFields {
         nonce: 2,
         ..chain.next(account(2))
     };
@@ -145,7 +145,7 @@ fn a_rejected_transaction_spends_none_of_its_notes() {
 #[test]
 fn a_note_of_an_era_that_has_not_begun_cannot_be_spent() {
     let mut chain = chain();
-    let fill_era = StatementFields {
+    let fill_era = IntentFields {
         outputs: notes(8),
         ..chain.next(account(0))
     };
@@ -206,7 +206,7 @@ fn only_the_issuer_changes_the_supply_and_it_never_wraps() {
         (issuer, Supply::Redeem(u64::MAX), Ok(()), 0),
     ] {
         assert_eq!(
-            chain.commit(&[&StatementFields {
+            chain.commit(&[&IntentFields {
                 supply,
                 ..chain.next(account)
             }]),

@@ -3,8 +3,8 @@
 use tally_ledger::{Ledger, Verdict, View, funding};
 use tally_protocol::testing::{TestNetwork, key, opening_fields};
 use tally_protocol::{
-    AccountId, Batch, Directive, Entry, FundedAccount, Hash, Namespace, Nullifier, Output,
-    PublicKey, Statement, StatementFields, Tag,
+    AccountId, Batch, Directive, Entry, FundedAccount, Hash, Intent, IntentFields, Namespace,
+    Nullifier, Output, PublicKey, Tag,
 };
 
 pub struct Chain {
@@ -65,7 +65,7 @@ impl Chain {
     }
 
     /// A valid next transaction for the account, with no notes.
-    pub fn next(&self, account: AccountId) -> StatementFields {
+    pub fn next(&self, account: AccountId) -> IntentFields {
         let mut fields = opening_fields(account, self.view().header());
         if let Some(current) = self.view().account(&account) {
             (fields.nonce, fields.old_commitment) = (current.nonce + 1, current.commitment);
@@ -74,18 +74,18 @@ impl Chain {
         fields
     }
 
-    pub fn spend(&self, payer: u64, nullifiers: &[Nullifier]) -> StatementFields {
-        StatementFields {
+    pub fn spend(&self, payer: u64, nullifiers: &[Nullifier]) -> IntentFields {
+        IntentFields {
             nullifiers: nullifiers.to_vec(),
             ..self.next(account(payer))
         }
     }
 
-    pub fn statement(&self, fields: &StatementFields) -> Statement {
+    pub fn intent(&self, fields: &IntentFields) -> Intent {
         fields.encode(&self.network.genesis.network()).unwrap()
     }
 
-    pub fn batch_by(&self, gateway: PublicKey, proved: &[(Statement, PublicKey)]) -> Entry {
+    pub fn batch_by(&self, gateway: PublicKey, proved: &[(Intent, PublicKey)]) -> Entry {
         let (network, pairs) = (
             self.network.genesis.network(),
             proved.iter().map(|(s, k)| (s, k)),
@@ -94,10 +94,10 @@ impl Chain {
         Entry::decode(&network, bytes).unwrap()
     }
 
-    pub fn batch(&self, all: &[&StatementFields]) -> Entry {
+    pub fn batch(&self, all: &[&IntentFields]) -> Entry {
         let proved: Vec<_> = all
             .iter()
-            .map(|fields| (self.statement(fields), prover()))
+            .map(|fields| (self.intent(fields), prover()))
             .collect();
         self.batch_by(gateway(), &proved)
     }
@@ -115,7 +115,7 @@ impl Chain {
             .concat()
     }
 
-    pub fn commit(&mut self, all: &[&StatementFields]) -> Vec<Verdict> {
+    pub fn commit(&mut self, all: &[&IntentFields]) -> Vec<Verdict> {
         self.seal(&[self.batch(all)])
     }
 

@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use tally_api::{Cause, MAX_SEALED_WITNESS_BYTES, MAX_TICKET_BYTES, Refusal};
 use tally_node::{NodeFolder, Peer, Tls};
-use tally_protocol::{DecodeError, Statement};
+use tally_protocol::{DecodeError, Intent};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -74,13 +74,13 @@ impl PoolClient {
             .sum()
     }
 
-    /// The encoded proof, which a dispatcher has verified for this statement.
+    /// The encoded proof, which a dispatcher has verified for this intent.
     ///
     /// `ticket` may be empty, `own_proof_ms` is 0 for a phone that cannot prove, and `time_left` is
-    /// the time until the statement expires. If a dispatcher fails, the job moves to another.
+    /// the time until the intent expires. If a dispatcher fails, the job moves to another.
     pub async fn prove(
         &self,
-        statement: &Statement,
+        intent: &Intent,
         sealed_witness: Bytes,
         ticket: Bytes,
         own_proof_ms: u32,
@@ -94,10 +94,10 @@ impl PoolClient {
             MAX_SEALED_WITNESS_BYTES,
         )?;
         let deadline = Instant::now() + time_left;
-        let account = route::account_digest(&statement.account());
+        let account = route::account_digest(&intent.account());
         let mut request = wire::ProveRequest {
             job: Some(wire::Job {
-                statement: statement.bytes().clone(),
+                intent: intent.bytes().clone(),
                 sealed_witness,
             }),
             ticket: if ticket.len() <= MAX_TICKET_BYTES {

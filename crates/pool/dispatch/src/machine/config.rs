@@ -22,7 +22,7 @@ pub struct Config {
     /// The most work that waits as witnesses; everyone else waits as a ticket. About half of a
     /// witness's life, which leaves room for an old reference block and for being overtaken.
     pub queue_window: Duration,
-    /// The most bytes of statements and witnesses held at once.
+    /// The most bytes of intents and witnesses held at once.
     pub max_bytes: usize,
     /// The most jobs that one account has queued or running.
     pub max_jobs_per_account: u32,

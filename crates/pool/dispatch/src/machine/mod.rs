@@ -36,7 +36,7 @@ const PROOF_TIME_SAMPLES: u32 = 16;
 const MIN_PROOF_TIME: Duration = Duration::from_millis(1);
 
 /// One request that waits for a job. Each keeps its own witness, so that a bad one sent under an
-/// honest statement costs only its sender.
+/// honest intent costs only its sender.
 struct Waiter<J: Job> {
     job: J,
     caller: J::Caller,

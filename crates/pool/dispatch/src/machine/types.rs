@@ -4,7 +4,7 @@ use std::hash::Hash;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use tally_protocol::Statement;
+use tally_protocol::Intent;
 
 /// Time since an epoch that all dispatchers share. It never moves backward on one of them.
 pub type Time = Duration;
@@ -12,7 +12,7 @@ pub type Time = Duration;
 /// One connection of a prover. The caller chooses it, and never uses it for another connection.
 pub type ProverId = u64;
 
-/// A statement with one witness for it. The dispatcher never looks inside; clones must be cheap.
+/// An intent with one witness for it. The dispatcher never looks inside; clones must be cheap.
 pub trait Job: Clone {
     /// Equal for all copies of a job.
     type Id: Copy + Eq + Hash;
@@ -48,10 +48,10 @@ pub enum Class {
 impl Class {
     pub const ALL: [Self; 3] = [Self::Payment, Self::Claim, Self::BulkClaim];
 
-    pub fn of(statement: &Statement) -> Self {
-        if statement.is_bulk_claim() {
+    pub fn of(intent: &Intent) -> Self {
+        if intent.is_bulk_claim() {
             Self::BulkClaim
-        } else if statement.is_claim() {
+        } else if intent.is_claim() {
             Self::Claim
         } else {
             Self::Payment

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tally_proof::Verifier;
-use tally_protocol::{Genesis, Statement};
+use tally_protocol::{Genesis, Intent};
 use tokio::sync::mpsc;
 
 use super::hub::Hub;
@@ -23,7 +23,7 @@ const MAX_UNCHECKED: usize = 16_384;
 pub(super) struct Returned {
     pub prover: ProverId,
     /// The dispatcher's own copy, never the prover's word for it.
-    pub statement: Statement,
+    pub intent: Intent,
     pub proof: Bytes,
 }
 
@@ -39,16 +39,14 @@ pub(super) fn spawn(
         .spawn(move || {
             let mut batch = Vec::new();
             while unchecked.blocking_recv_many(&mut batch, MAX_BATCH) > 0 {
-                let proofs = batch
-                    .iter()
-                    .map(|one| (one.statement.clone(), &one.proof[..]));
+                let proofs = batch.iter().map(|one| (one.intent.clone(), &one.proof[..]));
                 let verdicts = verifier.verify_all(proofs);
                 {
                     let mut hub = hub.lock();
                     for (
                         Returned {
                             prover,
-                            statement,
+                            intent,
                             proof,
                         },
                         verdict,
@@ -59,7 +57,7 @@ pub(super) fn spawn(
                             bytes: Bytes::copy_from_slice(&proof),
                             key: *proved.prover(),
                         });
-                        hub.proof_checked(prover, statement.id(), checked);
+                        hub.proof_checked(prover, intent.id(), checked);
                     }
                 }
                 if unchecked.len() < MAX_BATCH {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 use foldhash::{HashMap, HashSet};
 use tally_node::metrics::Stage;
 use tally_proof::VerifyError;
-use tally_protocol::{PublicKey, Statement, TxId};
+use tally_protocol::{Intent, IntentId, PublicKey};
 use tokio::sync::mpsc;
 use tonic::Status;
 
@@ -160,11 +160,11 @@ impl Hub {
     }
 
     pub fn request(&mut self, caller: Call, job: SharedJob, request: &wire::ProveRequest) {
-        let statement = &job.0.statement;
+        let intent = &job.0.intent;
         let applicant = Applicant {
-            account: account_digest(&statement.account()),
-            nonce: statement.nonce(),
-            class: Class::of(statement),
+            account: account_digest(&intent.account()),
+            nonce: intent.nonce(),
+            class: Class::of(intent),
         };
         let own_proof = Duration::from_millis(request.own_proof_ms.into());
         let request = Request {
@@ -268,16 +268,16 @@ impl Hub {
         }
     }
 
-    /// The statement to check the proof against, if this prover holds that job.
-    pub fn proof_returned(&mut self, prover: ProverId, id: TxId) -> Option<Statement> {
+    /// The intent to check the proof against, if this prover holds that job.
+    pub fn proof_returned(&mut self, prover: ProverId, id: IntentId) -> Option<Intent> {
         let job = self.apply(|machine, now| machine.handle_returned(now, prover, id))?;
-        Some(job.0.statement.clone())
+        Some(job.0.intent.clone())
     }
 
     pub fn proof_checked(
         &mut self,
         prover: ProverId,
-        id: TxId,
+        id: IntentId,
         verdict: Result<CheckedProof, VerifyError>,
     ) {
         if let (Err(error), Some(link)) = (&verdict, self.provers.get(&prover)) {
@@ -292,7 +292,7 @@ impl Hub {
         self.apply(|machine, now| machine.handle_checked(now, prover, id, proof));
     }
 
-    pub fn bad_witness(&mut self, prover: ProverId, id: TxId, fault: String) {
+    pub fn bad_witness(&mut self, prover: ProverId, id: IntentId, fault: String) {
         self.apply(|machine, now| machine.handle_bad_witness(now, prover, id, fault));
     }
 
@@ -321,7 +321,7 @@ impl Hub {
                     return;
                 };
                 let job = wire::Job {
-                    statement: job.0.statement.bytes().clone(),
+                    intent: job.0.intent.bytes().clone(),
                     sealed_witness: job.0.sealed_witness.clone(),
                 };
                 link.had_job_since_heartbeat = true;

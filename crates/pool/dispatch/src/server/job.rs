@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tally_protocol::{PublicKey, Statement, TxId};
+use tally_protocol::{Intent, IntentId, PublicKey};
 
 use crate::machine::Job;
 
 pub(super) type GatewayId = u64;
 
 pub(super) struct SealedJob {
-    pub statement: Statement,
+    pub intent: Intent,
     pub sealed_witness: Bytes,
 }
 
@@ -30,13 +30,13 @@ pub(super) struct Call {
 pub(super) struct SharedJob(pub Arc<SealedJob>);
 
 impl Job for SharedJob {
-    type Id = TxId;
+    type Id = IntentId;
     type Caller = Call;
     type Proof = CheckedProof;
     type Fault = String;
 
-    fn id(&self) -> TxId {
-        self.0.statement.id()
+    fn id(&self) -> IntentId {
+        self.0.intent.id()
     }
 
     fn same_witness(&self, copy: &Self) -> bool {
@@ -44,6 +44,6 @@ impl Job for SharedJob {
     }
 
     fn bytes(&self) -> usize {
-        self.0.statement.bytes().len() + self.0.sealed_witness.len()
+        self.0.intent.bytes().len() + self.0.sealed_witness.len()
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tally_protocol::{Credential, Genesis, Grant, PublicKey, Statement, TxId, decode};
+use tally_protocol::{Credential, Genesis, Grant, Intent, IntentId, PublicKey, decode};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tokio_stream::wrappers::ReceiverStream;
@@ -117,13 +117,10 @@ impl Services {
         let job = request.job.take().unwrap_or_default();
         // Copies, since a queued slice would keep the stream's whole buffer alive, uncounted.
         let sealed_witness = Bytes::copy_from_slice(&job.sealed_witness);
-        match Statement::decode(
-            &self.genesis.network(),
-            Bytes::copy_from_slice(&job.statement),
-        ) {
-            Ok(statement) => {
+        match Intent::decode(&self.genesis.network(), Bytes::copy_from_slice(&job.intent)) {
+            Ok(intent) => {
                 let job = SharedJob(Arc::new(SealedJob {
-                    statement,
+                    intent,
                     sealed_witness,
                 }));
                 self.hub.lock().request(call, job, &request);
@@ -161,7 +158,7 @@ impl Services {
                     result: Some(result),
                 })) => {
                     let Ok(id) = job[..].try_into() else { break };
-                    self.take_answer(prover, TxId(id), result).await;
+                    self.take_answer(prover, IntentId(id), result).await;
                 }
                 Some(from_prover::Message::Leaving(_)) => self.hub.lock().prover_leaving(prover),
                 Some(_) => break,
@@ -171,18 +168,18 @@ impl Services {
         self.hub.lock().prover_lost(prover);
     }
 
-    async fn take_answer(&self, prover: ProverId, id: TxId, result: answer::Result) {
+    async fn take_answer(&self, prover: ProverId, id: IntentId, result: answer::Result) {
         match result {
             answer::Result::BadWitness(fault) => self.hub.lock().bad_witness(prover, id, fault),
             answer::Result::Proof(proof) => {
-                let statement = self.hub.lock().proof_returned(prover, id);
-                if let Some(statement) = statement {
+                let intent = self.hub.lock().proof_returned(prover, id);
+                if let Some(intent) = intent {
                     // The checker outlives every sender.
                     let _ = self
                         .checker
                         .send(Returned {
                             prover,
-                            statement,
+                            intent,
                             proof,
                         })
                         .await;

@@ -24,7 +24,7 @@ fn copies_of_a_job_share_one_proof_even_when_they_come_late() {
 }
 
 #[test]
-fn a_bad_witness_under_an_honest_statement_costs_only_its_sender() {
+fn a_bad_witness_under_an_honest_intent_costs_only_its_sender() {
     let mut pool = Pool::new(1, 1);
     pool.ask(payment(9));
     let job = TestJob {

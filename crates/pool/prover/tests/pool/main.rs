@@ -10,7 +10,7 @@ use tally_dispatch::{PoolAdmin, PoolClient};
 use tally_node::{Peer, Role};
 use tally_proof::{Effort, Prover};
 use tally_protocol::testing::key;
-use tally_protocol::{Grant, Statement, encode};
+use tally_protocol::{Grant, Intent, encode};
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Code, Status, Streaming};
@@ -38,7 +38,7 @@ async fn a_bad_witness_is_refused_with_its_cause_and_makes_no_proof() {
         let garbage = vec![7; bytes].into();
         let asked = network
             .client
-            .prove(&transaction.statement, garbage, Bytes::new(), 0, LIFE);
+            .prove(&transaction.intent, garbage, Bytes::new(), 0, LIFE);
         assert_eq!(asked.await.unwrap_err().cause(), cause);
     }
     assert_eq!(provers.setup().engine().proofs_made(), 0);
@@ -52,15 +52,15 @@ async fn copies_through_two_gateways_get_one_proof() {
     let other = PoolClient::new(&tls, &network.addresses).unwrap();
     until(async || other.slots() == 4).await;
     let transaction = network.transaction(1);
-    let statement = &transaction.statement;
+    let intent = &transaction.intent;
     let sealed = || {
         transaction
             .witness
-            .seal(&network.chain.genesis, statement.id())
+            .seal(&network.chain.genesis, intent.id())
             .unwrap()
     };
     let gateways = [&network.client, &other];
-    let copies = gateways.map(|gateway| gateway.prove(statement, sealed(), Bytes::new(), 0, LIFE));
+    let copies = gateways.map(|gateway| gateway.prove(intent, sealed(), Bytes::new(), 0, LIFE));
     assert!(join_all(copies).await.iter().all(Result::is_ok));
     assert_eq!(provers.setup().engine().proofs_made(), 1);
 }
@@ -262,11 +262,11 @@ impl HandMadeProver {
         })
     }
 
-    async fn next_job(&mut self, network: &Network) -> Statement {
+    async fn next_job(&mut self, network: &Network) -> Intent {
         loop {
             let message = self.incoming.message().await.unwrap().unwrap().message;
             if let Some(to_prover::Message::Job(job)) = message {
-                return Statement::decode(&network.chain.genesis.network(), job.statement).unwrap();
+                return Intent::decode(&network.chain.genesis.network(), job.intent).unwrap();
             }
         }
     }

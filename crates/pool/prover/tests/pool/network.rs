@@ -109,14 +109,11 @@ impl Network {
 
     /// Asks once. A proof that comes back must verify.
     pub async fn ask(&self, transaction: &Transaction, ticket: Bytes) -> Result<(), Refusal> {
-        let Transaction { statement, witness } = transaction;
-        let sealed = witness.seal(&self.chain.genesis, statement.id()).unwrap();
-        let proof = self
-            .client
-            .prove(statement, sealed, ticket, 0, LIFE)
-            .await?;
+        let Transaction { intent, witness } = transaction;
+        let sealed = witness.seal(&self.chain.genesis, intent.id()).unwrap();
+        let proof = self.client.prove(intent, sealed, ticket, 0, LIFE).await?;
         Verifier::new(self.chain.genesis.clone())
-            .verify(statement.clone(), &proof)
+            .verify(intent.clone(), &proof)
             .unwrap();
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, mem, sync::Arc};
 
 use tally_api::{AccountAnswer, Answer, Call, CommittedTransaction, Refusal, TransactionsPage};
 use tally_kernel::AccountState;
-use tally_protocol::{AccountLeaf, CheckedReceipt, EMPTY_COMMITMENT, Hash, Statement};
+use tally_protocol::{AccountLeaf, CheckedReceipt, EMPTY_COMMITMENT, Hash, Intent};
 
 use super::{
     CallId, Change, Done, Event, HeldNote, Settled,
@@ -61,7 +61,7 @@ struct Walk {
 /// A committed transaction whose record has been read.
 #[derive(Clone)]
 pub(super) struct Opened {
-    statement: Statement,
+    intent: Intent,
     receipt: CheckedReceipt,
     envelope: Arc<Envelope>,
     record: Record,
@@ -88,7 +88,7 @@ impl Step<'_> {
         let call = if let Some(&(block, nonce)) = self.core.progress.unlocated.first() {
             transactions(block, nonce)
         } else if let Some(walk) = &self.work.account.walk {
-            let read = walk.in_block.last().map(|it| it.statement.nonce());
+            let read = walk.in_block.last().map(|it| it.intent.nonce());
             transactions(walk.block, read.unwrap_or(self.nonce()) + 1)
         } else if self.work.stale
             || self
@@ -216,7 +216,7 @@ impl Step<'_> {
         let missing = || unsound("it leaves out a transaction");
         let first = page.transactions.into_iter().next().ok_or_else(missing)?;
         let opened = self.open_listed(first)?;
-        let opened = opened.filter(|it| it.statement.nonce() == nonce);
+        let opened = opened.filter(|it| it.intent.nonce() == nonce);
         let opened = opened.ok_or_else(missing)?;
         self.core.progress.unlocated.remove(0);
         self.hold_reclaimable(&opened, &self.orders_of(&opened));
@@ -228,37 +228,36 @@ impl Step<'_> {
     }
 
     fn open_listed(&mut self, listed: CommittedTransaction) -> Result<Option<Opened>, Refusal> {
-        let statement = Statement::decode(&self.genesis().network(), listed.statement);
-        let statement = statement.map_err(unsound)?;
-        let receipt = listed.receipt.check(self.headers, statement.id());
+        let intent = Intent::decode(&self.genesis().network(), listed.intent);
+        let intent = intent.map_err(unsound)?;
+        let receipt = listed.receipt.check(self.headers, intent.id());
         let receipt = receipt.map_err(unsound)?;
-        if statement.account() != self.core.keys.account() {
+        if intent.account() != self.core.keys.account() {
             return Err(unsound("it lists another account's transaction"));
         }
-        let first_position = statement.outputs().next().map(|output| {
+        let first_position = intent.outputs().next().map(|output| {
             let path = listed.first_note.ok_or_else(|| unsound("no note path"))?;
             let position = path.check(receipt.header(), &output.commitment);
             position.map_err(unsound)
         });
         let first_position = first_position.transpose()?;
-        Ok(self.open(statement, receipt, first_position))
+        Ok(self.open(intent, receipt, first_position))
     }
 
     /// `None` if these keys cannot read the record, which stops the wallet.
     pub fn open(
         &mut self,
-        statement: Statement,
+        intent: Intent,
         receipt: CheckedReceipt,
         first_position: Option<u64>,
     ) -> Option<Opened> {
         let generation = self.core.progress.generation;
-        let Some((envelope, record)) = Envelope::open(&self.core.keys, generation, &statement)
-        else {
+        let Some((envelope, record)) = Envelope::open(&self.core.keys, generation, &intent) else {
             self.lock_out();
             return None;
         };
         Some(Opened {
-            statement,
+            intent,
             receipt,
             envelope: Arc::new(envelope),
             record,
@@ -268,7 +267,7 @@ impl Step<'_> {
 
     /// Moves the wallet past the account's next transaction, whichever device made it.
     pub fn settle(&mut self, opened: Opened) {
-        if opened.statement.nonce() != self.nonce() + 1 || self.work.locked_out {
+        if opened.intent.nonce() != self.nonce() + 1 || self.work.locked_out {
             return;
         }
         let (keys, progress) = (&self.core.keys, &mut self.core.progress);
@@ -279,11 +278,11 @@ impl Step<'_> {
                 Some(state) if !rotated => state.owner,
                 _ => keys.owner(generation).public(),
             },
-            nonce: opened.statement.nonce(),
+            nonce: opened.intent.nonce(),
             balance: opened.record.balance,
             salt: opened.envelope.salt(),
         };
-        if state.commitment(&keys.account()) != opened.statement.new_commitment() {
+        if state.commitment(&keys.account()) != opened.intent.new_commitment() {
             return self.lock_out();
         }
         progress.state = Some(state);
@@ -300,7 +299,7 @@ impl Step<'_> {
         let orders = self.orders_of(&opened);
         self.hold_reclaimable(&opened, &orders);
         let settled = Arc::new(Settled {
-            statement: opened.statement,
+            intent: opened.intent,
             receipt: opened.receipt,
             orders,
             consumed: opened.record.consumed,
@@ -314,7 +313,7 @@ impl Step<'_> {
     }
 
     fn end_orders(&mut self, settled: &Arc<Settled>) {
-        let mut commitments = settled.statement.outputs().map(|output| output.commitment);
+        let mut commitments = settled.intent.outputs().map(|output| output.commitment);
         for done in &settled.orders {
             let note = done.note.as_ref().and_then(|_| commitments.next());
             let Some(order) = self.work.orders.remove(&done.key) else {
@@ -352,7 +351,7 @@ impl Step<'_> {
     }
 
     fn orders_of(&self, opened: &Opened) -> Vec<Done> {
-        let (keys, reference) = (&self.core.keys, opened.statement.reference_height());
+        let (keys, reference) = (&self.core.keys, opened.intent.reference_height());
         let notes = opened
             .envelope
             .notes(keys, reference, opened.record.payments());
@@ -375,7 +374,7 @@ impl Step<'_> {
         for (note, index) in notes {
             let Some(first_position) = opened.first_position else {
                 // A receipt does not say where its notes are.
-                let transaction = (height, opened.statement.nonce());
+                let transaction = (height, opened.intent.nonce());
                 return self.core.progress.unlocated.push(transaction);
             };
             let held = Arc::new(HeldNote {
@@ -420,8 +419,8 @@ impl Walk {
         let mut run = mem::take(&mut self.in_block);
         let grew = !page.is_empty();
         run.extend(page);
-        run.retain(|it| it.statement.nonce() <= self.nonce);
-        let nonce = |it: &Opened| it.statement.nonce();
+        run.retain(|it| it.intent.nonce() <= self.nonce);
+        let nonce = |it: &Opened| it.intent.nonce();
         let unbroken = run.is_sorted_by(|a, b| nonce(a) + 1 == nonce(b));
         let whole = run.last().map(nonce) == Some(self.nonce);
         match run.first() {

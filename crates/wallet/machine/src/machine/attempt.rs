@@ -7,7 +7,7 @@ use rand::{CryptoRng, RngExt};
 use tally_api::{Call, Cause, Refusal};
 use tally_kernel::{Draft, KernelError, Transaction};
 use tally_protocol::{
-    BULK_CLAIM_NOTES, LIFETIME_BLOCKS, MAX_NOTES, NeverReason, Outcome, Supply, TxId,
+    BULK_CLAIM_NOTES, IntentId, LIFETIME_BLOCKS, MAX_NOTES, NeverReason, Outcome, Supply,
 };
 
 use super::{
@@ -79,7 +79,7 @@ impl Attempts {
         self.lines[line_of(goal, notes)].not_before
     }
 
-    pub fn proved(&mut self, now: Time, id: TxId, proof: Option<Bytes>) {
+    pub fn proved(&mut self, now: Time, id: IntentId, proof: Option<Bytes>) {
         let awaited = |it: &&mut Attempt| it.stage == Stage::OnDevice && it.id() == id;
         match (self.current.as_mut().filter(awaited), proof) {
             (None, _) => {}
@@ -102,8 +102,8 @@ impl Attempts {
 }
 
 impl Attempt {
-    fn id(&self) -> TxId {
-        self.transaction.statement.id()
+    fn id(&self) -> IntentId {
+        self.transaction.intent.id()
     }
 
     fn line(&self) -> usize {
@@ -225,7 +225,7 @@ impl Step<'_> {
                 goal => goal,
             };
         }
-        let Transaction { statement, witness } = &*attempt.transaction;
+        let Transaction { intent, witness } = &*attempt.transaction;
         self.tell(Event::Submitted {
             transaction: attempt.transaction.clone(),
             keys: attempt.keys.clone(),
@@ -235,18 +235,18 @@ impl Step<'_> {
         let prefers_device =
             matches!(self.core.proving, Proving::Device(_)) || self.work.attempts.pool_failed;
         let sealed = (own_time.is_none() || !prefers_device)
-            .then(|| witness.seal(self.genesis(), statement.id()));
+            .then(|| witness.seal(self.genesis(), intent.id()));
         match sealed {
             None => self.prove_on_device(attempt),
             Some(Ok(sealed_witness)) => {
                 let own_proof_ms = own_time.map_or(0, |time| time.as_millis().max(1) as u32);
                 let call = Call::Prove {
-                    statement: statement.bytes().clone(),
+                    intent: intent.bytes().clone(),
                     sealed_witness,
                     ticket: self.work.attempts.lines[attempt.line()].ticket.clone(),
                     own_proof_ms,
                 };
-                self.send_attempt(attempt.keys.len(), statement.expiry(), call);
+                self.send_attempt(attempt.keys.len(), intent.expiry(), call);
                 self.work.attempts.current = Some(attempt);
             }
             Some(Err(error)) => {
@@ -321,9 +321,9 @@ impl Step<'_> {
             && let Stage::Proved(proof) = attempt.stage.clone()
         {
             attempt.stage = Stage::Submitted;
-            let (orders, statement) = (attempt.keys.len(), &attempt.transaction.statement);
-            let (expiry, statement) = (statement.expiry(), statement.bytes().clone());
-            self.send_attempt(orders, expiry, Call::Submit { statement, proof });
+            let (orders, intent) = (attempt.keys.len(), &attempt.transaction.intent);
+            let (expiry, intent) = (intent.expiry(), intent.bytes().clone());
+            self.send_attempt(orders, expiry, Call::Submit { intent, proof });
         }
     }
 
@@ -331,20 +331,20 @@ impl Step<'_> {
         let Some(attempt) = &self.work.attempts.current else {
             return Ok(());
         };
-        let (goal, statement) = (attempt.goal, attempt.transaction.statement.clone());
+        let (goal, intent) = (attempt.goal, attempt.transaction.intent.clone());
         match outcome {
             Outcome::Pending { .. } => {
                 let why = "the transaction is in no block yet";
                 return Err(Refusal::new(Cause::Unavailable, why).with_retry_after(Duration::ZERO));
             }
             Outcome::Committed(receipt) => {
-                let receipt = receipt.check(self.headers, statement.id());
+                let receipt = receipt.check(self.headers, intent.id());
                 let receipt = receipt.map_err(unsound)?;
                 // A receipt that comes late does not make its header recent.
                 let age = receipt
                     .header()
                     .height
-                    .saturating_sub(statement.reference_height());
+                    .saturating_sub(intent.reference_height());
                 let sealed_at = attempt.reference_at + self.blocks(age);
                 self.saw(receipt.header(), sealed_at.min(self.now));
                 let planner = &mut self.work.planner;
@@ -352,7 +352,7 @@ impl Step<'_> {
                 if goal == Goal::ContestedNotes {
                     (planner.turns, planner.halvings) = (0, planner.halvings.saturating_sub(1));
                 }
-                if let Some(opened) = self.open(statement, receipt, None) {
+                if let Some(opened) = self.open(intent, receipt, None) {
                     self.settle(opened);
                 }
             }

@@ -25,7 +25,7 @@ use bytes::Bytes;
 use rand::CryptoRng;
 use tally_api::{Refusal, Response};
 use tally_kernel::{AccountState, Address};
-use tally_protocol::{AccountId, CheckedHeader, Genesis, Hash, HeaderChecker, TxId};
+use tally_protocol::{AccountId, CheckedHeader, Genesis, Hash, HeaderChecker, IntentId};
 
 pub use self::types::*;
 use self::{
@@ -284,7 +284,7 @@ impl Wallet {
     }
 
     /// The device has proved a transaction, or with `None` could not.
-    pub fn handle_proof(&mut self, now: Time, id: TxId, proof: Option<Bytes>) {
+    pub fn handle_proof(&mut self, now: Time, id: IntentId, proof: Option<Bytes>) {
         if let Some(work) = &mut self.work {
             work.attempts.proved(now, id, proof);
         }

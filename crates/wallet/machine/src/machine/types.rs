@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_api::{Refusal, Request};
 use tally_kernel::{AccountState, Note, Transaction};
-use tally_protocol::{CheckedReceipt, Hash, Statement};
+use tally_protocol::{CheckedReceipt, Hash, Intent};
 
 use crate::{Action, Failure, Generation, Key, Keys, Order};
 
@@ -89,9 +89,9 @@ pub struct HeldNote {
 /// A committed transaction of this account, with what its record says.
 #[derive(Clone)]
 pub struct Settled {
-    pub statement: Statement,
+    pub intent: Intent,
     pub receipt: CheckedReceipt,
-    /// Payments stand in the order of the statement's outputs.
+    /// Payments stand in the order of the intent's outputs.
     pub orders: Vec<Done>,
     /// The positions of the notes that it consumed.
     pub consumed: Vec<u64>,
@@ -101,7 +101,7 @@ pub struct Settled {
 
 impl std::fmt::Debug for Settled {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.statement.fmt(f)
+        self.intent.fmt(f)
     }
 }
 

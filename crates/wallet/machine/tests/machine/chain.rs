@@ -10,8 +10,8 @@ use tally_api::{
 use tally_kernel::{AccountState, SealingSecret, Witness, execute};
 use tally_ledger::{Ledger, Outlook, funding};
 use tally_protocol::{
-    Batch, BlockPath, Entry, Genesis, Header, ListTree, Never, NeverReason, NotePath, Outcome,
-    Receipt, SignedHeader, Statement, Tag, testing::TestNetwork,
+    Batch, BlockPath, Entry, Genesis, Header, Intent, ListTree, Never, NeverReason, NotePath,
+    Outcome, Receipt, SignedHeader, Tag, testing::TestNetwork,
 };
 use tally_wallet_machine::Seed;
 
@@ -22,7 +22,7 @@ pub const ISSUER: u8 = 99;
 
 pub struct Block {
     pub signed: SignedHeader,
-    pub statements: Vec<Statement>,
+    pub intents: Vec<Intent>,
     transactions: ListTree,
     notes: ListTree,
 }
@@ -33,7 +33,7 @@ pub struct Chain {
     pub blocks: Vec<Block>,
     /// By position.
     notes: Vec<LedgerNote>,
-    pub queue: Vec<Statement>,
+    pub queue: Vec<Intent>,
     /// The most notes or transactions in one answer.
     pub page_size: usize,
 }
@@ -57,7 +57,7 @@ impl Chain {
         let genesis = network.genesis.clone();
         let first = Block {
             signed: network.sign(genesis.header()),
-            statements: Vec::new(),
+            intents: Vec::new(),
             transactions: ListTree::new(Vec::new()),
             notes: ListTree::new(Vec::new()),
         };
@@ -79,31 +79,31 @@ impl Chain {
         self.ledger.view().header()
     }
 
-    pub fn committed(&self) -> impl Iterator<Item = &Statement> {
-        self.blocks.iter().flat_map(|block| &block.statements)
+    pub fn committed(&self) -> impl Iterator<Item = &Intent> {
+        self.blocks.iter().flat_map(|block| &block.intents)
     }
 
     pub fn seal(&mut self) {
         let (network, key) = (self.genesis().network(), self.network.authority.public());
-        let batch = |statement| {
-            let bytes = Batch::encode(&network, &key, [(statement, &key)].into_iter(), |_| vec![0]);
+        let batch = |intent| {
+            let bytes = Batch::encode(&network, &key, [(intent, &key)].into_iter(), |_| vec![0]);
             Entry::decode(&network, bytes.unwrap()).unwrap()
         };
-        let mut statements = std::mem::take(&mut self.queue);
-        let entries: Vec<_> = statements.iter().map(batch).collect();
+        let mut intents = std::mem::take(&mut self.queue);
+        let entries: Vec<_> = intents.iter().map(batch).collect();
         let applied = self
             .ledger
             .apply(&entries, self.tip().time_ms + 250)
             .unwrap();
         let mut verdicts = applied.verdicts.iter().flatten();
-        statements.retain(|_| verdicts.next().unwrap().is_ok());
+        intents.retain(|_| verdicts.next().unwrap().is_ok());
         let block = Block {
             signed: self.network.sign(applied.header),
-            statements,
+            intents,
             transactions: applied.transactions,
             notes: applied.notes,
         };
-        let outputs = block.statements.iter().flat_map(Statement::outputs);
+        let outputs = block.intents.iter().flat_map(Intent::outputs);
         self.notes
             .extend(outputs.enumerate().map(|(index, output)| LedgerNote {
                 commitment: output.commitment,
@@ -121,16 +121,16 @@ impl Chain {
 
     /// What a server does once, when a call arrives.
     pub fn receive(&mut self, call: &Call) {
-        let (Call::Prove { statement, .. } | Call::Submit { statement, .. }) = call else {
+        let (Call::Prove { intent, .. } | Call::Submit { intent, .. }) = call else {
             return;
         };
-        let statement = self.decode(statement);
+        let intent = self.decode(intent);
         if let Call::Prove { sealed_witness, .. } = call {
             let pool = SealingSecret::new(&TestNetwork::POOL_SECRET);
-            let witness = Witness::open(&pool, statement.id(), sealed_witness).unwrap();
-            execute(self.genesis(), &statement, &witness).expect("the kernel accepts it");
+            let witness = Witness::open(&pool, intent.id(), sealed_witness).unwrap();
+            execute(self.genesis(), &intent, &witness).expect("the kernel accepts it");
         }
-        self.queue.push(statement);
+        self.queue.push(intent);
     }
 
     /// `None` while the call waits.
@@ -167,9 +167,9 @@ impl Chain {
                 block,
                 from_nonce,
             } => {
-                let own = |it: &&Statement| it.account() == *account && it.nonce() >= *from_nonce;
+                let own = |it: &&Intent| it.account() == *account && it.nonce() >= *from_nonce;
                 let listed = |block: &Block| -> Vec<_> {
-                    let own = block.statements.iter().filter(own);
+                    let own = block.intents.iter().filter(own);
                     own.map(|it| block.listed(it)).collect()
                 };
                 let mut transactions = listed(&self.blocks[*block as usize]);
@@ -186,8 +186,8 @@ impl Chain {
                 }
                 Answer::Transactions(TransactionsPage { transactions, more })
             }
-            Call::Prove { statement, .. } | Call::Submit { statement, .. } => {
-                Answer::Outcome(self.outcome(&self.decode(statement))?)
+            Call::Prove { intent, .. } | Call::Submit { intent, .. } => {
+                Answer::Outcome(self.outcome(&self.decode(intent))?)
             }
             other => panic!("no wallet asks {other:?}"),
         };
@@ -197,22 +197,19 @@ impl Chain {
         })
     }
 
-    fn decode(&self, statement: &Bytes) -> Statement {
-        Statement::decode(&self.genesis().network(), statement.clone()).unwrap()
+    fn decode(&self, intent: &Bytes) -> Intent {
+        Intent::decode(&self.genesis().network(), intent.clone()).unwrap()
     }
 
-    fn outcome(&self, statement: &Statement) -> Option<Outcome> {
-        let reason = match self.ledger.view().outlook(statement).unwrap() {
+    fn outcome(&self, intent: &Intent) -> Option<Outcome> {
+        let reason = match self.ledger.view().outlook(intent).unwrap() {
             Outlook::Possible => return None,
             Outlook::Never(reason) => reason,
             Outlook::NonceUsed { .. } => NeverReason::NonceTaken,
         };
-        let holder = self
-            .blocks
-            .iter()
-            .find(|it| it.statements.contains(statement));
+        let holder = self.blocks.iter().find(|it| it.intents.contains(intent));
         Some(match holder {
-            Some(block) => Outcome::Committed(block.listed(statement).receipt.into()),
+            Some(block) => Outcome::Committed(block.listed(intent).receipt.into()),
             None => Outcome::Never(Never {
                 height: self.tip().height,
                 reason,
@@ -267,24 +264,20 @@ impl Block {
         }
     }
 
-    fn listed(&self, statement: &Statement) -> CommittedTransaction {
-        let index = self
-            .statements
-            .iter()
-            .position(|it| it == statement)
-            .unwrap();
-        let notes_before = self.statements[..index]
+    fn listed(&self, intent: &Intent) -> CommittedTransaction {
+        let index = self.intents.iter().position(|it| it == intent).unwrap();
+        let notes_before = self.intents[..index]
             .iter()
             .map(|it| it.outputs().len())
             .sum();
         CommittedTransaction {
-            statement: statement.bytes().clone(),
+            intent: intent.bytes().clone(),
             receipt: Receipt {
                 block: self.signed.clone(),
                 index: index as u32,
                 path: self.transactions.path(index),
             },
-            first_note: statement
+            first_note: intent
                 .outputs()
                 .next()
                 .map(|_| self.note_path(notes_before)),

@@ -32,7 +32,7 @@ fn a_new_account_pays_from_notes_that_it_has_not_looked_for() {
     world.pay(&mut payer, "a", newcomer.address(), 5);
     world.pay(&mut payer, "b", newcomer.address(), 5);
     world.pay(&mut newcomer, "k", payer.address(), 8);
-    let only = &newcomer.attempts()[0].statement;
+    let only = &newcomer.attempts()[0].intent;
     assert_eq!((only.nullifiers().len(), only.outputs().len()), (2, 1));
     assert_eq!((newcomer.attempts().len(), newcomer.balance()), (1, 2));
 }

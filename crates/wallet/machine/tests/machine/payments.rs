@@ -187,10 +187,7 @@ fn a_false_never_neither_fails_a_payment_nor_doubles_it() {
         world.run(50, &mut [&mut payer]);
         assert_eq!(payer.outcome("k"), None);
         // The gateway that lied has kept the first attempt, and now orders it.
-        world
-            .chain
-            .queue
-            .push(payer.attempts()[0].statement.clone());
+        world.chain.queue.push(payer.attempts()[0].intent.clone());
         world.finish(&mut [&mut payer]);
         assert!(matches!(payer.outcome("k"), Some(Ok(_))));
         assert_eq!(world.notes_made(), 1);
@@ -212,7 +209,7 @@ fn a_payment_that_gave_up_fails_only_once_its_last_attempt_has_expired() {
             Duration::from_secs(2),
         );
         world.run(8, &mut [&mut payer]);
-        let attempt = payer.attempts()[0].statement.clone();
+        let attempt = payer.attempts()[0].intent.clone();
         if restart {
             payer = payer.restarted();
         }

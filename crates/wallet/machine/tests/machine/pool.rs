@@ -46,7 +46,7 @@ fn a_ticket_holder_returns_on_time_with_its_ticket_and_a_fresh_reference() {
         panic!("the last call is to the pool");
     };
     assert_eq!((*at - start, &ticket[..]), (20 * SECOND, &b"place"[..]));
-    assert_eq!(payer.attempts()[1].statement.reference_height(), 80);
+    assert_eq!(payer.attempts()[1].intent.reference_height(), 80);
     assert_eq!(payer.sent.len(), 4);
 }
 
@@ -80,7 +80,7 @@ fn a_merchant_leaves_the_line_or_the_queue_of_claims_once_it_has_a_bulk_claim() 
         assert_eq!(route(&merchant), "P");
         world.tap(&mut payer, "last", merchant.address(), 1);
         world.run(2, &mut [&mut payer, &mut merchant]);
-        assert!(merchant.attempts()[1].statement.is_bulk_claim());
+        assert!(merchant.attempts()[1].intent.is_bulk_claim());
         let sales = BULK_CLAIM_NOTES as u64;
         assert_eq!(merchant.balance(), payer.balance() + 2 * sales);
     }

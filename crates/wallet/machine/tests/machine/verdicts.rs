@@ -44,7 +44,7 @@ fn an_attempt_that_never_left_the_device_is_not_waited_for_and_never_leaves() {
     assert_eq!(payer.outcome("k"), GAVE_UP);
 
     // The key is tried again for another amount, and only then is the old proof done.
-    let old = payer.attempts()[0].statement.id();
+    let old = payer.attempts()[0].intent.id();
     order(&world, &mut payer, "k", 6, 60 * SECOND);
     payer.handle_proof(world.now, old, Some(Bytes::new()));
     world.run(4, &mut [&mut payer]);
@@ -60,7 +60,7 @@ fn a_proof_from_the_device_is_waited_for_once_sent_even_across_a_restart() {
         payer.spoil_attempts(1, || Fate::Swallow);
         order(&world, &mut payer, "k", 5, SECOND);
         world.run(1, &mut [&mut payer]);
-        let attempt = payer.attempts()[0].statement.clone();
+        let attempt = payer.attempts()[0].intent.clone();
         world.seal(4);
         if restart {
             payer = payer.restarted();

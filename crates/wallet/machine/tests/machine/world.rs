@@ -276,11 +276,11 @@ impl World {
             Output::Event(event) => device.events.push(event),
             Output::Prove(_) if device.slow_prover => {}
             Output::Prove(transaction) => {
-                let Transaction { statement, witness } = &*transaction;
-                execute(self.chain.genesis(), statement, witness).unwrap();
+                let Transaction { intent, witness } = &*transaction;
+                execute(self.chain.genesis(), intent, witness).unwrap();
                 device
                     .wallet
-                    .handle_proof(self.now, statement.id(), Some(Bytes::new()));
+                    .handle_proof(self.now, intent.id(), Some(Bytes::new()));
             }
             Output::Send { call, request } => {
                 assert!(

@@ -1,5 +1,5 @@
 use tally_config::ClientFile;
-use tally_protocol::{TxId, testing::TestNetwork};
+use tally_protocol::{IntentId, testing::TestNetwork};
 
 use super::*;
 use crate::{Commit, Failure, Keys, Payment, Seed, Store};
@@ -20,7 +20,7 @@ fn an_unnamed_file_is_refused_if_any_payout_has_ever_paid_one_of_its_recipients(
     let store = Store::open(&path, None).unwrap();
 
     let paid_in_1970 = Fate::Committed(Box::new(Commit {
-        transaction: TxId([0; 32]),
+        transaction: IntentId([0; 32]),
         nonce: 1,
         height: 1,
         time_ms: 0,

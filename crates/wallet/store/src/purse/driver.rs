@@ -270,13 +270,13 @@ impl Driver {
         let (prover, headers) = (self.prover.clone(), self.headers.clone());
         let (inputs, events) = (self.inputs.clone(), self.events.clone());
         self.runtime.spawn_blocking(move || {
-            let Transaction { statement, witness } = &*transaction;
-            let executed = execute(headers.genesis(), statement, witness).inspect_err(|error| {
+            let Transaction { intent, witness } = &*transaction;
+            let executed = execute(headers.genesis(), intent, witness).inspect_err(|error| {
                 _ = events.send(Event::Setback(Refusal::new(Cause::BadWitness, error)));
             });
             let proof = executed.ok().zip(prover);
             let proof = proof.map(|(executed, prover)| executed.prove(&prover, Effort::Work));
-            let id = statement.id();
+            let id = intent.id();
             let handle = move |driver: &mut Driver| {
                 driver.wallet.handle_proof(driver.clock.now(), id, proof);
             };

@@ -100,9 +100,9 @@ impl Book {
         };
         let sql = "SELECT body FROM transactions WHERE nonce = ?";
         let stored = self.bodies(sql, [commit.nonce])?.pop();
-        let StoredTransaction { statement, receipt } = stored.ok_or(Error::Damaged)?;
+        let StoredTransaction { intent, receipt } = stored.ok_or(Error::Damaged)?;
         let note = commit.note.ok_or_else(missing)?;
-        Ok(PaymentProof::new(statement, &receipt, &note))
+        Ok(PaymentProof::new(intent, &receipt, &note))
     }
 
     pub(crate) fn has_consumed(&self, position: u64) -> Result<bool, Error> {

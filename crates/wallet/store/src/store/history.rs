@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use serde::Serialize;
 use tally_kernel::Address;
-use tally_protocol::{AccountId, Hash, TxId};
+use tally_protocol::{AccountId, Hash, IntentId};
 
 use super::{Book, Fate, StoredOrder, unpack};
 use crate::{Action, Error, HeldNote, Progress};
@@ -48,7 +48,7 @@ pub struct Entry {
     /// The height from which the sender may take it back.
     pub reclaim_height: Option<u64>,
     /// Of this account's orders only.
-    pub transaction: Option<TxId>,
+    pub transaction: Option<IntentId>,
     /// The note's commitment.
     pub note: Option<Hash>,
 }

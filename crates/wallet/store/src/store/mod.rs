@@ -252,9 +252,9 @@ fn put_order(db: &Connection, key: &Key, action: &Action, fate: Fate) -> Result<
 
 /// Returns the number of keys that it adds to the committed ones.
 fn put_settled(db: &Connection, settled: &Settled) -> Result<u64, Error> {
-    let nonce = settled.statement.nonce();
+    let nonce = settled.intent.nonce();
     let transaction = StoredTransaction {
-        statement: settled.statement.bytes().to_vec(),
+        intent: settled.intent.bytes().to_vec(),
         receipt: settled.receipt.to_receipt(),
     };
     let sql = "REPLACE INTO transactions VALUES (?, ?)";

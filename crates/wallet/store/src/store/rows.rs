@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_kernel::Note;
-use tally_protocol::{Receipt, TxId, encode};
+use tally_protocol::{IntentId, Receipt, encode};
 
 use crate::{Action, Done, Error, Failure, Key, Progress, Settled};
 
@@ -32,7 +32,7 @@ pub enum Fate {
 /// Where an order committed. The wallet has checked and stored the receipt.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Commit {
-    pub transaction: TxId,
+    pub transaction: IntentId,
     pub nonce: u64,
     pub height: u64,
     pub time_ms: u64,
@@ -44,8 +44,8 @@ impl Commit {
     pub(crate) fn new(settled: &Settled, done: &Done) -> Self {
         let header = settled.receipt.header();
         Self {
-            transaction: settled.statement.id(),
-            nonce: settled.statement.nonce(),
+            transaction: settled.intent.id(),
+            nonce: settled.intent.nonce(),
             height: header.height,
             time_ms: header.time_ms,
             note: done.note.clone(),
@@ -55,7 +55,7 @@ impl Commit {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct StoredTransaction {
-    pub statement: Vec<u8>,
+    pub intent: Vec<u8>,
     pub receipt: Receipt,
 }
 

@@ -4,7 +4,7 @@ use bytes::{BufMut, Bytes};
 use prefetch_index::prefetch_index;
 
 use crate::{
-    AccountId, DecodeError, Hash, LIFETIME_BLOCKS, Namespace, NetworkId, Nullifier, Tag, TxId,
+    AccountId, DecodeError, Hash, IntentId, LIFETIME_BLOCKS, Namespace, NetworkId, Nullifier, Tag,
     VERSION, wire::Cursor,
 };
 
@@ -15,7 +15,7 @@ pub const BULK_CLAIM_NOTES: usize = 32;
 pub const MAX_SEALED_NOTE_BYTES: usize = 512;
 /// Room to list `MAX_NOTES` made notes in full and as many consumed.
 pub const MAX_RECORD_BYTES: usize = 896 << 10;
-pub const MAX_STATEMENT_BYTES: usize = 1536 << 10;
+pub const MAX_INTENT_BYTES: usize = 1536 << 10;
 
 // Where the fixed fields start.
 const ACCOUNT: usize = 5;
@@ -60,7 +60,7 @@ impl Supply {
     }
 }
 
-/// A note as the ledger holds it. `Output<&[u8]>` borrows from a statement.
+/// A note as the ledger holds it. `Output<&[u8]>` borrows from an intent.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Output<Sealed = Vec<u8>> {
     pub commitment: Hash,
@@ -69,10 +69,10 @@ pub struct Output<Sealed = Vec<u8>> {
 }
 
 impl<'a> Output<&'a [u8]> {
-    /// What precedes the sealed bytes in a statement.
+    /// What precedes the sealed bytes in an intent.
     pub const HEAD_BYTES: usize = 42;
 
-    /// Reads one output that was cut out of a statement's bytes.
+    /// Reads one output that was cut out of an intent's bytes.
     pub fn decode(bytes: &'a [u8]) -> Result<Self, DecodeError> {
         Self::read(&mut Cursor::new("output", bytes))
     }
@@ -97,9 +97,9 @@ impl<'a> Output<&'a [u8]> {
     }
 }
 
-/// A statement being put together.
+/// An intent being put together.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct StatementFields {
+pub struct IntentFields {
     pub account: AccountId,
     /// The account's nonce after this transaction: 1 for its first.
     pub nonce: u64,
@@ -115,8 +115,8 @@ pub struct StatementFields {
     pub record: Vec<u8>,
 }
 
-impl StatementFields {
-    pub fn encode(&self, network: &NetworkId) -> Result<Statement, DecodeError> {
+impl IntentFields {
+    pub fn encode(&self, network: &NetworkId) -> Result<Intent, DecodeError> {
         check_counts(self.nullifiers.len(), self.outputs.len())?;
         let lifetime = self
             .expiry
@@ -167,28 +167,28 @@ impl StatementFields {
             bytes.put_slice(sealed);
         }
         bytes.put_slice(&self.record);
-        Statement::decode(network, bytes.into())
+        Intent::decode(network, bytes.into())
     }
 }
 
-/// A well-formed statement of this network, read in place from its bytes.
+/// A well-formed intent of this network, read in place from its bytes.
 ///
 /// Its counts and sizes are within the limits, its nullifiers are distinct, and its expiry is 1 to
 /// `LIFETIME_BLOCKS` blocks after its reference block.
 #[derive(Clone, PartialEq, Eq)]
-pub struct Statement {
+pub struct Intent {
     bytes: Bytes,
-    id: TxId,
+    id: IntentId,
     nullifiers_at: u8,
     nullifier_count: u16,
     output_count: u16,
     record_at: u32,
 }
 
-impl Statement {
+impl Intent {
     pub fn decode(network: &NetworkId, bytes: Bytes) -> Result<Self, DecodeError> {
-        DecodeError::check_limit("the statement's size", bytes.len(), MAX_STATEMENT_BYTES)?;
-        let mut cursor = Cursor::new("statement", &bytes);
+        DecodeError::check_limit("the intent's size", bytes.len(), MAX_INTENT_BYTES)?;
+        let mut cursor = Cursor::new("intent", &bytes);
         cursor.version()?;
         if cursor.array()? != network.prefix() {
             return Err(DecodeError::WrongNetwork);
@@ -218,7 +218,7 @@ impl Statement {
         hasher.bytes(&network.0);
         hasher.bytes(&bytes);
         Ok(Self {
-            id: TxId(hasher.finish().0),
+            id: IntentId(hasher.finish().0),
             nullifiers_at: nullifiers_at as u8,
             nullifier_count: nullifier_count as u16,
             output_count: output_count as u16,
@@ -227,7 +227,7 @@ impl Statement {
         })
     }
 
-    pub fn id(&self) -> TxId {
+    pub fn id(&self) -> IntentId {
         self.id
     }
 
@@ -266,8 +266,7 @@ impl Statement {
     }
 
     pub fn supply(&self) -> Supply {
-        Supply::read(&mut Cursor::new("statement", &self.bytes[SUPPLY..]))
-            .expect("checked in decode")
+        Supply::read(&mut Cursor::new("intent", &self.bytes[SUPPLY..])).expect("checked in decode")
     }
 
     pub fn nullifiers(&self) -> impl ExactSizeIterator<Item = Nullifier> + Clone + '_ {
@@ -276,7 +275,7 @@ impl Statement {
     }
 
     pub fn outputs(&self) -> impl ExactSizeIterator<Item = Output<&[u8]>> {
-        let mut cursor = Cursor::new("statement", &self.bytes[self.outputs_at()..]);
+        let mut cursor = Cursor::new("intent", &self.bytes[self.outputs_at()..]);
         (0..self.output_count).map(move |_| Output::read(&mut cursor).expect("checked in decode"))
     }
 
@@ -294,8 +293,8 @@ impl Statement {
         self.is_claim() && usize::from(self.nullifier_count) >= BULK_CLAIM_NOTES
     }
 
-    pub fn to_fields(&self) -> StatementFields {
-        StatementFields {
+    pub fn to_fields(&self) -> IntentFields {
+        IntentFields {
             account: self.account(),
             nonce: self.nonce(),
             old_commitment: self.old_commitment(),
@@ -328,11 +327,11 @@ impl Statement {
     }
 }
 
-impl std::fmt::Debug for Statement {
+impl std::fmt::Debug for Intent {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(
             f,
-            "Statement({} of {:.16}, nonce {})",
+            "Intent({} of {:.16}, nonce {})",
             self.id,
             self.account(),
             self.nonce()
@@ -347,7 +346,7 @@ fn check_counts(nullifiers: usize, outputs: usize) -> Result<(), DecodeError> {
 
 fn bad_expiry() -> DecodeError {
     let why = format!("the expiry must be 1 to {LIFETIME_BLOCKS} blocks after the reference block");
-    DecodeError::malformed("statement", why)
+    DecodeError::malformed("intent", why)
 }
 
 fn has_repeat(nullifiers: &[[u8; Nullifier::BYTES]]) -> bool {
