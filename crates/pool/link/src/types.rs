@@ -1,0 +1,138 @@
+//! What a gateway tells the pool, and what it hears back.
+//!
+//! Every job ends in exactly one [`Event::Proved`] or [`Event::Refused`], unless it is withdrawn
+//! first. After that the pool has forgotten it, and ignores commands that name it. A dispatcher's
+//! failure is not seen here: the job moves to another, and keeps its place.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tally_protocol::{Hash, Intent};
+
+/// The gateway chooses it, and never uses it again.
+pub type JobId = u64;
+
+#[derive(Clone)]
+pub struct Job {
+    pub id: JobId,
+    pub intent: Intent,
+    /// At most `MAX_SEALED_WITNESS_BYTES`.
+    pub sealed_witness: Bytes,
+    /// The header that the witness shows its inputs under, if it has any.
+    pub anchor_height: Option<u64>,
+    pub start: Start,
+    /// From now to the caller's patience or the intent's deadline, whichever is sooner. The pool
+    /// starts no proof that could not commit within it.
+    pub time_left: Duration,
+    /// How long the gateway has had this intent. A job that is proved again keeps its place by it.
+    pub waited: Duration,
+    /// How long the phone would take to prove it, if it can.
+    pub own_proof: Option<Duration>,
+    /// From an earlier refusal, or empty.
+    pub ticket: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// Prove it as soon as its turn comes.
+    Now,
+    /// Check it now, and prove it only after [`Command::Release`].
+    Held,
+}
+
+#[derive(Clone, Debug)]
+pub enum Command {
+    Prove(Job),
+    /// Lets a held job be proved. Release a chain's jobs in its order.
+    Release(JobId),
+    /// Asks for [`Event::Checked`] on a job that is not held.
+    Check(JobId),
+    /// Nobody wants the proof any more. Events already on their way may still name the job.
+    Withdraw(JobId),
+    /// Bars the prover. To have the intent proved again, send a new job.
+    BadProof(Maker),
+    /// The newest block that the gateway knows. A dispatcher that is far behind it gets no jobs.
+    Tip {
+        height: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// The job found no free slot. `wait` runs from now to its proof. It may be said again.
+    Queued {
+        job: JobId,
+        wait: Duration,
+    },
+    /// The kernel accepts the witness. It may come unasked or twice, and a proof may overtake it.
+    Checked {
+        job: JobId,
+    },
+    /// Nobody has verified the proof yet.
+    Proved {
+        job: JobId,
+        reference: Reference,
+        proof: Bytes,
+        maker: Maker,
+    },
+    Refused {
+        job: JobId,
+        refusal: Refusal,
+    },
+    /// Comes several times a second.
+    Outlook(Outlook),
+}
+
+/// The block that a proof is bound to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reference {
+    pub height: u64,
+    pub hash: Hash,
+}
+
+/// The prover that made a proof.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Maker {
+    pub dispatcher: u32,
+    pub prover: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Outlook {
+    /// How long a new payment would queue before its proof starts: zero in a calm pool. `None` if
+    /// no dispatcher with a prover can be reached.
+    pub wait: Option<Duration>,
+    /// The slots behind the dispatchers that this gateway uses.
+    pub slots: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Refusal {
+    pub cause: Cause,
+    /// For people. It never quotes the witness.
+    pub message: String,
+    pub retry_after: Duration,
+    /// How long until the pool would have the proof, at its present size.
+    pub expected_wait: Duration,
+    /// A place in line, or empty.
+    pub ticket: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Cause {
+    /// The queue is full, or the phone can prove sooner. The same job may come back with the ticket.
+    Full,
+    /// Its time ran out before a proof could start. Another pool or a phone could still prove it.
+    OutOfTime,
+    /// The kernel refused the witness, or several provers died on it.
+    BadWitness,
+    /// No dispatcher can be reached from this gateway.
+    Unavailable,
+}
+
+/// Keeps witnesses out of reach of a stray `{:?}`.
+impl std::fmt::Debug for Job {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Job({}, {:?}, {:?})", self.id, self.intent, self.start)
+    }
+}
