@@ -2,7 +2,7 @@
 //!
 //! Every job ends in exactly one [`Event::Proved`] or [`Event::Refused`], unless it is withdrawn
 //! first. After that the pool has forgotten it, and ignores commands that name it. A dispatcher's
-//! failure is not seen here: the job moves to another, and keeps its place.
+//! failure is not seen here: the job moves to another, or waits for one, and keeps its place.
 
 use std::time::Duration;
 
@@ -104,6 +104,8 @@ pub struct Outlook {
     pub wait: Option<Duration>,
     /// The slots behind the dispatchers that this gateway uses.
     pub slots: u64,
+    /// The newest block that any dispatcher knows, or `None` if none can be reached.
+    pub height: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -126,8 +128,6 @@ pub enum Cause {
     OutOfTime,
     /// The kernel refused the witness, or several provers died on it.
     BadWitness,
-    /// No dispatcher can be reached from this gateway.
-    Unavailable,
 }
 
 /// Keeps witnesses out of reach of a stray `{:?}`.
