@@ -2,9 +2,11 @@ use std::{fmt, str::FromStr};
 
 use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_protocol::{AccountId, NetworkId, SealingKey, Tag, VERSION, decode, encode};
+use tally_protocol::{AccountId, NetworkId, SealingKey, Tag, decode, encode};
 
 const PREFIX: Hrp = Hrp::parse_unchecked("tally");
+/// Of the text form, which no later version of the rules has changed.
+const VERSION: u8 = 1;
 
 /// Where to send money. Its text form is Bech32m and starts with `tally1`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -13,6 +15,7 @@ pub struct Address {
     pub network: [u8; 4],
     pub account: AccountId,
     pub sealing_key: SealingKey,
+    /// Version 1 blocks list notes under this. Later ones list them under [`Address::mailbox`].
     pub tag: Tag,
 }
 
@@ -34,6 +37,11 @@ impl Address {
         let address: Self = text.parse()?;
         address.check_network(network)?;
         Ok(address)
+    }
+
+    /// The public tag of every note that is sent to this address.
+    pub fn mailbox(&self) -> Tag {
+        self.tag.mailbox_of(&self.account)
     }
 
     pub fn check_network(&self, network: &NetworkId) -> Result<(), AddressError> {

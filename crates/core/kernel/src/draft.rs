@@ -1,14 +1,17 @@
-//! Builds a transaction that the kernel will accept.
+//! Builds an intent that the kernel will accept.
 
+use rayon::prelude::*;
 use tally_protocol::{
-    AccountId, BlockPath, Genesis, Header, Intent, IntentFields, LIFETIME_BLOCKS, PublicKey,
-    SigningKey, Supply,
+    AccountId, BlockPath, Genesis, Header, Intent, IntentFields, PublicKey, SigningKey, Supply,
 };
 
 use crate::{
-    AccountState, Address, InputNote, KernelError, Note, Salt, Witness,
+    AccountState, Address, InputNote, KernelError, Note, OutputNote, Salt, Witness,
     execute::{check_output, new_balance, nullifiers},
 };
+
+/// Fewer notes than this are sealed sooner than other threads would wake.
+const NOTES_PER_THREAD: usize = 16;
 
 /// What an owner wants one transaction to do.
 #[derive(Debug, Clone)]
@@ -18,9 +21,11 @@ pub struct Draft {
     /// Differs from `old.owner` only to rotate the key.
     pub new_owner: PublicKey,
     pub new_salt: Salt,
-    pub reference: Header,
-    pub expiry: u64,
-    /// The blocks that hold `inputs`, with their paths to `reference`. Order, repeats and blocks
+    /// On the chain clock.
+    pub deadline: u64,
+    /// The header under which `inputs` are shown. It does not matter if there are none.
+    pub anchor: Option<Header>,
+    /// The blocks that hold `inputs`, with their paths to `anchor`. Order, repeats and blocks
     /// that hold no input do not matter.
     pub blocks: Vec<BlockPath>,
     pub inputs: Vec<InputNote>,
@@ -29,21 +34,21 @@ pub struct Draft {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Transaction {
+pub struct SignedIntent {
     pub intent: Intent,
     pub witness: Witness,
 }
 
 impl Draft {
-    /// A transaction that does nothing yet, with the longest lifetime.
-    pub fn new(account: AccountId, old: AccountState, new_salt: Salt, reference: Header) -> Self {
+    /// A transaction that does nothing yet.
+    pub fn new(account: AccountId, old: AccountState, new_salt: Salt, deadline: u64) -> Self {
         Self {
             account,
             old,
             new_owner: old.owner,
             new_salt,
-            expiry: reference.height + LIFETIME_BLOCKS,
-            reference,
+            deadline,
+            anchor: None,
             blocks: Vec::new(),
             inputs: Vec::new(),
             outputs: Vec::new(),
@@ -76,13 +81,13 @@ impl Draft {
         genesis: &Genesis,
         owner: &SigningKey,
         record: Vec<u8>,
-    ) -> Result<Transaction, KernelError> {
+    ) -> Result<SignedIntent, KernelError> {
         let new = self.new_state(genesis)?;
         let Self {
             account,
             old,
-            reference,
-            expiry,
+            deadline,
+            anchor,
             mut blocks,
             inputs,
             outputs,
@@ -108,32 +113,43 @@ impl Draft {
             }
             Ok(note.seal(to)?)
         };
+        let sealed: Result<_, _> = if outputs.len() < 2 * NOTES_PER_THREAD {
+            outputs.iter().map(seal).collect()
+        } else {
+            outputs
+                .par_iter()
+                .with_min_len(NOTES_PER_THREAD)
+                .map(seal)
+                .collect()
+        };
         let intent = IntentFields {
             account,
             nonce: new.nonce,
             old_commitment: old.commitment(&account),
             new_commitment: new.commitment(&account),
-            reference_height: reference.height,
-            reference_hash: reference.hash(),
-            expiry,
+            deadline,
             supply,
-            nullifiers: nullifiers(genesis, &account, &reference, &blocks, &inputs)?,
-            outputs: outputs.iter().map(seal).collect::<Result<_, _>>()?,
+            nullifiers: nullifiers(genesis, &account, deadline, &blocks, &inputs)?,
+            outputs: sealed?,
             record,
         }
         .encode(&genesis.network())?;
 
         let signature = owner.sign(&intent.id().into());
-        let outputs = outputs.into_iter().map(|(note, _)| note).collect();
+        let outputs = outputs.into_iter().map(|(note, to)| OutputNote {
+            note,
+            address_tag: to.tag,
+        });
+        let outputs = outputs.collect();
         let witness = Witness {
             old,
             new,
-            reference,
+            anchor: anchor.filter(|_| !inputs.is_empty()),
             blocks,
             inputs,
             outputs,
             signature,
         };
-        Ok(Transaction { intent, witness })
+        Ok(SignedIntent { intent, witness })
     }
 }

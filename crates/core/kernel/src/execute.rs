@@ -3,11 +3,11 @@
 use bytes::Bytes;
 use tally_proof::{Effort, Prover};
 use tally_protocol::{
-    AccountId, BlockPath, DecodeError, Genesis, Header, Intent, IntentId, Nullifier, ProofError,
-    Supply,
+    AccountId, BlockPath, DecodeError, Genesis, Hash, Header, Intent, Nullifier, ProofError,
+    Reference, Supply, Transaction, VERSION,
 };
 
-use crate::{AddressError, InputNote, MAX_MEMO_BYTES, Note, SealError, Witness};
+use crate::{AddressError, InputNote, MAX_MEMO_BYTES, Moment, Note, SealError, Witness};
 
 /// No message holds an amount, since a prover's refusal passes through the gateway.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -16,6 +16,8 @@ pub enum KernelError {
     NotSignedByOwner,
     #[error("the witness does not match the intent's {0}")]
     Mismatch(&'static str),
+    #[error("an owner's key must be a sound Ed25519 key, not one under which anyone can sign")]
+    UnsoundKey,
     #[error("an account is opened by consuming a note")]
     OpensWithNothing,
     #[error(transparent)]
@@ -26,7 +28,7 @@ pub enum KernelError {
     EmptyNote,
     #[error("a memo may have at most {MAX_MEMO_BYTES} bytes")]
     MemoTooLong,
-    #[error("a reclaimable note must name the paying account as its sender")]
+    #[error("a reclaimable note must name the paying account as its sender, and a chain time")]
     WrongSender,
     #[error("only the issuer mints and redeems")]
     NotIssuer,
@@ -45,24 +47,32 @@ pub enum KernelError {
 }
 
 /// A transaction that the kernel has accepted.
-#[derive(Debug, Clone, Copy)]
-pub struct Executed(IntentId);
+#[derive(Debug, Clone)]
+pub struct Executed(Transaction);
 
 impl Executed {
-    pub fn prove(self, prover: &Prover, effort: Effort) -> Bytes {
-        prover.prove(self.0, effort)
+    pub fn transaction(&self) -> &Transaction {
+        &self.0
+    }
+
+    pub fn prove(&self, prover: &Prover, effort: Effort) -> Bytes {
+        prover.prove(self.0.id(), effort)
     }
 }
 
+/// `anchor_path` shows the witness's anchor under `reference`. It is empty if the witness has no
+/// anchor, or if that is the reference itself.
 pub fn execute(
     genesis: &Genesis,
     intent: &Intent,
     witness: &Witness,
+    reference: &Header,
+    anchor_path: &[Hash],
 ) -> Result<Executed, KernelError> {
     let Witness {
         old,
         new,
-        reference,
+        anchor,
         blocks,
         inputs,
         outputs,
@@ -70,6 +80,12 @@ pub fn execute(
     } = witness;
     let account = intent.account();
 
+    if intent.version() != VERSION {
+        return Err(DecodeError::UnknownVersion(intent.version()).into());
+    }
+    if !old.owner.is_sound() || (new.owner != old.owner && !new.owner.is_sound()) {
+        return Err(KernelError::UnsoundKey);
+    }
     if !old.owner.signed(&intent.id().into(), signature) {
         return Err(KernelError::NotSignedByOwner);
     }
@@ -94,24 +110,32 @@ pub fn execute(
             return Err(KernelError::OpensWithNothing);
         }
     }
-    matches(
-        reference.hash() == intent.reference_hash()
-            && reference.height == intent.reference_height(),
-        "reference block",
-    )?;
 
     matches(blocks.len() <= inputs.len(), "nullifiers")?;
-    blocks.iter().try_for_each(|block| block.check(reference))?;
-    let nullifiers = nullifiers(genesis, &account, reference, blocks, inputs)?;
+    matches(anchor.is_none() == inputs.is_empty(), "nullifiers")?;
+    if let Some(anchor) = anchor {
+        reference.check_ancestor(anchor, anchor_path)?;
+        blocks.iter().try_for_each(|block| block.check(anchor))?;
+    }
+    let nullifiers = nullifiers(
+        genesis,
+        &account,
+        genesis.clock_at(reference),
+        blocks,
+        inputs,
+    )?;
     matches(intent.nullifiers().eq(nullifiers), "nullifiers")?;
 
-    outputs
-        .iter()
-        .try_for_each(|note| check_output(&account, note))?;
+    let made = || outputs.iter().map(|output| &output.note);
+    made().try_for_each(|note| check_output(&account, note))?;
     let commitments = intent.outputs().map(|output| output.commitment);
+    matches(commitments.eq(made().map(Note::commitment)), "output notes")?;
+    let mailboxes = outputs
+        .iter()
+        .map(|it| it.address_tag.mailbox_of(&it.note.recipient));
     matches(
-        commitments.eq(outputs.iter().map(Note::commitment)),
-        "output notes",
+        intent.outputs().map(|output| output.tag).eq(mailboxes),
+        "mailboxes",
     )?;
 
     if new_balance(
@@ -120,19 +144,22 @@ pub fn execute(
         old.balance,
         intent.supply(),
         inputs,
-        outputs,
+        made(),
     )? != new.balance
     {
         return Err(KernelError::NotConserved);
     }
-    Ok(Executed(intent.id()))
+    Ok(Executed(Transaction {
+        intent: intent.clone(),
+        reference: Reference::of(reference),
+    }))
 }
 
 /// Each position comes from the note's path, never from the witness's word.
 pub(crate) fn nullifiers(
     genesis: &Genesis,
     account: &AccountId,
-    reference: &Header,
+    clock_ms: u64,
     blocks: &[BlockPath],
     inputs: &[InputNote],
 ) -> Result<Vec<Nullifier>, KernelError> {
@@ -140,7 +167,7 @@ pub(crate) fn nullifiers(
         let found = blocks.binary_search_by_key(&path.height, |block| block.header.height);
         let block = &blocks[found.map_err(|_| ProofError("a note's block is missing"))?];
         let position = path.check(&block.header, &note.commitment())?;
-        if !note.may_be_consumed_by(account, reference.height) {
+        if !note.may_be_consumed_by(genesis, account, clock_ms) {
             return Err(KernelError::AnothersNote);
         }
         Ok(note.nullifier(genesis, position))
@@ -153,10 +180,9 @@ pub(crate) fn check_output(account: &AccountId, note: &Note) -> Result<(), Kerne
         Err(KernelError::EmptyNote)
     } else if note.memo.len() > MAX_MEMO_BYTES {
         Err(KernelError::MemoTooLong)
-    } else if note
-        .reclaim
-        .is_some_and(|reclaim| reclaim.sender != *account)
-    {
+    } else if note.reclaim.is_some_and(|reclaim| {
+        reclaim.sender != *account || matches!(reclaim.from, Moment::Height(_))
+    }) {
         Err(KernelError::WrongSender)
     } else {
         Ok(())

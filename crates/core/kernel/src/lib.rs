@@ -6,16 +6,15 @@ mod address;
 mod draft;
 mod execute;
 mod note;
-mod seal;
 mod witness;
 
 pub use account::AccountState;
 pub use address::{Address, AddressError};
-pub use draft::{Draft, Transaction};
+pub use draft::{Draft, SignedIntent};
 pub use execute::{Executed, KernelError, execute};
-pub use note::{MAX_MEMO_BYTES, Note, Reclaim};
-pub use seal::{SealError, SealingSecret};
-pub use witness::{InputNote, Witness};
+pub use note::{MAX_MEMO_BYTES, Moment, Note, Reclaim};
+pub use tally_protocol::hpke::{SealError, SealingSecret};
+pub use witness::{InputNote, OutputNote, Witness};
 
 /// Enough randomness to keep a commitment from being guessed.
 pub type Salt = [u8; 16];

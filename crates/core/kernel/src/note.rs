@@ -1,7 +1,9 @@
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::{AccountId, Genesis, Hash, Namespace, Nullifier, Output, decode, encode};
 
-use crate::{Address, Salt, SealError, SealingSecret, seal::seal};
+use crate::{Address, Salt, SealError, SealingSecret};
 
 pub const MAX_MEMO_BYTES: usize = 140;
 
@@ -17,14 +19,60 @@ pub struct Note {
     pub serial: Salt,
     pub memo: String,
     pub return_address: Option<Address>,
+    #[borsh(serialize_with = "write_reclaim", deserialize_with = "read_reclaim")]
     pub reclaim: Option<Reclaim>,
 }
 
-/// Lets `sender` consume the note in a transaction whose reference block has reached `height`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Lets `sender` consume the note in a transaction whose reference block has reached `from`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Reclaim {
     pub sender: AccountId,
-    pub height: u64,
+    pub from: Moment,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Moment {
+    /// Only in a note that version 1 made. It means the time that so many blocks took then.
+    Height(u64),
+    Clock(u64),
+}
+
+impl Moment {
+    /// On the chain clock.
+    pub fn clock_ms(self, genesis: &Genesis) -> u64 {
+        match self {
+            Self::Height(height) => genesis.clock_of_blocks(height),
+            Self::Clock(clock_ms) => clock_ms,
+        }
+    }
+}
+
+/// One byte says whether there is a reclaim and of which kind, so old notes keep their bytes.
+fn write_reclaim(reclaim: &Option<Reclaim>, out: &mut impl io::Write) -> io::Result<()> {
+    match reclaim.map(|reclaim| (reclaim.sender, reclaim.from)) {
+        None => 0u8.serialize(out),
+        Some((sender, Moment::Height(height))) => (1u8, sender, height).serialize(out),
+        Some((sender, Moment::Clock(clock_ms))) => (2u8, sender, clock_ms).serialize(out),
+    }
+}
+
+fn read_reclaim(input: &mut impl io::Read) -> io::Result<Option<Reclaim>> {
+    let moment = match u8::deserialize_reader(input)? {
+        0 => return Ok(None),
+        1 => Moment::Height,
+        2 => Moment::Clock,
+        _ => {
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                "unknown kind of reclaim",
+            ));
+        }
+    };
+    let (sender, value) = BorshDeserialize::deserialize_reader(input)?;
+    Ok(Some(Reclaim {
+        sender,
+        from: moment(value),
+    }))
 }
 
 impl Note {
@@ -41,18 +89,26 @@ impl Note {
         }
     }
 
-    pub fn may_be_consumed_by(&self, account: &AccountId, reference_height: u64) -> bool {
-        self.recipient == *account
-            || self
-                .reclaim
-                .is_some_and(|r| r.sender == *account && r.height <= reference_height)
+    pub fn may_be_consumed_by(
+        &self,
+        genesis: &Genesis,
+        account: &AccountId,
+        clock_ms: u64,
+    ) -> bool {
+        let is_reclaim =
+            |it: Reclaim| it.sender == *account && it.from.clock_ms(genesis) <= clock_ms;
+        self.recipient == *account || self.reclaim.is_some_and(is_reclaim)
     }
 
     /// `to.account` must be the note's recipient, or nobody will be able to open it.
+    ///
+    /// The note and the address fix the result, so whoever is shown both can check that an output
+    /// really delivers the note. The serial keeps everyone else from guessing the ephemeral key.
     pub fn seal(&self, to: &Address) -> Result<Output, SealError> {
         let commitment = self.commitment();
         let without_recipient = &encode(self)[size_of::<AccountId>()..];
-        let sealed = seal(
+        let ephemeral = SealingSecret::new(&Namespace::SealingSeed.hash(&(to.sealing_key, self)).0);
+        let (sealed, _) = ephemeral.seal_once(
             &to.sealing_key,
             SEALED_NOTE,
             &commitment.0,
@@ -60,7 +116,7 @@ impl Note {
         )?;
         Ok(Output {
             commitment,
-            tag: to.tag,
+            tag: to.mailbox(),
             sealed,
         })
     }
@@ -72,7 +128,7 @@ impl Note {
         commitment: &Hash,
         sealed: &[u8],
     ) -> Result<Self, SealError> {
-        let plain = secret.open(SEALED_NOTE, &commitment.0, sealed)?;
+        let (plain, _) = secret.open(SEALED_NOTE, &commitment.0, sealed)?;
         decode("note", &[&recipient.0[..], &plain].concat())
             .ok()
             .filter(|note: &Self| note.commitment() == *commitment)

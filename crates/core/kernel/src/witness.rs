@@ -1,23 +1,26 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tally_protocol::{BlockPath, Genesis, Header, IntentId, NotePath, Signature, decode, encode};
+use tally_protocol::{
+    BlockPath, Genesis, Header, IntentId, NotePath, Signature, Tag, decode, encode, hpke,
+};
 
-use crate::{AccountState, Note, SealError, SealingSecret, seal::seal};
+use crate::{AccountState, Note, SealError, SealingSecret};
 
 const SEALED_WITNESS: &[u8] = b"tally1 sealed witness\n";
 
 /// What the kernel needs beside the intent. It gives no power to spend: the owner has signed
-/// the id, which fixes everything.
+/// the intent's id, which fixes everything but the reference block.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Witness {
     pub old: AccountState,
     pub new: AccountState,
-    pub reference: Header,
-    /// The blocks that hold the consumed notes, in rising order, each with its path to `reference`.
+    /// Any committed header under which the consumed notes are shown. Absent if there are none.
+    pub anchor: Option<Header>,
+    /// The blocks that hold the consumed notes, in rising order, each with its path to `anchor`.
     pub blocks: Vec<BlockPath>,
     pub inputs: Vec<InputNote>,
-    pub outputs: Vec<Note>,
-    /// By `old.owner`, over the transaction id.
+    pub outputs: Vec<OutputNote>,
+    /// By `old.owner`, over the intent's id.
     pub signature: Signature,
 }
 
@@ -27,16 +30,28 @@ pub struct InputNote {
     pub path: NotePath,
 }
 
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OutputNote {
+    pub note: Note,
+    /// The tag in the recipient's address.
+    pub address_tag: Tag,
+}
+
 impl Witness {
+    /// What the pool is told in clear, so that it can add the anchor's path to the reference block.
+    pub fn anchor_height(&self) -> Option<u64> {
+        self.anchor.as_ref().map(|anchor| anchor.height)
+    }
+
     /// Seals the witness to the pool, for this one job.
     pub fn seal(&self, genesis: &Genesis, id: IntentId) -> Result<Bytes, SealError> {
-        seal(
+        hpke::seal(
             &genesis.parameters().pool,
             SEALED_WITNESS,
             &id.0,
             &encode(self),
         )
-        .map(Bytes::from)
+        .map(|(sealed, _)| sealed.into())
     }
 
     pub fn open(
@@ -44,7 +59,7 @@ impl Witness {
         id: IntentId,
         sealed: &[u8],
     ) -> Result<Self, SealError> {
-        let plain = pool_secret.open(SEALED_WITNESS, &id.0, sealed)?;
+        let (plain, _) = pool_secret.open(SEALED_WITNESS, &id.0, sealed)?;
         decode("witness", &plain).map_err(|_| SealError::Unreadable)
     }
 }

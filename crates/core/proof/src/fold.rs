@@ -34,7 +34,7 @@ impl Batcher {
     pub fn fold(&self, proved: &[Proved]) -> Result<Bytes, DecodeError> {
         let pairs = proved
             .iter()
-            .map(|proved| (proved.intent(), proved.prover()));
+            .map(|proved| (proved.transaction(), proved.prover()));
         Batch::encode(&self.network, &self.key.public(), pairs, |digest| {
             encode(&BatchProof {
                 credential: self.credential,

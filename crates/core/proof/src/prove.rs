@@ -2,12 +2,10 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tally_protocol::{
-    Credential, Genesis, Hash, IntentId, Namespace, Signature, SigningKey, encode,
-};
+use tally_protocol::{Credential, Genesis, Hash, Namespace, Signature, SigningKey, TxId, encode};
 
 /// What one proof takes, in CPU or on a timer.
-pub const PROOF_TIME: Duration = Duration::from_millis(200);
+pub const PROOF_TIME: Duration = tally_timing::PROOF;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Effort {
@@ -28,7 +26,7 @@ pub(crate) struct Proof {
 impl Proof {
     fn encode(
         credential: Credential,
-        id: IntentId,
+        id: TxId,
         effort: Effort,
         result: Hash,
         sign: impl FnOnce(&Hash) -> Signature,
@@ -44,7 +42,7 @@ impl Proof {
     }
 }
 
-pub(crate) fn proof_digest(id: IntentId, effort: Effort, result: &Hash) -> Hash {
+pub(crate) fn proof_digest(id: TxId, effort: Effort, result: &Hash) -> Hash {
     Namespace::Proof.hash(&(id, effort, result))
 }
 
@@ -66,9 +64,9 @@ impl Prover {
 
     /// Vouches that the kernel accepted this transaction, so the product calls it only through the
     /// kernel's `Executed::prove`. With `Effort::Work` it blocks for about `PROOF_TIME`.
-    pub fn prove(&self, id: IntentId, effort: Effort) -> Bytes {
+    pub fn prove(&self, id: TxId, effort: Effort) -> Bytes {
         let result = match effort {
-            Effort::Work => work(id.into(), self.work_rounds),
+            Effort::Work => work(Hash(id.0), self.work_rounds),
             Effort::Timer => Hash::ZERO,
         };
         Proof::encode(self.credential, id, effort, result, |digest| {
@@ -80,7 +78,7 @@ impl Prover {
 /// A timer proof for a load generator that has its own way to sign.
 pub fn timer_proof(
     credential: Credential,
-    id: IntentId,
+    id: TxId,
     sign: impl FnOnce(&Hash) -> Signature,
 ) -> Bytes {
     Proof::encode(credential, id, Effort::Timer, Hash::ZERO, sign)

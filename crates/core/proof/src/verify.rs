@@ -4,7 +4,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use tally_protocol::{
     Batch, Credential, DecodeError, Entry, Genesis, Grant, Hash, Intent, PublicKey, Signature,
-    SignatureBatch, decode,
+    SignatureBatch, Transaction, decode,
 };
 
 use crate::{
@@ -28,22 +28,26 @@ pub enum VerifyError {
     WrongGrant,
     #[error("this network does not accept timer proofs")]
     TimerNotAllowed,
-    #[error("the proof does not hold for this intent")]
+    #[error("the proof does not hold for this transaction")]
     Forged,
     #[error("the directive is not signed by this network's authority")]
     ForgedDirective,
 }
 
-/// An intent whose proof holds. Whether its key is revoked is for the ledger to say.
+/// A transaction whose proof holds. Whether its key is revoked is for the ledger to say.
 #[derive(Debug, Clone)]
 pub struct Proved {
-    intent: Intent,
+    transaction: Transaction,
     prover: PublicKey,
 }
 
 impl Proved {
     pub fn intent(&self) -> &Intent {
-        &self.intent
+        &self.transaction.intent
+    }
+
+    pub fn transaction(&self) -> &Transaction {
+        &self.transaction
     }
 
     pub fn prover(&self) -> &PublicKey {
@@ -92,8 +96,8 @@ impl Verifier {
         }
     }
 
-    pub fn verify(&self, intent: Intent, proof: &[u8]) -> Result<Proved, VerifyError> {
-        self.verify_all([(intent, proof)])
+    pub fn verify(&self, transaction: Transaction, proof: &[u8]) -> Result<Proved, VerifyError> {
+        self.verify_all([(transaction, proof)])
             .pop()
             .expect("one result for one proof")
     }
@@ -102,18 +106,18 @@ impl Verifier {
     /// one fails alone.
     pub fn verify_all<'a>(
         &self,
-        proofs: impl IntoIterator<Item = (Intent, &'a [u8])>,
+        proofs: impl IntoIterator<Item = (Transaction, &'a [u8])>,
     ) -> Vec<Result<Proved, VerifyError>> {
         let mut signatures = Vec::new();
         let mut results: Vec<_> = (proofs.into_iter().enumerate())
-            .map(|(index, (intent, proof))| {
+            .map(|(index, (transaction, proof))| {
                 let Proof {
                     credential,
                     effort,
                     result,
                     signature,
-                } = self.admit(&intent, proof)?;
-                let digest = proof_digest(intent.id(), effort, &result);
+                } = self.admit(&transaction.intent, proof)?;
+                let digest = proof_digest(transaction.id(), effort, &result);
                 signatures.push(Signed {
                     index,
                     key: credential.key,
@@ -121,7 +125,7 @@ impl Verifier {
                     signature,
                 });
                 Ok(Proved {
-                    intent,
+                    transaction,
                     prover: credential.key,
                 })
             })
@@ -143,7 +147,7 @@ impl Verifier {
             Entry::Directive(signed) if !signed.is_issued_by(&self.genesis) => {
                 return Err(VerifyError::ForgedDirective);
             }
-            Entry::Directive(_) | Entry::Seal { .. } => {}
+            Entry::Directive(_) | Entry::Close(_) => {}
         }
         Ok(CheckedEntry(entry))
     }
@@ -180,7 +184,7 @@ impl Verifier {
         if self.issued.read().contains(credential) {
             return Ok(());
         }
-        if !credential.is_issued_by(&self.genesis) {
+        if !credential.is_issued_by(&self.genesis) || !credential.key.is_sound() {
             return Err(VerifyError::UnknownKey);
         }
         let mut issued = self.issued.write();

@@ -5,7 +5,7 @@ use crate::{Entry, Hash, Intent, ListTree, SignedHeader, entries_hash};
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Block {
     pub signed: SignedHeader,
-    /// Batches and directives in log order, without the seal.
+    /// Batches and directives in log order, without the close.
     pub entries: Vec<JudgedEntry>,
 }
 

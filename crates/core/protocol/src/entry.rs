@@ -4,23 +4,51 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Batch, DecodeError, Genesis, Hash, Intent, Namespace, NetworkId, PublicKey, Signature,
+    Batch, DecodeError, Genesis, Hash, Header, Intent, Namespace, NetworkId, PublicKey, Signature,
     SigningKey, decode, encode,
 };
 
 // An entry's first byte.
 pub(crate) const BATCH: u8 = 1;
 const DIRECTIVE: u8 = 2;
-const SEAL: u8 = 3;
+const VERSION_1_CLOSE: u8 = 3;
+const CLOSE: u8 = 4;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Entry {
     Batch(Batch),
     Directive(SignedDirective),
-    /// Closes the block. The block's time is the later of this and its parent's.
-    Seal {
-        time_ms: u64,
-    },
+    Close(Close),
+}
+
+/// Ends a block. [`Header::next_times`](crate::Header::next_times) says what the header makes of it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Close {
+    /// The leader's date, in ms since 1970.
+    pub time_ms: u64,
+    /// Absent until an upgrade is ordered, since a version 1 replica could not read it.
+    pub pace: Option<Pace>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pace {
+    /// The time since the block before was closed.
+    pub elapsed_ms: u64,
+    /// The least time between blocks that the leader promises for the next `LIFETIME_BLOCKS`.
+    pub interval_ms: u32,
+}
+
+impl Close {
+    /// What gives `header` its times again when its block is replayed on `parent`.
+    pub fn of(genesis: &Genesis, parent: &Header, header: &Header) -> Self {
+        Self {
+            time_ms: header.time_ms,
+            pace: Some(Pace {
+                elapsed_ms: header.clock_ms.saturating_sub(genesis.clock_at(parent)),
+                interval_ms: header.interval_ms,
+            }),
+        }
+    }
 }
 
 impl Entry {
@@ -28,21 +56,35 @@ impl Entry {
         match bytes.first() {
             Some(&BATCH) => Batch::decode(network, bytes).map(Self::Batch),
             Some(&DIRECTIVE) => decode("directive", &bytes[1..]).map(Self::Directive),
-            Some(&SEAL) => decode("seal", &bytes[1..]).map(|time_ms| Self::Seal { time_ms }),
+            Some(&VERSION_1_CLOSE) => decode("close", &bytes[1..]).map(|time_ms| {
+                Self::Close(Close {
+                    time_ms,
+                    pace: None,
+                })
+            }),
+            Some(&CLOSE) => decode("close", &bytes[1..]).map(|(time_ms, pace)| {
+                Self::Close(Close {
+                    time_ms,
+                    pace: Some(pace),
+                })
+            }),
             _ => Err(DecodeError::malformed("entry", "unknown kind")),
         }
     }
 
-    /// Tells a seal from its bytes, without the cost of decoding a batch.
-    pub fn is_seal(bytes: &[u8]) -> bool {
-        bytes.first() == Some(&SEAL)
+    /// Tells a close from its bytes, without the cost of decoding a batch.
+    pub fn is_close(bytes: &[u8]) -> bool {
+        matches!(bytes.first(), Some(&(VERSION_1_CLOSE | CLOSE)))
     }
 
     pub fn to_bytes(&self) -> Bytes {
         match self {
             Self::Batch(batch) => batch.bytes().clone(),
             Self::Directive(directive) => encode(&(DIRECTIVE, directive)).into(),
-            Self::Seal { time_ms } => encode(&(SEAL, time_ms)).into(),
+            Self::Close(Close { time_ms, pace }) => match pace {
+                None => encode(&(VERSION_1_CLOSE, time_ms)).into(),
+                Some(pace) => encode(&(CLOSE, time_ms, pace)).into(),
+            },
         }
     }
 
@@ -50,7 +92,7 @@ impl Entry {
     pub fn intents(&self) -> &[Intent] {
         match self {
             Self::Batch(batch) => batch.intents(),
-            Self::Directive(_) | Self::Seal { .. } => &[],
+            Self::Directive(_) | Self::Close(_) => &[],
         }
     }
 
@@ -67,14 +109,14 @@ impl Entry {
 }
 
 /// A header's `entries_hash`: the block's batches and directives in log order, rejected
-/// transactions included, so that the judging can be audited. A seal adds nothing.
+/// transactions included, so that the judging can be audited. A close adds nothing.
 pub fn entries_hash<'a>(network: &NetworkId, entries: impl IntoIterator<Item = &'a Entry>) -> Hash {
     let mut hasher = Namespace::Entries.hasher();
     for entry in entries {
         match entry {
             Entry::Batch(batch) => hasher.value(&batch.digest()),
             Entry::Directive(signed) => hasher.value(&signed.directive.digest(network)),
-            Entry::Seal { .. } => {}
+            Entry::Close(_) => {}
         }
     }
     hasher.finish()
@@ -87,6 +129,9 @@ pub enum Directive {
     Revoke(PublicKey),
     /// Blocks from `height` on follow the rules of `version`.
     Upgrade { version: u8, height: u64 },
+    /// The replicas were restored at `time_ms` from a backup that lacks committed blocks. The
+    /// header's `restored_ms` rises to that.
+    Restored { time_ms: u64 },
 }
 
 impl Directive {

@@ -6,13 +6,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Hash, Header, ListTree, Namespace, NetworkId, PublicKey, SealingKey, VERSION,
-    entries_hash, era_leaf,
+    AccountId, DecodeError, FIRST_VERSION, Hash, Header, ListTree, Namespace, NetworkId, PublicKey,
+    SealingKey, VERSION, entries_hash, era_leaf,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
+    /// The rules of block 0. An upgrade leaves it as it is.
     pub version: u8,
     /// When the network was made: block 0's time, in ms since 1970.
     pub time_ms: u64,
@@ -24,6 +25,7 @@ pub struct Parameters {
     pub pool: SealingKey,
     /// Each replica's attestation key, by index.
     pub replicas: Vec<PublicKey>,
+    /// The shortest time between blocks under the rules of `version`.
     pub block_interval_ms: u32,
     /// Note positions in an era.
     pub era_size: u64,
@@ -34,7 +36,7 @@ pub struct Parameters {
 }
 
 impl Parameters {
-    pub const DEFAULT_BLOCK_INTERVAL_MS: u32 = 250;
+    pub const DEFAULT_BLOCK_INTERVAL_MS: u32 = 125;
     pub const DEFAULT_ERA_SIZE: u64 = 1 << 24;
 
     pub fn network(&self) -> NetworkId {
@@ -75,6 +77,8 @@ pub enum GenesisError {
     UnknownVersion(u8),
     #[error("a network has 3 or 5 replicas, each with its own key")]
     Replicas,
+    #[error("the {0} key is not a sound Ed25519 key: anyone or nobody could sign under it")]
+    UnsoundKey(&'static str),
     #[error("{0} must be above 0")]
     Zero(&'static str),
     #[error("the funded accounts together hold more than 2^64 - 1")]
@@ -107,12 +111,27 @@ impl TryFrom<GenesisFile> for Genesis {
 
 impl Genesis {
     pub fn new(parameters: Parameters, funding: Funding) -> Result<Self, GenesisError> {
-        if parameters.version != VERSION {
+        if DecodeError::check_version(parameters.version).is_err() {
             return Err(GenesisError::UnknownVersion(parameters.version));
         }
         let keys = &parameters.replicas;
         if !matches!(keys.len(), 3 | 5) || (1..keys.len()).any(|i| keys[..i].contains(&keys[i])) {
             return Err(GenesisError::Replicas);
+        }
+        let named = [
+            ("authority", &parameters.authority),
+            ("issuer", &parameters.issuer),
+        ];
+        let replicas = keys.iter().map(|key| ("replica", key));
+        let unsound = named
+            .into_iter()
+            .chain(replicas)
+            .find(|(_, key)| !key.is_sound());
+        // A version 1 network was made without this check, and must still open.
+        if parameters.version != FIRST_VERSION
+            && let Some((name, _)) = unsound
+        {
+            return Err(GenesisError::UnsoundKey(name));
         }
         if parameters.block_interval_ms == 0 {
             return Err(GenesisError::Zero("block_interval_ms"));
@@ -155,8 +174,44 @@ impl Genesis {
         self.replica_count() / 2 + 1
     }
 
-    pub fn block_interval(&self) -> Duration {
-        Duration::from_millis(self.parameters.block_interval_ms.into())
+    /// The time between blocks when the pool keeps up. An upgrade from version 1 halves it.
+    pub fn shortest_interval(&self) -> Duration {
+        Duration::from_millis(self.intervals_ms().0.into())
+    }
+
+    /// How far the time between blocks stretches while the pool is behind.
+    pub fn longest_interval(&self) -> Duration {
+        Duration::from_millis(self.intervals_ms().1.into())
+    }
+
+    pub(crate) fn intervals_ms(&self) -> (u32, u32) {
+        let shortest = match self.parameters.version {
+            FIRST_VERSION => self.parameters.block_interval_ms.div_ceil(2),
+            _ => self.parameters.block_interval_ms,
+        };
+        (shortest, shortest.saturating_mul(8))
+    }
+
+    /// The length of a version 1 block, in which reclaim times are still counted.
+    pub fn reclaim_block(&self) -> Duration {
+        Duration::from_millis(self.clock_of_blocks(1))
+    }
+
+    /// The time on the chain clock that so many version 1 blocks take.
+    pub fn clock_of_blocks(&self, blocks: u64) -> u64 {
+        let each = u64::from(self.parameters.block_interval_ms);
+        match self.parameters.version {
+            FIRST_VERSION => blocks.saturating_mul(each),
+            _ => blocks.saturating_mul(2 * each),
+        }
+    }
+
+    /// The chain clock at a block of any version.
+    pub fn clock_at(&self, header: &Header) -> u64 {
+        match header.version {
+            FIRST_VERSION => self.clock_of_blocks(header.height),
+            _ => header.clock_ms,
+        }
     }
 
     pub fn era_of(&self, position: u64) -> u32 {
@@ -173,7 +228,7 @@ impl Genesis {
     /// Block 0. It is the only header that needs no attestations.
     pub fn header(&self) -> Header {
         Header {
-            version: VERSION,
+            version: self.parameters.version,
             network: self.network,
             parent: Namespace::Genesis.hash(&(&self.parameters, &self.funding)),
             height: 0,
@@ -188,6 +243,12 @@ impl Genesis {
             transaction_root: Hash::ZERO,
             chain_root: Hash::ZERO,
             entries_hash: entries_hash(&self.network, []),
+            clock_ms: 0,
+            interval_ms: match self.parameters.version {
+                FIRST_VERSION => 0,
+                _ => self.parameters.block_interval_ms,
+            },
+            restored_ms: 0,
         }
     }
 }

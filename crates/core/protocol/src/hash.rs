@@ -22,6 +22,7 @@ pub enum Namespace {
     AccountState,
     Note,
     Nullifier,
+    /// A version 1 intent.
     Statement,
     Credential,
     Work,
@@ -35,6 +36,10 @@ pub enum Namespace {
     EraLeaf,
     Ticket,
     WalletKey,
+    Intent,
+    Transaction,
+    Mailbox,
+    SealingSeed,
 }
 
 impl Namespace {
@@ -60,6 +65,10 @@ impl Namespace {
             Self::EraLeaf => b"tally1 era\n",
             Self::Ticket => b"tally1 ticket\n",
             Self::WalletKey => b"tally1 wallet key\n",
+            Self::Intent => b"tally1 intent\n",
+            Self::Transaction => b"tally1 transaction\n",
+            Self::Mailbox => b"tally1 mailbox\n",
+            Self::SealingSeed => b"tally1 sealing seed\n",
         }
     }
 

@@ -1,22 +1,27 @@
 //! Block headers, and the attestations that prove them committed.
 
-use std::{ops::Deref, sync::Arc};
+use std::{io, ops::Deref, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use serde::Serialize;
 
-use crate::{Genesis, Hash, Namespace, NetworkId, Signature, SigningKey, VERSION};
+use crate::{
+    Close, DecodeError, FIRST_VERSION, Genesis, Hash, LIFETIME_BLOCKS, Namespace, NetworkId,
+    Signature, SigningKey, VERSION,
+};
 
 /// Clocks that are this close count as the same.
 pub const CLOCK_TOLERANCE_MS: u64 = 60_000;
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+/// A version 1 header ends with `entries_hash`, and its later fields read as 0.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Header {
     pub version: u8,
     pub network: NetworkId,
     pub parent: Hash,
     pub height: u64,
+    /// The date, in ms since 1970. No rule depends on it.
     pub time_ms: u64,
     /// The position of the block's first note.
     pub first_position: u64,
@@ -35,6 +40,54 @@ pub struct Header {
     /// A list tree of the hashes of headers 0 to `height - 1`.
     pub chain_root: Hash,
     pub entries_hash: Hash,
+    /// The chain clock, on which deadlines are read. Every block is later than its parent.
+    pub clock_ms: u64,
+    /// Each of the next `LIFETIME_BLOCKS` blocks comes at least this long after the one before.
+    pub interval_ms: u32,
+    /// When a restore last lost committed blocks, in ms since 1970, or 0.
+    pub restored_ms: u64,
+}
+
+/// Lists the fields once, for both directions.
+macro_rules! header_bytes {
+    ($($always:ident)*; $($since_version_2:ident)*) => {
+        impl BorshSerialize for Header {
+            fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
+                BorshSerialize::serialize(&(self.version, $(self.$always),*), out)?;
+                match self.version {
+                    FIRST_VERSION => Ok(()),
+                    _ => BorshSerialize::serialize(&($(self.$since_version_2),*), out),
+                }
+            }
+        }
+
+        impl BorshDeserialize for Header {
+            fn deserialize_reader<R: io::Read>(input: &mut R) -> io::Result<Self> {
+                let version = DecodeError::check_version(u8::deserialize_reader(input)?)
+                    .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+                let ($($always),*) = BorshDeserialize::deserialize_reader(input)?;
+                let ($($since_version_2),*) = match version {
+                    FIRST_VERSION => Default::default(),
+                    _ => BorshDeserialize::deserialize_reader(input)?,
+                };
+                Ok(Self { version, $($always,)* $($since_version_2),* })
+            }
+        }
+    };
+}
+
+header_bytes! {
+    network parent height time_ms first_position note_count transaction_count supply account_root
+    nullifier_root note_root transaction_root chain_root entries_hash;
+    clock_ms interval_ms restored_ms
+}
+
+/// The fields of a header that its block's close decides.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Times {
+    pub time_ms: u64,
+    pub clock_ms: u64,
+    pub interval_ms: u32,
 }
 
 impl Header {
@@ -47,12 +100,35 @@ impl Header {
         self.first_position.saturating_add(self.note_count.into())
     }
 
-    /// The time of the next block. It stands still while a slower clock catches up, but follows
-    /// one that was put right: else a year's jump would misdate a year of receipts.
-    pub fn next_time_ms(&self, seal_ms: u64) -> u64 {
-        match self.time_ms.saturating_sub(seal_ms) {
+    /// The least time for which a transaction that refers to this block can still commit, counted
+    /// from when the block was closed.
+    pub fn proving_window(&self) -> Duration {
+        Duration::from_millis(LIFETIME_BLOCKS * u64::from(self.interval_ms))
+    }
+
+    /// The times of the next block, which follows the rules of `version` and ends with `close`.
+    pub fn next_times(&self, genesis: &Genesis, version: u8, close: &Close) -> Times {
+        // The date stands still while a slower clock catches up, but follows one that was put
+        // right: else a year's jump would misdate a year of receipts.
+        let time_ms = match self.time_ms.saturating_sub(close.time_ms) {
             1..=CLOCK_TOLERANCE_MS => self.time_ms,
-            _ => seal_ms,
+            _ => close.time_ms,
+        };
+        if version == FIRST_VERSION {
+            return Times {
+                time_ms,
+                clock_ms: 0,
+                interval_ms: 0,
+            };
+        }
+        let (shortest, longest) = genesis.intervals_ms();
+        let (elapsed_ms, interval_ms) = (close.pace).map_or((shortest.into(), shortest), |pace| {
+            (pace.elapsed_ms, pace.interval_ms)
+        });
+        Times {
+            time_ms,
+            clock_ms: genesis.clock_at(self).saturating_add(elapsed_ms.max(1)),
+            interval_ms: interval_ms.clamp(shortest, longest),
         }
     }
 }
@@ -105,7 +181,7 @@ impl SignedHeader {
         if header.network != genesis.network() {
             return Err(HeaderError::WrongNetwork);
         }
-        if header.version != VERSION {
+        if DecodeError::check_version(header.version).is_err() {
             return Err(HeaderError::UnknownVersion(header.version));
         }
         let hash = header.hash();

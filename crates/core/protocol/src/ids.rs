@@ -52,8 +52,13 @@ byte_string!(
     AccountId, 32
 );
 byte_string!(
-    /// The hash of an intent. It is also the id of the job that proves it.
+    /// The hash of an intent, which its owner signs. At most one transaction of an intent commits,
+    /// so blocks, receipts and users know a transaction by this.
     IntentId, 32
+);
+byte_string!(
+    /// The hash of an intent's id and a reference block, which a proof binds.
+    TxId, 32
 );
 byte_string!(
     /// Names a mailbox.
@@ -70,6 +75,15 @@ impl NetworkId {
 impl AccountId {
     pub fn derive(network: &NetworkId, first_owner: &PublicKey) -> Self {
         Self(Namespace::AccountId.hash(&(network, first_owner)).0)
+    }
+}
+
+impl Tag {
+    /// The mailbox of the address with this account and tag. A note can go only to a mailbox of its
+    /// own recipient, so nobody fills another's without paying them.
+    pub fn mailbox_of(self, account: &AccountId) -> Self {
+        let digest = Namespace::Mailbox.hash(&(account, self));
+        Self(*digest.0.first_chunk().expect("a hash is longer than a tag"))
     }
 }
 

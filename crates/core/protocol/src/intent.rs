@@ -1,11 +1,14 @@
-//! The public part of a transaction.
+//! What an owner signs: all that is public of a transaction but its reference block.
+//!
+//! A version 1 intent, then called a statement, has its reference block and lifetime where the
+//! deadline now is. Old blocks and receipts hold those, so they are still read.
 
 use bytes::{BufMut, Bytes};
 use prefetch_index::prefetch_index;
 
 use crate::{
-    AccountId, DecodeError, Hash, IntentId, LIFETIME_BLOCKS, Namespace, NetworkId, Nullifier, Tag,
-    VERSION, wire::Cursor,
+    AccountId, DecodeError, FIRST_VERSION, Hash, IntentId, LIFETIME_BLOCKS, Namespace, NetworkId,
+    Nullifier, Reference, Tag, VERSION, wire::Cursor,
 };
 
 /// The most notes that one transaction consumes, and the most that it makes.
@@ -13,19 +16,24 @@ pub const MAX_NOTES: usize = 1024;
 /// A claim of this many notes or more is a bulk claim. Only wallets and the pool heed it.
 pub const BULK_CLAIM_NOTES: usize = 32;
 pub const MAX_SEALED_NOTE_BYTES: usize = 512;
-/// Room to list `MAX_NOTES` made notes in full and as many consumed.
-pub const MAX_RECORD_BYTES: usize = 896 << 10;
+const MAX_VERSION_1_RECORD_BYTES: usize = 896 << 10;
 pub const MAX_INTENT_BYTES: usize = 1536 << 10;
+
+/// Room to list each made note in full, and the position of each consumed one.
+pub const fn max_record_bytes(nullifiers: usize, outputs: usize) -> usize {
+    256 + 16 * nullifiers + 320 * outputs
+}
 
 // Where the fixed fields start.
 const ACCOUNT: usize = 5;
 const NONCE: usize = ACCOUNT + 32;
 const OLD_COMMITMENT: usize = NONCE + 8;
 const NEW_COMMITMENT: usize = OLD_COMMITMENT + 32;
-const REFERENCE_HEIGHT: usize = NEW_COMMITMENT + 32;
-const REFERENCE_HASH: usize = REFERENCE_HEIGHT + 8;
-const LIFETIME: usize = REFERENCE_HASH + 32;
-const SUPPLY: usize = LIFETIME + 1;
+const DEADLINE: usize = NEW_COMMITMENT + 32;
+const SUPPLY: usize = DEADLINE + 8;
+const VERSION_1_REFERENCE: usize = DEADLINE;
+const VERSION_1_LIFETIME: usize = VERSION_1_REFERENCE + Reference::BYTES;
+const VERSION_1_SUPPLY: usize = VERSION_1_LIFETIME + 1;
 
 /// A public change to the money in circulation. Only the issuer makes one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Default)]
@@ -105,10 +113,8 @@ pub struct IntentFields {
     pub nonce: u64,
     pub old_commitment: Hash,
     pub new_commitment: Hash,
-    pub reference_height: u64,
-    pub reference_hash: Hash,
-    /// The last block that may hold the transaction.
-    pub expiry: u64,
+    /// No block whose chain clock is past this holds a transaction of the intent.
+    pub deadline: u64,
     pub supply: Supply,
     pub nullifiers: Vec<Nullifier>,
     pub outputs: Vec<Output>,
@@ -117,11 +123,17 @@ pub struct IntentFields {
 
 impl IntentFields {
     pub fn encode(&self, network: &NetworkId) -> Result<Intent, DecodeError> {
+        self.encode_as(network, VERSION, &self.deadline.to_le_bytes())
+    }
+
+    /// `limit` is the field that differs between the versions.
+    pub(crate) fn encode_as(
+        &self,
+        network: &NetworkId,
+        version: u8,
+        limit: &[u8],
+    ) -> Result<Intent, DecodeError> {
         check_counts(self.nullifiers.len(), self.outputs.len())?;
-        let lifetime = self
-            .expiry
-            .checked_sub(self.reference_height)
-            .and_then(|n| n.try_into().ok());
         let sealed_bytes: usize = self
             .outputs
             .iter()
@@ -134,15 +146,13 @@ impl IntentFields {
                 + sealed_bytes
                 + self.record.len(),
         );
-        bytes.put_u8(VERSION);
+        bytes.put_u8(version);
         bytes.put_slice(&network.prefix());
         bytes.put_slice(&self.account.0);
         bytes.put_u64_le(self.nonce);
         bytes.put_slice(&self.old_commitment.0);
         bytes.put_slice(&self.new_commitment.0);
-        bytes.put_u64_le(self.reference_height);
-        bytes.put_slice(&self.reference_hash.0);
-        bytes.put_u8(lifetime.ok_or_else(bad_expiry)?);
+        bytes.put_slice(limit);
         match self.supply {
             Supply::Unchanged => bytes.put_u8(0),
             Supply::Mint(amount) => bytes.extend([1].into_iter().chain(amount.to_le_bytes())),
@@ -173,8 +183,7 @@ impl IntentFields {
 
 /// A well-formed intent of this network, read in place from its bytes.
 ///
-/// Its counts and sizes are within the limits, its nullifiers are distinct, and its expiry is 1 to
-/// `LIFETIME_BLOCKS` blocks after its reference block.
+/// Its counts and sizes are within the limits, and its nullifiers are distinct.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Intent {
     bytes: Bytes,
@@ -189,14 +198,19 @@ impl Intent {
     pub fn decode(network: &NetworkId, bytes: Bytes) -> Result<Self, DecodeError> {
         DecodeError::check_limit("the intent's size", bytes.len(), MAX_INTENT_BYTES)?;
         let mut cursor = Cursor::new("intent", &bytes);
-        cursor.version()?;
+        let is_version_1 = cursor.version()? == FIRST_VERSION;
         if cursor.array()? != network.prefix() {
             return Err(DecodeError::WrongNetwork);
         }
-        cursor.take(REFERENCE_HEIGHT - ACCOUNT)?;
-        let (reference, _, lifetime) = (cursor.u64()?, cursor.take(32)?, cursor.u8()?.into());
-        if !(1..=LIFETIME_BLOCKS).contains(&lifetime) || reference.checked_add(lifetime).is_none() {
-            return Err(bad_expiry());
+        cursor.take(DEADLINE - ACCOUNT)?;
+        if is_version_1 {
+            let (reference, _, lifetime) = (cursor.u64()?, cursor.take(32)?, cursor.u8()?.into());
+            let is_valid = (1..=LIFETIME_BLOCKS).contains(&lifetime);
+            if !is_valid || reference.checked_add(lifetime).is_none() {
+                return Err(cursor.malformed("its lifetime is out of range"));
+            }
+        } else {
+            cursor.u64()?;
         }
         Supply::read(&mut cursor)?;
         let (nullifier_count, output_count) = (cursor.u16()?, cursor.u16()?);
@@ -213,8 +227,15 @@ impl Intent {
         for _ in 0..output_count {
             Output::read(&mut cursor)?;
         }
-        DecodeError::check_limit("the record's size", cursor.rest().len(), MAX_RECORD_BYTES)?;
-        let mut hasher = Namespace::Statement.hasher();
+        let (namespace, longest_record) = match is_version_1 {
+            true => (Namespace::Statement, MAX_VERSION_1_RECORD_BYTES),
+            false => (
+                Namespace::Intent,
+                max_record_bytes(nullifier_count, output_count),
+            ),
+        };
+        DecodeError::check_limit("the record's size", cursor.rest().len(), longest_record)?;
+        let mut hasher = namespace.hasher();
         hasher.bytes(&network.0);
         hasher.bytes(&bytes);
         Ok(Self {
@@ -235,6 +256,10 @@ impl Intent {
         &self.bytes
     }
 
+    pub fn version(&self) -> u8 {
+        self.bytes[0]
+    }
+
     pub fn account(&self) -> AccountId {
         AccountId(self.array(ACCOUNT))
     }
@@ -252,21 +277,30 @@ impl Intent {
         Hash(self.array(NEW_COMMITMENT))
     }
 
-    pub fn reference_height(&self) -> u64 {
-        u64::from_le_bytes(self.array(REFERENCE_HEIGHT))
+    /// No block whose chain clock is past this holds a transaction of the intent. A version 1 intent
+    /// has no deadline, and ends by its lifetime.
+    pub fn deadline(&self) -> u64 {
+        match self.version() {
+            FIRST_VERSION => u64::MAX,
+            _ => u64::from_le_bytes(self.array(DEADLINE)),
+        }
     }
 
-    pub fn reference_hash(&self) -> Hash {
-        Hash(self.array(REFERENCE_HASH))
-    }
-
-    /// The last block that may hold the transaction.
-    pub fn expiry(&self) -> u64 {
-        self.reference_height() + u64::from(self.bytes[LIFETIME])
+    /// The reference block that a version 1 intent fixes, and the last block that may hold it.
+    pub fn version_1_window(&self) -> Option<(Reference, u64)> {
+        (self.version() == FIRST_VERSION).then(|| {
+            let reference = Reference::from_bytes(&self.array(VERSION_1_REFERENCE));
+            let lifetime = u64::from(self.bytes[VERSION_1_LIFETIME]);
+            (reference, reference.height + lifetime)
+        })
     }
 
     pub fn supply(&self) -> Supply {
-        Supply::read(&mut Cursor::new("intent", &self.bytes[SUPPLY..])).expect("checked in decode")
+        let at = match self.version() {
+            FIRST_VERSION => VERSION_1_SUPPLY,
+            _ => SUPPLY,
+        };
+        Supply::read(&mut Cursor::new("intent", &self.bytes[at..])).expect("checked in decode")
     }
 
     pub fn nullifiers(&self) -> impl ExactSizeIterator<Item = Nullifier> + Clone + '_ {
@@ -299,9 +333,7 @@ impl Intent {
             nonce: self.nonce(),
             old_commitment: self.old_commitment(),
             new_commitment: self.new_commitment(),
-            reference_height: self.reference_height(),
-            reference_hash: self.reference_hash(),
-            expiry: self.expiry(),
+            deadline: self.deadline(),
             supply: self.supply(),
             nullifiers: self.nullifiers().collect(),
             outputs: self.outputs().map(Output::to_owned).collect(),
@@ -342,11 +374,6 @@ impl std::fmt::Debug for Intent {
 fn check_counts(nullifiers: usize, outputs: usize) -> Result<(), DecodeError> {
     DecodeError::check_limit("the number of notes consumed", nullifiers, MAX_NOTES)?;
     DecodeError::check_limit("the number of notes made", outputs, MAX_NOTES)
-}
-
-fn bad_expiry() -> DecodeError {
-    let why = format!("the expiry must be 1 to {LIFETIME_BLOCKS} blocks after the reference block");
-    DecodeError::malformed("intent", why)
 }
 
 fn has_repeat(nullifiers: &[[u8; Nullifier::BYTES]]) -> bool {

@@ -1,13 +1,11 @@
 //! Ed25519 signatures over namespaced hashes, checked by ZIP-215 so that batch and single checks
 //! agree.
 
-use aws_lc_rs::{
-    agreement,
-    signature::{Ed25519KeyPair, KeyPair},
-};
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
 
-use crate::{Hash, ids::byte_string};
+use crate::{Hash, hpke::SealingSecret, ids::byte_string};
 
 byte_string!(
     /// An Ed25519 public key.
@@ -21,11 +19,7 @@ byte_string!(
 
 impl SealingKey {
     pub fn from_secret(secret: &[u8; 32]) -> Self {
-        let public = agreement::PrivateKey::from_private_key(&agreement::X25519, secret)
-            .expect("any 32 bytes are a secret")
-            .compute_public_key()
-            .expect("every secret has a public key");
-        Self(public.as_ref().try_into().expect("a key is 32 bytes"))
+        SealingSecret::new(secret).public()
     }
 }
 
@@ -68,6 +62,13 @@ impl std::fmt::Debug for SigningKey {
 }
 
 impl PublicKey {
+    /// False for bytes that are no key, and for a key of small order, under which anyone can sign.
+    #[must_use]
+    pub fn is_sound(&self) -> bool {
+        let point = CompressedEdwardsY(self.0).decompress();
+        point.is_some_and(|point| !point.is_small_order())
+    }
+
     #[must_use]
     pub fn signed(&self, digest: &Hash, signature: &Signature) -> bool {
         VerificationKey::try_from(self.0)

@@ -9,42 +9,49 @@ mod entry;
 mod genesis;
 mod hash;
 mod header;
+pub mod hpke;
 mod ids;
 mod intent;
 mod keys;
 pub mod list_tree;
 mod outcome;
+mod recent_chain;
 pub mod sparse;
 mod state_proof;
 pub mod testing;
+mod transaction;
 mod wire;
 
 pub use batch::{Batch, MAX_BATCH_BYTES};
 pub use block::{Block, BlockError, JudgedEntry};
 pub use credential::{Credential, Grant};
-pub use entry::{Directive, Entry, SignedDirective, entries_hash};
+pub use entry::{Close, Directive, Entry, Pace, SignedDirective, entries_hash};
 pub use genesis::{FundedAccount, Funding, Genesis, GenesisError, Parameters};
 pub use hash::{Hash, Hasher, Namespace, hash_pair, hash_pairs};
 pub use header::{
     Attestation, CLOCK_TOLERANCE_MS, CheckedHeader, Header, HeaderChecker, HeaderError,
-    SignedHeader,
+    SignedHeader, Times,
 };
-pub use ids::{AccountId, IntentId, NetworkId, Nullifier, Tag};
+pub use ids::{AccountId, IntentId, NetworkId, Nullifier, Tag, TxId};
 pub use intent::{
-    BULK_CLAIM_NOTES, Intent, IntentFields, MAX_INTENT_BYTES, MAX_NOTES, MAX_RECORD_BYTES,
-    MAX_SEALED_NOTE_BYTES, Output, Supply,
+    BULK_CLAIM_NOTES, Intent, IntentFields, MAX_INTENT_BYTES, MAX_NOTES, MAX_SEALED_NOTE_BYTES,
+    Output, Supply, max_record_bytes,
 };
 pub use keys::{PublicKey, SealingKey, Signature, SignatureBatch, SigningKey};
 pub use list_tree::ListTree;
-pub use outcome::{CheckedReceipt, Never, NeverReason, Outcome, Receipt, ReceiptError, Rejection};
+pub use outcome::{CheckedReceipt, NeverReason, Outcome, Receipt, ReceiptError, Rejection};
+pub use recent_chain::RecentChain;
 pub use state_proof::{
     AccountLeaf, AccountProof, BlockPath, NotePath, NullifierProof, ProofError, era_leaf,
     spent_leaf,
 };
+pub use transaction::{Reference, Transaction};
 pub use wire::{DecodeError, decode, encode};
 
-/// The version of the rules and of every hashed or signed structure.
-pub const VERSION: u8 = 1;
+/// The version of the rules that new blocks, transactions and networks follow.
+pub const VERSION: u8 = 2;
+/// Blocks of this version are still read and audited, and made until a network is upgraded.
+pub const FIRST_VERSION: u8 = 1;
 
 /// A transaction may be in blocks `reference + 1` to `reference + LIFETIME_BLOCKS`.
 pub const LIFETIME_BLOCKS: u64 = 60;

@@ -92,7 +92,7 @@ pub fn path_in_prefix<E>(
 }
 
 /// The level and index of each sibling that exists on the way up from a leaf.
-fn siblings(count: u64, index: u64) -> impl Iterator<Item = (u32, u64)> {
+pub(crate) fn siblings(count: u64, index: u64) -> impl Iterator<Item = (u32, u64)> {
     let last = count.saturating_sub(1);
     (0..u64::BITS - last.leading_zeros())
         .map(move |level| (level, (index >> level) ^ 1))

@@ -88,26 +88,42 @@ impl CheckedReceipt {
     }
 }
 
+/// What has become of an intent. Each `tip` is the newest header that the answer holds at.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Outcome {
     Committed(Box<Receipt>),
-    Never(Never),
-    /// Not in any block up to `height`, and it still could be in a later one.
+    /// It is in no block up to `tip`, and no later block can hold it.
+    Never {
+        reason: NeverReason,
+        tip: Box<SignedHeader>,
+    },
+    /// It is in no block up to `tip`, it still could be in a later one, and the server that answers
+    /// is not working on it.
     Pending {
-        height: u64,
+        tip: Box<SignedHeader>,
+    },
+    /// The gateway holds it, and goes on without the caller. That is not durable.
+    Accepted {
+        expected_wait_ms: u32,
+        tip: Box<SignedHeader>,
     },
 }
 
-/// The transaction is in no block up to `height`, and no later block can hold it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Never {
-    pub height: u64,
-    pub reason: NeverReason,
+impl Outcome {
+    /// A receipt has none: its header may be of any age.
+    pub fn tip(&self) -> Option<&SignedHeader> {
+        match self {
+            Self::Committed(_) => None,
+            Self::Never { tip, .. } | Self::Pending { tip } | Self::Accepted { tip, .. } => {
+                Some(tip)
+            }
+        }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum NeverReason {
-    #[error("the chain has passed its expiry")]
+    #[error("the chain has passed its deadline")]
     Expired,
     #[error("another transaction took its nonce")]
     NonceTaken,
@@ -115,6 +131,7 @@ pub enum NeverReason {
     NoteSpent(Nullifier),
     #[error("it builds on a state that the account does not have")]
     WrongState,
+    /// Only of a version 1 intent, which fixes its reference.
     #[error("its reference block is not in this chain")]
     UnknownReference,
 }
@@ -125,7 +142,7 @@ pub enum NeverReason {
 pub enum Rejection {
     #[error("its reference block is not in this chain")]
     UnknownReference,
-    #[error("it has expired")]
+    #[error("its reference block is too old")]
     Expired,
     #[error("the key that proved it is revoked")]
     RevokedProver,
@@ -139,4 +156,8 @@ pub enum Rejection {
     UnknownEra,
     #[error("only the issuer mints and redeems, and the supply must stay within 0 to 2^64 - 1")]
     Supply,
+    #[error("its deadline has passed")]
+    PastDeadline,
+    #[error("its version is not the block's")]
+    WrongVersion,
 }

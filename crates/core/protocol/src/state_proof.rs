@@ -114,13 +114,19 @@ pub struct BlockPath {
 
 impl BlockPath {
     pub fn check(&self, later: &Header) -> Result<(), ProofError> {
-        let Self { header, path } = self;
-        let included = header == later
+        later.check_ancestor(&self.header, &self.path)
+    }
+}
+
+impl Header {
+    /// Whether `path` shows `block` under this header's `chain_root`, or `block` is this one.
+    pub fn check_ancestor(&self, block: &Header, path: &[Hash]) -> Result<(), ProofError> {
+        let included = block == self
             || list_tree::includes(
-                &later.chain_root,
-                later.height,
-                header.height,
-                &header.hash(),
+                &self.chain_root,
+                self.height,
+                block.height,
+                &block.hash(),
                 path,
             );
         require(included, "the block is not in the chain")

@@ -1,8 +1,9 @@
 //! A network whose keys everyone knows, for tests and simulations.
 
 use crate::{
-    AccountId, Attestation, Credential, Funding, Genesis, Grant, Hash, Header, IntentFields,
-    LIFETIME_BLOCKS, Parameters, SealingKey, SignedHeader, SigningKey, Supply, VERSION,
+    AccountId, Attestation, Credential, FIRST_VERSION, Funding, Genesis, Grant, Hash, Header,
+    Intent, IntentFields, NetworkId, Parameters, Reference, SealingKey, SignedHeader, SigningKey,
+    Supply, Transaction, VERSION, encode,
 };
 
 pub struct TestNetwork {
@@ -52,6 +53,14 @@ impl TestNetwork {
         }
     }
 
+    /// A network as version 1 made it.
+    pub fn version_1() -> Self {
+        let adjust = |parameters: &mut Parameters| {
+            (parameters.version, parameters.block_interval_ms) = (FIRST_VERSION, 250);
+        };
+        Self::new(3, adjust, |_| Funding::NONE)
+    }
+
     pub fn certify(&self, grant: Grant, key: &SigningKey) -> Credential {
         Credential::issue(
             &self.genesis.network(),
@@ -79,19 +88,36 @@ pub fn key(seed: u8) -> SigningKey {
     SigningKey::from_seed(&[seed; 32])
 }
 
-/// An account's first transaction, with no notes and the longest lifetime.
-pub fn opening_fields(account: AccountId, reference: &Header) -> IntentFields {
+/// An account's first intent, with no notes and no deadline.
+pub fn opening_fields(account: AccountId) -> IntentFields {
     IntentFields {
         account,
         nonce: 1,
         old_commitment: crate::EMPTY_COMMITMENT,
         new_commitment: Hash([1; 32]),
-        reference_height: reference.height,
-        reference_hash: reference.hash(),
-        expiry: reference.height + LIFETIME_BLOCKS,
+        deadline: u64::MAX,
         supply: Supply::Unchanged,
         nullifiers: Vec::new(),
         outputs: Vec::new(),
         record: Vec::new(),
     }
+}
+
+pub fn transaction(intent: Intent, reference: &Header) -> Transaction {
+    Transaction {
+        intent,
+        reference: Reference::of(reference),
+    }
+}
+
+/// What a version 1 wallet would have made of `fields`.
+pub fn version_1_transaction(
+    network: &NetworkId,
+    fields: &IntentFields,
+    reference: &Header,
+    lifetime: u8,
+) -> Transaction {
+    let window = encode(&(Reference::of(reference), lifetime));
+    let intent = fields.encode_as(network, FIRST_VERSION, &window);
+    transaction(intent.expect("the test's intent is valid"), reference)
 }

@@ -12,7 +12,7 @@ pub enum DecodeError {
         size: usize,
         limit: usize,
     },
-    #[error("protocol version {0} is not supported")]
+    #[error("protocol version {0} is not supported: upgrade this program")]
     UnknownVersion(u8),
     #[error("this belongs to another network")]
     WrongNetwork,
@@ -23,6 +23,13 @@ impl DecodeError {
         Self::Malformed {
             what,
             why: why.to_string(),
+        }
+    }
+
+    pub fn check_version(version: u8) -> Result<u8, Self> {
+        match version {
+            crate::FIRST_VERSION..=crate::VERSION => Ok(version),
+            _ => Err(Self::UnknownVersion(version)),
         }
     }
 
@@ -80,11 +87,8 @@ impl<'a> Cursor<'a> {
         self.array().map(u64::from_le_bytes)
     }
 
-    pub fn version(&mut self) -> Result<(), DecodeError> {
-        match self.u8()? {
-            crate::VERSION => Ok(()),
-            other => Err(DecodeError::UnknownVersion(other)),
-        }
+    pub fn version(&mut self) -> Result<u8, DecodeError> {
+        DecodeError::check_version(self.u8()?)
     }
 
     pub fn rest(&self) -> &'a [u8] {

@@ -11,10 +11,10 @@ mod summary;
 pub use pb::{Refusal, call::Body as CallBody, refusal::Cause, reply::Body as ReplyBody};
 pub use request::{Call, Request};
 pub use response::{
-    AccountAnswer, Answer, BlockPage, CommittedTransaction, LedgerNote, NotesPage,
+    AccountAnswer, Answer, BlockPage, BlockPathAnswer, CommittedTransaction, LedgerNote, NotesPage,
     NullifiersAnswer, Response, TransactionsPage,
 };
-pub use summary::BlockSummary;
+pub use summary::{AccountRow, BlockSummary};
 
 pub mod pb {
     tonic::include_proto!("tally.v1");
@@ -31,8 +31,8 @@ pub const MAX_CALLS_PER_SECOND: u32 = 50_000;
 pub const PAGE_BYTES: usize = 2 << 20;
 /// The most notes, positions or nullifiers in one read.
 pub const MAX_ITEMS: usize = tally_protocol::MAX_NOTES;
-/// The longest that a read of an empty mailbox may wait.
-pub const MAX_WAIT_MS: u32 = 10_000;
+/// The longest that a call may wait for a note or an outcome.
+pub const MAX_WAIT_MS: u32 = 3_600_000;
 /// Holds the most notes in and out, with each consumed one from a different block.
 pub const MAX_SEALED_WITNESS_BYTES: usize = 3 << 20;
 pub const MAX_TICKET_BYTES: usize = 256;

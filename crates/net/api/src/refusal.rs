@@ -23,6 +23,7 @@ impl Cause {
             | Self::BadProof
             | Self::BadWitness => Code::InvalidArgument,
             Self::UnknownKey | Self::RevokedKey => Code::PermissionDenied,
+            Self::StaleReference => Code::FailedPrecondition,
             Self::NotFound => Code::NotFound,
             Self::Overloaded | Self::RateLimited | Self::PoolFull => Code::ResourceExhausted,
             Self::Unspecified

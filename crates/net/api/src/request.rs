@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tally_proof::MAX_PROOF_BYTES;
-use tally_protocol::{AccountId, DecodeError, Nullifier, Tag, decode, encode};
+use tally_protocol::{AccountId, DecodeError, Nullifier, Reference, Tag, decode, encode};
 
 use crate::{CallBody, MAX_ITEMS, MAX_SEALED_WITNESS_BYTES, MAX_TICKET_BYTES, MAX_WAIT_MS, pb};
 
@@ -19,6 +19,9 @@ pub enum Call {
     Genesis,
     Header {
         block: Option<u64>,
+    },
+    BlockPath {
+        block: u64,
     },
     Block {
         block: u64,
@@ -41,9 +44,11 @@ pub enum Call {
     },
     Outcome {
         intent: Bytes,
+        wait_ms: u32,
     },
     Submit {
         intent: Bytes,
+        reference: Reference,
         proof: Bytes,
     },
     Prove {
@@ -51,6 +56,8 @@ pub enum Call {
         sealed_witness: Bytes,
         ticket: Bytes,
         own_proof_ms: u32,
+        anchor_height: Option<u64>,
+        patience_ms: u32,
     },
 }
 
@@ -74,6 +81,9 @@ impl From<Request> for CallBody {
         match call {
             Call::Genesis => Self::GetGenesis(pb::GetGenesisRequest { min_height }),
             Call::Header { block } => Self::GetHeader(pb::GetHeaderRequest { min_height, block }),
+            Call::BlockPath { block } => {
+                Self::GetBlockPath(pb::GetBlockPathRequest { min_height, block })
+            }
             Call::Block { block, from_entry } => Self::GetBlock(pb::GetBlockRequest {
                 min_height,
                 block,
@@ -122,25 +132,36 @@ impl From<Request> for CallBody {
                     from_nonce,
                 })
             }
-            Call::Outcome { intent } => {
-                Self::GetOutcome(pb::GetOutcomeRequest { min_height, intent })
-            }
-            Call::Submit { intent, proof } => Self::Submit(pb::SubmitRequest {
+            Call::Outcome { intent, wait_ms } => Self::GetOutcome(pb::GetOutcomeRequest {
+                min_height,
+                intent,
+                wait_ms,
+            }),
+            Call::Submit {
+                intent,
+                reference,
+                proof,
+            } => Self::Submit(pb::SubmitRequest {
                 min_height,
                 intent,
                 proof,
+                reference: to_bytes(&reference),
             }),
             Call::Prove {
                 intent,
                 sealed_witness,
                 ticket,
                 own_proof_ms,
+                anchor_height,
+                patience_ms,
             } => Self::Prove(pb::ProveRequest {
                 min_height,
                 intent,
                 sealed_witness,
                 ticket,
                 own_proof_ms,
+                anchor_height,
+                patience_ms,
             }),
         }
     }
@@ -154,6 +175,7 @@ impl TryFrom<CallBody> for Request {
         Ok(match body {
             CallBody::GetGenesis(r) => Call::Genesis.at_least(r.min_height),
             CallBody::GetHeader(r) => Call::Header { block: r.block }.at_least(r.min_height),
+            CallBody::GetBlockPath(r) => Call::BlockPath { block: r.block }.at_least(r.min_height),
             CallBody::GetBlock(r) => Call::Block {
                 block: r.block,
                 from_entry: r.from_entry,
@@ -195,11 +217,19 @@ impl TryFrom<CallBody> for Request {
                 }
                 .at_least(r.min_height)
             }
-            CallBody::GetOutcome(r) => Call::Outcome { intent: r.intent }.at_least(r.min_height),
+            CallBody::GetOutcome(r) => {
+                limit("wait_ms", r.wait_ms as usize, MAX_WAIT_MS as usize)?;
+                Call::Outcome {
+                    intent: r.intent,
+                    wait_ms: r.wait_ms,
+                }
+                .at_least(r.min_height)
+            }
             CallBody::Submit(r) => {
                 limit("the proof's size", r.proof.len(), MAX_PROOF_BYTES)?;
                 Call::Submit {
                     intent: r.intent,
+                    reference: decode("reference", &r.reference)?,
                     proof: r.proof,
                 }
                 .at_least(r.min_height)
@@ -210,6 +240,8 @@ impl TryFrom<CallBody> for Request {
                 sealed_witness,
                 ticket,
                 own_proof_ms,
+                anchor_height,
+                patience_ms,
             }) => {
                 limit(
                     "the witness's size",
@@ -222,6 +254,8 @@ impl TryFrom<CallBody> for Request {
                     sealed_witness,
                     ticket,
                     own_proof_ms,
+                    anchor_height,
+                    patience_ms,
                 }
                 .at_least(min_height)
             }

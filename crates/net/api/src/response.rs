@@ -3,8 +3,8 @@
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use tally_protocol::{
-    AccountProof, BlockPath, DecodeError, Genesis, Hash, Never, NeverReason, NotePath,
-    NullifierProof, Outcome, Receipt, SignedHeader, Tag, decode,
+    AccountProof, BlockPath, DecodeError, Genesis, Hash, NeverReason, NotePath, NullifierProof,
+    Outcome, Receipt, SignedHeader, Tag, decode,
 };
 
 use crate::{
@@ -15,21 +15,32 @@ use crate::{
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Response {
-    /// The sealed height at which the answer holds.
+    /// The committed height at which the answer holds.
     pub height: u64,
     pub answer: Answer,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "nearly every answer holds a header, and none is kept"
+)]
 pub enum Answer {
     Genesis(Genesis),
     Header(SignedHeader),
+    BlockPath(BlockPathAnswer),
     Block(BlockPage),
     Account(AccountAnswer),
     Nullifiers(NullifiersAnswer),
     Notes(NotesPage),
     Transactions(TransactionsPage),
     Outcome(Outcome),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct BlockPathAnswer {
+    pub tip: SignedHeader,
+    pub path: BlockPath,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -72,6 +83,7 @@ pub struct LedgerNote {
 pub struct TransactionsPage {
     pub transactions: Vec<CommittedTransaction>,
     pub more: bool,
+    pub earlier_block: Option<u64>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -100,6 +112,7 @@ macro_rules! answer_kinds {
 answer_kinds!(
     Genesis(Genesis),
     Header(SignedHeader),
+    BlockPath(BlockPathAnswer),
     Block(BlockPage),
     Account(AccountAnswer),
     Nullifiers(NullifiersAnswer),
@@ -119,6 +132,13 @@ impl From<Response> for ReplyBody {
                 height,
                 header: to_bytes(&header),
             }),
+            Answer::BlockPath(BlockPathAnswer { tip, path }) => {
+                Self::BlockPath(pb::GetBlockPathResponse {
+                    height,
+                    tip: to_bytes(&tip),
+                    path: to_bytes(&path),
+                })
+            }
             Answer::Block(BlockPage {
                 header,
                 entries,
@@ -152,18 +172,20 @@ impl From<Response> for ReplyBody {
                 next_position: page.next_position,
                 more: page.more,
             }),
-            Answer::Transactions(TransactionsPage { transactions, more }) => {
+            Answer::Transactions(TransactionsPage {
+                transactions,
+                more,
+                earlier_block,
+            }) => {
                 let transactions = transactions.into_iter().map(transaction_to_wire).collect();
                 Self::Transactions(pb::GetTransactionsResponse {
                     height,
                     transactions,
                     more,
+                    earlier_block,
                 })
             }
-            Answer::Outcome(outcome) => Self::Outcome(pb::OutcomeResponse {
-                height,
-                outcome: Some(outcome_to_wire(outcome)),
-            }),
+            Answer::Outcome(outcome) => Self::Outcome(outcome_to_wire(height, outcome)),
         }
     }
 }
@@ -188,6 +210,10 @@ impl ReplyBody {
                 (r.height, Answer::Genesis(genesis))
             }
             Self::Header(r) => (r.height, Answer::Header(decode("header", &r.header)?)),
+            Self::BlockPath(r) => {
+                let (tip, path) = (decode("header", &r.tip)?, decode("block path", &r.path)?);
+                (r.height, Answer::BlockPath(BlockPathAnswer { tip, path }))
+            }
             Self::Block(r) => {
                 let header = decode("header", &r.header)?;
                 (
@@ -241,6 +267,7 @@ impl ReplyBody {
                     Answer::Transactions(TransactionsPage {
                         transactions,
                         more: r.more,
+                        earlier_block: r.earlier_block,
                     }),
                 )
             }
@@ -303,33 +330,47 @@ fn transaction_from_wire(
     })
 }
 
-fn outcome_to_wire(outcome: Outcome) -> WireOutcome {
+fn outcome_to_wire(height: u64, outcome: Outcome) -> pb::OutcomeResponse {
     let never = |reason: Reason, nullifier| {
         WireOutcome::Never(pb::Never {
             reason: reason.into(),
             nullifier,
         })
     };
-    match outcome {
+    let tip = outcome.tip().map(to_bytes).unwrap_or_default();
+    let outcome = Some(match outcome {
         Outcome::Committed(receipt) => WireOutcome::Committed(to_bytes(&receipt)),
         Outcome::Pending { .. } => WireOutcome::Pending(pb::Pending {}),
-        Outcome::Never(Never { reason, .. }) => match reason {
+        Outcome::Accepted {
+            expected_wait_ms, ..
+        } => WireOutcome::Accepted(pb::Accepted { expected_wait_ms }),
+        Outcome::Never { reason, .. } => match reason {
             NeverReason::Expired => never(Reason::Expired, Bytes::new()),
             NeverReason::NonceTaken => never(Reason::NonceTaken, Bytes::new()),
             NeverReason::NoteSpent(nullifier) => never(Reason::NoteSpent, to_bytes(&nullifier)),
             NeverReason::WrongState => never(Reason::WrongState, Bytes::new()),
             NeverReason::UnknownReference => never(Reason::UnknownReference, Bytes::new()),
         },
+    });
+    pb::OutcomeResponse {
+        height,
+        outcome,
+        tip,
     }
 }
 
 fn outcome_from_wire(
-    pb::OutcomeResponse { height, outcome }: pb::OutcomeResponse,
+    pb::OutcomeResponse { outcome, tip, .. }: pb::OutcomeResponse,
 ) -> Result<Outcome, DecodeError> {
+    let tip = || decode("header", &tip);
     let unknown = || DecodeError::malformed("outcome", "it is of an unknown kind");
     Ok(match outcome.ok_or_else(unknown)? {
         WireOutcome::Committed(receipt) => Outcome::Committed(decode("receipt", &receipt)?),
-        WireOutcome::Pending(_) => Outcome::Pending { height },
+        WireOutcome::Pending(_) => Outcome::Pending { tip: tip()? },
+        WireOutcome::Accepted(pb::Accepted { expected_wait_ms }) => Outcome::Accepted {
+            expected_wait_ms,
+            tip: tip()?,
+        },
         WireOutcome::Never(never) => {
             let reason = match never.reason() {
                 Reason::Unspecified => return Err(unknown()),
@@ -339,7 +380,10 @@ fn outcome_from_wire(
                 Reason::WrongState => NeverReason::WrongState,
                 Reason::UnknownReference => NeverReason::UnknownReference,
             };
-            Outcome::Never(Never { height, reason })
+            Outcome::Never {
+                reason,
+                tip: tip()?,
+            }
         }
     })
 }

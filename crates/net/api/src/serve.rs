@@ -226,6 +226,7 @@ macro_rules! implement_service {
 implement_service! {
     get_genesis(GetGenesis, GetGenesisRequest) -> (Genesis, GetGenesisResponse);
     get_header(GetHeader, GetHeaderRequest) -> (Header, GetHeaderResponse);
+    get_block_path(GetBlockPath, GetBlockPathRequest) -> (BlockPath, GetBlockPathResponse);
     get_block(GetBlock, GetBlockRequest) -> (Block, GetBlockResponse);
     get_account(GetAccount, GetAccountRequest) -> (Account, GetAccountResponse);
     get_nullifiers(GetNullifiers, GetNullifiersRequest) -> (Nullifiers, GetNullifiersResponse);

@@ -1,9 +1,41 @@
 //! What a gateway needs of each block to answer those who wait for it.
 
 use bytes::Bytes;
-use tally_protocol::{DecodeError, Hash, IntentId, PublicKey, Rejection, SignedHeader, decode};
+use tally_protocol::{
+    AccountId, DecodeError, Hash, IntentId, Output, PublicKey, Rejection, SignedHeader, decode,
+};
 
 use crate::{pb, request::to_bytes};
+
+/// Enough of an account's state to tell whether an intent extends it. Half a hash is as hard to
+/// match as a signature is to forge, and the ledger checks all of it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C)]
+pub struct AccountRow {
+    pub account: [u8; 16],
+    nonce: [u8; 8],
+    pub commitment: [u8; 16],
+}
+
+impl AccountRow {
+    pub fn new(account: &AccountId, nonce: u64, commitment: &Hash) -> Self {
+        let half = |bytes: &[u8; 32]| *bytes.first_chunk().expect("16 is below 32");
+        Self {
+            account: half(&account.0),
+            nonce: nonce.to_le_bytes(),
+            commitment: half(&commitment.0),
+        }
+    }
+
+    pub fn nonce(&self) -> u64 {
+        u64::from_le_bytes(self.nonce)
+    }
+
+    pub fn unpack(rows: &[u8]) -> Result<&[Self], DecodeError> {
+        bytemuck::try_cast_slice(rows)
+            .map_err(|error| DecodeError::malformed("account rows", error))
+    }
+}
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct BlockSummary {
@@ -13,6 +45,25 @@ pub struct BlockSummary {
     pub rejected: Vec<(IntentId, Rejection)>,
     pub revoked: Vec<PublicKey>,
     pub leader: Option<u32>,
+    /// One for each of `accepted`, if they were asked for.
+    pub changes: Vec<AccountRow>,
+    /// The block's outputs, back to back, if they were asked for.
+    pub notes: Bytes,
+}
+
+impl BlockSummary {
+    /// It ends after an output that does not decode.
+    pub fn outputs(&self) -> impl Iterator<Item = Result<Output<&[u8]>, DecodeError>> {
+        let mut rest = &self.notes[..];
+        std::iter::from_fn(move || {
+            let output = (!rest.is_empty()).then(|| Output::decode(rest))?;
+            let length = output
+                .as_ref()
+                .map(|it| Output::HEAD_BYTES + it.sealed.len());
+            rest = &rest[length.unwrap_or(rest.len())..];
+            Some(output)
+        })
+    }
 }
 
 /// The wire form is cheap to clone, so a replica makes it once for all subscribers.
@@ -24,6 +75,8 @@ impl From<BlockSummary> for pb::BlockSummary {
             rejected: to_bytes(&summary.rejected),
             revoked: Bytes::copy_from_slice(bytemuck::cast_slice(&summary.revoked)),
             leader: summary.leader,
+            changes: Bytes::copy_from_slice(bytemuck::cast_slice(&summary.changes)),
+            notes: summary.notes,
         }
     }
 }
@@ -43,6 +96,8 @@ impl TryFrom<pb::BlockSummary> for BlockSummary {
                 .map_err(malformed)?
                 .to_vec(),
             leader: summary.leader,
+            changes: AccountRow::unpack(&summary.changes)?.to_vec(),
+            notes: summary.notes,
         })
     }
 }

@@ -1,0 +1,184 @@
+//! HPKE (RFC 9180) in base mode with DHKEM(X25519, HKDF-SHA256), HKDF-SHA256 and AES-128-GCM, for
+//! one message. Sealed bytes are the encapsulated key followed by the ciphertext.
+//!
+//! It joins aws-lc's primitives itself, because Tally needs a chosen ephemeral key and exported
+//! secrets, which rustls does not give. `journal/sealing.md` has the comparison.
+
+use aws_lc_rs::{
+    aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey},
+    agreement::{PrivateKey, UnparsedPublicKey, X25519, agree},
+    hmac,
+};
+use zeroize::Zeroizing;
+
+use crate::SealingKey;
+
+/// What sealing adds to a message: the encapsulated key and the cipher's tag.
+pub const OVERHEAD_BYTES: usize = 32 + 16;
+
+const KEM_SUITE: &[u8] = b"KEM\x00\x20";
+const SUITE: &[u8] = b"HPKE\x00\x20\x00\x01\x00\x01";
+
+type Secret = Zeroizing<[u8; 32]>;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum SealError {
+    #[error("nothing can be sealed to this key")]
+    UnusableKey,
+    #[error("the sealed bytes do not open with this key, or do not match what they came with")]
+    Unreadable,
+}
+
+/// Opens what was sealed to its public key.
+pub struct SealingSecret {
+    secret: PrivateKey,
+    public: SealingKey,
+}
+
+impl SealingSecret {
+    pub fn new(secret: &[u8; 32]) -> Self {
+        let secret =
+            PrivateKey::from_private_key(&X25519, secret).expect("any 32 bytes are a secret");
+        let public = secret
+            .compute_public_key()
+            .expect("every secret has a public key");
+        let public = SealingKey(public.as_ref().try_into().expect("a key is 32 bytes"));
+        Self { secret, public }
+    }
+
+    pub fn public(&self) -> SealingKey {
+        self.public
+    }
+
+    pub fn open(
+        &self,
+        info: &[u8],
+        bound_to: &[u8],
+        sealed: &[u8],
+    ) -> Result<(Vec<u8>, Context), SealError> {
+        let (ephemeral, ciphertext) = sealed.split_first_chunk().ok_or(SealError::Unreadable)?;
+        let ephemeral = SealingKey(*ephemeral);
+        let shared = self.agree(&ephemeral).ok_or(SealError::Unreadable)?;
+        let context = Context::new(&shared, &ephemeral, &self.public, info);
+        let (key, nonce) = context.cipher();
+        let mut plain = ciphertext.to_vec();
+        let opened = key.open_in_place(nonce, Aad::from(bound_to), &mut plain);
+        let length = opened.map_err(|_| SealError::Unreadable)?.len();
+        plain.truncate(length);
+        Ok((plain, context))
+    }
+
+    /// Seals with this secret as the ephemeral key, which must never seal another message.
+    pub fn seal_once(
+        self,
+        to: &SealingKey,
+        info: &[u8],
+        bound_to: &[u8],
+        plain: &[u8],
+    ) -> Result<(Vec<u8>, Context), SealError> {
+        let shared = self.agree(to).ok_or(SealError::UnusableKey)?;
+        let context = Context::new(&shared, &self.public, to, info);
+        let (key, nonce) = context.cipher();
+        let mut sealed = Vec::with_capacity(OVERHEAD_BYTES + plain.len());
+        sealed.extend(self.public.0);
+        sealed.extend(plain);
+        let tag = key.seal_in_place_separate_tag(nonce, Aad::from(bound_to), &mut sealed[32..]);
+        sealed.extend(tag.expect("no message nears the cipher's limit").as_ref());
+        Ok((sealed, context))
+    }
+
+    /// `None` for a key of small order.
+    fn agree(&self, other: &SealingKey) -> Option<Secret> {
+        let other = UnparsedPublicKey::new(&X25519, &other.0);
+        let shared = agree(&self.secret, other, (), |shared| {
+            shared.try_into().map_err(drop)
+        });
+        shared.ok().map(Zeroizing::new)
+    }
+}
+
+/// Seals with a fresh ephemeral key.
+pub fn seal(
+    to: &SealingKey,
+    info: &[u8],
+    bound_to: &[u8],
+    plain: &[u8],
+) -> Result<(Vec<u8>, Context), SealError> {
+    SealingSecret::new(&Zeroizing::new(rand::random())).seal_once(to, info, bound_to, plain)
+}
+
+/// What sender and recipient share after one message.
+pub struct Context {
+    secret: Secret,
+    schedule: [u8; 65],
+}
+
+impl Context {
+    fn new(shared: &Secret, ephemeral: &SealingKey, recipient: &SealingKey, info: &[u8]) -> Self {
+        let key = extract(KEM_SUITE, &[], b"eae_prk", &**shared);
+        let shared: Secret = expand(
+            KEM_SUITE,
+            &key,
+            b"shared_secret",
+            [ephemeral.0, recipient.0].as_flattened(),
+        );
+        let mut schedule = [0; 65];
+        schedule[1..33].copy_from_slice(&*extract(SUITE, &[], b"psk_id_hash", &[]));
+        schedule[33..].copy_from_slice(&*extract(SUITE, &[], b"info_hash", info));
+        let secret = extract(SUITE, &*shared, b"secret", &[]);
+        Self { secret, schedule }
+    }
+
+    /// The RFC's `Export`, for up to 32 bytes.
+    pub fn export<const N: usize>(&self, purpose: &[u8]) -> Zeroizing<[u8; N]> {
+        expand(SUITE, &self.derive(b"exp"), b"sec", purpose)
+    }
+
+    fn cipher(&self) -> (LessSafeKey, Nonce) {
+        let key = UnboundKey::new(&AES_128_GCM, &*self.derive::<16>(b"key"));
+        let nonce = Nonce::assume_unique_for_key(*self.derive(b"base_nonce"));
+        (LessSafeKey::new(key.expect("the key is 16 bytes")), nonce)
+    }
+
+    fn derive<const N: usize>(&self, label: &[u8]) -> Zeroizing<[u8; N]> {
+        expand(SUITE, &self.secret, label, &self.schedule)
+    }
+}
+
+/// The RFC's `LabeledExtract`.
+fn extract(suite: &[u8], salt: &[u8], label: &[u8], material: &[u8]) -> Secret {
+    mac(salt, &[b"HPKE-v1", suite, label, material])
+}
+
+/// The RFC's `LabeledExpand`, for at most one block of HKDF.
+fn expand<const N: usize>(
+    suite: &[u8],
+    key: &Secret,
+    label: &[u8],
+    info: &[u8],
+) -> Zeroizing<[u8; N]> {
+    mac(
+        &**key,
+        &[
+            &(N as u16).to_be_bytes(),
+            b"HPKE-v1",
+            suite,
+            label,
+            info,
+            &[1],
+        ],
+    )
+}
+
+fn mac<const N: usize>(key: &[u8], parts: &[&[u8]]) -> Zeroizing<[u8; N]> {
+    const { assert!(N <= 32) };
+    let mut context = hmac::Context::with_key(&hmac::Key::new(hmac::HMAC_SHA256, key));
+    parts.iter().for_each(|part| context.update(part));
+    Zeroizing::new(
+        *context
+            .sign()
+            .as_ref()
+            .first_chunk()
+            .expect("a tag is 32 bytes"),
+    )
+}

@@ -1,0 +1,93 @@
+//! The few assumptions about time from which every time-out derives, and the measured round trips
+//! that refine them. A wrong assumption costs time, never a right answer.
+
+use std::time::Duration;
+
+/// What one proof takes in the pool, in CPU or on a timer.
+pub const PROOF: Duration = Duration::from_millis(200);
+/// The round trip between two servers, which may be in different zones.
+pub const ZONE_ROUND_TRIP: Duration = Duration::from_millis(10);
+/// The longest that a well machine stands still, for its scheduler or its disk.
+pub const HICCUP: Duration = Duration::from_millis(100);
+/// The round trip that 99 phones in 100 beat, and the guess before any is measured.
+pub const PHONE_ROUND_TRIP: Duration = Duration::from_millis(200);
+/// The round trip of the worst link that must still work.
+pub const SLOWEST_ROUND_TRIP: Duration = Duration::from_secs(3);
+/// The rate of the worst link that must still work: 64 kbit/s.
+pub const SLOWEST_BYTES_PER_SECOND: u64 = 8_000;
+/// The longest that one fault may stop payments. Finding and leaving a sick node fits inside it.
+pub const STALL: Duration = Duration::from_secs(2);
+/// How long a carrier's network remembers an idle TCP connection.
+pub const IDLE_CONNECTION: Duration = Duration::from_secs(300);
+
+/// A smoothed round trip and its variation, as RFC 6298 keeps them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct RoundTrip {
+    smoothed: Duration,
+    variation: Duration,
+    is_measured: bool,
+}
+
+impl RoundTrip {
+    pub const fn guess(round_trip: Duration) -> Self {
+        Self {
+            smoothed: round_trip,
+            variation: round_trip.checked_div(2).unwrap(),
+            is_measured: false,
+        }
+    }
+
+    /// The first sample replaces the guess.
+    pub fn observe(&mut self, sample: Duration) {
+        if self.is_measured {
+            self.variation = (3 * self.variation + self.smoothed.abs_diff(sample)) / 4;
+            self.smoothed = (7 * self.smoothed + sample) / 8;
+        } else {
+            *self = Self {
+                is_measured: true,
+                ..Self::guess(sample)
+            };
+        }
+    }
+
+    pub fn smoothed(&self) -> Duration {
+        self.smoothed
+    }
+
+    /// An answer that takes longer than this is late.
+    pub fn late_after(&self) -> Duration {
+        self.smoothed + (4 * self.variation).max(HICCUP)
+    }
+}
+
+/// The pause after `failures` tries in a row, counted from 1. It doubles from `first` up to
+/// `longest`, and `draw`, a random number, spreads it over the upper half of that.
+pub fn backoff(first: Duration, longest: Duration, failures: u32, draw: u32) -> Duration {
+    let factor = 2u32.saturating_pow(failures.saturating_sub(1));
+    let half = first.saturating_mul(factor).min(longest) / 2;
+    half + half.mul_f64(f64::from(draw) / f64::from(u32::MAX))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_link_is_not_late_once_it_is_measured() {
+        let mut round_trip = RoundTrip::guess(PHONE_ROUND_TRIP);
+        assert!(round_trip.late_after() < SLOWEST_ROUND_TRIP);
+        for _ in 0..100 {
+            round_trip.observe(SLOWEST_ROUND_TRIP);
+            assert!(round_trip.late_after() > SLOWEST_ROUND_TRIP);
+        }
+        assert_eq!(round_trip.late_after(), SLOWEST_ROUND_TRIP + HICCUP);
+    }
+
+    #[test]
+    fn pauses_double_up_to_the_longest_and_are_spread() {
+        let range = |failures| [0, u32::MAX].map(|draw| backoff(HICCUP, STALL, failures, draw));
+        assert_eq!(range(1), [HICCUP / 2, HICCUP]);
+        assert_eq!(range(3), [2 * HICCUP, 4 * HICCUP]);
+        assert_eq!(range(u32::MAX), [STALL / 2, STALL]);
+    }
+}
