@@ -6,6 +6,8 @@ use std::{
     path::Path,
 };
 
+pub use tally_files::is_damage;
+
 pub const UNFINISHED: &str = "unfinished";
 pub const CHECKSUM_BYTES: usize = 4;
 
@@ -37,30 +39,16 @@ pub fn finish(file: &File, temporary: &Path, path: &Path) -> io::Result<()> {
 
 pub fn sync_parent(path: &Path) -> io::Result<()> {
     let parent = path.parent().ok_or(io::ErrorKind::InvalidInput)?;
-    File::open(parent)?.sync_all()
+    tally_files::sync_folder(parent)
 }
 
 /// Adds the path to an error, keeping whether it means damage.
 pub fn naming(path: &Path) -> impl Fn(io::Error) -> io::Error {
-    move |error| {
-        let message = format!("{}: {error}", path.display());
-        if is_damage(&error) {
-            damaged(message)
-        } else {
-            io::Error::new(error.kind(), message)
-        }
-    }
+    move |error| tally_files::naming(path, error)
 }
 
 pub fn damaged(why: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why.to_string())
-}
-
-/// Whether the data is lost, as opposed to out of reach for now.
-pub fn is_damage(error: &io::Error) -> bool {
-    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-    let unreadable = io::Error::from(rustix::io::Errno::IO).kind();
-    [InvalidData, NotFound, UnexpectedEof, unreadable].contains(&error.kind())
 }
 
 /// A sound file of another version is left alone: it is not damage.

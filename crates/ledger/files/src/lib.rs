@@ -2,6 +2,8 @@
 
 mod bodies;
 mod folders;
+mod lazy_file;
 
 pub use bodies::{Bodies, BodyWriter, Location};
-pub use folders::{create_folder, damaged, naming, sync_folder, uncache};
+pub use folders::{create_folder, damaged, is_damage, naming, sync_folder, uncache};
+pub use lazy_file::{LazyFile, MAX_OPEN_FILES};

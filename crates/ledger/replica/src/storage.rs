@@ -1,7 +1,7 @@
 //! Opens a replica's data folder, and sets aside a damaged ledger.
 
 use std::{
-    fs, io,
+    fs,
     path::{Path, PathBuf},
 };
 
@@ -117,19 +117,10 @@ fn open_ledger(folder: &NodeFolder, settings: &Settings) -> Result<(Checkpoints,
     Ok((checkpoints, restored))
 }
 
-/// Whether part of the ledger's checkpoint is lost, as opposed to out of reach for now.
-pub fn is_lost(error: &StorageError) -> bool {
-    match error {
-        StorageError::Damaged { .. } => true,
-        StorageError::Io { cause, .. } => cause.kind() == io::ErrorKind::NotFound,
-        _ => false,
-    }
-}
-
 pub fn is_ledger_damage(error: &anyhow::Error) -> bool {
     match error.downcast_ref() {
-        Some(ApplyError::Storage(error)) => is_lost(error),
-        _ => error.downcast_ref().is_some_and(is_lost),
+        Some(ApplyError::Storage(error)) => error.is_damage(),
+        _ => error.downcast_ref().is_some_and(StorageError::is_damage),
     }
 }
 

@@ -5,6 +5,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use tally_files::LazyFile;
+
 use crate::file::{FileWriter, Pause, UNFINISHED, sync_dir};
 use crate::leaves::Spent;
 use crate::manifest::{self, Manifest, SavedEra, file_names};
@@ -27,8 +29,7 @@ impl Checkpoints {
     /// Creates `dir` if need be, and finds its highest checkpoint.
     pub fn open(dir: impl Into<PathBuf>) -> Result<Self, StorageError> {
         let dir = dir.into();
-        fs::create_dir_all(&dir).map_err(StorageError::io(&dir))?;
-        sync_dir(&dir.join(".."))?;
+        tally_files::create_folder(&dir).map_err(StorageError::io(&dir))?;
         let latest = Checkpoint::find(&dir)?;
         Ok(Self {
             dir,
@@ -117,7 +118,7 @@ impl Checkpoints {
             for name in names.iter().filter(|name| !needed.contains(name.as_str())) {
                 let path = self.dir.join(name);
                 if path.extension().is_some_and(|found| found == extension) {
-                    fs::remove_file(&path).map_err(StorageError::io(&path))?;
+                    LazyFile::delete(&path).map_err(StorageError::io(&path))?;
                 }
             }
             if extension == manifest::EXTENSION {

@@ -45,6 +45,15 @@ impl StorageError {
         }
     }
 
+    /// Whether part of the checkpoint is lost, as opposed to out of reach for now.
+    pub fn is_damage(&self) -> bool {
+        match self {
+            Self::Damaged { .. } => true,
+            Self::Io { cause, .. } => cause.kind() == io::ErrorKind::NotFound,
+            _ => false,
+        }
+    }
+
     pub(crate) fn damaged(path: &Path, problem: &'static str) -> Self {
         Self::Damaged {
             path: path.to_owned(),
@@ -203,11 +212,6 @@ impl FileReader {
             return Err(StorageError::damaged(&self.path, "its checksum is wrong"));
         }
         Ok(())
-    }
-
-    /// For reads at random, which must bring their own checksums.
-    pub fn into_parts(self) -> (File, PathBuf) {
-        (self.file, self.path)
     }
 }
 

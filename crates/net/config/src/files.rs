@@ -43,10 +43,19 @@ pub fn write_secret(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
     replace(path, contents.as_ref(), 0o600)
 }
 
-/// Makes a folder, and any missing parents, that only its owner can enter.
+/// Makes a folder, and any missing parents, that only its owner can enter, durably.
 pub fn create_private_dir(path: &Path) -> Result<()> {
-    let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
-    created.with_context(|| format!("cannot create {}", path.display()))
+    let create = || {
+        let path = std::path::absolute(path)?;
+        let missing = path.ancestors().take_while(|dir| !dir.exists()).count();
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(&path)?;
+        let mut parents = path.ancestors().skip(1).take(missing);
+        parents.try_for_each(|parent| File::open(parent)?.sync_all())
+    };
+    create().with_context(|| format!("cannot create {}", path.display()))
 }
 
 fn replace(path: &Path, contents: &[u8], mode: u32) -> Result<()> {

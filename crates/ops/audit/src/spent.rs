@@ -1,14 +1,15 @@
 //! Every nullifier seen so far, in a fixed amount of memory and with none of the ledger's code.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::io::{self, Write};
 use std::mem;
 use std::os::unix::fs::FileExt;
 
 use foldhash::HashSet;
 use rayon::prelude::*;
+use tally_files::LazyFile;
 use tally_protocol::{Nullifier, Parameters};
+use tempfile::{NamedTempFile, TempPath};
 
 /// Half of a digest: two honest ones agree there with a chance of 2^-128.
 type Half = [u8; HALF_BYTES];
@@ -24,7 +25,7 @@ pub(crate) struct Spent {
 struct Era {
     in_memory: HashSet<Half>,
     /// A scratch file of sorted halves, and their count.
-    on_disk: Option<(File, usize)>,
+    on_disk: Option<(LazyFile, usize, TempPath)>,
 }
 
 impl Default for Spent {
@@ -57,9 +58,10 @@ impl Spent {
 
 impl Era {
     fn has_on_disk(&self, half: &Half) -> io::Result<bool> {
-        let Some((file, count)) = &self.on_disk else {
+        let Some((file, count, _)) = &self.on_disk else {
             return Ok(false);
         };
+        let file = file.open()?;
         let (mut open, mut found) = (0..*count, Half::default());
         while !open.is_empty() {
             let middle = open.start.midpoint(open.end);
@@ -77,15 +79,16 @@ impl Era {
 
     fn move_to_disk(&mut self) -> io::Result<()> {
         let mut all = Vec::new();
-        if let Some((file, count)) = self.on_disk.take() {
+        if let Some((file, count, _path)) = self.on_disk.take() {
             all.resize(count, Half::default());
-            file.read_exact_at(all.as_flattened_mut(), 0)?;
+            file.open()?.read_exact_at(all.as_flattened_mut(), 0)?;
         }
         all.extend(mem::take(&mut self.in_memory));
         all.par_sort_unstable();
-        let mut file = tempfile::tempfile()?;
+        let mut file = NamedTempFile::with_prefix("tally-audit-")?;
         file.write_all(all.as_flattened())?;
-        self.on_disk = Some((file, all.len()));
+        let path = file.into_temp_path();
+        self.on_disk = Some((LazyFile::new(path.to_path_buf()), all.len(), path));
         Ok(())
     }
 }

@@ -111,6 +111,8 @@ impl Store {
         }
         old.iter()
             .try_for_each(|&number| fs::remove_file(self.manifest_path(number)))?;
+        // No manifest may come back, after a loss of power, to name a chunk that is gone.
+        File::open(&self.dir)?.sync_all()?;
         for entry in fs::read_dir(self.dir.join(CHUNKS))? {
             let entry = entry?;
             let chunk = entry

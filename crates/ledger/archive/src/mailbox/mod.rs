@@ -42,8 +42,7 @@ pub struct Mailbox {
 
 impl Mailbox {
     pub fn open(dir: &Path, damage: Arc<DamageLog>) -> io::Result<Self> {
-        fs::create_dir_all(dir).map_err(files::naming(dir))?;
-        files::sync_parent(dir)?;
+        tally_files::create_folder(dir)?;
         let mut found = Vec::new();
         for entry in fs::read_dir(dir)? {
             let path = entry?.path();

@@ -7,11 +7,12 @@ use std::{
     fs::{self, File},
     io::{self, BufWriter, Write},
     os::unix::fs::FileExt,
-    path::{Path, PathBuf},
+    path::Path,
 };
 
 use borsh::BorshDeserialize;
 use itertools::Itertools;
+use tally_files::LazyFile;
 
 use super::{Extent, Row};
 use crate::files::{self, CHECKSUM_BYTES};
@@ -26,8 +27,7 @@ const WRITE_BYTES: usize = 256 << 10;
 const SYNC_PAGES: u64 = 1024;
 
 pub struct RunFile {
-    file: File,
-    path: PathBuf,
+    file: LazyFile,
     /// Mixed into every checksum, so that a page of another run does not pass.
     salt: u64,
     /// The leaves first.
@@ -69,10 +69,8 @@ impl RunFile {
     }
 
     pub fn open(path: &Path) -> io::Result<(Extent, Self)> {
-        let file = File::open(path).map_err(files::naming(path))?;
         let mut run = Self {
-            file,
-            path: path.to_owned(),
+            file: LazyFile::new(path.to_owned()),
             salt: 0,
             levels: Vec::new(),
             root: Vec::new(),
@@ -100,7 +98,8 @@ impl RunFile {
     }
 
     pub fn delete(&self) -> io::Result<()> {
-        fs::remove_file(&self.path).map_err(files::naming(&self.path))
+        let path = self.file.path();
+        LazyFile::delete(path).map_err(files::naming(path))
     }
 
     /// The rows from `first` on, in order.
@@ -131,14 +130,13 @@ impl RunFile {
         decode: impl FnOnce(&[u8]) -> io::Result<T>,
     ) -> io::Result<T> {
         let mut bytes = [0; PAGE_BYTES];
-        let read = self
-            .file
-            .read_exact_at(&mut bytes, page * PAGE_BYTES as u64);
+        let opened = self.file.open();
+        let read = opened.and_then(|file| file.read_exact_at(&mut bytes, page * PAGE_BYTES as u64));
         read.and_then(|()| match files::checked(self.salt ^ page, &bytes) {
             Some(content) => decode(content),
             None => Err(files::damaged(format!("page {page} fails its checksum"))),
         })
-        .map_err(files::naming(&self.path))
+        .map_err(files::naming(self.file.path()))
     }
 }
 

@@ -33,7 +33,6 @@ use self::{
 use crate::{
     Settings,
     health::{Health, MAX_LAG_BLOCKS, Tip},
-    storage,
     workers::Workers,
 };
 
@@ -253,7 +252,7 @@ impl Reads {
             Err(Failure::Refused(refusal)) => self.refuse(responder, refusal),
             Err(Failure::Ledger(error)) => {
                 tracing::error!(%error, "cannot read the ledger");
-                if storage::is_lost(&error) {
+                if error.is_damage() {
                     _ = self.damage.try_send(error);
                 }
                 let why = "this replica cannot read its disk";

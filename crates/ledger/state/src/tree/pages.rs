@@ -3,12 +3,12 @@
 //! A page is one bucket, or a few levels of forks that point to further pages. Saving writes only
 //! the pages that are in memory, to a new file whose pointers reach back into the older ones.
 
-use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tally_files::LazyFile;
 use tally_protocol::Hash;
 
 use super::bucket::Slot;
@@ -27,8 +27,7 @@ const PARALLEL_DEPTH: usize = 6;
 pub(super) type Files = [Arc<PageFile>];
 
 pub(super) struct PageFile {
-    file: File,
-    path: PathBuf,
+    file: LazyFile,
     info: FileInfo,
 }
 
@@ -63,13 +62,12 @@ pub(crate) struct SavedPages {
 }
 
 impl<L: Leaf> Tree<L> {
-    /// Opens the files but reads no page: each is checked when it is used.
+    /// Checks that the files are there, but reads no page: each is checked when it is used.
     pub fn open_pages(dir: &Path, saved: &SavedPages) -> Result<Self, StorageError> {
         let open = |info: &FileInfo| {
-            let (file, path) = FileReader::open(dir, info)?.into_parts();
+            let file = LazyFile::new(FileReader::open(dir, info)?.path().to_owned());
             Ok(Arc::new(PageFile {
                 file,
-                path,
                 info: info.clone(),
             }))
         };
@@ -173,10 +171,10 @@ impl PageRef {
     /// Starts the disk on this page, without waiting. Whatever goes wrong, `load` will report.
     pub(super) fn ask_for(self, files: &Files) {
         #[cfg(target_os = "linux")]
-        if let Some(stored) = files.get(usize::from(self.file)) {
+        if let Some(Ok(file)) = files.get(usize::from(self.file)).map(|it| it.file.open()) {
             use rustix::fs::{Advice, fadvise};
             let len = std::num::NonZero::new(self.len.into());
-            _ = fadvise(&stored.file, self.offset, len, Advice::WillNeed);
+            _ = fadvise(&file, self.offset, len, Advice::WillNeed);
         }
     }
 
@@ -187,16 +185,18 @@ impl PageRef {
         depth: usize,
         files: &Files,
     ) -> Result<Subtree<L>, StorageError> {
-        let Some(PageFile { file, path, .. }) = files.get(usize::from(self.file)).map(Arc::as_ref)
-        else {
+        let Some(PageFile { file, .. }) = files.get(usize::from(self.file)).map(Arc::as_ref) else {
             return Err(StorageError::damaged(
                 Path::new("an era"),
                 "a page points to no file",
             ));
         };
         let mut page = vec![0; usize::from(self.len)];
-        file.read_exact_at(&mut page, self.offset)
-            .map_err(StorageError::io(path))?;
+        let path = file.path();
+        (file
+            .open()
+            .and_then(|file| file.read_exact_at(&mut page, self.offset)))
+        .map_err(StorageError::io(path))?;
         decode(&page, depth)
             .filter(|subtree| subtree.hash == hash)
             .ok_or_else(|| StorageError::damaged(path, "a page fails its checksum or its hash"))
