@@ -8,27 +8,44 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use tally_archive::Archive;
 use tally_node::metrics;
 use tally_proof::Verifier;
-use tally_protocol::{Block, CheckedHeader, Genesis, Hash, JudgedEntry, SignedHeader, decode};
+use tally_protocol::{
+    Block, CheckedHeader, Genesis, Hash, JudgedEntry, MAX_BATCH_BYTES, SignedHeader, decode,
+};
 use tokio::{
     task::spawn_blocking,
     time::{sleep, timeout},
 };
-use tonic::transport::Channel;
+use tonic::{Streaming, transport::Channel};
 
 use crate::{
     health::Health,
-    wire::{BlockEnd, Entry, FetchRequest, block_part::Part, blocks_client::BlocksClient},
+    wire::{
+        BlockEnd, BlockPart, Entry, FetchRequest, block_part::Part, blocks_client::BlocksClient,
+    },
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// For each part, of up to 2 MiB.
-const PART_TIMEOUT: Duration = Duration::from_secs(10);
+/// The largest part at 64 kbit/s. It is the link that notices a peer that has gone.
+const PART_TIMEOUT: Duration = Duration::from_secs(MAX_BATCH_BYTES as u64 / 8000);
+/// On a slow link, whole blocks are stored as soon as they come to this much.
+const STORED_BYTES: usize = 1 << 20;
 
 type Fetched = (Vec<Entry>, BlockEnd);
+
+/// The entries so far of a block whose end has not come. Any peer can send the rest.
+#[derive(Default)]
+struct Unfinished {
+    height: u64,
+    entries: Vec<Entry>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot store fetched blocks")]
+struct NotStored;
 
 pub struct Backfill {
     pub genesis: Genesis,
@@ -47,6 +64,7 @@ impl Backfill {
         let missing = metrics::gauge("blocks_missing", "Old blocks still to fetch from a peer");
         let damage = metrics::counter("archive_damage", "Damaged blocks and index files found");
         let (mut failures, mut damage_counted) = (0, 0);
+        let mut unfinished = Unfinished::default();
         loop {
             let gaps = self.archive.gaps(self.health.height() + 1);
             missing.set(count(&gaps) as i64);
@@ -62,15 +80,9 @@ impl Backfill {
             let leader = self.health.leader().map(|index| index as usize);
             peers.sort_by_key(|(index, _)| Some(*index) == leader);
             let (peer, channel) = &peers[failures % peers.len()];
-            match self.fetch_checked(channel, gap.clone()).await {
-                Ok(blocks) => {
-                    let (archive, start) = (self.archive.clone(), Instant::now());
-                    let restored = spawn_blocking(move || archive.restore(blocks)).await?;
-                    restored.context("cannot store fetched blocks")?;
-                    // Leaves at least half of the disk's time to new blocks.
-                    sleep(start.elapsed()).await;
-                    failures %= peers.len();
-                }
+            match self.fetch(channel, gap.clone(), &mut unfinished).await {
+                Ok(()) => failures %= peers.len(),
+                Err(error) if error.is::<NotStored>() => return Err(error),
                 Err(error) => {
                     tracing::debug!(peer, ?gap, "cannot fetch blocks: {error:#}");
                     failures += 1;
@@ -79,14 +91,79 @@ impl Backfill {
         }
     }
 
-    async fn fetch_checked(
+    /// Fills the top of `gap`. Whatever arrived is kept, even if the stream then breaks.
+    async fn fetch(
         self: &Arc<Self>,
         channel: &Channel,
-        gap: Range<u64>,
-    ) -> Result<Vec<(CheckedHeader, Block)>> {
-        let (this, fetched) = (self.clone(), fetch(channel, &gap).await?);
-        ensure!(!fetched.is_empty(), "the peer lacks them too");
-        spawn_blocking(move || this.check_chain(gap, fetched)).await?
+        mut gap: Range<u64>,
+        unfinished: &mut Unfinished,
+    ) -> Result<()> {
+        let newest = gap.end - 1;
+        let resumes = unfinished.height == newest;
+        let request = FetchRequest {
+            oldest: gap.start,
+            newest,
+            from_entry: if resumes {
+                unfinished.entries.len() as u32
+            } else {
+                0
+            },
+        };
+        let mut client = BlocksClient::new(channel.clone());
+        let opened = timeout(PART_TIMEOUT, client.fetch(request)).await??;
+        let mut parts = opened.into_inner();
+        let (mut whole, mut bytes, mut heard) = (Vec::new(), 0, false);
+        let ended = loop {
+            let part = match next_part(&mut parts).await {
+                Ok(Some(part)) => part,
+                ended => break ended,
+            };
+            let first = !mem::replace(&mut heard, true);
+            // A peer that cannot resume starts the block again, and numbers every entry 0.
+            let restarts = matches!(&part, Part::Entry(entry) if entry.number == 0);
+            if first && (!resumes || restarts) {
+                *unfinished = Unfinished {
+                    height: newest,
+                    entries: Vec::new(),
+                };
+            }
+            match part {
+                Part::Entry(entry) => {
+                    bytes += entry.entry.len();
+                    unfinished.entries.push(entry);
+                }
+                Part::End(end) => {
+                    whole.push((mem::take(&mut unfinished.entries), end));
+                    unfinished.height = unfinished.height.saturating_sub(1);
+                    if bytes >= STORED_BYTES {
+                        bytes = 0;
+                        self.store(&mut gap, mem::take(&mut whole)).await?;
+                    }
+                }
+            }
+        };
+        self.store(&mut gap, whole).await?;
+        ended?;
+        ensure!(gap.end <= newest, "the peer lacks them too");
+        Ok(())
+    }
+
+    /// Takes the blocks at the top of `gap` out of it.
+    async fn store(self: &Arc<Self>, gap: &mut Range<u64>, fetched: Vec<Fetched>) -> Result<()> {
+        if fetched.is_empty() {
+            return Ok(());
+        }
+        let (this, top, start) = (self.clone(), gap.clone(), Instant::now());
+        let store = move || {
+            let blocks = this.check_chain(top, fetched)?;
+            let count = blocks.len() as u64;
+            this.archive.restore(blocks).context(NotStored)?;
+            anyhow::Ok(count)
+        };
+        gap.end -= spawn_blocking(store).await??;
+        // Leaves at least half of a core's and of the disk's time to new blocks.
+        sleep(start.elapsed()).await;
+        Ok(())
     }
 
     /// Each block must have a block proof, match its header, and be the parent of the one above.
@@ -119,7 +196,12 @@ impl Backfill {
         Ok(blocks)
     }
 
-    fn check_entry(&self, Entry { entry, accepted }: Entry) -> Result<JudgedEntry> {
+    fn check_entry(
+        &self,
+        Entry {
+            entry, accepted, ..
+        }: Entry,
+    ) -> Result<JudgedEntry> {
         let entry = self.verifier.verify_entry_bytes(entry)?.into_inner();
         let claimed = JudgedEntry {
             entry: entry.clone(),
@@ -131,20 +213,8 @@ impl Backfill {
     }
 }
 
-async fn fetch(channel: &Channel, gap: &Range<u64>) -> Result<Vec<Fetched>> {
-    let request = FetchRequest {
-        oldest: gap.start,
-        newest: gap.end - 1,
-    };
-    let mut client = BlocksClient::new(channel.clone());
-    let opened = timeout(PART_TIMEOUT, client.fetch(request)).await??;
-    let mut parts = opened.into_inner();
-    let (mut blocks, mut entries) = (Vec::new(), Vec::new());
-    while let Some(message) = timeout(PART_TIMEOUT, parts.message()).await?? {
-        match message.part.ok_or_else(|| anyhow!("an unknown part"))? {
-            Part::Entry(entry) => entries.push(entry),
-            Part::End(end) => blocks.push((mem::take(&mut entries), end)),
-        }
-    }
-    Ok(blocks)
+async fn next_part(parts: &mut Streaming<BlockPart>) -> Result<Option<Part>> {
+    let message = timeout(PART_TIMEOUT, parts.message()).await??;
+    let known = |message: BlockPart| message.part.context("an unknown part");
+    message.map(known).transpose()
 }

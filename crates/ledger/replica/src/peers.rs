@@ -162,17 +162,21 @@ fn send_blocks(
     request: &FetchRequest,
     send: &dyn Fn(Part) -> Option<()>,
 ) -> Option<()> {
-    let mut sent_bytes = 0;
+    let (mut sent_bytes, mut from_entry) = (0, request.from_entry as usize);
     for height in (request.oldest..=request.newest).rev().take(FETCH_BLOCKS) {
         let head = archive.read(height, |block| {
             Ok((encode(block.signed()), block.entry_count()))
         });
         let (header, entry_count) = head.ok()?;
-        for number in 0..entry_count {
+        for number in std::mem::take(&mut from_entry)..entry_count {
             let (entry, accepted) = archive.read(height, |block| block.entry(number)).ok()?;
             sent_bytes += entry.len();
-            let accepted = accepted.into();
-            send(Part::Entry(Entry { entry, accepted }))?;
+            let (accepted, number) = (accepted.into(), number as u32);
+            send(Part::Entry(Entry {
+                entry,
+                accepted,
+                number,
+            }))?;
         }
         let peaks = archive.chain_peaks(height).unwrap_or_default();
         send(Part::End(BlockEnd {

@@ -1,6 +1,7 @@
 //! Replicas alone, with the test as their gateway. Blocks and checkpoints come fast, and little is
 //! kept in memory or in the log, so that a few seconds reach what takes a real network hours.
 
+mod backfill;
 mod disks;
 mod promises;
 mod reads;
