@@ -1,13 +1,13 @@
 mod common;
 
-use common::Person;
+use common::{ANCHOR_CLOCK, Person, reference};
 use tally_kernel::{
-    AccountState, Address, AddressError, Draft, KernelError, MAX_MEMO_BYTES, Note, Reclaim,
-    SealError, SealingSecret, Transaction, Witness, execute,
+    AccountState, Address, AddressError, Draft, KernelError, MAX_MEMO_BYTES, Moment, Note, Reclaim,
+    SealError, SealingSecret, SignedIntent, Witness,
 };
 use tally_protocol::{
-    Genesis, Hash, IntentFields, IntentId, MAX_SEALED_NOTE_BYTES, NetworkId, SigningKey, Supply,
-    testing::TestNetwork,
+    Genesis, Hash, Intent, IntentFields, IntentId, MAX_SEALED_NOTE_BYTES, NetworkId, PublicKey,
+    SigningKey, Supply, testing::TestNetwork,
 };
 
 fn cast() -> (Genesis, Person, Person) {
@@ -16,7 +16,12 @@ fn cast() -> (Genesis, Person, Person) {
     (genesis, ann, bo)
 }
 
-fn run(genesis: &Genesis, draft: Draft, key: &SigningKey) -> Result<Transaction, KernelError> {
+fn execute(genesis: &Genesis, intent: &Intent, witness: &Witness) -> Result<(), KernelError> {
+    let (reference, path) = reference(genesis, witness.anchor.as_ref());
+    tally_kernel::execute(genesis, intent, witness, &reference, &path).map(drop)
+}
+
+fn run(genesis: &Genesis, draft: Draft, key: &SigningKey) -> Result<SignedIntent, KernelError> {
     let transaction = draft.sign(genesis, key, Vec::new())?;
     execute(genesis, &transaction.intent, &transaction.witness)?;
     Ok(transaction)
@@ -25,7 +30,7 @@ fn run(genesis: &Genesis, draft: Draft, key: &SigningKey) -> Result<Transaction,
 /// What a dishonest owner can do: change anything, and sign the result.
 fn cheat(
     genesis: &Genesis,
-    honest: &Transaction,
+    honest: &SignedIntent,
     key: &SigningKey,
     change: impl FnOnce(&mut IntentFields, &mut Witness),
 ) -> KernelError {
@@ -36,7 +41,7 @@ fn cheat(
     execute(genesis, &intent, &witness).unwrap_err()
 }
 
-fn payment(genesis: &Genesis, from: &Person, to: &Person) -> Transaction {
+fn payment(genesis: &Genesis, from: &Person, to: &Person) -> SignedIntent {
     let draft = Draft {
         outputs: vec![(to.note(30), to.address)],
         ..from.draft(genesis, 100, &[from.note(7)])
@@ -47,7 +52,7 @@ fn payment(genesis: &Genesis, from: &Person, to: &Person) -> Transaction {
 #[test]
 fn a_payment_moves_value_into_a_note_that_only_its_recipient_opens() {
     let (genesis, ann, bo) = cast();
-    let Transaction { intent, witness } = payment(&genesis, &ann, &bo);
+    let SignedIntent { intent, witness } = payment(&genesis, &ann, &bo);
     assert_eq!(witness.new.balance, 77);
     let output = intent.outputs().next().unwrap();
     let open = |who: &Person, commitment| {
@@ -96,12 +101,12 @@ fn an_owner_cannot_make_value_or_misstate_anything() {
         KernelError::Mismatch("nullifiers")
     );
     assert_eq!(
-        cheat(&|_, witness| witness.outputs[0].amount = 1),
+        cheat(&|_, witness| witness.outputs[0].note.amount = 1),
         KernelError::Mismatch("output notes")
     );
     assert_eq!(
-        cheat(&|fields, _| fields.reference_height += 1),
-        KernelError::Mismatch("reference block")
+        cheat(&|_, witness| witness.anchor = None),
+        KernelError::Mismatch("nullifiers")
     );
     assert_eq!(
         cheat(&|fields, _| fields.supply = Supply::Mint(1)),
@@ -122,11 +127,11 @@ fn an_owner_cannot_make_value_or_misstate_anything() {
 }
 
 #[test]
-fn a_prover_cannot_redirect_money_or_move_the_expiry() {
+fn a_prover_cannot_redirect_money_or_move_the_deadline() {
     let (genesis, ann, bo) = cast();
-    let Transaction { intent, witness } = payment(&genesis, &ann, &bo);
+    let SignedIntent { intent, witness } = payment(&genesis, &ann, &bo);
     let changes: [fn(&mut IntentFields); 3] = [
-        |f| f.expiry -= 1,
+        |f| f.deadline += 1,
         |f| f.outputs[0].tag.0[0] ^= 1,
         |f| f.outputs[0].sealed[0] ^= 1,
     ];
@@ -164,23 +169,66 @@ fn two_equal_notes_are_both_spendable_and_one_note_only_once() {
 }
 
 #[test]
-fn a_sender_reclaims_from_its_height_on_and_races_for_the_same_nullifier() {
+fn a_sender_reclaims_from_its_moment_on_and_races_for_the_same_nullifier() {
     let (genesis, ann, bo) = cast();
-    let reclaimable = |height| Note {
+    let reclaimable = |from| Note {
         reclaim: Some(Reclaim {
             sender: ann.address.account,
-            height,
+            from,
         }),
         ..bo.note(9)
     };
     let consume = |who: &Person, note| run(&genesis, who.draft(&genesis, 1, &[note]), &who.key);
     assert_eq!(consume(&ann, bo.note(9)), Err(KernelError::AnothersNote));
+    let now = ANCHOR_CLOCK + 250;
+    let moments = [
+        [now, now + 1].map(Moment::Clock),
+        [now / 250, now / 250 + 1].map(Moment::Height),
+    ];
+    for [reached, to_come] in moments {
+        assert_eq!(
+            consume(&ann, reclaimable(to_come)),
+            Err(KernelError::AnothersNote)
+        );
+        let [reclaim, claim] =
+            [&ann, &bo].map(|who| consume(who, reclaimable(reached)).unwrap().intent);
+        assert!(reclaim.nullifiers().eq(claim.nullifiers()));
+    }
+}
+
+#[test]
+fn notes_under_an_anchor_of_another_chain_cannot_be_consumed() {
+    let (genesis, ann, bo) = cast();
+    let SignedIntent { intent, witness } = payment(&genesis, &ann, &bo);
+    let (other_chain, path) = reference(&genesis, None);
+    let executed = tally_kernel::execute(&genesis, &intent, &witness, &other_chain, &path);
+    assert!(matches!(executed, Err(KernelError::NotInChain(_))));
+}
+
+#[test]
+fn a_note_goes_only_to_a_mailbox_of_its_own_recipient() {
+    let (genesis, ann, bo) = cast();
+    let to_self = payment(&genesis, &ann, &ann);
+    for tag in [bo.address.mailbox(), bo.address.tag] {
+        let error = cheat(&genesis, &to_self, &ann.key, |fields, witness| {
+            fields.outputs[0].tag = tag;
+            witness.outputs[0].address_tag = bo.address.tag;
+        });
+        assert_eq!(error, KernelError::Mismatch("mailboxes"));
+    }
+}
+
+#[test]
+fn no_account_is_handed_to_a_key_under_which_anyone_can_sign() {
+    let (genesis, ann, _) = cast();
+    let rotation = Draft {
+        new_owner: PublicKey([0; 32]),
+        ..ann.draft(&genesis, 5, &[])
+    };
     assert_eq!(
-        consume(&ann, reclaimable(3)),
-        Err(KernelError::AnothersNote)
+        run(&genesis, rotation, &ann.key),
+        Err(KernelError::UnsoundKey)
     );
-    let [reclaim, claim] = [&ann, &bo].map(|who| consume(who, reclaimable(2)).unwrap().intent);
-    assert!(reclaim.nullifiers().eq(claim.nullifiers()));
 }
 
 #[test]
@@ -247,7 +295,7 @@ fn amounts_and_memos_stay_in_range() {
     );
     let reclaim = Some(Reclaim {
         sender: ann.address.account,
-        height: 9,
+        from: Moment::Clock(9),
     });
     let fullest = Note {
         memo: "x".repeat(MAX_MEMO_BYTES),
@@ -297,7 +345,7 @@ fn the_issuer_opens_by_minting_and_redeems_only_what_it_holds() {
 #[test]
 fn a_sealed_witness_opens_only_for_its_own_job() {
     let (genesis, ann, bo) = cast();
-    let Transaction { intent, witness } = payment(&genesis, &ann, &bo);
+    let SignedIntent { intent, witness } = payment(&genesis, &ann, &bo);
     let (sealed, pool) = (
         witness.seal(&genesis, intent.id()).unwrap(),
         SealingSecret::new(&TestNetwork::POOL_SECRET),

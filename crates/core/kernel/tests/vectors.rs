@@ -2,13 +2,13 @@
 
 mod common;
 
-use common::{FIRST_POSITION, Person};
+use common::{FIRST_POSITION, Person, reference};
 use serde_json::{Value, json};
-use tally_kernel::{Draft, Note, Reclaim, SealingSecret, Transaction, Witness, execute};
+use tally_kernel::{Draft, Moment, Note, Reclaim, SealingSecret, SignedIntent, Witness, execute};
 use tally_proof::{Batcher, Effort, Prover, Verifier};
 use tally_protocol::{
-    AccountLeaf, Directive, Entry, Grant, Hash, Header, ListTree, Receipt, encode, entries_hash,
-    era_leaf,
+    AccountLeaf, Close, Directive, Entry, Grant, Hash, Header, ListTree, Pace, Receipt, encode,
+    entries_hash, era_leaf,
     sparse::{Value as _, subtree_root},
     spent_leaf,
     testing::{TestNetwork, key},
@@ -23,7 +23,7 @@ fn bytes(value: &impl borsh::BorshSerialize) -> String {
 #[test]
 fn the_formats_match_the_published_vectors() {
     let pinned: Value = serde_json::from_str(PINNED).unwrap();
-    // Sealing is random, so sealed bytes are inputs, and must open.
+    // A witness is sealed with a random key, so those bytes are an input, and must open.
     let sealed = |value: &Value| value.as_str().map(|text| hex::decode(text).unwrap());
     let test = TestNetwork::default();
     let (genesis, network) = (&test.genesis, test.genesis.network());
@@ -33,7 +33,7 @@ fn the_formats_match_the_published_vectors() {
     let consumed = payer.note(7);
     let reclaim = Some(Reclaim {
         sender: account,
-        height: 500,
+        from: Moment::Clock(500_000),
     });
     let made = Note {
         return_address: Some(payer.address),
@@ -48,27 +48,20 @@ fn the_formats_match_the_published_vectors() {
             &[consumed.clone(), payer.note(8), payer.note(9)],
         )
     };
-    let Transaction {
-        intent,
-        mut witness,
-    } = draft.sign(genesis, &payer.key, b"record".to_vec()).unwrap();
-    let mut fields = intent.to_fields();
-    let sealed_note =
-        sealed(&pinned["made_note"]["sealed"]).unwrap_or(fields.outputs[0].sealed.clone());
+    let SignedIntent { intent, witness } =
+        draft.sign(genesis, &payer.key, b"record".to_vec()).unwrap();
+    let sealed_note = intent.outputs().next().unwrap().sealed;
     let payee_secret = SealingSecret::new(&payee.sealing_secret);
     assert_eq!(
         Note::open(
             &payee_secret,
             &made.recipient,
             &made.commitment(),
-            &sealed_note
+            sealed_note
         ),
         Ok(made.clone())
     );
-    fields.outputs[0].sealed = sealed_note.clone();
-    let intent = fields.encode(&network).unwrap();
     let id = intent.id();
-    witness.signature = payer.key.sign(&id.into());
     let sealed_witness =
         sealed(&pinned["witness"]["sealed"]).unwrap_or(witness.seal(genesis, id).unwrap().into());
     assert_eq!(
@@ -81,20 +74,31 @@ fn the_formats_match_the_published_vectors() {
     );
 
     let prover = Prover::new(genesis, key(20), test.certify(Grant::Prover, &key(20)));
-    let proof = execute(genesis, &intent, &witness)
-        .unwrap()
-        .prove(&prover, Effort::Work);
+    let (reference, anchor_path) = reference(genesis, witness.anchor.as_ref());
+    let executed = execute(genesis, &intent, &witness, &reference, &anchor_path).unwrap();
+    let (transaction, proof) = (
+        executed.transaction(),
+        executed.prove(&prover, Effort::Work),
+    );
     let proved = Verifier::new(genesis.clone())
-        .verify(intent.clone(), &proof)
+        .verify(transaction.clone(), &proof)
         .unwrap();
-    let folder = Batcher::new(genesis, key(21), test.certify(Grant::Gateway, &key(21)));
-    let batch = Entry::decode(&network, folder.fold(&[proved]).unwrap()).unwrap();
+    let pace = Some(Pace {
+        elapsed_ms: 126,
+        interval_ms: 125,
+    });
+    let close = Entry::Close(Close {
+        time_ms: 1_800_000_001_000,
+        pace,
+    });
+    let batcher = Batcher::new(genesis, key(21), test.certify(Grant::Gateway, &key(21)));
+    let batch = Entry::decode(&network, batcher.fold(&[proved]).unwrap()).unwrap();
     let directive =
         Entry::Directive(Directive::Revoke(key(22).public()).sign(&network, &test.authority));
 
     let ids = ListTree::new(vec![Hash([1; 32]), Hash([2; 32]), id.into()]);
     let header = Header {
-        height: 3,
+        height: 4,
         transaction_count: 3,
         transaction_root: ids.root(),
         ..genesis.header()
@@ -102,7 +106,7 @@ fn the_formats_match_the_published_vectors() {
     let leaf = AccountLeaf {
         commitment: intent.new_commitment(),
         nonce: 1,
-        height: 3,
+        height: 4,
     };
     let spent = [[0x20; 32], [0x30; 32], [0xc0; 32]].map(|digest| (digest, spent_leaf(&digest, 3)));
     let seed = |byte: u8| hex::encode([byte; 32]);
@@ -127,12 +131,14 @@ fn the_formats_match_the_published_vectors() {
             "bytes": bytes(&consumed), "commitment": consumed.commitment(), "position": FIRST_POSITION,
             "nullifier": bytes(&consumed.nullifier(genesis, FIRST_POSITION)),
         },
-        "made_note": { "bytes": bytes(&made), "commitment": made.commitment(), "sealed": hex::encode(sealed_note) },
-        "statement": { "bytes": hex::encode(intent.bytes()), "id": id },
+        "made_note": { "bytes": bytes(&made), "commitment": made.commitment(), "sealed": hex::encode(sealed_note), "address": payee.address, "mailbox": payee.address.mailbox() },
+        "transaction": { "reference_header": bytes(&reference), "anchor_path": anchor_path, "reference": bytes(&transaction.reference), "id": transaction.id() },
+        "intent": { "bytes": hex::encode(intent.bytes()), "id": id },
         "witness": { "bytes": bytes(&witness), "sealed": hex::encode(sealed_witness) },
         "proof": hex::encode(proof),
         "entries": {
             "batch": hex::encode(batch.to_bytes()), "directive": hex::encode(directive.to_bytes()),
+            "close": hex::encode(close.to_bytes()),
             "hash": entries_hash(&network, [&batch, &directive]),
         },
         "receipt": {

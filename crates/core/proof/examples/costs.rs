@@ -5,7 +5,7 @@ use std::time::Instant;
 use tally_proof::{Effort, Prover, Verifier};
 use tally_protocol::{
     AccountId, Grant, Namespace,
-    testing::{TestNetwork, key, opening_fields},
+    testing::{TestNetwork, key, opening_fields, transaction},
 };
 
 const PROOFS: usize = 16_384;
@@ -19,17 +19,21 @@ fn micros_each(work: impl FnOnce()) -> f64 {
 fn main() {
     let network = TestNetwork::default();
     let genesis = &network.genesis;
-    let intent = |index: u64| {
+    let nth = |index: u64| {
         let account = AccountId(Namespace::AccountId.hash(&index).0);
-        opening_fields(account, &genesis.header())
-            .encode(&genesis.network())
-            .expect("well-formed")
+        let intent = opening_fields(account).encode(&genesis.network());
+        transaction(intent.expect("well-formed"), &genesis.header())
     };
-    let intents: Vec<_> = (0..PROOFS as u64).map(intent).collect();
+    let transactions: Vec<_> = (0..PROOFS as u64).map(nth).collect();
     let prover = Prover::new(genesis, key(20), network.certify(Grant::Prover, &key(20)));
     let mut proofs = Vec::new();
-    let signing =
-        micros_each(|| proofs.extend(intents.iter().map(|s| prover.prove(s.id(), Effort::Timer))));
+    let signing = micros_each(|| {
+        proofs.extend(
+            transactions
+                .iter()
+                .map(|s| prover.prove(s.id(), Effort::Timer)),
+        )
+    });
     println!("sign: {signing:.1} µs");
 
     let verifier = Verifier::new(genesis.clone());
@@ -38,7 +42,7 @@ fn main() {
         let offered: Vec<_> = (0..PROOFS)
             .map(|index| {
                 (
-                    intents[index].clone(),
+                    transactions[index].clone(),
                     &proofs[index ^ usize::from(is_forged(index))][..],
                 )
             })

@@ -2,11 +2,11 @@ use bytes::Bytes;
 use tally_proof::{Batcher, Effort, Prover, Verifier, VerifyError};
 use tally_protocol::{
     AccountId, Credential, Directive, Entry, Funding, Grant, Hash, Intent, IntentFields, Nullifier,
-    Output, Supply, Tag,
-    testing::{TestNetwork, key, opening_fields},
+    Output, Reference, Supply, Tag, Transaction,
+    testing::{TestNetwork, key, opening_fields, transaction},
 };
 
-fn intent(network: &TestNetwork, account: u8) -> Intent {
+fn made(network: &TestNetwork, account: u8) -> Transaction {
     let fields = IntentFields {
         supply: Supply::Mint(6),
         nullifiers: vec![Nullifier {
@@ -19,9 +19,10 @@ fn intent(network: &TestNetwork, account: u8) -> Intent {
             sealed: vec![5; 78],
         }],
         record: vec![8; 40],
-        ..opening_fields(AccountId([account; 32]), &network.genesis.header())
+        ..opening_fields(AccountId([account; 32]))
     };
-    fields.encode(&network.genesis.network()).unwrap()
+    let intent = fields.encode(&network.genesis.network()).unwrap();
+    transaction(intent, &network.genesis.header())
 }
 
 fn prover(network: &TestNetwork, grant: Grant) -> Prover {
@@ -39,22 +40,30 @@ fn each_with_one_bit_changed(bytes: &Bytes) -> impl Iterator<Item = Bytes> {
 #[test]
 fn changing_any_bit_of_an_intent_or_its_proof_fails_the_proof() {
     let network = TestNetwork::default();
-    let (intent, verifier) = (intent(&network, 1), Verifier::new(network.genesis.clone()));
-    let proof = prover(&network, Grant::Prover).prove(intent.id(), Effort::Work);
-    assert!(verifier.verify(intent.clone(), &proof).is_ok());
+    let (sample, verifier) = (made(&network, 1), Verifier::new(network.genesis.clone()));
+    let proof = prover(&network, Grant::Prover).prove(sample.id(), Effort::Work);
+    assert!(verifier.verify(sample.clone(), &proof).is_ok());
     let decode = |bytes| Intent::decode(&network.genesis.network(), bytes).ok();
-    let still_well_formed: Vec<_> = each_with_one_bit_changed(intent.bytes())
+    let still_well_formed: Vec<_> = each_with_one_bit_changed(sample.intent.bytes())
         .filter_map(decode)
         .collect();
-    assert!(still_well_formed.len() > intent.bytes().len() * 7);
+    assert!(still_well_formed.len() > sample.intent.bytes().len() * 7);
     for changed in still_well_formed {
         assert_eq!(
-            verifier.verify(changed, &proof).unwrap_err(),
+            verifier
+                .verify(
+                    Transaction {
+                        intent: changed,
+                        ..sample.clone()
+                    },
+                    &proof
+                )
+                .unwrap_err(),
             VerifyError::Forged
         );
     }
     for changed in each_with_one_bit_changed(&proof) {
-        assert!(verifier.verify(intent.clone(), &changed).is_err());
+        assert!(verifier.verify(sample.clone(), &changed).is_err());
     }
 }
 
@@ -62,15 +71,15 @@ fn changing_any_bit_of_an_intent_or_its_proof_fails_the_proof() {
 fn a_bad_proof_costs_only_its_own_transaction() {
     let network = TestNetwork::default();
     let prover = prover(&network, Grant::Prover);
-    let intents: Vec<_> = (0..200).map(|account| intent(&network, account)).collect();
-    let mut proofs: Vec<_> = intents
+    let samples: Vec<_> = (0..200).map(|account| made(&network, account)).collect();
+    let mut proofs: Vec<_> = samples
         .iter()
         .map(|s| prover.prove(s.id(), Effort::Timer))
         .collect();
     proofs.swap(7, 150);
     proofs[199].truncate(10);
     let results = Verifier::new(network.genesis)
-        .verify_all(intents.into_iter().zip(proofs.iter().map(|p| &p[..])));
+        .verify_all(samples.into_iter().zip(proofs.iter().map(|p| &p[..])));
     assert_eq!(
         (0..200)
             .filter(|index| results[*index].is_err())
@@ -82,10 +91,10 @@ fn a_bad_proof_costs_only_its_own_transaction() {
 #[test]
 fn a_key_proves_only_what_it_is_certified_for() {
     let network = TestNetwork::default();
-    let (intent, verifier) = (intent(&network, 1), Verifier::new(network.genesis.clone()));
+    let (sample, verifier) = (made(&network, 1), Verifier::new(network.genesis.clone()));
     let verify = |prover: Prover| {
         verifier
-            .verify(intent.clone(), &prover.prove(intent.id(), Effort::Work))
+            .verify(sample.clone(), &prover.prove(sample.id(), Effort::Work))
             .map(drop)
     };
     assert_eq!(
@@ -119,11 +128,11 @@ fn a_timer_proof_counts_only_where_genesis_allows_it() {
         |parameters| parameters.allow_timer_proofs = false,
         |_| Funding::NONE,
     );
-    let intent = intent(&network, 1);
-    let proof = prover(&network, Grant::Prover).prove(intent.id(), Effort::Timer);
+    let sample = made(&network, 1);
+    let proof = prover(&network, Grant::Prover).prove(sample.id(), Effort::Timer);
     assert_eq!(
         Verifier::new(network.genesis)
-            .verify(intent, &proof)
+            .verify(sample, &proof)
             .unwrap_err(),
         VerifyError::TimerNotAllowed
     );
@@ -132,9 +141,9 @@ fn a_timer_proof_counts_only_where_genesis_allows_it() {
 #[test]
 fn a_batch_holds_only_as_a_certified_gateway_folded_it() {
     let network = TestNetwork::default();
-    let (intent, verifier) = (intent(&network, 1), Verifier::new(network.genesis.clone()));
-    let proof = prover(&network, Grant::Prover).prove(intent.id(), Effort::Work);
-    let proved = [verifier.verify(intent.clone(), &proof).unwrap()];
+    let (sample, verifier) = (made(&network, 1), Verifier::new(network.genesis.clone()));
+    let proof = prover(&network, Grant::Prover).prove(sample.id(), Effort::Work);
+    let proved = [verifier.verify(sample.clone(), &proof).unwrap()];
     let fold = |grant| {
         Batcher::new(&network.genesis, key(21), network.certify(grant, &key(21)))
             .fold(&proved)
@@ -146,7 +155,7 @@ fn a_batch_holds_only_as_a_certified_gateway_folded_it() {
             .verify_entry_bytes(batch.clone())
             .unwrap()
             .intents(),
-        [intent]
+        [sample.intent]
     );
     assert_eq!(
         verifier.verify_entry_bytes(fold(Grant::Prover)),
@@ -175,4 +184,40 @@ fn only_the_authority_gives_directives() {
         verifier.verify_entry(signed_by(&network.issuer)),
         Err(VerifyError::ForgedDirective)
     );
+}
+
+#[test]
+fn a_proof_for_another_reference_or_deadline_is_refused() {
+    let network = TestNetwork::default();
+    let (sample, verifier) = (made(&network, 1), Verifier::new(network.genesis.clone()));
+    let proof = prover(&network, Grant::Prover).prove(sample.id(), Effort::Work);
+    let Transaction { intent, reference } = sample;
+    let earlier = IntentFields {
+        deadline: intent.deadline() - 1,
+        ..intent.to_fields()
+    };
+    let changed = [
+        (
+            intent.clone(),
+            Reference {
+                height: 1,
+                ..reference
+            },
+        ),
+        (
+            intent,
+            Reference {
+                hash: Hash::ZERO,
+                ..reference
+            },
+        ),
+        (
+            earlier.encode(&network.genesis.network()).unwrap(),
+            reference,
+        ),
+    ];
+    for (intent, reference) in changed {
+        let verified = verifier.verify(Transaction { intent, reference }, &proof);
+        assert_eq!(verified.unwrap_err(), VerifyError::Forged);
+    }
 }

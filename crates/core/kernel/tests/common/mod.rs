@@ -1,4 +1,4 @@
-//! A chain of three blocks, in which block 1 holds some notes.
+//! A short chain, in which block 1 holds some notes.
 
 use tally_kernel::{AccountState, Address, Draft, InputNote, Note};
 use tally_protocol::{
@@ -7,6 +7,21 @@ use tally_protocol::{
 };
 
 pub const FIRST_POSITION: u64 = (1 << 24) - 1;
+
+pub const ANCHOR_CLOCK: u64 = 1000;
+
+/// Block 3, and the path of the witness's anchor under it.
+pub fn reference(genesis: &Genesis, anchor: Option<&Header>) -> (Header, Vec<Hash>) {
+    let anchor = anchor.map_or(Hash::ZERO, Header::hash);
+    let chain = ListTree::new(vec![genesis.header().hash(), Hash::ZERO, anchor]);
+    let header = Header {
+        height: 3,
+        clock_ms: ANCHOR_CLOCK + 250,
+        chain_root: chain.root(),
+        ..genesis.header()
+    };
+    (header, chain.path(2))
+}
 
 pub struct Person {
     pub key: SigningKey,
@@ -42,7 +57,7 @@ impl Person {
         }
     }
 
-    /// Consumes all of `notes`, on block 2.
+    /// Consumes all of `notes`, under block 2.
     pub fn draft(&self, genesis: &Genesis, balance: u64, notes: &[Note]) -> Draft {
         let tree = ListTree::new(notes.iter().map(Note::commitment).collect());
         let block = Header {
@@ -53,8 +68,9 @@ impl Person {
             ..genesis.header()
         };
         let chain = ListTree::new(Vec::<Hash>::from([genesis.header().hash(), block.hash()]));
-        let reference = Header {
+        let anchor = Header {
             height: 2,
+            clock_ms: ANCHOR_CLOCK,
             chain_root: chain.root(),
             ..genesis.header()
         };
@@ -73,7 +89,8 @@ impl Person {
                 path: chain.path(1),
             }],
             inputs: notes.iter().zip(0..).map(input).collect(),
-            ..Draft::new(self.address.account, old, [6; 16], reference)
+            anchor: Some(anchor),
+            ..Draft::new(self.address.account, old, [6; 16], ANCHOR_CLOCK + 20_000)
         }
     }
 }
