@@ -195,6 +195,16 @@ pub struct Intent {
 }
 
 impl Intent {
+    /// The start of an intent's bytes that [`Self::peek`] needs.
+    pub const PEEK_BYTES: usize = OLD_COMMITMENT;
+
+    /// The account and nonce of an intent that was checked before it was stored.
+    pub fn peek(start: &[u8]) -> Result<(AccountId, u64), DecodeError> {
+        let mut cursor = Cursor::new("intent", start);
+        cursor.take(ACCOUNT)?;
+        Ok((AccountId(cursor.array()?), cursor.u64()?))
+    }
+
     pub fn decode(network: &NetworkId, bytes: Bytes) -> Result<Self, DecodeError> {
         DecodeError::check_limit("the intent's size", bytes.len(), MAX_INTENT_BYTES)?;
         let mut cursor = Cursor::new("intent", &bytes);

@@ -15,7 +15,7 @@ use std::{
 use parking_lot::Mutex;
 use tally_files::{Bodies, BodyWriter};
 use tally_protocol::{
-    BlockPath, CheckedHeader, Genesis, Hash, Header, Intent, JudgedEntry, ListTree, Tag,
+    Block, BlockPath, CheckedHeader, Genesis, Hash, Header, Intent, JudgedEntry, ListTree, Tag,
 };
 
 use crate::{
@@ -57,7 +57,7 @@ pub(crate) struct Shared {
 
 /// Every method may block on the disk. Dropping it waits for its threads but syncs nothing.
 pub struct Archive {
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
     /// For fetched blocks: the writers of their entries and of their indexes.
     restorer: Mutex<(BodyWriter, BodyWriter)>,
     jobs: SyncSender<Job>,
@@ -114,6 +114,7 @@ impl Archive {
             entries: Vec::new(),
             transactions: ListTree::new(Vec::new()),
             notes: ListTree::new(Vec::new()),
+            links: Vec::new(),
         })?;
         Ok(archive)
     }
@@ -126,8 +127,13 @@ impl Archive {
         if is_new {
             let entries = block.entries.iter();
             let transactions = entries.flat_map(|(judged, _)| judged.transactions());
-            let tags = transactions.flat_map(Intent::outputs).map(|note| note.tag);
-            mailbox.add(Run::of_block(&block.header, tags));
+            let transactions: Vec<&Intent> = transactions.collect();
+            let tags = transactions
+                .iter()
+                .flat_map(|it| it.outputs())
+                .map(|note| note.tag);
+            let nonces = transactions.iter().map(|it| (it.account(), it.nonce()));
+            mailbox.add(Run::of_block(&block.header, tags, nonces));
         }
         let (block, index) = StoredBlock::build(block, &store.bodies)?;
         let block = Arc::new(block);
@@ -139,19 +145,20 @@ impl Archive {
         Ok(())
     }
 
-    /// Fills gaps with blocks from a peer, which the caller has checked against the chain.
-    pub fn restore(&self, blocks: Vec<(CheckedHeader, tally_protocol::Block)>) -> io::Result<()> {
+    /// Fills gaps with blocks from a peer, and their links. The caller has checked them.
+    pub fn restore(&self, blocks: Vec<(CheckedHeader, Block, Vec<u64>)>) -> io::Result<()> {
         let store = &self.shared.store;
         let (entry_writer, index_writer) = &mut *self.restorer.lock();
-        let entries = blocks.iter().flat_map(|(_, block)| &block.entries);
+        let entries = blocks.iter().flat_map(|(_, block, _)| &block.entries);
         let bytes = |judged: &JudgedEntry| judged.entry.to_bytes();
         let mut locations = entry_writer
             .write(&entries.map(bytes).collect::<Vec<_>>())?
             .into_iter();
         let mut built = Vec::with_capacity(blocks.len());
-        for (header, block) in blocks {
+        for (header, block, links) in blocks {
             let block = NewBlock {
                 header,
+                links,
                 transactions: block.transaction_tree(),
                 notes: block.note_tree(),
                 entries: block.entries.into_iter().zip(&mut locations).collect(),

@@ -5,14 +5,14 @@ use std::{io, ops::Range};
 use bytes::Bytes;
 use tally_files::{Bodies, Location};
 use tally_protocol::{
-    AccountId, CheckedHeader, Hash, Header, Intent, IntentId, ListTree, NotePath, Output, Receipt,
-    SignedHeader,
+    AccountId, CheckedHeader, FIRST_VERSION, Hash, Header, Intent, ListTree, NotePath, Output,
+    Receipt, SignedHeader,
 };
 
 use crate::{
     catalog::Listing,
     files,
-    index::{self, AccountRow, GROUP_LEAVES, Head, Layout, Span, Table},
+    index::{self, AccountRow, GROUP_LEAVES, Head, Layout, Link, Span, Table},
     slots::Slot,
 };
 
@@ -28,6 +28,35 @@ pub struct NewBlock {
     pub entries: Vec<(tally_protocol::JudgedEntry, Location)>,
     pub transactions: ListTree,
     pub notes: ListTree,
+    /// For each accepted transaction, the block of its account's transaction before, or 0. A
+    /// version 1 block needs none.
+    pub links: Vec<u64>,
+}
+
+impl NewBlock {
+    /// No header covers the links. Whoever follows one checks the nonce that it leads to.
+    pub fn takes_links(header: &Header, links: &[u64]) -> bool {
+        header.version == FIRST_VERSION
+            || links.len() == header.transaction_count as usize
+                && links.iter().all(|link| *link <= header.height)
+    }
+}
+
+/// One account's transactions in one block.
+pub struct Turns {
+    /// One for each of `indexes`.
+    pub nonces: Range<u64>,
+    pub indexes: Vec<usize>,
+    /// The block of the account's transaction before these. `None` if there is none, and in a
+    /// version 1 block.
+    pub earlier_block: Option<u64>,
+}
+
+impl Turns {
+    pub fn index_of(&self, nonce: u64) -> Option<usize> {
+        let place = nonce.checked_sub(self.nonces.start)?;
+        self.indexes.get(usize::try_from(place).ok()?).copied()
+    }
 }
 
 /// Its methods may block on the disk. Indexes count the block's accepted transactions, or notes.
@@ -166,27 +195,85 @@ impl StoredBlock {
         Ok(self.intents(index..index + 1)?.remove(0))
     }
 
-    /// The indexes of the transactions that may be the account's, in order. All of its own are
-    /// among them; so, rarely, is one of an account whose id starts alike.
-    pub fn candidates(&self, account: &AccountId) -> io::Result<Vec<usize>> {
+    /// `None` if the block holds no transaction of the account.
+    pub fn turns(&self, account: &AccountId) -> io::Result<Option<Turns>> {
         let first = self.rows_below(&self.layout.accounts, AccountRow::new(account, 0))?;
         let end = self.rows_below(&self.layout.accounts, AccountRow::new(account, u32::MAX))?;
         let rows = self.rows(&self.layout.accounts, first..end)?;
-        Ok(rows.into_iter().map(AccountRow::transaction).collect())
+        let mut indexes: Vec<_> = rows.into_iter().map(AccountRow::transaction).collect();
+        let own_nonce = |index: usize| {
+            let (owner, nonce) = self.peek(index..index + 1)?[0];
+            io::Result::Ok((owner == *account).then_some(nonce))
+        };
+        // The table holds only the start of each id. Nonces have no gaps, so its two ends nearly
+        // always show that no other account's transaction lies between.
+        let (mut first_nonce, count) = (None, indexes.len() as u64);
+        if let [first, ..] = indexes[..] {
+            first_nonce = own_nonce(first)?;
+        }
+        if let [_, .., last] = indexes[..]
+            && (first_nonce.zip(own_nonce(last)?)).is_none_or(|(from, to)| from + count != to + 1)
+        {
+            let nonces = indexes.iter().map(|index| own_nonce(*index));
+            let nonces: Vec<_> = nonces.collect::<io::Result<_>>()?;
+            first_nonce = nonces.iter().flatten().next().copied();
+            let mut owned = nonces.iter().map(Option::is_some);
+            indexes.retain(|_| owned.next() == Some(true));
+        }
+        let Some(first_nonce) = first_nonce else {
+            return Ok(None);
+        };
+        let has_link = first_nonce > 1 && self.layout.links.rows > 0;
+        let link = has_link.then(|| self.row(&self.layout.links, indexes[0]));
+        Ok(Some(Turns {
+            nonces: first_nonce..first_nonce + indexes.len() as u64,
+            earlier_block: link.transpose()?.map(Link::height),
+            indexes,
+        }))
     }
 
-    /// The receipt of the account's transaction with this id, if this block holds it.
-    pub fn find_receipt(&self, account: &AccountId, id: IntentId) -> io::Result<Option<Receipt>> {
-        for index in self.candidates(account)? {
-            let found = match &self.home {
-                Home::Memory { transactions, .. } => transactions.leaves()[index] == id.into(),
-                Home::Disk { .. } => self.intent(index)?.id() == id,
-            };
-            if found {
-                return self.receipt(index).map(Some);
-            }
-        }
-        Ok(None)
+    /// See [`NewBlock::links`].
+    pub fn links(&self) -> io::Result<Vec<u64>> {
+        let links = self.rows(&self.layout.links, 0..self.layout.links.rows)?;
+        Ok(links.into_iter().map(Link::height).collect())
+    }
+
+    /// The account and nonce of each of these transactions.
+    pub(crate) fn peek(&self, indexes: Range<usize>) -> io::Result<Vec<(AccountId, u64)>> {
+        let spans = self.rows(&self.layout.transactions, indexes)?.into_iter();
+        let starts: Vec<_> = spans.map(|span| span.start(Intent::PEEK_BYTES)).collect();
+        let starts = self.read_spans(&starts)?;
+        let peeked = starts.iter().map(|start| Intent::peek(start));
+        peeked.collect::<Result<_, _>>().map_err(files::damaged)
+    }
+
+    /// The intent's receipt, if this block holds it.
+    pub fn find_receipt(&self, intent: &Intent) -> io::Result<Option<Receipt>> {
+        let turns = self.turns(&intent.account())?;
+        let Some(index) = turns.and_then(|turns| turns.index_of(intent.nonce())) else {
+            return Ok(None);
+        };
+        let id = match &self.home {
+            Home::Memory { transactions, .. } => transactions.leaves()[index],
+            Home::Disk { .. } => self.intent(index)?.id().into(),
+        };
+        (id == intent.id().into())
+            .then(|| self.receipt(index))
+            .transpose()
+    }
+
+    /// About how many bytes it takes to read a transaction and make its paths.
+    pub fn transaction_cost(&self, index: usize) -> io::Result<usize> {
+        let (spans, first) = (&self.layout.transactions, index - index % GROUP_LEAVES);
+        let (read, roots) = match self.home {
+            Home::Memory { .. } => (index..index + 1, 0),
+            Home::Disk { .. } => (
+                first..spans.rows.min(first + GROUP_LEAVES),
+                self.layout.transaction_groups.rows + self.layout.note_groups.rows,
+            ),
+        };
+        let lengths = self.rows(spans, read)?.into_iter();
+        Ok(lengths.map(|span| span.range().len()).sum::<usize>() + roots * 3 * size_of::<Hash>())
     }
 
     pub fn receipt(&self, index: usize) -> io::Result<Receipt> {

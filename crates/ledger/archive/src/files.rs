@@ -52,10 +52,10 @@ pub fn damaged(why: impl ToString) -> io::Error {
 }
 
 /// A sound file of another version is left alone: it is not damage.
-pub fn check_version(found: u32, known: u32) -> io::Result<()> {
-    if found == known {
+pub fn check_version(found: u32, newest: u32) -> io::Result<()> {
+    if (1..=newest).contains(&found) {
         return Ok(());
     }
-    let message = format!("it has format version {found}, and this program reads {known}");
+    let message = format!("it has format version {found}, and this program reads up to {newest}");
     Err(io::Error::new(io::ErrorKind::Unsupported, message))
 }

@@ -6,11 +6,12 @@ use std::{io, marker::PhantomData, ops::Range};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tally_files::Location;
-use tally_protocol::{AccountId, Hash, MAX_BATCH_BYTES, Output, SignedHeader};
+use tally_protocol::{AccountId, FIRST_VERSION, Hash, MAX_BATCH_BYTES, Output, SignedHeader};
 
 use crate::{NewBlock, files, slots::Slot};
 
-const VERSION: u32 = 1;
+/// An index has its block's version, so an older program reads all that it could have written.
+const NEWEST_VERSION: u32 = tally_protocol::VERSION as u32;
 
 /// The level of each list tree that is stored. A path rehashes one group of leaves below it.
 pub const GROUP_LEVEL: usize = 5;
@@ -25,7 +26,7 @@ pub struct Head {
 
 impl Head {
     pub fn decode(mut bytes: &[u8]) -> io::Result<Self> {
-        files::check_version(u32::deserialize(&mut bytes)?, VERSION)?;
+        files::check_version(u32::deserialize(&mut bytes)?, NEWEST_VERSION)?;
         borsh::from_slice(bytes)
     }
 }
@@ -58,6 +59,12 @@ impl Span {
         Self(((entry << Self::FIELD_BITS | offset) << Self::FIELD_BITS | length) as u64)
     }
 
+    /// At most the first `length` bytes.
+    pub fn start(self, length: usize) -> Self {
+        let range = self.range();
+        Self::new(self.entry(), range.start, range.len().min(length))
+    }
+
     pub fn holds(self, part: Self) -> bool {
         self.entry() == part.entry() && self.range().contains(&part.range().start)
     }
@@ -88,6 +95,24 @@ impl AccountRow {
 
     pub fn transaction(self) -> usize {
         self.0 as u32 as usize
+    }
+}
+
+/// The height of the block that holds the account's transaction before, or 0, in 40 bits.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Link(u32, u8);
+
+impl Slot for Link {
+    const BYTES: usize = 5;
+}
+
+impl Link {
+    fn new(height: u64) -> Self {
+        Self(height as u32, (height >> 32) as u8)
+    }
+
+    pub fn height(self) -> u64 {
+        u64::from(self.0) | u64::from(self.1) << 32
     }
 }
 
@@ -132,6 +157,8 @@ pub struct Layout {
     pub accounts: Table<AccountRow>,
     pub transaction_groups: Table<Hash>,
     pub note_groups: Table<Hash>,
+    /// Empty in a version 1 block.
+    pub links: Table<Link>,
 }
 
 impl Layout {
@@ -151,6 +178,14 @@ impl Layout {
             accounts: Table::next(at, transactions),
             transaction_groups: Table::next(at, transactions.div_ceil(GROUP_LEAVES)),
             note_groups: Table::next(at, notes.div_ceil(GROUP_LEAVES)),
+            links: Table::next(
+                at,
+                if header.version == FIRST_VERSION {
+                    0
+                } else {
+                    transactions
+                },
+            ),
         }
     }
 }
@@ -184,6 +219,7 @@ pub fn build(block: &NewBlock) -> io::Result<(Bytes, Layout)> {
     if entries.len() > Span::MAX_ENTRIES
         || transactions.len() != header.transaction_count as usize
         || notes.len() != header.note_count as usize
+        || !NewBlock::takes_links(header, &block.links)
     {
         let message = format!("block {} does not fit its header", header.height);
         return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
@@ -195,9 +231,9 @@ pub fn build(block: &NewBlock) -> io::Result<(Bytes, Layout)> {
         entries: entries.len() as u32,
         accepted_bytes: accepted.len() as u32,
     };
-    let mut bytes = borsh::to_vec(&(VERSION, &head))?;
+    let mut bytes = borsh::to_vec(&(u32::from(header.version), &head))?;
     let layout = Layout::new(&head, bytes.len());
-    let end = layout.note_groups.bytes(0..layout.note_groups.rows)?.end;
+    let end = layout.links.bytes(0..layout.links.rows)?.end;
     bytes.reserve_exact(end - bytes.len());
     put(&mut bytes, &entries)?;
     put(&mut bytes, &accepted)?;
@@ -206,6 +242,11 @@ pub fn build(block: &NewBlock) -> io::Result<(Bytes, Layout)> {
     put(&mut bytes, &accounts)?;
     put(&mut bytes, block.transactions.level(GROUP_LEVEL))?;
     put(&mut bytes, block.notes.level(GROUP_LEVEL))?;
+    let links = block.links.iter().take(layout.links.rows);
+    put(
+        &mut bytes,
+        &links.copied().map(Link::new).collect::<Vec<_>>(),
+    )?;
     debug_assert_eq!(bytes.len(), end);
     Ok((bytes.into(), layout))
 }

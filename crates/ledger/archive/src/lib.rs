@@ -10,11 +10,12 @@ mod catalog;
 mod chain;
 mod files;
 mod index;
+mod links;
 mod mailbox;
 mod slots;
 mod store;
 mod upkeep;
 
 pub use archive::{Archive, Limits};
-pub use block::{NewBlock, StoredBlock};
+pub use block::{NewBlock, StoredBlock, Turns};
 pub use store::ReadError;

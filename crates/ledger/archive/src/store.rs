@@ -232,7 +232,8 @@ impl Store {
         block.map_err(|error| self.judge(height, error))
     }
 
-    fn judge(&self, height: u64, error: io::Error) -> ReadError {
+    /// Damage makes the block count as missing.
+    pub fn judge(&self, height: u64, error: io::Error) -> ReadError {
         if !files::is_damage(&error) {
             return error.into();
         }

@@ -107,5 +107,13 @@ fn run_of(block: &StoredBlock) -> io::Result<Run> {
         let notes = block.notes(first..count.min(first + NOTES_READ_AT_ONCE))?;
         tags.extend(notes.iter().map(|note| note.tag));
     }
-    Ok(Run::of_block(block.header(), tags.into_iter()))
+    let (count, mut nonces) = (block.header().transaction_count as usize, Vec::new());
+    for first in (0..count).step_by(NOTES_READ_AT_ONCE) {
+        nonces.extend(block.peek(first..count.min(first + NOTES_READ_AT_ONCE))?);
+    }
+    Ok(Run::of_block(
+        block.header(),
+        tags.into_iter(),
+        nonces.into_iter(),
+    ))
 }

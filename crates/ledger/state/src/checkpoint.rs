@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tally_files::LazyFile;
 
-use crate::file::{FileWriter, Pause, UNFINISHED, sync_dir};
+use crate::file::{FileWriter, Pause, UNFINISHED, VERSION, sync_dir};
 use crate::leaves::Spent;
 use crate::manifest::{self, Manifest, SavedEra, file_names};
 use crate::tree::{PAGES_EXTENSION, RUN_EXTENSION, Tree};
@@ -129,7 +129,7 @@ impl Checkpoints {
     }
 
     fn create(&self, stem: String) -> Result<FileWriter, StorageError> {
-        FileWriter::create(&self.dir, stem, self.pause.clone())
+        FileWriter::create(&self.dir, stem, VERSION, self.pause.clone())
     }
 
     fn check_not_superseded(&self, height: u64) -> Result<(), StorageError> {

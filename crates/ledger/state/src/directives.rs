@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_protocol::{Directive, PublicKey, VERSION};
+use tally_protocol::{Directive, Header, PublicKey};
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Directives {
@@ -26,6 +26,8 @@ impl Directives {
                     self.upgrades.push((from, version));
                 }
             }
+            // The header keeps that.
+            Directive::Restored { .. } => {}
         }
     }
 
@@ -37,11 +39,26 @@ impl Directives {
         self.revoked.contains(key)
     }
 
-    /// Of two upgrades that name one height, the one ordered later holds.
-    pub fn version_at(&self, height: u64) -> u8 {
+    /// The rules of the block after `parent`. Of two upgrades that name one height, the one ordered
+    /// later holds, so one can be called off. Once it has begun, the version never falls.
+    pub fn version_after(&self, parent: &Header) -> u8 {
+        let named = self.version_named_for(parent.height + 1);
+        named.unwrap_or(0).max(parent.version)
+    }
+
+    /// The next height after `parent` at which the version rises, and that version.
+    pub fn planned_upgrade(&self, parent: &Header) -> Option<(u64, u8)> {
+        let ahead = self
+            .upgrades
+            .iter()
+            .filter(|(from, _)| *from > parent.height);
+        let named = ahead.filter_map(|(from, _)| Some((*from, self.version_named_for(*from)?)));
+        named.filter(|(_, version)| *version > parent.version).min()
+    }
+
+    fn version_named_for(&self, height: u64) -> Option<u8> {
         let begun = self.upgrades.iter().filter(|(from, _)| *from <= height);
-        begun
-            .max_by_key(|(from, _)| from)
-            .map_or(VERSION, |(_, version)| *version)
+        let latest = begun.max_by_key(|(from, _)| from);
+        latest.map(|(_, version)| *version)
     }
 }

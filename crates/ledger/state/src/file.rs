@@ -9,7 +9,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 const MAGIC: &[u8; 12] = b"tally-ledger";
-const VERSION: u32 = 1;
+/// That of every file but a manifest, which has its header's. So an older program can take a
+/// checkpoint for as long as it can follow the chain, and then says that it is too old.
+pub(crate) const VERSION: u32 = 1;
+const NEWEST_VERSION: u32 = tally_protocol::VERSION as u32;
 pub(crate) const PREAMBLE_BYTES: usize = MAGIC.len() + size_of::<u32>();
 pub(crate) const UNFINISHED: &str = "unfinished";
 
@@ -26,7 +29,7 @@ pub enum StorageError {
         path: PathBuf,
         problem: &'static str,
     },
-    #[error("{} has format version {found}, and this program reads {VERSION}", path.display())]
+    #[error("{} has format version {found}, and this program reads up to {NEWEST_VERSION}", path.display())]
     UnknownVersion { path: PathBuf, found: u32 },
     #[error("{} belongs to another network", path.display())]
     OtherNetwork { path: PathBuf },
@@ -92,10 +95,15 @@ impl fmt::Debug for Pause {
 }
 
 impl FileWriter {
-    pub fn create(dir: &Path, stem: String, pause: Option<Pause>) -> Result<Self, StorageError> {
+    pub fn create(
+        dir: &Path,
+        stem: String,
+        version: u32,
+        pause: Option<Pause>,
+    ) -> Result<Self, StorageError> {
         let path = dir.join(format!("{stem}.{UNFINISHED}"));
         let file = File::create(&path).map_err(StorageError::io(&path))?;
-        let pending = [&MAGIC[..], &VERSION.to_le_bytes()].concat();
+        let pending = [&MAGIC[..], &version.to_le_bytes()].concat();
         Ok(Self {
             file,
             path,
@@ -173,7 +181,9 @@ impl FileReader {
             .strip_prefix(MAGIC)
             .and_then(|rest| rest.try_into().ok())
         {
-            Some(version) if u32::from_le_bytes(version) == VERSION => Ok(reader),
+            Some(version) if (VERSION..=NEWEST_VERSION).contains(&u32::from_le_bytes(version)) => {
+                Ok(reader)
+            }
             Some(version) => {
                 // A flipped bit here is damage, which can be repaired, and not a newer format.
                 let path = reader.path.clone();
@@ -244,7 +254,8 @@ mod tests {
         let (dir, pauses) = (tempfile::tempdir().unwrap(), Arc::<AtomicUsize>::default());
         let counted = pauses.clone();
         let pause = Pause(Arc::new(move || _ = counted.fetch_add(1, Relaxed)));
-        let mut writer = FileWriter::create(dir.path(), "large".into(), Some(pause)).unwrap();
+        let mut writer =
+            FileWriter::create(dir.path(), "large".into(), VERSION, Some(pause)).unwrap();
         let piece = vec![7; SYNC_BYTES / 2];
         for _ in 0..5 {
             writer.append(|out| out.extend(&piece)).unwrap();

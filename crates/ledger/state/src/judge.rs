@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use tally_protocol::{
-    AccountId, AccountLeaf, Batch, EMPTY_COMMITMENT, Entry, Intent, Rejection, Supply,
+    AccountId, AccountLeaf, Batch, Directive, EMPTY_COMMITMENT, Entry, Intent, Reference,
+    Rejection, Supply,
 };
 
 use crate::StorageError;
@@ -20,11 +21,16 @@ pub type Verdict = Result<(), Rejection>;
 pub(crate) struct Judge<'a> {
     parent: &'a State,
     height: u64,
+    version: u8,
+    clock_ms: u64,
     issuer: AccountId,
     pub accounts: Touched<Account>,
     pub nullifiers: Touched<Spent>,
     pub directives: Arc<Directives>,
     pub supply: u64,
+    pub restored_ms: u64,
+    /// See [`Applied::links`](crate::Applied::links).
+    pub links: Vec<u64>,
     /// How many intents, and how many of their nullifiers, have been judged.
     intents_seen: usize,
     nullifiers_seen: usize,
@@ -32,7 +38,12 @@ pub(crate) struct Judge<'a> {
 
 impl<'a> Judge<'a> {
     /// Fetches all the state that `entries` can depend on.
-    pub fn new(parent: &'a State, entries: &[Entry]) -> Result<Self, StorageError> {
+    pub fn new(
+        parent: &'a State,
+        entries: &[Entry],
+        version: u8,
+        clock_ms: u64,
+    ) -> Result<Self, StorageError> {
         let intents = || entries.par_iter().flat_map_iter(Entry::read_intents);
         let (accounts, nullifiers) = rayon::join(
             || {
@@ -48,11 +59,15 @@ impl<'a> Judge<'a> {
         Ok(Self {
             parent,
             height: parent.summary.header.height + 1,
+            version,
+            clock_ms,
             issuer: parent.genesis.issuer_account(),
             accounts: accounts?,
             nullifiers: nullifiers?,
             directives: parent.summary.directives.clone(),
             supply: parent.summary.header.supply,
+            restored_ms: parent.summary.header.restored_ms,
+            links: Vec::new(),
             intents_seen: 0,
             nullifiers_seen: 0,
         })
@@ -63,9 +78,12 @@ impl<'a> Judge<'a> {
         match entry {
             Entry::Batch(batch) => return self.batch(batch, entry.read_intents()),
             Entry::Directive(signed) if signed.is_issued_by(&self.parent.genesis) => {
+                if let Directive::Restored { time_ms } = signed.directive {
+                    self.restored_ms = self.restored_ms.max(time_ms);
+                }
                 Arc::make_mut(&mut self.directives).obey(signed.directive, self.height);
             }
-            Entry::Directive(_) | Entry::Seal { .. } => {}
+            Entry::Directive(_) | Entry::Close(_) => {}
         }
         Vec::new()
     }
@@ -77,12 +95,14 @@ impl<'a> Judge<'a> {
     ) -> Vec<Verdict> {
         let gateway_revoked = self.directives.is_revoked(batch.gateway());
         let judge = |(index, intent): (usize, &Intent)| {
-            let verdict = if gateway_revoked {
+            let verdict = if batch.version() != self.version {
+                Err(Rejection::WrongVersion)
+            } else if gateway_revoked {
                 Err(Rejection::RevokedGateway)
             } else if self.directives.is_revoked(batch.prover_of(index)) {
                 Err(Rejection::RevokedProver)
             } else {
-                self.intent(intent)
+                self.transaction(intent, batch.window_of(index))
             };
             self.intents_seen += 1;
             self.nullifiers_seen += intent.nullifiers().len();
@@ -92,13 +112,15 @@ impl<'a> Judge<'a> {
     }
 
     /// Every check comes before any write, so a rejected transaction leaves no trace.
-    fn intent(&mut self, intent: &Intent) -> Verdict {
+    fn transaction(&mut self, intent: &Intent, (reference, expiry): (Reference, u64)) -> Verdict {
         let height = self.height;
-        if height > intent.expiry() {
+        if self.clock_ms > intent.deadline() {
+            return Err(Rejection::PastDeadline);
+        }
+        if height > expiry {
             return Err(Rejection::Expired);
         }
-        let reference = self.parent.summary.recent_hash(intent.reference_height());
-        if reference != Some(intent.reference_hash()) {
+        if self.parent.summary.recent_hash(reference.height) != Some(reference.hash) {
             return Err(Rejection::UnknownReference);
         }
         let current = current_state(self.accounts.get(self.intents_seen));
@@ -122,6 +144,7 @@ impl<'a> Judge<'a> {
         }
         self.supply = change.apply_to(self.supply).ok_or(Rejection::Supply)?;
 
+        self.links.push(current.height);
         let (commitment, nonce) = (intent.new_commitment(), intent.nonce());
         let state = AccountLeaf {
             commitment,

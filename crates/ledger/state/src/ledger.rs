@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use tally_protocol::{
-    AccountLeaf, Entry, FundedAccount, Funding, Genesis, Header, ListTree, VERSION, entries_hash,
+    AccountLeaf, Close, Entry, FIRST_VERSION, FundedAccount, Funding, Genesis, Header, ListTree,
+    VERSION, entries_hash,
 };
 
 use crate::judge::{Judge, Verdict};
@@ -33,6 +34,8 @@ pub struct Applied {
     pub transactions: ListTree,
     /// The commitments of the notes that they made.
     pub notes: ListTree,
+    /// For each accepted transaction, the block of its account's transaction before, or 0.
+    pub links: Vec<u64>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -149,18 +152,19 @@ impl Ledger {
         &self.view
     }
 
-    /// Judges the batches and directives that were ordered since the last seal, and seals them at
-    /// `time_ms`. The caller has checked the batches' proofs. An error changes nothing.
-    pub fn apply(&mut self, entries: &[Entry], time_ms: u64) -> Result<Applied, ApplyError> {
+    /// Judges the batches and directives that were ordered since the last block, and ends the block
+    /// with `close`. The caller has checked the batches' proofs. An error changes nothing.
+    pub fn apply(&mut self, entries: &[Entry], close: &Close) -> Result<Applied, ApplyError> {
         let parent = &*self.view.0;
         let height = parent.summary.header.height + 1;
-        let version = parent.summary.directives.version_at(height);
-        if version != VERSION {
+        let version = self.view.next_version();
+        if version > VERSION {
             return Err(ApplyError::UnknownRules { version, height });
         }
         let intents = entries.iter().flat_map(Entry::intents);
         let keys = intents.map(|intent| 1 + intent.nullifiers().len()).sum();
-        let (state, applied) = workers::run_for(keys, || next_block(parent, entries, time_ms))?;
+        let (state, applied) =
+            workers::run_for(keys, || next_block(parent, entries, version, close))?;
         self.view = View(Arc::new(state));
         Ok(applied)
     }
@@ -200,11 +204,13 @@ impl Ledger {
 fn next_block(
     parent: &State,
     entries: &[Entry],
-    time_ms: u64,
+    version: u8,
+    close: &Close,
 ) -> Result<(State, Applied), ApplyError> {
     let previous = &parent.summary.header;
     let height = previous.height + 1;
-    let mut judge = Judge::new(parent, entries)?;
+    let times = previous.next_times(&parent.genesis, version, close);
+    let mut judge = Judge::new(parent, entries, version, times.clock_ms)?;
     let verdicts: Vec<_> = entries.iter().map(|entry| judge.entry(entry)).collect();
 
     let (mut accounts, mut eras) = (parent.accounts.clone(), parent.eras.clone());
@@ -236,11 +242,11 @@ fn next_block(
     eras.resize_with(era_count as usize, Tree::default);
     let era_roots = era_roots(&eras);
     let header = Header {
-        version: VERSION,
+        version,
         network: previous.network,
         parent: previous.hash(),
         height,
-        time_ms: previous.next_time_ms(time_ms),
+        time_ms: times.time_ms,
         first_position,
         note_count,
         transaction_count,
@@ -251,6 +257,12 @@ fn next_block(
         transaction_root: transactions.root(),
         chain_root: parent.summary.chain.root(),
         entries_hash: entries_hash(&previous.network, entries),
+        clock_ms: times.clock_ms,
+        interval_ms: times.interval_ms,
+        restored_ms: match version {
+            FIRST_VERSION => 0,
+            _ => judge.restored_ms,
+        },
     };
     let mut summary = parent.summary.clone().followed_by(header.clone());
     summary.directives = judge.directives;
@@ -268,6 +280,7 @@ fn next_block(
             verdicts,
             transactions,
             notes,
+            links: judge.links,
         },
     ))
 }

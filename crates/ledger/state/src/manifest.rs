@@ -102,6 +102,7 @@ impl Checkpoint {
         let mut out = FileWriter::create(
             dir,
             format!("{STEM}{}", manifest.summary.header.height),
+            manifest.summary.header.version.into(),
             None,
         )?;
         out.append(|bytes| bytes.extend(tally_protocol::encode(&manifest)))?;

@@ -1,4 +1,4 @@
-//! The state at one sealed height, and the questions that it answers.
+//! The state at one height, and the questions that it answers.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -45,13 +45,16 @@ pub(crate) struct Summary {
     pub directives: Arc<Directives>,
 }
 
-/// What the state alone says of a transaction.
+/// What the state alone says of an intent.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outlook {
     /// It is in no block so far, and a later one could hold it.
     Possible,
     /// It is in one of these blocks, or else another transaction took its nonce.
     NonceUsed { blocks: RangeInclusive<u64> },
+    /// The account has gone on past its nonce, and is now at `latest`. The block that took the
+    /// nonce holds either it or a rival.
+    NoncePassed { latest: AccountLeaf },
     /// It is in no block, and never will be.
     Never(NeverReason),
 }
@@ -78,6 +81,16 @@ impl View {
         &self.0.summary.chain
     }
 
+    /// The rules that the next block follows, whatever is ordered into it.
+    pub fn next_version(&self) -> u8 {
+        self.0.summary.directives.version_after(self.header())
+    }
+
+    /// The height at which an upgrade that is ordered will begin, and its version.
+    pub fn planned_upgrade(&self) -> Option<(u64, u8)> {
+        self.0.summary.directives.planned_upgrade(self.header())
+    }
+
     pub fn is_revoked(&self, key: &PublicKey) -> bool {
         self.0.summary.directives.is_revoked(key)
     }
@@ -89,6 +102,15 @@ impl View {
     pub fn account(&self, id: &AccountId) -> Option<AccountLeaf> {
         let account = self.0.accounts.get(&id.0).expect(ACCOUNTS_ARE_IN_MEMORY);
         account.map(|account| account.state)
+    }
+
+    /// The accounts whose ids are `first` or higher, by rising id.
+    pub fn accounts_from(
+        &self,
+        first: AccountId,
+    ) -> impl Iterator<Item = (AccountId, AccountLeaf)> {
+        let accounts = self.0.accounts.leaves_from(first.0);
+        accounts.map(|account| (AccountId(account.id), account.state))
     }
 
     pub fn account_proof(&self, id: &AccountId) -> AccountProof {
@@ -131,8 +153,8 @@ impl View {
         })
     }
 
-    /// `Never` holds at every later height too. Revocation plays no part, since another key can
-    /// prove the same intent.
+    /// `Never` holds at every later height too. Revocation and the age of a reference play no part,
+    /// since the same intent can be proved again.
     pub fn outlook(&self, intent: &Intent) -> Result<Outlook, StorageError> {
         let account = current_state(self.0.accounts.get(&intent.account().0)?.as_ref());
         if account.nonce >= intent.nonce() {
@@ -144,10 +166,18 @@ impl View {
             }
         }
         let is_next = account.nonce + 1 == intent.nonce();
-        let reference = self.0.summary.recent_hash(intent.reference_height());
-        Ok(if self.height() >= intent.expiry() {
+        let window = intent.version_1_window();
+        // Every block's clock is past its parent's.
+        let has_expired = self.genesis().clock_at(self.header()) >= intent.deadline()
+            || intent.version() < self.next_version()
+            || window.is_some_and(|(_, expiry)| self.height() >= expiry);
+        let is_forked = window.is_some_and(|(reference, _)| {
+            let ours = self.0.summary.recent_hash(reference.height);
+            ours.is_some_and(|hash| hash != reference.hash)
+        });
+        Ok(if has_expired {
             Outlook::Never(NeverReason::Expired)
-        } else if reference.is_some_and(|hash| hash != intent.reference_hash()) {
+        } else if is_forked {
             Outlook::Never(NeverReason::UnknownReference)
         } else if is_next && account.commitment != intent.old_commitment() {
             Outlook::Never(NeverReason::WrongState)
@@ -161,9 +191,13 @@ const ACCOUNTS_ARE_IN_MEMORY: &str = "the account tree never reads the disk";
 
 /// Narrows down the blocks that could hold an intent whose nonce the account has reached.
 fn where_nonce_went(intent: &Intent, account: &AccountLeaf) -> Outlook {
-    let mut first = intent.reference_height() + 1;
-    let last = intent.expiry().min(account.height);
     let was_latest = account.nonce == intent.nonce();
+    let (mut first, last) = match intent.version_1_window() {
+        _ if intent.nonce() == 0 => return Outlook::Never(NeverReason::NonceTaken),
+        Some((reference, expiry)) => (reference.height + 1, expiry.min(account.height)),
+        None if was_latest => (account.height, account.height),
+        None => return Outlook::NoncePassed { latest: *account },
+    };
     if was_latest {
         first = first.max(account.height);
     }

@@ -1,4 +1,5 @@
-//! The mailbox index: which positions hold notes with a given tag.
+//! The mailbox index: which positions hold notes with a given tag, and which block holds each
+//! landmark of an account.
 //!
 //! Each block becomes a sorted run in memory. Those are written out together every few seconds,
 //! and neighbouring files are merged, so that there are only a few dozen however old the chain is.
@@ -19,10 +20,10 @@ use std::{
 use itertools::Itertools;
 use parking_lot::RwLock;
 use rangemap::RangeSet;
-pub use run::Run;
 use run::{Extent, Row, Rows};
+pub use run::{LANDMARK_NONCES, Run};
 use run_file::RunFile;
-use tally_protocol::Tag;
+use tally_protocol::{AccountId, Tag};
 
 use crate::{ReadError, files, store::DamageLog};
 
@@ -131,6 +132,35 @@ impl Mailbox {
         Ok(found)
     }
 
+    /// The newest block up to `last` that is listed for this landmark and that `holds` it.
+    pub fn find_landmark(
+        &self,
+        account: &AccountId,
+        nonce: u64,
+        last: u64,
+        holds: impl Fn(u64) -> Result<bool, ReadError>,
+    ) -> Result<Option<u64>, ReadError> {
+        let runs = self.runs();
+        let [from, to] = [0, last].map(|height| Row::landmark(account, nonce, height));
+        let may_list =
+            |run: &&Arc<Run>| run.extent.landmarks > 0 && run.extent.heights.start <= last;
+        for run in runs.iter().rev().filter(may_list) {
+            let judge = |error| self.judge(run, error);
+            for row in run.rows_from(from).map_err(judge)? {
+                match row.map_err(judge)? {
+                    row if row > to => break,
+                    row if holds(row.landmark_height())? => return Ok(Some(row.landmark_height())),
+                    _ => {}
+                }
+            }
+        }
+        let covered: RangeSet<_> = runs.iter().map(|run| run.extent.heights.clone()).collect();
+        let gap = covered.gaps(&(0..last + 1)).next();
+        gap.map_or(Ok(None), |gap| {
+            Err(ReadError::NotHereYet { height: gap.start })
+        })
+    }
+
     /// Writes out the runs that are in memory.
     pub fn flush(&self) -> io::Result<()> {
         let runs = self.runs();
@@ -144,15 +174,14 @@ impl Mailbox {
     /// Merges the shortest stretch of files that is worth it. Returns whether there was one.
     pub fn compact(&self, stopping: &dyn Fn() -> bool) -> Result<bool, ReadError> {
         let runs = self.runs();
-        let whole = |runs: &[Arc<Run>]| runs[0].extent.through(&runs[runs.len() - 1].extent);
         let worthwhile = runs.windows(MERGED_RUNS).filter(|window| {
-            let whole = whole(window);
+            let whole = Extent::of(window);
             let gains = |run: &Run| run.extent.blocks() * MERGE_GAIN <= whole.blocks();
             whole.rows() <= MAX_MERGED_ROWS
                 && window.iter().all(|run| run.is_on_disk() && gains(run))
                 && window.is_sorted_by(|a, b| a.is_followed_by(b))
         });
-        match worthwhile.min_by_key(|window| whole(window).blocks()) {
+        match worthwhile.min_by_key(|window| Extent::of(window).blocks()) {
             Some(window) => self.merge(window, stopping).map(|()| true),
             None => Ok(false),
         }
@@ -160,10 +189,10 @@ impl Mailbox {
 
     /// Puts one file in the place of consecutive runs, which need not have been added.
     pub fn merge(&self, runs: &[Arc<Run>], stopping: &dyn Fn() -> bool) -> Result<(), ReadError> {
-        let (Some(first), Some(last)) = (runs.first(), runs.last()) else {
+        if runs.is_empty() {
             return Ok(());
-        };
-        let extent = first.extent.through(&last.extent);
+        }
+        let extent = Extent::of(runs);
         let sources = runs.iter().map(|run| {
             let rows = run.rows_from(Row::default());
             let rows = rows.map_err(|error| self.judge(run, error))?;

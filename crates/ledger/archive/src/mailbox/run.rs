@@ -1,20 +1,35 @@
 //! The notes of some consecutive blocks, sorted by tag and then by position.
 
-use std::{io, ops::Range};
+use std::{io, ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Either;
-use tally_protocol::{Header, Tag};
+use tally_protocol::{AccountId, FIRST_VERSION, Header, Tag};
 
 use super::run_file::RunFile;
 
-/// A tag above a position.
+/// A transaction of a version 2 block is a landmark if its nonce is a multiple of this.
+pub const LANDMARK_NONCES: u64 = 32;
+/// No position has this bit.
+const LANDMARK: u64 = 1 << 63;
+
+/// A tag above a position. Or a landmark: an account and a nonce in the tag's place, above the
+/// height of their block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Row(u128);
 
 impl Row {
     pub fn new(tag: Tag, position: u64) -> Self {
         Self(u128::from(u64::from_be_bytes(tag.0)) << 64 | u128::from(position))
+    }
+
+    pub fn landmark(account: &AccountId, nonce: u64, height: u64) -> Self {
+        let start = u64::from_be_bytes(account.0.as_chunks().0[0]);
+        Self::new(Tag((start ^ nonce).to_be_bytes()), LANDMARK | height)
+    }
+
+    pub fn landmark_height(self) -> u64 {
+        self.position() & !LANDMARK
     }
 
     pub fn position(self) -> u64 {
@@ -35,20 +50,17 @@ impl Row {
 pub struct Extent {
     pub heights: Range<u64>,
     pub positions: Range<u64>,
+    pub landmarks: u64,
 }
 
 impl Extent {
-    pub fn of(header: &Header) -> Self {
+    /// Of consecutive runs, at least one.
+    pub fn of(runs: &[Arc<Run>]) -> Self {
+        let (first, last) = (&runs[0].extent, &runs[runs.len() - 1].extent);
         Self {
-            heights: header.height..header.height + 1,
-            positions: header.first_position..header.next_position(),
-        }
-    }
-
-    pub fn through(&self, last: &Self) -> Self {
-        Self {
-            heights: self.heights.start..last.heights.end,
-            positions: self.positions.start..last.positions.end,
+            heights: first.heights.start..last.heights.end,
+            positions: first.positions.start..last.positions.end,
+            landmarks: runs.iter().map(|run| run.extent.landmarks).sum(),
         }
     }
 
@@ -57,7 +69,7 @@ impl Extent {
     }
 
     pub fn rows(&self) -> u64 {
-        self.positions.end - self.positions.start
+        self.positions.end - self.positions.start + self.landmarks
     }
 }
 
@@ -72,14 +84,27 @@ pub enum Rows {
 }
 
 impl Run {
-    /// `tags` are those of the block's notes, in order.
-    pub fn of_block(header: &Header, tags: impl Iterator<Item = Tag>) -> Self {
+    /// `tags` are those of the block's notes, in order, and `nonces` those of its transactions.
+    pub fn of_block(
+        header: &Header,
+        tags: impl Iterator<Item = Tag>,
+        nonces: impl Iterator<Item = (AccountId, u64)>,
+    ) -> Self {
         let mut rows = Vec::with_capacity(header.note_count as usize);
         let positions = header.first_position..;
         rows.extend(tags.zip(positions).map(|(tag, at)| Row::new(tag, at)));
+        let notes = rows.len();
+        if header.version != FIRST_VERSION {
+            let landmarks = nonces.filter(|(_, nonce)| nonce.is_multiple_of(LANDMARK_NONCES));
+            rows.extend(landmarks.map(|(id, nonce)| Row::landmark(&id, nonce, header.height)));
+        }
         rows.sort_unstable();
         Self {
-            extent: Extent::of(header),
+            extent: Extent {
+                heights: header.height..header.height + 1,
+                positions: header.first_position..header.next_position(),
+                landmarks: (rows.len() - notes) as u64,
+            },
             rows: Rows::Memory(rows),
         }
     }

@@ -18,7 +18,8 @@ use super::{Extent, Row};
 use crate::files::{self, CHECKSUM_BYTES};
 
 pub const EXTENSION: &str = "run";
-const VERSION: u32 = 1;
+/// A run with no landmarks is written as version 1, whose head has zeros where their count is.
+const VERSION: u32 = 2;
 const PAGE_BYTES: usize = 4096;
 const ROW_BYTES: usize = 16;
 const PAGE_ROWS: usize = (PAGE_BYTES - CHECKSUM_BYTES) / ROW_BYTES;
@@ -48,7 +49,7 @@ impl Level {
 }
 
 impl RunFile {
-    /// `rows` are sorted, and there is one for each position of the extent.
+    /// `rows` are sorted, and as many as the extent says.
     pub fn write(
         dir: &Path,
         extent: &Extent,
@@ -151,7 +152,7 @@ fn write_pages(
 ) -> io::Result<()> {
     let mut writer = PageWriter {
         out: BufWriter::with_capacity(WRITE_BYTES, file),
-        content: borsh::to_vec(&(VERSION, extent))?,
+        content: borsh::to_vec(&(if extent.landmarks == 0 { 1 } else { VERSION }, extent))?,
         page: 0,
         salt: 0,
     };

@@ -39,7 +39,7 @@ impl<L> Slot<L> {
 
 impl<L: Leaf> Bucket<L> {
     /// Hashes what changed among 1 to `CAPACITY` slots, and returns them with their subtree's hash.
-    pub fn seal(slots: &mut [Slot<L>], depth: usize) -> (Self, Hash) {
+    pub fn hashed(slots: &mut [Slot<L>], depth: usize) -> (Self, Hash) {
         let hash = rehash(slots, depth);
         (Self(Arc::from(&*slots)), hash)
     }

@@ -83,7 +83,7 @@ impl<L: Leaf> Subtree<L> {
         let Some(newest) = slots.iter().map(|slot| slot.leaf.height()).max() else {
             return Self::EMPTY;
         };
-        let (bucket, hash) = Bucket::seal(slots, depth);
+        let (bucket, hash) = Bucket::hashed(slots, depth);
         Self {
             hash,
             newest,

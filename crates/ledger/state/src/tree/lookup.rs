@@ -26,6 +26,32 @@ impl<L: Leaf> Tree<L> {
         Ok(Path { siblings, end })
     }
 
+    /// The leaves in memory whose keys are `first` or higher, in order.
+    pub fn leaves_from(&self, first: Key) -> impl Iterator<Item = &L> {
+        let (mut at, mut later) = (&self.root, Vec::new());
+        for depth in 0.. {
+            let Node::Fork(children) = &at.node else {
+                break;
+            };
+            let taken = side(&first, depth);
+            later.extend(&children[taken + 1..]);
+            at = &children[taken];
+        }
+        later.push(at);
+        let buckets = std::iter::from_fn(move || {
+            loop {
+                match &later.pop()?.node {
+                    Node::Fork(children) => later.extend(children.iter().rev()),
+                    Node::Bucket(bucket) => return Some(bucket.leaves()),
+                    Node::Empty | Node::Stored(_) => {}
+                }
+            }
+        });
+        buckets
+            .flatten()
+            .skip_while(move |leaf| *leaf.key() < first)
+    }
+
     /// Looks up keys whose paths are in memory.
     pub fn get_each(&self, keys: &[Key], found: &mut [Option<L>]) {
         let batches = keys.par_chunks(WALKS).zip(found.par_chunks_mut(WALKS));
