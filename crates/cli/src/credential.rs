@@ -2,11 +2,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tally_cluster::{Layout, NetworkSpec, Operator};
 use tally_node::{ClientFile, Peer, ProverConfig, Role};
 use tally_page::views::parse_account;
-use tally_protocol::Grant;
+use tally_protocol::{Grant, Parameters};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,8 +26,11 @@ enum Command {
     List,
     /// Order a revocation through the ledger, and wait until a block holds it. This is final.
     Revoke {
-        /// A name from `list`, such as prover-1, or a public key.
+        /// A name from `list`, such as prover-1, or its public key.
         name_or_key: String,
+        /// The key is not in `list`, because another copy of the operator's folder issued it.
+        #[arg(long)]
+        issued_elsewhere: bool,
     },
 }
 
@@ -76,7 +79,10 @@ pub async fn run(args: Args) -> Result<()> {
     match args.command {
         Command::Issue(kind) => issue(&mut operator, kind),
         Command::List => list(&operator).await,
-        Command::Revoke { name_or_key } => revoke(&mut operator, &name_or_key).await,
+        Command::Revoke {
+            name_or_key,
+            issued_elsewhere,
+        } => revoke(&mut operator, name_or_key.trim(), issued_elsewhere).await,
     }
 }
 
@@ -136,7 +142,7 @@ async fn list(operator: &Operator) -> Result<()> {
         .context("cannot tell which keys are revoked")
 }
 
-async fn revoke(operator: &mut Operator, name_or_key: &str) -> Result<()> {
+async fn revoke(operator: &mut Operator, name_or_key: &str, issued_elsewhere: bool) -> Result<()> {
     let mut issued = operator.issued()?.into_iter();
     let given_key = name_or_key.parse().ok();
     let line = issued.find(|line| line.name == name_or_key || Some(line.key) == given_key);
@@ -147,6 +153,20 @@ async fn revoke(operator: &mut Operator, name_or_key: &str) -> Result<()> {
         .with_context(|| {
             format!("{name_or_key:?} is neither a public key nor a name in `tally credential list`")
         })?;
+    let Parameters {
+        authority,
+        issuer,
+        replicas,
+        ..
+    } = operator.genesis().parameters();
+    ensure!(
+        ![authority, issuer].contains(&&key) && !replicas.contains(&key),
+        "that key is in genesis, and revoking would not stop it: only a prover's, device's or gateway's key can be revoked"
+    );
+    ensure!(
+        line.is_some() || issued_elsewhere,
+        "no credential in `tally credential list` has that key, so nothing was revoked. An account's id is not a key: its device keys are in that list"
+    );
     let height = operator.revoke(key).await?;
     let name = line.map_or("a key that is not in the register".to_owned(), |line| {
         line.name

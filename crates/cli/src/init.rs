@@ -7,6 +7,8 @@ use tally_cluster::{Funded, Layout, NetworkSpec, Operator};
 use tally_node::{ClientFile, ProveMode, ProverConfig, Role, files};
 use tally_protocol::{Parameters, PublicKey};
 
+const UNSOUND_KEY: &str = "not a sound Ed25519 key: anyone or nobody could sign under it";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Where to write the network's folders.
@@ -31,6 +33,7 @@ pub struct Args {
     #[arg(long, default_value_t = Layout::DEFAULT_FIRST_PORT, value_parser = clap::value_parser!(u16).range(1..))]
     first_port: u16,
     /// Fund this many wallets for `tally bench --cluster`.
+    #[cfg(feature = "lab")]
     #[arg(long, value_name = "COUNT", conflicts_with = "fund")]
     bench_wallets: Option<u32>,
     #[command(flatten)]
@@ -40,7 +43,8 @@ pub struct Args {
 #[derive(clap::Args)]
 #[command(next_help_heading = "A new network")]
 pub struct NetworkArgs {
-    /// Time between blocks. A transaction lives for 60 of them.
+    /// The time between blocks, which grows up to eightfold while the pool is behind. A proof lives
+    /// for 60 blocks.
     #[arg(long, default_value_t = Parameters::DEFAULT_BLOCK_INTERVAL_MS)]
     block_interval_ms: u32,
     /// Notes in each nullifier tree.
@@ -97,7 +101,8 @@ impl NetworkArgs {
             .zip(text.lines().map(str::trim))
             .filter(|(_, line)| !line.is_empty());
         let parse = |(number, line): (u64, &str)| {
-            line.parse()
+            let sound = |key: PublicKey| key.is_sound().then_some(key).context(UNSOUND_KEY);
+            (line.parse().map_err(Into::into).and_then(sound))
                 .with_context(|| format!("{}, line {number}", path.display()))
         };
         Ok(Some(Funded::owners(
@@ -119,13 +124,23 @@ pub fn run(args: Args) -> Result<()> {
         .into_iter()
         .flat_map(|(role, hosts)| hosts.iter().map(move |host| (role, host.as_str())));
     let layout = Layout::on_hosts(nodes, args.first_port)?;
-    let (mut spec, bench) = (args.network.spec()?, tally_bench::Accounts::generate());
-    if let Some(count) = args.bench_wallets {
-        spec.funded = Some(bench.funded(count.into()));
-    }
+    let spec = args.network.spec()?;
+    #[cfg(feature = "lab")]
+    let bench = args
+        .bench_wallets
+        .map(|count| (tally_bench::Accounts::generate(), count));
+    #[cfg(feature = "lab")]
+    let spec = match &bench {
+        Some((accounts, count)) => NetworkSpec {
+            funded: Some(accounts.funded((*count).into())),
+            ..spec
+        },
+        None => spec,
+    };
     let operator = tally_cluster::init(&args.dir, layout, spec)?;
-    if args.bench_wallets.is_some() {
-        bench.save(&operator)?;
+    #[cfg(feature = "lab")]
+    if let Some((accounts, _)) = bench {
+        accounts.save(&operator)?;
     }
 
     println!(

@@ -13,6 +13,7 @@ mod process;
 mod serve;
 mod status;
 mod up;
+mod upgrade;
 mod wallet;
 
 use std::{io::Write, process::ExitCode};
@@ -74,6 +75,8 @@ enum Command {
     BenchConnections(tally_bench::connections::Args),
     /// Show what every node of a network is doing.
     Status(status::Args),
+    /// Move a running network to this program's version of the protocol.
+    Upgrade(upgrade::Args),
     /// Replay the chain from genesis, and recheck every proof, account, nullifier and root.
     Audit(tally_audit::Args),
     /// Serve a network's read-only live page.
@@ -119,6 +122,7 @@ async fn run(command: Command) -> Result<()> {
             tally_bench::connections::run(args, process::shutdown_token()?).await
         }
         Command::Status(args) => status::run(args).await,
+        Command::Upgrade(args) => upgrade::run(args).await,
         Command::Audit(args) => tally_audit::run(args).await,
         Command::Page(args) => page::run(args).await,
         Command::Block(args) => look_up::block(args).await,

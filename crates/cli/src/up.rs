@@ -96,6 +96,7 @@ fn open_or_create(args: &Args) -> Result<LocalCluster> {
             "Going on with the network in {}. Options for a new network do not apply.",
             args.dir.display()
         );
+        LocalCluster::open(&program, &args.dir)
     } else {
         let shape = Shape {
             replicas: args.replicas,
@@ -106,8 +107,9 @@ fn open_or_create(args: &Args) -> Result<LocalCluster> {
         let created = LocalCluster::create(&program, &args.dir, shape, args.network.spec()?)?;
         // The scaler runs the provers, so they are not among the nodes that we start and watch.
         created.operator().clone().forget(POOL)?;
+        // `created` holds the ports until this does.
+        LocalCluster::open(&program, &args.dir)
     }
-    LocalCluster::open(&program, &args.dir)
 }
 
 /// Done at every start, so that leaving out `--public-host` closes the gateways again.

@@ -5,13 +5,14 @@ use bytes::Bytes;
 use tally_api::{Call, Cause, NotesPage, Refusal};
 use tally_client::CheckedReader;
 use tally_cluster::LocalCluster;
-use tally_kernel::{AccountState, Address, Draft, InputNote, Note, Transaction};
+use tally_kernel::{AccountState, Address, Draft, InputNote, Note, SignedIntent};
 use tally_node::{Peer, Secret};
 use tally_proof::{Effort, Prover};
-use tally_protocol::{AccountId, NeverReason, Outcome, SealingKey, Tag};
+use tally_protocol::{AccountId, NeverReason, Outcome, Reference, SealingKey, Tag, Transaction};
 
 /// Long enough for a note that is already committed to show.
 const NOTE_WAIT_MS: u32 = 10_000;
+const PATIENCE_MS: u64 = 60_000;
 
 pub struct Cheat<'a> {
     pub address: Address,
@@ -43,7 +44,7 @@ impl<'a> Cheat<'a> {
 
     /// Each claim is valid on its own, so only the ledger's nullifiers can stop the second.
     pub async fn claim_twice(&mut self, note: Note) -> Result<NeverReason> {
-        let tag = self.address.tag;
+        let tag = self.address.mailbox();
         let call = Call::Notes {
             tag,
             from_position: 0,
@@ -63,11 +64,12 @@ impl<'a> Cheat<'a> {
                 note: note.clone(),
                 path: path.clone(),
             }],
+            anchor: Some(page.tip.header.clone()),
             ..Draft::new(
                 self.address.account,
                 state,
                 rand::random(),
-                page.tip.header.clone(),
+                page.tip.header.clock_ms + PATIENCE_MS,
             )
         };
         let first = self.sign(claim(self.state))?;
@@ -78,7 +80,7 @@ impl<'a> Cheat<'a> {
         );
         self.state = first.witness.new;
         match outcomes {
-            (Outcome::Committed(_), Outcome::Never(never)) => Ok(never.reason),
+            (Outcome::Committed(_), Outcome::Never { reason, .. }) => Ok(reason),
             other => bail!("expected one claim to commit and one to be refused: {other:?}"),
         }
     }
@@ -86,8 +88,9 @@ impl<'a> Cheat<'a> {
     /// A real prover's credential is public, so she copies it, and signs with a key of her own.
     pub async fn forge_a_proof(&self) -> Result<Refusal> {
         let (genesis, account) = (self.cluster.genesis(), self.address.account);
-        let reference = self.reader.tip().await?.signed().header.clone();
-        let honest = self.sign(Draft::new(account, self.state, rand::random(), reference))?;
+        let tip = self.reader.tip().await?;
+        let (reference, deadline) = (Reference::of(&tip), tip.clock_ms + PATIENCE_MS);
+        let honest = self.sign(Draft::new(account, self.state, rand::random(), deadline))?;
         let rich = AccountState {
             balance: 1_000_000,
             ..honest.witness.new
@@ -98,11 +101,13 @@ impl<'a> Cheat<'a> {
 
         let credential = self.cluster.folder(Peer::prover(0))?.credential()?;
         let forger = Prover::new(genesis, self.secret.signing_key(), credential);
-        let proof = forger.prove(intent.id(), Effort::Work);
+        let transaction = Transaction { intent, reference };
+        let proof = forger.prove(transaction.id(), Effort::Work);
         match self
             .reader
             .ask::<Outcome>(Call::Submit {
-                intent: intent.bytes().clone(),
+                intent: transaction.intent.bytes().clone(),
+                reference,
                 proof,
             })
             .await
@@ -112,7 +117,7 @@ impl<'a> Cheat<'a> {
         }
     }
 
-    fn sign(&self, draft: Draft) -> Result<Transaction> {
+    fn sign(&self, draft: Draft) -> Result<SignedIntent> {
         Ok(draft.sign(
             self.cluster.genesis(),
             &self.secret.signing_key(),
@@ -120,18 +125,23 @@ impl<'a> Cheat<'a> {
         )?)
     }
 
-    async fn send_to_pool(&self, Transaction { intent, witness }: &Transaction) -> Result<Outcome> {
+    async fn send_to_pool(
+        &self,
+        SignedIntent { intent, witness }: &SignedIntent,
+    ) -> Result<Outcome> {
         let call = Call::Prove {
             intent: intent.bytes().clone(),
             sealed_witness: witness.seal(self.cluster.genesis(), intent.id())?,
             ticket: Bytes::new(),
             own_proof_ms: 0,
+            anchor_height: witness.anchor_height(),
+            patience_ms: 0,
         };
-        // It is pending for 60 blocks at most.
+        // Its deadline ends this at the latest.
         loop {
             match self.reader.ask(call.clone()).await? {
-                Outcome::Pending { .. } => {
-                    tokio::time::sleep(self.cluster.genesis().block_interval()).await
+                Outcome::Pending { .. } | Outcome::Accepted { .. } => {
+                    tokio::time::sleep(self.cluster.genesis().shortest_interval()).await
                 }
                 outcome => return Ok(outcome),
             }

@@ -167,7 +167,7 @@ impl Person {
             if !self.purse.claim().await?.consumed.is_empty() {
                 break;
             }
-            tokio::time::sleep(self.purse.genesis().block_interval()).await;
+            tokio::time::sleep(self.purse.genesis().shortest_interval()).await;
         }
         let (name, balance) = (self.name, self.purse.balance().await?.balance);
         ensure!(

@@ -7,9 +7,9 @@ use tally_api::{
 };
 use tally_cluster::Operator;
 use tally_node::{CertifiedKey, ClientFile, NodeFolder, Peer, Role};
-use tally_protocol::{Entry, PublicKey};
+use tally_protocol::{Entry, Grant, PublicKey};
 
-use crate::harness::{Network, Paid, eventually, prover, settle, submit_with, text};
+use crate::harness::{Network, Paid, eventually, prover, settle, text};
 
 /// Issues a node on ports that the test's network has reserved, in place of `retired`'s.
 async fn issue_and_start(network: &Network, role: Role, retired: Peer) -> NodeFolder {
@@ -144,7 +144,7 @@ async fn a_revoked_gateway_commits_nothing_and_a_new_one_takes_over() {
     eventually("every replica refuses its certificate", async || {
         let follow = async |channel| {
             ReplicaClient::new(channel)
-                .follow(FollowRequest {})
+                .follow(FollowRequest::default())
                 .await
                 .is_ok()
         };
@@ -167,11 +167,12 @@ async fn a_revoked_gateway_commits_nothing_and_a_new_one_takes_over() {
 
     let new = issue_and_start(&network, Role::Gateway, old).await;
     assert_eq!(ClientFile::read(network.dir()).unwrap().gateways.len(), 2);
+    network.tip().await;
     let outcome = settle(&through_old, network.submit(&intent)).await.unwrap();
     let receipt = network.receipt(&intent, outcome);
     let paid = Paid {
         note: payee.note(1),
-        tag: payee.address.tag,
+        tag: payee.address.mailbox(),
         intent,
         receipt,
     };
@@ -199,7 +200,13 @@ async fn a_device_key_proves_for_one_account_until_it_is_revoked() {
     network.tally(&issue).await.success();
     network.tally(&issue).await.fails_with("already exists");
     let device = prover(network.genesis(), &CertifiedKey::read(&file).unwrap());
-    let send = async |intent| settle(network.reader.client(), submit_with(&device, &intent)).await;
+    let send = async |intent| {
+        settle(
+            network.reader.client(),
+            network.submit_with(&device, &intent),
+        )
+        .await
+    };
 
     let own = owner.payment(&network.tip().await, &other, 1);
     network.receipt(&own.intent, send(own.intent.clone()).await.unwrap());
@@ -218,5 +225,52 @@ async fn a_device_key_proves_for_one_account_until_it_is_revoked() {
         .tally(&["credential", "revoke", "device-7"])
         .await
         .fails_with("neither");
+    network.finish().await;
+}
+
+#[tokio::test]
+async fn what_is_no_credential_is_not_said_to_be_revoked() {
+    let network = Network::start().await;
+    let revoke = async |key: &str, flags: &[&str]| {
+        network
+            .tally(&[&["credential", "revoke", key], flags].concat())
+            .await
+    };
+    let account = network.account().id().to_string();
+    revoke(&account, &[])
+        .await
+        .fails_with("nothing was revoked");
+    let parameters = network.genesis().parameters();
+    for key in [
+        parameters.replicas[1],
+        parameters.issuer,
+        parameters.authority,
+    ] {
+        for flags in [&[][..], &["--issued-elsewhere"]] {
+            revoke(&key.to_string(), flags)
+                .await
+                .fails_with("is in genesis");
+        }
+    }
+    assert!(network.operator().revoked().await.unwrap().1.is_empty());
+
+    let unlisted = network
+        .operator()
+        .certify(Grant::Prover)
+        .unwrap()
+        .credential
+        .key;
+    revoke(&unlisted.to_string(), &["--issued-elsewhere"])
+        .await
+        .success();
+    assert!(
+        network
+            .operator()
+            .revoked()
+            .await
+            .unwrap()
+            .1
+            .contains(&unlisted)
+    );
     network.finish().await;
 }

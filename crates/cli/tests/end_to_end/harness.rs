@@ -11,15 +11,17 @@ use std::{
 };
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tally_api::{Call, NotesPage, Refusal};
 use tally_client::{CheckedReader, Client};
 use tally_cluster::{Funded, LocalCluster, NetworkSpec, Shape};
-use tally_kernel::{AccountState, Address, Draft, InputNote, Note, Transaction};
+use tally_kernel::{AccountState, Address, Draft, InputNote, Note, SignedIntent};
 use tally_node::{CertifiedKey, Peer, Role};
 use tally_proof::{Effort, Prover};
 use tally_protocol::{
     AccountId, CheckedHeader, Genesis, Grant, Intent, NeverReason, Outcome, Receipt, SealingKey,
-    Tag, testing::key,
+    Tag, Transaction,
+    testing::{key, transaction},
 };
 use tempfile::TempDir;
 use tokio::{
@@ -45,6 +47,8 @@ pub struct Network {
     cluster: LocalCluster,
     pub reader: CheckedReader,
     pub prover: Prover,
+    /// The newest header that this test has read, which its own proofs refer to.
+    seen: Mutex<CheckedHeader>,
     next_account: AtomicU8,
     _dir: TempDir,
     _turn: SemaphorePermit<'static>,
@@ -77,14 +81,17 @@ impl Network {
         let cluster = LocalCluster::create(TALLY.as_ref(), dir.path(), shape, spec).unwrap();
         cluster.start_all().await.unwrap();
         let operator = cluster.operator();
-        Self {
+        let network = Self {
+            seen: CheckedHeader::genesis(cluster.genesis()).into(),
             reader: operator.reader().unwrap(),
             prover: prover(cluster.genesis(), &operator.certify(Grant::Prover).unwrap()),
             next_account: 0.into(),
             cluster,
             _dir: dir,
             _turn: turn,
-        }
+        };
+        network.tip().await;
+        network
     }
 
     /// A funded account that nobody has used.
@@ -113,7 +120,9 @@ impl Network {
     }
 
     pub async fn tip(&self) -> CheckedHeader {
-        eventually("the tip can be read", async || self.reader.tip().await.ok()).await
+        let tip = eventually("the tip can be read", async || self.reader.tip().await.ok()).await;
+        *self.seen.lock() = tip.clone();
+        tip
     }
 
     pub async fn wait_for_height(&self, height: u64) -> CheckedHeader {
@@ -123,21 +132,32 @@ impl Network {
 
     /// A call that carries the test's own proof.
     pub fn submit(&self, intent: &Intent) -> Call {
-        submit_with(&self.prover, intent)
+        self.submit_with(&self.prover, intent)
+    }
+
+    pub fn submit_with(&self, prover: &Prover, intent: &Intent) -> Call {
+        submit_with(prover, &self.bind(intent))
+    }
+
+    /// The intent with the header that `tip` last gave as its reference.
+    pub fn bind(&self, intent: &Intent) -> Transaction {
+        transaction(intent.clone(), &self.seen.lock())
     }
 
     /// A call that asks the pool for the proof.
-    pub fn prove(&self, Transaction { intent, witness }: &Transaction) -> Call {
+    pub fn prove(&self, SignedIntent { intent, witness }: &SignedIntent) -> Call {
         Call::Prove {
             intent: intent.bytes().clone(),
             sealed_witness: witness.seal(self.genesis(), intent.id()).unwrap(),
             ticket: Bytes::new(),
             own_proof_ms: 0,
+            anchor_height: witness.anchor_height(),
+            patience_ms: 0,
         }
     }
 
     /// Has the pool prove it through any gateway, and checks the receipt.
-    pub async fn commit(&self, transaction: &Transaction) -> Receipt {
+    pub async fn commit(&self, transaction: &SignedIntent) -> Receipt {
         let outcome = settle(self.reader.client(), self.prove(transaction)).await;
         self.receipt(&transaction.intent, outcome.unwrap())
     }
@@ -166,7 +186,7 @@ impl Network {
         payer.state = transaction.witness.new;
         Paid {
             note,
-            tag: to.address.tag,
+            tag: to.address.mailbox(),
             intent: transaction.intent,
             receipt,
         }
@@ -195,7 +215,7 @@ impl Network {
         };
         let mut draft = account.draft(&page.tip.clone().check(self.genesis()).unwrap());
         draft.inputs = paid.iter().map(input).collect();
-        draft.blocks = page.blocks;
+        (draft.anchor, draft.blocks) = (Some(page.tip.header), page.blocks);
         draft
     }
 
@@ -270,23 +290,20 @@ impl Account {
         }
     }
 
-    pub fn draft(&self, reference: &CheckedHeader) -> Draft {
-        Draft::new(
-            self.id(),
-            self.state,
-            rand::random(),
-            reference.signed().header.clone(),
-        )
+    /// Its deadline is [`PATIENCE`] after `now`.
+    pub fn draft(&self, now: &CheckedHeader) -> Draft {
+        let deadline = now.clock_ms + PATIENCE.as_millis() as u64;
+        Draft::new(self.id(), self.state, rand::random(), deadline)
     }
 
-    pub fn sign(&self, draft: Draft) -> Transaction {
+    pub fn sign(&self, draft: Draft) -> SignedIntent {
         draft
             .sign(&self.genesis, &key(self.seed), Vec::new())
             .unwrap()
     }
 
-    pub fn payment(&self, reference: &CheckedHeader, to: &Account, amount: u64) -> Transaction {
-        let mut draft = self.draft(reference);
+    pub fn payment(&self, now: &CheckedHeader, to: &Account, amount: u64) -> SignedIntent {
+        let mut draft = self.draft(now);
         draft.outputs.push((to.note(amount), to.address));
         self.sign(draft)
     }
@@ -294,17 +311,17 @@ impl Account {
     /// Signs whatever `change` makes of a valid transaction, as a dishonest owner could.
     pub fn tamper(
         &self,
-        Transaction {
+        SignedIntent {
             intent,
             mut witness,
-        }: Transaction,
+        }: SignedIntent,
         change: impl FnOnce(&mut tally_protocol::IntentFields, &mut tally_kernel::Witness),
-    ) -> Transaction {
+    ) -> SignedIntent {
         let mut fields = intent.to_fields();
         change(&mut fields, &mut witness);
         let intent = fields.encode(&self.genesis.network()).unwrap();
         witness.signature = key(self.seed).sign(&intent.id().into());
-        Transaction { intent, witness }
+        SignedIntent { intent, witness }
     }
 }
 
@@ -312,18 +329,26 @@ pub fn prover(genesis: &Genesis, key: &CertifiedKey) -> Prover {
     Prover::new(genesis, key.secret.signing_key(), key.credential)
 }
 
-pub fn submit_with(prover: &Prover, intent: &Intent) -> Call {
-    let proof = prover.prove(intent.id(), Effort::Work);
+pub fn submit_with(prover: &Prover, transaction: &Transaction) -> Call {
     Call::Submit {
+        intent: transaction.intent.bytes().clone(),
+        reference: transaction.reference,
+        proof: prover.prove(transaction.id(), Effort::Work),
+    }
+}
+
+/// Asks what has become of it, without waiting.
+pub fn outcome_of(intent: &Intent) -> Call {
+    Call::Outcome {
         intent: intent.bytes().clone(),
-        proof,
+        wait_ms: 0,
     }
 }
 
 /// Repeats the call, as the API tells clients to, until the answer is final.
 pub async fn settle(client: &Client, call: Call) -> Result<Outcome, Refusal> {
     let attempt = async || match client.ask(call.clone().at_least(0)).await {
-        Ok(Outcome::Pending { .. }) => None,
+        Ok(Outcome::Pending { .. } | Outcome::Accepted { .. }) => None,
         Err(refusal) if refusal.cause().is_temporary() => None,
         answer => Some(answer),
     };
@@ -332,7 +357,7 @@ pub async fn settle(client: &Client, call: Call) -> Result<Outcome, Refusal> {
 
 pub fn never(outcome: &Outcome) -> Option<NeverReason> {
     match outcome {
-        Outcome::Never(never) => Some(never.reason),
+        Outcome::Never { reason, .. } => Some(*reason),
         _ => None,
     }
 }

@@ -1,12 +1,14 @@
 use futures::future::join_all;
-use tally_api::Call;
-use tally_gateway::Orderer;
-use tally_kernel::{Note, Reclaim, Transaction};
+use tally_api::Cause;
+use tally_cluster::Orderer;
+use tally_kernel::{Moment, Note, Reclaim, SignedIntent};
 use tally_node::Peer;
 use tally_proof::{Batcher, Effort, Verifier};
-use tally_protocol::{Intent, LIFETIME_BLOCKS, NeverReason, Outcome};
+use tally_protocol::{
+    Intent, LIFETIME_BLOCKS, NeverReason, Outcome, Transaction, testing::transaction,
+};
 
-use crate::harness::{Network, OPENING_BALANCE, PATIENCE, never, settle};
+use crate::harness::{Network, OPENING_BALANCE, PATIENCE, never, outcome_of, settle, submit_with};
 
 const RACES: usize = 20;
 
@@ -29,24 +31,13 @@ async fn a_payment_is_found_claimed_and_spent() {
     network.finish().await;
 }
 
-/// One batch holds a transaction for each of 63 reference blocks, so whichever block it lands in,
-/// one of them is exactly 60 blocks old there and another exactly 61. It goes straight to the
-/// leader, since a gateway would keep the late ones from the ledger.
-#[tokio::test]
-async fn reference_plus_60_commits_and_reference_plus_61_never_does() {
-    let network = Network::start_with(|_, spec| spec.block_interval_ms = 100).await;
-    let (payee, gateway) = (network.account(), network.folder(Peer::gateway(0)).unwrap());
-    let tip = network.wait_for_height(LIFETIME_BLOCKS + 2).await.height;
-    let payment = async |reference| {
-        let header = network.reader.header(reference).await.unwrap();
-        network.account().payment(&header, &payee, 1).intent
-    };
-    let intents: Vec<Intent> = join_all((tip - LIFETIME_BLOCKS - 2..=tip).map(payment)).await;
-
+/// Sends one batch straight to the leader, since a gateway would keep late ones from the ledger.
+async fn order_directly(network: &Network, transactions: &[Transaction]) {
+    let gateway = network.folder(Peer::gateway(0)).unwrap();
     let verifier = Verifier::new(network.genesis().clone());
-    let proved = intents.iter().map(|intent| {
-        let proof = network.prover.prove(intent.id(), Effort::Work);
-        verifier.verify(intent.clone(), &proof).unwrap()
+    let proved = transactions.iter().map(|transaction| {
+        let proof = network.prover.prove(transaction.id(), Effort::Work);
+        verifier.verify(transaction.clone(), &proof).unwrap()
     });
     let (key, credential) = (
         gateway.signing_key().unwrap(),
@@ -56,43 +47,106 @@ async fn reference_plus_60_commits_and_reference_plus_61_never_does() {
     let batch = folder.fold(&proved.collect::<Vec<_>>()).unwrap();
     let orderer = Orderer::new(gateway.replica_channels().unwrap());
     orderer.order(batch, PATIENCE).await.unwrap();
+}
 
-    let outcome = async |intent: &Intent| {
-        let call = Call::Outcome {
-            intent: intent.bytes().clone(),
-        };
-        settle(network.reader.client(), call).await.unwrap()
+async fn outcome(network: &Network, intent: &Intent) -> Outcome {
+    settle(network.reader.client(), outcome_of(intent))
+        .await
+        .unwrap()
+}
+
+/// One batch holds a transaction for each of 63 reference blocks, so whichever block it lands in,
+/// one of them is exactly 60 blocks old there and another exactly 61.
+#[tokio::test]
+async fn reference_plus_60_commits_and_reference_plus_61_never_does() {
+    let network = Network::start_with(|_, spec| spec.block_interval_ms = 100).await;
+    let (payee, tip) = (
+        network.account(),
+        network.wait_for_height(LIFETIME_BLOCKS + 2).await,
+    );
+    let payment = async |reference| {
+        let header = network.reader.header(reference).await.unwrap();
+        transaction(network.account().payment(&tip, &payee, 1).intent, &header)
     };
-    let newest = intents.last().unwrap();
-    let landed = network.receipt(newest, outcome(newest).await).height();
-    let ages: Vec<_> = intents
+    let references = tip.height - LIFETIME_BLOCKS - 2..=tip.height;
+    let transactions = join_all(references.map(payment)).await;
+    order_directly(&network, &transactions).await;
+
+    let newest = &transactions.last().unwrap().intent;
+    let landed = network
+        .receipt(newest, outcome(&network, newest).await)
+        .height();
+    let ages: Vec<_> = transactions
         .iter()
-        .map(|s| landed - s.reference_height())
+        .map(|it| landed - it.reference.height)
         .collect();
     assert!(ages.contains(&60) && ages.contains(&61));
-    for (intent, age) in intents.iter().zip(ages) {
+    for (transaction, age) in transactions.iter().zip(ages) {
+        let (intent, client) = (&transaction.intent, network.reader.client());
         if age <= 60 {
             assert_eq!(
-                network.receipt(intent, outcome(intent).await).height(),
+                network
+                    .receipt(intent, outcome(&network, intent).await)
+                    .height(),
                 landed
             );
         } else {
+            let again = settle(client, submit_with(&network.prover, transaction)).await;
             assert_eq!(
-                never(&outcome(intent).await),
-                Some(NeverReason::Expired),
+                again.unwrap_err().cause(),
+                Cause::StaleReference,
                 "at {age}"
             );
-            let again = settle(network.reader.client(), network.submit(intent))
+            let now = client
+                .ask(outcome_of(intent).at_least(landed))
                 .await
                 .unwrap();
-            assert_eq!(never(&again), Some(NeverReason::Expired));
+            assert!(matches!(now, Outcome::Pending { .. }), "at {age}: {now:?}");
         }
     }
+
+    // The intent outlives its first transaction.
+    let (intent, _) = (&transactions[0].intent, network.tip().await);
+    let renewed = settle(network.reader.client(), network.submit(intent)).await;
+    assert!(network.receipt(intent, renewed.unwrap()).height() > landed);
+    network.finish().await;
+}
+
+/// The ledger's own tests hold the rule to the millisecond.
+#[tokio::test]
+async fn an_intent_past_its_deadline_never_commits_by_any_road() {
+    let network = Network::start().await;
+    let (tip, client) = (network.tip().await, network.reader.client());
+    let [late, timely] = [tip.clock_ms, u64::MAX].map(|deadline| {
+        let payer = network.account();
+        payer.sign(tally_kernel::Draft {
+            deadline,
+            ..payer.draft(&tip)
+        })
+    });
+    order_directly(
+        &network,
+        &[&late, &timely].map(|it| network.bind(&it.intent)),
+    )
+    .await;
+    network.receipt(&timely.intent, outcome(&network, &timely.intent).await);
+    for call in [
+        outcome_of(&late.intent),
+        network.submit(&late.intent),
+        network.prove(&late),
+    ] {
+        let outcome = settle(client, call).await.unwrap();
+        assert_eq!(never(&outcome), Some(NeverReason::Expired));
+    }
+    assert_eq!(
+        network.tally(&["audit", "--json"]).await.json()["transactions"],
+        1
+    );
     network.finish().await;
 }
 
 /// Sends the two at once through different gateways. Returns why the loser will never commit.
-async fn race(network: &Network, rivals: [Transaction; 2]) -> NeverReason {
+async fn race(network: &Network, rivals: [SignedIntent; 2]) -> NeverReason {
     let gateways = [network.gateway(0), network.gateway(1)];
     join_all(gateways.iter().map(|gateway| gateway.connected())).await;
     let send = async |i: usize| settle(&gateways[i], network.submit(&rivals[i].intent)).await;
@@ -101,13 +155,13 @@ async fn race(network: &Network, rivals: [Transaction; 2]) -> NeverReason {
         .into_iter()
         .flatten()
         .collect();
-    let (winner, loser) = match &outcomes[..] {
-        [Outcome::Committed(_), Outcome::Never(loser)] => (0, loser),
-        [Outcome::Never(loser), Outcome::Committed(_)] => (1, loser),
+    let (winner, reason) = match &outcomes[..] {
+        [Outcome::Committed(_), Outcome::Never { reason, .. }] => (0, *reason),
+        [Outcome::Never { reason, .. }, Outcome::Committed(_)] => (1, *reason),
         other => panic!("exactly one must commit: {other:?}"),
     };
     network.receipt(&rivals[winner].intent, outcomes[winner].clone());
-    loser.reason
+    reason
 }
 
 #[tokio::test]
@@ -133,7 +187,7 @@ async fn of_two_transactions_racing_for_a_note_exactly_one_commits() {
         let (mut sender, recipient) = (network.account(), network.account());
         let reclaim = Some(Reclaim {
             sender: sender.id(),
-            height: 0,
+            from: Moment::Clock(0),
         });
         let note = Note {
             reclaim,
@@ -175,7 +229,9 @@ async fn a_resubmission_returns_the_first_receipt_however_late() {
     };
     resubmit().await;
     network.pay(&mut payer, &payee, 6).await;
-    network.wait_for_height(payment.intent.expiry() + 5).await;
+    network
+        .wait_for_height(first.height() + LIFETIME_BLOCKS + 5)
+        .await;
     resubmit().await;
     assert_eq!(
         network.tally(&["audit", "--json"]).await.json()["transactions"],

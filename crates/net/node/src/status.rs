@@ -20,6 +20,8 @@ pub struct NodeStatus {
     pub waiting_for: Vec<u32>,
     /// Why an operator must look at this node.
     pub alarm: Option<String>,
+    /// The newest protocol version that the program knows. Release 0.1.0 reports none.
+    pub protocol: u8,
     /// Anything else that the role reports, as a JSON object.
     pub details: serde_json::Value,
 }
@@ -37,12 +39,16 @@ pub fn publish(source: impl Fn() -> NodeStatus + Send + Sync + 'static) {
 
 pub fn current() -> NodeStatus {
     let source = SOURCE.lock().clone();
-    match source {
+    let status = match source {
         Some(source) => source(),
         None => NodeStatus {
             state: "starting".to_owned(),
             ..NodeStatus::default()
         },
+    };
+    NodeStatus {
+        protocol: tally_protocol::VERSION,
+        ..status
     }
 }
 

@@ -1,32 +1,15 @@
-//! Issuing and revoking credentials on a running network.
+//! Issuing credentials on a running network, and the register of those issued.
 
-use std::{
-    collections::BTreeSet,
-    fs::File,
-    path::Path,
-    time::{Duration, Instant},
-};
+use std::{fs::File, path::Path};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use futures::future::select_ok;
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use tally_api::{
-    BlockSummary, MAX_MESSAGE_BYTES,
-    pb::{FollowRequest, replica_client::ReplicaClient},
-};
-use tally_gateway::Orderer;
 use tally_node::{NodeConfig, NodeFolder, Peer, ProverConfig, Role, files};
-use tally_protocol::{AccountId, Credential, Directive, Entry, Grant, PublicKey};
-use tokio::time::{sleep, timeout};
+use tally_protocol::{AccountId, Credential, Grant, PublicKey};
 
 use crate::Operator;
 
 const REGISTER: &str = "issued.json";
-/// Outlasts several elections.
-const REVOKE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Outlasts an election and a replica's restart.
-const READ_TIMEOUT: Duration = Duration::from_secs(10);
-const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One line of the operator's register, which is how a stolen machine's key is found again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -123,57 +106,6 @@ impl Operator {
         layout.0.retain(|place| place.node != node);
         *self = Self::create(self.folder().clone(), layout)?;
         self.save()
-    }
-
-    /// Orders the revocation through the ledger. Returns a height from which it holds.
-    pub async fn revoke(&self, key: PublicKey) -> Result<u64> {
-        let entry = Entry::Directive(self.sign(Directive::Revoke(key))?).to_bytes();
-        let orderer = Orderer::new(self.folder().replica_channels()?);
-        let deadline = Instant::now() + REVOKE_TIMEOUT;
-        loop {
-            let trouble = match self.read_revoked().await {
-                Ok((height, revoked)) if revoked.contains(&key) => return Ok(height),
-                Ok(_) => anyhow!("no block holds it yet"),
-                Err(error) => error,
-            };
-            if Instant::now() > deadline {
-                bail!("the revocation is not confirmed, and is safe to repeat: {trouble:#}");
-            }
-            // Whether this worked is read from the chain, above.
-            let _ = orderer.order(entry.clone(), CALL_TIMEOUT).await;
-            sleep(2 * self.genesis().block_interval()).await;
-        }
-    }
-
-    /// The newest height, and every key revoked up to it.
-    pub async fn revoked(&self) -> Result<(u64, BTreeSet<PublicKey>)> {
-        let deadline = Instant::now() + READ_TIMEOUT;
-        loop {
-            match self.read_revoked().await {
-                Err(_) if Instant::now() < deadline => sleep(self.genesis().block_interval()).await,
-                answer => return answer,
-            }
-        }
-    }
-
-    async fn read_revoked(&self) -> Result<(u64, BTreeSet<PublicKey>)> {
-        let ask = |channel| {
-            Box::pin(async move {
-                let mut replica =
-                    ReplicaClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-                let mut feed = replica.follow(FollowRequest {}).await?.into_inner();
-                let summary =
-                    BlockSummary::try_from(feed.message().await?.context("the feed ended")?)?;
-                let header = summary.header.check(self.genesis())?;
-                anyhow::Ok((header.height, summary.revoked.into_iter().collect()))
-            })
-        };
-        let replicas = self.folder().replica_channels()?;
-        let answer = timeout(CALL_TIMEOUT, select_ok(replicas.into_iter().map(ask))).await;
-        Ok(answer
-            .context("no replica answered")?
-            .context("no replica answered")?
-            .0)
     }
 
     /// Keeps two commands from losing each other's changes to the register and the list of nodes.

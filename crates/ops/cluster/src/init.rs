@@ -72,7 +72,7 @@ pub fn init(dir: &Path, layout: Layout, mut spec: NetworkSpec) -> Result<Operato
         authority: authority.signing_key().public(),
         issuer: spec
             .issuer
-            .unwrap_or_else(|| tally_wallet::Seed::from_bytes(*issuer).first_owner()),
+            .unwrap_or_else(|| tally_wallet_machine::Seed::from_bytes(*issuer).first_owner()),
         pool: SealingKey::from_secret(&pool),
         replicas: attesters
             .iter()

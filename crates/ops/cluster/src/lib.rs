@@ -2,11 +2,13 @@
 //! ([`LocalCluster`]).
 
 mod credentials;
+mod directives;
 mod funding;
 mod init;
 mod layout;
 mod local;
 mod operator;
+mod orderer;
 mod ports;
 mod process;
 mod report;
@@ -17,4 +19,5 @@ pub use init::{NetworkSpec, Route, init};
 pub use layout::{Layout, Place, Shape};
 pub use local::{Exit, LocalCluster};
 pub use operator::Operator;
+pub use orderer::Orderer;
 pub use report::NodeReport;

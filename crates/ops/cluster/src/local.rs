@@ -13,7 +13,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use tally_node::{ClientFile, NodeFolder, NodeStatus, Peer, Role};
-use tally_protocol::Genesis;
+use tally_protocol::{Genesis, VERSION};
 
 use crate::{
     Layout, NetworkSpec, Operator, Place, Shape, init,
@@ -139,7 +139,8 @@ impl LocalCluster {
         self.dir.join("logs").join(format!("{node}.log"))
     }
 
-    /// Starts every node that is not running, and waits until all are ready.
+    /// Starts every node that is not running, and waits until all are ready. A network that an
+    /// earlier release made is upgraded on the way.
     pub async fn start_all(&self) -> Result<()> {
         for node in self
             .nodes()
@@ -147,6 +148,11 @@ impl LocalCluster {
             .filter(|&node| self.pid(node).is_none())
         {
             self.start(node)?;
+        }
+        if self.genesis().parameters().version < VERSION {
+            self.wait_ready(&self.nodes_of(Role::Replica)).await?;
+            self.wait_until(&self.nodes(), |_| true).await?;
+            self.operator.upgrade().await?;
         }
         self.wait_ready(&self.nodes()).await
     }
@@ -162,12 +168,16 @@ impl LocalCluster {
 
     /// Fails at once if one of `nodes` is not running.
     pub async fn wait_ready(&self, nodes: &[Peer]) -> Result<()> {
+        self.wait_until(nodes, |status| status.ready).await
+    }
+
+    async fn wait_until(&self, nodes: &[Peer], holds: fn(&NodeStatus) -> bool) -> Result<()> {
         let deadline = Instant::now() + READY_TIMEOUT;
         for &node in nodes {
             loop {
                 let status = self.status(node).await;
                 self.ensure_running(nodes)?;
-                if status.as_ref().is_ok_and(|status| status.ready) {
+                if status.as_ref().is_ok_and(holds) {
                     break;
                 }
                 if Instant::now() > deadline {

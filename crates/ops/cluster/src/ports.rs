@@ -1,6 +1,9 @@
 //! Free loopback ports that stay ours while their node is down.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::{
+    io,
+    net::{Ipv4Addr, SocketAddr, UdpSocket},
+};
 
 use anyhow::{Result, bail};
 use tokio::net::TcpSocket;
@@ -18,20 +21,42 @@ impl Reservations {
     pub(crate) fn take_free_port(&mut self) -> Result<u16> {
         for _ in 0..TRIES {
             let port = rand::random_range(CANDIDATES);
-            if self.hold((Ipv4Addr::LOCALHOST, port).into()).is_ok() {
+            let address = (Ipv4Addr::LOCALHOST, port).into();
+            // A gateway takes datagrams on the same number.
+            if UdpSocket::bind(address).is_ok() && self.bind(address, false).is_ok() {
                 return Ok(port);
             }
         }
         bail!("found no free port on loopback")
     }
 
-    pub(crate) fn hold(&mut self, address: SocketAddr) -> std::io::Result<()> {
+    /// Takes a port that is ours already, even while its last connections linger.
+    pub(crate) fn hold(&mut self, address: SocketAddr) -> io::Result<()> {
+        self.bind(address, true)
+    }
+
+    fn bind(&mut self, address: SocketAddr, is_ours: bool) -> io::Result<()> {
         let socket = TcpSocket::new_v4()?;
+        socket.set_reuseaddr(is_ours)?;
         socket.bind(address)?;
         socket.set_reuseaddr(true)?;
         if cfg!(target_os = "linux") {
             self.0.push(socket);
         }
         Ok(())
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_port_passes_from_one_holder_to_the_next_with_no_moment_at_which_it_is_free() {
+        let (mut first, mut next) = (Reservations::default(), Reservations::default());
+        let address = (Ipv4Addr::LOCALHOST, first.take_free_port().unwrap()).into();
+        next.hold(address).unwrap();
+        drop(first);
+        assert!(Reservations::default().bind(address, false).is_err());
     }
 }
