@@ -72,6 +72,10 @@ enum Command {
     /// Measure one gateway under many TLS connections that all arrive at once.
     #[cfg(feature = "lab")]
     BenchConnections(tally_bench::connections::Args),
+    /// Holds phones' connections for `tally bench`.
+    #[cfg(feature = "lab")]
+    #[command(hide = true)]
+    BenchPhones,
     /// Show what every node of a network is doing.
     Status(status::Args),
     /// Replay the chain from genesis, and recheck every proof, account, nullifier and root.
@@ -118,6 +122,8 @@ async fn run(command: Command) -> Result<()> {
         Command::BenchConnections(args) => {
             tally_bench::connections::run(args, process::shutdown_token()?).await
         }
+        #[cfg(feature = "lab")]
+        Command::BenchPhones => tally_bench::phones::run().await,
         Command::Status(args) => status::run(args).await,
         Command::Audit(args) => tally_audit::run(args).await,
         Command::Page(args) => page::run(args).await,

@@ -29,6 +29,10 @@ impl Clock {
             .as_millis() as u64
     }
 
+    pub fn has_started(&self) -> bool {
+        Instant::now() >= self.start
+    }
+
     /// 0 until the start.
     pub fn now(&self) -> Ms {
         self.start.elapsed().as_millis() as Ms

@@ -63,7 +63,7 @@ struct Changes {
     /// Replace any key, in TOML: --set give_up_s=15 --set 'fault=[]'
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
-    /// Multiply the rates, the bursts and the pool.
+    /// Multiply the rates, the bursts, the listeners and the pool.
     #[arg(long, value_name = "FACTOR", value_parser = positive, default_value_t = 1.0)]
     scale: f64,
     /// Multiply the times of the schedule and of the faults, and the join delay.
@@ -103,7 +103,7 @@ fn positive(text: &str) -> Result<f64> {
     Ok(number)
 }
 
-/// Fails if the audit finds a violation.
+/// Fails if the audit finds a violation, or if the run measures nothing.
 pub async fn run(args: Args, shutdown: CancellationToken) -> Result<()> {
     let workload = Arc::new(args.workload()?);
     fs::create_dir_all(&args.out)
@@ -174,9 +174,10 @@ impl Args {
                 began.elapsed().as_secs_f64(),
                 end.div_ceil(1000)
             );
+            let helpers = generator.pids.clone();
             let (mut record, (seconds, usage), faults, ()) = tokio::try_join!(
                 generator.run(clock),
-                watch(operator, Some(&servers), clock, end),
+                watch(operator, Some(&servers), &helpers, clock, end),
                 inflict(servers.clone(), &workload, clock),
                 servers.start_scaler(&workload, clock),
             )?;
@@ -260,9 +261,10 @@ impl Args {
             .start_at
             .map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds.into()));
         let clock = Clock::starting_at(start.unwrap_or(SystemTime::now() + COUNTDOWN))?;
+        let helpers = generator.pids.clone();
         let (mut record, seen) = tokio::try_join!(
             generator.run(clock),
-            watch(operator, None, clock, workload.run_end())
+            watch(operator, None, &helpers, clock, workload.run_end())
         )?;
         (record.servers, record.usage) = seen;
         Ok(record)
@@ -293,6 +295,11 @@ impl Args {
                 self.out.join("audit.json").display()
             );
         }
+        ensure!(
+            summary.valid,
+            "this run measures nothing: the generator was over 100 ms late in {} of its seconds",
+            summary.late_seconds
+        );
         Ok(())
     }
 }

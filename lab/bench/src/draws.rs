@@ -9,6 +9,7 @@ use crate::workload::{Curve, FIRST_PHONE, Ms, WalletId, Workload};
 pub type Stream = Xoshiro256PlusPlus;
 
 const SERVER_RTT_MS: Ms = 2;
+const MAX_DRIFT_MS: i16 = 2000;
 /// Keeps the far tail of a distribution within what the clock can add.
 const LONGEST_MS: f64 = 1e8;
 
@@ -28,6 +29,15 @@ pub fn stream(seed: i64, purpose: Purpose, subject: u64) -> Stream {
     Stream::seed_from_u64(mix(mix(seed as u64) ^ purpose as u64) ^ subject)
 }
 
+/// How a wallet reaches the gateways.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Presence {
+    /// Over connections that are open already, and that it shares with others.
+    Shared,
+    Cold,
+    Listening,
+}
+
 /// What is drawn once for a wallet.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Traits {
@@ -37,6 +47,9 @@ pub struct Traits {
     pub impatient: bool,
     /// The gateway that it tries first, modulo their number.
     pub gateway: u16,
+    pub presence: Presence,
+    /// How far its clock has run ahead since it last saw a header.
+    pub drift_ms: i16,
 }
 
 impl Traits {
@@ -49,6 +62,8 @@ impl Traits {
                 proof_ms: None,
                 impatient: false,
                 gateway,
+                presence: Presence::Shared,
+                drift_ms: 0,
             };
         }
         let whole = |ms: f64| ms.min(LONGEST_MS).round() as Ms;
@@ -59,6 +74,12 @@ impl Traits {
             proof_ms: rng
                 .random_bool(workload.self_prove.share)
                 .then(|| whole(workload.self_prove.proof_ms.draw(rng))),
+            drift_ms: rng.random_range(-MAX_DRIFT_MS..=MAX_DRIFT_MS),
+            presence: match rng.random_bool(workload.cold_share.0) {
+                _ if workload.listeners().contains(&wallet) => Presence::Listening,
+                true => Presence::Cold,
+                false => Presence::Shared,
+            },
         }
     }
 

@@ -11,7 +11,7 @@ use tally_protocol::{NetworkId, decode, encode};
 
 use crate::{plan::Part, record::Record, workload::Workload};
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 /// What the parts of one run have in common.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

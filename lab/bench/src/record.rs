@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
+use tally_node::Role;
 use tally_protocol::{Hash, IntentId, PublicKey};
 
 use crate::{
@@ -42,6 +43,8 @@ pub struct Row {
     pub claim_due: Option<Ms>,
     pub claim_dropped: bool,
     pub claim_receipt: Option<Ms>,
+    /// When a listening payee held the note.
+    pub noticed: Option<Ms>,
 }
 
 impl Row {
@@ -52,6 +55,7 @@ impl Row {
         }
         self.claim_dropped |= other.claim_dropped;
         self.claim_receipt = self.claim_receipt.or(other.claim_receipt);
+        self.noticed = self.noticed.or(other.noticed);
     }
 }
 
@@ -148,9 +152,20 @@ pub struct ServerSecond {
     /// Wallets that the pool has turned away and expects back.
     pub in_line: u64,
     pub heights: Vec<u64>,
-    /// These two are `None` for servers on other machines.
+    /// `None` for servers on other machines.
     pub memory_mb: Option<u64>,
-    pub prover_cpu_ms: Option<u64>,
+    /// By the name of each role that runs on this machine, the generator included.
+    pub cpu_ms: BTreeMap<String, u64>,
+}
+
+impl ServerSecond {
+    pub const SERVER_ROLES: [Role; 3] = [Role::Replica, Role::Gateway, Role::Dispatcher];
+
+    /// `None` for servers on other machines.
+    pub fn cpu_ms_of(&self, roles: &[Role]) -> Option<u64> {
+        let known = roles.iter().filter_map(|role| self.cpu_ms.get(role.name()));
+        self.memory_mb.map(|_| known.sum())
+    }
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, BorshSerialize, BorshDeserialize)]

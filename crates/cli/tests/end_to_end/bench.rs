@@ -4,14 +4,20 @@ use std::{
     collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
-    time::{SystemTime, UNIX_EPOCH},
+    process::Stdio,
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tally_bench::Accounts;
 use tally_cluster::{LocalCluster, NetworkSpec, Shape};
 use tally_node::{ProveMode, ProverConfig};
 use tempfile::TempDir;
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    process::Command,
+};
 
 use crate::harness::{Ran, TALLY, run, text, turn};
 
@@ -57,6 +63,16 @@ impl Bench {
     pub async fn run(&self, options: &[&str]) -> Ran {
         let (file, out) = (self.path(FILE), self.path("out"));
         run([&["bench", text(&file), "--out", text(&out)], options].concat()).await
+    }
+
+    /// On a busy machine the generator runs late. The command must then fail for that alone.
+    pub async fn measure(&self, options: &[&str]) {
+        let ran = self.run(options).await;
+        if self.path("out/summary.json").exists() && self.json("summary.json")["valid"] == false {
+            ran.fails_with("this run measures nothing");
+        } else {
+            ran.success();
+        }
     }
 
     fn read(&self, name: &str) -> String {
@@ -113,9 +129,11 @@ async fn races_drops_replays_and_forgeries_leave_every_payment_paid_once() {
         forged_share = 0.2
         stale_share = 0.1
         provers = [2, 2, 2]
+        cold_share = 0.2
+        listening = 50
         ",
     );
-    bench.run(&[]).await.success();
+    bench.measure(&[]).await;
 
     let payments = bench.assert_clean_and_all_paid();
     for (column, values) in [
@@ -128,6 +146,7 @@ async fn races_drops_replays_and_forgeries_leave_every_payment_paid_once() {
                 "impatient",
                 "device_race",
                 "reclaim_race",
+                "cold",
             ],
         ),
     ] {
@@ -144,12 +163,13 @@ async fn races_drops_replays_and_forgeries_leave_every_payment_paid_once() {
     assert_eq!(
         header("payments.csv"),
         "kind,payer,payee,flags,tap_ms,receipt_ms,failed_ms,attempts,in_ledger,claim_flags,\
-         claim_due_ms,claim_receipt_ms,consumed_by"
+         claim_due_ms,claim_receipt_ms,consumed_by,noticed_ms"
     );
     assert_eq!(
         header("seconds.csv"),
         "second,provers_serving,provers_joining,pool_proofs,pool_committed,committed,refusals,\
-         expiries,reads_served,reads_failed,heights,generator_late_ms,memory_mb,prover_cpu_ms"
+         expiries,reads_served,reads_failed,heights,generator_late_ms,memory_mb,prover_cpu_ms,\
+         server_cpu_ms"
     );
     assert_eq!(bench.table("seconds.csv").len(), 33);
 }
@@ -176,7 +196,7 @@ async fn every_kind_of_fault_costs_no_payment() {
         "#,
     );
     // With 5, a slow machine's overlapping faults still leave a majority.
-    bench.run(&["--replicas", "5"]).await.success();
+    bench.measure(&["--replicas", "5"]).await;
 
     bench.assert_clean_and_all_paid();
     let faults = bench.json("summary.json")["faults"]
@@ -204,10 +224,108 @@ async fn every_kind_of_fault_costs_no_payment() {
 }
 
 #[tokio::test]
+async fn slow_machines_and_half_cut_links_cost_no_payment() {
+    let _turn = turn().await;
+    let bench = Bench::new(
+        r#"
+        rate = [[0, 15], [14, 15]]
+        give_up_s = 20
+        provers = [4, 4, 4]
+        fault = [
+          { at_s = 1, role = "leader", action = "slow", for_s = 2 },
+          { at_s = 1, role = "provers", action = "slow_link", share = 0.5, for_s = 3 },
+          { at_s = 4, role = "front_door", action = "cut_from_leader", for_s = 2 },
+          { at_s = 5, role = "provers", action = "slow", share = 0.5, for_s = 2 },
+          { at_s = 7, role = "leader", action = "slow_link", for_s = 2 },
+          { at_s = 8, role = "coordinator", action = "slow_link", for_s = 2 },
+          { at_s = 10, role = "follower", action = "cut_from_leader", for_s = 2 },
+          { at_s = 12, role = "front_door", action = "slow" },
+        ]
+        "#,
+    );
+    bench.measure(&[]).await;
+
+    bench.assert_clean_and_all_paid();
+    let summary = bench.json("summary.json");
+    let faults = summary["faults"].as_array().unwrap();
+    let missed = |fault: &Value| fault["hit"].as_str().unwrap().starts_with("nothing");
+    assert!(faults.len() == 8 && !faults.iter().any(missed), "{summary}");
+}
+
+#[tokio::test]
+async fn cold_phones_pay_for_their_round_trips_and_listeners_are_told_of_every_note() {
+    let _turn = turn().await;
+    let bench = Bench::new(
+        "
+        rate = [[0, 20], [5, 20]]
+        give_up_s = 15
+        claim = []
+        cold_share = 0.5
+        listening = 200
+        provers = [4, 4, 4]
+        ",
+    );
+    bench.measure(&["--set", "rtt_ms=[300,300]"]).await;
+
+    let number = |row: &Row, column: &str| row[column].parse::<u32>().unwrap();
+    let (mut cold, mut told) = (0, 0);
+    for row in bench.assert_clean_and_all_paid() {
+        let listens = (1000..1200).contains(&number(&row, "payee"));
+        assert_eq!(!row["noticed_ms"].is_empty(), listens, "{row:?}");
+        assert!(!listens || row["claim_flags"].is_empty(), "{row:?}");
+        // No phone can beat one round trip and a proof.
+        assert!(number(&row, "receipt_ms") >= number(&row, "tap_ms") + 500);
+        cold += u32::from(row["flags"] == "cold");
+        told += u32::from(listens);
+    }
+    assert!(cold > 10 && told > 10);
+    // TCP, TLS, the session, a header and the payment.
+    assert!(bench.json("summary.json")["cold"]["p50_ms"].as_f64() >= Some(5.0 * 300.0));
+}
+
+#[tokio::test]
+async fn a_run_whose_generator_was_late_fails() {
+    let _turn = turn().await;
+    let bench = Bench::new("rate = [[0, 200], [4, 200]]\ngive_up_s = 10\nprovers = [20, 20, 20]");
+    let mut process = Command::new(TALLY)
+        .args([
+            "bench",
+            text(&bench.path(FILE)),
+            "--out",
+            text(&bench.path("out")),
+        ])
+        .stdout(Stdio::null())
+        .stderr(Stdio::piped())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(process.stderr.take().unwrap()).lines();
+    while !lines
+        .next_line()
+        .await
+        .unwrap()
+        .unwrap()
+        .contains("running for")
+    {}
+    let pid = Pid::from_raw(process.id().unwrap() as i32).unwrap();
+    kill_process(pid, Signal::STOP).unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    kill_process(pid, Signal::CONT).unwrap();
+
+    let mut last = String::new();
+    while let Some(line) = lines.next_line().await.unwrap() {
+        last = line;
+    }
+    assert!(last.contains("this run measures nothing"), "{last}");
+    assert!(!process.wait().await.unwrap().success());
+    assert!(bench.read("report.html").contains("MEASURES NOTHING"));
+}
+
+#[tokio::test]
 async fn killing_every_process_at_once_loses_no_receipted_payment() {
     let _turn = turn().await;
     let bench = Bench::new("rate = [[0, 20], [16, 20]]\ngive_up_s = 25\nprovers = [4, 4, 4]");
-    bench.run(&["--blackouts", "3"]).await.success();
+    bench.measure(&["--blackouts", "3"]).await;
 
     bench.assert_clean_and_all_paid();
     assert_eq!(
@@ -222,7 +340,8 @@ async fn killing_every_process_at_once_loses_no_receipted_payment() {
 #[tokio::test]
 async fn two_generators_share_one_workload_on_a_running_cluster() {
     let _turn = turn().await;
-    let bench = Bench::new("rate = [[0, 20], [5, 20]]\ngive_up_s = 15");
+    let bench =
+        Bench::new("rate = [[0, 20], [5, 20]]\ngive_up_s = 15\ncold_share = 0.2\nlistening = 50");
     let (accounts, dir) = (Accounts::generate(), bench.path("network"));
     let spec = NetworkSpec {
         allow_timer_proofs: true,
@@ -262,7 +381,7 @@ async fn two_generators_share_one_workload_on_a_running_cluster() {
         .run(&merge)
         .await
         .fails_with("each of the run's 2 records exactly once");
-    bench.run(&[&merge[..], &[&first]].concat()).await.success();
+    bench.measure(&[&merge[..], &[&first]].concat()).await;
 
     let payments = bench.assert_clean_and_all_paid();
     let number = |row: &Row, column: &str| row[column].parse::<u32>().unwrap();
@@ -287,7 +406,7 @@ async fn a_run_from_a_large_ledger_claims_notes_of_eras_on_disk_and_audits_clean
     let size = ["--idle-accounts", "5000", "--spent-notes", "25000"];
     let eras = ["--era-size", "10000", "--resident-eras", "0"];
     let options = [&["--data", text(&data)], &size[..], &eras].concat();
-    bench.run(&options).await.success();
+    bench.measure(&options).await;
 
     let summary = bench.json("summary.json");
     let claims = &summary["phone_claim_lag"];

@@ -201,7 +201,7 @@ async fn a_browser_sees_the_network_live_and_can_look_things_up() {
 #[ignore = "needs chromium and chromedriver on PATH; .ci/run includes it"]
 async fn a_browser_draws_a_benchmarks_report_with_its_fault_marked() {
     let (_turn, bench) = (turn().await, Bench::new(SHORT));
-    bench.run(&[]).await.success();
+    bench.measure(&[]).await;
     let url = format!("file://{}", bench.path("out/report.html").display());
     in_a_browser(async |browser| {
         browser.goto(&url).await.unwrap();

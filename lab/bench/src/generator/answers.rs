@@ -53,6 +53,7 @@ impl Shard<'_> {
             }
             (Purpose::Read(_), _) => self.evidence.second(self.now).reads_failed += 1,
             (Purpose::Stale(spare), reply) => self.build_stale(spare, reply.ok()),
+            (Purpose::Dial(phone), reply) => self.dialled(phone, reply.is_ok()),
             (Purpose::Unheeded, _) => {}
         }
     }
@@ -67,7 +68,11 @@ impl Shard<'_> {
     /// Whether the answer is from no older block than its asker had seen, and its proofs hold.
     fn check(&mut self, asker: &Asker, response: &Response) -> bool {
         let header = header_of(&response.answer);
-        let attested = header.is_none_or(|header| self.check_header(header));
+        let attested = header.is_none_or(|header| {
+            let is_news = asker.alone && header.header.height > asker.seen_height;
+            (!is_news || header.clone().check(self.headers.genesis()).is_ok())
+                && self.check_header(header)
+        });
         let holds = match (&response.answer, asker.about, asker.purpose) {
             (Answer::Outcome(Outcome::Committed(receipt)), Some(id), purpose) => {
                 // A wallet's own receipts are kept when it takes them.
@@ -123,6 +128,7 @@ impl Shard<'_> {
         if line.connection != device.connection {
             return;
         }
+        device.used_at = device.used_at.map(|_| self.now);
         self.evidence.second(self.now).refusals += u32::from(reply.is_err());
         if !device.wallet.awaits(line.call) {
             return;
@@ -154,7 +160,7 @@ impl Shard<'_> {
         }
         device
             .wallet
-            .handle_reply(self.time(), &self.headers, line.call, reply);
+            .handle_reply(device.time(self.now), &self.headers, line.call, reply);
         // The wallet checks the paths of notes, nullifiers and records, and says when one fails.
         if let Some(setback) = self.drive(device).filter(|_| should_satisfy) {
             self.count_bad_answer(&setback);

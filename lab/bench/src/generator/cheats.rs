@@ -118,7 +118,7 @@ impl Shard<'_> {
         let Some(tip) = tip else {
             return self.schedule(self.now + TIP_POLL_MS, Task::StartStale(spare));
         };
-        let (now, genesis) = (self.time(), self.headers.genesis());
+        let (now, genesis) = (Time::ZERO, self.headers.genesis());
         let mut wallet = self.world.new_wallet(spare);
         wallet.set_proving(Proving::Device(Time::ZERO));
         let action = Action::Pay(Payment::new(self.world.keys(0).address(), 1));

@@ -12,6 +12,7 @@ use super::{
     shard::{Shard, Task},
 };
 use crate::{
+    draws::Presence,
     plan::PaymentId,
     workload::{FIRST_PHONE, Ms, WalletId},
 };
@@ -76,7 +77,7 @@ impl Shard<'_> {
         world.row(id).claim_due = claim;
         if let Some(due) = claim.filter(|_| world.part.holds(payment.payee)) {
             _ = world.inboxes[world.placement.of(payment.payee).0 as usize]
-                .send((due, Task::Claim(id, note.into())));
+                .send((Some(due), Task::Claim(id, note.into())));
         }
         if let Some(due) = reclaim {
             self.schedule(due, Task::Reclaim(id, note.into()));
@@ -125,6 +126,10 @@ impl Shard<'_> {
 
     pub fn note_found(&mut self, device: &mut Device, note: &Note) {
         let Some(id) = payment_of(note) else { return };
+        let to_this_device = device.id == DeviceId::Own(self.world.plan.payment(id).payee);
+        if to_this_device && device.traits.presence == Presence::Listening {
+            self.world.row(id).noticed.get_or_insert(self.now);
+        }
         let awaited = self.claims.awaited.remove(&id).is_some();
         match self.world.plan.payment(id).respend {
             Some(respend) if awaited => self.order(device, respend),

@@ -19,6 +19,9 @@ use crate::{
     workload::{FIRST_PHONE, Ms, WalletId, ms},
 };
 
+/// From a wallet's last visit, at which its clock read 0, to the start of the schedule.
+const IDLE_MS: u64 = 600_000;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum DeviceId {
     Own(WalletId),
@@ -50,10 +53,33 @@ pub(super) struct Device {
     pub offline_until: Option<Ms>,
     /// Counts its broken connections. A reply reaches only the connection that asked.
     pub connection: u32,
+    /// When it last used a connection of its own, if it holds one.
+    pub used_at: Option<Ms>,
     /// A phone's unanswered calls and unresolved payments.
     pub calls: Vec<CallId>,
     pub open: Vec<PaymentId>,
     pub pestering: Option<Box<Pestering>>,
+}
+
+impl Device {
+    /// What its own clock reads.
+    pub fn time(&self, at: Ms) -> Duration {
+        Duration::from_millis(self.clock_at_start_ms() + u64::from(at))
+    }
+
+    fn clock_at_start_ms(&self) -> u64 {
+        IDLE_MS.saturating_add_signed(self.traits.drift_ms.into())
+    }
+
+    pub fn install(&mut self, wallet: Wallet) {
+        self.wallet = wallet;
+        self.wallet.set_proving(proving(self.traits));
+    }
+}
+
+fn proving(traits: Traits) -> Proving {
+    let own_proof = traits.proof_ms.map(|ms| Duration::from_millis(ms.into()));
+    own_proof.map_or(Proving::Pool, Proving::Either)
 }
 
 /// The memo tells the payee which payment a note is, as an invoice number would.
@@ -84,6 +110,8 @@ impl Shard<'_> {
                 act(self, &mut device);
                 if !device.open.is_empty() {
                     self.second_devices.insert(payment, device);
+                } else {
+                    self.break_connection(&mut device);
                 }
             }
         }
@@ -91,8 +119,7 @@ impl Shard<'_> {
 
     fn new_device(&self, id: DeviceId, owner: WalletId, mut wallet: Wallet) -> Box<Device> {
         let traits = Traits::of(&self.world.workload, owner);
-        let own_proof = traits.proof_ms.map(|ms| Duration::from_millis(ms.into()));
-        wallet.set_proving(own_proof.map_or(Proving::Pool, Proving::Either));
+        wallet.set_proving(proving(traits));
         Box::new(Device {
             id,
             owner,
@@ -103,6 +130,7 @@ impl Shard<'_> {
             submissions: 0,
             offline_until: None,
             connection: 0,
+            used_at: None,
             calls: Vec::new(),
             open: Vec::new(),
             pestering: None,
@@ -137,7 +165,7 @@ impl Shard<'_> {
                     planned.amount.into(),
                 )
             }),
-            give_up_at: Duration::from_millis(give_up_at.into()),
+            give_up_at: device.time(give_up_at),
         };
         row.dropped_until = device.offline_until;
         match device.wallet.order(self.headers.genesis(), order) {
@@ -160,7 +188,7 @@ impl Shard<'_> {
         while let Some(output) =
             device
                 .wallet
-                .poll_output(self.time(), &self.headers, &mut self.secret_rng)
+                .poll_output(device.time(self.now), &self.headers, &mut self.secret_rng)
         {
             match output {
                 // A wallet's state survives a drop, so memory is its disk.
@@ -177,7 +205,10 @@ impl Shard<'_> {
         match device.wallet.wake_at() {
             Some(at) => self.set_alarm(
                 device,
-                (at.as_micros().div_ceil(1000) as Ms).max(self.now + 1),
+                ((at.saturating_sub(device.time(0)))
+                    .as_micros()
+                    .div_ceil(1000) as Ms)
+                    .max(self.now + 1),
             ),
             None => device.calls = Vec::new(),
         }
@@ -202,7 +233,7 @@ impl Shard<'_> {
             .map(|executed| executed.prove(&Prover::new(genesis, key, credential), Effort::Timer));
         device
             .wallet
-            .handle_proof(self.time(), transaction.intent.id(), proof);
+            .handle_proof(device.time(self.now), transaction.intent.id(), proof);
         self.drive(device);
     }
 

@@ -106,12 +106,8 @@ impl Shard<'_> {
             intent: intent.bytes().clone(),
         }
         .at_least(device.seen_height);
-        self.transmit(
-            device,
-            Purpose::Status(device.line(call)),
-            Some(intent.id()),
-            status,
-        );
+        let purpose = Purpose::Status(device.line(call));
+        self.transmit(device, purpose, Some(intent.id()), status);
         let given_up = |&payment| {
             self.world
                 .row(payment)
@@ -119,7 +115,7 @@ impl Shard<'_> {
                 .is_some_and(|tap| tap + ms(workload.give_up_s.0) <= self.now)
         };
         if self.evidence.built[device.built].pays.iter().any(given_up) {
-            device.wallet.handle_lost(self.time(), call);
+            device.wallet.handle_lost(device.time(self.now), call);
             self.drive(device);
         } else {
             self.submit(device, call, &intent, request);

@@ -9,6 +9,7 @@ mod claims;
 mod device;
 mod impatience;
 mod network;
+mod own_connections;
 mod placement;
 mod shard;
 mod trunk;
@@ -36,7 +37,8 @@ use cheats::Cheats;
 use placement::Placement;
 use shard::{Shard, Task};
 
-type Inbox = mpsc::UnboundedSender<(Ms, Task)>;
+/// Takes tasks with when they are due. `None` is as they come.
+type Inbox = mpsc::UnboundedSender<(Option<Ms>, Task)>;
 
 /// What all shards share.
 struct World {
@@ -107,6 +109,8 @@ impl World {
 pub struct Generator {
     world: Arc<World>,
     shards: Vec<(oneshot::Sender<Clock>, oneshot::Receiver<Evidence>)>,
+    /// The processes that hold phones' own connections.
+    pub pids: Vec<u32>,
 }
 
 impl Generator {
@@ -148,13 +152,17 @@ impl Generator {
                 .enable_all()
                 .build()?;
             let play = async move {
-                let mut shard = match Shard::connect(&world, index).await {
+                let mut shard = match Shard::connect(&world, index, mail).await {
                     Ok(shard) => shard,
                     Err(error) => return drop(ready.send(Err(error))),
                 };
-                _ = ready.send(Ok(()));
-                if let Ok(clock) = started.await {
-                    _ = finish.send(shard.run(clock, mail).await);
+                _ = ready.send(Ok(shard.own.phones.pids()));
+                let clock = tokio::select! {
+                    clock = started => clock,
+                    never = async { loop { shard.wait_a_moment().await } } => never,
+                };
+                if let Ok(clock) = clock {
+                    _ = finish.send(shard.run(clock).await);
                 }
             };
             thread::Builder::new()
@@ -163,10 +171,15 @@ impl Generator {
             shards.push((start, finished));
             connecting.push(connected);
         }
+        let mut pids = Vec::new();
         for connected in connecting {
-            connected.await.context("a shard has crashed")??;
+            pids.extend(connected.await.context("a shard has crashed")??);
         }
-        Ok(Self { world, shards })
+        Ok(Self {
+            world,
+            shards,
+            pids,
+        })
     }
 
     /// Returns when the run ends.

@@ -10,7 +10,7 @@ use super::{
     shard::{Shard, Task},
 };
 use crate::{
-    draws::{self, Traits, stream},
+    draws::{self, Presence, Traits, stream},
     workload::{FIRST_PHONE, Ms, WalletId},
 };
 
@@ -33,6 +33,8 @@ pub(super) struct Asker {
     pub seen_height: u64,
     /// The transaction that the call is about.
     pub about: Option<IntentId>,
+    /// It shares no work with other wallets.
+    pub alone: bool,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -43,6 +45,8 @@ pub(super) enum Purpose {
     Read(WalletId),
     /// The header on which a spare account builds.
     Stale(WalletId),
+    /// A listener's first call, during the set-up.
+    Dial(WalletId),
     /// The answer is checked, and goes to nobody.
     Unheeded,
 }
@@ -62,6 +66,7 @@ impl Outgoing {
             purpose,
             seen_height: 0,
             about: None,
+            alone: false,
         };
         Self {
             request: call.at_least(0),
@@ -82,7 +87,8 @@ impl Shard<'_> {
             device.calls.push(call);
         }
         let (Call::Prove { intent, .. } | Call::Submit { intent, .. }) = &request.call else {
-            return self.transmit(device, Purpose::Wallet(device.line(call)), None, request);
+            let purpose = Purpose::Wallet(device.line(call));
+            return self.transmit(device, purpose, None, request);
         };
         let intent = Intent::decode(&self.headers.genesis().network(), intent.clone());
         let intent = intent.expect("the wallet built it");
@@ -119,6 +125,7 @@ impl Shard<'_> {
                     purpose: Purpose::Unheeded,
                     seen_height: request.min_height,
                     about,
+                    alone: false,
                 };
                 let copy = Outgoing {
                     request: request.clone(),
@@ -139,12 +146,13 @@ impl Shard<'_> {
                 Task::GoOffline(device.id, arrival.saturating_add(length)),
             );
         }
-        self.transmit(device, Purpose::Wallet(device.line(call)), about, request);
+        let purpose = Purpose::Wallet(device.line(call));
+        self.transmit(device, purpose, about, request);
     }
 
     pub fn transmit(
         &mut self,
-        device: &Device,
+        device: &mut Device,
         purpose: Purpose,
         about: Option<IntentId>,
         request: Request,
@@ -154,8 +162,12 @@ impl Shard<'_> {
                 purpose,
                 seen_height: device.seen_height,
                 about,
+                alone: device.traits.presence != Presence::Shared,
             };
-            self.travel(device.traits, device.gateway(), asker, request);
+            match asker.alone {
+                true => self.call_on_own_connection(device, asker, request),
+                false => self.travel(device.traits, device.gateway(), asker, request),
+            }
         }
     }
 
@@ -183,7 +195,10 @@ impl Shard<'_> {
             .next_client(self.now)
             .send_from(gateway, request.into(), move |reply| {
                 let now = clock.map_or(0, |clock| clock.now());
-                _ = inbox.send((now + downlink_ms, Task::Deliver((asker, reply).into())));
+                _ = inbox.send((
+                    Some(now + downlink_ms),
+                    Task::Deliver((asker, reply).into()),
+                ));
             });
     }
 
@@ -207,6 +222,7 @@ impl Shard<'_> {
             purpose: Purpose::Read(phone),
             seen_height,
             about: None,
+            alone: false,
         };
         let request = Call::Account(world.readers[phone as usize]).at_least(seen_height);
         let gateway = self.rng.random_range(..self.trunk.gateways());
@@ -217,7 +233,8 @@ impl Shard<'_> {
         let until = device
             .offline_until
             .map_or(until, |earlier| earlier.max(until));
-        (device.offline_until, device.connection) = (Some(until), device.connection + 1);
+        device.offline_until = Some(until);
+        self.break_connection(device);
         for &payment in &device.open {
             self.world.row(payment).dropped_until = Some(until);
         }
@@ -235,7 +252,7 @@ impl Shard<'_> {
             .is_some()
         {
             for call in std::mem::take(&mut device.calls) {
-                device.wallet.handle_lost(self.time(), call);
+                device.wallet.handle_lost(device.time(self.now), call);
             }
             self.drive(device);
         }

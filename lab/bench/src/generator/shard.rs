@@ -16,11 +16,13 @@ use super::{
     claims::Claims,
     device::{Device, DeviceId},
     network::{Asker, Outgoing},
+    own_connections::OwnConnections,
     trunk::Trunk,
 };
 use crate::{
     clock::Clock,
     draws::{Arrivals, Purpose, Stream, stream},
+    phones::{Connection, News},
     plan::{Kind, PaymentId},
     record::{Belief, Evidence},
     workload::{FIRST_PHONE, Ms, WalletId},
@@ -45,12 +47,22 @@ pub(super) enum Task {
     StopWatching,
     StartStale(WalletId),
     PollTip,
+    /// From the processes that hold phones' own connections. `None`: one has ended.
+    Hear(Option<News>),
+    Close(WalletId, Connection),
+    CloseApp(DeviceId),
 }
+
+type Mail = UnboundedReceiver<(Option<Ms>, Task)>;
 
 pub(super) struct Shard<'a> {
     pub world: &'a World,
     pub index: u32,
     pub trunk: Trunk,
+    pub own: OwnConnections,
+    /// Listeners that have had no answer yet, during the set-up.
+    pub dialling: usize,
+    mail: Mail,
     pub headers: HeaderChecker,
     /// Set when the run starts.
     pub clock: Option<Clock>,
@@ -74,7 +86,7 @@ pub(super) struct Shard<'a> {
 }
 
 impl<'a> Shard<'a> {
-    pub async fn connect(world: &'a World, index: u32) -> Result<Self> {
+    pub async fn connect(world: &'a World, index: u32, mail: Mail) -> Result<Self> {
         let (workload, network) = (&*world.workload, &world.network);
         let trunk = Trunk::connect(network).await?;
 
@@ -110,6 +122,9 @@ impl<'a> Shard<'a> {
             world,
             index,
             trunk,
+            own: OwnConnections::start(world, index)?,
+            dialling: 0,
+            mail,
             headers: HeaderChecker::new(network.genesis.clone()),
             clock: None,
             now: 0,
@@ -134,17 +149,34 @@ impl<'a> Shard<'a> {
         shard.start_watching(
             (0..workload.wallets.0.min(FIRST_PHONE)).filter(|&server| is_here(server)),
         );
+        shard.connect_listeners().await?;
         Ok(shard)
     }
 
-    pub async fn run(&mut self, clock: Clock, mut mail: UnboundedReceiver<(Ms, Task)>) -> Evidence {
-        self.clock = Some(clock);
-        let end = self.world.workload.run_end();
-        clock.sleep_until(0).await;
-        while clock.now() <= end {
-            while let Ok((at, task)) = mail.try_recv() {
-                self.schedule(at, task);
+    /// Before the start, only what the listeners' own connections bring is done.
+    pub async fn wait_a_moment(&mut self) {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        self.take_mail();
+    }
+
+    fn take_mail(&mut self) {
+        while let Ok((at, task)) = self.mail.try_recv() {
+            match (at, self.clock) {
+                (Some(at), _) => self.schedule(at, task),
+                (None, Some(clock)) => self.schedule(clock.now(), task),
+                (None, None) => self.perform(0, task),
             }
+        }
+    }
+
+    pub async fn run(&mut self, clock: Clock) -> Evidence {
+        let end = self.world.workload.run_end();
+        while !clock.has_started() {
+            self.wait_a_moment().await;
+        }
+        self.clock = Some(clock);
+        while clock.now() <= end {
+            self.take_mail();
             let turn_end = clock.now() + LONGEST_TURN_MS;
             let mut idle = false;
             while !idle && self.now < turn_end {
@@ -180,10 +212,6 @@ impl<'a> Shard<'a> {
         self.now = self.clock.map_or(0, |clock| clock.now());
     }
 
-    pub fn time(&self) -> Duration {
-        Duration::from_millis(self.now.into())
-    }
-
     fn next_due(&mut self) -> Option<Ms> {
         let (tap, timer) = (
             self.taps.last().map(|tap| tap.0),
@@ -217,7 +245,7 @@ impl<'a> Shard<'a> {
         true
     }
 
-    fn note_lateness(&mut self, due: Ms, started: Ms) {
+    pub fn note_lateness(&mut self, due: Ms, started: Ms) {
         let worst = &mut self.evidence.second(started).late_ms;
         *worst = (started - due).max(*worst);
     }
@@ -262,6 +290,9 @@ impl<'a> Shard<'a> {
             Task::StopWatching => self.stop_watching(),
             Task::StartStale(spare) => self.start_stale(spare),
             Task::PollTip => self.poll_tip(),
+            Task::Hear(news) => self.hear(news),
+            Task::Close(owner, connection) => self.close(owner, connection),
+            Task::CloseApp(id) => self.with_device(id, Self::close_app),
         }
     }
 }

@@ -15,7 +15,7 @@ pub use summary::Summary;
 
 use crate::{
     audit::Findings,
-    draws::Traits,
+    draws::{Presence, Traits},
     plan::{Kind, Payment, PaymentId, Plan},
     record::{Record, Row},
     workload::{FIRST_PHONE, Ms, Workload},
@@ -71,6 +71,7 @@ impl Run<'_> {
                 row,
                 can_self_prove,
                 impatient,
+                cold: payer.presence == Presence::Cold,
             })
         };
         let mut taps: Vec<_> = self.plan.iter().filter_map(tap).collect();
@@ -86,10 +87,11 @@ struct Tap<'a> {
     row: &'a Row,
     can_self_prove: bool,
     impatient: bool,
+    cold: bool,
 }
 
 impl Tap<'_> {
-    fn flags(&self) -> [(&'static str, bool); 5] {
+    fn flags(&self) -> [(&'static str, bool); 6] {
         [
             ("can_self_prove", self.can_self_prove),
             ("dropped", self.row.dropped_until.is_some()),
@@ -99,6 +101,7 @@ impl Tap<'_> {
                 self.payment.second_device.is_some() || self.payment.kind == Kind::SecondDevice,
             ),
             ("reclaim_race", self.payment.reclaim_after.is_some()),
+            ("cold", self.cold),
         ]
     }
 

@@ -64,7 +64,7 @@ pub(super) fn render(run: &Run, taps: &[Tap], seconds: &[Second], summary: &Summ
         let label = format!("{} {}", name(fault.action), name(fault.role));
         json!({ "x": f64::from(fault.at_ms) / 1000.0, "label": label })
     });
-    let data = json!({ "name": run.name, "summary": summary.to_string(), "plots": plots, "marks": marks.collect::<Value>() });
+    let data = json!({ "name": run.name, "verdicts": summary.verdicts(), "summary": summary.to_string(), "plots": plots, "marks": marks.collect::<Value>() });
     // The file's name is the user's text, and must not be able to close the script.
     let data = data.to_string().replace('<', "\\u003c");
     PAGE.replace("/*STYLE*/", tally_page::STYLE_CSS)

@@ -46,6 +46,9 @@ pub struct Summary {
     pub ordinary: Option<Waits>,
     pub ordinary_worst_10s: Option<Window>,
     pub ordinary_away_from_faults: Option<Waits>,
+    pub ordinary_calm: Option<Waits>,
+    pub cold: Option<Waits>,
+    pub notice: Option<Waits>,
     pub impatient: Option<Waits>,
     pub all_taps: Option<Waits>,
     pub phone_claim_lag: Option<Waits>,
@@ -56,6 +59,9 @@ pub struct Summary {
     pub longest_stall_ms: Ms,
     pub faults: Vec<Aftermath>,
     pub pool: Pool,
+    /// By role, over the plateau.
+    pub cpu_us_per_transaction: BTreeMap<String, f64>,
+    pub server_cpu_us_per_transaction: Option<f64>,
     pub usage: BTreeMap<String, Usage>,
 }
 
@@ -72,6 +78,7 @@ pub struct Aftermath {
     pub fault: Struck,
     pub longest_stall_ms: Ms,
     pub ordinary_next_10s: Option<Waits>,
+    pub ordinary_rest: Option<Waits>,
     pub caught_up_after_s: Option<f64>,
 }
 
@@ -127,6 +134,10 @@ impl Summary {
                 .iter()
                 .any(|f| (f.at_ms..f.at_ms + WINDOW_MS).contains(&at))
         };
+        let is_troubled = |at: Ms| {
+            let mut faults = run.record.faults.iter();
+            faults.any(|f| at >= f.at_ms && f.undone_ms.is_none_or(|end| at < end + WINDOW_MS))
+        };
         let lag = |payees: Range<WalletId>| {
             Waits::of(
                 taps.iter()
@@ -161,6 +172,18 @@ impl Summary {
             ordinary_away_from_faults: Waits::ordinary(
                 taps.iter().filter(|tap| !after_fault(tap.at)),
             ),
+            ordinary_calm: Waits::ordinary(taps.iter().filter(|tap| !is_troubled(tap.at))),
+            cold: Waits::of(
+                taps.iter()
+                    .filter(|tap| tap.is_plain(Some("cold")))
+                    .map(Tap::wait),
+            ),
+            notice: Waits::of(
+                (taps.iter())
+                    .filter(|tap| tap.is_ordinary())
+                    .filter(|tap| workload.listeners().contains(&tap.payment.payee))
+                    .map(|tap| between(tap.at, tap.row.noticed)),
+            ),
             impatient: Waits::of(
                 taps.iter()
                     .filter(|tap| tap.is_plain(Some("impatient")))
@@ -188,9 +211,27 @@ impl Summary {
                 .map(|fault| Aftermath::new(run, taps, &receipts, fault))
                 .collect(),
             pool: Pool::new(run, seconds, &windows, receipts.len()),
+            cpu_us_per_transaction: cpu_us_per_transaction(run, plateau),
+            server_cpu_us_per_transaction: (plateau.iter())
+                .map(|second| second.server_cpu_ms)
+                .sum::<Option<u64>>()
+                .and_then(|ms| ratio(ms as f64 * 1000.0, sum(plateau, |it| it.committed))),
             usage: run.record.usage.clone(),
         }
     }
+}
+
+fn cpu_us_per_transaction(run: &Run, seconds: &[Second]) -> BTreeMap<String, f64> {
+    let (mut by_role, committed) = (BTreeMap::new(), sum(seconds, |second| second.committed));
+    let samples = seconds
+        .iter()
+        .filter_map(|it| run.record.servers.get(it.second as usize));
+    for (role, &ms) in samples.flat_map(|sample| &sample.cpu_ms) {
+        if let Some(us) = ratio(ms as f64 * 1000.0, committed) {
+            *by_role.entry(role.clone()).or_default() += us;
+        }
+    }
+    by_role
 }
 
 fn busiest_server(taps: &[Tap]) -> Option<WalletId> {
@@ -256,6 +297,10 @@ impl Aftermath {
                 run.workload.schedule_end(),
             ),
             ordinary_next_10s: Waits::ordinary(within(taps, fault.at_ms..fault.at_ms + WINDOW_MS)),
+            ordinary_rest: Waits::ordinary(within(
+                taps,
+                fault.at_ms + WINDOW_MS..fault.undone_ms.unwrap_or(Ms::MAX),
+            )),
             caught_up_after_s: fault.replica.zip(fault.undone_ms).map(caught_up),
         }
     }

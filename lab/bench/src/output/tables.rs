@@ -4,11 +4,16 @@ use std::path::Path;
 
 use anyhow::Result;
 use serde::Serialize;
+use tally_node::Role;
 
 use super::{Run, Tap};
-use crate::{draws::Traits, workload::Ms};
+use crate::{
+    draws::{Presence, Traits},
+    record::ServerSecond,
+    workload::Ms,
+};
 
-const PAYMENT_COLUMNS: [&str; 13] = [
+const PAYMENT_COLUMNS: [&str; 14] = [
     "kind",
     "payer",
     "payee",
@@ -22,6 +27,7 @@ const PAYMENT_COLUMNS: [&str; 13] = [
     "claim_due_ms",
     "claim_receipt_ms",
     "consumed_by",
+    "noticed_ms",
 ];
 
 pub(super) fn write_payments(path: &Path, run: &Run, taps: &[Tap]) -> Result<()> {
@@ -31,7 +37,7 @@ pub(super) fn write_payments(path: &Path, run: &Run, taps: &[Tap]) -> Result<()>
     file.write_record(PAYMENT_COLUMNS)?;
     for tap @ Tap { payment, row, .. } in taps {
         let fate = run.findings.fates[tap.id as usize];
-        let payee_proves = Traits::of(run.workload, payment.payee).proof_ms.is_some();
+        let payee = Traits::of(run.workload, payment.payee);
         file.serialize((
             payment.kind,
             payment.payer,
@@ -43,8 +49,9 @@ pub(super) fn write_payments(path: &Path, run: &Run, taps: &[Tap]) -> Result<()>
             row.attempts,
             u8::from(fate.commits > 0),
             join(&[
-                ("can_self_prove", payee_proves),
+                ("can_self_prove", payee.proof_ms.is_some()),
                 ("dropped", row.claim_dropped),
+                ("cold", payee.presence == Presence::Cold),
             ]),
             row.claim_due,
             row.claim_receipt,
@@ -55,6 +62,7 @@ pub(super) fn write_payments(path: &Path, run: &Run, taps: &[Tap]) -> Result<()>
                     "payer"
                 }
             }),
+            row.noticed,
         ))?;
     }
     Ok(file.flush()?)
@@ -81,6 +89,7 @@ pub struct Second {
     pub generator_late_ms: Ms,
     pub memory_mb: Option<u64>,
     pub prover_cpu_ms: Option<u64>,
+    pub server_cpu_ms: Option<u64>,
 }
 
 pub(super) fn seconds(run: &Run) -> Vec<Second> {
@@ -117,7 +126,8 @@ pub(super) fn seconds(run: &Run) -> Vec<Second> {
                 .join("+"),
             generator_late_ms: wallets.late_ms,
             memory_mb: servers.memory_mb,
-            prover_cpu_ms: servers.prover_cpu_ms,
+            prover_cpu_ms: servers.cpu_ms_of(&[Role::Prover]),
+            server_cpu_ms: servers.cpu_ms_of(&ServerSecond::SERVER_ROLES),
         }
     };
     let mut seconds: Vec<_> = (0..run.workload.run_end().div_ceil(1000).max(1))

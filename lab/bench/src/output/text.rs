@@ -44,7 +44,6 @@ impl Display for Summary {
             "{workload}: seed {seed}, {replicas} replicas, {proofs} proofs, {taps} taps\n"
         )?;
         self.write_waits(f)?;
-        self.write_faults(f)?;
         self.write_pool(f)?;
         for (role, usage) in &self.usage {
             writeln!(
@@ -53,7 +52,13 @@ impl Display for Summary {
                 usage.cpu_s, usage.peak_memory_mb
             )?;
         }
-        self.write_verdict(f)
+        writeln!(
+            f,
+            "outcomes learnt late: {} by the clock, {} with outages excused\n",
+            self.late_by_the_clock, self.violations.unresolved_payments
+        )?;
+        self.write_faults(f)?;
+        self.write_headline(f)
     }
 }
 
@@ -75,6 +80,8 @@ impl Summary {
                 worst.map(|w| w.waits),
             ),
             ("  away from faults".to_owned(), elsewhere),
+            ("cold wait".to_owned(), self.cold),
+            ("notice".to_owned(), self.notice),
             ("impatient phones' wait".to_owned(), self.impatient),
             ("wait of all taps".to_owned(), self.all_taps),
             ("claim lag, phones".to_owned(), self.phone_claim_lag),
@@ -100,9 +107,6 @@ impl Summary {
                     "{label:<34}{count:>9}{p50_ms:>8}{p99_ms:>8}{p999_ms:>8}{max_ms:>8}{unfinished:>11}"
                 )?;
             }
-        }
-        for completion in &self.burst_completion_ms {
-            writeln!(f, "burst paid in full after {completion} ms")?;
         }
         writeln!(
             f,
@@ -130,10 +134,11 @@ impl Summary {
             );
             write!(
                 f,
-                "at {at:.1} s, {action} {role} ({}): stall {stall} ms, ",
+                "{at:.0} s {action} {role} ({}): stall {stall}, ",
                 fault.hit
             )?;
-            write!(f, "next 10 s p99 {} ms", p99(after.ordinary_next_10s))?;
+            let (first, rest) = (p99(after.ordinary_next_10s), p99(after.ordinary_rest));
+            write!(f, "p99 first 10 s {first}, rest {rest} ms")?;
             match after.caught_up_after_s {
                 Some(seconds) => writeln!(f, ", caught up in {seconds:.1} s")?,
                 None => writeln!(f)?,
@@ -169,33 +174,61 @@ impl Summary {
         Ok(())
     }
 
-    fn write_verdict(&self, f: &mut Formatter) -> fmt::Result {
-        writeln!(
-            f,
-            "outcomes learnt late: {} by the clock, {} with outages excused",
-            self.late_by_the_clock, self.violations.unresolved_payments
-        )?;
-        if !self.valid {
-            let late = self.late_seconds;
-            writeln!(
-                f,
-                "THIS RUN MEASURES NOTHING: the generator was over 100 ms late in {late} seconds"
-            )?;
-        }
-        let audit = match self.violations.is_clean() {
-            true => "clean".to_owned(),
-            false => format!("FAILED {}", serde_json::json!(self.violations)),
+    /// The audit's verdict and the run's validity, each with whether it is good.
+    pub(super) fn verdicts(&self) -> [(String, bool); 2] {
+        let counts = serde_json::json!(self.violations);
+        let counts = counts.as_object().into_iter().flatten();
+        let found: Vec<_> = counts
+            .filter(|(_, count)| **count != 0)
+            .map(|(name, count)| format!("{name} {count}"))
+            .collect();
+        let audit = match found.is_empty() {
+            true => "audit clean".to_owned(),
+            false => format!("AUDIT FAILED: {}", found.join(", ")),
         };
+        let validity = match self.valid {
+            true => "run valid".to_owned(),
+            false => format!(
+                "THIS RUN MEASURES NOTHING: the generator was over 100 ms late in {} seconds",
+                self.late_seconds
+            ),
+        };
+        [(audit, found.is_empty()), (validity, self.valid)]
+    }
+
+    fn write_headline(&self, f: &mut Formatter) -> fmt::Result {
+        let servers = figure(self.server_cpu_us_per_transaction, 0);
+        write!(f, "CPU us/tx: servers {servers}")?;
+        for (role, us) in &self.cpu_us_per_transaction {
+            write!(f, " | {role} {us:.0}")?;
+        }
         write!(
             f,
-            "\n{} {:.0} tx/s | ordinary p50 {} p99 {} worst-10s {} ms | claim p99 {} ms | stall {} ms | \
-             unpaid {} | unclaimed {} | waste {} | audit {audit}",
-            if self.valid { "valid" } else { "INVALID" },
+            "\n{:.0} tx/s | ordinary p50 {} p99 {} worst-10s {} ms",
             self.plateau_transactions_per_s,
             figure(self.ordinary.map(|waits| waits.p50_ms), 0),
             p99(self.ordinary),
             p99(self.ordinary_worst_10s.map(|window| window.waits)),
-            p99(self.phone_claim_lag),
+        )?;
+        let calm = self.ordinary_calm.filter(|_| !self.faults.is_empty());
+        for (label, waits) in [
+            ("calm", calm),
+            ("cold", self.cold),
+            ("notice", self.notice),
+            ("claim", self.phone_claim_lag),
+            ("merchant claim", self.busiest_server_claim_lag),
+        ] {
+            if waits.is_some() {
+                write!(f, " | {label} p99 {}", p99(waits))?;
+            }
+        }
+        if let Some(slowest) = self.burst_completion_ms.iter().copied().reduce(f64::max) {
+            write!(f, " | slowest burst {slowest}")?;
+        }
+        let [(audit, _), (validity, _)] = self.verdicts();
+        write!(
+            f,
+            "\nstall {} ms | unpaid {} | unclaimed {} | waste {} | {audit} | {validity}",
             self.longest_stall_ms,
             percent(Some(self.unpaid_share)),
             self.unfinished_claims,

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs,
+    ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -18,7 +19,7 @@ use tokio::{
     time::timeout,
 };
 
-use super::{Servers, disk::DiskCopy};
+use super::{Servers, disk::DiskCopy, proxy::Harm};
 use crate::{
     clock::Clock,
     draws::{Purpose, Stream, stream},
@@ -29,6 +30,9 @@ use crate::{
 /// The bulk of a disk is copied this long before the moment that the copy is of.
 const COPY_LEAD_MS: [Ms; 2] = [15_000, 2_000];
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+/// A slow process runs for the last `SLOW_AWAKE_MS` of each period.
+const SLOW_PERIOD_MS: Ms = 100;
+const SLOW_AWAKE_MS: Ms = 10;
 
 /// Returns when the run ends, with the faults that happened.
 pub async fn inflict(
@@ -72,6 +76,8 @@ struct Faults {
 struct Victims {
     nodes: Vec<Peer>,
     provers: Vec<u32>,
+    /// Provers as the proxies know them.
+    prover_links: Vec<Peer>,
 }
 
 impl Faults {
@@ -96,13 +102,22 @@ impl Faults {
             try_join_all(self.candidates(fault.target).into_iter().map(copy)).await?;
         }
         self.clock.sleep_until(at).await;
-        let statuses = self.ask_statuses(fault.target).await;
+        let leader = async {
+            match action {
+                Action::CutFromLeader => self.find_leader().await,
+                _ => None,
+            }
+        };
+        let (statuses, leader) = tokio::join!(self.ask_statuses(fault.target), leader);
         let (at_ms, victims) = block_in_place(|| {
             // One lock spans both steps, so that simultaneous faults never share a victim.
             let mut ailing = self.ailing.lock();
             let victims = self.choose(&fault, &statuses, &ailing, &mut rng);
             ailing.extend(victims.nodes.iter().map(|&node| (node, action)));
             let at_ms = self.clock.now();
+            if action == Action::CutFromLeader {
+                self.cut_from_leader(&victims, leader, &mut rng);
+            }
             (self.strike(&fault, &victims, &copies)).map(|()| (at_ms, victims))
         })?;
         if copies.exists() {
@@ -113,6 +128,9 @@ impl Faults {
             .for_s
             .map(|length| at.saturating_add(ms(length.0)))
             .filter(|&until| until < run_end);
+        if action == Action::Slow {
+            self.limp(&victims, at_ms..until.unwrap_or(run_end)).await?;
+        }
         if let Some(until) = until {
             self.clock.sleep_until(until).await;
             block_in_place(|| self.undo(action, &victims))?;
@@ -141,13 +159,66 @@ impl Faults {
 
     fn candidates(&self, target: Target) -> Vec<Peer> {
         let cluster = &self.servers.cluster;
-        match target {
-            Target::Leader | Target::Follower => cluster.nodes_of(Role::Replica),
-            Target::FrontDoor => cluster.nodes_of(Role::Gateway),
-            Target::Coordinator => cluster.nodes_of(Role::Dispatcher),
-            Target::Provers => Vec::new(),
-            Target::Everything => cluster.pids().into_iter().map(|(node, _)| node).collect(),
+        match (target, target.server_role()) {
+            (_, Some(role)) => cluster.nodes_of(role),
+            (Target::Everything, _) => cluster.pids().into_iter().map(|(node, _)| node).collect(),
+            _ => Vec::new(),
         }
+    }
+
+    /// It may be under a fault itself.
+    async fn find_leader(&self) -> Option<Peer> {
+        let ask = async |node| {
+            let status = timeout(STATUS_TIMEOUT, self.servers.cluster.status(node)).await;
+            let status = status.ok()?.ok()?;
+            status.leader.then_some((status.height, node))
+        };
+        let answers = join_all(self.candidates(Target::Leader).into_iter().map(ask)).await;
+        answers.into_iter().flatten().max().map(|(_, node)| node)
+    }
+
+    /// Provers have no link to a replica, and the leader none to itself, so they lose nothing.
+    fn cut_from_leader(&self, victims: &Victims, leader: Option<Peer>, rng: &mut Stream) {
+        let leader = leader.or_else(|| self.candidates(Target::Leader).choose(rng).copied());
+        for (&node, leader) in victims.nodes.iter().zip(leader) {
+            if node != leader {
+                self.servers.links.harm(node, Harm::CutFrom(leader));
+            }
+        }
+    }
+
+    /// Freezes the victims for most of each period, and leaves them awake at the end.
+    async fn limp(&self, victims: &Victims, during: Range<Ms>) -> Result<()> {
+        let Servers { cluster, pool, .. } = &*self.servers;
+        let set_frozen = |frozen: bool| {
+            let _no_other_fault = self.ailing.lock();
+            // A blackout may have killed it.
+            for &node in victims
+                .nodes
+                .iter()
+                .filter(|&&it| cluster.pid(it).is_some())
+            {
+                match frozen {
+                    true => cluster.pause(node)?,
+                    false => cluster.resume(node)?,
+                }
+            }
+            victims.provers.iter().try_for_each(|&prover| match frozen {
+                true => pool.pause(prover),
+                false => pool.resume(prover),
+            })
+        };
+        let end = during.end;
+        for period in during.step_by(SLOW_PERIOD_MS as usize) {
+            block_in_place(|| set_frozen(true))?;
+            let wake = period + SLOW_PERIOD_MS - SLOW_AWAKE_MS;
+            self.clock.sleep_until(wake.min(end)).await;
+            block_in_place(|| set_frozen(false))?;
+            self.clock
+                .sleep_until((period + SLOW_PERIOD_MS).min(end))
+                .await;
+        }
+        Ok(())
     }
 
     /// Of the candidates that are under no fault and answer in time.
@@ -184,6 +255,10 @@ impl Faults {
             return Victims {
                 nodes,
                 provers: serving.sample(rng, count).copied().collect(),
+                prover_links: match fault.action {
+                    Action::SlowLink => self.servers.links.draw_provers(count, rng),
+                    _ => Vec::new(),
+                },
             };
         }
         let leads = |node: &Peer| statuses.get(node).is_some_and(|status| status.leader);
@@ -215,14 +290,17 @@ impl Faults {
             // A prover has no disk, and talks only to other servers.
             match (fault.action, fault.for_s) {
                 (Action::Pause | Action::Partition, _) => pool.pause(prover)?,
+                (Action::Slow | Action::SlowLink | Action::CutFromLeader, _) => {}
                 (_, Some(_)) => pool.kill(prover)?,
                 (_, None) => pool.lose(prover)?,
             }
         }
-        for &node in &victims.nodes {
+        for &node in victims.nodes.iter().chain(&victims.prover_links) {
             match fault.action {
+                Action::Slow | Action::CutFromLeader => {}
+                Action::SlowLink => links.harm(node, Harm::Slow(Arc::default())),
                 Action::Pause => cluster.pause(node)?,
-                Action::Partition => links.cut_off(node),
+                Action::Partition => links.harm(node, Harm::CutOff),
                 Action::Kill | Action::WipeDisk | Action::OldDisk => cluster.kill(node),
             }
             if matches!(fault.action, Action::WipeDisk | Action::OldDisk) {
@@ -255,7 +333,12 @@ impl Faults {
                 None => cluster.start(node)?,
             }
         }
+        victims
+            .prover_links
+            .iter()
+            .for_each(|&node| links.heal(node));
         victims.provers.iter().try_for_each(|&prover| match action {
+            Action::Slow | Action::SlowLink | Action::CutFromLeader => Ok(()),
             Action::Pause | Action::Partition => pool.resume(prover),
             _ => pool.restart(prover),
         })

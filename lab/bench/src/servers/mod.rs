@@ -23,7 +23,7 @@ pub use watch::watch;
 use crate::{
     clock::Clock,
     history::{Growth, History},
-    workload::{Action, Target, Workload},
+    workload::{Fault, Target, Workload},
 };
 use proxy::Switchboard;
 
@@ -65,11 +65,7 @@ impl Servers {
             ..Shape::default()
         };
         let links = Arc::new(Switchboard::default());
-        // A proxy costs CPU and time, so links go direct unless one has to be cut.
-        let partitions = workload
-            .faults
-            .iter()
-            .any(|f| f.action == Action::Partition && f.target != Target::Provers);
+        let proxied = workload.faults.iter().filter_map(Fault::role_to_proxy);
         let spec = NetworkSpec {
             block_interval_ms,
             allow_timer_proofs: workload.prove_mode == ProveMode::Hold
@@ -81,7 +77,7 @@ impl Servers {
             era_size: growth.era_size,
             funded: Some(funded),
             settings: vec![growth.replica_settings()],
-            route: partitions.then(|| links.route()),
+            route: Some(links.route(proxied.collect())),
             ..NetworkSpec::default()
         };
         let cluster =

@@ -1,126 +1,217 @@
-//! A TCP proxy on each link between servers. A cut link keeps its sockets open and carries
-//! nothing, not even a close, which is how a partition looks from inside.
+//! A TCP proxy on links between servers. A cut link keeps its sockets open and carries nothing,
+//! not even a close, which is how a partition looks from inside.
 
-use std::{collections::BTreeSet, io, sync::Arc};
-
-use anyhow::Result;
-use tally_cluster::Route;
-use tally_node::Peer;
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::{
-        TcpListener, TcpStream,
-        tcp::{ReadHalf, WriteHalf},
-    },
-    sync::watch,
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+    time::Duration,
 };
 
-/// Thousands of provers' links are open at once, so the buffers stay small.
-const BUFFER_BYTES: usize = 32 << 10;
+use anyhow::Result;
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+use tally_cluster::Route;
+use tally_node::{Peer, Role};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::watch,
+    time::{Instant, sleep_until},
+};
+
+use crate::{
+    delay::{Way, carry},
+    draws::Stream,
+};
+
 /// Every prover may connect in the same moment.
 const BACKLOG: u32 = 4096;
+const SLOW_DELAY: Duration = Duration::from_millis(100);
+const SLOW_BYTES_PER_S: f64 = 2e6;
+/// What a slow link may take ahead of its rate, so that a timer's coarseness does not lower it.
+const SLOW_BUFFER: Duration = Duration::from_millis(10);
+
+/// What is wrong with one node's links.
+#[derive(Clone)]
+pub enum Harm {
+    CutOff,
+    CutFrom(Peer),
+    Slow(Arc<SlowLink>),
+}
+
+/// When each direction, out and in, will have passed all that it has taken.
+#[derive(Default)]
+pub struct SlowLink([Mutex<Option<Instant>>; 2]);
+
+impl SlowLink {
+    /// When these bytes will have passed.
+    fn reserve(&self, direction: usize, bytes: usize, now: Instant) -> Instant {
+        let mut free = self.0[direction].lock();
+        let start = free.map_or(now, |free| free.max(now));
+        *free.insert(start + Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_S))
+    }
+}
 
 #[derive(Default)]
 pub struct Switchboard {
-    cut_off: watch::Sender<BTreeSet<Peer>>,
+    harms: watch::Sender<BTreeMap<Peer, Harm>>,
+    /// All prover nodes dial from one process, so each of their connections stands for a node. It
+    /// takes the lowest free number, and so a node that dials again finds its fault again.
+    provers: Mutex<BTreeSet<Peer>>,
 }
 
+/// One direction of one connection.
 #[derive(Clone)]
 struct Wire {
+    /// From, and to.
     ends: [Peer; 2],
-    cut_off: watch::Receiver<BTreeSet<Peer>>,
+    harms: watch::Receiver<BTreeMap<Peer, Harm>>,
 }
 
 impl Switchboard {
-    pub fn route(self: &Arc<Self>) -> Route {
+    /// A proxy costs CPU and time, so only links with an end in one of `roles` get one.
+    pub fn route(self: &Arc<Self>, roles: Vec<Role>) -> Route {
         let board = self.clone();
-        Box::new(move |from, to, address| board.add_link([from, to], address))
+        Box::new(move |from, to, address| {
+            match roles.contains(&from.role) || roles.contains(&to.role) {
+                true => board.add_link([from, to], address),
+                false => Ok(address.to_owned()),
+            }
+        })
     }
 
-    pub fn cut_off(&self, node: Peer) {
-        self.cut_off.send_modify(|nodes| _ = nodes.insert(node));
+    pub fn harm(&self, node: Peer, harm: Harm) {
+        self.harms.send_modify(|harms| _ = harms.insert(node, harm));
     }
 
     pub fn heal(&self, node: Peer) {
-        self.cut_off.send_modify(|nodes| _ = nodes.remove(&node));
+        self.harms.send_modify(|harms| _ = harms.remove(&node));
     }
 
     pub fn heal_all(&self) {
-        self.cut_off.send_modify(BTreeSet::clear);
+        self.harms.send_modify(BTreeMap::clear);
+    }
+
+    /// Draws that many of the provers whose links are well.
+    pub fn draw_provers(&self, count: usize, rng: &mut Stream) -> Vec<Peer> {
+        let (provers, harms) = (self.provers.lock(), self.harms.borrow());
+        let well = provers.iter().filter(|node| !harms.contains_key(node));
+        well.copied().sample(rng, count)
     }
 
     /// Returns the address to dial in place of `target`.
-    fn add_link(&self, ends: [Peer; 2], target: &str) -> Result<String> {
+    fn add_link(self: &Arc<Self>, ends: [Peer; 2], target: &str) -> Result<String> {
         let socket = tokio::net::TcpSocket::new_v4()?;
         socket.bind((std::net::Ipv4Addr::LOCALHOST, 0).into())?;
         let listener = socket.listen(BACKLOG)?;
         let address = listener.local_addr()?.to_string();
-        let wire = Wire {
-            ends,
-            cut_off: self.cut_off.subscribe(),
-        };
-        tokio::spawn(wire.serve(listener, target.into()));
+        tokio::spawn(self.clone().serve(listener, ends, target.into()));
         Ok(address)
+    }
+
+    async fn serve(self: Arc<Self>, listener: TcpListener, ends: [Peer; 2], target: Arc<str>) {
+        loop {
+            let Ok((caller, _)) = listener.accept().await else {
+                tokio::task::yield_now().await;
+                continue;
+            };
+            let (board, target) = (self.clone(), target.clone());
+            tokio::spawn(async move {
+                let wire = Wire {
+                    ends: [board.name_caller(ends[0]), ends[1]],
+                    harms: board.harms.subscribe(),
+                };
+                let from = wire.ends[0];
+                _ = wire.connect(caller, &target).await;
+                board.provers.lock().remove(&from);
+            });
+        }
+    }
+
+    fn name_caller(&self, caller: Peer) -> Peer {
+        if caller.role != Role::Prover {
+            return caller;
+        }
+        let mut provers = self.provers.lock();
+        let in_a_row = (0..).zip(&*provers).take_while(|(n, it)| it.index == *n);
+        let node = Peer::new(Role::Prover, in_a_row.count() as u32);
+        provers.insert(node);
+        node
     }
 }
 
 impl Wire {
-    async fn serve(self, listener: TcpListener, target: Arc<str>) {
-        loop {
-            match listener.accept().await {
-                Ok((caller, _)) => drop(tokio::spawn(self.clone().connect(caller, target.clone()))),
-                Err(_) => tokio::task::yield_now().await,
+    async fn connect(mut self, mut caller: TcpStream, target: &str) -> io::Result<()> {
+        let mut back = self.clone();
+        back.ends.reverse();
+        // The handshake's two packets.
+        for wire in [&mut self, &mut back] {
+            if let Some(arrival) = wire.take(0).await {
+                sleep_until(arrival).await;
             }
         }
-    }
-
-    async fn connect(mut self, mut caller: TcpStream, target: Arc<str>) -> io::Result<()> {
-        self.whole().await?;
-        let mut callee = TcpStream::connect(&*target).await?;
+        let mut callee = TcpStream::connect(target).await?;
         caller.set_nodelay(true)?;
         callee.set_nodelay(true)?;
         let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
         let ended = tokio::try_join!(
-            self.clone().carry(from_caller, to_callee),
-            self.clone().carry(from_callee, to_caller)
+            carry(from_caller, to_callee, self.clone()),
+            carry(from_callee, to_caller, back)
         );
-        self.whole().await?;
+        self.take(0).await;
         ended.map(drop)
     }
+}
 
-    async fn carry(mut self, mut from: ReadHalf<'_>, mut to: WriteHalf<'_>) -> io::Result<()> {
-        let mut buffer = Vec::with_capacity(BUFFER_BYTES);
-        loop {
-            buffer.clear();
-            let length = from.read_buf(&mut buffer).await?;
-            self.whole().await?;
-            if length == 0 {
-                return to.shutdown().await;
-            }
-            to.write_all(&buffer).await?;
-        }
-    }
+impl Way for Wire {
+    /// Thousands of provers' links are open at once, so the buffers stay small.
+    const PIECE_BYTES: usize = 32 << 10;
 
-    /// Waits while either end is cut off.
-    async fn whole(&mut self) -> io::Result<()> {
+    async fn take(&mut self, bytes: usize) -> Option<Instant> {
         let ends = self.ends;
-        let whole = self
-            .cut_off
-            .wait_for(|cut_off| !ends.iter().any(|end| cut_off.contains(end)));
-        whole.await.map(drop).map_err(io::Error::other)
+        let is_cut = |harm: &Harm| match harm {
+            Harm::CutOff => true,
+            Harm::CutFrom(other) => ends.contains(other),
+            Harm::Slow(_) => false,
+        };
+        let (passed, delay) = {
+            let harms = (self.harms)
+                .wait_for(|harms| !ends.iter().filter_map(|end| harms.get(end)).any(is_cut));
+            let harms = harms.await.ok()?;
+            let (mut passed, mut delay) = (None, Duration::ZERO);
+            for (direction, end) in ends.iter().enumerate() {
+                if let Some(Harm::Slow(link)) = harms.get(end) {
+                    passed = passed.max(Some(link.reserve(direction, bytes, Instant::now())));
+                    delay += SLOW_DELAY;
+                }
+            }
+            (passed?, delay)
+        };
+        if passed > Instant::now() + SLOW_BUFFER {
+            sleep_until(passed - SLOW_BUFFER).await;
+        }
+        Some(passed + delay)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use futures::{FutureExt, future::join_all};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
+
+    fn wire(board: &Switchboard, from: u32, to: u32) -> Wire {
+        Wire {
+            ends: [from, to].map(Peer::replica),
+            harms: board.harms.subscribe(),
+        }
+    }
 
     #[tokio::test]
     async fn a_cut_link_carries_neither_bytes_nor_a_close_until_it_heals() {
         let (board, server) = (
-            Switchboard::default(),
+            Arc::new(Switchboard::default()),
             TcpListener::bind("127.0.0.1:0").await.unwrap(),
         );
         let ends = [Peer::replica(0), Peer::replica(1)];
@@ -129,11 +220,11 @@ mod tests {
             .unwrap();
         let mut caller = TcpStream::connect(proxy).await.unwrap();
         let (mut callee, _) = server.accept().await.unwrap();
-        board.cut_off(Peer::replica(2));
+        board.harm(Peer::replica(2), Harm::CutOff);
         caller.write_u8(1).await.unwrap();
         assert_eq!(callee.read_u8().await.unwrap(), 1);
 
-        board.cut_off(ends[1]);
+        board.harm(ends[1], Harm::CutOff);
         caller.write_u8(2).await.unwrap();
         drop(caller);
         let mut rest = Vec::new();
@@ -142,5 +233,31 @@ mod tests {
         board.heal(ends[1]);
         callee.read_to_end(&mut rest).await.unwrap();
         assert_eq!(rest, [2]);
+    }
+
+    #[test]
+    fn a_cut_from_one_node_leaves_every_other_link_whole() {
+        let board = Switchboard::default();
+        board.harm(Peer::replica(1), Harm::CutFrom(Peer::replica(0)));
+        let passes = |(from, to)| wire(&board, from, to).take(1).now_or_never().is_some();
+        assert_eq!(
+            [(0, 1), (1, 0), (1, 2), (2, 1), (0, 2)].map(passes),
+            [false, false, true, true, true]
+        );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_nodes_links_share_2_mb_a_second_each_way_and_add_100_ms() {
+        let (board, start) = (Switchboard::default(), Instant::now());
+        board.harm(Peer::replica(0), Harm::Slow(Arc::default()));
+        let send_a_megabyte = async |(from, to)| {
+            let (mut wire, mut arrival) = (wire(&board, from, to), None);
+            for _ in 0..1000 {
+                arrival = wire.take(1000).await;
+            }
+            arrival.map_or(0, |arrival| (arrival - start).as_millis())
+        };
+        let ms = join_all([(0, 1), (0, 2), (1, 0), (1, 2)].map(send_a_megabyte)).await;
+        assert_eq!([ms[0].max(ms[1]), ms[2], ms[3]], [1100, 600, 0]);
     }
 }

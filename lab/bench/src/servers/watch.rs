@@ -22,10 +22,12 @@ const STATUS_TIMEOUT: Duration = Duration::from_millis(800);
 const PROGRESS_S: u32 = 60;
 const GENERATOR: &str = "generator";
 
-/// `servers` are those that this process runs, if it does.
+/// `servers` are those that this process runs, if it does. `helpers` are the generator's other
+/// processes.
 pub async fn watch(
     operator: &Operator,
     servers: Option<&Servers>,
+    helpers: &[u32],
     clock: Clock,
     run_end: Ms,
 ) -> Result<(Vec<ServerSecond>, BTreeMap<String, Usage>)> {
@@ -50,7 +52,7 @@ pub async fn watch(
         }
         // A silent server must not hold up the next look.
         asked.push(tokio::spawn(ask(operator.clone(), admin.clone())));
-        own.push(meter.read(servers, pool));
+        own.push(meter.read(servers, helpers, pool));
         if second == 0 {
             meter.usage.clear();
         }
@@ -119,16 +121,26 @@ struct Meter {
 }
 
 impl Meter {
-    fn read(&mut self, servers: Option<&Servers>, counts: LocalCounts) -> ServerSecond {
-        self.measure(GENERATOR, std::process::id());
+    fn read(
+        &mut self,
+        servers: Option<&Servers>,
+        helpers: &[u32],
+        counts: LocalCounts,
+    ) -> ServerSecond {
+        let own = helpers.iter().copied().chain([std::process::id()]);
+        let own = own.map(|pid| self.measure(GENERATOR, pid).0).sum();
+        let mut cpu_ms = BTreeMap::from([(GENERATOR.to_owned(), own)]);
         let Some(servers) = servers else {
-            return ServerSecond::default();
+            return ServerSecond {
+                cpu_ms,
+                ..ServerSecond::default()
+            };
         };
-        let (mut memory, mut prover_cpu_ms) = (0, 0);
+        let mut memory = 0;
         for (role, pid) in servers.processes() {
-            let (cpu_ms, bytes) = self.measure(role.name(), pid);
+            let (used, bytes) = self.measure(role.name(), pid);
             memory += bytes;
-            prover_cpu_ms += if role == Role::Prover { cpu_ms } else { 0 };
+            *cpu_ms.entry(role.name().to_owned()).or_default() += used;
         }
         let proofs = servers.pool.proofs_made();
         ServerSecond {
@@ -137,7 +149,7 @@ impl Meter {
             slots_serving: counts.serving.saturating_mul(servers.slots_per_prover),
             pool_proofs: proofs - std::mem::replace(&mut self.proofs, proofs),
             memory_mb: Some(memory >> 20),
-            prover_cpu_ms: Some(prover_cpu_ms),
+            cpu_ms,
             ..ServerSecond::default()
         }
     }

@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use tally_node::Role;
 
 use super::{Amount, Share};
 
@@ -42,9 +43,33 @@ pub enum Action {
     Partition,
     WipeDisk,
     OldDisk,
+    Slow,
+    SlowLink,
+    CutFromLeader,
+}
+
+impl Target {
+    pub(crate) fn server_role(self) -> Option<Role> {
+        match self {
+            Self::Leader | Self::Follower => Some(Role::Replica),
+            Self::FrontDoor => Some(Role::Gateway),
+            Self::Coordinator => Some(Role::Dispatcher),
+            Self::Provers | Self::Everything => None,
+        }
+    }
 }
 
 impl Fault {
+    /// The role whose links to other servers need a proxy for this fault, if any does.
+    pub(crate) fn role_to_proxy(&self) -> Option<Role> {
+        match (self.target, self.action) {
+            (Target::Provers, Action::SlowLink) => Some(Role::Prover),
+            (_, Action::Partition | Action::SlowLink) => self.target.server_role(),
+            (_, Action::CutFromLeader) => Some(Role::Replica),
+            _ => None,
+        }
+    }
+
     pub(super) fn check(&self) -> Result<()> {
         ensure!(
             self.target == Target::Provers || self.share.is_none_or(|share| share.0 == 1.0),

@@ -62,6 +62,8 @@ pub struct Workload {
     pub replicas: Count,
     #[serde(rename = "fault")]
     pub faults: Vec<Fault>,
+    pub cold_share: Share,
+    pub listening: Count,
 }
 
 impl Default for Workload {
@@ -119,6 +121,8 @@ impl Default for Workload {
             },
             replicas: Count(3),
             faults: Vec::new(),
+            cold_share: Share(0.0),
+            listening: Count(0),
         }
     }
 }
@@ -158,6 +162,15 @@ impl Workload {
         FIRST_PHONE..self.wallets.0.max(FIRST_PHONE)
     }
 
+    pub fn listeners(&self) -> std::ops::Range<WalletId> {
+        FIRST_PHONE..FIRST_PHONE.saturating_add(self.listening.0)
+    }
+
+    pub fn burst_taps(&self) -> f64 {
+        let sizes = self.bursts.iter().map(|burst| f64::from(burst.payments));
+        sizes.sum()
+    }
+
     /// Whether any proof is made outside the pool. Those are always timer proofs.
     pub fn generator_proves(&self) -> bool {
         self.self_prove.share > 0.0 || self.forged_share.0 > 0.0 || self.stale_share.0 > 0.0
@@ -175,7 +188,7 @@ impl Workload {
         }));
     }
 
-    /// Multiplies the load, and the pool with it.
+    /// Multiplies the load, and the pool and the listeners with it.
     pub fn scale_load(&mut self, factor: f64) {
         let scale = |count: u32| (f64::from(count) * factor).ceil() as u32;
         for (_, rate) in self.points() {
@@ -184,6 +197,7 @@ impl Workload {
         for burst in &mut self.bursts {
             burst.payments = scale(burst.payments);
         }
+        self.listening.0 = scale(self.listening.0);
         let PoolLimits { min, start, max } = self.provers;
         self.provers = PoolLimits {
             min: scale(min),
@@ -238,13 +252,8 @@ impl Workload {
             self.rate.last_s() + self.give_up_s.0 <= MAX_RUN_S,
             "`rate` and `give_up_s` make the run longer than {MAX_RUN_S} s"
         );
-        let burst_taps: f64 = self
-            .bursts
-            .iter()
-            .map(|burst| f64::from(burst.payments))
-            .sum();
-        let taps =
-            (self.rate.total() + burst_taps) * (1.0 + self.forged_share.0 + self.stale_share.0);
+        let taps = (self.rate.total() + self.burst_taps())
+            * (1.0 + self.forged_share.0 + self.stale_share.0);
         ensure!(
             taps <= MAX_TAPS,
             "the run has about {taps:.0} taps, and the limit is {MAX_TAPS}"
@@ -283,6 +292,11 @@ impl Workload {
         ensure!(
             phones > 0 || self.reads_per_payment.0 == 0.0,
             "`reads_per_payment` are made by phones, and {no_phones}"
+        );
+        ensure!(
+            self.listening.0 as usize <= phones,
+            "`listening` is {}, of only {phones} phones",
+            self.listening.0
         );
         ensure!(
             self.slots_per_prover.0 > 0,
@@ -378,6 +392,7 @@ mod tests {
             ("payee_skew = [[9990, 11, 0.1]]", "names wallet 10000"),
             ("provers = [2, 1, 3]", "min <= at start <= max"),
             ("history = [[[0, 1], [0, 2]]]", "times must increase"),
+            ("listening = 9001", "of only 9000 phones"),
             ("replicas = 4", "3 or 5"),
             (&format!("{fault}share = 0.5"), "only for `provers`"),
             (&format!("{fault}until = 3"), "unknown field `until`"),

@@ -1,0 +1,82 @@
+//! Carries a stream's bytes in order, each piece after a delay.
+
+use std::{io, time::Duration};
+
+use futures::StreamExt;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
+    sync::mpsc,
+    time::{Instant, sleep_until},
+};
+use tokio_util::io::ReaderStream;
+
+/// Pieces on their way. A sender that has this many out waits, as for a full window.
+const PIECES: usize = 1024;
+
+/// One direction of a link.
+pub trait Way: Send {
+    /// The most that is taken from the sender at once.
+    const PIECE_BYTES: usize;
+
+    /// Waits until the link has taken this many bytes, and says when they arrive.
+    /// `None` is at once. The stream's end is 0 bytes.
+    fn take(&mut self, bytes: usize) -> impl Future<Output = Option<Instant>> + Send;
+}
+
+impl Way for Duration {
+    const PIECE_BYTES: usize = 4 << 10;
+
+    async fn take(&mut self, _: usize) -> Option<Instant> {
+        (!self.is_zero()).then(|| Instant::now() + *self)
+    }
+}
+
+/// Returns once the stream's end has been passed on. A reset travels as an end.
+pub async fn carry<W: Way>(
+    from: impl AsyncRead + Unpin,
+    mut to: impl AsyncWrite + Unpin,
+    mut way: W,
+) -> io::Result<()> {
+    let (sent, mut on_the_way) = mpsc::channel(PIECES);
+    let send = async move {
+        let mut pieces = ReaderStream::with_capacity(from, W::PIECE_BYTES);
+        while let Some(Ok(piece)) = pieces.next().await {
+            _ = sent.send((way.take(piece.len()).await, piece)).await;
+        }
+        _ = sent.send((way.take(0).await, Default::default())).await;
+        Ok(())
+    };
+    let receive = async move {
+        while let Some((arrival, piece)) = on_the_way.recv().await {
+            if let Some(arrival) = arrival {
+                sleep_until(arrival).await;
+            }
+            to.write_all(&piece).await?;
+        }
+        to.shutdown().await
+    };
+    tokio::try_join!(biased; send, receive).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, duplex};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn pieces_travel_side_by_side_and_the_end_takes_as_long() {
+        let ((mut sender, from), (to, mut receiver)) = (duplex(64), duplex(64));
+        let (start, ms) = (Instant::now(), Duration::from_millis);
+        tokio::spawn(carry(from, to, ms(100)));
+        for byte in [1, 2] {
+            sender.write_u8(byte).await.unwrap();
+            tokio::time::sleep(ms(10)).await;
+        }
+        drop(sender);
+        for (byte, at) in [(Some(1), 100), (Some(2), 110), (None, 120)] {
+            assert_eq!(receiver.read_u8().await.ok(), byte);
+            assert_eq!(start.elapsed(), ms(at));
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! Cold and listening phones, whose calls go through a client of their own.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use foldhash::HashMap;
+use prost::Message;
+use rustix::process::{Resource, getrlimit};
+use tally_api::{Call, Request, pb};
+use tally_protocol::Hash;
+use tally_wallet::Wallet;
+
+use super::{
+    World,
+    device::{Device, DeviceId},
+    network::{Asker, Purpose},
+    shard::{Shard, Task},
+};
+use crate::{
+    draws::Presence,
+    phones::{APP_CLOSES_AFTER_MS, Connection, News, Order, Phones},
+    workload::{Ms, WalletId},
+};
+
+/// Leaves room for a rush, and keeps a process to a part of one core.
+const MAX_SOCKETS_A_PROCESS: u64 = 10_000;
+/// Listeners of one shard that connect at once during the set-up.
+const DIALLING_AT_ONCE: usize = 200;
+const DIAL_TIMEOUT: Duration = Duration::from_secs(60);
+/// A request that is to arrive before its connection breaks has done so after this many round
+/// trips, handshakes included.
+const ROUND_TRIPS_TO_ARRIVE: Ms = 5;
+/// Allows for the threads and pipes on the way, however short the round trip.
+const LEAST_TIME_TO_ARRIVE_MS: Ms = 50;
+
+pub(super) struct OwnConnections {
+    pub phones: Phones,
+    last_call: u64,
+    askers: HashMap<u64, Asker>,
+}
+
+impl OwnConnections {
+    pub fn start(world: &World, shard: u32) -> Result<Self> {
+        let workload = &world.workload;
+        // Each tap may open its payer's app and its payee's.
+        let apps = 2.0 * workload.rate.peak() * f64::from(APP_CLOSES_AFTER_MS / 1000)
+            + workload.burst_taps();
+        let clients = apps * workload.cold_share.0 + f64::from(workload.listening.0);
+        let shards = f64::from(world.placement.phone_shards * world.part.of);
+        let sockets = clients / shards * world.network.gateways.len() as f64;
+        let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let room = (allowed / 2).min(MAX_SOCKETS_A_PROCESS) as f64;
+        let processes = match world.placement.holds_phones(shard) {
+            true => (sockets / room).ceil() as usize,
+            false => 0,
+        };
+        let inbox = world.inboxes[shard as usize].clone();
+        let hear = move |news| _ = inbox.send((None, Task::Hear(news)));
+        Ok(Self {
+            phones: Phones::start(&world.network, processes, hear)?,
+            last_call: 0,
+            askers: HashMap::default(),
+        })
+    }
+}
+
+impl Device {
+    fn own_connection(&self) -> Connection {
+        Connection {
+            device: self.id.number(),
+            life: self.connection,
+            rtt_ms: self.traits.rtt_ms,
+        }
+    }
+}
+
+impl Shard<'_> {
+    /// Returns once each of this shard's listeners has had an answer on its own connection.
+    pub async fn connect_listeners(&mut self) -> Result<()> {
+        let world = self.world;
+        let listeners = world.workload.listeners();
+        let listeners: Vec<WalletId> = listeners
+            .filter(|&phone| world.placement.holds(self.index, phone))
+            .collect();
+        for group in listeners.chunks(DIALLING_AT_ONCE) {
+            self.dialling = group.len();
+            for &phone in group {
+                self.with_device(DeviceId::Own(phone), |shard, device| {
+                    let tip = Call::TIP.at_least(0);
+                    shard.transmit(device, Purpose::Dial(phone), None, tip);
+                });
+            }
+            let deadline = Instant::now() + DIAL_TIMEOUT;
+            while self.dialling > 0 {
+                ensure!(
+                    Instant::now() < deadline,
+                    "the gateways do not take {} listeners: is their limit on open files higher?",
+                    world.workload.listening.0
+                );
+                self.wait_a_moment().await;
+            }
+        }
+        Ok(())
+    }
+
+    /// A listener's first call has ended.
+    pub fn dialled(&mut self, phone: WalletId, served: bool) {
+        self.with_device(DeviceId::Own(phone), |shard, device| {
+            if !served {
+                let tip = Call::TIP.at_least(0);
+                return shard.transmit(device, Purpose::Dial(phone), None, tip);
+            }
+            shard.dialling -= 1;
+            // Waiting for a note that never comes, the wallet finds the others and claims none.
+            device.wallet.claim_note(Hash([0; 32]));
+            shard.drive(device);
+        });
+    }
+
+    pub fn call_on_own_connection(&mut self, device: &mut Device, asker: Asker, request: Request) {
+        if device.traits.presence == Presence::Cold && device.used_at.is_none() {
+            self.schedule(self.now + APP_CLOSES_AFTER_MS, Task::CloseApp(device.id));
+        }
+        device.used_at = Some(self.now);
+        let own = &mut self.own;
+        own.last_call += 1;
+        own.askers.insert(own.last_call, asker);
+        let call = pb::Call {
+            id: own.last_call,
+            body: Some(request.into()),
+        };
+        let (on, call) = (device.own_connection(), call.encode_to_vec().into());
+        own.phones.send(
+            self.world.placement.of(device.owner).1,
+            Order::Call { on, call },
+        );
+    }
+
+    pub fn hear(&mut self, news: Option<News>) {
+        match news.expect("a process that holds phones' connections has ended") {
+            News::Late(_) if self.now == 0 => {}
+            News::Late(ms) => self.note_lateness(self.now.saturating_sub(ms), self.now),
+            News::Reply(reply) => {
+                let reply = pb::Reply::decode(reply).expect("this program wrote it");
+                if let Some((asker, body)) = self.own.askers.remove(&reply.id).zip(reply.body) {
+                    self.deliver(asker, body);
+                }
+            }
+        }
+    }
+
+    /// The device's connection breaks. It has a new one when it next calls.
+    pub fn break_connection(&mut self, device: &mut Device) {
+        if device.used_at.is_some() {
+            let grace = ROUND_TRIPS_TO_ARRIVE * device.traits.rtt_ms + LEAST_TIME_TO_ARRIVE_MS;
+            let close = Task::Close(device.owner, device.own_connection());
+            self.schedule(self.now + grace, close);
+        }
+        device.connection += 1;
+    }
+
+    pub fn close(&mut self, owner: WalletId, connection: Connection) {
+        let slot = self.world.placement.of(owner).1;
+        self.own.phones.send(slot, Order::Close(connection));
+    }
+
+    /// Closes a cold phone's app if it is out of use. It then knows only what it has stored.
+    pub fn close_app(&mut self, device: &mut Device) {
+        let last_use = match device.wallet.is_busy() {
+            true => self.now,
+            false => device.used_at.unwrap_or(0),
+        };
+        if self.now < last_use + APP_CLOSES_AFTER_MS {
+            return self.schedule(last_use + APP_CLOSES_AFTER_MS, Task::CloseApp(device.id));
+        }
+        self.close(device.owner, device.own_connection());
+        (device.used_at, device.connection) = (None, device.connection + 1);
+        device.install(Wallet::load(device.wallet.saved()));
+    }
+}

@@ -1,0 +1,129 @@
+//! Phones with connections of their own.
+//!
+//! Their wallets live in the generator like any other, and their clients in child processes, since
+//! one process may not be allowed as many sockets as a workload needs. This is the parent's side.
+
+mod network;
+mod process;
+
+use std::{process::Stdio, sync::Arc};
+
+use anyhow::{Context, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use futures::{SinkExt, Stream, StreamExt};
+use tally_node::ClientFile;
+use tally_protocol::{decode, encode};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    process::{Child, Command},
+    sync::mpsc,
+};
+use tokio_util::codec::LengthDelimitedCodec;
+
+pub use process::run;
+
+use crate::workload::Ms;
+
+/// A cold phone's app counts as closed once it has been out of use for this long.
+pub(crate) const APP_CLOSES_AFTER_MS: Ms = 10_000;
+
+/// One life of one device's client.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Connection {
+    pub device: u64,
+    pub life: u32,
+    pub rtt_ms: Ms,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Order {
+    /// The first order: `client.json`.
+    Join(String),
+    /// Makes the client if there is none. `call` is a protobuf `Call`.
+    Call { on: Connection, call: Bytes },
+    /// Drops the client and its calls.
+    Close(Connection),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum News {
+    /// A protobuf `Reply`.
+    Reply(Bytes),
+    /// A timer of the process was this late.
+    Late(Ms),
+}
+
+/// Dropping it ends the processes.
+pub(crate) struct Phones {
+    processes: Vec<(Child, mpsc::UnboundedSender<Order>)>,
+}
+
+impl Phones {
+    /// `hear` gets `None` if a process ends.
+    pub fn start(
+        network: &ClientFile,
+        processes: usize,
+        hear: impl Fn(Option<News>) + Send + Sync + 'static,
+    ) -> Result<Self> {
+        let hear = Arc::new(hear);
+        let start = |_| {
+            let mut child = Command::new(std::env::current_exe()?)
+                .arg("bench-phones")
+                .env("TOKIO_WORKER_THREADS", "1")
+                .stdin(Stdio::piped())
+                .stdout(Stdio::piped())
+                .kill_on_drop(true)
+                .spawn()
+                .context("cannot start a process for the phones' connections")?;
+            let orders = write_to(child.stdin.take().expect("it is piped"));
+            let mut news = read_from(child.stdout.take().expect("it is piped"));
+            let hear = hear.clone();
+            tokio::spawn(async move {
+                while let Some(news) = news.next().await {
+                    hear(Some(news));
+                }
+                hear(None);
+            });
+            _ = orders.send(Order::Join(serde_json::to_string(network)?));
+            Ok((child, orders))
+        };
+        let processes = (0..processes).map(start).collect::<Result<_>>()?;
+        Ok(Self { processes })
+    }
+
+    pub fn pids(&self) -> Vec<u32> {
+        let children = self.processes.iter();
+        children.filter_map(|(child, _)| child.id()).collect()
+    }
+
+    /// Orders with the same `slot` go to the same process.
+    pub fn send(&self, slot: usize, order: Order) {
+        _ = self.processes[slot % self.processes.len()].1.send(order);
+    }
+}
+
+/// Writes all that is waiting at once.
+fn write_to<T: BorshSerialize + Send + 'static>(
+    pipe: impl AsyncWrite + Unpin + Send + 'static,
+) -> mpsc::UnboundedSender<T> {
+    let (sender, mut queue) = mpsc::unbounded_channel();
+    let mut frames = codec().new_write(pipe);
+    tokio::spawn(async move {
+        let items = futures::stream::poll_fn(|cx| queue.poll_recv(cx));
+        let mut items = items.map(|item: T| Ok(Bytes::from(encode(&item))));
+        _ = frames.send_all(&mut items).await;
+    });
+    sender
+}
+
+fn read_from<T: BorshDeserialize>(pipe: impl AsyncRead + Unpin) -> impl Stream<Item = T> + Unpin {
+    let frames = tokio_stream::StreamExt::map_while(codec().new_read(pipe), Result::ok);
+    frames.map(|frame| decode("message", &frame).expect("this program wrote it"))
+}
+
+fn codec() -> tokio_util::codec::length_delimited::Builder {
+    let mut codec = LengthDelimitedCodec::builder();
+    codec.max_frame_length(2 * tally_api::MAX_MESSAGE_BYTES);
+    codec
+}

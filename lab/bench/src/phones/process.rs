@@ -1,0 +1,79 @@
+//! `tally bench-phones`: holds phones' clients, and makes the calls that its parent orders.
+
+use std::{collections::hash_map::Entry, io, os::fd::AsFd, time::Duration};
+
+use anyhow::{Result, bail};
+use foldhash::HashMap;
+use futures::StreamExt;
+use prost::Message;
+use tally_api::{ReplyBody, Request, pb};
+use tally_client::Client;
+use tally_node::ClientFile;
+use tokio::{
+    net::unix::pipe,
+    sync::mpsc::UnboundedSender,
+    task::JoinSet,
+    time::{Instant, sleep_until},
+};
+
+use super::{Connection, News, Order, network, read_from, write_to};
+use crate::workload::Ms;
+
+const LATENESS_PROBE: Duration = Duration::from_millis(10);
+
+/// Returns when the standard input ends.
+pub async fn run() -> Result<()> {
+    let orders = pipe::Receiver::from_owned_fd(io::stdin().as_fd().try_clone_to_owned()?)?;
+    let news = write_to(pipe::Sender::from_owned_fd(
+        io::stdout().as_fd().try_clone_to_owned()?,
+    )?);
+    tokio::spawn(report_lateness(news.clone()));
+    // As a task, it shares a thread with the clients and wakes no other.
+    tokio::spawn(obey(orders, news)).await?
+}
+
+async fn obey(orders: pipe::Receiver, news: UnboundedSender<News>) -> Result<()> {
+    let mut orders = read_from(orders);
+    let Some(Order::Join(file)) = orders.next().await else {
+        bail!("only `tally bench` starts this command");
+    };
+    let file: ClientFile = serde_json::from_str(&file)?;
+    let mut open = HashMap::<Connection, (Client, JoinSet<()>)>::default();
+    while let Some(order) = orders.next().await {
+        match order {
+            Order::Join(_) => bail!("the network was named twice"),
+            Order::Close(connection) => drop(open.remove(&connection)),
+            Order::Call { on, call } => {
+                let (client, calls) = match open.entry(on) {
+                    Entry::Occupied(it) => it.into_mut(),
+                    Entry::Vacant(place) => {
+                        let one_way = Duration::from_millis(on.rtt_ms.into()) / 2;
+                        place.insert((network::client(&file, one_way)?, JoinSet::new()))
+                    }
+                };
+                while calls.try_join_next().is_some() {}
+                let pb::Call { id, body } = pb::Call::decode(call)?;
+                let request = Request::try_from(body.expect("the generator gave it one"))?;
+                let (client, news) = (client.clone(), news.clone());
+                calls.spawn(async move {
+                    let body = Some(match client.call(request).await {
+                        Ok(response) => response.into(),
+                        Err(refusal) => ReplyBody::Refusal(refusal),
+                    });
+                    _ = news.send(News::Reply(pb::Reply { id, body }.encode_to_vec().into()));
+                });
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn report_lateness(news: UnboundedSender<News>) {
+    loop {
+        let due = Instant::now() + LATENESS_PROBE;
+        sleep_until(due).await;
+        if due.elapsed() > LATENESS_PROBE {
+            _ = news.send(News::Late(due.elapsed().as_millis() as Ms));
+        }
+    }
+}
