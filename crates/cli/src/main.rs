@@ -73,6 +73,10 @@ enum Command {
     /// Measure one gateway under many TLS connections that all arrive at once.
     #[cfg(feature = "lab")]
     BenchConnections(tally_bench::connections::Args),
+    /// Holds phones' connections for `tally bench`.
+    #[cfg(feature = "lab")]
+    #[command(hide = true)]
+    BenchPhones,
     /// Show what every node of a network is doing.
     Status(status::Args),
     /// Move a running network to this program's version of the protocol.
@@ -121,6 +125,8 @@ async fn run(command: Command) -> Result<()> {
         Command::BenchConnections(args) => {
             tally_bench::connections::run(args, process::shutdown_token()?).await
         }
+        #[cfg(feature = "lab")]
+        Command::BenchPhones => tally_bench::phones::run().await,
         Command::Status(args) => status::run(args).await,
         Command::Upgrade(args) => upgrade::run(args).await,
         Command::Audit(args) => tally_audit::run(args).await,
