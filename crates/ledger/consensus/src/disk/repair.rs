@@ -1,11 +1,12 @@
 //! Repairs at the start. Each leaves a shorter log, which the gate treats like any old disk.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::time::SystemTime;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, ensure};
 use raft_log::RaftWalTypes;
 use raft_log::chunked_wal::{ChunkedWal, Config};
 use raft_log::codeq::Span;
@@ -15,50 +16,53 @@ use crate::{Bodies, Location, Position, files};
 
 type Wal = ChunkedWal<RaftWalTypes<Records>>;
 
-/// A blackout can leave a hole in the newest chunk of every replica at once, and raft-log refuses
+/// A blackout can leave a hole in the newest records of every replica at once, and raft-log refuses
 /// to open such a chunk. Keeps a copy in `evidence`, cuts the chunk at its last good record, and
-/// returns the alarm.
-pub fn cut_torn_tail(config: &Config, evidence: &Path) -> anyhow::Result<Option<String>> {
+/// returns the alarms.
+///
+/// The newest records need not be in the newest file. A full chunk's successor is created before
+/// the chunk's last sync, and first written after it.
+pub fn cut_torn_tail(config: &Config, evidence: &Path) -> anyhow::Result<Vec<String>> {
     let lock = Wal::acquire_lock(config).context("another process has it open")?;
-    let (mut good_bytes, mut damage) = (0, None);
+    let (mut good_bytes, mut last_written, mut damage) = (0, None, BTreeMap::new());
     Wal::dump_records(config, &lock, |chunk, number, record| {
         if number == 0 {
             good_bytes = 0;
         }
         match record {
-            Ok((span, _)) => good_bytes = span.end().0,
-            Err(error) => drop(damage.get_or_insert((chunk, good_bytes, error))),
+            Ok((span, _)) => (good_bytes, last_written) = (span.end().0, Some(chunk)),
+            Err(error) => drop(damage.entry(chunk).or_insert((good_bytes, error))),
         }
         Ok(())
     })?;
-    let Some((chunk, good_bytes, error)) = damage else {
-        return Ok(None);
-    };
 
-    let path = config.chunk_path(chunk);
-    if Wal::load_chunk_ids(config, &lock)?.last() != Some(&chunk) {
-        bail!(
+    let cut = |(chunk, (good_bytes, error))| {
+        let path = config.chunk_path(chunk);
+        ensure!(
+            Some(chunk) >= last_written,
             "{path} is damaged at byte {good_bytes} ({error}): \
              empty this replica's data folder, and it will rebuild from its peers"
         );
-    }
-    let seconds = SystemTime::UNIX_EPOCH
-        .elapsed()
-        .unwrap_or_default()
-        .as_secs();
-    let copy = evidence.join(format!("{seconds}-{}", Config::chunk_file_name(chunk)));
-    files::create_folder(evidence)?;
-    fs::copy(&path, &copy)?;
-    File::open(&copy)?.sync_all()?;
-    files::sync_folder(evidence)?;
+        let seconds = SystemTime::UNIX_EPOCH
+            .elapsed()
+            .unwrap_or_default()
+            .as_secs();
+        let copy = evidence.join(format!("{seconds}-{}", Config::chunk_file_name(chunk)));
+        files::create_folder(evidence)?;
+        fs::copy(&path, &copy)?;
+        File::open(&copy)?.sync_all()?;
+        files::sync_folder(evidence)?;
 
-    let file = File::options().write(true).open(&path)?;
-    file.set_len(good_bytes)?;
-    file.sync_all()?;
-    let copy = copy.display();
-    Ok(Some(format!(
-        "cut {path} at a damaged record at byte {good_bytes}; its copy is {copy}"
-    )))
+        // raft-log removes the files that this leaves empty.
+        let file = File::options().write(true).open(&path)?;
+        file.set_len(good_bytes)?;
+        file.sync_all()?;
+        let copy = copy.display();
+        Ok(format!(
+            "cut {path} at a damaged record at byte {good_bytes}; its copy is {copy}"
+        ))
+    };
+    damage.into_iter().map(cut).collect()
 }
 
 /// Purges past damaged payloads that the checkpoint covers, and truncates at the first that it
@@ -107,6 +111,68 @@ mod tests {
     use std::os::unix::fs::FileExt;
 
     use super::*;
+
+    /// An index that has just rotated, with the paths of the full chunk and of its successor.
+    fn rotated() -> (tempfile::TempDir, u64, [std::path::PathBuf; 2]) {
+        let folder = tempfile::tempdir().unwrap();
+        let chunks = || {
+            let files = fs::read_dir(folder.path().join("index")).unwrap();
+            let paths = files.map(|file| file.unwrap().path());
+            let mut paths: Vec<_> = paths
+                .filter(|path| path.extension() == Some("wal".as_ref()))
+                .collect();
+            paths.sort();
+            paths
+        };
+        let mut index = Index::open(folder.path(), 3, &mut Vec::new()).unwrap();
+        let mut count = 0;
+        while chunks().len() < 2 {
+            for index_in_log in count..count + 1000 {
+                let position = Position {
+                    term: 1,
+                    index: index_in_log,
+                };
+                index.append(position, None).unwrap();
+            }
+            count += 1000;
+        }
+        drop(index);
+        let paths = chunks().try_into().unwrap();
+        (folder, count, paths)
+    }
+
+    #[test]
+    fn a_power_cut_while_the_index_rotates_loses_only_the_unsynced_tail() {
+        let (folder, count, [full, successor]) = rotated();
+        let whole = fs::read(&full).unwrap();
+        let end = whole.len();
+        let short = whole[..end - 7].to_vec();
+        let holed = [&whole[..end - 300], &[0; 100], &whole[end - 200..]].concat();
+        for tail in [short, holed, whole.clone()] {
+            for unwritten in [&[][..], &[0; 4096], &[0x5a; 40]] {
+                fs::write(&full, &tail).unwrap();
+                fs::write(&successor, unwritten).unwrap();
+
+                let mut alarms = Vec::new();
+                let mut index = Index::open(folder.path(), 3, &mut alarms).unwrap();
+                let kept = index.recover().unwrap().entries.len() as u64;
+                assert!(kept > count - 1020, "{kept} of {count}");
+                assert_eq!(alarms.is_empty(), tail == whole && unwritten.is_empty());
+            }
+        }
+    }
+
+    #[test]
+    fn damage_before_a_written_chunk_is_no_torn_tail() {
+        let (folder, _, [full, _]) = rotated();
+        let file = File::options().write(true).open(&full).unwrap();
+        file.write_all_at(&[0x5a; 40], 1000).unwrap();
+        let length = file.metadata().unwrap().len();
+
+        let refusal = Index::open(folder.path(), 3, &mut Vec::new()).err();
+        assert!(refusal.unwrap().to_string().contains("is damaged at byte"));
+        assert_eq!(file.metadata().unwrap().len(), length);
+    }
 
     #[test]
     fn the_log_keeps_the_whole_entries_around_the_checkpoint() {
