@@ -8,7 +8,7 @@ use crate::ReplicaIndex;
 /// The longest payload that may be proposed.
 pub const MAX_PAYLOAD_BYTES: usize = 16 << 20;
 /// Entries are read, sent and synced in groups of this size, or singly if they are longer.
-pub(crate) const BATCH_BYTES: u64 = 4 << 20;
+pub(crate) const BATCH_BYTES: u64 = 1 << 20;
 pub(crate) const MAX_REPLICAS: u32 = 5;
 
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(50);
@@ -21,8 +21,14 @@ pub(crate) const LEADER_SILENCE: Duration = Duration::from_millis(600);
 pub(crate) const CUT_OFF_AFTER: Duration = Duration::from_millis(1500);
 /// The deadline of a small call: a poll, a vote or a heartbeat.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1);
-/// The deadline for each batch of entries, which allows for a disk or link of 1 MB/s.
+/// The deadline for a batch of entries, to which an append adds [`time_to_send`].
 pub(crate) const BATCH_TIMEOUT: Duration = Duration::from_secs(20);
+/// 64 kbit/s. A link that is slower counts as broken.
+const SLOWEST_BYTES_PER_SECOND: u64 = 8000;
+
+pub(crate) fn time_to_send(bytes: usize) -> Duration {
+    Duration::from_secs(bytes as u64 / SLOWEST_BYTES_PER_SECOND)
+}
 
 #[derive(Clone, Debug)]
 pub struct Config {

@@ -232,6 +232,7 @@ impl Node {
                 serving: open
                     && member.caught_up
                     && within(member.majority_heard_at, CUT_OFF_AFTER),
+                fetched_bytes: self.transport.fetched_bytes(),
                 alarms: status.alarms.clone(),
             };
             if (phase, vote.term, leader) != (status.phase, status.term, status.leader) {

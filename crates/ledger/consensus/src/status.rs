@@ -43,6 +43,8 @@ pub struct Status {
     /// Clients may be answered: the gate is open, the machine has caught up since the start, and
     /// the replica is in touch with a leader or, as leader, with a majority.
     pub serving: bool,
+    /// How much of peers' checkpoints has arrived since the start.
+    pub fetched_bytes: u64,
     /// Damage that was repaired at the start, which an operator should hear of.
     pub alarms: Vec<String>,
 }

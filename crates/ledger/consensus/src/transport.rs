@@ -40,4 +40,9 @@ pub trait Transport: Send + Sync {
 
     /// `held` are local files that the peer's checkpoint may share.
     fn fetch_checkpoint(&self, peer: ReplicaIndex, held: Vec<PathBuf>) -> Answer<Staged>;
+
+    /// How much of checkpoints has arrived since the start.
+    fn fetched_bytes(&self) -> u64 {
+        0
+    }
 }

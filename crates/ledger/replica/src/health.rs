@@ -17,6 +17,8 @@ use tally_node::NodeStatus;
 use tally_protocol::CheckedHeader;
 use tokio::sync::watch;
 
+use crate::stall::{Behind, STALLED_AFTER, Stall};
+
 /// A replica that is further behind a peer than this sends clients elsewhere.
 pub const MAX_LAG_BLOCKS: u64 = 10;
 /// So does one whose next block is this late: an election and a slow commit take less.
@@ -52,6 +54,9 @@ pub struct Health {
     /// This replica holds every block that a majority reported when it was asked at this time.
     confirmed: RwLock<Option<Instant>>,
     alarm: Mutex<Option<String>>,
+    /// Of reaching the tip, and of fetching old blocks.
+    stalls: Mutex<[Stall; 2]>,
+    started: Instant,
 }
 
 impl Health {
@@ -64,6 +69,8 @@ impl Health {
             peers_tip: AtomicU64::new(0),
             confirmed: RwLock::new(None),
             alarm: Mutex::new(None),
+            stalls: Mutex::default(),
+            started: Instant::now(),
         }
     }
 
@@ -122,6 +129,24 @@ impl Health {
         Ok(tip)
     }
 
+    fn stall(&self, ready: bool, fetched_bytes: u64, missing: u64) -> Option<String> {
+        let (now, height) = (self.started.elapsed(), self.height());
+        let behind = |blocks, bytes_done| Behind { blocks, bytes_done };
+        let lag = self.peers_tip.load(Relaxed).saturating_sub(height);
+        let [tip, old_blocks] = &mut *self.stalls.lock();
+        let tip = tip.handle_look(now, (!ready).then(|| behind(lag, fetched_bytes)));
+        let old_blocks = old_blocks.handle_look(now, (missing > 0).then(|| behind(missing, 0)));
+        let what = match (tip, old_blocks) {
+            (true, _) => format!("is not serving, at block {height}"),
+            (_, true) => format!("lacks {missing} old blocks"),
+            _ => return None,
+        };
+        Some(format!(
+            "this replica {what}, and has made no progress for over {STALLED_AFTER:?}: \
+             check the other replicas, its links to them and its disk"
+        ))
+    }
+
     pub fn status(&self, archive: &Archive) -> NodeStatus {
         let consensus = self.consensus.get().map(|status| status.borrow().clone());
         let consensus = consensus.unwrap_or_default();
@@ -135,7 +160,10 @@ impl Health {
             Phase::Open => "no leader".to_owned(),
             phase => phase.to_string(),
         };
-        let alarms = [diverged, self.alarm.lock().clone(), archive.latest_damage()];
+        let missing = crate::backfill::count(&archive.gaps(height + 1));
+        let stall = self.stall(ready, consensus.fetched_bytes, missing);
+        let alarm = self.alarm.lock().clone();
+        let alarms = [diverged, alarm, archive.latest_damage(), stall];
         let alarms: Vec<_> = (alarms.into_iter().flatten())
             .chain(consensus.alarms)
             .collect();
@@ -149,7 +177,7 @@ impl Health {
             details: serde_json::json!({
                 "term": consensus.term,
                 "leader": consensus.leader,
-                "blocks_missing": crate::backfill::count(&archive.gaps(height + 1)),
+                "blocks_missing": missing,
                 "mailbox_runs": archive.mailbox_runs(),
             }),
         }

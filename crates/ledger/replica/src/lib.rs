@@ -33,6 +33,7 @@ mod run;
 mod sealer;
 mod service;
 mod settings;
+mod stall;
 mod storage;
 mod workers;
 

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::FutureExt;
-use tally_consensus::{Config, Consensus};
+use tally_consensus::{CheckpointMissing, Config, Consensus};
 use tally_node::{InternalServer, NodeFolder, Peer, Role, status};
 use tally_proof::Verifier;
 use tokio::{
@@ -41,10 +41,6 @@ use crate::{
 /// Sealed blocks that may wait for the ledger. Later ones wait in the log.
 const MAX_UNAPPLIED_BLOCKS: usize = 2;
 
-#[derive(Debug, thiserror::Error)]
-#[error("cannot open the log")]
-struct LogNotOpened;
-
 /// Runs a replica until `shutdown`, and then hands over the lead if it has it.
 pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
     let (listed, known) = (
@@ -58,7 +54,7 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     let mut stages = Stages::default();
     let consensus = match start(&folder, &mut stages).await {
         Err(error)
-            if error.is::<LogNotOpened>() && storage::lost_its_ledger(&folder.data_dir()) =>
+            if error.is::<CheckpointMissing>() && storage::lost_its_ledger(&folder.data_dir()) =>
         {
             match shutdown
                 .run_until_cancelled(repair::forget_log(&folder))
@@ -175,7 +171,7 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
         folder.tls.channel(Peer::replica(peer), address)
     };
     let consensus = Consensus::start(config, storage.bodies, dial, restored.checkpoint, intake);
-    let consensus = consensus.await.context(LogNotOpened)?;
+    let consensus = consensus.await.context("cannot open the log")?;
     tracing::info!(after = ?began.elapsed(), "opened the log");
     health.follow_consensus(consensus.status());
 

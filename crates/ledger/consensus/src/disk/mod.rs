@@ -24,7 +24,7 @@ use crate::log::{Disk, Entry, OnDurable, Recovered, Write};
 use crate::{Bodies, BodyWriter, Location, Position};
 
 /// The most payload that one sync covers, so that a backlog is acknowledged in steps.
-const GROUP_BYTES: u64 = 8 * BATCH_BYTES;
+const GROUP_BYTES: u64 = 32 * BATCH_BYTES;
 
 type Queued = (Write, Completion);
 

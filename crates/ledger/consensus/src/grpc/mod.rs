@@ -24,7 +24,7 @@ use crate::wire::replication_server::{Replication, ReplicationServer};
 use crate::wire::{self, reply, request};
 use crate::{Config, MAX_PAYLOAD_BYTES, ReplicaIndex, serve};
 
-const MAX_MESSAGE_BYTES: usize = MAX_PAYLOAD_BYTES + BATCH_BYTES as usize;
+const MAX_MESSAGE_BYTES: usize = MAX_PAYLOAD_BYTES + 4 * BATCH_BYTES as usize;
 
 type Client = ReplicationClient<Channel>;
 
@@ -96,6 +96,10 @@ impl Transport for Peers {
     fn fetch_checkpoint(&self, peer: ReplicaIndex, held: Vec<PathBuf>) -> Answer<Staged> {
         let (client, staging) = (self.client(peer, Lane::Checkpoints), self.staging.clone());
         async move { staging.fetch(client?, held).await }.boxed()
+    }
+
+    fn fetched_bytes(&self) -> u64 {
+        self.staging.fetched_bytes()
     }
 }
 

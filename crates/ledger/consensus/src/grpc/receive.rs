@@ -8,9 +8,11 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use prost::Message;
 use tokio::sync::{Mutex, OwnedMutexGuard, mpsc};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -35,16 +37,26 @@ pub fn clear_staging(log_folder: &Path) -> io::Result<()> {
 }
 
 #[derive(Clone)]
-pub struct Staging(Arc<Mutex<PathBuf>>);
+pub struct Staging {
+    folder: Arc<Mutex<PathBuf>>,
+    fetched_bytes: Arc<AtomicU64>,
+}
 
 impl Staging {
     pub fn new(log_folder: &Path) -> Self {
-        Self(Arc::new(Mutex::new(log_folder.join(FOLDER))))
+        Self {
+            folder: Arc::new(Mutex::new(log_folder.join(FOLDER))),
+            fetched_bytes: Arc::default(),
+        }
+    }
+
+    pub fn fetched_bytes(&self) -> u64 {
+        self.fetched_bytes.load(Relaxed)
     }
 
     pub async fn fetch(self, mut client: Client, own: Vec<PathBuf>) -> anyhow::Result<Staged> {
         // The lock travels with the blocking work, which outlives this future if that is dropped.
-        let folder = self.0.lock_owned().await;
+        let folder = self.folder.lock_owned().await;
         let (held, folder) = spawn_blocking(move || (prepare(&folder, &own), folder)).await?;
         let request = client.fetch_checkpoint(CheckpointRequest { held: held? });
         let mut incoming = timeout(PART_TIMEOUT, request)
@@ -63,6 +75,7 @@ impl Staging {
             .await?
             .map_err(brief)?
         {
+            (self.fetched_bytes).fetch_add(part.encoded_len() as u64, Relaxed);
             if parts
                 .send(part.kind.context("an empty part")?)
                 .await

@@ -12,9 +12,9 @@ use tokio::sync::mpsc;
 use crate::wire::{CheckpointPart, FileDigest, checkpoint_part::Kind};
 use crate::{Checkpoint, files};
 
-const PART_BYTES: u64 = 1 << 20;
+const PART_BYTES: u64 = 256 << 10;
 /// Parts between the disk and the network, at either end.
-pub const QUEUED_PARTS: usize = 8;
+pub const QUEUED_PARTS: usize = 32;
 
 pub fn parts(
     checkpoint: Checkpoint,

@@ -7,7 +7,6 @@ mod tests;
 use std::io;
 use std::sync::Arc;
 
-use anyhow::ensure;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -89,6 +88,14 @@ pub struct Recovered {
     pub alarms: Vec<String>,
 }
 
+/// The log was purged up to a checkpoint that the machine no longer has.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the log begins after entry {0}, but no checkpoint reaches that far: \
+     empty this replica's data folder, and it will rebuild from its peers"
+)]
+pub struct CheckpointMissing(u64);
+
 /// Cheap to clone. Only one task writes at a time: Raft's, or the gate's while Raft is stopped.
 #[derive(Clone)]
 pub struct Log {
@@ -106,12 +113,9 @@ impl Log {
         halt: Halt,
     ) -> anyhow::Result<Self> {
         let resume_at = checkpoint.as_ref().map(|checkpoint| checkpoint.position);
-        ensure!(
-            recovered.purged <= resume_at,
-            "the log begins after entry {}, but no checkpoint reaches that far: \
-             empty this replica's data folder, and it will rebuild from its peers",
-            next_index(recovered.purged).saturating_sub(1),
-        );
+        if let Some(purged) = recovered.purged.filter(|at| Some(*at) > resume_at) {
+            return Err(CheckpointMissing(purged.index).into());
+        }
         let vote = recovered
             .vote
             .unwrap_or(Vote::for_nobody(0))

@@ -1,11 +1,11 @@
 //! openraft's network traits: what Raft sends passes the gate here, and gets its deadline.
 
+use std::collections::VecDeque;
 use std::future::ready;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::future::{BoxFuture, join_all};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
@@ -20,13 +20,16 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::VoteOf;
+use parking_lot::Mutex;
+use prost::Message;
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::storage::Snapshot;
 use super::{RETRY_INTERVAL, Types, convert, must_be_quiet};
-use crate::config::{BATCH_TIMEOUT, CALL_TIMEOUT};
+use crate::config::{BATCH_TIMEOUT, CALL_TIMEOUT, time_to_send};
 use crate::node::Node;
-use crate::transport::{Lane, Staged};
+use crate::transport::{AppendReplies, Lane, Staged};
 use crate::wire::{self, reply, request};
 use crate::{Phase, ReplicaIndex};
 
@@ -143,42 +146,57 @@ impl Link {
             !must_be_quiet(&node.raft()?),
             "this leader has lost its majority"
         );
-        let me = node.config.index;
-        let deadline = if self.lane == Lane::Control {
-            CALL_TIMEOUT
-        } else {
-            BATCH_TIMEOUT
+        let (me, lane) = (node.config.index, self.lane);
+        let patience = move |bytes| match lane {
+            Lane::Control => CALL_TIMEOUT,
+            _ => BATCH_TIMEOUT + time_to_send(bytes),
         };
-        let unanswered = Arc::new(AtomicU64::new(0));
+        // The length of each request that has no reply yet.
+        let unanswered = Arc::new(Mutex::new(VecDeque::new()));
 
         let (sender, sent) = (node.clone(), unanswered.clone());
         let requests = requests.scan((), move |(), request| {
-            sent.fetch_add(1, Relaxed);
             let request = convert::append_to_wire(request, sender.has_majority());
-            ready(request.inspect_err(|error| sender.halt.fail(error)).ok())
+            let request = request.inspect_err(|error| sender.halt.fail(error)).ok();
+            sent.lock()
+                .extend(request.as_ref().map(Message::encoded_len));
+            ready(request)
         });
-        let replies = node
-            .transport
-            .append(self.peer, self.lane, requests.boxed());
+        // Entries wait until the stream is open. On a slow link, those of an attempt that timed out
+        // would be in the way of the next attempt, and so on for ever.
+        let (opened, open) = oneshot::channel();
+        let requests = match lane {
+            Lane::Control => requests.boxed(),
+            _ => (stream::once(open.map(|open| open.ok().map(|()| requests))))
+                .filter_map(ready)
+                .flatten()
+                .boxed(),
+        };
+        let replies = node.transport.append(self.peer, lane, requests);
         let replies = timeout(CALL_TIMEOUT, replies).await??;
+        _ = opened.send(());
 
         // The stream may idle for ever, but each request must be answered in time.
-        let next = move |(mut replies, unanswered): (BoxStream<'static, _>, Arc<AtomicU64>)| async move {
-            loop {
-                let overdue = unanswered.load(Relaxed) > 0;
-                match timeout(deadline, replies.try_next()).await {
-                    Ok(reply) => {
-                        let Some(reply) = reply? else { return Ok(None) };
-                        unanswered.fetch_sub(1, Relaxed);
-                        let result = convert::append_reply_from_wire(reply, me)?;
-                        return Ok(Some((result, (replies, unanswered))));
+        let next = move |mut replies: AppendReplies| {
+            let unanswered = unanswered.clone();
+            async move {
+                loop {
+                    let oldest = unanswered.lock().front().copied();
+                    let deadline = patience(oldest.unwrap_or(0));
+                    match timeout(deadline, replies.try_next()).await {
+                        Ok(reply) => {
+                            let Some(reply) = reply? else { return Ok(None) };
+                            unanswered.lock().pop_front();
+                            let result = convert::append_reply_from_wire(reply, me)?;
+                            return Ok(Some((result, replies)));
+                        }
+                        Err(_) if oldest.is_some() => bail!("no reply for {deadline:?}"),
+                        Err(_) => {}
                     }
-                    Err(_) if overdue => return Err(anyhow!("no reply for {deadline:?}")),
-                    Err(_) => {}
                 }
             }
         };
-        Ok(stream::try_unfold((replies, unanswered), next).boxed())
+        Ok(stream::try_unfold(replies, next).boxed())
     }
 
     async fn offer_checkpoint(
