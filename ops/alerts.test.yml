@@ -1,6 +1,6 @@
 # Run with: promtool test rules ops/alerts.test.yml
 rule_files: [alerts.yml]
-evaluation_interval: 15s
+evaluation_interval: 15s # What each group of rules sets for itself.
 tests:
   - name: a healthy network raises nothing
     interval: 15s
@@ -22,8 +22,9 @@ tests:
       - { series: 'tally_receipt_seconds_bucket{le="0.8"}', values: 0+1000x100 }
       - { series: 'tally_receipt_seconds_bucket{le="+Inf"}', values: 0+1001x100 }
       - { series: tally_pool_slots, values: 8x100 }
-      - { series: tally_pool_offered_total, values: 0+1000x100 }
-      - { series: tally_pool_refused_total, values: 0+1x100 }
+      - { series: 'tally_pool_expected_wait_ms{class="payment"}', values: 200x100 }
+      - { series: 'tally_pool_expected_wait_ms{class="claim"}', values: 9000x100 }
+      - { series: tally_stuck_seconds, values: 1x100 }
       - { series: tally_pool_bad_proofs_total, values: 0x100 }
       - { series: tally_provers_wanted, values: 2x100 }
       - { series: tally_provers_max, values: 9x100 }
@@ -48,8 +49,8 @@ tests:
       - { series: 'tally_receipt_seconds_bucket{le="2.0"}', values: 0+1000x100 }
       - { series: 'tally_receipt_seconds_bucket{le="+Inf"}', values: 0+1000x100 }
       - { series: tally_pool_slots, values: 0x100 }
-      - { series: tally_pool_offered_total, values: 0+1000x100 }
-      - { series: tally_pool_refused_total, values: 0+100x100 }
+      - { series: 'tally_pool_expected_wait_ms{class="payment"}', values: 9000x100 }
+      - { series: tally_stuck_seconds, values: 0+15x100 }
       - { series: tally_pool_bad_proofs_total, values: 0+1x100 }
       - { series: tally_provers_wanted, values: 9x100 }
       - { series: tally_provers_max, values: 9x100 }
@@ -67,6 +68,7 @@ tests:
           - { labels: '{alertname="TallyNodeDown"}', value: 1 }
           - { labels: '{alertname="TallyNoGateway"}', value: 1 }
           - { labels: '{alertname="TallyNoProvers"}', value: 1 }
+          - { labels: '{alertname="TallyPaymentsStuck"}', value: 1 }
           - { labels: '{alertname="TallyPaymentsSlow"}', value: 1 }
           - { labels: '{alertname="TallyPoolOverloaded"}', value: 1 }
           - { labels: '{alertname="TallyPoolAtMaximum"}', value: 1 }

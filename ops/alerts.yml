@@ -2,6 +2,7 @@
 # Every target needs a `role` label (replica, gateway, dispatcher, prover or scaler).
 groups:
   - name: tally-ledger
+    interval: 15s
     rules:
       - alert: TallyNodeAlarm
         expr: tally_alarm == 1
@@ -27,7 +28,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot rejoin until it hears from other replicas"
       - alert: TallyReplicaLagging
-        expr: scalar(max(tally_height{role="replica"})) - tally_height{role="replica"} > 240
+        expr: scalar(max(tally_height{role="replica"})) - tally_height{role="replica"} > 480
         for: 2m
         labels: { severity: ticket }
         annotations:
@@ -47,6 +48,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is close to a full disk"
   - name: tally-service
+    interval: 15s
     rules:
       - alert: TallyNodeDown
         expr: up{role=~"replica|gateway|dispatcher|scaler"} == 0 or tally_ready{role!="prover"} == 0
@@ -66,6 +68,11 @@ groups:
         labels: { severity: page }
         annotations:
           summary: No dispatcher has a prover
+      - alert: TallyPaymentsStuck
+        expr: tally_stuck_seconds > 10
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has payments waiting, and gives no receipts"
       - alert: TallyPaymentsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(tally_receipt_seconds_bucket[1m]))) > 1
         for: 5m
@@ -73,11 +80,11 @@ groups:
         annotations:
           summary: The slowest 1% of transactions wait over 1 s at the gateway
       - alert: TallyPoolOverloaded
-        expr: sum(rate(tally_pool_refused_total[1m])) > 0.01 * sum(rate(tally_pool_offered_total[1m]))
+        expr: max(tally_pool_expected_wait_ms{class="payment"}) > 2000
         for: 5m
         labels: { severity: page }
         annotations:
-          summary: The pool has turned work away for longer than new provers take to join
+          summary: Payments have queued for the pool for longer than new provers take to join
       - alert: TallyPoolAtMaximum
         expr: tally_provers_wanted >= tally_provers_max
         for: 10m

@@ -1,4 +1,4 @@
-//! `tally status`: what every node says about itself.
+//! `tally status`: whether payments work, and what every node says about itself.
 
 use std::{
     path::PathBuf,
@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use tally_cluster::{NodeReport, Operator};
+use tally_cluster::{NodeReport, Operator, Survey};
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -15,7 +15,7 @@ pub struct Args {
     /// The network's folder, or the operator's or a monitor's.
     #[arg(long)]
     dir: PathBuf,
-    /// First wait up to this long for every node to be ready, as between planned restarts.
+    /// First wait up to this long for all to be well, as between planned restarts.
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     wait: u32,
     /// Print a JSON list.
@@ -23,26 +23,32 @@ pub struct Args {
     json: bool,
 }
 
-/// Fails unless every node is ready and none has an alarm.
+/// Fails unless payments work, every node is ready and none has an alarm.
 pub async fn run(args: Args) -> Result<()> {
     let operator = Operator::open(&args.dir)?;
     let deadline = Instant::now() + Duration::from_secs(args.wait.into());
-    let mut reports = operator.reports().await;
-    while !reports.iter().all(NodeReport::is_well) && Instant::now() < deadline {
+    let mut survey = operator.survey().await;
+    while check(&survey).is_err() && Instant::now() < deadline {
         tokio::time::sleep(POLL).await;
-        reports = operator.reports().await;
+        survey = operator.survey().await;
     }
     if args.json {
-        println!("{}", serde_json::to_string_pretty(&reports)?);
+        println!("{}", serde_json::to_string_pretty(&survey.reports)?);
     } else {
-        print_table(&reports);
+        println!("{}.\n", survey.verdict());
+        print_table(&survey.reports);
     }
-    let unwell = reports.iter().filter(|report| !report.is_well()).count();
+    check(&survey)
+}
+
+fn check(survey: &Survey) -> Result<()> {
+    let (verdict, nodes) = (survey.verdict(), survey.reports.len());
+    let unwell = survey.reports.iter().filter(|it| !it.is_well()).count();
     ensure!(
         unwell == 0,
-        "{unwell} of {} nodes are not ready or have an alarm",
-        reports.len()
+        "{unwell} of {nodes} nodes are not ready or have an alarm. {verdict}"
     );
+    ensure!(verdict.payments_work, "{verdict}");
     Ok(())
 }
 

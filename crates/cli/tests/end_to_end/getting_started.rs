@@ -120,6 +120,7 @@ async fn up_prints_commands_that_work_and_keeps_its_data_across_a_restart() {
         .await
         .fails_with("already running");
     let network = ClientFile::read(&dir).unwrap();
+    let _ports = LocalCluster::open(TALLY.as_ref(), &dir).unwrap();
     up.ctrl_c().await;
     assert_eq!(processes_in(&dir), 0);
 
@@ -182,6 +183,21 @@ async fn init_and_the_roles_name_what_is_wrong() {
     };
     init("a,b").await.fails_with("3 or 5 replicas");
     init("a,b,c:7000").await.fails_with("not a host name");
+    let (weak, list) = ("00".repeat(32), scratch.path().join("owners.txt"));
+    fs::write(&list, &weak).unwrap();
+    let hosts = [
+        "--replicas=a,b,c",
+        "--gateways=g",
+        "--dispatchers=d",
+        "--provers=p",
+    ];
+    for keys in [
+        &["--issuer", &weak][..],
+        &["--fund", text(&list), "--opening-balance=5"],
+    ] {
+        let refused = run([&["init", "--dir", text(&dir)], &hosts[..], keys].concat()).await;
+        refused.fails_with("not a sound Ed25519 key");
+    }
     init("a,b,localhost").await.fails_with("loopback");
     assert!(
         init("a,b,c")

@@ -141,7 +141,7 @@ async fn use_the_page(network: &Network, browser: &Client, address: &str) {
         &payee.state.commitment(&payee.id()).to_string(),
     )
     .await;
-    look_up(browser, &"09".repeat(32), "exists false").await;
+    look_up(browser, &"09".repeat(32), "none has this id").await;
     look_up(browser, "<img src=x id=markup>", "<img src=x id=markup>").await;
     assert!(
         browser

@@ -19,4 +19,5 @@ mod pool;
 mod ports;
 mod replicas;
 mod scaling;
+mod upgrade;
 mod wallets;

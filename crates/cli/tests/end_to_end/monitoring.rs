@@ -78,3 +78,22 @@ async fn logs_are_json_lines_that_hold_no_secret() {
         }
     }
 }
+
+#[tokio::test]
+async fn status_fails_while_the_pool_is_dead_though_every_listed_node_is_ready() {
+    let network = Network::start_with(|shape, _| shape.provers = 1).await;
+    let well = network.tally(&["status", "--wait", "60"]).await.success();
+    assert!(well.starts_with("Payments work."), "{well}");
+    // As with a scaler's provers, which are not listed.
+    let prover = tally_node::Peer::prover(0);
+    network.operator().clone().forget(prover).unwrap();
+    network.kill(prover);
+    let failed =
+        async || Some(network.tally(&["status"]).await).filter(|it| !it.0.status.success());
+    eventually("status fails", failed)
+        .await
+        .fails_with("the pool has no provers");
+    network.start(prover).unwrap();
+    network.tally(&["status", "--wait", "60"]).await.success();
+    network.finish().await;
+}

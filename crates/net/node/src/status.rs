@@ -1,6 +1,9 @@
 //! What the process says about itself at `/status`.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -22,6 +25,8 @@ pub struct NodeStatus {
     pub alarm: Option<String>,
     /// The newest protocol version that the program knows. Release 0.1.0 reports none.
     pub protocol: u8,
+    /// Drawn at each start of the process, so that a watcher notices even a quick restart.
+    pub run: u32,
     /// Anything else that the role reports, as a JSON object.
     pub details: serde_json::Value,
 }
@@ -30,6 +35,7 @@ const WATCH_PERIOD: Duration = Duration::from_millis(250);
 
 type Source = Arc<dyn Fn() -> NodeStatus + Send + Sync>;
 
+static RUN: LazyLock<u32> = LazyLock::new(rand::random);
 static SOURCE: Mutex<Option<Source>> = Mutex::new(None);
 
 /// Sets the function that answers `/status`, in place of any earlier one. It must not block.
@@ -48,6 +54,7 @@ pub fn current() -> NodeStatus {
     };
     NodeStatus {
         protocol: tally_protocol::VERSION,
+        run: *RUN,
         ..status
     }
 }

@@ -11,7 +11,9 @@ mod operator;
 mod orderer;
 mod ports;
 mod process;
+mod reading;
 mod report;
+mod survey;
 
 pub use credentials::Issued;
 pub use funding::Funded;
@@ -20,4 +22,6 @@ pub use layout::{Layout, Place, Shape};
 pub use local::{Exit, LocalCluster};
 pub use operator::Operator;
 pub use orderer::Orderer;
+pub use reading::Reading;
 pub use report::NodeReport;
+pub use survey::{Survey, Verdict};

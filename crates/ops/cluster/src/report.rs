@@ -14,6 +14,9 @@ pub struct NodeReport {
 }
 
 impl NodeReport {
+    /// The state of a node that did not answer.
+    pub const UNREACHABLE: &str = "unreachable";
+
     pub fn new(node: Peer, answer: Result<NodeStatus>) -> Self {
         match answer {
             Ok(status) => Self {
@@ -24,7 +27,7 @@ impl NodeReport {
             Err(error) => Self {
                 node,
                 status: NodeStatus {
-                    state: "unreachable".to_owned(),
+                    state: Self::UNREACHABLE.to_owned(),
                     ..NodeStatus::default()
                 },
                 remarks: format!("{error:#}"),

@@ -1,11 +1,14 @@
 "use strict";
 
 const REFRESH_MS = 1000;
+const STALE_AFTER_S = 5;
 const $ = (id) => document.getElementById(id);
 const whole = (value) => (Number.isFinite(value) ? Math.round(value).toLocaleString("en") : "–");
+const time = (ms) => new Date(ms).toISOString().slice(11, 23);
+const date = (ms) => `${new Date(ms).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 
-async function get(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(15_000) });
+async function get(path, seconds) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(1000 * seconds) });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }
@@ -29,7 +32,7 @@ function drawPlots(samples) {
     {
       title: "Rate",
       unit: "transactions/s",
-      series: [line("committed", (s) => s.committed), line("offered to the pool", (s) => s.offered), line("refused", (s) => s.refused)],
+      series: [line("committed", (s) => s.committed), line("offered to the pool", (s) => s.offered), line("refused by the pool", (s) => s.refused), line("calls refused by gateways", (s) => s.refused_by_gateways)],
     },
     {
       title: "Offered load against the pool",
@@ -47,7 +50,16 @@ function drawPlots(samples) {
   }
 }
 
-function show({ network, samples, nodes, blocks }) {
+function announce(text, good, stale) {
+  $("verdict").textContent = text;
+  $("verdict").className = `card ${good ? "good" : "bad"}`;
+  document.body.classList.toggle("stale", stale);
+}
+
+function show({ network, verdict, age_s, events, samples, nodes, blocks }) {
+  if (age_s > STALE_AFTER_S) announce(`These figures are ${age_s} s old: the nodes are slow to answer.`, false, true);
+  else if (verdict) announce(`${verdict.text} (since ${date(verdict.since_ms)}).`, verdict.good, false);
+  fill($("events"), events.length ? events.map((e) => [date(e.time_ms), e.what]) : [["None since this page's server started"]]);
   const latest = samples.at(-1) ?? {};
   const well = (node) => node.ready && !node.alarm;
   $("network").textContent = `network ${network.slice(0, 8)}`;
@@ -58,16 +70,14 @@ function show({ network, samples, nodes, blocks }) {
   $("ready").textContent = `${nodes.filter(well).length} of ${nodes.length}`;
   drawPlots(samples);
   fill($("nodes"), nodes.map((n) => [n.node, n.state, whole(n.height), n.remarks]), (i) => (well(nodes[i]) ? "" : "bad"));
-  const time = (ms) => new Date(ms).toISOString().slice(11, 23);
   fill($("blocks"), blocks.map((b) => [b.height, time(b.time_ms), b.transactions, b.notes, b.hash.slice(0, 12)]));
 }
 
 async function refresh() {
   try {
-    show(await get("api/overview"));
-    $("trouble").textContent = "";
+    show(await get("api/overview", STALE_AFTER_S));
   } catch (error) {
-    $("trouble").textContent = `Not updating: ${error.message}`;
+    announce(`Not updating, so these figures are old: ${error.message}`, false, true);
   }
   setTimeout(refresh, REFRESH_MS);
 }
@@ -76,8 +86,13 @@ let latestLookUp = 0;
 $("look-up").addEventListener("submit", async (event) => {
   event.preventDefault();
   const mine = ++latestLookUp;
-  const rows = await get(`api/look-up?q=${encodeURIComponent($("query").value)}`).catch((error) => [["error", error.message]]);
+  fill($("found"), [["Looking…"]]);
+  const rows = await get(`api/look-up?q=${encodeURIComponent($("query").value)}`, 30).catch((error) => [["error", error.message]]);
   if (mine === latestLookUp) fill($("found"), rows);
+});
+$("query").addEventListener("input", () => {
+  latestLookUp++;
+  fill($("found"), []);
 });
 
 refresh();

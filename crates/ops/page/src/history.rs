@@ -1,51 +1,17 @@
 //! Turns successive readings of every node's metrics into the page's time series.
 
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
+    collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
 use serde::Serialize;
+use tally_cluster::Reading;
 use tally_node::{Peer, metrics::Stage};
 use tally_proof::PROOF_TIME;
 
 /// Ten minutes, at one reading a second.
 const KEPT_SAMPLES: usize = 600;
-
-/// Metric values by name, labels included.
-#[derive(Clone, Debug, Default)]
-pub struct Reading(HashMap<String, f64>);
-
-impl Reading {
-    /// Reads the OpenMetrics text format, skipping any line that is not a value.
-    pub fn parse(text: &str) -> Self {
-        let value = |line: &str| {
-            let (name, value) = line.strip_prefix("tally_")?.rsplit_once(' ')?;
-            Some((name.to_owned(), value.parse().ok()?))
-        };
-        Self(text.lines().filter_map(value).collect())
-    }
-
-    /// A name without labels gives the total over all its labels.
-    pub fn get(&self, name: &str) -> Option<f64> {
-        let matches = |key: &str| key == name || key.split('{').next() == Some(name);
-        let values = self
-            .0
-            .iter()
-            .filter(|(key, _)| matches(key))
-            .map(|(_, &value)| value);
-        values.reduce(|a, b| a + b)
-    }
-
-    /// How much each counter grew. One that fell was reset by a restart, and counts from 0.
-    fn since(&self, earlier: &Reading) -> Reading {
-        let growth = |(name, &now): (&String, &f64)| {
-            let before = earlier.0.get(name).copied().filter(|&before| before <= now);
-            (name.clone(), now - before.unwrap_or(0.0))
-        };
-        Self(self.0.iter().map(growth).collect())
-    }
-}
 
 /// Rates are per second. A figure is absent if no node reported it.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -54,6 +20,7 @@ pub struct Sample {
     pub committed: Option<f64>,
     pub offered: Option<f64>,
     pub refused: Option<f64>,
+    pub refused_by_gateways: Option<f64>,
     pub provers_serving: Option<f64>,
     pub provers_joining: Option<f64>,
     pub provers_needed: Option<f64>,
@@ -112,6 +79,7 @@ fn sample(now: Duration, span: Duration, levels: &[Reading], growth: &[Reading])
         committed: committed(growth).map(|count| count / span.as_secs_f64()),
         offered,
         refused: rate("pool_refused_total"),
+        refused_by_gateways: rate("refusals_total"),
         provers_serving,
         provers_joining: sum(levels, "provers_joining"),
         provers_needed: provers_needed(),
@@ -140,7 +108,7 @@ fn committed(growth: &[Reading]) -> Option<f64> {
 
 /// A quantile of all gateways' waits, interpolated within its bucket as Prometheus does.
 fn wait_ms(growth: &[Reading], quantile: f64) -> Option<f64> {
-    let names = growth.iter().flat_map(|reading| reading.0.keys());
+    let names = growth.iter().flat_map(Reading::names);
     let bucket = |name: &String| {
         let bound = name
             .strip_prefix("receipt_seconds_bucket{le=\"")?

@@ -1,6 +1,8 @@
 //! The read-only live page of a network. Everything it needs is built into the program.
 
+mod events;
 mod history;
+mod search;
 mod server;
 pub mod views;
 mod watch;

@@ -16,16 +16,14 @@ use axum::{
     routing::get,
 };
 use serde::Deserialize;
-use tally_client::CheckedReader;
 use tally_cluster::Operator;
 use tokio::{net::TcpListener, sync::Semaphore};
 
-use crate::{PLOT_JS, STYLE_CSS, views, watch::Watcher};
+use crate::{PLOT_JS, STYLE_CSS, search::find, watch::Watcher};
 
 const INDEX_HTML: &str = include_str!("../assets/index.html");
 const LIVE_JS: &str = include_str!("../assets/live.js");
 const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
-const TRANSACTIONS_SHOWN: usize = 100;
 /// A look-up may fetch a whole block.
 static LOOK_UPS: Semaphore = Semaphore::const_new(4);
 
@@ -88,26 +86,4 @@ async fn look_up(State(watcher): State<Arc<Watcher>>, Query(query): Query<LookUp
         Ok(rows) => Json(rows).into_response(),
         Err(error) => (StatusCode::UNPROCESSABLE_ENTITY, format!("{error:#}")).into_response(),
     }
-}
-
-async fn find(reader: &CheckedReader, query: &str) -> Result<Vec<(String, String)>> {
-    const ACCOUNT_ID_DIGITS: usize = 64;
-    let Some(height) = query
-        .parse()
-        .ok()
-        .filter(|_| query.len() < ACCOUNT_ID_DIGITS)
-    else {
-        return views::rows(&views::account(reader, query).await?);
-    };
-    let mut block = views::block(reader, Some(height)).await?;
-    let hidden = block.transactions.len().saturating_sub(TRANSACTIONS_SHOWN);
-    block.transactions.truncate(TRANSACTIONS_SHOWN);
-    let mut rows = views::rows(&block)?;
-    if hidden > 0 {
-        rows.push((
-            "not shown".to_owned(),
-            format!("{hidden} more: run `tally block {height}`"),
-        ));
-    }
-    Ok(rows)
 }

@@ -23,7 +23,7 @@ pub struct BlockView {
 
 #[derive(Serialize)]
 pub struct TransactionView {
-    id: IntentId,
+    pub id: IntentId,
     account: AccountId,
     nonce: u64,
     nullifiers: Vec<Nullifier>,
@@ -35,9 +35,9 @@ pub struct TransactionView {
 #[derive(Serialize)]
 pub struct AccountView {
     account: AccountId,
-    exists: bool,
+    pub exists: bool,
     state: Option<AccountLeaf>,
-    proved_at_height: u64,
+    pub proved_at_height: u64,
 }
 
 #[derive(Serialize)]

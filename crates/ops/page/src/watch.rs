@@ -2,19 +2,18 @@
 
 use std::{
     collections::VecDeque,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
-use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::{Value, json};
 use tally_client::CheckedReader;
-use tally_cluster::{NodeReport, Operator};
+use tally_cluster::{NodeReport, Operator, Verdict};
 use tally_protocol::Hash;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
-use crate::history::{History, Reading};
+use crate::{events::Events, history::History};
 
 const PERIOD: Duration = Duration::from_secs(1);
 const BLOCKS_SHOWN: u64 = 12;
@@ -32,6 +31,10 @@ struct BlockRow {
 struct Seen {
     history: History,
     nodes: Vec<NodeReport>,
+    events: Events,
+    /// With the date from which payments have worked, or have not.
+    verdict: Option<(Verdict, u64)>,
+    read_at: Option<Instant>,
     /// Newest first.
     blocks: VecDeque<BlockRow>,
 }
@@ -53,7 +56,13 @@ impl Watcher {
 
     pub fn overview(&self) -> Value {
         let seen = self.seen.lock();
+        let verdict = seen.verdict.as_ref().map(|(verdict, since_ms)| {
+            json!({ "text": verdict.to_string(), "good": verdict.reasons.is_empty(), "since_ms": since_ms })
+        });
         json!({
+            "verdict": verdict,
+            "age_s": seen.read_at.map(|at| at.elapsed().as_secs()),
+            "events": seen.events.recent,
             "network": self.operator.genesis().network(),
             "samples": seen.history.samples(),
             "nodes": seen.nodes,
@@ -74,18 +83,17 @@ impl Watcher {
     }
 
     async fn read_nodes(&self, now: Duration) {
-        let read = async |node| {
-            Some((
-                node,
-                Reading::parse(&self.operator.metrics(node).await.ok()?),
-            ))
-        };
-        let nodes = self.operator.layout().0.iter().map(|place| place.node);
-        let (readings, reports) = tokio::join!(join_all(nodes.map(read)), self.operator.reports());
-        let mut seen = self.seen.lock();
-        seen.history
-            .handle_readings(now, readings.into_iter().flatten().collect());
-        seen.nodes = reports;
+        let survey = self.operator.survey().await;
+        let date_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let (verdict, mut seen) = (survey.verdict(), self.seen.lock());
+        let unchanged = seen
+            .verdict
+            .take()
+            .filter(|(earlier, _)| earlier.payments_work == verdict.payments_work);
+        seen.verdict = Some((verdict, unchanged.map_or(date_ms, |(_, since_ms)| since_ms)));
+        seen.events.handle_reports(date_ms, &survey.reports);
+        seen.history.handle_readings(now, survey.readings);
+        (seen.nodes, seen.read_at) = (survey.reports, Some(Instant::now()));
     }
 
     async fn read_blocks(&self) -> anyhow::Result<()> {
