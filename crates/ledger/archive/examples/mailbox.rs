@@ -14,7 +14,7 @@ use tally_archive::{Archive, Limits, NewBlock};
 use tally_files::{Bodies, Location};
 use tally_protocol::{
     AccountId, Batch, Entry, Hash, Header, JudgedEntry, ListTree, Output, Tag,
-    testing::{TestNetwork, key, opening_fields},
+    testing::{TestNetwork, key, opening_fields, transaction},
 };
 
 const BATCHES: usize = 100;
@@ -118,10 +118,10 @@ fn make_block(network: &TestNetwork, height: u64, body: Location) -> Result<NewB
         sealed: Vec::new(),
     };
     let entry = |_| {
-        let mut fields = opening_fields(AccountId(rand::random()), &genesis);
+        let mut fields = opening_fields(AccountId(rand::random()));
         fields.outputs = (0..NOTES_PER_BATCH).map(note).collect();
-        let intent = fields.encode(&genesis.network)?;
-        let proved = [(&intent, &signer)].into_iter();
+        let made = transaction(fields.encode(&genesis.network)?, &genesis);
+        let proved = [(&made, &signer)].into_iter();
         let bytes = Batch::encode(&genesis.network, &signer, proved, |_| Vec::new())?;
         Ok((
             JudgedEntry::new(Entry::decode(&genesis.network, bytes)?, [true]),
@@ -139,6 +139,7 @@ fn make_block(network: &TestNetwork, height: u64, body: Location) -> Result<NewB
     Ok(NewBlock {
         header: network.sign(header).check(&network.genesis)?,
         entries,
+        links: vec![0; BATCHES],
         transactions: ListTree::new(vec![Hash::ZERO; BATCHES]),
         notes: ListTree::new(vec![Hash::ZERO; NOTES as usize]),
     })

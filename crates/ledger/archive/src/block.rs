@@ -247,8 +247,8 @@ impl StoredBlock {
         peeked.collect::<Result<_, _>>().map_err(files::damaged)
     }
 
-    /// The intent's receipt, if this block holds it.
-    pub fn find_receipt(&self, intent: &Intent) -> io::Result<Option<Receipt>> {
+    /// The index of the intent's transaction, if this block holds it.
+    pub fn find(&self, intent: &Intent) -> io::Result<Option<usize>> {
         let turns = self.turns(&intent.account())?;
         let Some(index) = turns.and_then(|turns| turns.index_of(intent.nonce())) else {
             return Ok(None);
@@ -257,9 +257,7 @@ impl StoredBlock {
             Home::Memory { transactions, .. } => transactions.leaves()[index],
             Home::Disk { .. } => self.intent(index)?.id().into(),
         };
-        (id == intent.id().into())
-            .then(|| self.receipt(index))
-            .transpose()
+        Ok((id == intent.id().into()).then_some(index))
     }
 
     /// About how many bytes it takes to read a transaction and make its paths.

@@ -18,4 +18,5 @@ mod upkeep;
 
 pub use archive::{Archive, Limits};
 pub use block::{NewBlock, StoredBlock, Turns};
+pub use mailbox::LANDMARK_NONCES;
 pub use store::ReadError;

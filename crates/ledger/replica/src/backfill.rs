@@ -9,12 +9,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use tally_archive::Archive;
+use tally_archive::{Archive, NewBlock};
 use tally_node::metrics;
 use tally_proof::Verifier;
 use tally_protocol::{
     Block, CheckedHeader, Genesis, Hash, JudgedEntry, MAX_BATCH_BYTES, SignedHeader, decode,
 };
+use tally_timing::{HICCUP, SLOWEST_BYTES_PER_SECOND};
 use tokio::{
     task::spawn_blocking,
     time::{sleep, timeout},
@@ -28,9 +29,10 @@ use crate::{
     },
 };
 
-const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// The largest part at 64 kbit/s. It is the link that notices a peer that has gone.
-const PART_TIMEOUT: Duration = Duration::from_secs(MAX_BATCH_BYTES as u64 / 8000);
+const LOOK_EVERY: Duration = HICCUP;
+/// The largest part on the slowest link. It is the link that notices a peer that has gone.
+const PART_TIMEOUT: Duration =
+    Duration::from_secs(MAX_BATCH_BYTES as u64 / SLOWEST_BYTES_PER_SECOND);
 /// On a slow link, whole blocks are stored as soon as they come to this much.
 const STORED_BYTES: usize = 1 << 20;
 
@@ -171,7 +173,7 @@ impl Backfill {
         &self,
         gap: Range<u64>,
         fetched: Vec<Fetched>,
-    ) -> Result<Vec<(CheckedHeader, Block)>> {
+    ) -> Result<Vec<(CheckedHeader, Block, Vec<u64>)>> {
         let above = self
             .archive
             .read(gap.end, |block| Ok(block.header().parent));
@@ -191,7 +193,13 @@ impl Backfill {
             block.check_body()?;
             let peaks: &[Hash] = bytemuck::try_cast_slice(&end.chain_peaks).unwrap_or_default();
             self.archive.learn_chain_peaks(&header, peaks);
-            blocks.push((header, block));
+            let links = end.links.iter().map(|back| height.saturating_sub(*back));
+            let links: Vec<_> = links.collect();
+            ensure!(
+                NewBlock::takes_links(&header, &links),
+                "block {height} came without its links"
+            );
+            blocks.push((header, block, links));
         }
         Ok(blocks)
     }

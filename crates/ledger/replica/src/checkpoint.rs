@@ -28,7 +28,7 @@ const PRESSING_LOG_BYTES: u64 = 8 << 20;
 const MOST_PAUSES: usize = 20;
 const PAUSE: Duration = Duration::from_millis(10);
 
-/// A tip to save, and the position of its seal.
+/// A tip to save, and the position of its close.
 pub type Order = (Arc<Tip>, Position);
 
 /// Passes on the tips that are due to be saved.

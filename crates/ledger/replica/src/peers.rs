@@ -179,7 +179,9 @@ fn send_blocks(
             }))?;
         }
         let peaks = archive.chain_peaks(height).unwrap_or_default();
+        let links = archive.read(height, |block| block.links()).ok()?;
         send(Part::End(BlockEnd {
+            links: links.iter().map(|link| height - link).collect(),
             header: header.into(),
             chain_peaks: Bytes::copy_from_slice(bytemuck::cast_slice(&peaks)),
         }))?;

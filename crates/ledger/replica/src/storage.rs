@@ -24,7 +24,7 @@ const DAMAGED: &str = "damaged";
 /// What a checkpoint holds beside the ledger's state.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Bookmark {
-    /// Of the seal of the checkpoint's block.
+    /// Of the close of the checkpoint's block.
     pub position: Position,
     pub block_proof: Vec<Attestation>,
 }

@@ -122,6 +122,11 @@ impl View {
         })
     }
 
+    /// Whether questions about this era's nullifiers may read the disk.
+    pub fn is_on_disk(&self, era: u32) -> bool {
+        self.0.eras.get(era as usize).is_some_and(Tree::is_on_disk)
+    }
+
     /// The block that spent the note, if any has.
     pub fn spent_at(&self, nullifier: &Nullifier) -> Result<Option<u64>, StorageError> {
         let Some(era) = self.0.eras.get(nullifier.era as usize) else {

@@ -5,8 +5,8 @@ use std::io;
 
 use foldhash::{HashMap, HashSet};
 use tally_protocol::{
-    AccountId, Block, Directive, EMPTY_COMMITMENT, Entry, FundedAccount, Genesis, Hash, Header,
-    Intent, LIFETIME_BLOCKS, PublicKey, Supply,
+    AccountId, Block, Directive, EMPTY_COMMITMENT, Entry, FIRST_VERSION, FundedAccount, Genesis,
+    Hash, Header, Intent, LIFETIME_BLOCKS, PublicKey, Reference, Supply,
 };
 
 use crate::spent::Spent;
@@ -20,6 +20,7 @@ pub(crate) struct Books {
     revoked: HashSet<PublicKey>,
     /// The heights and hashes of the blocks that a transaction may refer to, newest first.
     recent: VecDeque<(u64, Hash)>,
+    parent: Header,
     pub report: Report,
 }
 
@@ -36,6 +37,7 @@ impl Books {
             spent: Spent::default(),
             revoked: HashSet::default(),
             recent: [(header.height, header.hash())].into(),
+            parent: header.clone(),
             report: Report {
                 height: header.height,
                 accounts,
@@ -59,11 +61,12 @@ impl Books {
                     }
                     continue;
                 }
-                Entry::Seal { .. } => continue,
+                Entry::Close(_) => continue,
             };
             self.report.batches += 1;
             for (index, intent) in batch.intents().iter().enumerate() {
                 if judged.is_accepted(index) {
+                    self.check_time(header, intent, batch.window_of(index));
                     self.transaction(intent, [batch.gateway(), batch.prover_of(index)])?;
                     supply = supply.and_then(|supply| intent.supply().apply_to(supply));
                 } else {
@@ -75,11 +78,38 @@ impl Books {
             let what = format_args!("its supply of {} does not add up", header.supply);
             self.report.flag(Violation::WrongSupply, what);
         }
+        if header.version < self.parent.version
+            || header.version != FIRST_VERSION && header.clock_ms <= self.parent.clock_ms
+        {
+            let what = format_args!("its version or its clock has gone back");
+            self.report.flag(Violation::WrongBlock, what);
+        }
+        if header.restored_ms != self.parent.restored_ms {
+            self.report.restores.push(header.height);
+        }
+        self.parent = header.clone();
         self.report.supply = header.supply;
         self.report.accounts = self.accounts.len() as u64;
         self.recent.truncate(LIFETIME_BLOCKS as usize - 1);
         self.recent.push_front((header.height, header.hash()));
         Ok(())
+    }
+
+    fn check_time(&mut self, header: &Header, intent: &Intent, window: (Reference, u64)) {
+        let (reference, expiry) = window;
+        let why = if intent.version() != header.version {
+            "is of another version than its block"
+        } else if header.clock_ms > intent.deadline() {
+            "is past its deadline"
+        } else if header.height > expiry
+            || !self.recent.contains(&(reference.height, reference.hash))
+        {
+            "has expired, or refers to a block of another chain"
+        } else {
+            return;
+        };
+        let id = intent.id();
+        (self.report).flag(Violation::StaleCommitted, format_args!("{id} {why}"));
     }
 
     fn transaction(&mut self, intent: &Intent, keys: [&PublicKey; 2]) -> io::Result<()> {
@@ -88,11 +118,6 @@ impl Books {
         report.notes_made += intent.outputs().len() as u64;
         report.notes_spent += intent.nullifiers().len() as u64;
 
-        let reference = (intent.reference_height(), intent.reference_hash());
-        if report.height > intent.expiry() || !self.recent.contains(&reference) {
-            let what = format_args!("{id} has expired, or refers to a block of another chain");
-            report.flag(Violation::StaleCommitted, what);
-        }
         if keys.iter().any(|key| self.revoked.contains(key)) {
             report.flag(
                 Violation::RevokedCommitted,

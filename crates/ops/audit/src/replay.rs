@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use tally_ledger::{Checkpoints, DEFAULT_RESIDENT_ERAS, Ledger, Verdict};
-use tally_protocol::{Block, Entry, FundedAccount, Genesis, Header};
+use tally_protocol::{Block, Close, Entry, FundedAccount, Genesis, Header};
 use tempfile::TempDir;
 
 /// Old eras go to a scratch folder after this many notes, so that a long chain fits in memory.
@@ -49,7 +49,8 @@ impl Replay {
             .iter()
             .map(|judged| judged.entry.clone())
             .collect();
-        let applied = self.ledger.apply(&entries, header.time_ms)?;
+        let close = Close::of(self.ledger.view().genesis(), self.header(), header);
+        let applied = self.ledger.apply(&entries, &close)?;
         let same_verdicts =
             block
                 .entries

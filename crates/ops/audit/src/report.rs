@@ -23,6 +23,8 @@ pub struct Report {
     pub redeemed: u128,
     /// What the last header says is in circulation.
     pub supply: u64,
+    /// The blocks that record a restore which lost committed blocks.
+    pub restores: Vec<u64>,
     pub violations: Violations,
     /// The first few violations, in words.
     pub findings: Vec<String>,
@@ -44,7 +46,7 @@ pub struct Violations {
     pub notes_spent_twice: u64,
     /// Transactions that did not build on their account's current state.
     pub broken_chains: u64,
-    /// Transactions that had expired, or whose reference block is not in the chain.
+    /// Transactions that were late, of another version, or whose reference is not in the chain.
     pub stale_committed: u64,
     /// Transactions proved or folded by a key that was revoked by then.
     pub revoked_committed: u64,
@@ -120,6 +122,12 @@ impl fmt::Display for Report {
             f,
             "supply        {supply} ({funded} funded, {minted} minted, {redeemed} redeemed)"
         )?;
+        for height in &self.restores {
+            writeln!(
+                f,
+                "restored      from a backup before block {height}, losing what came after it"
+            )?;
+        }
         write!(f, "violations    {}", self.violations.total())?;
         self.findings
             .iter()

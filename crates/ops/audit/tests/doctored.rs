@@ -4,10 +4,12 @@
 use tally_audit::{Auditor, Report, Violations};
 use tally_ledger::{Ledger, Verdict};
 use tally_proof::{Batcher, Effort, Prover, Verifier};
-use tally_protocol::testing::{TestNetwork, key, opening_fields};
+use tally_protocol::testing::{
+    TestNetwork, key, opening_fields, transaction, version_1_transaction,
+};
 use tally_protocol::{
-    AccountId, Block, Directive, Entry, FundedAccount, Grant, Hash, IntentFields, JudgedEntry,
-    Nullifier, Supply,
+    AccountId, Block, Close, Directive, Entry, FundedAccount, Grant, Hash, IntentFields,
+    JudgedEntry, Nullifier, Supply, Transaction,
 };
 
 const PROVER: u8 = 20;
@@ -25,7 +27,10 @@ struct Chain {
 
 impl Chain {
     fn new() -> Self {
-        let network = TestNetwork::default();
+        Self::on(TestNetwork::default())
+    }
+
+    fn on(network: TestNetwork) -> Self {
         let ledger = Ledger::from_genesis(network.genesis.clone(), Vec::new()).unwrap();
         Self {
             network,
@@ -35,24 +40,41 @@ impl Chain {
     }
 
     fn opening(&self, account: u8) -> IntentFields {
-        opening_fields(AccountId([account; 32]), self.ledger.view().header())
+        opening_fields(AccountId([account; 32]))
     }
 
     fn batch(&self, fields: &IntentFields) -> Entry {
+        let intent = fields.encode(&self.network.genesis.network()).unwrap();
+        self.batch_of(transaction(intent, self.ledger.view().header()))
+    }
+
+    fn version_1_batch(&self, fields: &IntentFields) -> Entry {
+        let tip = self.ledger.view().header();
+        self.batch_of(version_1_transaction(&tip.network, fields, tip, 60))
+    }
+
+    fn directive(&self, directive: Directive) -> Entry {
+        Entry::Directive(directive.sign(&self.network.genesis.network(), &self.network.authority))
+    }
+
+    fn batch_of(&self, transaction: Transaction) -> Entry {
         let (genesis, network) = (&self.network.genesis, self.network.genesis.network());
         let certify = |grant, seed| self.network.certify(grant, &key(seed));
-        let intent = fields.encode(&network).unwrap();
         let prover = Prover::new(genesis, key(PROVER), certify(Grant::Prover, PROVER));
-        let proof = prover.prove(intent.id(), Effort::Timer);
+        let proof = prover.prove(transaction.id(), Effort::Timer);
         let proved = Verifier::new(genesis.clone())
-            .verify(intent, &proof)
+            .verify(transaction, &proof)
             .unwrap();
         let folder = Batcher::new(genesis, key(GATEWAY), certify(Grant::Gateway, GATEWAY));
         Entry::decode(&network, folder.fold(&[proved]).unwrap()).unwrap()
     }
 
-    fn seal(&mut self, entries: Vec<Entry>) -> &mut Block {
-        let applied = self.ledger.apply(&entries, 0).unwrap();
+    fn close(&mut self, entries: Vec<Entry>) -> &mut Block {
+        let close = Close {
+            time_ms: 0,
+            pace: None,
+        };
+        let applied = self.ledger.apply(&entries, &close).unwrap();
         let judged = |(entry, verdicts): (_, Vec<_>)| {
             JudgedEntry::new(entry, verdicts.iter().map(Verdict::is_ok))
         };
@@ -68,12 +90,16 @@ impl Chain {
     }
 
     fn commit(&mut self, fields: &IntentFields) -> &mut Block {
-        self.seal(vec![self.batch(fields)])
+        self.close(vec![self.batch(fields)])
     }
 
     /// Has the block claim to have accepted a transaction that the rules reject.
     fn force(&mut self, fields: &IntentFields) -> Violations {
-        let judged = &mut self.commit(fields).entries[0];
+        self.force_batch(self.batch(fields))
+    }
+
+    fn force_batch(&mut self, batch: Entry) -> Violations {
+        let judged = &mut self.close(vec![batch]).entries[0];
         assert!(!judged.is_accepted(0));
         judged.accepted = vec![1];
         self.audit().violations
@@ -163,20 +189,43 @@ fn a_broken_account_chain_is_flagged() {
     );
 }
 
+fn stale() -> Violations {
+    Violations {
+        stale_committed: 1,
+        ..wrong_block()
+    }
+}
+
 #[test]
 fn a_late_transaction_is_flagged() {
     let mut chain = Chain::new();
+    let late = chain.batch(&chain.opening(1));
+    (0..60).for_each(|_| _ = chain.close(Vec::new()));
+    assert_eq!(chain.force_batch(late), stale());
+
+    let mut chain = Chain::new();
+    let deadline = chain.network.genesis.shortest_interval().as_millis() as u64 - 1;
     let late = IntentFields {
-        expiry: 1,
+        deadline,
         ..chain.opening(1)
     };
-    chain.seal(Vec::new());
+    assert_eq!(chain.force(&late), stale());
+}
+
+#[test]
+fn a_chain_audits_across_its_upgrade_and_a_restore_and_an_old_transaction_after_it_is_flagged() {
+    let mut chain = Chain::on(TestNetwork::version_1());
+    let (version, height) = (2, 2);
+    let upgrade = chain.directive(Directive::Upgrade { version, height });
+    chain.close(vec![upgrade, chain.version_1_batch(&chain.opening(1))]);
+    chain.commit(&chain.opening(2));
+    chain.close(vec![chain.directive(Directive::Restored { time_ms: 9 })]);
+    let report = chain.audit();
+    assert_eq!(report.findings, [""; 0]);
+    assert_eq!((report.transactions, report.restores), (2, vec![3]));
     assert_eq!(
-        chain.force(&late),
-        Violations {
-            stale_committed: 1,
-            ..wrong_block()
-        }
+        chain.force_batch(chain.version_1_batch(&chain.opening(3))),
+        stale()
     );
 }
 
@@ -185,7 +234,7 @@ fn a_revoked_key_counts_before_its_revocation_and_is_flagged_after() {
     let mut chain = Chain::new();
     let revoke = Directive::Revoke(key(PROVER).public());
     let revoke = revoke.sign(&chain.network.genesis.network(), &chain.network.authority);
-    chain.seal(vec![
+    chain.close(vec![
         chain.batch(&chain.opening(1)),
         Entry::Directive(revoke),
     ]);
@@ -237,8 +286,8 @@ fn a_forged_batch_proof_and_a_minoritys_block_proof_are_flagged() {
     let in_signature = bytes.len() - 20;
     bytes[in_signature] ^= 1;
     let forged = Entry::decode(&chain.network.genesis.network(), bytes.into()).unwrap();
-    chain.seal(vec![forged]);
-    chain.seal(Vec::new()).signed.attestations.pop();
+    chain.close(vec![forged]);
+    chain.close(Vec::new()).signed.attestations.pop();
     assert_eq!(
         chain.audit().violations,
         Violations {
@@ -251,8 +300,8 @@ fn a_forged_batch_proof_and_a_minoritys_block_proof_are_flagged() {
 #[test]
 fn a_missing_block_or_another_funded_list_stops_the_audit() {
     let mut chain = Chain::new();
-    chain.seal(Vec::new());
-    chain.seal(Vec::new());
+    chain.close(Vec::new());
+    chain.close(Vec::new());
     let genesis = chain.network.genesis;
     assert!(
         Auditor::new(genesis.clone(), Vec::new())

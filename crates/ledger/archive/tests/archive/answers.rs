@@ -2,7 +2,7 @@ use tally_archive::{Limits, ReadError};
 use tally_protocol::Hash;
 use tempfile::tempdir;
 
-use crate::model::{Chain, ON_DISK, eventually, tag};
+use crate::model::{BUSY, Chain, ON_DISK, eventually, tag};
 
 #[test]
 fn a_block_answers_alike_from_memory_and_from_disk() {
@@ -136,4 +136,37 @@ fn a_peers_chain_peaks_give_paths_without_older_blocks_only_if_they_match_the_he
     for height in 27..chain.end() {
         chain.compare_path(&rebuilt, height, 40).unwrap();
     }
+}
+
+#[test]
+fn an_old_nonce_is_found_without_the_blocks_long_after_it() {
+    let (dir, chain) = (tempdir().unwrap(), Chain::upgraded_at(1, 9, [4; 400]));
+    let archive = chain.open(dir.path(), ON_DISK);
+    chain.append(dir.path(), &archive, 1..100);
+    chain.append(dir.path(), &archive, 399..chain.end());
+    archive.sync().unwrap();
+    let (history, latest) = (&chain.histories[&BUSY], chain.latest(&BUSY));
+    for nonce in 1..=64 {
+        let found = archive.block_of_nonce(&BUSY, nonce, &latest).unwrap();
+        assert_eq!(found, Some(history[nonce as usize - 1]));
+    }
+    let in_the_gap = archive.block_of_nonce(&BUSY, latest.nonce / 2, &latest);
+    assert!(matches!(in_the_gap, Err(ReadError::NotHereYet { .. })));
+
+    chain.repair_and_compare(&archive);
+    assert_eq!(archive.damage_count(), 0);
+}
+
+#[test]
+fn a_wrong_link_gives_no_wrong_block_and_its_block_is_fetched_again() {
+    let (dir, mut chain) = (tempdir().unwrap(), Chain::upgraded_at(1, 10, [12; 6]));
+    let sound = chain.links.clone();
+    chain.links[5].fill(2);
+    let archive = chain.open(dir.path(), ON_DISK);
+    chain.append(dir.path(), &archive, 1..chain.end());
+    archive.sync().unwrap();
+    assert!(chain.compare_histories(&archive).is_err());
+    assert_eq!(archive.gaps(chain.end()).pop(), Some(5..6));
+    chain.links = sound;
+    chain.repair_and_compare(&archive);
 }

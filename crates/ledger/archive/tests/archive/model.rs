@@ -1,4 +1,5 @@
 use std::{
+    collections::BTreeMap,
     ops::Range,
     path::Path,
     time::{Duration, Instant},
@@ -9,13 +10,14 @@ use rand_chacha::ChaCha8Rng;
 use tally_archive::{Archive, Limits, NewBlock, ReadError};
 use tally_files::Bodies;
 use tally_protocol::{
-    AccountId, Batch, Block, CheckedHeader, Directive, Entry, Hash, Header, Intent, JudgedEntry,
-    Output, Tag, entries_hash,
+    AccountId, AccountLeaf, Batch, Block, CheckedHeader, Directive, Entry, Hash, Header, Intent,
+    JudgedEntry, Output, Tag, Transaction, entries_hash,
     list_tree::{self, Frontier},
-    testing::{TestNetwork, key, opening_fields},
+    testing::{TestNetwork, key, opening_fields, transaction, version_1_transaction},
 };
 
 pub const TAGS: u8 = 6;
+pub const BUSY: AccountId = AccountId([0; 32]);
 
 /// Keeps nothing in memory that is on disk, and writes many small files.
 pub const ON_DISK: Limits = Limits {
@@ -28,31 +30,61 @@ pub fn tag(number: u8) -> Tag {
     Tag([number.wrapping_mul(51); 8])
 }
 
+type Histories = BTreeMap<AccountId, Vec<u64>>;
+
 pub struct Chain {
     pub network: TestNetwork,
     /// By height.
     pub blocks: Vec<Block>,
+    pub links: Vec<Vec<u64>>,
+    /// The block of each of an account's transactions, by nonce from 1.
+    pub histories: Histories,
 }
 
 impl Chain {
     /// Each number is how many transactions are ordered into one block.
     pub fn new(seed: u64, sizes: impl IntoIterator<Item = usize>) -> Self {
-        let (network, rng) = (TestNetwork::default(), &mut ChaCha8Rng::seed_from_u64(seed));
+        Self::upgraded_at(3, seed, sizes)
+    }
+
+    pub fn upgraded_at(upgrade: u64, seed: u64, sizes: impl IntoIterator<Item = usize>) -> Self {
+        let (network, rng) = (
+            TestNetwork::version_1(),
+            &mut ChaCha8Rng::seed_from_u64(seed),
+        );
         let mut blocks = vec![Block {
             signed: CheckedHeader::genesis(&network.genesis).signed().clone(),
             entries: Vec::new(),
         }];
         let mut frontier = Frontier::default();
+        let (mut histories, mut links) = (Histories::new(), vec![Vec::new()]);
         for size in sizes {
             let parent = blocks[blocks.len() - 1].signed.clone();
             frontier.push(parent.header.hash());
+            let version = if parent.header.height + 1 < upgrade {
+                1
+            } else {
+                2
+            };
             let mut block = Block {
-                entries: entries(&network, &parent.header, size, rng),
+                entries: entries(&network, &parent.header, version, size, &mut histories, rng),
                 signed: parent,
             };
             let (transactions, notes) = (block.transaction_tree(), block.note_tree());
+            let link = |intent: &Intent| {
+                let before = intent.nonce().checked_sub(2);
+                before.map_or(0, |before| histories[&intent.account()][before as usize])
+            };
+            links.push(
+                block
+                    .transactions()
+                    .filter(|_| version > 1)
+                    .map(link)
+                    .collect(),
+            );
             let parent = &block.signed.header;
             block.signed = network.sign(Header {
+                version,
                 parent: parent.hash(),
                 height: parent.height + 1,
                 first_position: parent.next_position(),
@@ -66,7 +98,12 @@ impl Chain {
             });
             blocks.push(block);
         }
-        Self { network, blocks }
+        Self {
+            network,
+            blocks,
+            links,
+            histories,
+        }
     }
 
     pub fn end(&self) -> u64 {
@@ -98,6 +135,7 @@ impl Chain {
                 entries: block.entries.iter().cloned().zip(&mut locations).collect(),
                 transactions: block.transaction_tree(),
                 notes: block.note_tree(),
+                links: self.links_of(block),
             };
             archive.append(block).unwrap();
         }
@@ -106,8 +144,12 @@ impl Chain {
     /// Does what a peer would.
     pub fn restore(&self, archive: &Archive, heights: Range<u64>) {
         let blocks = heights.rev().map(|height| &self.blocks[height as usize]);
-        let blocks = blocks.map(|block| (self.checked(block), block.clone()));
+        let blocks = blocks.map(|block| (self.checked(block), block.clone(), self.links_of(block)));
         archive.restore(blocks.collect()).unwrap();
+    }
+
+    fn links_of(&self, block: &Block) -> Vec<u64> {
+        self.links[block.signed.header.height as usize].clone()
     }
 
     fn checked(&self, block: &Block) -> CheckedHeader {
@@ -131,11 +173,12 @@ impl Chain {
                 let entry = (judged.entry.to_bytes(), judged.accepted.clone());
                 assert_eq!(block.entry(number)?, entry);
             }
+            assert_eq!(block.links()?, self.links_of(expected));
             let mut first_note = 0;
             for (index, intent) in expected.transactions().enumerate() {
                 assert_eq!(&block.intent(index)?, intent);
-                let receipt = block.find_receipt(&intent.account(), intent.id())?;
-                let receipt = receipt.expect("the block holds it");
+                assert_eq!(block.find(intent)?, Some(index));
+                let receipt = block.receipt(index)?;
                 assert!(list_tree::includes(
                     &header.transaction_root,
                     header.transaction_count.into(),
@@ -157,7 +200,7 @@ impl Chain {
             for judged in &expected.entries {
                 for (index, ordered) in judged.entry.intents().iter().enumerate() {
                     if !judged.is_accepted(index) {
-                        assert_eq!(block.find_receipt(&ordered.account(), ordered.id())?, None);
+                        assert_eq!(block.find(ordered)?, None);
                     }
                 }
             }
@@ -194,11 +237,33 @@ impl Chain {
         Ok(())
     }
 
+    pub fn latest(&self, account: &AccountId) -> AccountLeaf {
+        let history = &self.histories[account];
+        AccountLeaf {
+            commitment: Hash::ZERO,
+            nonce: history.len() as u64,
+            height: history[history.len() - 1],
+        }
+    }
+
+    pub fn compare_histories(&self, archive: &Archive) -> Result<(), ReadError> {
+        for (account, history) in self.histories.iter().filter(|(_, all)| !all.is_empty()) {
+            for (nonce, height) in (1..).zip(history) {
+                match archive.block_of_nonce(account, nonce, &self.latest(account))? {
+                    Some(found) => assert_eq!(found, *height),
+                    None => assert_eq!(self.header(*height).version, 1),
+                }
+            }
+        }
+        Ok(())
+    }
+
     pub fn compare(&self, archive: &Archive) -> Result<(), ReadError> {
         for height in 0..self.end() {
             self.compare_block(archive, height)?;
             self.compare_path(archive, height, self.end() - 1)?;
         }
+        self.compare_histories(archive)?;
         self.compare_mailboxes(archive, 100)
     }
 
@@ -231,17 +296,26 @@ fn bodies(dir: &Path) -> Bodies {
 fn entries(
     network: &TestNetwork,
     parent: &Header,
+    version: u8,
     mut left: usize,
+    histories: &mut Histories,
     rng: &mut ChaCha8Rng,
 ) -> Vec<JudgedEntry> {
     let (mut entries, signer) = (Vec::new(), key(9).public());
     while left > 0 {
         let count = rng.random_range(1..=left.min(60));
-        let intents: Vec<_> = (0..count).map(|_| intent(parent, rng)).collect();
-        let proved = intents.iter().map(|intent| (intent, &signer));
+        let verdicts: Vec<_> = (0..count).map(|_| rng.random_bool(0.8)).collect();
+        let make = |accepted: &bool| {
+            let account = account(rng);
+            let history = histories.entry(account).or_default();
+            let nonce = history.len() as u64 + 1;
+            history.extend(accepted.then_some(parent.height + 1));
+            next_transaction(parent, version, account, nonce, rng)
+        };
+        let made: Vec<_> = verdicts.iter().map(make).collect();
+        let proved = made.iter().map(|one| (one, &signer));
         let bytes = Batch::encode(&parent.network, &signer, proved, |_| vec![7; 20]).unwrap();
         let entry = Entry::decode(&parent.network, bytes).unwrap();
-        let verdicts = (0..count).map(|_| rng.random_bool(0.8));
         entries.push(JudgedEntry::new(entry, verdicts));
         if rng.random_bool(0.2) {
             let signed = Directive::Revoke(signer).sign(&parent.network, &network.authority);
@@ -252,13 +326,34 @@ fn entries(
     entries
 }
 
-fn intent(reference: &Header, rng: &mut ChaCha8Rng) -> Intent {
-    // Few accounts, whose ids often start alike.
+/// One busy account and a few others, whose ids often start alike.
+fn account(rng: &mut ChaCha8Rng) -> AccountId {
+    if rng.random_bool(0.4) {
+        return BUSY;
+    }
     let mut account = AccountId([rng.random_range(0..=u8::MAX) & 0xf1; 32]);
     account.0[31] = rng.random_range(0..4);
-    let mut fields = opening_fields(account, reference);
+    account
+}
+
+fn next_transaction(
+    reference: &Header,
+    version: u8,
+    account: AccountId,
+    nonce: u64,
+    rng: &mut ChaCha8Rng,
+) -> Transaction {
+    let mut fields = opening_fields(account);
+    fields.nonce = nonce;
     fields.new_commitment = Hash(rng.random());
-    fields.record = vec![5; if rng.random_bool(0.01) { 20_000 } else { 50 }];
+    fields.record = vec![
+        5;
+        if version == 1 && rng.random_bool(0.01) {
+            20_000
+        } else {
+            50
+        }
+    ];
     let notes = if rng.random_bool(0.02) { 70 } else { 2 };
     fields.outputs = (0..rng.random_range(0..=notes))
         .map(|_| Output {
@@ -267,5 +362,8 @@ fn intent(reference: &Header, rng: &mut ChaCha8Rng) -> Intent {
             sealed: vec![rng.random(); rng.random_range(0..200)],
         })
         .collect();
-    fields.encode(&reference.network).unwrap()
+    match version {
+        1 => version_1_transaction(&reference.network, &fields, reference, 60),
+        _ => transaction(fields.encode(&reference.network).unwrap(), reference),
+    }
 }

@@ -1,17 +1,20 @@
 //! Every read's answer at one tip. Whatever is not in memory blocks on the disk.
 
-use std::{io, ops::RangeInclusive};
+use std::io;
 
 use bytes::Bytes;
 use tally_api::{
-    AccountAnswer, Answer, BlockPage, Call, Cause, LedgerNote, NotesPage, NullifiersAnswer,
-    PAGE_BYTES, Refusal, Request, Response, pb::BlockEntry,
+    AccountAnswer, Answer, BlockPage, BlockPathAnswer, Call, Cause, LedgerNote, NotesPage,
+    NullifiersAnswer, PAGE_BYTES, Refusal, Request, Response, pb::BlockEntry,
 };
-use tally_archive::{Archive, ReadError, StoredBlock};
+use tally_archive::{Archive, LANDMARK_NONCES, ReadError, StoredBlock};
 use tally_ledger::{Outlook, StorageError};
-use tally_protocol::{Intent, Never, NeverReason, NotePath, Nullifier, Outcome, SignedHeader, Tag};
+use tally_protocol::{Intent, NeverReason, NotePath, Nullifier, Outcome, SignedHeader, Tag};
 
-use super::history;
+use super::{
+    budget::{self, Budget},
+    history::History,
+};
 use crate::health::Tip;
 
 /// What an entry adds to a page beyond its own bytes, at most.
@@ -21,6 +24,8 @@ const ENTRY_FRAMING_BYTES: usize = 16;
 pub enum Failure {
     Refused(Refusal),
     Ledger(StorageError),
+    /// It needs more than a quick budget. [`Answers::respond`] never says so.
+    Costly,
 }
 
 impl From<Refusal> for Failure {
@@ -51,6 +56,7 @@ impl From<ReadError> for Failure {
 pub fn needed_height(request: &Request) -> u64 {
     match request.call {
         Call::Header { block: Some(block) }
+        | Call::BlockPath { block }
         | Call::Block { block, .. }
         | Call::Transactions { block, .. } => block.max(request.min_height),
         _ => request.min_height,
@@ -75,35 +81,56 @@ impl Answers<'_> {
         if height < needed {
             return Err(behind(height, needed).into());
         }
-        let answer = self.answer(&request.call)?;
+        let answer = self.answer(&request.call, &mut Budget::full())?;
         Ok(Response { height, answer })
     }
 
     /// The tip must have reached the call's [`needed_height`].
-    pub(super) fn answer(&self, call: &Call) -> Result<Answer, Failure> {
+    pub(super) fn answer(&self, call: &Call, budget: &mut Budget) -> Result<Answer, Failure> {
         let Tip { header, view, .. } = self.tip;
         Ok(match call {
             Call::Genesis => Answer::Genesis(view.genesis().clone()),
             Call::Header { block } => Answer::Header(self.header(block.unwrap_or(header.height))?),
-            Call::Block { block, from_entry } => Answer::Block(self.block(*block, *from_entry)?),
+            Call::BlockPath { block } => Answer::BlockPath(BlockPathAnswer {
+                tip: header.signed().clone(),
+                path: self.archive.block_path(*block, header.height)?,
+            }),
+            Call::Block { block, from_entry } => {
+                budget.spend(PAGE_BYTES)?;
+                Answer::Block(self.block(*block, *from_entry)?)
+            }
             Call::Account(account) => Answer::Account(AccountAnswer {
                 tip: header.signed().clone(),
                 proof: view.account_proof(account),
             }),
-            Call::Nullifiers(nullifiers) => Answer::Nullifiers(self.nullifiers(nullifiers)?),
+            Call::Nullifiers(nullifiers) => {
+                Answer::Nullifiers(self.nullifiers(nullifiers, budget)?)
+            }
             Call::Notes {
                 tag,
                 from_position,
                 limit,
                 ..
-            } => Answer::Notes(self.mailbox(*tag, *from_position, *limit as usize)?),
-            Call::NotePaths(positions) => Answer::Notes(self.notes_at(positions)?),
+            } => Answer::Notes(self.mailbox(*tag, *from_position, *limit as usize, budget)?),
+            Call::NotePaths(positions) => Answer::Notes(self.notes_at(positions, budget)?),
             Call::Transactions {
                 account,
                 block,
                 from_nonce,
-            } => Answer::Transactions(history::page(self.archive, account, *block, *from_nonce)?),
-            Call::Outcome { intent } => Answer::Outcome(self.outcome(&self.decode(intent)?)?),
+            } => {
+                let (archive, from_nonce) = (self.archive, *from_nonce);
+                let history = History {
+                    archive,
+                    account,
+                    from_nonce,
+                    budget,
+                };
+                Answer::Transactions(history.page(*block)?)
+            }
+            Call::Outcome { intent, .. } => {
+                budget.spend(intent.len())?;
+                Answer::Outcome(self.outcome(&self.decode(intent)?, budget)?)
+            }
             Call::Submit { .. } | Call::Prove { .. } => {
                 let why = "a replica only answers reads: send transactions to a gateway";
                 return Err(Refusal::new(Cause::Malformed, why).into());
@@ -143,7 +170,12 @@ impl Answers<'_> {
         Ok(self.archive.read(height, page)?)
     }
 
-    fn nullifiers(&self, nullifiers: &[Nullifier]) -> Result<NullifiersAnswer, Failure> {
+    fn nullifiers(
+        &self,
+        nullifiers: &[Nullifier],
+        budget: &mut Budget,
+    ) -> Result<NullifiersAnswer, Failure> {
+        budget.spend(self.cost_of(nullifiers.iter().copied()))?;
         let proofs = nullifiers.iter().map(|n| self.tip.view.nullifier_proof(n));
         Ok(NullifiersAnswer {
             tip: self.tip.header.signed().clone(),
@@ -151,19 +183,35 @@ impl Answers<'_> {
         })
     }
 
-    pub(super) fn mailbox(&self, tag: Tag, from: u64, limit: usize) -> Result<NotesPage, Failure> {
+    fn cost_of(&self, nullifiers: impl Iterator<Item = Nullifier>) -> usize {
+        let cost = |nullifier: Nullifier| match self.tip.view.is_on_disk(nullifier.era) {
+            true => budget::NULLIFIER_ON_DISK,
+            false => budget::RESIDENT_NULLIFIER,
+        };
+        nullifiers.map(cost).sum()
+    }
+
+    fn mailbox(
+        &self,
+        tag: Tag,
+        from: u64,
+        limit: usize,
+        budget: &mut Budget,
+    ) -> Result<NotesPage, Failure> {
         let end = self.tip.header.next_position().max(from);
         let mut positions = self.archive.find_notes(tag, from..end, limit + 1)?;
         let first_left_out = positions.get(limit).copied();
         positions.truncate(limit);
+        budget.spend(positions.len() * budget::NOTE)?;
         Ok(NotesPage {
             next_position: first_left_out.unwrap_or(end),
             more: first_left_out.is_some(),
-            ..self.notes_in_order(&positions)?
+            ..self.notes_in_order(&positions, budget)?
         })
     }
 
-    fn notes_at(&self, positions: &[u64]) -> Result<NotesPage, Failure> {
+    fn notes_at(&self, positions: &[u64], budget: &mut Budget) -> Result<NotesPage, Failure> {
+        budget.spend(positions.len() * budget::NOTE)?;
         let mut sorted = positions.to_vec();
         sorted.sort_unstable();
         sorted.dedup();
@@ -173,7 +221,7 @@ impl Answers<'_> {
             let why = format!("no note has taken position {last}");
             return Err(Refusal::new(Cause::NotFound, why).into());
         }
-        let page = self.notes_in_order(&sorted)?;
+        let page = self.notes_in_order(&sorted, budget)?;
         let note = |at: &u64| page.notes[sorted.partition_point(|other| other < at)].clone();
         Ok(NotesPage {
             notes: positions.iter().map(note).collect(),
@@ -182,9 +230,14 @@ impl Answers<'_> {
     }
 
     /// `positions` rise, and are all taken.
-    fn notes_in_order(&self, mut positions: &[u64]) -> Result<NotesPage, Failure> {
+    fn notes_in_order(
+        &self,
+        mut positions: &[u64],
+        budget: &mut Budget,
+    ) -> Result<NotesPage, Failure> {
         let (mut notes, mut blocks) = (Vec::with_capacity(positions.len()), Vec::new());
         while let Some(first) = positions.first() {
+            budget.spend(budget::BLOCK)?;
             let height = self.archive.height_of(*first)?;
             let found = (self.archive).read(height, |block| notes_in_block(block, positions))?;
             positions = &positions[found.len()..];
@@ -200,29 +253,35 @@ impl Answers<'_> {
         })
     }
 
-    /// The outcome, if the state alone settles it, or else the blocks to look in.
-    pub(super) fn outlook(
-        &self,
-        intent: &Intent,
-    ) -> Result<Result<Outcome, RangeInclusive<u64>>, Failure> {
-        let height = self.tip.header.height;
-        Ok(match self.tip.view.outlook(intent)? {
-            Outlook::Possible => Ok(Outcome::Pending { height }),
-            Outlook::Never(reason) => Ok(Outcome::Never(Never { height, reason })),
-            Outlook::NonceUsed { blocks } => Err(blocks),
-        })
+    /// The outcome, if the state alone settles it.
+    pub(super) fn settled(&self, outlook: &Outlook) -> Option<Outcome> {
+        match outlook {
+            Outlook::Possible => Some(Outcome::Pending {
+                tip: self.boxed_tip(),
+            }),
+            Outlook::Never(reason) => Some(self.never(*reason)),
+            Outlook::NonceUsed { .. } | Outlook::NoncePassed { .. } => None,
+        }
     }
 
-    fn outcome(&self, intent: &Intent) -> Result<Outcome, Failure> {
-        let blocks = match self.outlook(intent)? {
-            Ok(outcome) => return Ok(outcome),
-            Err(blocks) => blocks,
+    fn outcome(&self, intent: &Intent, budget: &mut Budget) -> Result<Outcome, Failure> {
+        budget.spend(self.cost_of(intent.nullifiers()))?;
+        let outlook = self.tip.view.outlook(intent)?;
+        let blocks: Vec<u64> = match &outlook {
+            Outlook::NonceUsed { blocks } => blocks.clone().collect(),
+            Outlook::NoncePassed { latest } => {
+                let (account, nonce) = (intent.account(), intent.nonce());
+                let steps = (latest.nonce - nonce).min(LANDMARK_NONCES) as usize;
+                budget.spend(steps * budget::BLOCK)?;
+                Vec::from_iter(self.archive.block_of_nonce(&account, nonce, latest)?)
+            }
+            Outlook::Possible | Outlook::Never(_) => Vec::new(),
         };
-        let (account, id) = (intent.account(), intent.id());
         let mut unread = None;
         for height in blocks {
-            match (self.archive).read(height, |block| block.find_receipt(&account, id)) {
-                Ok(Some(receipt)) => return Ok(Outcome::Committed(Box::new(receipt))),
+            budget.spend(budget::BLOCK)?;
+            match self.archive.read(height, |block| block.find(intent)) {
+                Ok(Some(index)) => return self.committed(height, index, budget),
                 Ok(None) => {}
                 Err(error) => unread = Some(error),
             }
@@ -230,11 +289,33 @@ impl Answers<'_> {
         // "Never" is final, so it needs every one of the blocks.
         match unread {
             Some(error) => Err(error.into()),
-            None => Ok(Outcome::Never(Never {
-                height: self.tip.header.height,
-                reason: NeverReason::NonceTaken,
-            })),
+            None => {
+                Ok((self.settled(&outlook)).unwrap_or_else(|| self.never(NeverReason::NonceTaken)))
+            }
         }
+    }
+
+    fn committed(
+        &self,
+        height: u64,
+        index: usize,
+        budget: &mut Budget,
+    ) -> Result<Outcome, Failure> {
+        budget.spend(
+            self.archive
+                .read(height, |block| block.transaction_cost(index))?,
+        )?;
+        let receipt = self.archive.read(height, |block| block.receipt(index))?;
+        Ok(Outcome::Committed(Box::new(receipt)))
+    }
+
+    fn never(&self, reason: NeverReason) -> Outcome {
+        let tip = self.boxed_tip();
+        Outcome::Never { reason, tip }
+    }
+
+    fn boxed_tip(&self) -> Box<SignedHeader> {
+        Box::new(self.tip.header.signed().clone())
     }
 }
 

@@ -1,169 +1,159 @@
 //! Decides when and on which thread each read is answered.
 //!
-//! A read that needs only a look-up in memory is answered on its connection's task. The rest go to
-//! a few threads behind bounded queues, so that no flood of reads takes more than those threads.
+//! A look-up in memory is answered on its connection's task. Any other read is first tried on a
+//! quick thread with a small budget, and only if that runs out on a slow one. So costly reads wait
+//! only for each other, and take no more than the slow threads. One whose caller has gone is dropped.
 
 mod answers;
+mod budget;
+mod fair_queue;
 mod history;
-mod polls;
 
 use std::{
-    net::SocketAddr,
-    sync::Arc,
-    time::{Duration, Instant},
+    sync::{Arc, Weak},
+    thread,
 };
 
 use anyhow::Result;
-use parking_lot::Mutex;
 use tally_api::{
-    Answer, Call, CallBody, Cause, Refusal, Request, Response,
-    serve::{Handler, Responder},
+    Answer, Call, Cause, Refusal, Response,
+    serve::{ConnectionId, Handler, Incoming, Responder},
 };
 use tally_archive::Archive;
 use tally_ledger::StorageError;
 use tally_node::metrics::{self, Counter};
-use tally_protocol::Tag;
+use tally_protocol::Intent;
+use tally_timing::HICCUP;
 use tokio::sync::{Semaphore, mpsc};
 
 pub use self::answers::{Answers, Failure};
 use self::{
     answers::{behind, needed_height},
-    polls::{NotParked, Polls},
+    budget::Budget,
+    fair_queue::FairQueue,
 };
-use crate::{
-    Settings,
-    health::{Health, MAX_LAG_BLOCKS, Tip},
-    workers::Workers,
-};
+use crate::health::{Health, MAX_LAG_BLOCKS, Tip};
 
-/// Replicas are normally within a few ms of each other. After this, another is the better bet.
-const WAIT_FOR_HEIGHT: Duration = Duration::from_millis(300);
 const MAX_WAITING_FOR_HEIGHT: usize = 1 << 16;
-const LOOKUP_THREADS: usize = 8;
-/// A few tenths of a second of look-ups.
-const MAX_QUEUED_LOOKUPS: usize = 1 << 15;
-/// Whole blocks have threads of their own, so that an audit never holds up a wallet.
-const BLOCK_THREADS: usize = 2;
-const MAX_QUEUED_BLOCKS: usize = 256;
+/// They sleep unless the disk or a backlog holds up the one before.
+const QUICK_THREADS: usize = 4;
+const SLOW_THREADS: usize = 2;
+/// In each queue: a second or two of quick reads.
+const MAX_QUEUED: usize = 1 << 15;
+const MAX_QUEUED_ON_A_SUBJECT: usize = 1 << 10;
 /// A larger intent takes over 10 µs to hash and look up, which is too long for a connection's task.
 const MAX_INLINE_INTENT_BYTES: usize = 4096;
-const EXPIRE_POLLS_EVERY: Duration = Duration::from_millis(20);
+
+/// A gateway's connection carries many callers, so each subject on it takes its own turn.
+type Queue = FairQueue<(ConnectionId, u64), Incoming>;
 
 pub struct Reads {
     health: Arc<Health>,
     archive: Arc<Archive>,
-    resident_eras: u64,
-    lookups: Workers,
-    blocks: Workers,
+    quick: Arc<Queue>,
+    slow: Arc<Queue>,
     waiting_for_height: Arc<Semaphore>,
-    polls: Mutex<Polls<Poll>>,
     damage: mpsc::Sender<StorageError>,
     served: Counter,
     refused: Counter,
-}
-
-/// A read of a mailbox.
-struct Poll {
-    tag: Tag,
-    from_position: u64,
-    limit: usize,
-    deadline: Instant,
-    responder: Responder,
+    abandoned: Counter,
 }
 
 impl Handler for Reads {
-    fn handle(self: &Arc<Self>, _: Option<SocketAddr>, call: CallBody, responder: Responder) {
-        let admitted = Request::try_from(call).map_err(Refusal::from);
-        match admitted.and_then(|request| Ok((self.health.serving_tip()?, request))) {
-            Ok((tip, request)) if tip.header.height >= needed_height(&request) => {
-                self.answer(tip, request.call, responder);
-            }
-            Ok((_, request)) => self.answer_at_height(request, responder),
-            Err(refusal) => self.refuse(responder, refusal),
+    fn handle(self: &Arc<Self>, calls: Vec<Incoming>) {
+        let early = self.answer_or_queue(calls);
+        if !early.is_empty() {
+            self.answer_at_height(early);
         }
+    }
+}
+
+impl Drop for Reads {
+    fn drop(&mut self) {
+        self.quick.close();
+        self.slow.close();
     }
 }
 
 impl Reads {
     /// Damage that a read finds in the ledger's files is sent to `damage`.
-    pub fn new(
+    pub fn start(
         health: Arc<Health>,
         archive: Arc<Archive>,
-        settings: &Settings,
         damage: mpsc::Sender<StorageError>,
-    ) -> Result<Self> {
-        Ok(Self {
+    ) -> Result<Arc<Self>> {
+        let queue = || Arc::new(Queue::new(MAX_QUEUED_ON_A_SUBJECT, MAX_QUEUED));
+        let reads = Arc::new(Self {
             health,
             archive,
-            resident_eras: settings.resident_eras as u64,
-            lookups: Workers::new("read", LOOKUP_THREADS)?,
-            blocks: Workers::new("read-blocks", BLOCK_THREADS)?,
+            quick: queue(),
+            slow: queue(),
             waiting_for_height: Arc::new(Semaphore::new(MAX_WAITING_FOR_HEIGHT)),
-            polls: Mutex::new(Polls::new()),
             damage,
             served: metrics::counter("reads_served", "Reads answered"),
             refused: metrics::counter("reads_refused", "Reads refused, for any cause"),
-        })
+            abandoned: metrics::counter("reads_abandoned", "Reads whose caller left first"),
+        });
+        let quick = ("read-quick", &reads.quick, Budget::quick as fn() -> _);
+        let slow = ("read-slow", &reads.slow, Budget::full as fn() -> _);
+        for (name, queue, budget) in [&[quick; QUICK_THREADS][..], &[slow; SLOW_THREADS]].concat() {
+            let (reads, queue) = (Arc::downgrade(&reads), queue.clone());
+            let thread = thread::Builder::new().name(name.to_owned());
+            thread.spawn(move || Self::work(&reads, &queue, budget))?;
+        }
+        Ok(reads)
     }
 
-    /// Call it once the block with these tags is the tip.
-    pub fn wake(self: &Arc<Self>, height: u64, tags: impl Iterator<Item = Tag>) {
-        let woken = self.polls.lock().take_tagged(height, tags);
-        self.resume(woken);
-    }
-
-    pub fn wake_all(self: &Arc<Self>, height: u64) {
-        let woken = self.polls.lock().take_all(height);
-        self.resume(woken);
-    }
-
-    /// Ends each long poll at its deadline, and all of them if this replica stops serving.
-    pub async fn expire_polls(self: Arc<Self>) -> Result<()> {
-        loop {
-            tokio::time::sleep(EXPIRE_POLLS_EVERY).await;
-            let ended = match self.health.serving_tip() {
-                Ok(_) => self.polls.lock().take_due(Instant::now()),
-                Err(_) => self.polls.lock().take_all(0),
-            };
-            self.resume(ended);
+    fn work(reads: &Weak<Self>, queue: &Queue, budget: fn() -> Budget) {
+        while let Some(call) = queue.pop()
+            && let Some(reads) = reads.upgrade()
+        {
+            reads.answer_from_disk(call, budget());
         }
     }
 
-    fn answer_at_height(self: &Arc<Self>, request: Request, responder: Responder) {
-        let (needed, this) = (needed_height(&request), self.clone());
-        let height = self.health.height();
-        let permit = self.waiting_for_height.clone().try_acquire_owned().ok();
-        let Some(permit) = permit.filter(|_| needed <= height + MAX_LAG_BLOCKS) else {
-            return self.refuse(responder, behind(height, needed));
+    /// Returns the calls that need a later block.
+    fn answer_or_queue(&self, calls: Vec<Incoming>) -> Vec<Incoming> {
+        let (mut early, mut queued) = (Vec::new(), Vec::new());
+        let tip = self.health.serving_tip();
+        for call in calls {
+            match &tip {
+                Err(refusal) => self.refuse(call.responder, refusal.clone()),
+                Ok(tip) if tip.header.height < needed_height(&call.request) => early.push(call),
+                Ok(tip) => match self.answer_from_memory(tip, &call.request.call).transpose() {
+                    Some(result) => self.respond(call.responder, tip, result),
+                    None => queued.push(call),
+                },
+            }
+        }
+        if !queued.is_empty() {
+            self.queue(&self.quick, queued);
+        }
+        early
+    }
+
+    /// Replicas are normally within a few ms of each other. After a hiccup, another is the better bet.
+    fn answer_at_height(self: &Arc<Self>, calls: Vec<Incoming>) {
+        let (height, this) = (self.health.height(), self.clone());
+        let is_near = |call: &Incoming| needed_height(&call.request) <= height + MAX_LAG_BLOCKS;
+        let (mut near, far): (Vec<_>, _) = calls.into_iter().partition(is_near);
+        self.refuse_as_behind(far);
+        let room = self.waiting_for_height.clone();
+        let Ok(permit) = room.try_acquire_many_owned(near.len() as u32) else {
+            return self.refuse_as_behind(near);
         };
         tokio::spawn(async move {
             let mut tips = this.health.tip.subscribe();
-            let reached = tips.wait_for(|tip| tip.header.height >= needed);
-            _ = tokio::time::timeout(WAIT_FOR_HEIGHT, reached).await;
-            match this.health.serving_tip() {
-                Ok(tip) if tip.header.height >= needed => this.answer(tip, request.call, responder),
-                Ok(tip) => this.refuse(responder, behind(tip.header.height, needed)),
-                Err(refusal) => this.refuse(responder, refusal),
-            }
+            let catch_up = async {
+                while let Some(needed) = near.iter().map(|it| needed_height(&it.request)).min() {
+                    _ = tips.wait_for(|tip| tip.header.height >= needed).await;
+                    near = this.answer_or_queue(std::mem::take(&mut near));
+                }
+            };
+            _ = tokio::time::timeout(3 * HICCUP, catch_up).await;
+            this.refuse_as_behind(near);
             drop(permit);
         });
-    }
-
-    fn answer(self: &Arc<Self>, tip: Arc<Tip>, call: Call, responder: Responder) {
-        if let Some(result) = self.answer_from_memory(&tip, &call).transpose() {
-            return self.respond(responder, &tip, result);
-        }
-        let (workers, limit) = match call {
-            Call::Block { .. } => (&self.blocks, MAX_QUEUED_BLOCKS),
-            _ => (&self.lookups, MAX_QUEUED_LOOKUPS),
-        };
-        if workers.queued() >= limit {
-            let why = "this replica has too many reads waiting";
-            return self.refuse(responder, Refusal::new(Cause::Overloaded, why));
-        }
-        // A queued read takes the tip anew, so that the queue keeps no old state alive.
-        let this = self.clone();
-        workers.spawn(move || this.answer_from_disk(call, responder));
     }
 
     /// `None` if the answer may need the disk.
@@ -171,69 +161,40 @@ impl Reads {
         let answers = self.answers(tip);
         match call {
             Call::Genesis | Call::Header { block: None } | Call::Account(_) => {
-                answers.answer(call).map(Some)
+                answers.answer(call, &mut Budget::quick()).map(Some)
             }
-            Call::Outcome { intent } if intent.len() <= MAX_INLINE_INTENT_BYTES => {
+            Call::Outcome { intent, .. } if intent.len() <= MAX_INLINE_INTENT_BYTES => {
                 let intent = answers.decode(intent)?;
-                let eras = tip.view.genesis().era_count(tip.header.next_position());
-                let first_resident = eras.saturating_sub(self.resident_eras);
-                if (intent.nullifiers()).any(|spent| u64::from(spent.era) < first_resident) {
+                if (intent.nullifiers()).any(|spent| tip.view.is_on_disk(spent.era)) {
                     return Ok(None);
                 }
-                Ok(answers.outlook(&intent)?.ok().map(Answer::Outcome))
+                let outlook = tip.view.outlook(&intent)?;
+                Ok(answers.settled(&outlook).map(Answer::Outcome))
             }
             _ => Ok(None),
         }
     }
 
-    fn answer_from_disk(&self, call: Call, responder: Responder) {
-        if let Call::Notes {
-            tag,
-            from_position,
-            limit,
-            wait_ms,
-        } = call
-        {
-            return self.read_mailbox(Poll {
-                tag,
-                from_position,
-                limit: limit as usize,
-                deadline: Instant::now() + Duration::from_millis(wait_ms.into()),
-                responder,
-            });
+    fn answer_from_disk(&self, call: Incoming, mut budget: Budget) {
+        if call.responder.is_gone() {
+            self.abandoned.inc();
+            return;
         }
-        let tip = self.health.tip.borrow().clone();
-        self.respond(responder, &tip, self.answers(&tip).answer(&call));
-    }
-
-    fn read_mailbox(&self, mut poll: Poll) {
-        loop {
-            let tip = match self.health.serving_tip() {
-                Ok(tip) => tip,
-                Err(refusal) => return self.refuse(poll.responder, refusal),
-            };
-            match (self.answers(&tip)).mailbox(poll.tag, poll.from_position, poll.limit) {
-                Ok(page) if page.notes.is_empty() && Instant::now() < poll.deadline => {
-                    poll.from_position = page.next_position;
-                }
-                result => return self.respond(poll.responder, &tip, result.map(Answer::Notes)),
-            }
-            let parked = (self.polls.lock()).park(poll.tag, tip.header.height, poll.deadline, poll);
-            match parked {
-                Ok(()) => return,
-                Err(NotParked::Stale(again)) => poll = again,
-                Err(NotParked::Full(poll)) => {
-                    let why = "this replica has too many long polls waiting";
-                    return self.refuse(poll.responder, Refusal::new(Cause::Overloaded, why));
-                }
-            }
+        // It takes the tip anew, so that the queue keeps no old state alive.
+        let tip = match self.health.serving_tip() {
+            Ok(tip) => tip,
+            Err(refusal) => return self.refuse(call.responder, refusal),
+        };
+        match self.answers(&tip).answer(&call.request.call, &mut budget) {
+            Err(Failure::Costly) => self.queue(&self.slow, vec![call]),
+            result => self.respond(call.responder, &tip, result),
         }
     }
 
-    fn resume(self: &Arc<Self>, polls: Vec<Poll>) {
-        for poll in polls {
-            let this = self.clone();
-            self.lookups.spawn(move || this.read_mailbox(poll));
+    fn queue(&self, queue: &Queue, calls: Vec<Incoming>) {
+        let sender = |call: &Incoming| (call.responder.connection(), subject(&call.request.call));
+        for call in queue.push(calls.into_iter().map(|call| (sender(&call), call))) {
+            self.refuse(call.responder, overloaded());
         }
     }
 
@@ -250,6 +211,7 @@ impl Reads {
                 responder.respond(Ok(Response { height, answer }));
             }
             Err(Failure::Refused(refusal)) => self.refuse(responder, refusal),
+            Err(Failure::Costly) => self.refuse(responder, overloaded()),
             Err(Failure::Ledger(error)) => {
                 tracing::error!(%error, "cannot read the ledger");
                 if error.is_damage() {
@@ -261,8 +223,35 @@ impl Reads {
         }
     }
 
+    fn refuse_as_behind(&self, calls: Vec<Incoming>) {
+        for Incoming { request, responder } in calls {
+            self.refuse(
+                responder,
+                behind(self.health.height(), needed_height(&request)),
+            );
+        }
+    }
+
     fn refuse(&self, responder: Responder, refusal: Refusal) {
         self.refused.inc();
         responder.refuse(refusal);
+    }
+}
+
+fn overloaded() -> Refusal {
+    Refusal::new(Cause::Overloaded, "this replica has too many reads waiting")
+}
+
+/// What a read is about.
+fn subject(call: &Call) -> u64 {
+    let start = |bytes: &[u8]| bytes.first_chunk().copied().map_or(0, u64::from_le_bytes);
+    match call {
+        Call::Header { block: Some(block) } | Call::BlockPath { block } => *block,
+        Call::Transactions { account, .. } => start(&account.0),
+        Call::Outcome { intent, .. } => Intent::peek(intent).map_or(0, |(id, _)| start(&id.0)),
+        Call::Notes { tag, .. } => start(&tag.0),
+        Call::NotePaths(positions) => positions.first().copied().unwrap_or(0),
+        Call::Nullifiers(all) => all.first().map_or(0, |first| start(&first.digest.0)),
+        _ => u64::MAX,
     }
 }

@@ -15,13 +15,17 @@ use clap::Parser;
 use rand::prelude::*;
 use tally_ledger::{Checkpoint, Checkpoints, DEFAULT_RESIDENT_ERAS, Ledger, View, funding};
 use tally_protocol::testing::TestNetwork;
-use tally_protocol::{Hash, Nullifier, Parameters};
+use tally_protocol::{Close, Hash, Nullifier, Parameters};
 
 use traffic::{Shape, Traffic};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const CLOSE: Close = Close {
+    time_ms: 0,
+    pace: None,
+};
 const READ_INTERVAL: Duration = Duration::from_micros(20);
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
@@ -121,7 +125,7 @@ impl Bench {
         };
         while self.ledger.view().header().next_position() < notes {
             let entries = self.traffic.block(self.ledger.view(), shape);
-            if self.ledger.apply(&entries, 0)?.header.next_position() % era_size == 0 {
+            if self.ledger.apply(&entries, &CLOSE)?.header.next_position() % era_size == 0 {
                 self.checkpoint()?;
             }
         }
@@ -156,7 +160,10 @@ impl Bench {
                     self.drop_from_cache().expect("the disk is sound");
                 }
                 let started = Instant::now();
-                let applied = self.ledger.apply(&entries, 0).expect("the disk is sound");
+                let applied = self
+                    .ledger
+                    .apply(&entries, &CLOSE)
+                    .expect("the disk is sound");
                 *published.write().expect("no panic") = self.ledger.view().clone();
                 times.push(started.elapsed());
                 assert_eq!(

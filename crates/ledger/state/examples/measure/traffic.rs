@@ -5,7 +5,8 @@ use rayon::prelude::*;
 use tally_ledger::View;
 use tally_protocol::testing::{key, opening_fields};
 use tally_protocol::{
-    AccountId, Batch, Entry, FundedAccount, Hash, IntentFields, Nullifier, Output, Tag,
+    AccountId, Batch, Entry, FundedAccount, Hash, IntentFields, Nullifier, Output, Reference, Tag,
+    Transaction,
 };
 
 const INTENTS_PER_BATCH: usize = 16;
@@ -63,8 +64,9 @@ impl Traffic {
             .collect();
         let (network, signer) = (view.genesis().network(), key(20).public());
         let newest_era = view.genesis().era_of(view.header().next_position());
-        let template = opening_fields(account(0), view.header());
-        // With one note each way, this makes an intent of the real size, 490 bytes.
+        let reference = Reference::of(view.header());
+        let template = opening_fields(account(0));
+        // With one note each way, this makes an intent of the real size, 457 bytes.
         let sealed_bytes = if shape.notes == 1 { 110 } else { 0 };
         let intent = |&(payer, nonce, seed): &(usize, u32, u64)| {
             let mut rng = SmallRng::seed_from_u64(seed);
@@ -100,8 +102,12 @@ impl Traffic {
                 .expect("the intent is within the limits")
         };
         let batch = |payers: &[_]| {
-            let intents: Vec<_> = payers.iter().map(intent).collect();
-            let proved = intents.iter().map(|intent| (intent, &signer));
+            let made = payers.iter().map(|payer| Transaction {
+                intent: intent(payer),
+                reference,
+            });
+            let made: Vec<_> = made.collect();
+            let proved = made.iter().map(|one| (one, &signer));
             let bytes = Batch::encode(&network, &signer, proved, |_| Vec::new());
             Entry::decode(&network, bytes.expect("it fits")).expect("it was just encoded")
         };

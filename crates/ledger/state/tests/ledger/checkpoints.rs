@@ -8,7 +8,7 @@ use tally_ledger::{Checkpoint, Checkpoints, Ledger, StorageError};
 use tally_protocol::{Directive, Genesis, IntentFields, Rejection};
 use tempfile::{TempDir, tempdir};
 
-use crate::support::{Chain, account, notes, nullifier, prover};
+use crate::support::{CLOSE, Chain, account, notes, nullifier, prover};
 
 const ERA: u64 = 1000;
 
@@ -102,10 +102,10 @@ fn flip_byte(file: &Path, at: usize) {
 #[test]
 fn a_restart_keeps_the_position_the_revocations_and_the_reference_blocks() {
     let mut saved = Saved::new();
-    let waiting = saved.chain.next(account(7));
+    let waiting = saved.chain.transaction(&saved.chain.next(account(7)));
     saved
         .chain
-        .seal(&[saved.chain.directive(Directive::Revoke(prover()))]);
+        .close(&[saved.chain.directive(Directive::Revoke(prover()))]);
     saved.save();
     assert_eq!(
         Checkpoints::open(saved.dir.path())
@@ -118,15 +118,14 @@ fn a_restart_keeps_the_position_the_revocations_and_the_reference_blocks() {
 
     let mut restarted = saved.restart(saved.dir.path()).unwrap();
     let other = tally_protocol::testing::key(50).public();
-    let intent = saved.chain.intent(&waiting);
     let entries = [saved
         .chain
-        .batch_by(other, &[(intent.clone(), prover()), (intent, other)])];
-    let applied = restarted.apply(&entries, 0).unwrap();
+        .batch_by(other, &[(waiting.clone(), prover()), (waiting, other)])];
+    let applied = restarted.apply(&entries, &CLOSE).unwrap();
     assert_eq!(applied.verdicts, [[Err(Rejection::RevokedProver), Ok(())]]);
     assert_eq!(
         applied.header,
-        saved.chain.ledger.apply(&entries, 0).unwrap().header
+        saved.chain.ledger.apply(&entries, &CLOSE).unwrap().header
     );
 }
 
@@ -241,7 +240,7 @@ fn a_block_that_meets_a_damaged_page_fails_and_changes_nothing() {
     let entries = [saved
         .chain
         .batch(&[&saved.chain.spend(1, &[nullifier(0, 5)])])];
-    assert!(saved.chain.ledger.apply(&entries, 0).is_err());
+    assert!(saved.chain.ledger.apply(&entries, &CLOSE).is_err());
     assert_eq!(saved.chain.view().height(), 4);
 }
 
@@ -289,4 +288,23 @@ fn another_networks_checkpoint_is_refused() {
     let other = Chain::new(0, ERA + 1).network.genesis;
     let result = Ledger::from_checkpoint(other, saved.checkpoints.latest().unwrap());
     assert!(matches!(result, Err(StorageError::OtherNetwork { .. })));
+}
+
+#[test]
+fn a_manifest_has_the_old_format_until_the_upgrade_and_a_restart_keeps_the_plan() {
+    let (mut chain, dir) = (Chain::of_version(1, 10, ERA), tempdir().unwrap());
+    let mut checkpoints = Checkpoints::open(dir.path()).unwrap();
+    let (version, height) = (2, 3);
+    chain.close(&[chain.directive(Directive::Upgrade { version, height })]);
+    for expected in [1, 1, 2] {
+        let checkpoint = checkpoints.write(chain.view(), Vec::new()).unwrap();
+        let manifest = fs::read(checkpoint.files().pop().unwrap()).unwrap();
+        assert_eq!(manifest[12..16], [expected, 0, 0, 0]);
+        let (genesis, found) = (
+            chain.view().genesis().clone(),
+            Checkpoints::open(dir.path()).unwrap(),
+        );
+        chain.ledger = Ledger::from_checkpoint(genesis, found.latest().unwrap()).unwrap();
+        assert_eq!(chain.commit(&[&chain.next(account(1))]), [Ok(())]);
+    }
 }

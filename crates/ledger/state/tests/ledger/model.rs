@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tally_protocol::sparse::{Key, Value, subtree_root};
 use tally_protocol::{
     AccountLeaf, Directive, Entry, FundedAccount, Genesis, Hash, Header, Intent, ListTree,
-    PublicKey, Supply, entries_hash, era_leaf,
+    PublicKey, Reference, Supply, entries_hash, era_leaf,
 };
 
 #[derive(Clone)]
@@ -16,6 +16,9 @@ pub struct Model {
     pub eras: Vec<BTreeMap<Key, u64>>,
     revoked: BTreeSet<PublicKey>,
     supply: i128,
+    upgrade_at: u64,
+    /// Of the newest block.
+    pub links: Vec<u64>,
 }
 
 fn sparse_root(map: &BTreeMap<Key, impl Value>) -> Hash {
@@ -51,12 +54,25 @@ impl Model {
             eras: vec![BTreeMap::new()],
             revoked: BTreeSet::new(),
             supply: genesis.header().supply.into(),
+            upgrade_at: if genesis.header().version == 1 {
+                u64::MAX
+            } else {
+                0
+            },
+            links: Vec::new(),
             genesis,
         }
     }
 
     /// Returns which intents were accepted, and adds a header.
-    pub fn apply(&mut self, entries: &[Entry]) -> Vec<bool> {
+    pub fn apply(&mut self, entries: &[Entry], elapsed_ms: u64) -> Vec<bool> {
+        let parent = self.headers.last().unwrap().clone();
+        let (version, clock_ms, interval_ms) = match parent.version {
+            _ if parent.height + 1 < self.upgrade_at => (1, 0, 0),
+            1 => (2, parent.height * 125 + elapsed_ms, 125),
+            _ => (2, parent.clock_ms + elapsed_ms, 125),
+        };
+        self.links.clear();
         let (mut verdicts, mut ids, mut notes) = (Vec::new(), Vec::new(), Vec::new());
         for entry in entries {
             match entry {
@@ -64,7 +80,9 @@ impl Model {
                     for (index, intent) in batch.intents().iter().enumerate() {
                         let accepted = !self.revoked.contains(batch.gateway())
                             && !self.revoked.contains(batch.prover_of(index))
-                            && self.accept(intent);
+                            && intent.version() == version
+                            && clock_ms <= intent.deadline()
+                            && self.accept(intent, batch.window_of(index));
                         verdicts.push(accepted);
                         if accepted {
                             ids.push(Hash::from(intent.id()));
@@ -72,19 +90,23 @@ impl Model {
                         }
                     }
                 }
-                Entry::Directive(signed) => {
-                    if let Directive::Revoke(key) = signed.directive {
-                        self.revoked.insert(key);
+                Entry::Directive(signed) => match signed.directive {
+                    Directive::Revoke(key) => _ = self.revoked.insert(key),
+                    Directive::Upgrade { height, .. } => {
+                        self.upgrade_at = self.upgrade_at.min(height)
                     }
-                }
-                Entry::Seal { .. } => {}
+                    Directive::Restored { .. } => {}
+                },
+                Entry::Close(_) => {}
             }
         }
-        let parent = self.headers.last().unwrap().clone();
         let first_position = parent.first_position + u64::from(parent.note_count);
         let eras = (first_position + notes.len() as u64) / self.genesis.parameters().era_size + 1;
         self.eras.resize(eras as usize, BTreeMap::new());
         self.headers.push(Header {
+            version,
+            clock_ms,
+            interval_ms,
             parent: parent.hash(),
             height: parent.height + 1,
             first_position,
@@ -102,12 +124,9 @@ impl Model {
         verdicts
     }
 
-    fn accept(&mut self, intent: &Intent) -> bool {
+    fn accept(&mut self, intent: &Intent, (named, expiry): (Reference, u64)) -> bool {
         let height = self.headers.len() as u64;
-        let reference = self
-            .headers
-            .get(intent.reference_height() as usize)
-            .map(Header::hash);
+        let reference = self.headers.get(named.height as usize).map(Header::hash);
         let account = self.accounts.get(&intent.account().0);
         let (nonce, commitment) = account.map_or((0, Hash::ZERO), |a| (a.nonce, a.commitment));
         let change = match intent.supply() {
@@ -115,8 +134,8 @@ impl Model {
             Supply::Mint(amount) => i128::from(amount),
             Supply::Redeem(amount) => -i128::from(amount),
         };
-        let valid = reference == Some(intent.reference_hash())
-            && height <= intent.expiry()
+        let valid = reference == Some(named.hash)
+            && height <= expiry
             && (intent.nonce(), intent.old_commitment()) == (nonce + 1, commitment)
             && intent.nullifiers().all(|nullifier| {
                 let era = self.eras.get(nullifier.era as usize);
@@ -125,6 +144,7 @@ impl Model {
             && (change == 0 || intent.account() == self.genesis.issuer_account())
             && u64::try_from(self.supply + change).is_ok();
         if valid {
+            self.links.push(account.map_or(0, |account| account.height));
             let (commitment, nonce) = (intent.new_commitment(), intent.nonce());
             self.accounts.insert(
                 intent.account().0,

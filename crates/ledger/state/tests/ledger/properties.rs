@@ -5,9 +5,10 @@ use std::collections::{BTreeSet, HashMap};
 use proptest::prelude::{ProptestConfig, any, proptest};
 use rand::prelude::*;
 use tally_ledger::{Checkpoint, Checkpoints, Ledger, Outlook, View};
+use tally_protocol::testing::{transaction, version_1_transaction};
 use tally_protocol::{
-    AccountId, Directive, Entry, Hash, Intent, IntentFields, IntentId, NeverReason, Nullifier,
-    PublicKey, Supply,
+    AccountId, Close, Directive, Entry, Hash, IntentFields, IntentId, NeverReason, Nullifier, Pace,
+    PublicKey, Supply, Transaction,
 };
 
 use crate::model::Model;
@@ -20,7 +21,7 @@ struct Run {
     accounts: u64,
     /// Keys share this many leading bytes, so that the trees have long one-sided stretches.
     shared_bytes: usize,
-    sent: Vec<Intent>,
+    sent: Vec<Transaction>,
     committed_at: HashMap<IntentId, u64>,
     doomed: BTreeSet<IntentId>,
 }
@@ -29,7 +30,11 @@ impl Run {
     fn new(seed: u64) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let accounts = *[2, 20, 300].choose(&mut rng).unwrap();
-        let chain = Chain::new(accounts / 2, *[7, 150, 2000].choose(&mut rng).unwrap());
+        let chain = Chain::of_version(
+            rng.random_range(1..=2),
+            accounts / 2,
+            *[7, 150, 2000].choose(&mut rng).unwrap(),
+        );
         Self {
             model: Model::new(chain.network.genesis.clone(), &funded(accounts / 2)),
             shared_bytes: *[0, 0, 1, 9, 30].choose(&mut rng).unwrap(),
@@ -74,9 +79,10 @@ impl Run {
         }
     }
 
-    fn intent(&mut self) -> Intent {
+    fn transaction(&mut self, version: u8) -> Transaction {
         let recent = &self.sent[self.sent.len().saturating_sub(40)..];
         let earlier = recent.choose(&mut self.rng).cloned();
+        let earlier = earlier.filter(|earlier| earlier.intent.version() == version);
         let (payer, most) = (
             self.account(),
             *[2, 2, 2, 12].choose(&mut self.rng).unwrap(),
@@ -86,11 +92,14 @@ impl Run {
             .collect();
         let tip = self.chain.view().height();
         let age = *[0, 0, 0, 0, 1, 3, 59, 60].choose(&mut self.rng).unwrap();
-        let reference = &self.model.headers[tip.saturating_sub(age) as usize];
+        let mut reference = self.model.headers[tip.saturating_sub(age) as usize].clone();
+        let now = self
+            .chain
+            .view()
+            .genesis()
+            .clock_at(self.chain.view().header());
         let mut fields = IntentFields {
-            reference_height: reference.height,
-            reference_hash: reference.hash(),
-            expiry: reference.height + [1, 4, 60, 60, 60].choose(&mut self.rng).unwrap(),
+            deadline: now + [0, 2, 5, 9000, 9000, 9000].choose(&mut self.rng).unwrap(),
             new_commitment: scatter(self.rng.random_range(0..4)),
             nullifiers: spent.into_iter().collect(),
             outputs: notes(self.rng.random_range(0..3)),
@@ -99,18 +108,28 @@ impl Run {
         let amount = *[1, 25, u64::MAX / 2].choose(&mut self.rng).unwrap();
         match (self.rng.random_range(0..24), earlier) {
             (0..2, Some(earlier)) => return earlier,
-            (2..5, Some(earlier)) => {
+            (
+                2..5,
+                Some(Transaction {
+                    intent: earlier, ..
+                }),
+            ) => {
                 (fields.account, fields.nonce) = (earlier.account(), earlier.nonce() + 1);
                 fields.old_commitment = earlier.new_commitment();
             }
             (5, _) => fields.old_commitment = scatter(self.rng.random_range(0..4)),
             (6, _) => fields.nonce = self.rng.random_range(0..fields.nonce + 2),
-            (7, _) => fields.reference_hash = scatter(0),
+            (7, _) => reference.parent = scatter(0),
             (8..10, _) => fields.supply = Supply::Mint(amount),
             (10, _) => fields.supply = Supply::Redeem(amount),
             _ => {}
         }
-        self.sent.push_mut(self.chain.intent(&fields)).clone()
+        let lifetime = *[1, 4, 60, 60, 60].choose(&mut self.rng).unwrap();
+        let made = match version {
+            1 => version_1_transaction(&reference.network, &fields, &reference, lifetime),
+            _ => transaction(self.chain.intent(&fields), &reference),
+        };
+        self.sent.push_mut(made).clone()
     }
 
     fn entry(&mut self) -> Entry {
@@ -119,8 +138,25 @@ impl Run {
         if self.rng.random_bool(0.01) {
             return self.chain.directive(Directive::Revoke(gateway));
         }
+        let (height, mut version) = (
+            self.chain.view().height() + 4,
+            self.chain.view().next_version(),
+        );
+        if self.rng.random_bool(0.03) {
+            return self
+                .chain
+                .directive(Directive::Upgrade { version: 2, height });
+        }
+        if self.rng.random_bool(0.1) {
+            version = 3 - version;
+        }
         let count = *[0, 1, 5, 5, 20, 150].choose(&mut self.rng).unwrap();
-        let proved = |_| (self.intent(), *signers.choose(&mut self.rng).unwrap());
+        let proved = |_| {
+            (
+                self.transaction(version),
+                *signers.choose(&mut self.rng).unwrap(),
+            )
+        };
         let proved: Vec<_> = (0..count).map(proved).collect();
         self.chain.batch_by(gateway, &proved)
     }
@@ -129,13 +165,27 @@ impl Run {
         let entries: Vec<_> = (0..self.rng.random_range(0..3))
             .map(|_| self.entry())
             .collect();
-        let verdicts: Vec<_> = self
+        let (time_ms, elapsed_ms) = (
+            self.chain.view().header().time_ms,
+            self.rng.random_range(1..4),
+        );
+        let pace = Some(Pace {
+            elapsed_ms,
+            interval_ms: 125,
+        });
+        let applied = self
             .chain
-            .seal(&entries)
+            .ledger
+            .apply(&entries, &Close { time_ms, pace })
+            .unwrap();
+        let verdicts: Vec<_> = applied
+            .verdicts
             .iter()
+            .flatten()
             .map(Result::is_ok)
             .collect();
-        assert_eq!(verdicts, self.model.apply(&entries));
+        assert_eq!(verdicts, self.model.apply(&entries, elapsed_ms));
+        assert_eq!(applied.links, self.model.links);
         assert_eq!(
             self.chain.view().header(),
             self.model.headers.last().unwrap()
@@ -155,14 +205,19 @@ impl Run {
 
     fn check_outlooks(&mut self) {
         let recent = self.sent.iter().rev().take(40);
-        for intent in self.sent.sample(&mut self.rng, 20).chain(recent) {
+        for Transaction { intent, .. } in self.sent.sample(&mut self.rng, 20).chain(recent) {
             let outlook = self.chain.view().outlook(intent).unwrap();
             match (self.committed_at.get(&intent.id()), outlook) {
                 (Some(height), Outlook::NonceUsed { blocks }) => assert!(blocks.contains(height)),
+                (Some(height), Outlook::NoncePassed { latest }) => {
+                    assert!(*height <= latest.height)
+                }
                 (Some(_), outlook) => panic!("a committed transaction's outlook is {outlook:?}"),
                 (None, Outlook::Possible) => {
                     assert!(!self.doomed.contains(&intent.id()));
-                    assert!(self.chain.view().height() < intent.expiry());
+                    let (tip, window) = (self.chain.view().header(), intent.version_1_window());
+                    assert!(window.is_none_or(|(_, expiry)| tip.height < expiry));
+                    assert!(tip.clock_ms < intent.deadline());
                 }
                 (None, Outlook::Never(NeverReason::NoteSpent(note))) => {
                     assert!(self.model.eras[note.era as usize].contains_key(&note.digest.0));
@@ -183,10 +238,13 @@ impl Run {
                 Ok(expected)
             );
 
+            let listed = view.accounts_from(id).map(|(id, leaf)| (id.0, leaf));
+            assert!(listed.eq(model.accounts.range(id.0..).map(|(id, leaf)| (*id, *leaf))));
+
             let sent = self
                 .sent
                 .choose(&mut self.rng)
-                .and_then(|sent| sent.nullifiers().next());
+                .and_then(|sent| sent.intent.nullifiers().next());
             let note = sent.unwrap_or_else(|| self.nullifier());
             let era = model.eras.get(note.era as usize);
             let expected = era.and_then(|era| era.get(&note.digest.0)).copied();

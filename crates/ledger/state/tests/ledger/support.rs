@@ -1,10 +1,17 @@
 //! A ledger with shorthand for making its blocks.
 
 use tally_ledger::{Ledger, Verdict, View, funding};
-use tally_protocol::testing::{TestNetwork, key, opening_fields};
+use tally_protocol::testing::{
+    TestNetwork, key, opening_fields, transaction, version_1_transaction,
+};
 use tally_protocol::{
-    AccountId, Batch, Directive, Entry, FundedAccount, Hash, Intent, IntentFields, Namespace,
-    Nullifier, Output, PublicKey, Tag,
+    AccountId, Batch, Close, Directive, Entry, FIRST_VERSION, FundedAccount, Hash, Intent,
+    IntentFields, Namespace, Nullifier, Output, Pace, PublicKey, Tag, Transaction, VERSION,
+};
+
+pub const CLOSE: Close = Close {
+    time_ms: 0,
+    pace: None,
 };
 
 pub struct Chain {
@@ -54,8 +61,16 @@ pub fn funded(count: u64) -> Vec<FundedAccount> {
 
 impl Chain {
     pub fn new(accounts: u64, era_size: u64) -> Self {
+        Self::of_version(VERSION, accounts, era_size)
+    }
+
+    pub fn of_version(version: u8, accounts: u64, era_size: u64) -> Self {
         let funding = funding(funded(accounts), 10).unwrap();
-        let network = TestNetwork::new(3, |parameters| parameters.era_size = era_size, |_| funding);
+        let network = TestNetwork::new(
+            3,
+            |it| (it.version, it.era_size) = (version, era_size),
+            |_| funding,
+        );
         let ledger = Ledger::from_genesis(network.genesis.clone(), funded(accounts)).unwrap();
         Self { network, ledger }
     }
@@ -66,7 +81,7 @@ impl Chain {
 
     /// A valid next transaction for the account, with no notes.
     pub fn next(&self, account: AccountId) -> IntentFields {
-        let mut fields = opening_fields(account, self.view().header());
+        let mut fields = opening_fields(account);
         if let Some(current) = self.view().account(&account) {
             (fields.nonce, fields.old_commitment) = (current.nonce + 1, current.commitment);
         }
@@ -85,7 +100,16 @@ impl Chain {
         fields.encode(&self.network.genesis.network()).unwrap()
     }
 
-    pub fn batch_by(&self, gateway: PublicKey, proved: &[(Intent, PublicKey)]) -> Entry {
+    /// Refers to the tip, and has the next block's version.
+    pub fn transaction(&self, fields: &IntentFields) -> Transaction {
+        let tip = self.view().header();
+        match self.view().next_version() {
+            FIRST_VERSION => version_1_transaction(&tip.network, fields, tip, 60),
+            _ => transaction(self.intent(fields), tip),
+        }
+    }
+
+    pub fn batch_by(&self, gateway: PublicKey, proved: &[(Transaction, PublicKey)]) -> Entry {
         let (network, pairs) = (
             self.network.genesis.network(),
             proved.iter().map(|(s, k)| (s, k)),
@@ -97,7 +121,7 @@ impl Chain {
     pub fn batch(&self, all: &[&IntentFields]) -> Entry {
         let proved: Vec<_> = all
             .iter()
-            .map(|fields| (self.intent(fields), prover()))
+            .map(|fields| (self.transaction(fields), prover()))
             .collect();
         self.batch_by(gateway(), &proved)
     }
@@ -106,22 +130,31 @@ impl Chain {
         Entry::Directive(directive.sign(&self.network.genesis.network(), &self.network.authority))
     }
 
-    pub fn seal(&mut self, entries: &[Entry]) -> Vec<Verdict> {
-        let time_ms = self.view().header().time_ms;
-        self.ledger
-            .apply(entries, time_ms)
-            .unwrap()
-            .verdicts
-            .concat()
+    pub fn close(&mut self, entries: &[Entry]) -> Vec<Verdict> {
+        self.close_after(100, entries)
+    }
+
+    pub fn close_after(&mut self, elapsed_ms: u64, entries: &[Entry]) -> Vec<Verdict> {
+        let (time_ms, interval_ms) = (self.view().header().time_ms, 125);
+        let pace = Some(Pace {
+            elapsed_ms,
+            interval_ms,
+        });
+        let applied = self.ledger.apply(entries, &Close { time_ms, pace });
+        applied.unwrap().verdicts.concat()
+    }
+
+    pub fn order(&mut self, transaction: &Transaction) -> Verdict {
+        self.close(&[self.batch_by(gateway(), &[(transaction.clone(), prover())])])[0]
     }
 
     pub fn commit(&mut self, all: &[&IntentFields]) -> Vec<Verdict> {
-        self.seal(&[self.batch(all)])
+        self.close(&[self.batch(all)])
     }
 
     pub fn idle(&mut self, blocks: u64) {
         for _ in 0..blocks {
-            self.seal(&[]);
+            self.close(&[]);
         }
     }
 }
