@@ -1,0 +1,170 @@
+//! What the gateway knows of the chain: its last blocks, its accounts and its revoked keys.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use foldhash::HashSet;
+use tally_api::{BlockPathAnswer, pb};
+use tally_protocol::{
+    BlockPath, CheckedHeader, Genesis, LIFETIME_BLOCKS, PublicKey, RecentChain, Reference, Tag, encode,
+};
+
+use crate::{
+    accounts::Accounts,
+    block::Notes,
+    limits::{FRESH_FOR, RECENT_BLOCKS, RECENT_NOTE_BYTES, SILENCE},
+};
+
+/// It always has a tip, and its blocks follow each other with no gap.
+pub(crate) struct Chain {
+    recent: VecDeque<(CheckedHeader, Option<Notes>)>,
+    note_bytes: usize,
+    /// The tip, encoded once.
+    pub signed: Bytes,
+    pub tip_came: Instant,
+    /// The tip is no lower than that of a replica which was asked at this time.
+    confirmed: Option<Instant>,
+    /// Gives recent blocks their paths under the tip, once a replica has supplied a start.
+    paths: Option<RecentChain>,
+    pub accounts: Accounts,
+    pub revoked: HashSet<PublicKey>,
+}
+
+impl Chain {
+    pub fn new(now: Instant, header: CheckedHeader, signed: Bytes) -> Self {
+        Self {
+            accounts: Accounts::new(header.height),
+            recent: [(header, None)].into(),
+            note_bytes: 0,
+            signed,
+            tip_came: now,
+            confirmed: None,
+            paths: None,
+            revoked: HashSet::default(),
+        }
+    }
+
+    pub fn tip(&self) -> &CheckedHeader {
+        &self.recent.back().expect("there is always a tip").0
+    }
+
+    pub fn height(&self) -> u64 {
+        self.tip().height
+    }
+
+    /// `header` is the tip's child.
+    pub fn push(&mut self, now: Instant, header: CheckedHeader, signed: Bytes, notes: Option<Notes>) {
+        self.paths.take_if(|paths| paths.push(&header).is_err());
+        self.note_bytes += notes.as_ref().map_or(0, Notes::memory);
+        self.recent.push_back((header, notes));
+        (self.signed, self.tip_came) = (signed, now);
+        let older = self.recent.len() - 1;
+        for (age, (_, notes)) in (1..=older).rev().zip(&mut self.recent) {
+            if age < RECENT_BLOCKS && self.note_bytes <= RECENT_NOTE_BYTES {
+                break;
+            }
+            self.note_bytes -= notes.take().as_ref().map_or(0, Notes::memory);
+        }
+        if older >= RECENT_BLOCKS {
+            self.recent.pop_front();
+        }
+    }
+
+    pub fn confirm(&mut self, asked: Option<Instant>) {
+        self.confirmed = self.confirmed.max(asked);
+    }
+
+    /// Whether a caller may be answered from the tip. That a block has just arrived proves nothing:
+    /// after a pause, old ones are still in the socket. A question asked lately does.
+    pub fn can_answer(&self, now: Instant, min_height: u64) -> bool {
+        min_height <= self.height() && self.confirmed.is_some_and(|at| now <= at + FRESH_FOR)
+    }
+
+    /// With no block by then, something is wrong. A version 1 header names no interval.
+    pub fn quiet_after(&self, genesis: &Genesis) -> Instant {
+        let interval = Duration::from_millis(self.tip().interval_ms.into());
+        self.tip_came + interval.max(genesis.reclaim_block()) + SILENCE
+    }
+
+    /// How long until the chain clock, which runs through an outage, reaches `deadline`.
+    pub fn time_until(&self, now: Instant, deadline: u64) -> Duration {
+        let at_tip = Duration::from_millis(deadline.saturating_sub(self.tip().clock_ms));
+        at_tip.saturating_sub(now.duration_since(self.tip_came))
+    }
+
+    /// No later block can hold a transaction with this reference.
+    pub fn is_stale(&self, reference: &Reference) -> bool {
+        let Some(age) = self.height().checked_sub(reference.height) else {
+            return false;
+        };
+        let header = || self.recent.iter().rev().nth(age as usize);
+        age >= LIFETIME_BLOCKS || header().is_some_and(|(it, _)| it.hash() != reference.hash)
+    }
+
+    pub fn has_paths(&self) -> bool {
+        self.paths.is_some()
+    }
+
+    pub fn start_paths(&mut self, BlockPathAnswer { tip, path }: &BlockPathAnswer) {
+        let mut later = (self.recent.iter()).filter(|(it, _)| it.height > path.header.height);
+        let paths = RecentChain::new(RECENT_BLOCKS as u64, path, &tip.header);
+        self.paths = (paths.and_then(|mut paths| {
+            later.try_for_each(|(header, _)| paths.push(header))?;
+            Ok(paths)
+        }))
+        .ok();
+    }
+
+    pub fn tip_notes(&self) -> Option<&Notes> {
+        self.recent.back()?.1.as_ref()
+    }
+
+    /// A page of a mailbox, if the blocks at hand hold all of it.
+    pub fn page(&self, tag: Tag, from: u64, limit: u32) -> Option<pb::NotesResponse> {
+        let first = (self.recent).partition_point(|(header, _)| header.next_position() <= from);
+        if first == 0 && from < self.recent[0].0.first_position {
+            return None;
+        }
+        let mut page = pb::NotesResponse {
+            height: self.height(),
+            tip: self.signed.clone(),
+            next_position: self.tip().next_position().max(from),
+            ..pb::NotesResponse::default()
+        };
+        for (header, notes) in self.recent.range(first..) {
+            if header.note_count == 0 {
+                continue;
+            }
+            let (notes, had) = (notes.as_ref()?, page.notes.len());
+            for index in notes.find(tag, from.saturating_sub(header.first_position) as u32) {
+                if page.notes.len() == limit as usize {
+                    page.next_position = header.first_position + u64::from(index);
+                    page.more = true;
+                    break;
+                }
+                page.notes.push(notes.note(header.height, index));
+            }
+            if page.notes.len() > had {
+                page.blocks.push(encode(&self.path_of(header)?).into());
+            }
+            if page.more {
+                break;
+            }
+        }
+        Some(page)
+    }
+
+    fn path_of(&self, header: &CheckedHeader) -> Option<BlockPath> {
+        let path = match header.height == self.height() {
+            true => Vec::new(),
+            false => self.paths.as_ref()?.path(header.height, self.height())?,
+        };
+        Some(BlockPath {
+            header: (**header).clone(),
+            path,
+        })
+    }
+}

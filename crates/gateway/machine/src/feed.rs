@@ -1,0 +1,120 @@
+//! Keeps the stream of blocks, and the one of accounts, open to a replica that is well.
+//!
+//! One replica is followed at a time, since a feed with notes is megabytes a second. Probes show
+//! within two blocks that it has fallen behind, and the next one resumes where it stopped.
+
+use std::time::Instant;
+
+use tally_api::pb::FollowRequest;
+use tally_timing::STALL;
+
+use crate::{
+    Caller, Output, StreamId,
+    chain::Chain,
+    limits::{SILENCE, TICK},
+    outbox::Outbox,
+    replicas::Replicas,
+};
+
+#[derive(Clone, Copy)]
+struct Open {
+    stream: StreamId,
+    replica: usize,
+}
+
+pub(crate) struct Feed {
+    blocks: Option<Open>,
+    has_notes: bool,
+    /// When the stream last brought a block, or no replica had a later one.
+    last_level: Instant,
+    accounts: Option<Open>,
+    follow_at: Instant,
+    load_at: Instant,
+    /// Moves the choice on from a replica whose stream failed.
+    failures: usize,
+}
+
+impl Feed {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            blocks: None,
+            has_notes: false,
+            last_level: now,
+            accounts: None,
+            follow_at: now,
+            load_at: now,
+            failures: 0,
+        }
+    }
+
+    pub fn source(&self) -> Option<usize> {
+        self.blocks.map(|open| open.replica)
+    }
+
+    pub fn is_loading(&self, stream: StreamId) -> bool {
+        self.accounts.is_some_and(|open| open.stream == stream)
+    }
+
+    pub fn block_came(&mut self, now: Instant) {
+        (self.last_level, self.failures) = (now, 0);
+    }
+
+    pub fn stop_loading(&mut self) {
+        self.accounts = None;
+    }
+
+    pub fn stream_ended(&mut self, now: Instant, stream: StreamId) {
+        if self.blocks.take_if(|it| it.stream == stream).is_some() {
+            self.failures += 1;
+            self.follow_at = if self.failures > 1 { now + TICK } else { now };
+        } else if self.accounts.take_if(|it| it.stream == stream).is_some() {
+            self.load_at = now + STALL / 2;
+        }
+    }
+
+    pub fn steer<C: Caller>(
+        &mut self,
+        chain: Option<&Chain>,
+        replicas: &Replicas,
+        notes: bool,
+        out: &mut Outbox<C>,
+    ) {
+        let (now, usable, height) = (out.now, replicas.usable(), chain.map(Chain::height));
+        if usable.is_empty() || replicas.highest() <= height {
+            self.last_level = now;
+        }
+        if usable.is_empty() {
+            return;
+        }
+        if now > self.last_level + SILENCE && self.blocks.take().is_some() {
+            self.failures += 1;
+        }
+        let kept = self.source().filter(|it| usable.contains(it));
+        if (kept.is_none() || notes != self.has_notes) && now >= self.follow_at {
+            let replica = kept.unwrap_or(usable[self.failures % usable.len()]);
+            let stream = out.new_stream();
+            let request = FollowRequest {
+                from_height: height.map(|height| height + 1),
+                changes: true,
+                notes,
+                ..FollowRequest::default()
+            };
+            out.outputs.push_back(Output::Follow {
+                stream,
+                replica,
+                request,
+            });
+            (self.blocks, self.has_notes) = (Some(Open { stream, replica }), notes);
+            self.last_level = now;
+        }
+        // A snapshot is large, so it is begun again only if its replica has stopped serving.
+        self.accounts.take_if(|it| !replicas.serves(it.replica));
+        let is_needed = chain.is_some_and(|chain| !chain.accounts.is_whole());
+        if is_needed && self.accounts.is_none() && now >= self.load_at {
+            let stream = out.new_stream();
+            let replica = usable[stream as usize % usable.len()];
+            (out.outputs).push_back(Output::LoadAccounts { stream, replica });
+            self.accounts = Some(Open { stream, replica });
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! Whether wallets would do better at another gateway.
+//!
+//! A gateway sends them away only on evidence that the fault is its own. When all are slow, or the
+//! ledger is down, it keeps them and they wait.
+
+use std::time::{Duration, Instant};
+
+use tally_api::{Cause, Refusal};
+use tally_pool_link::Outlook;
+use tally_timing::STALL;
+
+use crate::limits::{BLOCKS_AHEAD, GATEWAY_SLACK, LONGEST_PROBATION, PROBATION, SILENCE, SLOW_FOR};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Unfit {
+    #[error("this gateway has had no block yet")]
+    Starting,
+    #[error("this gateway is stopping")]
+    Draining,
+    #[error("this gateway's key is revoked")]
+    Revoked,
+    #[error("this gateway is cut off from the ledger")]
+    CutOff,
+    #[error("this gateway cannot get transactions stored, and others can")]
+    NotStoring,
+    #[error("this gateway or its link is much slower than another")]
+    Slow,
+}
+
+impl Unfit {
+    pub(crate) fn affects_reads(self) -> bool {
+        matches!(self, Self::Draining | Self::CutOff | Self::Slow)
+    }
+
+    pub(crate) fn refusal(self) -> Refusal {
+        Refusal::new(Cause::Unavailable, self)
+    }
+}
+
+/// Why payments are not completing, whoever is at fault. The first that applies is named.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Trouble {
+    #[error("no blocks are coming")]
+    NoBlocks,
+    #[error("the leader is storing no transactions")]
+    NotStored,
+    #[error("no prover can be reached")]
+    NoProvers,
+    #[error("transactions are waiting, and none commits")]
+    NoReceipts,
+}
+
+/// What the other parts of the gateway see.
+pub(crate) struct Signs {
+    /// The tip's height, and when the next block is overdue.
+    pub tip: Option<(u64, Instant)>,
+    pub is_revoked: bool,
+    pub any_replica_serves: bool,
+    pub delay: Duration,
+    pub pool_height: u64,
+    pub stuck_since: Option<Instant>,
+    pub fruitless_since: Option<Instant>,
+}
+
+pub(crate) struct Fitness {
+    unfit: Option<Unfit>,
+    is_draining: bool,
+    slowness: Slowness,
+    pool: Outlook,
+    pool_silent_since: Option<Instant>,
+    /// The first and the latest block with others' transactions while this gateway stored none.
+    passed_over: Option<[Instant; 2]>,
+}
+
+impl Default for Fitness {
+    fn default() -> Self {
+        Self {
+            unfit: Some(Unfit::Starting),
+            is_draining: false,
+            slowness: Slowness::default(),
+            pool: Outlook::default(),
+            pool_silent_since: None,
+            passed_over: None,
+        }
+    }
+}
+
+impl Fitness {
+    pub fn unfit(&self) -> Option<Unfit> {
+        self.unfit
+    }
+
+    pub fn drain(&mut self) {
+        self.is_draining = true;
+    }
+
+    pub fn hear_of_others(&mut self, now: Instant, delay: Option<Duration>) {
+        self.slowness.hear_of_others(now, delay);
+    }
+
+    pub fn pool_is(&mut self, now: Instant, outlook: Outlook) {
+        let since = self.pool_silent_since.unwrap_or(now);
+        (self.pool, self.pool_silent_since) = (outlook, outlook.wait.is_none().then_some(since));
+    }
+
+    pub fn pool_slots(&self) -> u64 {
+        self.pool.slots
+    }
+
+    /// Stretched blocks stay so for a while, so a start or a failover must not ask for them.
+    pub fn pool_wait(&self, now: Instant) -> Duration {
+        match self.pool_silent_since {
+            Some(since) if now > since + STALL => Duration::MAX,
+            _ => self.pool.wait.unwrap_or_default(),
+        }
+    }
+
+    pub fn block_came(&mut self, now: Instant, has_others: bool, stuck_since: Option<Instant>) {
+        self.forget_if_stored(stuck_since);
+        if has_others && stuck_since.is_some() {
+            self.passed_over.get_or_insert([now; 2])[1] = now;
+        }
+    }
+
+    fn forget_if_stored(&mut self, stuck_since: Option<Instant>) {
+        (self.passed_over).take_if(|[first, _]| stuck_since.is_none_or(|since| since > *first));
+    }
+
+    /// Returns the reason if the gateway has just become unfit, or has a new reason.
+    pub fn judge(&mut self, now: Instant, signs: &Signs) -> Option<Unfit> {
+        self.slowness.judge(now, signs.delay);
+        self.forget_if_stored(signs.stuck_since);
+        let is_cut_off = signs.tip.is_some_and(|(height, overdue)| {
+            let reaches_nobody = !signs.any_replica_serves && self.pool.wait.is_none();
+            let pool_is_ahead = signs.pool_height > height + BLOCKS_AHEAD / 2;
+            now > overdue && (reaches_nobody || pool_is_ahead)
+        });
+        let is_passed_over = (self.passed_over).is_some_and(|[first, last]| last >= first + SILENCE);
+        let reasons = [
+            (self.is_draining, Unfit::Draining),
+            (signs.tip.is_none(), Unfit::Starting),
+            (is_cut_off, Unfit::CutOff),
+            (self.slowness.is_slow(), Unfit::Slow),
+            (signs.is_revoked, Unfit::Revoked),
+            (is_passed_over, Unfit::NotStoring),
+        ];
+        let unfit = reasons.into_iter().find_map(|(applies, why)| applies.then_some(why));
+        let before = std::mem::replace(&mut self.unfit, unfit);
+        unfit.filter(|_| unfit != before)
+    }
+
+    pub fn trouble(&self, now: Instant, signs: &Signs) -> Option<(Trouble, Duration)> {
+        let causes = [
+            (Trouble::NoBlocks, signs.tip.map(|(_, overdue)| overdue), Duration::ZERO),
+            (Trouble::NotStored, signs.stuck_since, STALL),
+            (Trouble::NoProvers, self.pool_silent_since, STALL),
+            (Trouble::NoReceipts, signs.fruitless_since, 2 * STALL),
+        ];
+        causes.into_iter().find_map(|(trouble, since, grace)| {
+            let lasted = now.duration_since(since?);
+            (lasted > grace).then_some((trouble, lasted))
+        })
+    }
+}
+
+/// Compares this gateway's delay with the best of the others'.
+struct Slowness {
+    others: Option<(Duration, Instant)>,
+    worse_since: Option<Instant>,
+    /// While it is slow: when it was last seen to be.
+    last_slow: Option<Instant>,
+    recovered: Option<Instant>,
+    probation: Duration,
+}
+
+impl Default for Slowness {
+    fn default() -> Self {
+        Self {
+            others: None,
+            worse_since: None,
+            last_slow: None,
+            recovered: None,
+            probation: PROBATION,
+        }
+    }
+}
+
+impl Slowness {
+    fn is_slow(&self) -> bool {
+        self.last_slow.is_some()
+    }
+
+    /// `None` means that no other gateway takes wallets, so this one must.
+    fn hear_of_others(&mut self, now: Instant, delay: Option<Duration>) {
+        self.others = delay.map(|delay| (delay, now));
+        if delay.is_none() {
+            (self.worse_since, self.last_slow) = (None, None);
+        }
+    }
+
+    fn judge(&mut self, now: Instant, own: Duration) {
+        let Some((others, heard)) = self.others else {
+            return;
+        };
+        match self.last_slow {
+            Some(_) if own > 2 * others + GATEWAY_SLACK / 2 && now < heard + LONGEST_PROBATION => {
+                self.last_slow = Some(now);
+            }
+            Some(last) if now >= last + self.probation => {
+                (self.last_slow, self.recovered) = (None, Some(now));
+            }
+            Some(_) => {}
+            None if own <= 2 * others + GATEWAY_SLACK => self.worse_since = None,
+            // Only word that came well after the trouble began shows that the others are spared.
+            None if heard >= *self.worse_since.get_or_insert(now) + SLOW_FOR => {
+                // A narrow link looks well as soon as the wallets have left it.
+                let relapsed = (self.recovered).is_some_and(|at| now < at + LONGEST_PROBATION);
+                self.probation = match relapsed {
+                    true => (2 * self.probation).min(LONGEST_PROBATION),
+                    false => PROBATION,
+                };
+                (self.last_slow, self.worse_since) = (Some(now), None);
+            }
+            None => {}
+        }
+    }
+}

@@ -1,0 +1,426 @@
+//! The machine itself: it hands each input to the part that it concerns, and collects the outputs.
+
+use std::time::{Duration, Instant};
+
+use tally_api::{AccountRow, Answer, Call, Cause, Refusal, ReplyBody, Request, Response, pb};
+use tally_pool_link::{Command, Event};
+use tally_proof::Batcher;
+use tally_protocol::{Genesis, PublicKey, VERSION};
+
+use crate::{
+    Block, Caller, Client, Config, Decoded, Figures, Output, Probed, ReadId, StreamId, Unfit,
+    Verdicts,
+    chain::Chain,
+    feed::Feed,
+    fitness::{Fitness, Signs},
+    jobs::{Jobs, Weather},
+    limits::{BLOCKS_AHEAD, TICK},
+    listeners::{Listener, Listeners},
+    offers::Offers,
+    outbox::{Asker, Outbox, Purpose},
+    replicas::Replicas,
+};
+
+/// The client that the gateway's own questions count against.
+const ITSELF: Client = Client::Connection(u64::MAX);
+
+pub struct Gateway<C> {
+    genesis: Genesis,
+    /// The answer to `GetGenesis`, encoded once.
+    genesis_reply: ReplyBody,
+    key: PublicKey,
+    batcher: Batcher,
+    /// Absent until the first block. Without it there are no jobs and no listeners.
+    chain: Option<Chain>,
+    restored_ms: u64,
+    is_asking_for_paths: bool,
+    replicas: Replicas,
+    feed: Feed,
+    offers: Offers,
+    jobs: Jobs<C>,
+    listeners: Listeners<C>,
+    fitness: Fitness,
+    out: Outbox<C>,
+    next_tick: Instant,
+}
+
+impl<C: Caller> Gateway<C> {
+    pub fn new(now: Instant, config: Config) -> Self {
+        let Config { genesis, key, credential, cores } = config;
+        let answer = Answer::Genesis(genesis.clone());
+        Self {
+            genesis_reply: Response { height: 0, answer }.into(),
+            key: credential.key,
+            batcher: Batcher::new(&genesis, key, credential),
+            chain: None,
+            restored_ms: 0,
+            is_asking_for_paths: false,
+            replicas: Replicas::new(now, genesis.replica_count()),
+            feed: Feed::new(now),
+            offers: Offers::new(now),
+            jobs: Jobs::new(now, credential.key, cores),
+            listeners: Listeners::default(),
+            fitness: Fitness::default(),
+            out: Outbox::new(now),
+            next_tick: now,
+            genesis,
+        }
+    }
+
+    pub fn handle_call(&mut self, now: Instant, client: Client, call: Decoded, caller: C) {
+        self.out.now = now;
+        if let Some(refusal) = self.refusal_at_door(&call) {
+            return self.out.refuse(caller, client, refusal);
+        }
+        let Decoded { request, intent, .. } = call;
+        let (min_height, out) = (request.min_height, &mut self.out);
+        let asker = Asker { caller, client, min_height };
+        let wait = |wait_ms: u32| Duration::from_millis(wait_ms.into());
+        match (request.call, intent, &self.chain) {
+            (call @ (Call::Prove { .. } | Call::Submit { .. }), Some(intent), Some(chain)) => {
+                self.jobs.take(chain, out, asker, intent, call);
+                self.jobs.advance(chain, out);
+            }
+            (Call::Outcome { wait_ms, .. }, Some(intent), Some(chain)) => {
+                self.jobs.await_outcome(chain, out, asker, &intent, wait(wait_ms));
+            }
+            (Call::Notes { tag, from_position: from, limit, wait_ms }, _, chain) => {
+                let listener = Listener { asker, tag, from, limit, until: now + wait(wait_ms) };
+                let had_notes = self.listeners.need_notes(now);
+                self.listeners.serve(chain.as_ref(), out, listener);
+                if !had_notes && wait_ms > 0 {
+                    self.steer();
+                }
+            }
+            (Call::TIP, _, Some(chain)) if chain.can_answer(now, min_height) => {
+                let (height, header) = (chain.height(), chain.signed.clone());
+                out.reply(asker.caller, ReplyBody::Header(pb::GetHeaderResponse { height, header }));
+            }
+            (Call::Genesis, _, Some(chain)) if chain.can_answer(now, min_height) => {
+                let mut reply = self.genesis_reply.clone();
+                if let ReplyBody::Genesis(response) = &mut reply {
+                    response.height = chain.height();
+                }
+                out.reply(asker.caller, reply);
+            }
+            (call, ..) => out.forward(asker.caller, client, Request { min_height, call }),
+        }
+    }
+
+    fn refusal_at_door(&self, call: &Decoded) -> Option<Refusal> {
+        const UPGRADE: &str = "this wallet speaks version 1 of the protocol: upgrade it";
+        let is_upgraded = (self.chain.as_ref()).is_some_and(|it| it.tip().version == VERSION);
+        let (is_transaction, block) = match &call.request.call {
+            Call::Prove { anchor_height, .. } => (true, *anchor_height),
+            Call::Submit { reference, .. } => (true, Some(reference.height)),
+            _ => (false, None),
+        };
+        let is_old = call.version < VERSION.into()
+            || (is_transaction && (call.intent.as_ref()).is_some_and(|it| it.version() != VERSION));
+        if is_old && is_upgraded {
+            return Some(Refusal::new(Cause::Malformed, UPGRADE));
+        }
+        if let Some(unfit) = (self.fitness.unfit()).filter(|it| is_transaction || it.affects_reads()) {
+            return Some(unfit.refusal());
+        }
+        let chain = self.chain.as_ref().filter(|_| is_transaction)?;
+        let highest = chain.height().max(self.replicas.highest().unwrap_or(0));
+        let needed = call.request.min_height.max(block.unwrap_or(0));
+        let (cause, why) = match (is_upgraded, is_old) {
+            // Until the upgrade, a gateway that has not been restarted still takes it.
+            (false, true) => (Cause::Unavailable, UPGRADE.to_owned()),
+            (false, false) => (Cause::Unavailable, "the network has not been upgraded to version 2 yet".to_owned()),
+            _ if needed > highest + BLOCKS_AHEAD => {
+                (Cause::Behind, format!("the chain is at block {highest}, and the call needs {needed}"))
+            }
+            _ => return None,
+        };
+        Some(Refusal::new(cause, why))
+    }
+
+    pub fn handle_pool(&mut self, now: Instant, events: Vec<Event>) {
+        self.out.now = now;
+        for event in events {
+            match (event, &self.chain) {
+                (Event::Outlook(outlook), _) => self.fitness.pool_is(now, outlook),
+                (event, Some(chain)) => self.jobs.pool_event(chain, &mut self.out, event),
+                (_, None) => {}
+            }
+        }
+        self.advance();
+    }
+
+    pub fn handle_verdicts(&mut self, now: Instant, verdicts: Verdicts) {
+        self.out.now = now;
+        (self.jobs).verified(self.chain.as_ref(), &mut self.out, verdicts);
+        self.advance();
+    }
+
+    pub fn handle_read(&mut self, now: Instant, id: ReadId, reply: ReplyBody) {
+        self.out.now = now;
+        if let Some(purpose) = self.out.reads.answered(id, &reply, &self.replicas) {
+            self.deliver(purpose, reply);
+        }
+    }
+
+    fn deliver(&mut self, purpose: Purpose<C>, reply: ReplyBody) {
+        let out = &mut self.out;
+        match (purpose, &mut self.chain) {
+            (Purpose::Relay(caller, client), _) => match reply {
+                ReplyBody::Refusal(refusal) => out.refuse(caller, client, refusal),
+                reply => out.reply(caller, reply),
+            },
+            (Purpose::Listen(listener), chain) => {
+                (self.listeners).replica_answered(chain.as_ref(), out, listener, reply);
+            }
+            (Purpose::Job(id), Some(chain)) => {
+                self.jobs.replica_answered(chain, out, id, reply);
+                self.jobs.advance(chain, out);
+            }
+            (Purpose::Job(_), None) => {}
+            (Purpose::Paths, chain) => {
+                self.is_asking_for_paths = false;
+                let answer = reply.into_response().map(|response| response.answer);
+                if let (Some(chain), Ok(Answer::BlockPath(answer))) = (chain, answer) {
+                    chain.start_paths(&answer);
+                }
+            }
+        }
+    }
+
+    pub fn handle_probe(&mut self, now: Instant, replica: usize, mut probed: Probed) {
+        self.out.now = now;
+        if let Probed::Tip { restored_ms, .. } = probed
+            && !self.is_of_this_history(restored_ms)
+        {
+            probed = Probed::Refused;
+        }
+        self.replicas.end_probe(now, replica, probed);
+        if let Some(chain) = &mut self.chain {
+            chain.confirm(self.replicas.confirmed(chain.height()));
+        }
+        self.steer();
+    }
+
+    /// A restore that lost blocks starts a new history, and all that was known of the old one goes.
+    fn is_of_this_history(&mut self, restored_ms: u64) -> bool {
+        if restored_ms > self.restored_ms {
+            self.restored_ms = restored_ms;
+            self.forget_chain();
+        }
+        restored_ms == self.restored_ms
+    }
+
+    fn forget_chain(&mut self) {
+        let (now, out) = (self.out.now, &mut self.out);
+        let refusal = Refusal::new(Cause::Unavailable, "the ledger has been restored from a backup");
+        self.jobs.send_away(out, &refusal, true);
+        self.listeners.refuse_all(out, &refusal);
+        (self.chain, self.feed, self.offers) = (None, Feed::new(now), Offers::new(now));
+        self.replicas.forget_heights();
+        self.judge();
+    }
+
+    pub fn handle_block(&mut self, now: Instant, mut block: Block) {
+        self.out.now = now;
+        if !self.is_of_this_history(block.header.restored_ms) {
+            return;
+        }
+        let (header, signed) = (block.header.clone(), block.signed.clone());
+        let chain = match &mut self.chain {
+            // A stream's first summary lists every revoked key, even if its block is known.
+            Some(chain) if header.height <= chain.height() => return chain.revoked.extend(block.revoked),
+            Some(chain) if header.parent == chain.tip().hash() => {
+                chain.push(now, header, signed, block.notes.take());
+                chain
+            }
+            chain => {
+                let revoked = chain.take().map(|old| old.revoked).unwrap_or_default();
+                self.feed.stop_loading();
+                self.jobs.doubt_all();
+                let chain = chain.insert(Chain::new(now, header, signed));
+                chain.revoked = revoked;
+                chain
+            }
+        };
+        let (height, out) = (chain.height(), &mut self.out);
+        chain.revoked.extend(&block.revoked);
+        chain.confirm(self.replicas.confirmed(height));
+        _ = chain.accounts.merge(height, &block.changes);
+        let foreign = self.jobs.settle(chain, out, &block);
+        self.jobs.advance(chain, out);
+        self.listeners.match_tip(chain, out);
+        out.commands.push(Command::Tip { height });
+        if self.listeners.need_notes(now) && !chain.has_paths() && !self.is_asking_for_paths {
+            let call = Call::BlockPath { block: height.saturating_sub(1) };
+            self.is_asking_for_paths = out.ask(ITSELF, call.at_least(height), Purpose::Paths);
+        }
+        self.feed.block_came(now);
+        self.offers.leader_is(now, block.leader);
+        self.fitness.block_came(now, foreign > 0, self.offers.stuck_since());
+        self.judge();
+        self.steer();
+    }
+
+    pub fn handle_accounts(&mut self, now: Instant, stream: StreamId, height: u64, rows: &[AccountRow]) {
+        if let Some(chain) = self.chain.as_mut().filter(|_| self.feed.is_loading(stream))
+            && !chain.accounts.merge(height, rows)
+        {
+            self.feed.stream_ended(now, stream);
+        }
+    }
+
+    pub fn handle_accounts_loaded(&mut self, stream: StreamId) {
+        if let Some(chain) = self.chain.as_mut().filter(|_| self.feed.is_loading(stream)) {
+            chain.accounts.set_whole();
+            self.feed.stop_loading();
+        }
+    }
+
+    pub fn handle_grant(&mut self, now: Instant, stream: StreamId, grant: &pb::Grant) {
+        if self.offers.granted(now, stream, grant) {
+            let others = grant.others_delay_ms.map(|ms| Duration::from_millis(ms.into()));
+            self.fitness.hear_of_others(now, others);
+        }
+    }
+
+    /// A stream of any kind has failed or ended early. `leader` is its refusal's hint.
+    pub fn handle_stream_ended(&mut self, now: Instant, stream: StreamId, leader: Option<u32>) {
+        self.out.now = now;
+        self.feed.stream_ended(now, stream);
+        self.offers.stream_ended(now, stream, leader);
+        self.steer();
+    }
+
+    /// Sends new calls elsewhere. Jobs go on, and [`Figures::jobs`] says when none is left.
+    pub fn drain(&mut self, now: Instant) {
+        self.out.now = now;
+        self.fitness.drain();
+        self.judge();
+    }
+
+    /// When to call [`Self::handle_timeout`], if no other input comes first.
+    pub fn poll_timeout(&self) -> Instant {
+        let others = [self.replicas.next_probe(), self.jobs.next_verification(), self.offers.next_opening()];
+        others.into_iter().flatten().fold(self.next_tick, Instant::min)
+    }
+
+    /// It may be called at any time.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        self.out.now = now;
+        let height = self.chain.as_ref().map_or(0, Chain::height);
+        while let Some(replica) = self.replicas.start_probe(now, height) {
+            self.out.outputs.push_back(Output::Probe { replica });
+        }
+        if self.offers.next_opening().is_some_and(|at| at <= now) {
+            self.offers.steer(&self.replicas, &mut self.out);
+        }
+        if now < self.next_tick {
+            return;
+        }
+        self.next_tick = now + TICK;
+        self.replicas.judge(now);
+        self.judge();
+        self.steer();
+        self.out.tick();
+        let unfit = self.fitness.unfit().filter(|it| it.affects_reads());
+        let all = unfit.is_some_and(|it| it != Unfit::Draining);
+        for purpose in self.out.reads.sweep(now, all, Purpose::is_wanted) {
+            let silent = || Refusal::new(Cause::Unavailable, "no replica can answer");
+            self.deliver(purpose, ReplyBody::Refusal(unfit.map_or_else(silent, Unfit::refusal)));
+        }
+        if let Some(chain) = &self.chain {
+            let weather = if now <= chain.quiet_after(&self.genesis) {
+                Weather::BlocksCome
+            } else if (1..self.genesis.majority()).contains(&self.replicas.reachable()) {
+                Weather::MaybeCutOff
+            } else {
+                Weather::Outage
+            };
+            self.jobs.tick(chain, &mut self.out, weather);
+            self.jobs.advance(chain, &mut self.out);
+            self.listeners.tick(chain, &mut self.out);
+        }
+    }
+
+    pub fn poll_output(&mut self, now: Instant) -> Option<Output<C>> {
+        self.out.now = now;
+        if let Some(output) = self.out.outputs.pop_front() {
+            return Some(output);
+        }
+        if let (Some(chain), room @ 1..) = (&self.chain, self.offers.room()) {
+            let batch = self.jobs.next_batch(chain, &mut self.out, room);
+            if !batch.is_empty() {
+                let entry = self.batcher.fold(&batch).expect("it was gathered to fit");
+                self.offers.push(now, entry);
+            }
+        }
+        let delay = (self.fitness.unfit().is_none()).then(|| self.replicas.least_delay());
+        if let Some(offered) = self.offers.poll(now, self.fitness.pool_wait(now), delay) {
+            return Some(Output::Offer(offered));
+        }
+        if !self.out.commands.is_empty() {
+            return Some(Output::Pool(std::mem::take(&mut self.out.commands)));
+        }
+        (self.out.reads.poll(&self.replicas, Purpose::is_wanted).map(Output::Read))
+            .or_else(|| self.jobs.poll_verification(now).map(Output::Verify))
+            .or_else(|| self.out.outputs.pop_front())
+    }
+
+    pub fn figures(&self, now: Instant) -> Figures {
+        let accounts = self.chain.as_ref().map(|chain| &chain.accounts);
+        Figures {
+            height: self.chain.as_ref().map(Chain::height),
+            unfit: self.fitness.unfit(),
+            trouble: self.fitness.trouble(now, &self.signs()),
+            listeners: self.listeners.len(),
+            reads: self.out.reads.len(),
+            accounts: accounts.map_or(0, |it| it.len()),
+            accounts_loaded: accounts.is_some_and(|it| it.is_whole()),
+            usable_replicas: self.replicas.usable().len(),
+            feed_from: self.feed.source(),
+            offers_to: self.offers.target(),
+            delay: self.replicas.least_delay(),
+            pool_slots: self.fitness.pool_slots(),
+            ..self.jobs.figures()
+        }
+    }
+
+    fn advance(&mut self) {
+        if let Some(chain) = &self.chain {
+            self.jobs.advance(chain, &mut self.out);
+        }
+    }
+
+    fn steer(&mut self) {
+        let notes = self.listeners.need_notes(self.out.now);
+        (self.feed).steer(self.chain.as_ref(), &self.replicas, notes, &mut self.out);
+        self.offers.steer(&self.replicas, &mut self.out);
+    }
+
+    fn signs(&self) -> Signs {
+        Signs {
+            tip: self.chain.as_ref().map(|chain| (chain.height(), chain.quiet_after(&self.genesis))),
+            is_revoked: (self.chain.as_ref()).is_some_and(|it| it.revoked.contains(&self.key)),
+            any_replica_serves: self.replicas.highest().is_some(),
+            delay: self.replicas.least_delay(),
+            pool_height: self.jobs.pool_height,
+            stuck_since: self.offers.stuck_since(),
+            fruitless_since: self.jobs.fruitless_since,
+        }
+    }
+
+    /// Lets callers go at the moment that this gateway becomes unfit for them.
+    fn judge(&mut self) {
+        let Some(unfit) = self.fitness.judge(self.out.now, &self.signs()) else {
+            return;
+        };
+        if unfit != Unfit::Draining {
+            self.jobs.send_away(&mut self.out, &unfit.refusal(), false);
+        }
+        if unfit.affects_reads() {
+            self.listeners.refuse_all(&mut self.out, &unfit.refusal());
+        }
+        self.advance();
+    }
+}

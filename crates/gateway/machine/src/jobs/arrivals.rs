@@ -1,0 +1,176 @@
+//! Callers: how their calls become jobs or join one, and when they are told to wait elsewhere.
+
+use std::time::{Duration, Instant};
+
+use tally_api::{
+    Call, Cause, Refusal, ReplyBody,
+    pb::{self, outcome_response::Outcome},
+};
+use tally_pool_link::Maker;
+use tally_protocol::Intent;
+use tally_timing::PROOF;
+
+use super::{
+    Ending, JobId, Jobs, look_up,
+    table::{Job, Stage, Waiter, Witness, slot_of},
+};
+use crate::{
+    Caller,
+    chain::Chain,
+    limits::{
+        ACCEPT_AFTER, CALLERS_OF_JOB, LONGEST_JOB, REVIEW_PERIOD, RIVALS, RIVALS_OF_CLIENT,
+    },
+    offers::millis,
+    outbox::{Asker, Outbox},
+};
+
+impl<C: Caller> Jobs<C> {
+    /// `call` is a `Prove` or a `Submit` of `intent`.
+    pub fn take(&mut self, chain: &Chain, out: &mut Outbox<C>, asker: Asker<C>, intent: Intent, call: Call) {
+        let (now, client) = (out.now, asker.client);
+        let (mut witness, mut given_proof, mut patience) = (None, None, LONGEST_JOB);
+        match call {
+            Call::Prove { sealed_witness, ticket, own_proof_ms, anchor_height, patience_ms, .. } => {
+                if patience_ms > 0 {
+                    patience = patience.min(Duration::from_millis(patience_ms.into()));
+                }
+                witness = Some(Box::new(Witness {
+                    sealed: sealed_witness,
+                    anchor_height,
+                    ticket,
+                    own_proof_ms,
+                    ready_at: None,
+                    maker: Maker::default(),
+                    check_asked: false,
+                }));
+            }
+            Call::Submit { reference, proof, .. } => given_proof = Some((reference, proof)),
+            _ => unreachable!("only these two calls make jobs"),
+        }
+        let waiter = Waiter {
+            asker,
+            is_sender: true,
+            until: witness.is_some().then(|| now + ACCEPT_AFTER),
+        };
+        let mut job = Job::new(intent, witness, given_proof, client, [now, now + patience]);
+        let slot = job.slot();
+
+        let copy = self.table.at(&slot).find(|(_, held)| held.covers(&job));
+        if let Some((id, _)) = copy {
+            let held = &mut self.table[id];
+            held.patience_ends = held.patience_ends.max(job.patience_ends);
+            self.join(out, id, waiter);
+            return self.accept_if_queued(chain, out, id);
+        }
+        if let Some(refusal) = self.refusal_at_door(now, &job) {
+            return out.refuse(waiter.asker.caller, client, refusal);
+        }
+        if let Some(evicted) = self.evicted_by(&job) {
+            let refusal = Refusal::new(Cause::RateLimited, "newer rivals have taken its place");
+            self.end(chain, out, evicted, Ending::Refuse(refusal));
+        }
+        job.waiters.push(waiter);
+        self.insert(now, job);
+    }
+
+    pub(super) fn insert(&mut self, now: Instant, job: Job<C>) {
+        let id = self.table.insert(job);
+        self.reviews.push_back((now + REVIEW_PERIOD, id));
+        self.marked.push_back(id);
+    }
+
+    fn refusal_at_door(&self, now: Instant, job: &Job<C>) -> Option<Refusal> {
+        let (cause, why) = if self.junk.is_spent(now, job.client) {
+            (Cause::RateLimited, "too many of this connection's proofs or witnesses were bad")
+        } else if !self.table.has_room_for(job) && job.witness.is_some() {
+            (Cause::Overloaded, "this connection or account has its share of jobs under way")
+        } else if !self.table.has_room_for(job) || (self.is_backlogged && job.witness.is_some()) {
+            (Cause::Overloaded, "the ledger is taking all that it can")
+        } else {
+            return None;
+        };
+        Some(Refusal::new(cause, why))
+    }
+
+    /// A newcomer always gets a place, since it may be the owner's cancel. It takes one of its own
+    /// client's, or else that of the oldest job that may be a stranger's.
+    fn evicted_by(&self, job: &Job<C>) -> Option<JobId> {
+        let rivals = self.table.at(&job.slot());
+        let own = rivals.clone().filter(|(_, it)| it.client == job.client).count();
+        if own < RIVALS_OF_CLIENT && rivals.clone().count() < RIVALS {
+            return None;
+        }
+        let candidates = rivals.filter(|(_, it)| {
+            it.stage < Stage::Queued && (own < RIVALS_OF_CLIENT || it.client == job.client)
+        });
+        candidates.min_by_key(|(_, it)| it.is_owners).map(|it| it.0)
+    }
+
+    /// Answers from the table if it holds the intent, and else has a replica do so.
+    pub fn await_outcome(&mut self, chain: &Chain, out: &mut Outbox<C>, asker: Asker<C>, intent: &Intent, wait: Duration) {
+        let Some(id) = self.holding(intent) else {
+            return look_up(chain, out, asker, intent);
+        };
+        if wait.is_zero() {
+            return tell_accepted(chain, out, &self.table[id], asker);
+        }
+        let waiter = Waiter {
+            asker,
+            is_sender: false,
+            until: Some(out.now + wait),
+        };
+        self.join(out, id, waiter);
+    }
+
+    /// The job of this intent that has got furthest.
+    pub(super) fn holding(&self, intent: &Intent) -> Option<JobId> {
+        let rivals = self.table.at(&slot_of(intent));
+        let copies = rivals.filter(|(_, job)| job.intent.id() == intent.id());
+        (copies.max_by_key(|(_, job)| (job.is_owners, job.stage))).map(|(id, _)| id)
+    }
+
+    pub(super) fn join(&mut self, out: &mut Outbox<C>, id: JobId, waiter: Waiter<C>) {
+        let waiters = &mut self.table[id].waiters;
+        waiters.retain(|it| !it.asker.caller.is_gone());
+        if waiters.len() < CALLERS_OF_JOB {
+            return waiters.push(waiter);
+        }
+        let refusal = Refusal::new(Cause::Overloaded, "too many callers wait for this transaction");
+        out.refuse(waiter.asker.caller, waiter.asker.client, refusal);
+    }
+
+    /// "Accepted" waits for the kernel's check, so that a phone which leaves misses no refusal.
+    pub(super) fn accept_if_queued(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) {
+        let job = &self.table[id];
+        let ready_at = job.witness.as_ref().and_then(|witness| witness.ready_at);
+        if job.is_owners && job.stage <= Stage::Proving && ready_at > Some(out.now + ACCEPT_AFTER) {
+            self.accept(chain, out, id, |waiter| waiter.is_sender);
+        }
+    }
+
+    pub(super) fn accept(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId, is_due: impl Fn(&Waiter<C>) -> bool) {
+        let job = &mut self.table[id];
+        for waiter in std::mem::take(&mut job.waiters) {
+            match is_due(&waiter) {
+                true => tell_accepted(chain, out, job, waiter.asker),
+                false => job.waiters.push(waiter),
+            }
+        }
+    }
+}
+
+fn tell_accepted<C: Caller>(chain: &Chain, out: &mut Outbox<C>, job: &Job<C>, asker: Asker<C>) {
+    if !job.is_owners || asker.min_height > chain.height() {
+        return look_up(chain, out, asker, &job.intent);
+    }
+    let ready_at = job.witness.as_ref().and_then(|witness| witness.ready_at);
+    let for_proof = ready_at.map_or(Duration::ZERO, |at| at.duration_since(out.now));
+    let response = pb::OutcomeResponse {
+        height: chain.height(),
+        outcome: Some(Outcome::Accepted(pb::Accepted {
+            expected_wait_ms: millis(for_proof.max(PROOF)),
+        })),
+        tip: chain.signed.clone(),
+    };
+    out.reply(asker.caller, ReplyBody::Outcome(response));
+}

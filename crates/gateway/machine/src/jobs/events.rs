@@ -1,0 +1,271 @@
+//! What the pool, the verifier, the replicas, the blocks and the clock say about jobs.
+
+use slotmap::KeyData;
+use tally_api::{AccountRow, Answer, Cause, Refusal, ReplyBody};
+use tally_pool_link::{self as pool, Command, Event};
+use tally_protocol::{Outcome, Rejection};
+
+use super::{
+    Ending, JobId, Jobs, Verdicts, look_up,
+    rules::spoiled,
+    suspects::refusal_for,
+    table::{Footing, Rivals, Stage},
+};
+use crate::{
+    Block, Caller, Output, Receipts,
+    chain::Chain,
+    limits::{ATTEMPTS, JUNK_COST, ORPHAN_WAIT, RECEIPT_GROUP, REVIEW_PERIOD, TICK},
+    offers::millis,
+    outbox::Outbox,
+};
+
+/// What is known of the ledger while jobs wait.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Weather {
+    BlocksCome,
+    Outage,
+    /// No blocks come, and this may be the small side of a partition.
+    MaybeCutOff,
+}
+
+impl<C: Caller> Jobs<C> {
+    pub fn pool_event(&mut self, chain: &Chain, out: &mut Outbox<C>, event: Event) {
+        let (Event::Queued { job, .. }
+        | Event::Checked { job }
+        | Event::Proved { job, .. }
+        | Event::Refused { job, .. }) = event
+        else {
+            return;
+        };
+        let id = JobId::from(KeyData::from_ffi(job));
+        let Some(job) = self.table.get_mut(id) else {
+            return;
+        };
+        let (Some(witness), Stage::Held | Stage::Proving) = (&mut job.witness, job.stage) else {
+            return;
+        };
+        match event {
+            Event::Queued { wait, .. } => {
+                witness.ready_at = out.now.checked_add(wait);
+                self.accept_if_queued(chain, out, id);
+            }
+            Event::Checked { .. } => {
+                self.found_owners(id);
+                self.accept_if_queued(chain, out, id);
+            }
+            Event::Proved { reference, proof, maker, .. } => {
+                (witness.maker, witness.ready_at) = (maker, None);
+                (job.stage, job.proof) = (Stage::Verifying, Some((reference, proof)));
+                self.pool_height = self.pool_height.max(reference.height);
+                self.verifying.push_pooled(id);
+            }
+            Event::Refused { refusal, .. } => {
+                // The pool has forgotten it, so there is nothing to withdraw.
+                job.stage = Stage::Waiting;
+                if refusal.cause == pool::Cause::BadWitness {
+                    self.junk.spend(out.now, job.client, JUNK_COST);
+                }
+                self.end(chain, out, id, ending_for(refusal));
+            }
+            Event::Outlook(_) => {}
+        }
+    }
+
+    fn found_owners(&mut self, id: JobId) {
+        self.totals.taken += u64::from(self.table.set_owners(id));
+        self.marked.push_back(id);
+    }
+
+    /// Without a chain there are no jobs, and only the core is given back.
+    pub fn verified(&mut self, chain: Option<&Chain>, out: &mut Outbox<C>, verdicts: Verdicts) {
+        self.verifying.finished();
+        for (id, verdict) in verdicts.0 {
+            let (Some(chain), Some(job)) = (chain, self.table.get_mut(id)) else {
+                continue;
+            };
+            match verdict {
+                Ok(proved) => {
+                    let is_revoked = chain.revoked.contains(proved.prover());
+                    (job.stage, job.proved) = (Stage::Verified, Some(proved));
+                    // A stolen key vouches for nobody.
+                    match is_revoked {
+                        true => self.marked.push_back(id),
+                        false => self.found_owners(id),
+                    }
+                }
+                Err(error) => {
+                    match &job.witness {
+                        Some(witness) => out.commands.push(Command::BadProof(witness.maker)),
+                        None => self.junk.spend(out.now, job.client, JUNK_COST),
+                    }
+                    if let Err(ending) = self.prove_again(out, id, error.into()) {
+                        self.end(chain, out, id, ending);
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn replica_answered(&mut self, chain: &mut Chain, out: &mut Outbox<C>, id: JobId, reply: ReplyBody) {
+        let Some(job) = self.table.get_mut(id) else {
+            return;
+        };
+        job.is_asking = false;
+        match reply.into_response().map(|it| (it.height, it.answer)) {
+            Ok((height, Answer::Account(answer))) => {
+                let account = job.intent.account();
+                let Ok(leaf) = answer.proof.check(&answer.tip.header, &account) else {
+                    return self.end(chain, out, id, Ending::LookUp);
+                };
+                let row = leaf.map(|it| AccountRow::new(&account, it.nonce, &it.commitment));
+                job.is_unopened = chain.accounts.merge(height, row.as_slice()) && row.is_none();
+            }
+            Ok((_, Answer::Outcome(Outcome::Pending { .. }))) => job.is_vetted = true,
+            Ok(_) => return self.end(chain, out, id, Ending::LookUp),
+            Err(refusal) => return self.end(chain, out, id, Ending::Refuse(refusal)),
+        }
+        self.marked.push_back(id);
+    }
+
+    /// `chain` has the block. Returns how many of its transactions came from other gateways.
+    pub fn settle(&mut self, chain: &Chain, out: &mut Outbox<C>, block: &Block) -> usize {
+        let (mut receipts, mut foreign) = (Receipts::of(block), block.changes.len());
+        let decided = block.changes.iter().zip(block.transactions.leaves());
+        for ((row, accepted), index) in decided.zip(0..) {
+            if self.table.len() == 0 {
+                break;
+            }
+            let mut is_first = true;
+            for id in Rivals::from_slice(self.table.rivals(&(row.account, row.nonce()))) {
+                if self.table[id].intent.id().0 != accepted.0 {
+                    self.marked.push_back(id);
+                    continue;
+                }
+                // Its children are marked below, with every other job of the next nonce.
+                self.table[id].gives = Footing::None;
+                let job = self.remove(out, id).expect("it was just read");
+                foreign -= usize::from(job.stage == Stage::Sent);
+                if std::mem::take(&mut is_first) {
+                    self.suspects.committed(&row.account);
+                    self.totals.taken += u64::from(!job.is_owners);
+                    self.totals.committed += 1;
+                    self.fruitless_since = None;
+                    (receipts.waits).push((out.now - job.arrived, job.sent.map(|at| out.now - at)));
+                }
+                for waiter in job.waiters {
+                    match waiter.asker.min_height <= block.header.height {
+                        true => receipts.callers.push((index, waiter.asker.caller)),
+                        false => look_up(chain, out, waiter.asker, &job.intent),
+                    }
+                }
+            }
+            (self.marked).extend(self.table.rivals(&(row.account, row.nonce().wrapping_add(1))));
+            if receipts.waits.len() >= RECEIPT_GROUP {
+                let full = std::mem::replace(&mut receipts, Receipts::of(block));
+                out.outputs.push_back(Output::Receipts(full));
+            }
+        }
+        if !receipts.waits.is_empty() {
+            out.outputs.push_back(Output::Receipts(receipts));
+        }
+        for (intent, why) in &block.rejected {
+            if let Some(id) = self.table.sent(intent)
+                && let Err(ending) = self.rejected(chain, out, id, *why)
+            {
+                self.end(chain, out, id, ending);
+            }
+        }
+        self.marked.extend(self.early.drain(..));
+        foreign
+    }
+
+    /// The copy that was rejected may have been another gateway's, with another proof.
+    fn rejected(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId, why: Rejection) -> Result<(), Ending> {
+        let job = &mut self.table[id];
+        match why {
+            // It may have followed a parent that is being proved again.
+            Rejection::StaleAccount if job.attempts < ATTEMPTS => {
+                job.attempts += 1;
+                self.marked.extend(self.table.rivals(&self.table[id].slot()));
+                self.table.set_unsent(id);
+                Ok(())
+            }
+            Rejection::StaleAccount => Err(Ending::LookUp),
+            Rejection::RevokedGateway if !chain.revoked.contains(&self.key) => Ok(()),
+            Rejection::RevokedGateway => Err(Ending::Refuse(Refusal::new(Cause::Unavailable, why))),
+            Rejection::Expired | Rejection::RevokedProver if spoiled(chain, job).is_none() => Ok(()),
+            Rejection::Expired | Rejection::RevokedProver | Rejection::UnknownReference => {
+                if job.witness.is_none() {
+                    self.suspects.rejected(out.now, &job.intent, None);
+                }
+                let refusal = spoiled(chain, job).unwrap_or(Refusal::new(Cause::StaleReference, why));
+                job.attempts += u8::from(why == Rejection::UnknownReference);
+                self.prove_again(out, id, refusal)
+            }
+            Rejection::NoteSpent | Rejection::PastDeadline => {
+                self.suspects.rejected(out.now, &job.intent, None);
+                Err(Ending::LookUp)
+            }
+            _ => {
+                self.suspects.rejected(out.now, &job.intent, Some(why));
+                Err(Ending::Refuse(refusal_for(why)))
+            }
+        }
+    }
+
+    pub fn tick(&mut self, chain: &Chain, out: &mut Outbox<C>, weather: Weather) {
+        let now = out.now;
+        self.junk.forget_paid(now);
+        self.suspects.tick(now);
+        self.verifying.tick();
+        self.fruitless_since = (self.table.owned > 0).then(|| self.fruitless_since.unwrap_or(now));
+        while let Some((_, id)) = self.reviews.pop_front_if(|(at, _)| *at <= now) {
+            if self.table.get(id).is_some() {
+                self.reviews.push_back((now + REVIEW_PERIOD, id));
+                self.review(chain, out, id, weather);
+            }
+        }
+    }
+
+    fn review(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId, weather: Weather) {
+        let (now, job) = (out.now, &mut self.table[id]);
+        job.waiters.retain(|waiter| !waiter.asker.caller.is_gone());
+        let is_orphan = job.stage == Stage::Waiting && !job.is_asking;
+        if (job.stage < Stage::Sent && now >= job.patience_ends)
+            || (is_orphan && weather == Weather::BlocksCome && now >= job.arrived + ORPHAN_WAIT)
+        {
+            return self.end(chain, out, id, Ending::LookUp);
+        }
+        if job.intent.deadline() <= chain.tip().clock_ms || spoiled(chain, job).is_some() {
+            self.marked.push_back(id);
+        }
+        let is_owners = job.is_owners;
+        // A sender that hears nothing tries a second gateway by itself. The others are told to, once.
+        if weather == Weather::MaybeCutOff && !job.was_doubted {
+            for waiter in job.waiters.drain_filter(|waiter| !waiter.is_sender) {
+                let why = "this gateway reaches no majority of the replicas";
+                out.refuse_now(waiter.asker.caller, Refusal::new(Cause::Unavailable, why));
+                job.was_doubted = true;
+            }
+        }
+        let may_accept = is_owners && weather != Weather::MaybeCutOff;
+        self.accept(chain, out, id, |waiter| {
+            (may_accept || !waiter.is_sender) && waiter.until.is_some_and(|at| at <= now + TICK)
+        });
+        self.have_checked(out, id);
+    }
+}
+
+fn ending_for(refusal: pool::Refusal) -> Ending {
+    let cause = match refusal.cause {
+        pool::Cause::OutOfTime => return Ending::LookUp,
+        pool::Cause::Full => Cause::PoolFull,
+        pool::Cause::BadWitness => Cause::BadWitness,
+        pool::Cause::Unavailable => Cause::Unavailable,
+    };
+    Ending::Refuse(Refusal {
+        expected_wait_ms: millis(refusal.expected_wait),
+        ticket: refusal.ticket,
+        ..Refusal::new(cause, refusal.message).with_retry_after(refusal.retry_after)
+    })
+}

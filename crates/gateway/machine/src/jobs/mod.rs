@@ -1,0 +1,194 @@
+//! Takes each transaction from its call to its outcome.
+//!
+//! An event changes a job's facts and marks it. [`Jobs::advance`] then moves every marked job as far
+//! as the rules in `rules.rs` allow, and marks the children and rivals that this concerns.
+//!
+//! The gateway never says "never". A job that has not committed here ends in a refusal, or its
+//! callers are answered by a replica.
+
+mod arrivals;
+mod events;
+mod rules;
+mod suspects;
+mod table;
+mod verifying;
+
+use std::{collections::VecDeque, time::Instant};
+
+use slotmap::Key;
+use tally_api::{Call, Cause, Refusal};
+use tally_pool_link::Command;
+use tally_protocol::{Intent, PublicKey};
+
+pub(crate) use self::{events::Weather, table::JobId};
+pub use self::verifying::{Verdicts, Verification};
+use self::{
+    suspects::Suspects,
+    table::{Footing, Job, Stage, Table},
+    verifying::Verifying,
+};
+use crate::{
+    Caller, Figures,
+    budget::Budget,
+    chain::Chain,
+    outbox::{Asker, Outbox},
+    turns::Turns,
+};
+
+pub(crate) struct Jobs<C> {
+    key: PublicKey,
+    table: Table<C>,
+    marked: VecDeque<JobId>,
+    /// They name a block that has not come yet.
+    early: Vec<JobId>,
+    verifying: Verifying,
+    /// An account has one job here at a time, so accounts share the credit by bytes.
+    to_send: Turns<JobId>,
+    /// Proofs are growing old while they wait for credit, so more would be wasted.
+    is_backlogged: bool,
+    reviews: VecDeque<(Instant, JobId)>,
+    suspects: Suspects,
+    junk: Budget,
+    /// Since when owners' jobs have waited and none has committed.
+    pub fruitless_since: Option<Instant>,
+    /// The newest block that the pool has proved against.
+    pub pool_height: u64,
+    totals: Totals,
+}
+
+#[derive(Default)]
+struct Totals {
+    taken: u64,
+    folded: u64,
+    committed: u64,
+    proved_again: u64,
+}
+
+/// How a job ends that did not commit in a block of the feed.
+enum Ending {
+    /// A replica tells its callers whether it is pending, committed or never will be.
+    LookUp,
+    Refuse(Refusal),
+}
+
+impl<C: Caller> Jobs<C> {
+    pub fn new(now: Instant, key: PublicKey, cores: usize) -> Self {
+        Self {
+            key,
+            table: Table::default(),
+            marked: VecDeque::new(),
+            early: Vec::new(),
+            verifying: Verifying::new(now, cores),
+            to_send: Turns::default(),
+            is_backlogged: false,
+            reviews: VecDeque::new(),
+            suspects: Suspects::default(),
+            junk: Budget::default(),
+            fruitless_since: None,
+            pool_height: 0,
+            totals: Totals::default(),
+        }
+    }
+
+    pub fn figures(&self) -> Figures {
+        Figures {
+            jobs: self.table.len(),
+            job_bytes: self.table.bytes(),
+            taken: self.totals.taken,
+            folded: self.totals.folded,
+            committed: self.totals.committed,
+            proved_again: self.totals.proved_again,
+            ..Figures::default()
+        }
+    }
+
+    pub fn poll_verification(&mut self, now: Instant) -> Option<Verification> {
+        self.verifying.poll(now, &self.table)
+    }
+
+    pub fn next_verification(&self) -> Option<Instant> {
+        self.verifying.next_batch()
+    }
+
+    /// After a gap in the feed, anything may have happened to any job.
+    pub fn doubt_all(&mut self) {
+        for id in self.table.ids() {
+            self.table[id].is_unopened = false;
+            self.marked.push_back(id);
+        }
+    }
+
+    /// Lets every caller go. A job that was accepted or sent goes on, unless `all` are to end.
+    pub fn send_away(&mut self, out: &mut Outbox<C>, refusal: &Refusal, all: bool) {
+        for id in self.table.ids() {
+            let job = &mut self.table[id];
+            let is_promised = job.stage > Stage::Proving || !job.waiters.iter().any(|it| it.is_sender);
+            for waiter in std::mem::take(&mut job.waiters) {
+                out.refuse_now(waiter.asker.caller, refusal.clone());
+            }
+            if all || !is_promised {
+                self.remove(out, id);
+            }
+        }
+        if all {
+            (self.pool_height, self.suspects) = (0, Suspects::default());
+        }
+    }
+
+    /// Takes a job out of the table and the pool, and marks those that depended on it.
+    fn remove(&mut self, out: &mut Outbox<C>, id: JobId) -> Option<Job<C>> {
+        let job = self.table.remove(id)?;
+        if matches!(job.stage, Stage::Held | Stage::Proving) {
+            out.commands.push(Command::Withdraw(pool_id(id)));
+        }
+        if job.gives > Footing::None {
+            self.marked.extend(self.table.children(&job.intent));
+        }
+        if job.stage >= Stage::Queued {
+            self.marked.extend(self.table.rivals(&job.slot()));
+        }
+        Some(job)
+    }
+
+    fn end(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId, ending: Ending) {
+        let Some(job) = self.remove(out, id) else {
+            return;
+        };
+        for waiter in job.waiters {
+            // One who only asked may have been given a stranger's copy to wait on.
+            if !waiter.is_sender
+                && let Some(copy) = self.holding(&job.intent)
+            {
+                self.join(out, copy, waiter);
+                continue;
+            }
+            match &ending {
+                Ending::LookUp => look_up(chain, out, waiter.asker, &job.intent),
+                Ending::Refuse(refusal) => {
+                    let mut refusal = refusal.clone();
+                    if matches!(refusal.cause(), Cause::PoolFull | Cause::StaleReference) {
+                        refusal.tip = chain.signed.clone();
+                    }
+                    out.refuse_now(waiter.asker.caller, refusal);
+                }
+            }
+        }
+    }
+}
+
+fn pool_id(id: JobId) -> tally_pool_link::JobId {
+    id.data().as_ffi()
+}
+
+/// The replica must know all that this gateway does.
+fn look_up<C: Caller>(chain: &Chain, out: &mut Outbox<C>, asker: Asker<C>, intent: &Intent) {
+    let min_height = asker.min_height.max(chain.accounts.newest());
+    out.forward(asker.caller, asker.client, outcome_of(intent).at_least(min_height));
+}
+
+fn outcome_of(intent: &Intent) -> Call {
+    Call::Outcome {
+        intent: intent.bytes().clone(),
+        wait_ms: 0,
+    }
+}

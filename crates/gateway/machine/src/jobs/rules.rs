@@ -1,0 +1,243 @@
+//! What a job may do next, given its account's state and its relatives in the table.
+
+use std::time::Duration;
+
+use tally_api::{Call, Cause, Refusal};
+use tally_pool_link::{self as pool, Command, Start};
+use tally_proof::Proved;
+use tally_protocol::{Batch, LIFETIME_BLOCKS, MAX_BATCH_BYTES, Rejection};
+
+use super::{
+    Ending, JobId, Jobs, outcome_of, pool_id,
+    suspects::Standing,
+    table::{Footing, Job, Stage},
+};
+use crate::{
+    Caller,
+    accounts::State,
+    chain::Chain,
+    limits::{ATTEMPTS, SMALLEST_FULL_BATCH_BYTES},
+    outbox::{Outbox, Purpose},
+    turns::LastTurn,
+};
+
+enum Ground {
+    On(Footing),
+    /// The account has passed its nonce, or reached it in another state.
+    Gone,
+    /// The copy of the accounts is not whole yet.
+    Unknown,
+}
+
+impl<C: Caller> Jobs<C> {
+    pub fn advance(&mut self, chain: &Chain, out: &mut Outbox<C>) {
+        while let Some(id) = self.marked.pop_front() {
+            if self.table.get(id).is_some()
+                && let Err(ending) = self.step(chain, out, id)
+            {
+                self.end(chain, out, id, ending);
+            }
+        }
+    }
+
+    fn ground(&self, chain: &Chain, job: &Job<C>) -> Ground {
+        let (account, nonce) = job.slot();
+        let state = (chain.accounts.get(&account)).or(job.is_unopened.then_some(State::UNOPENED));
+        match state {
+            Some(state) if nonce <= state.nonce => Ground::Gone,
+            Some(state) if nonce - 1 == state.nonce => match state.has(&job.intent.old_commitment()) {
+                true => Ground::On(Footing::Sent),
+                false => Ground::Gone,
+            },
+            _ => match self.table.parents(&job.intent).map(|(_, it)| it.gives).max() {
+                None | Some(Footing::None) if state.is_none() => Ground::Unknown,
+                footing => Ground::On(footing.unwrap_or(Footing::None)),
+            },
+        }
+    }
+
+    fn step(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) -> Result<(), Ending> {
+        let job = &self.table[id];
+        if job.intent.deadline() <= chain.tip().clock_ms {
+            return Err(Ending::LookUp);
+        }
+        let footing = match self.ground(chain, job) {
+            Ground::Unknown => return self.ask(chain, out, id, Call::Account(job.intent.account())),
+            Ground::On(Footing::None) if job.stage == Stage::Waiting && !job.is_owners => return Ok(()),
+            // A child dies with its parent.
+            Ground::Gone | Ground::On(Footing::None) => return Err(Ending::LookUp),
+            Ground::On(footing) => footing,
+        };
+        if let Some(refusal) = spoiled(chain, job) {
+            return self.prove_again(out, id, refusal);
+        }
+        match job.stage {
+            Stage::Waiting => self.start(chain, out, id, footing)?,
+            Stage::Held if footing >= Footing::Sound => {
+                out.commands.push(Command::Release(pool_id(id)));
+                self.table[id].stage = Stage::Proving;
+            }
+            Stage::Verified if footing == Footing::Sent => {
+                // One of a nonce's rivals goes to the log, and the next only if that one fails.
+                if (self.table.at(&job.slot())).all(|(_, it)| it.stage < Stage::Queued) {
+                    (self.to_send).push(&mut LastTurn::default(), job.intent.bytes().len(), id);
+                    self.table[id].stage = Stage::Queued;
+                }
+            }
+            Stage::Queued if footing < Footing::Sent => {
+                self.marked.extend(self.table.rivals(&job.slot()));
+                self.table[id].stage = Stage::Verified;
+            }
+            _ => {}
+        }
+        if footing == Footing::Linked && self.table[id].stage != Stage::Waiting {
+            let parents: Vec<_> = self.table.parents(&self.table[id].intent).map(|it| it.0).collect();
+            parents.into_iter().for_each(|parent| self.have_checked(out, parent));
+        }
+        self.set_gives(id, footing);
+        Ok(())
+    }
+
+    fn set_gives(&mut self, id: JobId, footing: Footing) {
+        let job = &mut self.table[id];
+        let gives = footing.min(match job.stage {
+            Stage::Sent => Footing::Sent,
+            _ if job.is_owners => Footing::Sound,
+            Stage::Waiting => Footing::None,
+            _ => Footing::Linked,
+        });
+        if std::mem::replace(&mut job.gives, gives) != gives {
+            (self.marked).extend(self.table.children(&self.table[id].intent));
+        }
+    }
+
+    /// The job has a footing, and nothing has been spent on it yet.
+    fn start(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId, footing: Footing) -> Result<(), Ending> {
+        let (now, job) = (out.now, &mut self.table[id]);
+        let anchor = job.witness.as_ref().and_then(|witness| witness.anchor_height);
+        if anchor.or(job.proof.as_ref().map(|(reference, _)| reference.height)) > Some(chain.height()) {
+            self.early.push(id);
+            return Ok(());
+        }
+        match self.suspects.standing(now, &job.intent) {
+            Standing::Refuse(refusal) => return Err(Ending::Refuse(refusal)),
+            Standing::Vet if !job.is_vetted && job.intent.nullifiers().len() > 0 => {
+                let call = outcome_of(&job.intent);
+                return self.ask(chain, out, id, call);
+            }
+            _ => {}
+        }
+        let Some(witness) = &job.witness else {
+            job.stage = Stage::Verifying;
+            self.verifying.push_submitted(job.client, id);
+            return Ok(());
+        };
+        let (stage, start) = match footing {
+            Footing::Linked => (Stage::Held, Start::Held),
+            _ => (Stage::Proving, Start::Now),
+        };
+        // A phone that was told "accepted" may have left, and cannot prove it after all.
+        let may_prove = witness.own_proof_ms > 0 && job.waiters.iter().any(|it| it.is_sender);
+        let to_deadline = chain.time_until(now, job.intent.deadline());
+        out.commands.push(Command::Prove(pool::Job {
+            id: pool_id(id),
+            intent: job.intent.clone(),
+            sealed_witness: witness.sealed.clone(),
+            anchor_height: witness.anchor_height,
+            start,
+            time_left: to_deadline.min(job.patience_ends.duration_since(now)),
+            waited: now - job.arrived,
+            own_proof: may_prove.then(|| Duration::from_millis(witness.own_proof_ms.into())),
+            ticket: witness.ticket.clone(),
+        }));
+        job.stage = stage;
+        Ok(())
+    }
+
+    fn ask(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId, call: Call) -> Result<(), Ending> {
+        let job = &mut self.table[id];
+        if !std::mem::replace(&mut job.is_asking, true)
+            && !out.ask(job.client, call.at_least(chain.height()), Purpose::Job(id))
+        {
+            let refusal = Refusal::new(Cause::Overloaded, "too many reads are under way");
+            return Err(Ending::Refuse(refusal));
+        }
+        Ok(())
+    }
+
+    pub(super) fn have_checked(&mut self, out: &mut Outbox<C>, id: JobId) {
+        let job = &mut self.table[id];
+        if let Some(witness) = &mut job.witness
+            && job.stage == Stage::Proving
+            && !job.is_owners
+            && !std::mem::replace(&mut witness.check_asked, true)
+        {
+            out.commands.push(Command::Check(pool_id(id)));
+        }
+    }
+
+    /// Makes a new transaction from the intent if there is a witness, and else gives `refusal`.
+    /// Growing old is no failed attempt.
+    pub(super) fn prove_again(&mut self, out: &mut Outbox<C>, id: JobId, refusal: Refusal) -> Result<(), Ending> {
+        let job = &mut self.table[id];
+        job.attempts += u8::from(refusal.cause() != Cause::StaleReference);
+        if job.witness.is_none() {
+            return Err(Ending::Refuse(refusal));
+        }
+        if job.attempts >= ATTEMPTS {
+            let why = format!("the pool gave no usable proof: {refusal}");
+            return Err(Ending::Refuse(Refusal::new(Cause::Unavailable, why)));
+        }
+        // It comes back under a new id, and its children must not miss it meanwhile.
+        let mut job = self.remove(out, id).expect("it was just read");
+        (job.stage, job.proof, job.proved) = (Stage::Waiting, None, None);
+        job.gives = job.gives.min(Footing::Sound);
+        self.totals.proved_again += 1;
+        self.insert(out.now, job);
+        Ok(())
+    }
+
+    /// The transactions of the next batch, parents before their children.
+    pub fn next_batch(&mut self, chain: &Chain, out: &mut Outbox<C>, room: usize) -> Vec<Proved> {
+        let most = MAX_BATCH_BYTES - Batch::FIXED_BYTES;
+        let (room, mut bytes, mut batch) = (room.clamp(SMALLEST_FULL_BATCH_BYTES, most), 0, Vec::new());
+        while let Some(id) = self.to_send.peek() {
+            let Some(job) = self.table.get(id).filter(|job| job.stage == Stage::Queued) else {
+                self.to_send.pop();
+                continue;
+            };
+            bytes += job.intent.bytes().len() + Batch::BYTES_PER_INTENT;
+            if bytes > room && !batch.is_empty() {
+                break;
+            }
+            self.to_send.pop();
+            if job.patience_ends <= out.now || job.intent.deadline() <= chain.tip().clock_ms {
+                self.end(chain, out, id, Ending::LookUp);
+            } else if spoiled(chain, job).is_some() {
+                self.marked.push_back(id);
+            } else if let Some(proved) = &job.proved {
+                if job.witness.is_some() {
+                    let age = chain.height().saturating_sub(proved.transaction().reference.height);
+                    self.is_backlogged = age > LIFETIME_BLOCKS / 2;
+                }
+                batch.push(proved.clone());
+                self.table.set_sent(id, out.now);
+                self.set_gives(id, Footing::Sent);
+            }
+            self.advance(chain, out);
+        }
+        self.is_backlogged &= !self.to_send.is_empty();
+        self.totals.folded += batch.len() as u64;
+        batch
+    }
+}
+
+/// Why no later block can take the job's proof, if none can.
+pub(super) fn spoiled<C>(chain: &Chain, job: &Job<C>) -> Option<Refusal> {
+    if chain.is_stale(&job.proof.as_ref()?.0) {
+        let why = "its reference block is too old, or is not in this chain";
+        return Some(Refusal::new(Cause::StaleReference, why));
+    }
+    let is_revoked = chain.revoked.contains(job.proved.as_ref()?.prover());
+    is_revoked.then(|| Refusal::new(Cause::RevokedKey, Rejection::RevokedProver))
+}

@@ -1,0 +1,106 @@
+//! Proofs that wait to be verified, and the batches in which they go to other cores.
+
+use std::{collections::VecDeque, time::Instant};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use tally_proof::{Proved, Verifier, VerifyError};
+use tally_protocol::Transaction;
+
+use super::{JobId, table::Table};
+use crate::{
+    Client,
+    limits::{BATCH_SPACING, VERIFY_BATCH},
+    turns::{LastTurn, Turns},
+};
+
+pub struct Verification(Vec<(JobId, Transaction, Bytes)>);
+
+pub struct Verdicts(pub(super) Vec<(JobId, Result<Proved, VerifyError>)>);
+
+impl Verification {
+    pub fn proofs(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn run(self, verifier: &Verifier) -> Verdicts {
+        let (mut jobs, mut proofs) = (Vec::new(), Vec::new());
+        let transactions: Vec<_> = (self.0.into_iter())
+            .map(|(job, transaction, proof)| {
+                jobs.push(job);
+                proofs.push(proof);
+                transaction
+            })
+            .collect();
+        let proofs = proofs.iter().map(|proof| &proof[..]);
+        let verdicts = verifier.verify_all(transactions.into_iter().zip(proofs));
+        Verdicts(jobs.into_iter().zip(verdicts).collect())
+    }
+}
+
+/// The pool's proofs go first and apart, since one forgery slows its whole batch.
+pub(super) struct Verifying {
+    pooled: VecDeque<JobId>,
+    submitted: Turns<JobId>,
+    last_turns: HashMap<Client, LastTurn>,
+    free_cores: usize,
+    /// For the pool's proofs and for the submitted ones: when a batch that is not full may begin.
+    next_batch: [Instant; 2],
+}
+
+impl Verifying {
+    pub fn new(now: Instant, cores: usize) -> Self {
+        Self {
+            pooled: VecDeque::new(),
+            submitted: Turns::default(),
+            last_turns: HashMap::default(),
+            free_cores: cores.max(1),
+            next_batch: [now; 2],
+        }
+    }
+
+    pub fn push_pooled(&mut self, job: JobId) {
+        self.pooled.push_back(job);
+    }
+
+    pub fn push_submitted(&mut self, client: Client, job: JobId) {
+        (self.submitted).push(self.last_turns.entry(client).or_default(), 1, job);
+    }
+
+    pub fn finished(&mut self) {
+        self.free_cores += 1;
+    }
+
+    pub fn tick(&mut self) {
+        let submitted = &self.submitted;
+        self.last_turns.retain(|_, turn| submitted.is_to_come(turn));
+    }
+
+    fn waiting(&self) -> impl Iterator<Item = (usize, Instant)> + use<> {
+        let lengths = [self.pooled.len(), self.submitted.len()];
+        lengths.into_iter().zip(self.next_batch)
+    }
+
+    pub fn next_batch(&self) -> Option<Instant> {
+        let ready = self.waiting().filter(|it| it.0 > 0 && self.free_cores > 0);
+        ready.map(|(_, at)| at).min()
+    }
+
+    pub fn poll<C>(&mut self, now: Instant, table: &Table<C>) -> Option<Verification> {
+        let is_due = |(len, at): (usize, Instant)| len >= VERIFY_BATCH || (len > 0 && now >= at);
+        let kind = (self.waiting().position(is_due)).filter(|_| self.free_cores > 0)?;
+        let ids = std::iter::from_fn(|| match kind {
+            0 => self.pooled.pop_front(),
+            _ => self.submitted.pop(),
+        });
+        let proof = |id| {
+            let job = table.get(id)?;
+            let ((reference, proof), intent) = (job.proof.clone()?, job.intent.clone());
+            Some((id, Transaction { intent, reference }, proof))
+        };
+        let batch = ids.filter_map(proof).take(VERIFY_BATCH).collect();
+        self.free_cores -= 1;
+        self.next_batch[kind] = now + BATCH_SPACING;
+        Some(Verification(batch))
+    }
+}

@@ -1,0 +1,32 @@
+//! The gateway's rules, from a wallet's call to its receipt. `docs/gateway.md` explains them.
+//!
+//! [`Gateway`] does no I/O and reads no clock. Its owner calls the `handle_*` methods, then
+//! [`Gateway::poll_output`] until it is empty, and comes back by [`Gateway::poll_timeout`]. The same
+//! inputs give the same outputs. Work that needs no state is left to the owner's other cores:
+//! [`Decoded::new`], [`Block::check`], [`Verification::run`] and [`Receipts::into_replies`].
+
+mod accounts;
+mod block;
+mod budget;
+mod chain;
+mod feed;
+mod fitness;
+mod gateway;
+mod jobs;
+pub mod limits;
+mod listeners;
+mod offers;
+mod outbox;
+mod reads;
+mod replicas;
+mod shares;
+mod turns;
+mod types;
+
+pub use block::{Block, Receipts};
+pub use fitness::{Trouble, Unfit};
+pub use gateway::Gateway;
+pub use jobs::{Verdicts, Verification};
+pub use reads::{Lane, Read, ReadId};
+pub use replicas::Probed;
+pub use types::{Caller, Client, Config, Decoded, Figures, Output, StreamId};

@@ -1,0 +1,115 @@
+//! Every bound and time-out of the gateway, with its reason. `docs/gateway.md` lists those that a
+//! caller can meet.
+
+use std::time::Duration;
+
+use tally_timing::{HICCUP, PROOF, SLOWEST_ROUND_TRIP, STALL, ZONE_ROUND_TRIP};
+
+const fn part(whole: Duration, numerator: u32, denominator: u32) -> Duration {
+    let product = whole.saturating_mul(numerator);
+    product.checked_div(denominator).unwrap()
+}
+
+/// Time-outs are looked at this often. Nothing on a payment's path waits for it.
+pub const TICK: Duration = HICCUP;
+
+// Jobs.
+
+/// Intents and witnesses: a gateway's part of a surge of 1.5 million jobs.
+pub const JOB_BYTES: usize = 2 << 30;
+/// Submitted transactions that are in no batch yet: a quarter of a second at the highest rate.
+pub const SUBMIT_BYTES: usize = 64 << 20;
+/// What a job takes beyond the bytes that were sent.
+pub const JOB_OVERHEAD_BYTES: usize = 640;
+/// Jobs for one account and nonce, and how many of them one client may have.
+pub const RIVALS: usize = 64;
+pub const RIVALS_OF_CLIENT: usize = 8;
+pub const CALLERS_OF_JOB: usize = 32;
+/// A job is tried again this often after a bad proof or a rejection that was not its fault.
+pub const ATTEMPTS: u8 = 4;
+/// A call may name a block this far past every replica's last known height.
+pub const BLOCKS_AHEAD: u64 = 8;
+/// Each job's time-outs are looked at this often.
+pub const REVIEW_PERIOD: Duration = part(STALL, 1, 4);
+/// A caller is told "accepted" in place of a wait this long, before a phone tries a second gateway.
+pub const ACCEPT_AFTER: Duration = part(STALL, 1, 2);
+/// A child waits this long for a parent that is on its way, or is with another gateway.
+pub const ORPHAN_WAIT: Duration = SLOWEST_ROUND_TRIP;
+/// A job with no deadline and no limit to its patience.
+pub const LONGEST_JOB: Duration = Duration::from_millis(tally_api::MAX_WAIT_MS as u64);
+
+/// Accounts whose last transaction the ledger rejected, and how long they are remembered.
+pub const SUSPECTS: usize = 1 << 20;
+pub const SUSPICION: Duration = part(STALL, 300, 1);
+/// An honest wallet may lose this many races with a deadline or an expiry in a row.
+pub const FREE_REJECTIONS: u32 = 2;
+
+// Verifying and ordering.
+
+/// A proof is verified at once unless a batch began less than this long ago. Each batch costs a
+/// signature and a log entry, and a proof alone costs four times what it does among sixteen.
+pub const BATCH_SPACING: Duration = part(PROOF, 1, 100);
+/// So many proofs start a batch on another core without waiting.
+pub const VERIFY_BATCH: usize = 512;
+/// With little credit left a batch may still be this large, or a slow leader would get small ones.
+pub const SMALLEST_FULL_BATCH_BYTES: usize = 64 << 10;
+/// Receipts are handed out in groups of this many, which can go to different cores.
+pub const RECEIPT_GROUP: usize = 2048;
+/// With work waiting and nothing stored for this long, another replica is tried.
+pub const ROUTE_STALL: Duration = part(STALL, 1, 4);
+
+// Reads, whose work is counted as the bytes of their answers.
+
+pub const QUEUED_READ_BYTES: usize = 512 << 20;
+/// Work with the replicas at once, in each lane, and one client's part of it.
+pub const READ_WINDOW: usize = 16 << 20;
+pub const CLIENT_READ_WINDOW: usize = READ_WINDOW / 8;
+pub const SMALL_READ: usize = 2 << 10;
+/// What a page counts as until the client's answers show better. It never counts as under a quarter.
+pub const NOTES_GUESS: usize = 64 << 10;
+pub const PAGE_GUESS: usize = 256 << 10;
+/// A read waits this long for a replica that can answer it.
+pub const LONGEST_READ_WAIT: Duration = part(STALL, 4, 1);
+
+// Listeners.
+
+pub const LISTENERS: usize = 2 << 20;
+/// Listeners looked at in one tick. A full gateway's time-outs are late by up to two seconds.
+pub const LISTENERS_SWEPT: usize = 32 << 10;
+/// Blocks whose headers and notes are kept: a reference's lifetime, and a slow phone's round trip.
+pub const RECENT_BLOCKS: usize = tally_protocol::LIFETIME_BLOCKS as usize + 4;
+pub const RECENT_NOTE_BYTES: usize = 128 << 20;
+/// The feed carries notes until nobody has listened for this long.
+pub const NOTES_LINGER: Duration = part(STALL, 15, 1);
+
+// What a client gets for nothing, each as the time that it takes to earn one back.
+
+/// A client may be this far in debt.
+pub const BUDGET_BURST: Duration = Duration::from_secs(5);
+/// A forged proof or a bad witness: 200 a second, or 2% of a core.
+pub const JUNK_COST: Duration = Duration::from_millis(5);
+/// A refusal that asks for a retry: 200 a second. Later ones are held for `REFUSAL_HOLD`.
+pub const REFUSAL_COST: Duration = Duration::from_millis(5);
+pub const REFUSAL_HOLD: Duration = part(STALL, 1, 4);
+pub const HELD_REFUSALS: usize = 1 << 19;
+/// A note in a page that the gateway builds: 50,000 a second. Later pages come from a replica.
+pub const NOTE_COST: Duration = Duration::from_micros(20);
+
+// Health.
+
+/// Just off `HICCUP` and the block interval, so that probes do not fall into step with either.
+pub const PROBE_PERIOD: Duration = part(HICCUP, 11, 10);
+/// One pause of any length counts as no more than this.
+pub const LONGEST_SAMPLE: Duration = part(HICCUP, 4, 1);
+/// A replica is slow past twice the best one's delay and this, which allows for another zone.
+pub const REPLICA_SLACK: Duration = part(ZONE_ROUND_TRIP, 3, 1);
+/// A gateway is slow past twice the best other's delay and this, once that has lasted `SLOW_FOR`.
+pub const GATEWAY_SLACK: Duration = part(HICCUP, 1, 2);
+pub const SLOW_FOR: Duration = part(STALL, 1, 3);
+/// How long a node must be well before it is used again. A gateway's doubles with each relapse.
+pub const PROBATION: Duration = STALL;
+pub const LONGEST_PROBATION: Duration = part(STALL, 8, 1);
+/// No block for the interval and this long is an outage, or this gateway's own trouble.
+pub const SILENCE: Duration = part(STALL, 1, 2);
+/// A tip counts as the newest for this long after a replica was no further.
+pub const FRESH_FOR: Duration = part(STALL, 1, 2);

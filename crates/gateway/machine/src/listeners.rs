@@ -1,0 +1,197 @@
+//! Mailboxes that wallets are waiting on, matched against each block of the feed.
+
+use std::time::Instant;
+
+use foldhash::HashMap;
+use slab::Slab;
+use smallvec::SmallVec;
+use tally_api::{Call, Cause, Refusal, ReplyBody, pb};
+use tally_protocol::Tag;
+
+use crate::{
+    Caller, Client,
+    budget::Budget,
+    chain::Chain,
+    limits::{BLOCKS_AHEAD, LISTENERS, LISTENERS_SWEPT, NOTE_COST, NOTES_LINGER},
+    outbox::{Asker, Outbox, Purpose},
+    shares::Shares,
+};
+
+/// Any read of a mailbox. One that does not wait has `until` in the past.
+pub(crate) struct Listener<C> {
+    pub asker: Asker<C>,
+    pub tag: Tag,
+    /// The mailbox has nothing for the caller before this position.
+    pub from: u64,
+    pub limit: u32,
+    pub until: Instant,
+}
+
+pub(crate) struct Listeners<C> {
+    /// Each with its place in its tag's list.
+    parked: Slab<(Listener<C>, u32)>,
+    by_tag: HashMap<Tag, SmallVec<[u32; 4]>>,
+    shares: Shares<Client>,
+    work: Budget,
+    swept_to: usize,
+    last_waited: Option<Instant>,
+}
+
+impl<C> Default for Listeners<C> {
+    fn default() -> Self {
+        Self {
+            parked: Slab::new(),
+            by_tag: HashMap::default(),
+            shares: Shares::new(LISTENERS),
+            work: Budget::default(),
+            swept_to: 0,
+            last_waited: None,
+        }
+    }
+}
+
+impl<C: Caller> Listeners<C> {
+    pub fn len(&self) -> usize {
+        self.parked.len()
+    }
+
+    /// Notes are most of a feed's bytes, so it carries them only while somebody listens.
+    pub fn need_notes(&self, now: Instant) -> bool {
+        self.last_waited.is_some_and(|at| now < at + NOTES_LINGER)
+    }
+
+    /// Answers from the blocks at hand, or waits for the next, or else asks a replica.
+    pub fn serve(&mut self, chain: Option<&Chain>, out: &mut Outbox<C>, listener: Listener<C>) {
+        let (now, asker) = (out.now, &listener.asker);
+        let may_wait = now < listener.until;
+        if may_wait {
+            self.last_waited = Some(now);
+        }
+        if let Some(chain) = chain.filter(|it| asker.min_height <= it.height() + BLOCKS_AHEAD) {
+            let can_answer = chain.can_answer(now, asker.min_height);
+            let is_cheap = !can_answer || self.work.is_spent(now, asker.client);
+            // With a limit of 0 it only says whether there is a note.
+            let limit = if is_cheap { 0 } else { listener.limit };
+            match chain.page(listener.tag, listener.from, limit) {
+                Some(page) if is_empty(&page) && may_wait => {
+                    let from = page.next_position;
+                    return self.park(out, Listener { from, ..listener });
+                }
+                Some(page) if can_answer && (limit > 0 || !page.more) => {
+                    if !page.notes.is_empty() {
+                        (self.work).spend(now, asker.client, NOTE_COST * page.notes.len() as u32);
+                    }
+                    return out.reply(listener.asker.caller, ReplyBody::Notes(page));
+                }
+                _ => {}
+            }
+        }
+        let call = Call::Notes {
+            tag: listener.tag,
+            from_position: listener.from,
+            limit: listener.limit,
+            wait_ms: 0,
+        };
+        // Each answer then gets it further, so it cannot go round for ever.
+        let min_height = asker.min_height.max(chain.map_or(0, Chain::height));
+        out.ask(asker.client, call.at_least(min_height), Purpose::Listen(listener));
+    }
+
+    pub fn replica_answered(
+        &mut self,
+        chain: Option<&Chain>,
+        out: &mut Outbox<C>,
+        mut listener: Listener<C>,
+        reply: ReplyBody,
+    ) {
+        match (reply, chain) {
+            (ReplyBody::Notes(page), Some(chain)) if is_empty(&page) && out.now < listener.until => {
+                listener.from = page.next_position;
+                match listener.from >= chain.tip().next_position() {
+                    true => self.park(out, listener),
+                    false => self.serve(Some(chain), out, listener),
+                }
+            }
+            (reply, _) => out.reply(listener.asker.caller, reply),
+        }
+    }
+
+    /// Wakes those whom the tip may concern. Without its notes, that is everyone.
+    pub fn match_tip(&mut self, chain: &Chain, out: &mut Outbox<C>) {
+        if self.parked.is_empty() {
+            return;
+        }
+        let woken: Vec<u32> = match chain.tip_notes() {
+            Some(notes) => {
+                let lists = notes.tags().filter_map(|tag| self.by_tag.get(&tag));
+                lists.flatten().copied().collect()
+            }
+            None => self.parked.iter().map(|(key, _)| key as u32).collect(),
+        };
+        // All leave first, since one that parks again may take another's key.
+        let woken: Vec<_> = woken.iter().map(|key| self.take(*key as usize)).collect();
+        for mut listener in woken {
+            if chain.tip_notes().is_some() {
+                listener.from = listener.from.max(chain.tip().first_position);
+            }
+            if !listener.asker.caller.is_gone() {
+                self.serve(Some(chain), out, listener);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, chain: &Chain, out: &mut Outbox<C>) {
+        self.work.forget_paid(out.now);
+        if self.parked.is_empty() {
+            return;
+        }
+        self.last_waited = Some(out.now);
+        let end = self.parked.capacity().min(self.swept_to + LISTENERS_SWEPT);
+        for key in self.swept_to..end {
+            let Some((listener, _)) = self.parked.get(key) else {
+                continue;
+            };
+            if listener.asker.caller.is_gone() {
+                self.take(key);
+            } else if listener.until <= out.now {
+                let mut listener = self.take(key);
+                listener.from = listener.from.max(chain.tip().next_position());
+                self.serve(Some(chain), out, listener);
+            }
+        }
+        self.swept_to = end % self.parked.capacity();
+    }
+
+    pub fn refuse_all(&mut self, out: &mut Outbox<C>, refusal: &Refusal) {
+        for (_, (listener, _)) in std::mem::take(self).parked {
+            out.refuse_now(listener.asker.caller, refusal.clone());
+        }
+    }
+
+    fn park(&mut self, out: &mut Outbox<C>, listener: Listener<C>) {
+        let client = listener.asker.client;
+        if !self.shares.try_take(client.holder(), 1) {
+            let refusal = Refusal::new(Cause::Overloaded, "too many mailboxes are being watched");
+            return out.refuse(listener.asker.caller, client, refusal);
+        }
+        let list = self.by_tag.entry(listener.tag).or_default();
+        list.push(self.parked.insert((listener, list.len() as u32)) as u32);
+    }
+
+    fn take(&mut self, key: usize) -> Listener<C> {
+        let (listener, place) = self.parked.remove(key);
+        let list = (self.by_tag.get_mut(&listener.tag)).expect("a parked listener is listed");
+        list.swap_remove(place as usize);
+        if let Some(moved) = list.get(place as usize) {
+            self.parked[*moved as usize].1 = place;
+        } else if list.is_empty() {
+            self.by_tag.remove(&listener.tag);
+        }
+        self.shares.give_back(listener.asker.client.holder(), 1);
+        listener
+    }
+}
+
+fn is_empty(page: &pb::NotesResponse) -> bool {
+    page.notes.is_empty() && !page.more
+}

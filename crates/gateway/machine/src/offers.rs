@@ -1,0 +1,188 @@
+//! The stream that takes batches to the log: its credit, what it has not stored yet, and its route.
+//!
+//! A new stream begins with every unstored batch, in order. So a child never passes its parent,
+//! and a batch may be stored twice, which is harmless.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use tally_api::pb::{Grant, Offered};
+use tally_timing::{HICCUP, ZONE_ROUND_TRIP};
+
+use crate::{
+    Caller, Output, StreamId,
+    limits::{PROBATION, ROUTE_STALL, TICK},
+    outbox::Outbox,
+    replicas::Replicas,
+};
+
+struct Stream {
+    id: StreamId,
+    replica: usize,
+    opened: Instant,
+    /// How many of the unstored batches it has carried.
+    carried: usize,
+    stored: u64,
+    sent_bytes: u64,
+    credit_bytes: u64,
+}
+
+pub(crate) struct Offers {
+    stream: Option<Stream>,
+    unstored: VecDeque<Bytes>,
+    leader: Option<usize>,
+    /// A leader that answers probes and stored nothing is gone round until then.
+    avoid_leader_until: Instant,
+    /// Streams that ended or stalled since anything last went well.
+    failures: u32,
+    open_at: Instant,
+    /// Since when there has been no progress, while a batch is unstored or there is no credit.
+    stuck_since: Option<Instant>,
+    last_offer: Instant,
+}
+
+impl Offers {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            stream: None,
+            unstored: VecDeque::new(),
+            leader: None,
+            avoid_leader_until: now,
+            failures: 0,
+            open_at: now,
+            stuck_since: Some(now),
+            last_offer: now,
+        }
+    }
+
+    pub fn target(&self) -> Option<usize> {
+        self.stream.as_ref().map(|stream| stream.replica)
+    }
+
+    pub fn stuck_since(&self) -> Option<Instant> {
+        self.stuck_since
+    }
+
+    pub fn next_opening(&self) -> Option<Instant> {
+        self.stream.is_none().then_some(self.open_at)
+    }
+
+    pub fn leader_is(&mut self, now: Instant, leader: Option<u32>) {
+        let leader = leader.map(|leader| leader as usize);
+        if leader.is_some() && leader != self.leader {
+            (self.leader, self.avoid_leader_until, self.failures) = (leader, now, 0);
+        }
+    }
+
+    /// False if the stream has been abandoned.
+    pub fn granted(&mut self, now: Instant, id: StreamId, grant: &Grant) -> bool {
+        let Some(stream) = self.stream.as_mut().filter(|stream| stream.id == id) else {
+            return false;
+        };
+        let stored = (grant.stored.saturating_sub(stream.stored) as usize).min(stream.carried);
+        self.unstored.drain(..stored);
+        stream.carried -= stored;
+        stream.stored += stored as u64;
+        stream.credit_bytes = stream.credit_bytes.max(grant.credit_bytes);
+        if self.unstored.is_empty() && self.room() > 0 {
+            (self.stuck_since, self.failures) = (None, 0);
+        } else if stored > 0 {
+            (self.stuck_since, self.failures) = (Some(now), 0);
+        }
+        self.leader_is(now, Some(grant.leader));
+        true
+    }
+
+    pub fn stream_ended(&mut self, now: Instant, id: StreamId, leader: Option<u32>) {
+        if self.stream.take_if(|stream| stream.id == id).is_some() {
+            self.open_at = now + (ZONE_ROUND_TRIP * self.failures).min(HICCUP / 2);
+            self.failures += 1;
+            self.stuck_since.get_or_insert(now);
+            self.leader_is(now, leader);
+        }
+    }
+
+    /// Goes to the leader while that is well, and otherwise through a follower.
+    pub fn steer<C: Caller>(&mut self, replicas: &Replicas, out: &mut Outbox<C>) {
+        let (now, usable) = (out.now, replicas.usable());
+        let direct = (self.leader).filter(|it| usable.contains(it) && now >= self.avoid_leader_until);
+        if let Some(stream) = &self.stream {
+            let stuck_for = (self.stuck_since).map(|since| now - since.max(stream.opened));
+            let is_better = direct.is_some_and(|leader| leader != stream.replica);
+            let is_unwell = !usable.is_empty() && !usable.contains(&stream.replica);
+            if stuck_for >= Some(ROUTE_STALL * (1 + self.failures.min(1))) {
+                self.failures += 1;
+                if self.leader == Some(stream.replica) {
+                    self.avoid_leader_until = now + PROBATION;
+                }
+            } else if is_better && self.failures == 0 {
+            } else if !is_unwell || stuck_for.is_some_and(|it| it < 2 * HICCUP) {
+                return;
+            }
+        } else if now < self.open_at {
+            return;
+        }
+        let reachable = (0..replicas.count()).filter(|it| replicas.is_reachable(*it));
+        let mut routes: Vec<_> = reachable.collect();
+        routes.sort_by_key(|it| {
+            let is_avoided = self.leader == Some(*it) && direct.is_none();
+            (direct != Some(*it), is_avoided, !usable.contains(it))
+        });
+        if routes.is_empty() {
+            self.open_at = now + TICK;
+            return;
+        }
+        let (id, replica) = (out.new_stream(), routes[self.failures as usize % routes.len()]);
+        if self.leader != Some(replica) && self.failures > 0 {
+            self.avoid_leader_until = now + PROBATION;
+        }
+        self.stuck_since.get_or_insert(now);
+        self.stream = Some(Stream {
+            id,
+            replica,
+            opened: now,
+            carried: 0,
+            stored: 0,
+            sent_bytes: 0,
+            credit_bytes: 0,
+        });
+        out.outputs.push_back(Output::OpenOffers { stream: id, replica });
+        self.last_offer = now.checked_sub(TICK).unwrap_or(now);
+    }
+
+    /// The credit left for a new batch.
+    pub fn room(&self) -> usize {
+        let stream = (self.stream.as_ref()).filter(|it| it.carried == self.unstored.len());
+        stream.map_or(0, |it| it.credit_bytes.saturating_sub(it.sent_bytes) as usize)
+    }
+
+    pub fn push(&mut self, now: Instant, batch: Bytes) {
+        self.unstored.push_back(batch);
+        self.stuck_since.get_or_insert(now);
+    }
+
+    /// The next batch, if the credit allows. An idle stream still reports once a tick.
+    pub fn poll(&mut self, now: Instant, pool_wait: Duration, delay: Option<Duration>) -> Option<Offered> {
+        let stream = self.stream.as_mut()?;
+        let batch = (self.unstored.get(stream.carried)).filter(|_| stream.sent_bytes < stream.credit_bytes);
+        if let Some(batch) = batch {
+            stream.carried += 1;
+            stream.sent_bytes += batch.len() as u64;
+        } else if now < self.last_offer + TICK {
+            return None;
+        }
+        self.last_offer = now;
+        Some(Offered {
+            entries: batch.cloned().into_iter().collect(),
+            pool_wait_ms: millis(pool_wait),
+            delay_ms: delay.map(millis),
+        })
+    }
+}
+
+pub(crate) fn millis(duration: Duration) -> u32 {
+    duration.as_millis().try_into().unwrap_or(u32::MAX)
+}

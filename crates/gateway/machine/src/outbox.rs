@@ -1,0 +1,120 @@
+//! Where every part of the gateway leaves what it wants done.
+
+use std::{collections::VecDeque, time::Instant};
+
+use tally_api::{Cause, Refusal, ReplyBody, Request};
+use tally_pool_link::Command;
+
+use crate::{
+    Caller, Client, Output, StreamId,
+    budget::Budget,
+    jobs::JobId,
+    limits::{HELD_REFUSALS, REFUSAL_COST, REFUSAL_HOLD},
+    listeners::Listener,
+    reads::Reads,
+};
+
+/// A call that is owed an answer.
+pub(crate) struct Asker<C> {
+    pub caller: C,
+    pub client: Client,
+    pub min_height: u64,
+}
+
+/// What a replica's answer is for.
+pub(crate) enum Purpose<C> {
+    Relay(C, Client),
+    /// The part of a mailbox that is older than the blocks at hand.
+    Listen(Listener<C>),
+    /// What a job must know before it can go on.
+    Job(JobId),
+    /// The start of the paths of recent blocks.
+    Paths,
+}
+
+impl<C: Caller> Purpose<C> {
+    pub fn is_wanted(&self) -> bool {
+        match self {
+            Self::Relay(caller, _) => !caller.is_gone(),
+            Self::Listen(listener) => !listener.asker.caller.is_gone(),
+            Self::Job(_) | Self::Paths => true,
+        }
+    }
+}
+
+pub(crate) struct Outbox<C> {
+    /// The time of the input that is being handled.
+    pub now: Instant,
+    pub outputs: VecDeque<Output<C>>,
+    pub commands: Vec<Command>,
+    pub reads: Reads<Purpose<C>>,
+    refusals: Budget,
+    held: VecDeque<(Instant, C, Refusal)>,
+    last_stream: StreamId,
+}
+
+impl<C: Caller> Outbox<C> {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            now,
+            outputs: VecDeque::new(),
+            commands: Vec::new(),
+            reads: Reads::default(),
+            refusals: Budget::default(),
+            held: VecDeque::new(),
+            last_stream: 0,
+        }
+    }
+
+    pub fn new_stream(&mut self) -> StreamId {
+        self.last_stream += 1;
+        self.last_stream
+    }
+
+    pub fn reply(&mut self, caller: C, reply: ReplyBody) {
+        self.outputs.push_back(Output::Reply(caller, reply));
+    }
+
+    /// For a call that has waited already, or is not to be repeated.
+    pub fn refuse_now(&mut self, caller: C, refusal: Refusal) {
+        self.reply(caller, ReplyBody::Refusal(refusal));
+    }
+
+    /// A client that keeps coming back has its refusals held, so it waits whether it means to or not.
+    pub fn refuse(&mut self, caller: C, client: Client, refusal: Refusal) {
+        if refusal.cause().is_temporary() {
+            let is_spent = self.refusals.is_spent(self.now, client);
+            if is_spent && self.held.len() < HELD_REFUSALS {
+                return (self.held).push_back((self.now + REFUSAL_HOLD, caller, refusal));
+            }
+            self.refusals.spend(self.now, client, REFUSAL_COST);
+        }
+        self.refuse_now(caller, refusal);
+    }
+
+    /// False if the client has too many reads under way. A caller is then told so.
+    pub fn ask(&mut self, client: Client, request: Request, purpose: Purpose<C>) -> bool {
+        let Some(purpose) = self.reads.push(self.now, client, request, purpose) else {
+            return true;
+        };
+        let refusal = Refusal::new(Cause::Overloaded, "too many reads are under way");
+        match purpose {
+            Purpose::Relay(caller, _) => self.refuse(caller, client, refusal),
+            Purpose::Listen(listener) => self.refuse(listener.asker.caller, client, refusal),
+            Purpose::Job(_) | Purpose::Paths => {}
+        }
+        false
+    }
+
+    /// Has a replica answer the caller.
+    pub fn forward(&mut self, caller: C, client: Client, request: Request) {
+        self.ask(client, request, Purpose::Relay(caller, client));
+    }
+
+    pub fn tick(&mut self) {
+        self.refusals.forget_paid(self.now);
+        while let Some((_, caller, refusal)) = self.held.pop_front_if(|it| it.0 <= self.now) {
+            self.refuse_now(caller, refusal);
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! Questions for the replicas, taken in turns so that no client's reads hold up another's.
+//!
+//! Few reads are with the replicas at once. The rest wait here, where they cost nothing and can
+//! still be dropped when their caller has gone.
+
+use std::{
+    collections::VecDeque,
+    time::Instant,
+};
+
+use foldhash::HashMap;
+use slotmap::SlotMap;
+use tally_api::{Call, Cause, ReplyBody, Request};
+
+use crate::{
+    Client,
+    limits::{
+        CLIENT_READ_WINDOW, LONGEST_READ_WAIT, NOTES_GUESS, PAGE_GUESS, QUEUED_READ_BYTES,
+        READ_WINDOW, SMALL_READ,
+    },
+    replicas::Replicas,
+    shares::Shares,
+    turns::{LastTurn, Turns},
+};
+
+slotmap::new_key_type! { pub struct ReadId; }
+
+/// Each has its own connections, so that no small answer waits behind megabytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Lane {
+    Small,
+    Paged,
+}
+
+#[derive(Debug)]
+pub struct Read {
+    pub id: ReadId,
+    pub replica: usize,
+    pub lane: Lane,
+    pub request: Request,
+}
+
+struct Entry<P> {
+    request: Request,
+    purpose: P,
+    client: Client,
+    since: Instant,
+    /// What it takes of the windows, once it has left its client's backlog.
+    cost: Option<usize>,
+    /// A bit for each replica that could not answer.
+    tried: u64,
+    with: Option<usize>,
+}
+
+/// One client's reads in one lane.
+#[derive(Default)]
+struct Reader {
+    backlog: VecDeque<ReadId>,
+    admitted: usize,
+    last_turn: LastTurn,
+    /// The size of its recent replies, which is the best guess at the work of the next.
+    reply_bytes: Option<usize>,
+}
+
+#[derive(Default)]
+struct Queue {
+    turns: Turns<ReadId>,
+    in_flight: usize,
+}
+
+/// `P` says what each answer is for.
+pub(crate) struct Reads<P> {
+    entries: SlotMap<ReadId, Entry<P>>,
+    readers: HashMap<(Client, Lane), Reader>,
+    lanes: [Queue; 2],
+    /// Admitted, and refused by every replica that serves. They are tried again at the next tick.
+    waiting: Vec<ReadId>,
+    bytes: Shares<Client>,
+    turn: usize,
+}
+
+impl<P> Default for Reads<P> {
+    fn default() -> Self {
+        Self {
+            entries: SlotMap::default(),
+            readers: HashMap::default(),
+            lanes: Default::default(),
+            waiting: Vec::new(),
+            bytes: Shares::new(QUEUED_READ_BYTES),
+            turn: 0,
+        }
+    }
+}
+
+impl<P> Reads<P> {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Gives `purpose` back if the client has used up its share.
+    pub fn push(&mut self, now: Instant, client: Client, request: Request, purpose: P) -> Option<P> {
+        if !self.bytes.try_take(client.holder(), size(&request.call)) {
+            return Some(purpose);
+        }
+        let key = (client, lane(&request.call));
+        let id = self.entries.insert(Entry {
+            request,
+            purpose,
+            client,
+            since: now,
+            cost: None,
+            tried: 0,
+            with: None,
+        });
+        self.readers.entry(key).or_default().backlog.push_back(id);
+        self.admit(key);
+        None
+    }
+
+    fn admit(&mut self, key: (Client, Lane)) {
+        let Some(reader) = self.readers.get_mut(&key) else {
+            return;
+        };
+        while reader.admitted < CLIENT_READ_WINDOW
+            && let Some(id) = reader.backlog.pop_front()
+        {
+            if let Some(entry) = self.entries.get_mut(id) {
+                let cost = cost(&entry.request.call, reader.reply_bytes);
+                (entry.cost, reader.admitted) = (Some(cost), reader.admitted + cost);
+                (self.lanes[key.1 as usize].turns).push(&mut reader.last_turn, cost, id);
+            }
+        }
+        if reader.admitted == 0 {
+            self.readers.remove(&key);
+        }
+    }
+
+    /// The next read to send. Those that nobody wants any more are dropped on the way.
+    pub fn poll(&mut self, replicas: &Replicas, is_wanted: impl Fn(&P) -> bool) -> Option<Read> {
+        for lane in [Lane::Small, Lane::Paged] {
+            while self.lanes[lane as usize].in_flight < READ_WINDOW
+                && !replicas.usable().is_empty()
+                && let Some(id) = self.lanes[lane as usize].turns.pop()
+            {
+                let Some(entry) = self.entries.get_mut(id) else {
+                    continue;
+                };
+                if !is_wanted(&entry.purpose) {
+                    self.remove(id);
+                    continue;
+                }
+                self.turn = self.turn.wrapping_add(1);
+                let Some(replica) = choose(replicas, entry.tried, self.turn) else {
+                    self.waiting.push(id);
+                    continue;
+                };
+                entry.with = Some(replica);
+                self.lanes[lane as usize].in_flight += entry.cost.unwrap_or(0);
+                return Some(Read {
+                    id,
+                    replica,
+                    lane,
+                    request: entry.request.clone(),
+                });
+            }
+        }
+        None
+    }
+
+    /// Returns the read's purpose, unless it is to be tried on another replica.
+    pub fn answered(&mut self, id: ReadId, reply: &ReplyBody, replicas: &Replicas) -> Option<P> {
+        let entry = self.entries.get_mut(id)?;
+        let key = (entry.client, lane(&entry.request.call));
+        let queue = &mut self.lanes[key.1 as usize];
+        entry.tried |= 1 << entry.with.take()?;
+        queue.in_flight -= entry.cost.unwrap_or(0);
+        if let ReplyBody::Refusal(refusal) = reply
+            && refusal.cause().is_local_to_server()
+            // The others say something about the request, which waiting would not mend.
+            && (refusal.cause() == Cause::Unavailable || choose(replicas, entry.tried, 0).is_some())
+        {
+            queue.turns.push(&mut LastTurn::default(), 0, id);
+            return None;
+        }
+        if let Some(reader) = self.readers.get_mut(&key) {
+            let fading = reader.reply_bytes.unwrap_or(0) / 2;
+            reader.reply_bytes = Some(reply.encoded_len().max(fading));
+        }
+        self.remove(id)
+    }
+
+    /// Ends the reads that are unwanted or have waited too long, or `all` that are with no replica.
+    /// Returns the purposes that are still owed an answer.
+    pub fn sweep(&mut self, now: Instant, all: bool, is_wanted: impl Fn(&P) -> bool) -> Vec<P> {
+        let is_over = |entry: &Entry<P>| {
+            entry.with.is_none()
+                && (all || now >= entry.since + LONGEST_READ_WAIT || !is_wanted(&entry.purpose))
+        };
+        let over = self.entries.iter().filter(|(_, entry)| is_over(entry));
+        let over: Vec<_> = over.map(|(id, _)| id).collect();
+        let mut owed: Vec<_> = over.iter().filter_map(|id| self.remove(*id)).collect();
+        owed.retain(is_wanted);
+        for id in std::mem::take(&mut self.waiting) {
+            if let Some(entry) = self.entries.get_mut(id) {
+                entry.tried = 0;
+                let queue = &mut self.lanes[lane(&entry.request.call) as usize];
+                queue.turns.push(&mut LastTurn::default(), 0, id);
+            }
+        }
+        if !over.is_empty() {
+            let is_kept = |id: ReadId| self.entries.contains_key(id);
+            (self.lanes.iter_mut()).for_each(|queue| queue.turns.retain(is_kept));
+            (self.readers.values_mut()).for_each(|reader| reader.backlog.retain(|id| is_kept(*id)));
+        }
+        owed
+    }
+
+    fn remove(&mut self, id: ReadId) -> Option<P> {
+        let entry = self.entries.remove(id)?;
+        let key = (entry.client, lane(&entry.request.call));
+        (self.bytes).give_back(entry.client.holder(), size(&entry.request.call));
+        if let (Some(cost), Some(reader)) = (entry.cost, self.readers.get_mut(&key)) {
+            reader.admitted -= cost;
+            self.admit(key);
+        }
+        Some(entry.purpose)
+    }
+}
+
+/// A usable replica in turn, or after those any that serves, since it may hold what they lack.
+fn choose(replicas: &Replicas, tried: u64, turn: usize) -> Option<usize> {
+    let usable = replicas.usable();
+    let in_turn = (0..usable.len()).map(|step| usable[turn.wrapping_add(step) % usable.len()]);
+    let others = (0..replicas.count()).filter(|replica| replicas.serves(*replica));
+    in_turn.chain(others).find(|it| tried >> it & 1 == 0)
+}
+
+fn lane(call: &Call) -> Lane {
+    match call {
+        Call::Block { .. } | Call::Notes { .. } | Call::Transactions { .. } => Lane::Paged,
+        _ if items(call) > 1 => Lane::Paged,
+        _ => Lane::Small,
+    }
+}
+
+fn items(call: &Call) -> usize {
+    match call {
+        Call::Nullifiers(nullifiers) => nullifiers.len(),
+        Call::NotePaths(positions) => positions.len(),
+        _ => 0,
+    }
+}
+
+/// The memory of a waiting read.
+fn size(call: &Call) -> usize {
+    let intent = match call {
+        Call::Outcome { intent, .. } => intent.len(),
+        _ => 0,
+    };
+    512 + 36 * items(call) + intent
+}
+
+/// A replica's work, as the bytes that it will read and send.
+fn cost(call: &Call, recent_reply: Option<usize>) -> usize {
+    let page = |guess: usize| recent_reply.map_or(guess, |bytes| bytes.max(guess / 4));
+    match call {
+        Call::Notes { .. } => page(NOTES_GUESS),
+        Call::Block { .. } | Call::Transactions { .. } => page(PAGE_GUESS),
+        _ => size(call) + SMALL_READ * items(call).max(1),
+    }
+}

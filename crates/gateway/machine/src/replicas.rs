@@ -1,0 +1,191 @@
+//! Which replicas are quick and current, judged against each other by asking each for its height.
+
+use std::time::{Duration, Instant};
+
+use tally_api::{Answer, ReplyBody};
+
+use crate::limits::{LONGEST_SAMPLE, PROBATION, PROBE_PERIOD, REPLICA_SLACK};
+
+/// What came of asking a replica for its newest header.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Probed {
+    Tip { height: u64, restored_ms: u64 },
+    /// It is up, but does not serve: it is catching up, or has lost its majority.
+    Refused,
+    Unreachable,
+}
+
+impl Probed {
+    pub fn from_reply(reply: ReplyBody, link_is_up: bool) -> Self {
+        match reply.into_response().map(|response| response.answer) {
+            Ok(Answer::Header(signed)) => Self::Tip {
+                height: signed.header.height,
+                restored_ms: signed.header.restored_ms,
+            },
+            _ if link_is_up => Self::Refused,
+            _ => Self::Unreachable,
+        }
+    }
+}
+
+struct Replica {
+    /// When the open probe was due, or the next one is. Counting from here includes this
+    /// gateway's own lateness.
+    due: Instant,
+    /// The highest height known when the open probe left.
+    expected: Option<u64>,
+    last: Probed,
+    /// When the last answer's probe was due.
+    asked: Instant,
+    delay: Duration,
+    /// Blocks that it lacked at its last answer, summed while it keeps lacking some.
+    lag: u64,
+    barred_until: Instant,
+}
+
+impl Replica {
+    fn height(&self) -> Option<u64> {
+        match self.last {
+            Probed::Tip { height, .. } => Some(height),
+            _ => None,
+        }
+    }
+
+    fn delay_at(&self, now: Instant) -> Duration {
+        let unanswered = self.expected.map(|_| now.duration_since(self.due) / 2);
+        self.delay.max(unanswered.unwrap_or_default())
+    }
+
+    /// One block once is only a race with the others.
+    fn is_current(&self) -> bool {
+        self.height().is_some() && self.lag < 2
+    }
+}
+
+pub(crate) struct Replicas {
+    all: Vec<Replica>,
+    /// Those to use, best first. Empty only if none serves.
+    usable: Vec<usize>,
+}
+
+impl Replicas {
+    pub fn new(now: Instant, count: usize) -> Self {
+        let replica = |_| Replica {
+            due: now,
+            expected: None,
+            last: Probed::Unreachable,
+            asked: now,
+            delay: Duration::ZERO,
+            lag: 0,
+            barred_until: now,
+        };
+        Self {
+            all: (0..count).map(replica).collect(),
+            usable: Vec::new(),
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
+    pub fn usable(&self) -> &[usize] {
+        &self.usable
+    }
+
+    pub fn serves(&self, replica: usize) -> bool {
+        self.all[replica].height().is_some()
+    }
+
+    pub fn is_reachable(&self, replica: usize) -> bool {
+        self.all[replica].last != Probed::Unreachable
+    }
+
+    pub fn reachable(&self) -> usize {
+        (0..self.count()).filter(|it| self.is_reachable(*it)).count()
+    }
+
+    /// After a restore, heights from before it say nothing.
+    pub fn forget_heights(&mut self) {
+        for replica in &mut self.all {
+            replica.expected = replica.expected.map(|_| 0);
+            if replica.height().is_some() {
+                (replica.last, replica.lag) = (Probed::Refused, 0);
+            }
+        }
+        self.usable.clear();
+    }
+
+    pub fn highest(&self) -> Option<u64> {
+        self.all.iter().filter_map(Replica::height).max()
+    }
+
+    /// The round trip to the nearest replica, which is as slow as this gateway and its link are.
+    pub fn least_delay(&self) -> Duration {
+        let delays = self.all.iter().map(|replica| replica.delay);
+        delays.min().unwrap_or_default()
+    }
+
+    /// The latest time at which a current replica was no further than `height`.
+    pub fn confirmed(&self, height: u64) -> Option<Instant> {
+        let confirms = |it: &&Replica| it.is_current() && it.height() <= Some(height);
+        self.all.iter().filter(confirms).map(|it| it.asked).max()
+    }
+
+    pub fn next_probe(&self) -> Option<Instant> {
+        let idle = self.all.iter().filter(|it| it.expected.is_none());
+        idle.map(|it| it.due).min()
+    }
+
+    /// A replica that is to be asked now.
+    pub fn start_probe(&mut self, now: Instant, tip: u64) -> Option<usize> {
+        let is_due = |it: &Replica| it.expected.is_none() && it.due <= now;
+        let index = self.all.iter().position(is_due)?;
+        self.all[index].expected = Some(tip.max(self.highest().unwrap_or(0)));
+        Some(index)
+    }
+
+    pub fn end_probe(&mut self, now: Instant, index: usize, probed: Probed) {
+        let replica = &mut self.all[index];
+        let Some(expected) = replica.expected.take() else {
+            return;
+        };
+        let sample = now.duration_since(replica.due).min(LONGEST_SAMPLE);
+        replica.delay = match (replica.last, probed) {
+            (_, Probed::Unreachable) => LONGEST_SAMPLE,
+            (Probed::Unreachable, _) => sample,
+            _ => (replica.delay * 3 + sample) / 4,
+        };
+        replica.lag = match probed {
+            Probed::Tip { height, .. } if height < expected => {
+                replica.lag.saturating_add(expected - height)
+            }
+            _ => 0,
+        };
+        (replica.last, replica.asked) = (probed, replica.due);
+        replica.due = now.max(replica.due + PROBE_PERIOD);
+        self.judge(now);
+    }
+
+    /// A replica that is behind or much slower than the best is left until it has been well for a
+    /// while, unless that leaves none.
+    pub fn judge(&mut self, now: Instant) {
+        let any_current = self.all.iter().any(Replica::is_current);
+        let counts = |it: &Replica| it.is_current() || (!any_current && it.height().is_some());
+        let delays = self.all.iter().filter(|it| counts(it));
+        let best = delays.map(|it| it.delay_at(now)).min().unwrap_or_default();
+        self.usable.clear();
+        for (index, replica) in self.all.iter_mut().enumerate() {
+            if counts(replica) && replica.delay_at(now) <= 2 * best + REPLICA_SLACK {
+                self.usable.push(index);
+            } else {
+                replica.barred_until = now + PROBATION;
+            }
+        }
+        let is_trusted = |index: &usize| self.all[*index].barred_until <= now;
+        if self.usable.iter().any(is_trusted) {
+            self.usable.retain(is_trusted);
+        }
+        self.usable.sort_by_key(|index| self.all[*index].delay);
+    }
+}

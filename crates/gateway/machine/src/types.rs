@@ -1,0 +1,120 @@
+//! What the machine and its owner say to each other.
+
+use std::time::Duration;
+
+use tally_api::{Call, Refusal, ReplyBody, Request, pb};
+use tally_pool_link::Command;
+use tally_protocol::{Credential, Genesis, Intent, NetworkId, SigningKey};
+
+use crate::{Read, Receipts, Trouble, Unfit, Verification};
+
+pub struct Config {
+    pub genesis: Genesis,
+    pub key: SigningKey,
+    pub credential: Credential,
+    /// How many verifications may run at once.
+    pub cores: usize,
+}
+
+/// The way back to whoever made a call. The machine answers each one once, unless it has gone.
+pub trait Caller {
+    fn is_gone(&self) -> bool;
+}
+
+/// Whose share a call counts against: a connection, or the address that a datagram came from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Client {
+    Connection(u64),
+    Datagram(u64),
+}
+
+impl Client {
+    /// Anyone can make up addresses, so all datagrams hold memory as one client.
+    pub(crate) fn holder(self) -> Self {
+        match self {
+            Self::Datagram(_) => Self::Datagram(0),
+            connection => connection,
+        }
+    }
+}
+
+/// A request whose intent, if it has one, is well formed and hashed.
+#[derive(Debug, Clone)]
+pub struct Decoded {
+    pub(crate) request: Request,
+    pub(crate) intent: Option<Intent>,
+    /// The protocol version that the caller speaks.
+    pub(crate) version: u32,
+}
+
+impl Decoded {
+    pub fn new(network: &NetworkId, request: Request, version: u32) -> Result<Self, Refusal> {
+        let intent = match &request.call {
+            Call::Outcome { intent, .. }
+            | Call::Submit { intent, .. }
+            | Call::Prove { intent, .. } => Some(Intent::decode(network, intent.clone())?),
+            _ => None,
+        };
+        Ok(Self {
+            request,
+            intent,
+            version,
+        })
+    }
+}
+
+/// Names one opening of a stream, so that word from an abandoned one is ignored.
+pub type StreamId = u64;
+
+/// A gateway has one stream of each kind. Opening another abandons it.
+pub enum Output<C> {
+    Reply(C, ReplyBody),
+    Receipts(Receipts<C>),
+    Pool(Vec<Command>),
+    /// Answer with `handle_verdicts`.
+    Verify(Verification),
+    /// Answer with `handle_read`, with a refusal as unavailable if the link fails.
+    Read(Read),
+    /// Ask a replica for its newest header, on a link that carries nothing else. Answer with
+    /// `handle_probe`.
+    Probe { replica: usize },
+    /// Answer with `handle_block`, and `handle_stream_ended`.
+    Follow {
+        stream: StreamId,
+        replica: usize,
+        request: pb::FollowRequest,
+    },
+    /// Answer with `handle_accounts`, and `handle_accounts_loaded` or `handle_stream_ended`.
+    LoadAccounts { stream: StreamId, replica: usize },
+    /// Answer with `handle_grant`, and `handle_stream_ended`.
+    OpenOffers { stream: StreamId, replica: usize },
+    /// On the stream that was opened last.
+    Offer(pb::Offered),
+}
+
+/// For status and metrics.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Figures {
+    pub height: Option<u64>,
+    /// Why wallets are sent to other gateways.
+    pub unfit: Option<Unfit>,
+    /// Why payments are not completing, and for how long.
+    pub trouble: Option<(Trouble, Duration)>,
+    pub jobs: usize,
+    pub job_bytes: usize,
+    pub listeners: usize,
+    pub reads: usize,
+    pub accounts: usize,
+    pub accounts_loaded: bool,
+    pub usable_replicas: usize,
+    pub feed_from: Option<usize>,
+    pub offers_to: Option<usize>,
+    /// The round trip to the nearest replica, this gateway's own lateness included.
+    pub delay: Duration,
+    pub pool_slots: u64,
+    /// Totals: jobs whose owner's signature held, and what became of them.
+    pub taken: u64,
+    pub folded: u64,
+    pub committed: u64,
+    pub proved_again: u64,
+}
