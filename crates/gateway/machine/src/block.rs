@@ -123,9 +123,14 @@ pub struct Receipts<C> {
     transactions: Arc<ListTree>,
     /// Each with its transaction's index.
     pub(crate) callers: Vec<(u32, C)>,
-    /// For each transaction, whether or not its caller stayed: the wait since it arrived, and since
-    /// its batch left.
-    pub waits: Vec<(Duration, Option<Duration>)>,
+    /// For each transaction, whether or not its caller stayed.
+    pub waits: Vec<Waits>,
+}
+
+pub struct Waits {
+    pub in_all: Duration,
+    /// From its proof to its batch, and from there to its block, if this gateway sent it.
+    pub stages: Option<[Duration; 2]>,
 }
 
 impl<C> Receipts<C> {

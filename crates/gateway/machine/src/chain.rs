@@ -9,7 +9,8 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use tally_api::{BlockPathAnswer, pb};
 use tally_protocol::{
-    BlockPath, CheckedHeader, Genesis, LIFETIME_BLOCKS, PublicKey, RecentChain, Reference, Tag, encode,
+    BlockPath, CheckedHeader, Genesis, LIFETIME_BLOCKS, PublicKey, RecentChain, Reference, Tag,
+    encode,
 };
 
 use crate::{
@@ -56,7 +57,13 @@ impl Chain {
     }
 
     /// `header` is the tip's child.
-    pub fn push(&mut self, now: Instant, header: CheckedHeader, signed: Bytes, notes: Option<Notes>) {
+    pub fn push(
+        &mut self,
+        now: Instant,
+        header: CheckedHeader,
+        signed: Bytes,
+        notes: Option<Notes>,
+    ) {
         self.paths.take_if(|paths| paths.push(&header).is_err());
         self.note_bytes += notes.as_ref().map_or(0, Notes::memory);
         self.recent.push_back((header, notes));

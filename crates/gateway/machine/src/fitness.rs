@@ -50,6 +50,13 @@ pub enum Trouble {
     NoReceipts,
 }
 
+impl Trouble {
+    /// No transaction can commit through this gateway, whoever proves it.
+    pub fn is_the_ledgers(self) -> bool {
+        matches!(self, Self::NoBlocks | Self::NotStored)
+    }
+}
+
 /// What the other parts of the gateway see.
 pub(crate) struct Signs {
     /// The tip's height, and when the next block is overdue.
@@ -57,7 +64,6 @@ pub(crate) struct Signs {
     pub is_revoked: bool,
     pub any_replica_serves: bool,
     pub delay: Duration,
-    pub pool_height: u64,
     pub stuck_since: Option<Instant>,
     pub fruitless_since: Option<Instant>,
 }
@@ -67,7 +73,11 @@ pub(crate) struct Fitness {
     is_draining: bool,
     slowness: Slowness,
     pool: Outlook,
-    pool_silent_since: Option<Instant>,
+    /// Since when no prover, and no dispatcher, has been within reach.
+    no_provers_since: Option<Instant>,
+    no_pool_since: Option<Instant>,
+    /// Since when payments have come that this gateway could not take or have proved.
+    failing_since: Option<Instant>,
     /// The first and the latest block with others' transactions while this gateway stored none.
     passed_over: Option<[Instant; 2]>,
 }
@@ -79,7 +89,9 @@ impl Default for Fitness {
             is_draining: false,
             slowness: Slowness::default(),
             pool: Outlook::default(),
-            pool_silent_since: None,
+            no_provers_since: None,
+            no_pool_since: None,
+            failing_since: None,
             passed_over: None,
         }
     }
@@ -99,20 +111,35 @@ impl Fitness {
     }
 
     pub fn pool_is(&mut self, now: Instant, outlook: Outlook) {
-        let since = self.pool_silent_since.unwrap_or(now);
-        (self.pool, self.pool_silent_since) = (outlook, outlook.wait.is_none().then_some(since));
+        let since = |since: Option<Instant>| since.unwrap_or(now);
+        self.no_provers_since = (outlook.wait.is_none()).then(|| since(self.no_provers_since));
+        self.no_pool_since = (outlook.height.is_none()).then(|| since(self.no_pool_since));
+        self.pool = outlook;
+    }
+
+    /// A start or a failover is over before this turns false.
+    pub fn has_pool(&self, now: Instant) -> bool {
+        self.no_pool_since.is_none_or(|since| now < since + SILENCE)
+    }
+
+    pub fn payment_came(&mut self, now: Instant, needs_pool: bool) {
+        if self.unfit.is_some() || (needs_pool && self.no_provers_since.is_some()) {
+            self.failing_since.get_or_insert(now);
+        }
+    }
+
+    /// How long payments have been waiting or turned away with none completing.
+    pub fn stuck_for(&self, now: Instant, signs: &Signs) -> Duration {
+        let since = self.failing_since.into_iter().chain(signs.fruitless_since);
+        since.min().map_or(Duration::ZERO, |since| now - since)
     }
 
     pub fn pool_slots(&self) -> u64 {
         self.pool.slots
     }
 
-    /// Stretched blocks stay so for a while, so a start or a failover must not ask for them.
-    pub fn pool_wait(&self, now: Instant) -> Duration {
-        match self.pool_silent_since {
-            Some(since) if now > since + STALL => Duration::MAX,
-            _ => self.pool.wait.unwrap_or_default(),
-        }
+    pub fn pool_wait(&self) -> Duration {
+        self.pool.wait.unwrap_or(Duration::MAX)
     }
 
     pub fn block_came(&mut self, now: Instant, has_others: bool, stuck_since: Option<Instant>) {
@@ -131,11 +158,12 @@ impl Fitness {
         self.slowness.judge(now, signs.delay);
         self.forget_if_stored(signs.stuck_since);
         let is_cut_off = signs.tip.is_some_and(|(height, overdue)| {
-            let reaches_nobody = !signs.any_replica_serves && self.pool.wait.is_none();
-            let pool_is_ahead = signs.pool_height > height + BLOCKS_AHEAD / 2;
+            let reaches_nobody = !signs.any_replica_serves && self.pool.height.is_none();
+            let pool_is_ahead = self.pool.height > Some(height + BLOCKS_AHEAD / 2);
             now > overdue && (reaches_nobody || pool_is_ahead)
         });
-        let is_passed_over = (self.passed_over).is_some_and(|[first, last]| last >= first + SILENCE);
+        let is_passed_over =
+            (self.passed_over).is_some_and(|[first, last]| last >= first + SILENCE);
         let reasons = [
             (self.is_draining, Unfit::Draining),
             (signs.tip.is_none(), Unfit::Starting),
@@ -144,16 +172,25 @@ impl Fitness {
             (signs.is_revoked, Unfit::Revoked),
             (is_passed_over, Unfit::NotStoring),
         ];
-        let unfit = reasons.into_iter().find_map(|(applies, why)| applies.then_some(why));
+        let unfit = reasons
+            .into_iter()
+            .find_map(|(applies, why)| applies.then_some(why));
+        if unfit.is_none() && self.no_provers_since.is_none() {
+            self.failing_since = None;
+        }
         let before = std::mem::replace(&mut self.unfit, unfit);
         unfit.filter(|_| unfit != before)
     }
 
     pub fn trouble(&self, now: Instant, signs: &Signs) -> Option<(Trouble, Duration)> {
         let causes = [
-            (Trouble::NoBlocks, signs.tip.map(|(_, overdue)| overdue), Duration::ZERO),
+            (
+                Trouble::NoBlocks,
+                signs.tip.map(|(_, overdue)| overdue),
+                Duration::ZERO,
+            ),
             (Trouble::NotStored, signs.stuck_since, STALL),
-            (Trouble::NoProvers, self.pool_silent_since, STALL),
+            (Trouble::NoProvers, self.no_provers_since, STALL),
             (Trouble::NoReceipts, signs.fruitless_since, 2 * STALL),
         ];
         causes.into_iter().find_map(|(trouble, since, grace)| {

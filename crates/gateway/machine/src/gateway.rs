@@ -46,7 +46,12 @@ pub struct Gateway<C> {
 
 impl<C: Caller> Gateway<C> {
     pub fn new(now: Instant, config: Config) -> Self {
-        let Config { genesis, key, credential, cores } = config;
+        let Config {
+            genesis,
+            key,
+            credential,
+            cores,
+        } = config;
         let answer = Answer::Genesis(genesis.clone());
         Self {
             genesis_reply: Response { height: 0, answer }.into(),
@@ -69,12 +74,23 @@ impl<C: Caller> Gateway<C> {
 
     pub fn handle_call(&mut self, now: Instant, client: Client, call: Decoded, caller: C) {
         self.out.now = now;
+        match call.request.call {
+            Call::Prove { .. } => self.fitness.payment_came(now, true),
+            Call::Submit { .. } => self.fitness.payment_came(now, false),
+            _ => {}
+        }
         if let Some(refusal) = self.refusal_at_door(&call) {
             return self.out.refuse(caller, client, refusal);
         }
-        let Decoded { request, intent, .. } = call;
+        let Decoded {
+            request, intent, ..
+        } = call;
         let (min_height, out) = (request.min_height, &mut self.out);
-        let asker = Asker { caller, client, min_height };
+        let asker = Asker {
+            caller,
+            client,
+            min_height,
+        };
         let wait = |wait_ms: u32| Duration::from_millis(wait_ms.into());
         match (request.call, intent, &self.chain) {
             (call @ (Call::Prove { .. } | Call::Submit { .. }), Some(intent), Some(chain)) => {
@@ -82,10 +98,26 @@ impl<C: Caller> Gateway<C> {
                 self.jobs.advance(chain, out);
             }
             (Call::Outcome { wait_ms, .. }, Some(intent), Some(chain)) => {
-                self.jobs.await_outcome(chain, out, asker, &intent, wait(wait_ms));
+                self.jobs
+                    .await_outcome(chain, out, asker, &intent, wait(wait_ms));
             }
-            (Call::Notes { tag, from_position: from, limit, wait_ms }, _, chain) => {
-                let listener = Listener { asker, tag, from, limit, until: now + wait(wait_ms) };
+            (
+                Call::Notes {
+                    tag,
+                    from_position: from,
+                    limit,
+                    wait_ms,
+                },
+                _,
+                chain,
+            ) => {
+                let listener = Listener {
+                    asker,
+                    tag,
+                    from,
+                    limit,
+                    until: now + wait(wait_ms),
+                };
                 let had_notes = self.listeners.need_notes(now);
                 self.listeners.serve(chain.as_ref(), out, listener);
                 if !had_notes && wait_ms > 0 {
@@ -94,7 +126,10 @@ impl<C: Caller> Gateway<C> {
             }
             (Call::TIP, _, Some(chain)) if chain.can_answer(now, min_height) => {
                 let (height, header) = (chain.height(), chain.signed.clone());
-                out.reply(asker.caller, ReplyBody::Header(pb::GetHeaderResponse { height, header }));
+                out.reply(
+                    asker.caller,
+                    ReplyBody::Header(pb::GetHeaderResponse { height, header }),
+                );
             }
             (Call::Genesis, _, Some(chain)) if chain.can_answer(now, min_height) => {
                 let mut reply = self.genesis_reply.clone();
@@ -120,7 +155,9 @@ impl<C: Caller> Gateway<C> {
         if is_old && is_upgraded {
             return Some(Refusal::new(Cause::Malformed, UPGRADE));
         }
-        if let Some(unfit) = (self.fitness.unfit()).filter(|it| is_transaction || it.affects_reads()) {
+        if let Some(unfit) =
+            (self.fitness.unfit()).filter(|it| is_transaction || it.affects_reads())
+        {
             return Some(unfit.refusal());
         }
         let chain = self.chain.as_ref().filter(|_| is_transaction)?;
@@ -129,10 +166,14 @@ impl<C: Caller> Gateway<C> {
         let (cause, why) = match (is_upgraded, is_old) {
             // Until the upgrade, a gateway that has not been restarted still takes it.
             (false, true) => (Cause::Unavailable, UPGRADE.to_owned()),
-            (false, false) => (Cause::Unavailable, "the network has not been upgraded to version 2 yet".to_owned()),
-            _ if needed > highest + BLOCKS_AHEAD => {
-                (Cause::Behind, format!("the chain is at block {highest}, and the call needs {needed}"))
-            }
+            (false, false) => (
+                Cause::Unavailable,
+                "the network has not been upgraded to version 2 yet".to_owned(),
+            ),
+            _ if needed > highest + BLOCKS_AHEAD => (
+                Cause::Behind,
+                format!("the chain is at block {highest}, and the call needs {needed}"),
+            ),
             _ => return None,
         };
         Some(Refusal::new(cause, why))
@@ -213,7 +254,10 @@ impl<C: Caller> Gateway<C> {
 
     fn forget_chain(&mut self) {
         let (now, out) = (self.out.now, &mut self.out);
-        let refusal = Refusal::new(Cause::Unavailable, "the ledger has been restored from a backup");
+        let refusal = Refusal::new(
+            Cause::Unavailable,
+            "the ledger has been restored from a backup",
+        );
         self.jobs.send_away(out, &refusal, true);
         self.listeners.refuse_all(out, &refusal);
         (self.chain, self.feed, self.offers) = (None, Feed::new(now), Offers::new(now));
@@ -229,7 +273,9 @@ impl<C: Caller> Gateway<C> {
         let (header, signed) = (block.header.clone(), block.signed.clone());
         let chain = match &mut self.chain {
             // A stream's first summary lists every revoked key, even if its block is known.
-            Some(chain) if header.height <= chain.height() => return chain.revoked.extend(block.revoked),
+            Some(chain) if header.height <= chain.height() => {
+                return chain.revoked.extend(block.revoked);
+            }
             Some(chain) if header.parent == chain.tip().hash() => {
                 chain.push(now, header, signed, block.notes.take());
                 chain
@@ -252,17 +298,26 @@ impl<C: Caller> Gateway<C> {
         self.listeners.match_tip(chain, out);
         out.commands.push(Command::Tip { height });
         if self.listeners.need_notes(now) && !chain.has_paths() && !self.is_asking_for_paths {
-            let call = Call::BlockPath { block: height.saturating_sub(1) };
+            let call = Call::BlockPath {
+                block: height.saturating_sub(1),
+            };
             self.is_asking_for_paths = out.ask(ITSELF, call.at_least(height), Purpose::Paths);
         }
         self.feed.block_came(now);
         self.offers.leader_is(now, block.leader);
-        self.fitness.block_came(now, foreign > 0, self.offers.stuck_since());
+        self.fitness
+            .block_came(now, foreign > 0, self.offers.stuck_since());
         self.judge();
         self.steer();
     }
 
-    pub fn handle_accounts(&mut self, now: Instant, stream: StreamId, height: u64, rows: &[AccountRow]) {
+    pub fn handle_accounts(
+        &mut self,
+        now: Instant,
+        stream: StreamId,
+        height: u64,
+        rows: &[AccountRow],
+    ) {
         if let Some(chain) = self.chain.as_mut().filter(|_| self.feed.is_loading(stream))
             && !chain.accounts.merge(height, rows)
         {
@@ -279,7 +334,9 @@ impl<C: Caller> Gateway<C> {
 
     pub fn handle_grant(&mut self, now: Instant, stream: StreamId, grant: &pb::Grant) {
         if self.offers.granted(now, stream, grant) {
-            let others = grant.others_delay_ms.map(|ms| Duration::from_millis(ms.into()));
+            let others = grant
+                .others_delay_ms
+                .map(|ms| Duration::from_millis(ms.into()));
             self.fitness.hear_of_others(now, others);
         }
     }
@@ -301,8 +358,15 @@ impl<C: Caller> Gateway<C> {
 
     /// When to call [`Self::handle_timeout`], if no other input comes first.
     pub fn poll_timeout(&self) -> Instant {
-        let others = [self.replicas.next_probe(), self.jobs.next_verification(), self.offers.next_opening()];
-        others.into_iter().flatten().fold(self.next_tick, Instant::min)
+        let others = [
+            self.replicas.next_probe(),
+            self.jobs.next_verification(),
+            self.offers.next_opening(),
+        ];
+        others
+            .into_iter()
+            .flatten()
+            .fold(self.next_tick, Instant::min)
     }
 
     /// It may be called at any time.
@@ -327,7 +391,10 @@ impl<C: Caller> Gateway<C> {
         let all = unfit.is_some_and(|it| it != Unfit::Draining);
         for purpose in self.out.reads.sweep(now, all, Purpose::is_wanted) {
             let silent = || Refusal::new(Cause::Unavailable, "no replica can answer");
-            self.deliver(purpose, ReplyBody::Refusal(unfit.map_or_else(silent, Unfit::refusal)));
+            self.deliver(
+                purpose,
+                ReplyBody::Refusal(unfit.map_or_else(silent, Unfit::refusal)),
+            );
         }
         if let Some(chain) = &self.chain {
             let weather = if now <= chain.quiet_after(&self.genesis) {
@@ -337,6 +404,7 @@ impl<C: Caller> Gateway<C> {
             } else {
                 Weather::Outage
             };
+            (self.jobs).set_has_pool(chain, &mut self.out, self.fitness.has_pool(now));
             self.jobs.tick(chain, &mut self.out, weather);
             self.jobs.advance(chain, &mut self.out);
             self.listeners.tick(chain, &mut self.out);
@@ -356,15 +424,19 @@ impl<C: Caller> Gateway<C> {
             }
         }
         let delay = (self.fitness.unfit().is_none()).then(|| self.replicas.least_delay());
-        if let Some(offered) = self.offers.poll(now, self.fitness.pool_wait(now), delay) {
+        if let Some(offered) = self.offers.poll(now, self.fitness.pool_wait(), delay) {
             return Some(Output::Offer(offered));
         }
         if !self.out.commands.is_empty() {
             return Some(Output::Pool(std::mem::take(&mut self.out.commands)));
         }
-        (self.out.reads.poll(&self.replicas, Purpose::is_wanted).map(Output::Read))
-            .or_else(|| self.jobs.poll_verification(now).map(Output::Verify))
-            .or_else(|| self.out.outputs.pop_front())
+        (self
+            .out
+            .reads
+            .poll(&self.replicas, Purpose::is_wanted)
+            .map(Output::Read))
+        .or_else(|| self.jobs.poll_verification(now).map(Output::Verify))
+        .or_else(|| self.out.outputs.pop_front())
     }
 
     pub fn figures(&self, now: Instant) -> Figures {
@@ -372,6 +444,7 @@ impl<C: Caller> Gateway<C> {
         Figures {
             height: self.chain.as_ref().map(Chain::height),
             unfit: self.fitness.unfit(),
+            stuck_for: self.fitness.stuck_for(now, &self.signs()),
             trouble: self.fitness.trouble(now, &self.signs()),
             listeners: self.listeners.len(),
             reads: self.out.reads.len(),
@@ -400,11 +473,13 @@ impl<C: Caller> Gateway<C> {
 
     fn signs(&self) -> Signs {
         Signs {
-            tip: self.chain.as_ref().map(|chain| (chain.height(), chain.quiet_after(&self.genesis))),
+            tip: self
+                .chain
+                .as_ref()
+                .map(|chain| (chain.height(), chain.quiet_after(&self.genesis))),
             is_revoked: (self.chain.as_ref()).is_some_and(|it| it.revoked.contains(&self.key)),
             any_replica_serves: self.replicas.highest().is_some(),
             delay: self.replicas.least_delay(),
-            pool_height: self.jobs.pool_height,
             stuck_since: self.offers.stuck_since(),
             fruitless_since: self.jobs.fruitless_since,
         }

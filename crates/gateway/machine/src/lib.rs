@@ -23,7 +23,7 @@ mod shares;
 mod turns;
 mod types;
 
-pub use block::{Block, Receipts};
+pub use block::{Block, Receipts, Waits};
 pub use fitness::{Trouble, Unfit};
 pub use gateway::Gateway;
 pub use jobs::{Verdicts, Verification};

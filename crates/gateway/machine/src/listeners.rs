@@ -94,7 +94,11 @@ impl<C: Caller> Listeners<C> {
         };
         // Each answer then gets it further, so it cannot go round for ever.
         let min_height = asker.min_height.max(chain.map_or(0, Chain::height));
-        out.ask(asker.client, call.at_least(min_height), Purpose::Listen(listener));
+        out.ask(
+            asker.client,
+            call.at_least(min_height),
+            Purpose::Listen(listener),
+        );
     }
 
     pub fn replica_answered(
@@ -105,7 +109,9 @@ impl<C: Caller> Listeners<C> {
         reply: ReplyBody,
     ) {
         match (reply, chain) {
-            (ReplyBody::Notes(page), Some(chain)) if is_empty(&page) && out.now < listener.until => {
+            (ReplyBody::Notes(page), Some(chain))
+                if is_empty(&page) && out.now < listener.until =>
+            {
                 listener.from = page.next_position;
                 match listener.from >= chain.tip().next_position() {
                     true => self.park(out, listener),

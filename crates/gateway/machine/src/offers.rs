@@ -108,7 +108,8 @@ impl Offers {
     /// Goes to the leader while that is well, and otherwise through a follower.
     pub fn steer<C: Caller>(&mut self, replicas: &Replicas, out: &mut Outbox<C>) {
         let (now, usable) = (out.now, replicas.usable());
-        let direct = (self.leader).filter(|it| usable.contains(it) && now >= self.avoid_leader_until);
+        let direct =
+            (self.leader).filter(|it| usable.contains(it) && now >= self.avoid_leader_until);
         if let Some(stream) = &self.stream {
             let stuck_for = (self.stuck_since).map(|since| now - since.max(stream.opened));
             let is_better = direct.is_some_and(|leader| leader != stream.replica);
@@ -135,7 +136,10 @@ impl Offers {
             self.open_at = now + TICK;
             return;
         }
-        let (id, replica) = (out.new_stream(), routes[self.failures as usize % routes.len()]);
+        let (id, replica) = (
+            out.new_stream(),
+            routes[self.failures as usize % routes.len()],
+        );
         if self.leader != Some(replica) && self.failures > 0 {
             self.avoid_leader_until = now + PROBATION;
         }
@@ -149,14 +153,19 @@ impl Offers {
             sent_bytes: 0,
             credit_bytes: 0,
         });
-        out.outputs.push_back(Output::OpenOffers { stream: id, replica });
+        out.outputs.push_back(Output::OpenOffers {
+            stream: id,
+            replica,
+        });
         self.last_offer = now.checked_sub(TICK).unwrap_or(now);
     }
 
     /// The credit left for a new batch.
     pub fn room(&self) -> usize {
         let stream = (self.stream.as_ref()).filter(|it| it.carried == self.unstored.len());
-        stream.map_or(0, |it| it.credit_bytes.saturating_sub(it.sent_bytes) as usize)
+        stream.map_or(0, |it| {
+            it.credit_bytes.saturating_sub(it.sent_bytes) as usize
+        })
     }
 
     pub fn push(&mut self, now: Instant, batch: Bytes) {
@@ -165,9 +174,15 @@ impl Offers {
     }
 
     /// The next batch, if the credit allows. An idle stream still reports once a tick.
-    pub fn poll(&mut self, now: Instant, pool_wait: Duration, delay: Option<Duration>) -> Option<Offered> {
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        pool_wait: Duration,
+        delay: Option<Duration>,
+    ) -> Option<Offered> {
         let stream = self.stream.as_mut()?;
-        let batch = (self.unstored.get(stream.carried)).filter(|_| stream.sent_bytes < stream.credit_bytes);
+        let batch =
+            (self.unstored.get(stream.carried)).filter(|_| stream.sent_bytes < stream.credit_bytes);
         if let Some(batch) = batch {
             stream.carried += 1;
             stream.sent_bytes += batch.len() as u64;

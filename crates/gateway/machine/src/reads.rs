@@ -3,10 +3,7 @@
 //! Few reads are with the replicas at once. The rest wait here, where they cost nothing and can
 //! still be dropped when their caller has gone.
 
-use std::{
-    collections::VecDeque,
-    time::Instant,
-};
+use std::{collections::VecDeque, time::Instant};
 
 use foldhash::HashMap;
 use slotmap::SlotMap;
@@ -98,7 +95,13 @@ impl<P> Reads<P> {
     }
 
     /// Gives `purpose` back if the client has used up its share.
-    pub fn push(&mut self, now: Instant, client: Client, request: Request, purpose: P) -> Option<P> {
+    pub fn push(
+        &mut self,
+        now: Instant,
+        client: Client,
+        request: Request,
+        purpose: P,
+    ) -> Option<P> {
         if !self.bytes.try_take(client.holder(), size(&request.call)) {
             return Some(purpose);
         }

@@ -9,7 +9,10 @@ use crate::limits::{LONGEST_SAMPLE, PROBATION, PROBE_PERIOD, REPLICA_SLACK};
 /// What came of asking a replica for its newest header.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Probed {
-    Tip { height: u64, restored_ms: u64 },
+    Tip {
+        height: u64,
+        restored_ms: u64,
+    },
     /// It is up, but does not serve: it is catching up, or has lost its majority.
     Refused,
     Unreachable,
@@ -102,7 +105,9 @@ impl Replicas {
     }
 
     pub fn reachable(&self) -> usize {
-        (0..self.count()).filter(|it| self.is_reachable(*it)).count()
+        (0..self.count())
+            .filter(|it| self.is_reachable(*it))
+            .count()
     }
 
     /// After a restore, heights from before it say nothing.

@@ -77,7 +77,9 @@ pub enum Output<C> {
     Read(Read),
     /// Ask a replica for its newest header, on a link that carries nothing else. Answer with
     /// `handle_probe`.
-    Probe { replica: usize },
+    Probe {
+        replica: usize,
+    },
     /// Answer with `handle_block`, and `handle_stream_ended`.
     Follow {
         stream: StreamId,
@@ -85,9 +87,15 @@ pub enum Output<C> {
         request: pb::FollowRequest,
     },
     /// Answer with `handle_accounts`, and `handle_accounts_loaded` or `handle_stream_ended`.
-    LoadAccounts { stream: StreamId, replica: usize },
+    LoadAccounts {
+        stream: StreamId,
+        replica: usize,
+    },
     /// Answer with `handle_grant`, and `handle_stream_ended`.
-    OpenOffers { stream: StreamId, replica: usize },
+    OpenOffers {
+        stream: StreamId,
+        replica: usize,
+    },
     /// On the stream that was opened last.
     Offer(pb::Offered),
 }
@@ -100,6 +108,8 @@ pub struct Figures {
     pub unfit: Option<Unfit>,
     /// Why payments are not completing, and for how long.
     pub trouble: Option<(Trouble, Duration)>,
+    /// How long payments have been waiting or turned away with none completing.
+    pub stuck_for: Duration,
     pub jobs: usize,
     pub job_bytes: usize,
     pub listeners: usize,

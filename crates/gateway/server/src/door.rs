@@ -1,155 +1,86 @@
-//! Where every public call comes in.
+//! Where every public call comes in. Intents are hashed here, on their connections' cores.
 
-use std::{net::SocketAddr, sync::Arc, time::Instant};
+use std::sync::Arc;
 
 use tally_api::{
-    Answer, Call, CallBody, Cause, Refusal, Request, Response,
-    serve::{Handler, Responder},
+    Cause, Refusal,
+    serve::{Handler, Incoming, Responder},
 };
+use tally_gateway_machine::{Caller, Client, Decoded};
+use tally_protocol::NetworkId;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use crate::{
-    Gateway, folding::Submission, limits::Permit, proving::Job, reads::Lane, settling::Caller,
-};
+use crate::metrics::Metrics;
 
-/// What the gateway has agreed to do for a call.
-enum Admitted {
-    Answer(Box<Response>),
-    Forward(Lane, CallBody, Permit),
-    Submit {
-        intent: bytes::Bytes,
-        proof: bytes::Bytes,
-        min_height: u64,
-        permit: Permit,
-    },
-    Prove(Job, u64),
-}
+/// Calls that the machine has not looked at yet: about a tenth of a second of its work.
+const UNSEEN_CALLS: usize = 128 << 10;
 
-impl Handler for Gateway {
-    fn handle(self: &Arc<Self>, client: Option<SocketAddr>, call: CallBody, responder: Responder) {
-        let caller = |responder, min_height| Caller {
-            responder,
-            min_height,
-            arrived: Instant::now(),
-        };
-        match self.admit(client, call) {
-            Err(refusal) => self.refuse(responder, refusal),
-            Ok(Admitted::Answer(response)) => responder.respond(Ok(*response)),
-            Ok(Admitted::Forward(lane, call, permit)) => self.read(lane, call, move |reply| {
-                drop(permit);
-                responder.reply(reply);
-            }),
-            Ok(Admitted::Submit {
-                intent,
-                proof,
-                min_height,
-                permit,
-            }) => {
-                self.fold(Submission::new(
-                    intent,
-                    proof,
-                    caller(responder, min_height),
-                    permit,
-                ));
-            }
-            Ok(Admitted::Prove(job, min_height)) => {
-                tokio::spawn(self.clone().prove(job, caller(responder, min_height)));
-            }
-        }
-    }
+pub(crate) struct Wallet(pub Responder);
 
-    fn client(request: &tonic::Extensions) -> Option<SocketAddr> {
-        request
-            .get::<tally_node::Caller>()
-            .map(|caller| caller.address)
+impl Caller for Wallet {
+    fn is_gone(&self) -> bool {
+        self.0.is_gone()
     }
 }
 
-impl Gateway {
-    fn admit(&self, client: Option<SocketAddr>, body: CallBody) -> Result<Admitted, Refusal> {
-        client.map_or(Ok(()), |connection| self.limits.count_call(connection))?;
-        if self.draining.is_cancelled() {
-            return Err(Refusal::new(Cause::Unavailable, "this gateway is stopping"));
-        }
-        let Request { min_height, call } = body.try_into()?;
-        let limits = &self.limits;
-        let (lane, allowance) = match call {
-            Call::Submit { intent, proof } => {
-                self.require_fit_to_order()?;
-                let permit = limits.unordered.take_bytes(intent.len())?;
-                return Ok(Admitted::Submit {
-                    intent,
-                    proof,
-                    min_height,
-                    permit,
-                });
-            }
-            Call::Prove {
-                intent,
-                sealed_witness,
-                ticket,
-                own_proof_ms,
-            } => {
-                self.require_fit_to_order()?;
-                // A proof that the ledger has no room for would be wasted.
-                drop(limits.unordered.take_one()?);
-                let permit = limits
-                    .proving
-                    .take_bytes(intent.len() + sealed_witness.len())?;
-                return Ok(Admitted::Prove(
-                    Job {
-                        intent,
-                        sealed_witness,
-                        ticket,
-                        own_proof_ms,
-                        permit,
-                    },
-                    min_height,
-                ));
-            }
-            Call::Genesis | Call::TIP
-                if let Some(response) = self.answer_here(&call, min_height) =>
-            {
-                return Ok(Admitted::Answer(Box::new(response)));
-            }
-            Call::Block { .. } => (Lane::Blocks, &limits.block_reads),
-            Call::Notes { wait_ms: 1.., .. } => (Lane::Reads, &limits.long_polls),
-            _ => (Lane::Reads, &limits.reads),
+pub(crate) struct Calls {
+    pub calls: Vec<(Client, Decoded, Wallet)>,
+    _room: OwnedSemaphorePermit,
+}
+
+pub(crate) struct Door {
+    network: NetworkId,
+    room: Arc<Semaphore>,
+    machine: mpsc::UnboundedSender<Calls>,
+    metrics: Arc<Metrics>,
+}
+
+impl Door {
+    pub fn new(
+        network: NetworkId,
+        metrics: Arc<Metrics>,
+    ) -> (Arc<Self>, mpsc::UnboundedReceiver<Calls>) {
+        let (machine, calls) = mpsc::unbounded_channel();
+        let door = Self {
+            network,
+            room: Arc::new(Semaphore::new(UNSEEN_CALLS)),
+            machine,
+            metrics,
         };
-        let size = if let Call::Outcome { intent } = &call {
-            intent.len()
-        } else {
-            0
-        };
-        Ok(Admitted::Forward(
-            lane,
-            call.at_least(min_height).into(),
-            allowance.take_bytes(size)?,
-        ))
+        (Arc::new(door), calls)
     }
 
-    fn answer_here(&self, call: &Call, min_height: u64) -> Option<Response> {
-        let tip = self
-            .chain
-            .fresh_tip()
-            .filter(|tip| tip.height >= min_height)?;
-        let answer = match call {
-            Call::Genesis => Answer::Genesis(self.genesis.clone()),
-            _ => Answer::Header(tip.signed().clone()),
-        };
-        Some(Response {
-            height: tip.height,
-            answer,
-        })
-    }
-
-    fn require_fit_to_order(&self) -> Result<(), Refusal> {
-        self.unfit_to_order()
-            .map_or(Ok(()), |why| Err(Refusal::new(Cause::Unavailable, why)))
-    }
-
-    pub(crate) fn refuse(&self, responder: Responder, refusal: impl Into<Refusal>) {
-        let refusal = refusal.into();
+    fn refuse(&self, responder: Responder, refusal: Refusal) {
         self.metrics.count(&refusal);
         responder.refuse(refusal);
+    }
+}
+
+impl Handler for Door {
+    fn handle(self: &Arc<Self>, incoming: Vec<Incoming>) {
+        let Ok(room) = (self.room.clone()).try_acquire_many_owned(incoming.len() as u32) else {
+            for Incoming { responder, .. } in incoming {
+                let why = "calls are coming faster than this gateway can take them";
+                self.refuse(responder, Refusal::new(Cause::Overloaded, why));
+            }
+            return;
+        };
+        let mut calls = Vec::with_capacity(incoming.len());
+        for Incoming { request, responder } in incoming {
+            let connection = responder.connection();
+            let client = match connection.is_datagram() {
+                true => Client::Datagram(connection.0),
+                false => Client::Connection(connection.0),
+            };
+            match Decoded::new(&self.network, request, responder.version()) {
+                Ok(call) => calls.push((client, call, Wallet(responder))),
+                Err(refusal) => self.refuse(responder, refusal),
+            }
+        }
+        _ = self.machine.send(Calls { calls, _room: room });
+    }
+
+    fn refused(&self, refusal: &Refusal) {
+        self.metrics.count(refusal);
     }
 }

@@ -1,174 +1,120 @@
-//! The gateway: the only server that wallets speak to. It verifies proofs, folds them into batches
-//! for the leader, and turns committed blocks into receipts. It keeps nothing that a wallet's
-//! resubmission does not rebuild.
+//! The gateway: the only server that wallets speak to. Its rules are in `tally-gateway-machine`,
+//! and this crate does their I/O. It keeps nothing that a wallet's resubmission does not rebuild.
 
-mod chain;
 mod door;
-mod feed;
-mod folding;
-mod gathering;
-mod limits;
+mod driver;
 mod metrics;
-mod ordering;
-mod proving;
-mod reads;
-mod settling;
-pub mod waiting;
+mod streams;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use anyhow::Result;
-use parking_lot::Mutex;
 use tally_api::pb::tally_server::SERVICE_NAME;
-use tally_dispatch::PoolClient;
-use tally_node::{NodeFolder, NodeStatus, serve_public, status};
-use tally_protocol::{Genesis, PublicKey};
-use tokio::{sync::mpsc, task::JoinSet, time::timeout};
+use tally_gateway_machine::{Figures, Unfit, limits::TICK};
+use tally_node::{NodeFolder, NodeStatus, serve_gateway, status};
+use tally_timing::STALL;
+use tokio::{
+    sync::watch,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
-use tonic_health::{ServingStatus, server::HealthReporter};
-
-pub use ordering::Orderer;
-
-use crate::{
-    chain::Chain, folding::Submission, gathering::Queued, limits::Limits, metrics::Metrics,
-    reads::Replicas, settling::Caller, waiting::Waiting,
+use tonic_health::{
+    ServingStatus,
+    pb::health_server::HealthServer,
+    server::{HealthReporter, HealthService},
 };
 
-/// A transaction's lifetime: after that, nothing that was under way can still commit.
-const LONGEST_DRAIN: Duration = Duration::from_secs(15);
-const HOUSEKEEPING_PERIOD: Duration = Duration::from_millis(100);
+use crate::{door::Door, driver::Driver, metrics::Metrics};
 
-pub(crate) struct Gateway {
-    genesis: Genesis,
-    key: PublicKey,
-    chain: Chain,
-    replicas: Replicas,
-    orderer: Orderer,
-    pool: PoolClient,
-    limits: Limits,
-    submissions: mpsc::UnboundedSender<[Queued<Submission>; 1]>,
-    waiting: Mutex<Waiting<Caller>>,
-    metrics: Metrics,
-    draining: CancellationToken,
-}
+/// A stopping gateway gives its jobs this many stalls' time. Their wallets resend the rest.
+const DRAIN_STALLS: u32 = 5;
+/// The most that a stranger may send to the health and reflection services.
+const SIDE_MESSAGE_BYTES: usize = 4096;
 
 /// Serves until `shutdown`, then sends new calls elsewhere and finishes those under way.
 pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
     let listener = folder.bind()?;
-    let (submissions, to_fold) = mpsc::unbounded_channel();
-    let gateway = Arc::new(Gateway {
-        genesis: folder.genesis().clone(),
-        key: folder.credential()?.key,
-        chain: Chain::new(folder.genesis()),
-        replicas: Replicas::connect(&folder)?,
-        orderer: Orderer::new(folder.replica_channels()?),
-        pool: PoolClient::connect(&folder)?,
-        limits: Limits::default(),
-        submissions,
-        waiting: Mutex::default(),
-        metrics: Metrics::default(),
-        draining: shutdown.clone(),
-    });
-    let (health, health_service) = tonic_health::server::health_reporter();
+    let metrics = Arc::new(Metrics::default());
+    let (door, calls) = Door::new(folder.genesis().network(), metrics.clone());
+    let (driver, figures) = Driver::new(&folder, metrics)?;
+    let (health, drained) = (HealthReporter::new(), CancellationToken::new());
     let mut tasks = JoinSet::new();
-    let (verifying, ordering) = folding::Stage::start(gateway.clone(), &folder, to_fold)?;
-    tasks.spawn(verifying);
-    tasks.spawn(ordering);
-    tasks.spawn(feed::follow(gateway.clone(), folder.replica_channels()?));
-    tasks.spawn(keep_house(gateway.clone(), health));
-    status::publish({
-        let gateway = gateway.clone();
-        move || gateway.status()
-    });
+    tasks.spawn(driver.run(calls, shutdown.clone()));
+    tasks.spawn(report_health(figures.clone(), health.clone()));
+    tasks.spawn(drain(figures.clone(), shutdown, drained.clone()));
+    status::publish(move || node_status(&figures.borrow()));
 
     let reflection = || {
         tonic_reflection::server::Builder::configure()
             .register_encoded_file_descriptor_set(tally_api::PUBLIC_DESCRIPTORS)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
-    let routes = Routes::new(tally_api::serve::service(gateway.clone()))
-        .add_service(health_service)
-        .add_service(reflection().build_v1()?)
-        .add_service(reflection().build_v1alpha()?);
-    let drained = CancellationToken::new();
-    tasks.spawn({
-        let drained = drained.clone();
-        async move {
-            shutdown.cancelled().await;
-            _ = timeout(LONGEST_DRAIN, gateway.drain()).await;
-            drained.cancel();
-        }
-    });
-    serve_public(&folder.tls, routes, listener, drained).await
+    let health = HealthServer::new(HealthService::from_health_reporter(health));
+    let routes = Routes::new(health.max_decoding_message_size(SIDE_MESSAGE_BYTES))
+        .add_service((reflection().build_v1()?).max_decoding_message_size(SIDE_MESSAGE_BYTES))
+        .add_service((reflection().build_v1alpha()?).max_decoding_message_size(SIDE_MESSAGE_BYTES));
+    serve_gateway(&folder, door, routes, listener, drained).await
 }
 
-async fn keep_house(gateway: Arc<Gateway>, health: HealthReporter) {
-    let mut reported = None;
+async fn report_health(mut figures: watch::Receiver<Figures>, health: HealthReporter) {
+    let mut is_fit = false;
     loop {
-        gateway.confirm_tip();
-        gateway.release_overdue();
-        gateway.limits.forget_idle_clients();
-        let serving = gateway.unfit_to_order().is_none();
-        if reported.replace(serving) != Some(serving) {
-            let status = if serving {
-                ServingStatus::Serving
-            } else {
-                ServingStatus::NotServing
-            };
-            for service in ["", SERVICE_NAME] {
-                health.set_service_status(service, status).await;
-            }
+        let status = match is_fit {
+            true => ServingStatus::Serving,
+            false => ServingStatus::NotServing,
+        };
+        for service in ["", SERVICE_NAME] {
+            health.set_service_status(service, status).await;
         }
-        tokio::time::sleep(HOUSEKEEPING_PERIOD).await;
+        is_fit = !is_fit;
+        if (figures.wait_for(|it| it.unfit.is_none() == is_fit).await).is_err() {
+            return;
+        }
     }
 }
 
-impl Gateway {
-    /// Why a transaction had better go to another gateway, if it had.
-    fn unfit_to_order(&self) -> Option<&'static str> {
-        if self.draining.is_cancelled() {
-            Some("this gateway is stopping")
-        } else if self.chain.is_stalled() {
-            Some("this gateway is receiving no blocks")
-        } else if self.chain.is_revoked(&self.key) {
-            Some("this gateway's key is revoked")
-        } else {
-            None
-        }
-    }
+async fn drain(
+    mut figures: watch::Receiver<Figures>,
+    shutdown: CancellationToken,
+    drained: CancellationToken,
+) {
+    shutdown.cancelled().await;
+    let is_done = |it: &Figures| it.unfit == Some(Unfit::Draining) && it.jobs + it.reads == 0;
+    _ = timeout(DRAIN_STALLS * STALL, figures.wait_for(is_done)).await;
+    // The last replies must leave before the server stops.
+    sleep(TICK).await;
+    drained.cancel();
+}
 
-    async fn drain(&self) {
-        // Each pass is followed by a pause, so that the last replies leave before the server stops.
-        loop {
-            let idle = self.limits.no_transaction_under_way() && self.waiting.lock().is_empty();
-            tokio::time::sleep(HOUSEKEEPING_PERIOD).await;
-            if idle {
-                return;
-            }
-        }
-    }
-
-    fn status(&self) -> NodeStatus {
-        let unfit = self.unfit_to_order();
-        NodeStatus {
-            ready: unfit.is_none() && self.replicas.are_reachable(),
-            state: match unfit {
-                None => "serving",
-                Some(_) if self.draining.is_cancelled() => "draining",
-                Some(_) => "refusing",
-            }
-            .to_owned(),
-            height: self.chain.tip().map(|tip| tip.height),
-            alarm: self
-                .chain
-                .is_revoked(&self.key)
-                .then(|| "its key is revoked".to_owned()),
-            details: serde_json::json!({
-                "awaiting_receipts": self.waiting.lock().len(),
-                "pool_slots": self.pool.slots(),
-            }),
-            ..NodeStatus::default()
-        }
+fn node_status(figures: &Figures) -> NodeStatus {
+    let is_stalled = (figures.trouble).is_some_and(|(trouble, _)| trouble.is_the_ledgers());
+    let state = match figures.unfit {
+        Some(Unfit::Starting) => "starting",
+        Some(Unfit::Draining) => "draining",
+        Some(_) => "refusing",
+        None if is_stalled => "holding",
+        None => "serving",
+    };
+    NodeStatus {
+        ready: state == "serving" && figures.usable_replicas > 0,
+        state: state.to_owned(),
+        height: figures.height,
+        alarm: (figures.unfit == Some(Unfit::Revoked)).then(|| "its key is revoked".to_owned()),
+        details: serde_json::json!({
+            "refusing_because": figures.unfit.map(|why| why.to_string()),
+            "trouble": figures.trouble.map(|(why, _)| why.to_string()),
+            "trouble_seconds": figures.trouble.map(|(_, lasted)| lasted.as_secs()),
+            "stuck_seconds": figures.stuck_for.as_secs(),
+            "jobs": figures.jobs,
+            "listeners": figures.listeners,
+            "reads": figures.reads,
+            "accounts_loaded": figures.accounts_loaded,
+            "feed_from": figures.feed_from,
+            "offers_to": figures.offers_to,
+            "pool_slots": figures.pool_slots,
+        }),
+        ..NodeStatus::default()
     }
 }

@@ -1,11 +1,73 @@
 use tally_api::{Cause, Refusal};
-use tally_node::metrics::{self, Counter, Histogram};
+use tally_gateway_machine::{Figures, Waits};
+use tally_node::metrics::{self, Counter, Gauge, Histogram, Stage};
+
+type Reading = fn(&Figures) -> u64;
+
+const COUNTERS: [(&str, &str, Reading); 4] = [
+    (
+        "transactions_taken",
+        "Jobs whose owner's signature or proof held",
+        |it| it.taken,
+    ),
+    (
+        "transactions_folded",
+        "Proofs verified and folded into batches",
+        |it| it.folded,
+    ),
+    (
+        "transactions_receipted",
+        "This gateway's jobs that committed",
+        |it| it.committed,
+    ),
+    (
+        "transactions_proved_again",
+        "Jobs that needed a new proof",
+        |it| it.proved_again,
+    ),
+];
+
+const GAUGES: [(&str, &str, Reading); 8] = [
+    (
+        "stuck_seconds",
+        "How long payments have waited or been turned away with none completing",
+        |it| it.stuck_for.as_secs(),
+    ),
+    (
+        "gateway_refusing",
+        "1 while wallets are sent to other gateways",
+        |it| it.unfit.is_some().into(),
+    ),
+    (
+        "gateway_delay_ms",
+        "The round trip to the nearest replica, with the gateway's own lateness",
+        |it| it.delay.as_millis() as u64,
+    ),
+    ("gateway_jobs", "Transactions under way", |it| {
+        it.jobs as u64
+    }),
+    ("gateway_job_bytes", "The memory that they hold", |it| {
+        it.job_bytes as u64
+    }),
+    ("gateway_reads", "Reads that wait for a replica", |it| {
+        it.reads as u64
+    }),
+    ("gateway_listeners", "Calls that wait for a note", |it| {
+        it.listeners as u64
+    }),
+    (
+        "gateway_accounts",
+        "Accounts in the gateway's own copy",
+        |it| it.accounts as u64,
+    ),
+];
 
 pub(crate) struct Metrics {
-    pub receipt_seconds: Histogram,
-    pub folded: Counter,
+    receipt_seconds: Histogram,
     /// By `Cause` number.
     refusals: Vec<Counter>,
+    counters: [(Counter, Reading); COUNTERS.len()],
+    gauges: [(Gauge, Reading); GAUGES.len()],
 }
 
 impl Default for Metrics {
@@ -24,11 +86,9 @@ impl Default for Metrics {
                 "receipt_seconds",
                 "From a call's arrival to its receipt",
             ),
-            folded: metrics::counter(
-                "transactions_folded",
-                "Proofs verified and folded into batches",
-            ),
             refusals: causes.map(refusals).collect(),
+            counters: COUNTERS.map(|(name, help, read)| (metrics::counter(name, help), read)),
+            gauges: GAUGES.map(|(name, help, read)| (metrics::gauge(name, help), read)),
         }
     }
 }
@@ -36,5 +96,24 @@ impl Default for Metrics {
 impl Metrics {
     pub fn count(&self, refusal: &Refusal) {
         self.refusals[refusal.cause() as usize].inc();
+    }
+
+    pub fn observe(&self, waits: &[Waits]) {
+        for waits in waits {
+            self.receipt_seconds.observe(waits.in_all.as_secs_f64());
+            if let Some([for_batch, for_commit]) = waits.stages {
+                Stage::Batch.observe(for_batch);
+                Stage::Commit.observe(for_commit);
+            }
+        }
+    }
+
+    pub fn show(&self, before: &Figures, now: &Figures) {
+        for (counter, read) in &self.counters {
+            counter.inc_by(read(now) - read(before));
+        }
+        for (gauge, read) in &self.gauges {
+            gauge.set(read(now) as i64);
+        }
     }
 }

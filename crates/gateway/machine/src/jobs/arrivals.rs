@@ -11,26 +11,39 @@ use tally_protocol::Intent;
 use tally_timing::PROOF;
 
 use super::{
-    Ending, JobId, Jobs, look_up,
+    Ending, JobId, Jobs, look_up, no_pool,
     table::{Job, Stage, Waiter, Witness, slot_of},
+    with_tip,
 };
 use crate::{
     Caller,
     chain::Chain,
-    limits::{
-        ACCEPT_AFTER, CALLERS_OF_JOB, LONGEST_JOB, REVIEW_PERIOD, RIVALS, RIVALS_OF_CLIENT,
-    },
+    limits::{ACCEPT_AFTER, CALLERS_OF_JOB, LONGEST_JOB, REVIEW_PERIOD, RIVALS, RIVALS_OF_CLIENT},
     offers::millis,
     outbox::{Asker, Outbox},
 };
 
 impl<C: Caller> Jobs<C> {
     /// `call` is a `Prove` or a `Submit` of `intent`.
-    pub fn take(&mut self, chain: &Chain, out: &mut Outbox<C>, asker: Asker<C>, intent: Intent, call: Call) {
+    pub fn take(
+        &mut self,
+        chain: &Chain,
+        out: &mut Outbox<C>,
+        asker: Asker<C>,
+        intent: Intent,
+        call: Call,
+    ) {
         let (now, client) = (out.now, asker.client);
         let (mut witness, mut given_proof, mut patience) = (None, None, LONGEST_JOB);
         match call {
-            Call::Prove { sealed_witness, ticket, own_proof_ms, anchor_height, patience_ms, .. } => {
+            Call::Prove {
+                sealed_witness,
+                ticket,
+                own_proof_ms,
+                anchor_height,
+                patience_ms,
+                ..
+            } => {
                 if patience_ms > 0 {
                     patience = patience.min(Duration::from_millis(patience_ms.into()));
                 }
@@ -44,7 +57,9 @@ impl<C: Caller> Jobs<C> {
                     check_asked: false,
                 }));
             }
-            Call::Submit { reference, proof, .. } => given_proof = Some((reference, proof)),
+            Call::Submit {
+                reference, proof, ..
+            } => given_proof = Some((reference, proof)),
             _ => unreachable!("only these two calls make jobs"),
         }
         let waiter = Waiter {
@@ -62,8 +77,12 @@ impl<C: Caller> Jobs<C> {
             self.join(out, id, waiter);
             return self.accept_if_queued(chain, out, id);
         }
+        // A late copy is owed its receipt, whatever is short.
+        if (chain.accounts.get(&slot.0)).is_some_and(|state| slot.1 <= state.nonce) {
+            return look_up(chain, out, waiter.asker, &job.intent);
+        }
         if let Some(refusal) = self.refusal_at_door(now, &job) {
-            return out.refuse(waiter.asker.caller, client, refusal);
+            return out.refuse(waiter.asker.caller, client, with_tip(chain, refusal));
         }
         if let Some(evicted) = self.evicted_by(&job) {
             let refusal = Refusal::new(Cause::RateLimited, "newer rivals have taken its place");
@@ -80,10 +99,19 @@ impl<C: Caller> Jobs<C> {
     }
 
     fn refusal_at_door(&self, now: Instant, job: &Job<C>) -> Option<Refusal> {
+        if let Some(witness) = job.witness.as_ref().filter(|_| !self.has_pool) {
+            return Some(no_pool(witness.own_proof_ms));
+        }
         let (cause, why) = if self.junk.is_spent(now, job.client) {
-            (Cause::RateLimited, "too many of this connection's proofs or witnesses were bad")
+            (
+                Cause::RateLimited,
+                "too many of this connection's proofs or witnesses were bad",
+            )
         } else if !self.table.has_room_for(job) && job.witness.is_some() {
-            (Cause::Overloaded, "this connection or account has its share of jobs under way")
+            (
+                Cause::Overloaded,
+                "this connection or account has its share of jobs under way",
+            )
         } else if !self.table.has_room_for(job) || (self.is_backlogged && job.witness.is_some()) {
             (Cause::Overloaded, "the ledger is taking all that it can")
         } else {
@@ -96,7 +124,10 @@ impl<C: Caller> Jobs<C> {
     /// client's, or else that of the oldest job that may be a stranger's.
     fn evicted_by(&self, job: &Job<C>) -> Option<JobId> {
         let rivals = self.table.at(&job.slot());
-        let own = rivals.clone().filter(|(_, it)| it.client == job.client).count();
+        let own = rivals
+            .clone()
+            .filter(|(_, it)| it.client == job.client)
+            .count();
         if own < RIVALS_OF_CLIENT && rivals.clone().count() < RIVALS {
             return None;
         }
@@ -107,7 +138,14 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// Answers from the table if it holds the intent, and else has a replica do so.
-    pub fn await_outcome(&mut self, chain: &Chain, out: &mut Outbox<C>, asker: Asker<C>, intent: &Intent, wait: Duration) {
+    pub fn await_outcome(
+        &mut self,
+        chain: &Chain,
+        out: &mut Outbox<C>,
+        asker: Asker<C>,
+        intent: &Intent,
+        wait: Duration,
+    ) {
         let Some(id) = self.holding(intent) else {
             return look_up(chain, out, asker, intent);
         };
@@ -135,7 +173,10 @@ impl<C: Caller> Jobs<C> {
         if waiters.len() < CALLERS_OF_JOB {
             return waiters.push(waiter);
         }
-        let refusal = Refusal::new(Cause::Overloaded, "too many callers wait for this transaction");
+        let refusal = Refusal::new(
+            Cause::Overloaded,
+            "too many callers wait for this transaction",
+        );
         out.refuse(waiter.asker.caller, waiter.asker.client, refusal);
     }
 
@@ -148,7 +189,13 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
-    pub(super) fn accept(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId, is_due: impl Fn(&Waiter<C>) -> bool) {
+    pub(super) fn accept(
+        &mut self,
+        chain: &Chain,
+        out: &mut Outbox<C>,
+        id: JobId,
+        is_due: impl Fn(&Waiter<C>) -> bool,
+    ) {
         let job = &mut self.table[id];
         for waiter in std::mem::take(&mut job.waiters) {
             match is_due(&waiter) {

@@ -12,7 +12,7 @@ use super::{
     table::{Footing, Rivals, Stage},
 };
 use crate::{
-    Block, Caller, Output, Receipts,
+    Block, Caller, Output, Receipts, Waits,
     chain::Chain,
     limits::{ATTEMPTS, JUNK_COST, ORPHAN_WAIT, RECEIPT_GROUP, REVIEW_PERIOD, TICK},
     offers::millis,
@@ -53,10 +53,18 @@ impl<C: Caller> Jobs<C> {
                 self.found_owners(id);
                 self.accept_if_queued(chain, out, id);
             }
-            Event::Proved { reference, proof, maker, .. } => {
-                (witness.maker, witness.ready_at) = (maker, None);
+            Event::Proved {
+                reference,
+                proof,
+                maker,
+                ..
+            } => {
+                (witness.maker, witness.ready_at, job.proof_came) = (maker, None, out.now);
+                let reference = tally_protocol::Reference {
+                    height: reference.height,
+                    hash: reference.hash,
+                };
                 (job.stage, job.proof) = (Stage::Verifying, Some((reference, proof)));
-                self.pool_height = self.pool_height.max(reference.height);
                 self.verifying.push_pooled(id);
             }
             Event::Refused { refusal, .. } => {
@@ -106,7 +114,13 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
-    pub fn replica_answered(&mut self, chain: &mut Chain, out: &mut Outbox<C>, id: JobId, reply: ReplyBody) {
+    pub fn replica_answered(
+        &mut self,
+        chain: &mut Chain,
+        out: &mut Outbox<C>,
+        id: JobId,
+        reply: ReplyBody,
+    ) {
         let Some(job) = self.table.get_mut(id) else {
             return;
         };
@@ -150,7 +164,10 @@ impl<C: Caller> Jobs<C> {
                     self.totals.taken += u64::from(!job.is_owners);
                     self.totals.committed += 1;
                     self.fruitless_since = None;
-                    (receipts.waits).push((out.now - job.arrived, job.sent.map(|at| out.now - at)));
+                    receipts.waits.push(Waits {
+                        in_all: out.now - job.arrived,
+                        stages: job.sent.map(|at| [at - job.proof_came, out.now - at]),
+                    });
                 }
                 for waiter in job.waiters {
                     match waiter.asker.min_height <= block.header.height {
@@ -159,7 +176,10 @@ impl<C: Caller> Jobs<C> {
                     }
                 }
             }
-            (self.marked).extend(self.table.rivals(&(row.account, row.nonce().wrapping_add(1))));
+            (self.marked).extend(
+                self.table
+                    .rivals(&(row.account, row.nonce().wrapping_add(1))),
+            );
             if receipts.waits.len() >= RECEIPT_GROUP {
                 let full = std::mem::replace(&mut receipts, Receipts::of(block));
                 out.outputs.push_back(Output::Receipts(full));
@@ -180,25 +200,35 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// The copy that was rejected may have been another gateway's, with another proof.
-    fn rejected(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId, why: Rejection) -> Result<(), Ending> {
+    fn rejected(
+        &mut self,
+        chain: &Chain,
+        out: &mut Outbox<C>,
+        id: JobId,
+        why: Rejection,
+    ) -> Result<(), Ending> {
         let job = &mut self.table[id];
         match why {
             // It may have followed a parent that is being proved again.
             Rejection::StaleAccount if job.attempts < ATTEMPTS => {
                 job.attempts += 1;
-                self.marked.extend(self.table.rivals(&self.table[id].slot()));
+                self.marked
+                    .extend(self.table.rivals(&self.table[id].slot()));
                 self.table.set_unsent(id);
                 Ok(())
             }
             Rejection::StaleAccount => Err(Ending::LookUp),
             Rejection::RevokedGateway if !chain.revoked.contains(&self.key) => Ok(()),
             Rejection::RevokedGateway => Err(Ending::Refuse(Refusal::new(Cause::Unavailable, why))),
-            Rejection::Expired | Rejection::RevokedProver if spoiled(chain, job).is_none() => Ok(()),
+            Rejection::Expired | Rejection::RevokedProver if spoiled(chain, job).is_none() => {
+                Ok(())
+            }
             Rejection::Expired | Rejection::RevokedProver | Rejection::UnknownReference => {
                 if job.witness.is_none() {
                     self.suspects.rejected(out.now, &job.intent, None);
                 }
-                let refusal = spoiled(chain, job).unwrap_or(Refusal::new(Cause::StaleReference, why));
+                let refusal =
+                    spoiled(chain, job).unwrap_or(Refusal::new(Cause::StaleReference, why));
                 job.attempts += u8::from(why == Rejection::UnknownReference);
                 self.prove_again(out, id, refusal)
             }
@@ -261,7 +291,6 @@ fn ending_for(refusal: pool::Refusal) -> Ending {
         pool::Cause::OutOfTime => return Ending::LookUp,
         pool::Cause::Full => Cause::PoolFull,
         pool::Cause::BadWitness => Cause::BadWitness,
-        pool::Cause::Unavailable => Cause::Unavailable,
     };
     Ending::Refuse(Refusal {
         expected_wait_ms: millis(refusal.expected_wait),

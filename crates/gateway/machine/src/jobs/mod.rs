@@ -20,8 +20,8 @@ use tally_api::{Call, Cause, Refusal};
 use tally_pool_link::Command;
 use tally_protocol::{Intent, PublicKey};
 
-pub(crate) use self::{events::Weather, table::JobId};
 pub use self::verifying::{Verdicts, Verification};
+pub(crate) use self::{events::Weather, table::JobId};
 use self::{
     suspects::Suspects,
     table::{Footing, Job, Stage, Table},
@@ -46,13 +46,13 @@ pub(crate) struct Jobs<C> {
     to_send: Turns<JobId>,
     /// Proofs are growing old while they wait for credit, so more would be wasted.
     is_backlogged: bool,
+    /// False while no dispatcher has been reached for a while.
+    has_pool: bool,
     reviews: VecDeque<(Instant, JobId)>,
     suspects: Suspects,
     junk: Budget,
     /// Since when owners' jobs have waited and none has committed.
     pub fruitless_since: Option<Instant>,
-    /// The newest block that the pool has proved against.
-    pub pool_height: u64,
     totals: Totals,
 }
 
@@ -81,11 +81,11 @@ impl<C: Caller> Jobs<C> {
             verifying: Verifying::new(now, cores),
             to_send: Turns::default(),
             is_backlogged: false,
+            has_pool: true,
             reviews: VecDeque::new(),
             suspects: Suspects::default(),
             junk: Budget::default(),
             fruitless_since: None,
-            pool_height: 0,
             totals: Totals::default(),
         }
     }
@@ -122,7 +122,8 @@ impl<C: Caller> Jobs<C> {
     pub fn send_away(&mut self, out: &mut Outbox<C>, refusal: &Refusal, all: bool) {
         for id in self.table.ids() {
             let job = &mut self.table[id];
-            let is_promised = job.stage > Stage::Proving || !job.waiters.iter().any(|it| it.is_sender);
+            let is_promised =
+                job.stage > Stage::Proving || !job.waiters.iter().any(|it| it.is_sender);
             for waiter in std::mem::take(&mut job.waiters) {
                 out.refuse_now(waiter.asker.caller, refusal.clone());
             }
@@ -131,7 +132,28 @@ impl<C: Caller> Jobs<C> {
             }
         }
         if all {
-            (self.pool_height, self.suspects) = (0, Suspects::default());
+            self.suspects = Suspects::default();
+        }
+    }
+
+    /// With no pool to be reached, the callers of unproved jobs had better go elsewhere.
+    pub fn set_has_pool(&mut self, chain: &Chain, out: &mut Outbox<C>, has_pool: bool) {
+        if !std::mem::replace(&mut self.has_pool, has_pool) || has_pool {
+            return;
+        }
+        for id in self.table.ids() {
+            let job = &mut self.table[id];
+            let Some(witness) = job.witness.as_ref().filter(|_| job.stage <= Stage::Proving) else {
+                continue;
+            };
+            if job.waiters.iter().any(|waiter| waiter.is_sender) {
+                let refusal = no_pool(witness.own_proof_ms);
+                self.end(chain, out, id, Ending::Refuse(refusal));
+            } else {
+                for waiter in std::mem::take(&mut job.waiters) {
+                    out.refuse_now(waiter.asker.caller, no_pool(0));
+                }
+            }
         }
     }
 
@@ -165,15 +187,31 @@ impl<C: Caller> Jobs<C> {
             match &ending {
                 Ending::LookUp => look_up(chain, out, waiter.asker, &job.intent),
                 Ending::Refuse(refusal) => {
-                    let mut refusal = refusal.clone();
-                    if matches!(refusal.cause(), Cause::PoolFull | Cause::StaleReference) {
-                        refusal.tip = chain.signed.clone();
-                    }
-                    out.refuse_now(waiter.asker.caller, refusal);
+                    out.refuse_now(waiter.asker.caller, with_tip(chain, refusal.clone()));
                 }
             }
         }
     }
+}
+
+/// A phone that can prove for itself is told to, and any other to try another gateway.
+fn no_pool(own_proof_ms: u32) -> Refusal {
+    let why = "this gateway reaches no dispatcher";
+    match own_proof_ms {
+        0 => Refusal::new(Cause::Unavailable, why),
+        _ => Refusal {
+            expected_wait_ms: u32::MAX,
+            ..Refusal::new(Cause::PoolFull, why)
+        },
+    }
+}
+
+/// A device that is told to prove needs a block to prove against.
+fn with_tip(chain: &Chain, mut refusal: Refusal) -> Refusal {
+    if matches!(refusal.cause(), Cause::PoolFull | Cause::StaleReference) {
+        refusal.tip = chain.signed.clone();
+    }
+    refusal
 }
 
 fn pool_id(id: JobId) -> tally_pool_link::JobId {
@@ -183,7 +221,11 @@ fn pool_id(id: JobId) -> tally_pool_link::JobId {
 /// The replica must know all that this gateway does.
 fn look_up<C: Caller>(chain: &Chain, out: &mut Outbox<C>, asker: Asker<C>, intent: &Intent) {
     let min_height = asker.min_height.max(chain.accounts.newest());
-    out.forward(asker.caller, asker.client, outcome_of(intent).at_least(min_height));
+    out.forward(
+        asker.caller,
+        asker.client,
+        outcome_of(intent).at_least(min_height),
+    );
 }
 
 fn outcome_of(intent: &Intent) -> Call {

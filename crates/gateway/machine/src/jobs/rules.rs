@@ -45,11 +45,18 @@ impl<C: Caller> Jobs<C> {
         let state = (chain.accounts.get(&account)).or(job.is_unopened.then_some(State::UNOPENED));
         match state {
             Some(state) if nonce <= state.nonce => Ground::Gone,
-            Some(state) if nonce - 1 == state.nonce => match state.has(&job.intent.old_commitment()) {
-                true => Ground::On(Footing::Sent),
-                false => Ground::Gone,
-            },
-            _ => match self.table.parents(&job.intent).map(|(_, it)| it.gives).max() {
+            Some(state) if nonce - 1 == state.nonce => {
+                match state.has(&job.intent.old_commitment()) {
+                    true => Ground::On(Footing::Sent),
+                    false => Ground::Gone,
+                }
+            }
+            _ => match self
+                .table
+                .parents(&job.intent)
+                .map(|(_, it)| it.gives)
+                .max()
+            {
                 None | Some(Footing::None) if state.is_none() => Ground::Unknown,
                 footing => Ground::On(footing.unwrap_or(Footing::None)),
             },
@@ -62,8 +69,12 @@ impl<C: Caller> Jobs<C> {
             return Err(Ending::LookUp);
         }
         let footing = match self.ground(chain, job) {
-            Ground::Unknown => return self.ask(chain, out, id, Call::Account(job.intent.account())),
-            Ground::On(Footing::None) if job.stage == Stage::Waiting && !job.is_owners => return Ok(()),
+            Ground::Unknown => {
+                return self.ask(chain, out, id, Call::Account(job.intent.account()));
+            }
+            Ground::On(Footing::None) if job.stage == Stage::Waiting && !job.is_owners => {
+                return Ok(());
+            }
             // A child dies with its parent.
             Ground::Gone | Ground::On(Footing::None) => return Err(Ending::LookUp),
             Ground::On(footing) => footing,
@@ -91,8 +102,14 @@ impl<C: Caller> Jobs<C> {
             _ => {}
         }
         if footing == Footing::Linked && self.table[id].stage != Stage::Waiting {
-            let parents: Vec<_> = self.table.parents(&self.table[id].intent).map(|it| it.0).collect();
-            parents.into_iter().for_each(|parent| self.have_checked(out, parent));
+            let parents: Vec<_> = self
+                .table
+                .parents(&self.table[id].intent)
+                .map(|it| it.0)
+                .collect();
+            parents
+                .into_iter()
+                .for_each(|parent| self.have_checked(out, parent));
         }
         self.set_gives(id, footing);
         Ok(())
@@ -112,10 +129,21 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// The job has a footing, and nothing has been spent on it yet.
-    fn start(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId, footing: Footing) -> Result<(), Ending> {
+    fn start(
+        &mut self,
+        chain: &Chain,
+        out: &mut Outbox<C>,
+        id: JobId,
+        footing: Footing,
+    ) -> Result<(), Ending> {
         let (now, job) = (out.now, &mut self.table[id]);
-        let anchor = job.witness.as_ref().and_then(|witness| witness.anchor_height);
-        if anchor.or(job.proof.as_ref().map(|(reference, _)| reference.height)) > Some(chain.height()) {
+        let anchor = job
+            .witness
+            .as_ref()
+            .and_then(|witness| witness.anchor_height);
+        if anchor.or(job.proof.as_ref().map(|(reference, _)| reference.height))
+            > Some(chain.height())
+        {
             self.early.push(id);
             return Ok(());
         }
@@ -154,7 +182,13 @@ impl<C: Caller> Jobs<C> {
         Ok(())
     }
 
-    fn ask(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId, call: Call) -> Result<(), Ending> {
+    fn ask(
+        &mut self,
+        chain: &Chain,
+        out: &mut Outbox<C>,
+        id: JobId,
+        call: Call,
+    ) -> Result<(), Ending> {
         let job = &mut self.table[id];
         if !std::mem::replace(&mut job.is_asking, true)
             && !out.ask(job.client, call.at_least(chain.height()), Purpose::Job(id))
@@ -178,7 +212,12 @@ impl<C: Caller> Jobs<C> {
 
     /// Makes a new transaction from the intent if there is a witness, and else gives `refusal`.
     /// Growing old is no failed attempt.
-    pub(super) fn prove_again(&mut self, out: &mut Outbox<C>, id: JobId, refusal: Refusal) -> Result<(), Ending> {
+    pub(super) fn prove_again(
+        &mut self,
+        out: &mut Outbox<C>,
+        id: JobId,
+        refusal: Refusal,
+    ) -> Result<(), Ending> {
         let job = &mut self.table[id];
         job.attempts += u8::from(refusal.cause() != Cause::StaleReference);
         if job.witness.is_none() {
@@ -200,7 +239,8 @@ impl<C: Caller> Jobs<C> {
     /// The transactions of the next batch, parents before their children.
     pub fn next_batch(&mut self, chain: &Chain, out: &mut Outbox<C>, room: usize) -> Vec<Proved> {
         let most = MAX_BATCH_BYTES - Batch::FIXED_BYTES;
-        let (room, mut bytes, mut batch) = (room.clamp(SMALLEST_FULL_BATCH_BYTES, most), 0, Vec::new());
+        let (room, mut bytes, mut batch) =
+            (room.clamp(SMALLEST_FULL_BATCH_BYTES, most), 0, Vec::new());
         while let Some(id) = self.to_send.peek() {
             let Some(job) = self.table.get(id).filter(|job| job.stage == Stage::Queued) else {
                 self.to_send.pop();
@@ -217,7 +257,9 @@ impl<C: Caller> Jobs<C> {
                 self.marked.push_back(id);
             } else if let Some(proved) = &job.proved {
                 if job.witness.is_some() {
-                    let age = chain.height().saturating_sub(proved.transaction().reference.height);
+                    let age = chain
+                        .height()
+                        .saturating_sub(proved.transaction().reference.height);
                     self.is_backlogged = age > LIFETIME_BLOCKS / 2;
                 }
                 batch.push(proved.clone());

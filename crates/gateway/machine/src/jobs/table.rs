@@ -100,6 +100,7 @@ pub(crate) struct Job<C> {
     pub waiters: SmallVec<[Waiter<C>; 1]>,
     pub client: Client,
     pub arrived: Instant,
+    pub proof_came: Instant,
     pub sent: Option<Instant>,
     pub patience_ends: Instant,
     /// What it holds of its client's share.
@@ -132,6 +133,7 @@ impl<C> Job<C> {
             waiters: SmallVec::new(),
             client,
             arrived,
+            proof_came: arrived,
             sent: None,
             patience_ends,
         }
@@ -148,7 +150,8 @@ impl<C> Job<C> {
             && match (&self.witness, &new.witness) {
                 (Some(ours), Some(theirs)) => {
                     self.is_owners
-                        || (ours.sealed == theirs.sealed && ours.anchor_height == theirs.anchor_height)
+                        || (ours.sealed == theirs.sealed
+                            && ours.anchor_height == theirs.anchor_height)
                 }
                 (None, None) => self.proof == new.proof,
                 _ => false,
@@ -248,7 +251,10 @@ impl<C> Table<C> {
             None => self.submits.take(job.client.holder(), job.bytes),
             Some(_) => self.witnesses.take(job.client.holder(), job.bytes),
         }
-        let id = self.jobs.insert(Job { is_owners: false, ..job });
+        let id = self.jobs.insert(Job {
+            is_owners: false,
+            ..job
+        });
         self.slots.entry(slot).or_default().push(id);
         if is_owners {
             self.set_owners(id);

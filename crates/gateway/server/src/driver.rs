@@ -1,0 +1,241 @@
+//! The one task that owns the machine. It takes whatever has come, then does what the machine asks.
+
+use std::{sync::Arc, time::Instant};
+
+use anyhow::Result;
+use tally_api::{AccountRow, Call, ReplyBody, pb};
+use tally_client::Link;
+use tally_dispatch::PoolLink;
+use tally_gateway_machine::{
+    Block, Config, Figures, Gateway, Output, Probed, Read, ReadId, Receipts, StreamId, Verdicts,
+    limits::TICK,
+};
+use tally_node::NodeFolder;
+use tally_pool_link::Event;
+use tally_proof::Verifier;
+use tokio::{
+    sync::{OwnedSemaphorePermit, mpsc, watch},
+    task::{spawn_blocking, yield_now},
+    time::sleep_until,
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    door::{Calls, Wallet},
+    metrics::Metrics,
+    streams::Streams,
+};
+
+/// Work of up to about half a millisecond is done in place, which saves waking two threads.
+const PROOFS_IN_PLACE: usize = 32;
+const RECEIPTS_IN_PLACE: usize = 1024;
+/// After so many calls, blocks, grants and proofs have their turn.
+const CALLS_AT_ONCE: usize = 1024;
+
+/// Everything but a wallet's call. Each kind is bounded by what the machine asked for, or by a permit.
+pub(crate) enum Input {
+    Pool(Vec<Event>),
+    Verdicts(Verdicts),
+    Read(ReadId, ReplyBody),
+    Probe(usize, Probed),
+    Block(Box<Block>, OwnedSemaphorePermit),
+    Accounts(StreamId, pb::AccountsPage, OwnedSemaphorePermit),
+    AccountsLoaded(StreamId),
+    Grant(StreamId, pb::Grant),
+    StreamEnded(StreamId, Option<u32>),
+}
+
+pub(crate) type Inbox = mpsc::UnboundedSender<Input>;
+
+pub(crate) struct Driver {
+    machine: Gateway<Wallet>,
+    inbox: Inbox,
+    inputs: mpsc::UnboundedReceiver<Input>,
+    verifier: Arc<Verifier>,
+    pool: PoolLink,
+    streams: Streams,
+    probes: Vec<Link>,
+    /// By lane, then by replica.
+    reads: [Vec<Link>; 2],
+    metrics: Arc<Metrics>,
+    figures: watch::Sender<Figures>,
+}
+
+impl Driver {
+    pub fn new(
+        folder: &NodeFolder,
+        metrics: Arc<Metrics>,
+    ) -> Result<(Self, watch::Receiver<Figures>)> {
+        let config = Config {
+            genesis: folder.genesis().clone(),
+            key: folder.signing_key()?,
+            credential: folder.credential()?,
+            cores: std::thread::available_parallelism()?.get(),
+        };
+        let machine = Gateway::new(Instant::now(), config);
+        let (figures, watched) = watch::channel(machine.figures(Instant::now()));
+        let (inbox, inputs) = mpsc::unbounded_channel();
+        let links = || folder.tls.replica_links(&folder.config.replicas);
+        let pool_inbox = inbox.clone();
+        let driver = Self {
+            machine,
+            verifier: Arc::new(Verifier::new(folder.genesis().clone())),
+            pool: PoolLink::spawn(folder, move |events| {
+                _ = pool_inbox.send(Input::Pool(events))
+            })?,
+            streams: Streams::new(folder, inbox.clone())?,
+            probes: links()?,
+            reads: [links()?, links()?],
+            inbox,
+            inputs,
+            metrics,
+            figures,
+        };
+        Ok((driver, watched))
+    }
+
+    pub async fn run(
+        mut self,
+        mut calls: mpsc::UnboundedReceiver<Calls>,
+        shutdown: CancellationToken,
+    ) {
+        let mut timer = Box::pin(sleep_until(Instant::now().into()));
+        let mut next_report = Instant::now();
+        loop {
+            let mut first_calls = None;
+            tokio::select! {
+                biased;
+                Some(input) = self.inputs.recv() => self.take(input),
+                Some(first) = calls.recv() => first_calls = Some(first),
+                () = &mut timer => {}
+            }
+            for _ in 0..self.inputs.len() {
+                if let Ok(input) = self.inputs.try_recv() {
+                    self.take(input);
+                }
+            }
+            let (now, mut taken) = (Instant::now(), 0);
+            while taken < CALLS_AT_ONCE
+                && let Some(batch) = first_calls.take().or_else(|| calls.try_recv().ok())
+            {
+                taken += batch.calls.len();
+                for (client, call, wallet) in batch.calls {
+                    self.machine.handle_call(now, client, call, wallet);
+                }
+            }
+            self.machine.handle_timeout(now);
+            if now >= next_report {
+                next_report = now + TICK / 2;
+                self.report(now, shutdown.is_cancelled());
+            }
+            self.flush();
+            let due = self.machine.poll_timeout().into();
+            if timer.deadline() != due {
+                timer.as_mut().reset(due);
+            }
+            // The tasks that were just woken may be waiting for this very thread.
+            if !calls.is_empty() || !self.inputs.is_empty() {
+                yield_now().await;
+            }
+        }
+    }
+
+    fn report(&mut self, now: Instant, is_stopping: bool) {
+        if is_stopping {
+            self.machine.drain(now);
+        }
+        let figures = self.machine.figures(now);
+        let before = self.figures.send_replace(figures.clone());
+        self.metrics.show(&before, &figures);
+    }
+
+    fn take(&mut self, input: Input) {
+        let (machine, now) = (&mut self.machine, Instant::now());
+        match input {
+            Input::Pool(events) => machine.handle_pool(now, events),
+            Input::Verdicts(verdicts) => machine.handle_verdicts(now, verdicts),
+            Input::Read(id, reply) => machine.handle_read(now, id, reply),
+            Input::Probe(replica, probed) => machine.handle_probe(now, replica, probed),
+            Input::Block(block, _room) => {
+                machine.handle_block(now, *block);
+                self.flush();
+            }
+            Input::Accounts(stream, page, _room) => match AccountRow::unpack(&page.rows) {
+                Ok(rows) => machine.handle_accounts(now, stream, page.height, rows),
+                Err(_) => machine.handle_stream_ended(now, stream, None),
+            },
+            Input::AccountsLoaded(stream) => machine.handle_accounts_loaded(stream),
+            Input::Grant(stream, grant) => machine.handle_grant(now, stream, &grant),
+            Input::StreamEnded(stream, leader) => machine.handle_stream_ended(now, stream, leader),
+        }
+    }
+
+    fn flush(&mut self) {
+        let now = Instant::now();
+        while let Some(output) = self.machine.poll_output(now) {
+            self.carry_out(output);
+        }
+    }
+
+    fn carry_out(&mut self, output: Output<Wallet>) {
+        match output {
+            Output::Reply(wallet, reply) => {
+                if let ReplyBody::Refusal(refusal) = &reply {
+                    self.metrics.count(refusal);
+                }
+                wallet.0.reply(reply);
+            }
+            Output::Receipts(receipts) if receipts.waits.len() <= RECEIPTS_IN_PLACE => {
+                hand_out(receipts, &self.metrics);
+            }
+            Output::Receipts(receipts) => {
+                let metrics = self.metrics.clone();
+                spawn_blocking(move || hand_out(receipts, &metrics));
+            }
+            Output::Pool(commands) => self.pool.send(commands),
+            Output::Verify(batch) if batch.proofs() <= PROOFS_IN_PLACE => {
+                let verdicts = batch.run(&self.verifier);
+                self.machine.handle_verdicts(Instant::now(), verdicts);
+            }
+            Output::Verify(batch) => {
+                let (verifier, inbox) = (self.verifier.clone(), self.inbox.clone());
+                spawn_blocking(move || _ = inbox.send(Input::Verdicts(batch.run(&verifier))));
+            }
+            Output::Read(Read {
+                id,
+                replica,
+                lane,
+                request,
+            }) => {
+                let inbox = self.inbox.clone();
+                let done = move |reply| _ = inbox.send(Input::Read(id, reply));
+                self.reads[lane as usize][replica].send(request.into(), done);
+            }
+            Output::Probe { replica } => {
+                let (inbox, link) = (self.inbox.clone(), self.probes[replica].clone());
+                self.probes[replica].send(Call::TIP.at_least(0).into(), move |reply| {
+                    _ = inbox.send(Input::Probe(
+                        replica,
+                        Probed::from_reply(reply, link.is_up()),
+                    ));
+                });
+            }
+            Output::Follow {
+                stream,
+                replica,
+                request,
+            } => self.streams.follow(stream, replica, request),
+            Output::LoadAccounts { stream, replica } => self.streams.load_accounts(stream, replica),
+            Output::OpenOffers { stream, replica } => self.streams.open_offers(stream, replica),
+            Output::Offer(offered) => self.streams.offer(offered),
+        }
+    }
+}
+
+fn hand_out(mut receipts: Receipts<Wallet>, metrics: &Metrics) {
+    let waits = std::mem::take(&mut receipts.waits);
+    for (wallet, reply) in receipts.into_replies() {
+        wallet.0.reply(reply);
+    }
+    metrics.observe(&waits);
+}

@@ -1,0 +1,159 @@
+//! The three streams to the replicas: blocks, accounts and offers. The machine says when to open one.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use tally_api::{
+    BlockSummary, Refusal,
+    pb::{self, replica_client::ReplicaClient},
+};
+use tally_gateway_machine::{Block, StreamId};
+use tally_node::NodeFolder;
+use tally_protocol::HeaderChecker;
+use tokio::{
+    sync::{Semaphore, mpsc},
+    task::spawn_blocking,
+};
+use tokio_stream::wrappers::UnboundedReceiverStream;
+use tokio_util::task::AbortOnDropHandle;
+use tonic::{Status, transport::Channel};
+
+use crate::driver::{Inbox, Input};
+
+/// The ids, changes and notes of about a million transactions.
+const MAX_SUMMARY_BYTES: usize = 512 << 20;
+/// A smaller summary is checked in place, in about half a millisecond.
+const SUMMARY_BYTES_IN_PLACE: usize = 1 << 20;
+/// Blocks, or pages of accounts, that the machine has not taken yet.
+const QUEUED_MESSAGES: usize = 2;
+
+/// One kind of stream. Each has its own connections, so that none waits behind another's bytes.
+struct Kind {
+    replicas: Vec<Channel>,
+    open: Option<AbortOnDropHandle<()>>,
+}
+
+impl Kind {
+    fn new(folder: &NodeFolder) -> Result<Self> {
+        Ok(Self {
+            replicas: folder.replica_channels()?,
+            open: None,
+        })
+    }
+
+    fn client(&self, replica: usize) -> ReplicaClient<Channel> {
+        ReplicaClient::new(self.replicas[replica].clone())
+            .max_decoding_message_size(MAX_SUMMARY_BYTES)
+    }
+
+    fn start(
+        &mut self,
+        inbox: &Inbox,
+        stream: StreamId,
+        work: impl Future<Output = Result<()>> + Send + 'static,
+    ) {
+        let inbox = inbox.clone();
+        self.open = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+            let leader = work
+                .await
+                .err()
+                .and_then(|error| match error.downcast::<Status>() {
+                    Ok(status) => {
+                        tracing::debug!(%status, "a stream from a replica ended");
+                        Refusal::from(status).leader
+                    }
+                    Err(error) => {
+                        tracing::error!(%error, "a replica sent what does not check");
+                        None
+                    }
+                });
+            _ = inbox.send(Input::StreamEnded(stream, leader));
+        })));
+    }
+}
+
+pub(crate) struct Streams {
+    inbox: Inbox,
+    headers: Arc<HeaderChecker>,
+    blocks: Kind,
+    accounts: Kind,
+    offers: Kind,
+    /// The credit bounds its batches, and a stream that takes nothing is soon replaced.
+    offered: mpsc::UnboundedSender<pb::Offered>,
+}
+
+impl Streams {
+    pub fn new(folder: &NodeFolder, inbox: Inbox) -> Result<Self> {
+        Ok(Self {
+            inbox,
+            headers: Arc::new(HeaderChecker::new(folder.genesis().clone())),
+            blocks: Kind::new(folder)?,
+            accounts: Kind::new(folder)?,
+            offers: Kind::new(folder)?,
+            offered: mpsc::unbounded_channel().0,
+        })
+    }
+
+    pub fn follow(&mut self, stream: StreamId, replica: usize, request: pb::FollowRequest) {
+        let (mut client, inbox) = (self.blocks.client(replica), self.inbox.clone());
+        let (headers, room) = (
+            self.headers.clone(),
+            Arc::new(Semaphore::new(QUEUED_MESSAGES)),
+        );
+        self.blocks.start(&self.inbox, stream, async move {
+            let mut summaries = client.follow(request).await?.into_inner();
+            while let Some(summary) = summaries.message().await? {
+                let is_small =
+                    summary.accepted.len() + summary.notes.len() <= SUMMARY_BYTES_IN_PLACE;
+                let headers = headers.clone();
+                let check = move || Block::check(&headers, BlockSummary::try_from(summary)?);
+                let block = match is_small {
+                    true => check()?,
+                    false => spawn_blocking(check).await??,
+                };
+                _ = inbox.send(Input::Block(
+                    block.into(),
+                    room.clone().acquire_owned().await?,
+                ));
+            }
+            Ok(())
+        });
+    }
+
+    pub fn load_accounts(&mut self, stream: StreamId, replica: usize) {
+        let (mut client, inbox) = (self.accounts.client(replica), self.inbox.clone());
+        let room = Arc::new(Semaphore::new(QUEUED_MESSAGES));
+        self.accounts.start(&self.inbox, stream, async move {
+            let mut pages = client.accounts(pb::AccountsRequest {}).await?.into_inner();
+            while let Some(page) = pages.message().await? {
+                _ = inbox.send(Input::Accounts(
+                    stream,
+                    page,
+                    room.clone().acquire_owned().await?,
+                ));
+            }
+            _ = inbox.send(Input::AccountsLoaded(stream));
+            Ok(())
+        });
+    }
+
+    pub fn open_offers(&mut self, stream: StreamId, replica: usize) {
+        let (mut client, inbox) = (self.offers.client(replica), self.inbox.clone());
+        let (offered, queue) = mpsc::unbounded_channel();
+        self.offered = offered;
+        self.offers.start(&self.inbox, stream, async move {
+            let mut grants = client
+                .offer(UnboundedReceiverStream::new(queue))
+                .await?
+                .into_inner();
+            while let Some(grant) = grants.message().await? {
+                _ = inbox.send(Input::Grant(stream, grant));
+            }
+            Ok(())
+        });
+    }
+
+    pub fn offer(&self, offered: pb::Offered) {
+        _ = self.offered.send(offered);
+    }
+}
