@@ -88,12 +88,10 @@ impl<C: Caller> Jobs<C> {
                 out.commands.push(Command::Release(pool_id(id)));
                 self.table[id].stage = Stage::Proving;
             }
-            Stage::Verified if footing == Footing::Sent => {
-                // One of a nonce's rivals goes to the log, and the next only if that one fails.
-                if (self.table.at(&job.slot())).all(|(_, it)| it.stage < Stage::Queued) {
-                    (self.to_send).push(&mut LastTurn::default(), job.intent.bytes().len(), id);
-                    self.table[id].stage = Stage::Queued;
-                }
+            // One of a nonce's rivals goes to the log, and the next only if that one fails.
+            Stage::Verified if footing == Footing::Sent && !self.table.has_sent(&job.slot()) => {
+                (self.to_send).push(&mut LastTurn::default(), job.intent.bytes().len(), id);
+                self.table[id].stage = Stage::Queued;
             }
             Stage::Queued if footing < Footing::Sent => {
                 self.marked.extend(self.table.rivals(&job.slot()));

@@ -217,6 +217,11 @@ impl<C> Table<C> {
         self.rivals(slot).iter().map(|id| (*id, &self.jobs[*id]))
     }
 
+    /// Whether one of its jobs is in a batch, or is to be in the next.
+    pub fn has_sent(&self, slot: &Slot) -> bool {
+        self.at(slot).any(|(_, job)| job.stage >= Stage::Queued)
+    }
+
     pub fn parents(&self, child: &Intent) -> impl Iterator<Item = (JobId, &Job<C>)> + use<'_, C> {
         let ((account, nonce), state) = (slot_of(child), child.old_commitment());
         let before = self.at(&(account, nonce.wrapping_sub(1)));
