@@ -1,0 +1,169 @@
+//! Searches every run of a small model of the wallet's rules, and shows that each rule is needed.
+
+mod model;
+
+use std::{
+    collections::HashSet,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+};
+
+use model::State;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Break {
+    None,
+    BelievesNever,
+    TakesAnyCommitForTheEndOfAll,
+    ForgetsWhatItSent,
+    FailsAtTheDeadline,
+    TakesAnOldProof,
+    LooksOnlyAtTheParent,
+    ForgetsACancel,
+    SkipsRecords,
+    SavesTheNextKeyLate,
+    JudgesByItsOwnClock,
+    ResumesUnmeasured,
+    ReckonsAgainAfterARestart,
+    TakesAContestedNoteAlong,
+    TakesSpentForLost,
+}
+
+/// The bounds of one search. Only the first device cancels, rotates, crashes or has a wrong clock.
+#[derive(Debug, Clone, Copy)]
+pub struct Scenario {
+    /// How many keys each device is told to pay. Both start from the same one.
+    keys: [usize; 2],
+    attempts: usize,
+    ticks: i8,
+    crashes: u8,
+    cancels: bool,
+    wrong_clocks: bool,
+    rotation: bool,
+    note: bool,
+    /// Anything may happen while an account proof is on its way.
+    slow_answers: bool,
+}
+
+const CHAIN: Scenario = Scenario {
+    keys: [2, 0],
+    attempts: 3,
+    ticks: 2,
+    crashes: 1,
+    cancels: true,
+    wrong_clocks: false,
+    rotation: false,
+    note: false,
+    slow_answers: false,
+};
+const DEVICES: Scenario = Scenario {
+    keys: [1, 1],
+    rotation: true,
+    ..CHAIN
+};
+const CLOCKS: Scenario = Scenario {
+    keys: [1, 0],
+    ticks: 4,
+    crashes: 2,
+    wrong_clocks: true,
+    ..CHAIN
+};
+const NOTE: Scenario = Scenario {
+    keys: [1, 0],
+    wrong_clocks: true,
+    note: true,
+    ..CHAIN
+};
+const SLOW_ANSWERS: Scenario = Scenario {
+    keys: [1, 1],
+    attempts: 2,
+    slow_answers: true,
+    ..CHAIN
+};
+const EVERYTHING: Scenario = Scenario {
+    keys: [2, 1],
+    rotation: true,
+    ..NOTE
+};
+
+/// The number of states, or the first promise that is broken.
+fn search(scenario: Scenario, planted: Break) -> Result<usize, &'static str> {
+    let fingerprint = |state: &State| BuildHasherDefault::<DefaultHasher>::new().hash_one(state);
+    let mut stack = State::first(&scenario);
+    let mut seen: HashSet<_> = stack.iter().map(fingerprint).collect();
+    while let Some(state) = stack.pop() {
+        if planted == Break::None {
+            state.check_that_all_ends(&scenario)?;
+        }
+        for step in state.moves(&scenario, planted) {
+            let mut next = state.clone();
+            next.apply(step, &scenario, planted).inspect_err(|why| {
+                println!("{why}: {step:?} in {state:?}");
+            })?;
+            if seen.insert(fingerprint(&next)) {
+                stack.push(next);
+            }
+        }
+    }
+    Ok(seen.len())
+}
+
+fn holds(scenario: Scenario) {
+    println!("{} states", search(scenario, Break::None).unwrap());
+}
+
+#[test]
+fn the_rules_hold_for_a_chain_with_cancels_and_a_crash() {
+    holds(CHAIN);
+}
+
+#[test]
+fn the_rules_hold_for_two_devices_with_one_key_and_a_rotation() {
+    holds(DEVICES);
+}
+
+#[test]
+fn the_rules_hold_for_wrong_clocks_that_change_in_crashes() {
+    holds(CLOCKS);
+}
+
+#[test]
+fn the_rules_hold_for_a_note_that_its_sender_takes_back() {
+    holds(NOTE);
+}
+
+#[test]
+fn the_rules_hold_for_answers_that_come_late() {
+    holds(SLOW_ANSWERS);
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn the_rules_hold_for_everything_at_once() {
+    holds(EVERYTHING);
+}
+
+#[test]
+fn each_planted_break_is_caught() {
+    const COMMITTED: &str = "a failed order committed";
+    const TWICE: &str = "a key was paid twice";
+    const LATE: &str = "a payment was made after its give-up time";
+    let cases = [
+        (Break::BelievesNever, CHAIN, COMMITTED),
+        (Break::TakesAnyCommitForTheEndOfAll, CHAIN, COMMITTED),
+        (Break::ForgetsWhatItSent, CHAIN, COMMITTED),
+        (Break::FailsAtTheDeadline, CHAIN, COMMITTED),
+        (Break::LooksOnlyAtTheParent, CHAIN, TWICE),
+        (Break::ForgetsACancel, CHAIN, "a cancelled order was sent again"),
+        (Break::TakesAnOldProof, SLOW_ANSWERS, COMMITTED),
+        (Break::SkipsRecords, DEVICES, COMMITTED),
+        (Break::SavesTheNextKeyLate, DEVICES, "a rotation shut out its maker"),
+        (Break::JudgesByItsOwnClock, CLOCKS, COMMITTED),
+        (Break::ResumesUnmeasured, CLOCKS, LATE),
+        (Break::ReckonsAgainAfterARestart, CLOCKS, LATE),
+        (Break::TakesAContestedNoteAlong, NOTE, "a reclaim spoiled a payment"),
+        (Break::TakesSpentForLost, NOTE, "a claimed note was called lost"),
+    ];
+    for (planted, scenario, broken) in cases {
+        assert_eq!(search(scenario, planted), Err(broken), "{planted:?}");
+    }
+}
