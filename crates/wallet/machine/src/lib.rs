@@ -9,7 +9,8 @@ mod request;
 
 pub use keys::{Generation, Keys, PhraseError, Seed, new_phrase};
 pub use machine::{
-    CallId, Change, Done, Event, HeldNote, Output, Progress, Proving, Saved, Settled, Wallet,
+    BlockMark, CallId, Change, DeviceJob, Done, Event, Exposure, HeldNote, Limit, OpenOrder,
+    Output, Progress, ProgressV1, Proving, Saved, Settled, Wallet,
 };
 pub use order::{
     Action, Failure, Key, MAX_KEY_BYTES, MAX_ORDERS, Order, OrderError, Payment, Time,

@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tally_kernel::{Address, AddressError, MAX_MEMO_BYTES, Note, Salt};
 use tally_protocol::{AccountId, Genesis};
 
-/// Time since an epoch that stays the same across restarts.
+/// The device's clock. It never falls while a wallet is loaded, and it runs on while the device
+/// sleeps. Across restarts it should count from the same epoch, and may be wrong.
 pub type Time = Duration;
 
 pub const MAX_KEY_BYTES: usize = 64;
@@ -94,7 +95,8 @@ pub struct Payment {
     pub memo: String,
     /// Whether the recipient is told the payer's address.
     pub return_address: bool,
-    /// Lets the payer take back an unclaimed note, this many blocks after the reference block.
+    /// Lets the payer take back an unclaimed note, this many `Genesis::reclaim_block`s after the
+    /// payment is signed.
     pub reclaim_after: Option<u64>,
 }
 
@@ -172,7 +174,7 @@ impl Action {
 pub struct Order {
     pub key: Key,
     pub action: Action,
-    /// No new attempt starts after this. An earlier one may still commit.
+    /// Each attempt carries this as its deadline, on the chain clock as the wallet reckons it.
     pub give_up_at: Time,
 }
 
@@ -218,4 +220,6 @@ pub enum Failure {
     NotOpen,
     #[error("rotating needs the recovery phrase, and works at most 255 times")]
     NoNextKey,
+    #[error("it was cancelled")]
+    Cancelled,
 }

@@ -5,8 +5,8 @@ use std::io;
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_kernel::{Address, Note, Reclaim, Salt};
-use tally_protocol::{Intent, Supply};
+use tally_kernel::{Address, Moment, Note, Reclaim, Salt};
+use tally_protocol::{FIRST_VERSION, Intent, Supply, Tag, VERSION};
 use zeroize::Zeroizing;
 
 use crate::{
@@ -18,8 +18,6 @@ use crate::{
 /// The sealed record of one note in and one out, under a key of 16 bytes and with no memo.
 pub const TYPICAL_RECORD_BYTES: usize = 144;
 
-const RECORD_VERSION: u8 = 1;
-
 // The byte before each order. A payment is the sum of its options.
 const RETURN_ADDRESS: u8 = 1;
 const RECLAIMABLE: u8 = 2;
@@ -28,15 +26,17 @@ const ROTATION: u8 = 8;
 
 pub(crate) type RecordNonce = [u8; 12];
 
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) struct Record {
-    /// The block of the account's previous transaction, or 0.
-    pub previous_height: u64,
+    /// Only in a version 1 record: the block of the account's previous transaction, or 0.
+    pub previous_height: Option<u64>,
     pub balance: u64,
     /// The position of each consumed note, in the order of the nullifiers.
     pub consumed: Vec<u64>,
     /// Payments stand in the order of the outputs.
     pub orders: Vec<(Key, Action)>,
+    /// One for each reclaimable payment.
+    pub moments: Vec<Moment>,
 }
 
 /// The secrets of one transaction, which its record's key and random nonce fix.
@@ -82,14 +82,9 @@ impl Envelope {
         leading(derive(&self.secret, "salt", &[]))
     }
 
-    /// The note that each of `payments` makes, in a transaction on block `reference`.
-    pub fn notes<'a>(
-        &self,
-        keys: &Keys,
-        reference: u64,
-        payments: impl Iterator<Item = &'a Payment>,
-    ) -> Vec<Note> {
-        let mut own_address = None;
+    /// The note that each of the record's payments makes.
+    pub fn notes(&self, keys: &Keys, record: &Record) -> Vec<Note> {
+        let (mut own_address, mut moments) = (None, record.moments.iter());
         let note = |(payment, index): (&Payment, u16)| Note {
             recipient: payment.to.account,
             amount: payment.amount,
@@ -98,12 +93,15 @@ impl Envelope {
             return_address: payment
                 .return_address
                 .then(|| *own_address.get_or_insert_with(|| keys.address_of(self.generation))),
-            reclaim: payment.reclaim_after.map(|blocks| Reclaim {
-                sender: keys.account(),
-                height: reference.saturating_add(blocks),
-            }),
+            reclaim: payment
+                .reclaim_after
+                .and_then(|_| moments.next())
+                .map(|&from| Reclaim {
+                    sender: keys.account(),
+                    from,
+                }),
         };
-        payments.zip(0..).map(note).collect()
+        record.payments().zip(0..).map(note).collect()
     }
 
     fn cipher(&self) -> (LessSafeKey, Nonce) {
@@ -123,7 +121,8 @@ impl Record {
     }
 
     fn write(&self, out: &mut Vec<u8>) -> io::Result<()> {
-        (RECORD_VERSION, self.previous_height, self.balance).serialize(out)?;
+        (VERSION, self.balance).serialize(out)?;
+        let mut moments = self.moments.iter();
         out.extend(self.consumed.iter().flat_map(|at| at.to_le_bytes()));
         for (key, action) in &self.orders {
             match action {
@@ -133,9 +132,14 @@ impl Record {
                     let Payment { to, amount, .. } = payment;
                     let kind = RETURN_ADDRESS * u8::from(payment.return_address)
                         + RECLAIMABLE * u8::from(payment.reclaim_after.is_some());
-                    (kind, key, to.account, to.sealing_key, amount).serialize(out)?;
+                    (kind, key, to.account, to.sealing_key, to.tag, amount).serialize(out)?;
                     write_short_text(&payment.memo, out)?;
-                    out.extend(payment.reclaim_after.iter().flat_map(|n| n.to_le_bytes()));
+                    if let Some(blocks) = payment.reclaim_after {
+                        let Some(Moment::Clock(clock_ms)) = moments.next() else {
+                            return Err(io::ErrorKind::InvalidInput.into());
+                        };
+                        (blocks, clock_ms).serialize(out)?;
+                    }
                 }
             }
         }
@@ -143,44 +147,73 @@ impl Record {
     }
 
     fn read(mut plain: &[u8], intent: &Intent) -> io::Result<Self> {
-        let malformed = || io::Error::from(io::ErrorKind::InvalidData);
         let input = &mut plain;
-        let (RECORD_VERSION, previous_height, balance) = next(input)? else {
+        if next::<u8>(input)? != intent.version() {
             return Err(malformed());
+        }
+        let is_old = intent.version() == FIRST_VERSION;
+        let mut record = Self {
+            previous_height: is_old.then(|| next(input)).transpose()?,
+            balance: next(input)?,
+            consumed: intent
+                .nullifiers()
+                .map(|_| next(input))
+                .collect::<io::Result<_>>()?,
+            ..Self::default()
         };
-        let consumed = intent.nullifiers().map(|_| next(input));
-        let consumed = consumed.collect::<io::Result<_>>()?;
-        let network = *intent.bytes()[1..].first_chunk().ok_or_else(malformed)?;
-        let (mut orders, mut outputs) = (Vec::new(), intent.outputs());
+        let mut outputs = intent.outputs();
         while !input.is_empty() {
             let (kind, key) = next(input)?;
             let action = match (kind, intent.supply()) {
                 (SUPPLY_CHANGE, Supply::Mint(amount)) => Action::Mint(amount),
                 (SUPPLY_CHANGE, Supply::Redeem(amount)) => Action::Redeem(amount),
                 (ROTATION, _) => Action::Rotate,
-                (..SUPPLY_CHANGE, _) => Action::Pay(Payment {
-                    to: Address {
-                        network,
-                        account: next(input)?,
-                        sealing_key: next(input)?,
-                        tag: outputs.next().ok_or_else(malformed)?.tag,
-                    },
-                    amount: next(input)?,
-                    memo: read_short_text(input)?,
-                    return_address: kind & RETURN_ADDRESS != 0,
-                    reclaim_after: (kind & RECLAIMABLE != 0).then(|| next(input)).transpose()?,
-                }),
+                (..SUPPLY_CHANGE, _) => {
+                    let public_tag = outputs.next().ok_or_else(malformed)?.tag;
+                    Action::Pay(record.read_payment(input, kind, intent, public_tag)?)
+                }
                 _ => return Err(malformed()),
             };
-            orders.push((key, action));
+            record.orders.push((key, action));
         }
-        Ok(Self {
-            previous_height,
-            balance,
-            consumed,
-            orders,
-        })
+        Ok(record)
     }
+
+    /// Version 1 left the address's tag and the reference block to the intent.
+    fn read_payment(
+        &mut self,
+        input: &mut &[u8],
+        kind: u8,
+        intent: &Intent,
+        public_tag: Tag,
+    ) -> io::Result<Payment> {
+        let old_reference = intent
+            .version_1_window()
+            .map(|(reference, _)| reference.height);
+        let payment = Payment {
+            to: Address {
+                network: *intent.bytes()[1..].first_chunk().ok_or_else(malformed)?,
+                account: next(input)?,
+                sealing_key: next(input)?,
+                tag: old_reference.map_or_else(|| next(input), |_| Ok(public_tag))?,
+            },
+            amount: next(input)?,
+            memo: read_short_text(input)?,
+            return_address: kind & RETURN_ADDRESS != 0,
+            reclaim_after: (kind & RECLAIMABLE != 0).then(|| next(input)).transpose()?,
+        };
+        if let Some(blocks) = payment.reclaim_after {
+            self.moments.push(match old_reference {
+                Some(height) => Moment::Height(height.saturating_add(blocks)),
+                None => Moment::Clock(next(input)?),
+            });
+        }
+        Ok(payment)
+    }
+}
+
+fn malformed() -> io::Error {
+    io::ErrorKind::InvalidData.into()
 }
 
 fn next<T: BorshDeserialize>(input: &mut &[u8]) -> io::Result<T> {
@@ -210,7 +243,7 @@ mod tests {
             supply: Supply::Mint(3),
             nullifiers: vec![Nullifier { era: 0, digest }],
             outputs: vec![output; 2],
-            ..opening_fields(to.account, &genesis.header())
+            ..opening_fields(to.account)
         };
         let intent = fields.encode(&genesis.network()).unwrap();
         let full = Payment {
@@ -229,7 +262,8 @@ mod tests {
             bytes
         };
         let sample = write(Record {
-            previous_height: 7,
+            previous_height: None,
+            moments: vec![Moment::Clock(7)],
             balance: 8,
             consumed: vec![9],
             orders: (0..).map(Key::from).zip(actions).collect(),
@@ -254,12 +288,13 @@ mod tests {
             ..Payment::new(keys.address_of(1), 250)
         };
         let record = Record {
-            previous_height: 7,
+            previous_height: None,
+            moments: vec![Moment::Clock(70_000)],
             balance: 1000,
             consumed: vec![5],
             orders: vec![(Key::new("k").unwrap(), Action::Pay(payment))],
         };
-        let serial = envelope.notes(&keys, 0, record.payments())[0].serial;
+        let serial = envelope.notes(&keys, &record)[0].serial;
         let vectors = [
             ("owner 0", keys.first_owner().to_string()),
             ("owner 1", keys.owner(1).public().to_string()),
@@ -273,7 +308,7 @@ mod tests {
         for (name, value) in vectors {
             let line = format!("\n{name:14} {value}\n");
             assert!(
-                include_str!("../../../../docs/wallet.md").contains(&line),
+                include_str!("../../../../docs/wallet-rules.md").contains(&line),
                 "{line}"
             );
         }

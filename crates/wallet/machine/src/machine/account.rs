@@ -1,34 +1,35 @@
-//! Reads the account: catches up with its records, and proves that doomed orders are dead.
+//! Reads the account, and walks back through the transactions that the wallet has not seen.
 
-use std::{collections::BTreeSet, mem, sync::Arc};
+use std::{collections::BTreeSet, mem};
 
-use tally_api::{AccountAnswer, Answer, Call, CommittedTransaction, Refusal, TransactionsPage};
+use tally_api::{AccountAnswer, Answer, Call, Refusal, TransactionsPage};
 use tally_kernel::AccountState;
-use tally_protocol::{AccountLeaf, CheckedReceipt, EMPTY_COMMITMENT, Hash, Intent};
+use tally_protocol::{AccountLeaf, CheckedHeader, EMPTY_COMMITMENT, Hash};
 
 use super::{
-    CallId, Change, Done, Event, HeldNote, Settled,
+    CallId, Change, Core, Event,
     calls::{Lane, Question},
-    work::{Step, unsound},
+    settle::Opened,
+    work::{Step, Work, unsound},
 };
-use crate::{
-    Action, Failure, Key, Time,
-    record::{Envelope, Record},
-};
+use crate::Time;
 
 #[derive(Clone, Default)]
 pub(super) struct AccountReader {
     /// The last call whose proof showed that the wallet had read every transaction.
     pub checked: CallId,
+    /// The account may be ahead of the wallet until this call, or a later one, has shown that.
+    needed: CallId,
     /// When to read the account again, though nothing says that it has moved.
-    pub read_at: Option<Time>,
+    read_at: Option<Time>,
     pub reclaim_when_located: BTreeSet<Hash>,
     walk: Option<Walk>,
 }
 
 impl AccountReader {
-    pub fn is_resting(&self) -> bool {
-        self.walk.is_none()
+    /// While it is, nothing is built.
+    pub fn is_behind(&self) -> bool {
+        self.checked < self.needed || self.walk.is_some()
     }
 
     pub fn read_by(&mut self, time: Time) {
@@ -36,12 +37,29 @@ impl AccountReader {
     }
 }
 
+impl Work {
+    /// Nothing is built until an account proof that is asked for after now has been read.
+    pub fn mark_stale(&mut self, core: &Core) {
+        self.account.needed = core.next_call;
+        let asked = self.calls.on(Lane::Account);
+        if asked.is_some_and(|it| matches!(it.call, Call::Account(_)) && it.sent_at.is_some()) {
+            self.calls.cancel(Lane::Account);
+        }
+    }
+
+    /// Reads the account, and then the mailbox to its end.
+    pub fn read_everything(&mut self, core: &Core) {
+        self.mark_stale(core);
+        self.mailbox.read_after = core.next_call;
+    }
+}
+
 /// An account proof that passed its check.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Reading {
     call: CallId,
     asked_at: Time,
-    height: u64,
+    tip: CheckedHeader,
 }
 
 /// The way back from the account's newest transaction to the wallet's state.
@@ -52,28 +70,14 @@ struct Walk {
     /// The newest transaction that is still to be found, and its block.
     nonce: u64,
     block: u64,
-    /// What the pages of `block` have held so far, oldest first.
+    /// What the pages of `block` have held so far, oldest first, and the block before those.
     in_block: Vec<Opened>,
+    earlier_block: Option<u64>,
     /// Newest first.
     found: Vec<Opened>,
 }
 
-/// A committed transaction whose record has been read.
-#[derive(Clone)]
-pub(super) struct Opened {
-    intent: Intent,
-    receipt: CheckedReceipt,
-    envelope: Arc<Envelope>,
-    record: Record,
-    first_position: Option<u64>,
-}
-
 impl Step<'_> {
-    pub fn doom(&mut self, key: &Key, failure: Failure) {
-        self.work.orders.doom(key, failure, self.core.next_call);
-        self.work.account.read_at = Some(self.now);
-    }
-
     pub fn read_account(&mut self) {
         if self.is_asking(Lane::Account) {
             return;
@@ -84,40 +88,46 @@ impl Step<'_> {
             block,
             from_nonce,
         };
+        let read_at = self.work.account.read_at;
         // Positions come first, since a later record may name one.
         let call = if let Some(&(block, nonce)) = self.core.progress.unlocated.first() {
             transactions(block, nonce)
         } else if let Some(walk) = &self.work.account.walk {
             let read = walk.in_block.last().map(|it| it.intent.nonce());
-            transactions(walk.block, read.unwrap_or(self.nonce()) + 1)
-        } else if self.work.stale
-            || self
-                .work
-                .account
-                .read_at
-                .is_some_and(|at| self.has_reached(at))
-        {
+            transactions(walk.block, read.unwrap_or(self.core.nonce()) + 1)
+        } else if self.work.account.is_behind() || read_at.is_some_and(|at| at <= self.now) {
             self.work.account.read_at = None;
             Call::Account(account)
         } else {
+            // Only a doomed order has the account read later.
+            if let Some(at) = read_at.filter(|_| self.work.orders.doomed().next().is_some()) {
+                self.has_reached(at);
+            }
             return;
         };
         self.ask(Lane::Account, call);
     }
 
     pub fn account_answer(&mut self, question: &Question, answer: Answer) -> Result<(), Refusal> {
-        match question.call {
-            Call::Transactions {
-                block, from_nonce, ..
-            } => {
-                let page = answer.try_into()?;
-                if self.core.progress.unlocated.first() == Some(&(block, from_nonce)) {
-                    self.locate(from_nonce, page)
-                } else {
-                    self.walk_back(page)
-                }
+        let Call::Transactions {
+            block, from_nonce, ..
+        } = question.call
+        else {
+            return self.account_proved(question, answer.try_into()?);
+        };
+        let page: TransactionsPage = answer.try_into()?;
+        let mut opened = Vec::with_capacity(page.transactions.len());
+        for listed in page.transactions {
+            match self.open_listed(listed)? {
+                Some(transaction) => opened.push(transaction),
+                None => return Ok(()),
             }
-            _ => self.account_proved(question, answer.try_into()?),
+        }
+        if self.core.progress.unlocated.first() == Some(&(block, from_nonce)) {
+            self.locate(&opened)
+        } else {
+            self.walk_back(opened, page.more, page.earlier_block);
+            Ok(())
         }
     }
 
@@ -129,269 +139,86 @@ impl Step<'_> {
         let tip = self.check_tip(question, answer.tip)?;
         let account = self.core.keys.account();
         let leaf = answer.proof.check(&tip, &account).map_err(unsound)?;
+        let AccountLeaf {
+            commitment,
+            nonce,
+            height,
+        } = leaf.unwrap_or(AccountLeaf {
+            commitment: EMPTY_COMMITMENT,
+            nonce: 0,
+            height: 0,
+        });
         let reading = Reading {
             call: question.id,
             asked_at: question.sent_at.unwrap_or(self.now),
-            height: tip.height,
+            tip,
         };
-        match leaf {
-            Some(AccountLeaf { nonce, height, .. }) if nonce > self.nonce() => {
-                self.work.stale = true;
-                self.work.account.walk = Some(Walk {
-                    reading,
-                    nonce,
-                    block: height,
-                    in_block: Vec::new(),
-                    found: Vec::new(),
-                });
-            }
-            _ => {
-                if self.core.progress.state.is_none() {
-                    let commitment = leaf.map_or(EMPTY_COMMITMENT, |leaf| leaf.commitment);
-                    self.core.progress.state = Some(self.opening_state(commitment));
-                }
-                self.caught_up(reading);
-            }
+        if nonce > self.core.nonce() {
+            self.work.account.walk = Some(Walk {
+                reading,
+                nonce,
+                block: height,
+                in_block: Vec::new(),
+                earlier_block: None,
+                found: Vec::new(),
+            });
+            return Ok(());
         }
+        let state = self.core.progress.state;
+        let state = state.unwrap_or_else(|| self.opening_state(commitment));
+        let last_height = self.core.progress.last_height;
+        // A receipt may have overtaken the proof.
+        if reading.tip.height >= last_height
+            && state.nonce > 0
+            && (commitment, height) != (state.commitment(&account), last_height)
+        {
+            return Err(self.start_over(&reading.tip));
+        }
+        self.core.progress.state = Some(state);
+        self.caught_up(&reading);
         Ok(())
     }
 
-    fn walk_back(&mut self, page: TransactionsPage) -> Result<(), Refusal> {
-        let mut opened = Vec::new();
-        for transaction in page.transactions {
-            let Some(transaction) = self.open_listed(transaction)? else {
-                return Ok(());
-            };
-            opened.push(transaction);
-        }
-        let known = self.nonce();
+    fn walk_back(&mut self, page: Vec<Opened>, more: bool, earlier_block: Option<u64>) {
+        let known = self.core.nonce();
         let Some(walk) = &mut self.work.account.walk else {
-            return Ok(());
+            return;
         };
-        if walk.nonce > known {
-            walk.take_page(opened, page.more)?;
+        if walk.nonce > known && !walk.take_page(page, more, earlier_block, known) {
+            // No proof shows which block comes earlier, so an earlier page may be at fault.
+            let (refusal, account) = (
+                unsound("it leaves out a transaction"),
+                self.core.keys.account(),
+            );
+            self.work.account.walk = None;
+            self.work.mark_stale(self.core);
+            let question = self.question(Lane::Account, Call::Account(account));
+            self.retry(question, &refusal);
+            return self.tell(Event::Setback(refusal));
         }
         // The wallet's own receipt may have come meanwhile.
         if walk.nonce <= known
             && self.core.progress.unlocated.is_empty()
             && let Some(walk) = self.work.account.walk.take()
+            && walk.found.into_iter().rev().all(|it| self.settle(it))
         {
-            walk.found.into_iter().rev().for_each(|it| self.settle(it));
-            if !self.work.locked_out {
-                self.caught_up(walk.reading);
-            }
+            self.caught_up(&walk.reading);
         }
-        Ok(())
     }
 
-    /// Up to the reading's height, the account has no transaction that is still unread.
-    fn caught_up(&mut self, reading: Reading) {
-        let Reading { call, height, .. } = reading;
-        self.work.stale = false;
-        self.work.account.checked = call;
-        if self.core.progress.open_until <= height {
-            self.core.progress.open_until = 0;
+    /// Up to the reading's tip, the account has no transaction that is still unread.
+    fn caught_up(&mut self, reading: &Reading) {
+        self.work.account.checked = reading.call;
+        let clock_ms = self.genesis().clock_at(&reading.tip);
+        self.give_verdicts(reading.call, clock_ms, reading.asked_at);
+        let spent = self.core.notes.spent();
+        let lost = spent.filter(|it| it.spent_at <= Some(reading.tip.height));
+        for held in lost.map(|it| it.held.clone()).collect::<Vec<_>>() {
+            self.core.notes.remove(held.position);
+            self.save(Change::NoteLost(held.position));
+            self.tell(Event::NoteLost(held));
         }
         self.save_progress();
-        for (order, failure) in self.work.orders.take_failed(call, height) {
-            let key = order.key.clone();
-            self.save(Change::Failed(order, failure));
-            self.tell(Event::Failed { key, failure });
-        }
-        let lost = self.core.notes.by_position.extract_if(.., |_, entry| {
-            entry.spent_at.is_some_and(|spent| spent <= height)
-        });
-        for (position, entry) in lost.collect::<Vec<_>>() {
-            self.save(Change::NoteLost(position));
-            self.tell(Event::NoteLost(entry.held));
-        }
-        if let Some(verdict) = self.work.orders.next_verdict_height() {
-            // The chain has gone on while the answer was on its way.
-            let at = reading.asked_at + self.blocks(verdict.saturating_sub(height));
-            self.work.account.read_by(at);
-        }
-    }
-
-    fn locate(&mut self, nonce: u64, page: TransactionsPage) -> Result<(), Refusal> {
-        let missing = || unsound("it leaves out a transaction");
-        let first = page.transactions.into_iter().next().ok_or_else(missing)?;
-        let opened = self.open_listed(first)?;
-        let opened = opened.filter(|it| it.intent.nonce() == nonce);
-        let opened = opened.ok_or_else(missing)?;
-        self.core.progress.unlocated.remove(0);
-        self.hold_reclaimable(&opened, &self.orders_of(&opened));
-        if self.core.progress.unlocated.is_empty() {
-            self.work.account.reclaim_when_located.clear();
-        }
-        self.save_progress();
-        Ok(())
-    }
-
-    fn open_listed(&mut self, listed: CommittedTransaction) -> Result<Option<Opened>, Refusal> {
-        let intent = Intent::decode(&self.genesis().network(), listed.intent);
-        let intent = intent.map_err(unsound)?;
-        let receipt = listed.receipt.check(self.headers, intent.id());
-        let receipt = receipt.map_err(unsound)?;
-        if intent.account() != self.core.keys.account() {
-            return Err(unsound("it lists another account's transaction"));
-        }
-        let first_position = intent.outputs().next().map(|output| {
-            let path = listed.first_note.ok_or_else(|| unsound("no note path"))?;
-            let position = path.check(receipt.header(), &output.commitment);
-            position.map_err(unsound)
-        });
-        let first_position = first_position.transpose()?;
-        Ok(self.open(intent, receipt, first_position))
-    }
-
-    /// `None` if these keys cannot read the record, which stops the wallet.
-    pub fn open(
-        &mut self,
-        intent: Intent,
-        receipt: CheckedReceipt,
-        first_position: Option<u64>,
-    ) -> Option<Opened> {
-        let generation = self.core.progress.generation;
-        let Some((envelope, record)) = Envelope::open(&self.core.keys, generation, &intent) else {
-            self.lock_out();
-            return None;
-        };
-        Some(Opened {
-            intent,
-            receipt,
-            envelope: Arc::new(envelope),
-            record,
-            first_position,
-        })
-    }
-
-    /// Moves the wallet past the account's next transaction, whichever device made it.
-    pub fn settle(&mut self, opened: Opened) {
-        if opened.intent.nonce() != self.nonce() + 1 || self.work.locked_out {
-            return;
-        }
-        let (keys, progress) = (&self.core.keys, &mut self.core.progress);
-        let generation = opened.envelope.generation;
-        let rotated = generation != progress.generation;
-        let state = AccountState {
-            owner: match progress.state {
-                Some(state) if !rotated => state.owner,
-                _ => keys.owner(generation).public(),
-            },
-            nonce: opened.intent.nonce(),
-            balance: opened.record.balance,
-            salt: opened.envelope.salt(),
-        };
-        if state.commitment(&keys.account()) != opened.intent.new_commitment() {
-            return self.lock_out();
-        }
-        progress.state = Some(state);
-        progress.generation = generation;
-        progress.last_height = opened.receipt.header().height;
-        progress.open_until = 0;
-        if rotated {
-            self.save(Change::Keys(self.core.keys.through(generation)));
-        }
-        self.work.orders.forget_attempts();
-        self.work.attempts.reset();
-        self.work.calls.cancel(Lane::Attempt);
-
-        let orders = self.orders_of(&opened);
-        self.hold_reclaimable(&opened, &orders);
-        let settled = Arc::new(Settled {
-            intent: opened.intent,
-            receipt: opened.receipt,
-            orders,
-            consumed: opened.record.consumed,
-            balance: state.balance,
-        });
-        self.save(Change::Settled(settled.clone()));
-        self.save_progress();
-        self.end_orders(&settled);
-        self.consume_notes(&settled);
-        self.tell(Event::Settled(settled));
-    }
-
-    fn end_orders(&mut self, settled: &Arc<Settled>) {
-        let mut commitments = settled.intent.outputs().map(|output| output.commitment);
-        for done in &settled.orders {
-            let note = done.note.as_ref().and_then(|_| commitments.next());
-            let Some(order) = self.work.orders.remove(&done.key) else {
-                continue;
-            };
-            self.tell(if order.action == done.action {
-                Event::Committed {
-                    key: order.key,
-                    note,
-                    transaction: settled.clone(),
-                }
-            } else {
-                Event::Failed {
-                    key: order.key,
-                    failure: Failure::KeyReused,
-                }
-            });
-        }
-        if self.work.orders.next_verdict_height().is_some() {
-            self.work.account.read_at = Some(self.now);
-        }
-    }
-
-    fn consume_notes(&mut self, settled: &Arc<Settled>) {
-        for &position in &settled.consumed {
-            if let Some(entry) = self.core.notes.by_position.remove(&position) {
-                self.tell(Event::NoteConsumed {
-                    note: entry.held,
-                    transaction: settled.clone(),
-                });
-            } else if position >= self.core.progress.cursor {
-                self.core.notes.consumed_ahead.insert(position);
-            }
-        }
-    }
-
-    fn orders_of(&self, opened: &Opened) -> Vec<Done> {
-        let (keys, reference) = (&self.core.keys, opened.intent.reference_height());
-        let notes = opened
-            .envelope
-            .notes(keys, reference, opened.record.payments());
-        let mut notes = notes.into_iter();
-        let done = |(key, action): &(Key, Action)| Done {
-            key: key.clone(),
-            action: action.clone(),
-            note: matches!(action, Action::Pay(_))
-                .then(|| notes.next())
-                .flatten(),
-        };
-        opened.record.orders.iter().map(done).collect()
-    }
-
-    fn hold_reclaimable(&mut self, opened: &Opened, orders: &[Done]) {
-        let (account, height) = (self.core.keys.account(), opened.receipt.header().height);
-        let notes = orders.iter().filter_map(|done| done.note.as_ref()).zip(0..);
-        // A note to oneself is found in the mailbox.
-        let notes = notes.filter(|(note, _)| note.reclaim.is_some() && note.recipient != account);
-        for (note, index) in notes {
-            let Some(first_position) = opened.first_position else {
-                // A receipt does not say where its notes are.
-                let transaction = (height, opened.intent.nonce());
-                return self.core.progress.unlocated.push(transaction);
-            };
-            let held = Arc::new(HeldNote {
-                position: first_position + index,
-                height,
-                time_ms: opened.receipt.header().time_ms,
-                commitment: note.commitment(),
-                note: note.clone(),
-            });
-            let due = self
-                .work
-                .account
-                .reclaim_when_located
-                .remove(&held.commitment);
-            self.core.notes.insert(held.clone(), due);
-            self.save(Change::Note(held));
-        }
     }
 
     fn opening_state(&self, commitment: Hash) -> AccountState {
@@ -402,21 +229,21 @@ impl Step<'_> {
             AccountState::funded(owner, self.genesis().funding().opening_balance)
         }
     }
-
-    fn nonce(&self) -> u64 {
-        self.core.progress.state.map_or(0, |state| state.nonce)
-    }
-
-    fn lock_out(&mut self) {
-        self.work.locked_out = true;
-        self.work.calls = Default::default();
-        self.tell(Event::LockedOut);
-    }
 }
 
 impl Walk {
-    fn take_page(&mut self, page: Vec<Opened>, more: bool) -> Result<(), Refusal> {
+    /// Whether the page continues the walk. The wallet has read up to the nonce `known`.
+    fn take_page(
+        &mut self,
+        page: Vec<Opened>,
+        more: bool,
+        earlier: Option<u64>,
+        known: u64,
+    ) -> bool {
         let mut run = mem::take(&mut self.in_block);
+        if run.is_empty() {
+            self.earlier_block = earlier;
+        }
         let grew = !page.is_empty();
         run.extend(page);
         run.retain(|it| it.intent.nonce() <= self.nonce);
@@ -425,12 +252,17 @@ impl Walk {
         let whole = run.last().map(nonce) == Some(self.nonce);
         match run.first() {
             Some(first) if unbroken && whole => {
-                (self.nonce, self.block) = (nonce(first) - 1, first.record.previous_height);
+                self.nonce = nonce(first) - 1;
+                match first.record.previous_height.or(self.earlier_block) {
+                    Some(block) => self.block = block,
+                    None if self.nonce > known => return false,
+                    None => {}
+                }
                 self.found.extend(run.into_iter().rev());
             }
             Some(_) if unbroken && more && grew => self.in_block = run,
-            _ => return Err(unsound("it leaves out a transaction")),
+            _ => return false,
         }
-        Ok(())
+        true
     }
 }

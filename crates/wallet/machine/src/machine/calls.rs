@@ -2,31 +2,43 @@
 
 use std::time::Duration;
 
-use tally_api::Call;
+use rand::{CryptoRng, RngExt};
+use tally_api::{Call, MAX_ITEMS};
+use tally_timing::{HICCUP, SLOWEST_BYTES_PER_SECOND, SLOWEST_ROUND_TRIP, STALL, backoff};
 
-use super::CallId;
+use super::{CallId, chain::Serial};
 use crate::Time;
 
-/// A link notices a silent server within a second by itself. This is only for a reply that is lost
-/// with no word.
-const READ_TIMEOUT: Duration = Duration::from_secs(5);
-/// The pool may hold a job for most of its life.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(15);
-const FIRST_PAUSE: Duration = Duration::from_millis(25);
-/// So that an outage costs a payment little more than its own length.
-const LONGEST_PAUSE: Duration = Duration::from_millis(400);
+/// A connection that is made anew takes three round trips, and the call one.
+const ROUND_TRIPS: u32 = 4;
+/// More than a note or a nullifier takes in an answer, with its paths.
+const ITEM_BYTES: usize = 2048;
+const FIRST_PAUSE: Duration = HICCUP.checked_div(2).unwrap();
+/// A subscription that cannot be made wakes the radio ever less often, down to this.
+const LONGEST_IDLE_PAUSE: Duration = STALL.saturating_mul(30);
+/// A subscription's longest pause grows by `STALL` with so many failures in a row.
+const FAILURES_A_STEP: u32 = 16;
 /// A server's hint is not taken beyond this.
-pub(super) const LONGEST_HINT: Duration = Duration::from_secs(120);
+const LONGEST_HINT: Duration = STALL.saturating_mul(60);
 
 /// Each lane has one question out at a time, and none waits for another's.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Lane {
     Account,
-    Mailbox,
+    /// A page of the mailbox as it is now.
+    Page,
+    /// The page that the next note makes.
+    Subscription,
     Nullifiers,
-    /// A header, or paths to one, for the next attempt.
-    Reference,
-    Attempt,
+    Paths,
+    Tip,
+    /// The tip, however low it is: servers say that they are behind, and may have lost blocks.
+    Probe,
+    /// Whether the chain still holds the block at this height.
+    Check(u64),
+    Attempt(Serial),
+    /// A reference block for the device's proof.
+    Reference(Serial),
 }
 
 #[derive(Clone)]
@@ -40,14 +52,42 @@ pub(super) struct Question {
     pub ask_at: Time,
     /// When it was first sent since its last failure. No answer to that is any older.
     pub sent_at: Option<Time>,
+    /// It has failed, and `ask_at` does not yet include its random pause.
+    pub needs_pause: bool,
 }
 
 impl Question {
-    pub fn timeout(&self) -> Duration {
+    /// At least the bytes that the call and its answer take, if they are many.
+    fn bytes(&self) -> usize {
+        match &self.call {
+            Call::Prove {
+                intent,
+                sealed_witness,
+                ..
+            } => intent.len() + sealed_witness.len(),
+            Call::Submit { intent, .. } | Call::Outcome { intent, .. } => intent.len(),
+            Call::Nullifiers(asked) => asked.len() * ITEM_BYTES,
+            Call::NotePaths(asked) => asked.len() * ITEM_BYTES,
+            Call::Notes { .. } | Call::Transactions { .. } => MAX_ITEMS * ITEM_BYTES,
+            _ => 0,
+        }
+    }
+
+    fn wait(&self) -> Duration {
         match self.call {
-            Call::Prove { .. } | Call::Submit { .. } => ATTEMPT_TIMEOUT,
-            Call::Notes { wait_ms, .. } => READ_TIMEOUT + Duration::from_millis(wait_ms.into()),
-            _ => READ_TIMEOUT,
+            Call::Notes { wait_ms, .. } | Call::Outcome { wait_ms, .. } => {
+                Duration::from_millis(wait_ms.into())
+            }
+            _ => Duration::ZERO,
+        }
+    }
+
+    fn longest_pause(&self) -> Duration {
+        match self.lane {
+            Lane::Subscription => {
+                (STALL * (1 + self.failures / FAILURES_A_STEP)).min(LONGEST_IDLE_PAUSE)
+            }
+            _ => STALL,
         }
     }
 }
@@ -64,8 +104,8 @@ impl Calls {
         self.0.iter().find(|question| question.lane == lane)
     }
 
-    pub fn has(&self, id: CallId) -> bool {
-        self.0.iter().any(|question| question.id == id)
+    pub fn get(&self, id: CallId) -> Option<&Question> {
+        self.0.iter().find(|question| question.id == id)
     }
 
     /// Replaces whatever the lane held.
@@ -83,15 +123,32 @@ impl Calls {
         Some(self.0.remove(index))
     }
 
+    /// Asks again after the server's hint and a pause that grows with each failure.
     pub fn retry(&mut self, now: Time, mut question: Question, hint: Duration) {
-        question.ask_at = now + pause(question.failures).max(hint.min(LONGEST_HINT));
-        question.sent_at = None;
+        question.ask_at = now + hint.min(LONGEST_HINT);
         question.failures = question.failures.saturating_add(1);
+        (question.sent_at, question.needs_pause) = (None, true);
         self.put(question);
     }
 
-    pub fn due(&mut self, now: Time) -> Option<&mut Question> {
-        self.0.iter_mut().find(|question| question.ask_at <= now)
+    pub fn draw_pauses(&mut self, rng: &mut impl CryptoRng) {
+        for question in self.0.iter_mut().filter(|it| it.needs_pause) {
+            question.ask_at += pause(question.longest_pause(), question.failures, rng);
+            question.needs_pause = false;
+        }
+    }
+
+    /// The next question to send. It is due again when even the slowest link would have answered.
+    pub fn next_to_send(&mut self, now: Time) -> Option<&mut Question> {
+        let index = self.0.iter().position(|question| question.ask_at <= now)?;
+        let is_attempt = |it: &&Question| matches!(it.lane, Lane::Attempt(_));
+        let ahead = self.0[..index].iter().filter(is_attempt);
+        let bytes: usize = ahead.chain([&self.0[index]]).map(Question::bytes).sum();
+        let transfer = Duration::from_millis(1000 * bytes as u64 / SLOWEST_BYTES_PER_SECOND);
+        let question = &mut self.0[index];
+        question.ask_at =
+            now + question.wait() + transfer + ROUND_TRIPS * SLOWEST_ROUND_TRIP + STALL;
+        Some(question)
     }
 
     pub fn next_due(&self) -> Option<Time> {
@@ -99,6 +156,11 @@ impl Calls {
     }
 }
 
-pub(super) fn pause(failures: u32) -> Duration {
-    (FIRST_PAUSE * (1 << failures.min(8))).min(LONGEST_PAUSE)
+pub(super) fn pause(longest: Duration, failures: u32, rng: &mut impl CryptoRng) -> Duration {
+    backoff(FIRST_PAUSE, longest, failures, rng.random())
+}
+
+/// For a field of a call. It is at least 1, since 0 there means "none".
+pub(super) fn millis(time: Duration) -> u32 {
+    time.as_millis().clamp(1, u32::MAX.into()) as u32
 }

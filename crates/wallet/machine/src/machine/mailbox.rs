@@ -1,20 +1,23 @@
 //! Finds incoming notes, and learns which notes the other party has consumed.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, mem, sync::Arc};
 
 use rayon::prelude::*;
 use tally_api::{Call, LedgerNote, MAX_ITEMS, MAX_WAIT_MS, NotesPage, NullifiersAnswer, Refusal};
 use tally_kernel::Note;
-use tally_protocol::{CheckedHeader, Hash, Header};
+use tally_protocol::{CheckedHeader, FIRST_VERSION, Hash};
 
 use super::{
-    CallId, Change, Event, HeldNote,
+    BlockMark, CallId, Change, Event, HeldNote,
     calls::{Lane, Question},
+    paths::{Paths, block_of, positions},
     work::{Step, unsound},
 };
 
-/// Some milliseconds of unsealing. Less is not worth waking a thread for.
-const NOTES_A_THREAD: usize = 64;
+/// About a millisecond of unsealing. Less is not worth waking a thread for.
+const NOTES_A_THREAD: usize = 16;
+/// The longest wait that a version 1 gateway takes. After the upgrade no note would end a longer one.
+const OLD_WAIT_MS: u32 = 10_000;
 
 #[derive(Clone, Default)]
 pub(super) struct Mailbox {
@@ -22,13 +25,16 @@ pub(super) struct Mailbox {
     pub read_after: CallId,
     /// The last call that reached the end.
     pub read: CallId,
+    /// An order needs more money than has been found so far.
+    pub wants_page: bool,
     /// Notes are due as they are found, until the end is reached.
     pub claiming: bool,
     pub watching: bool,
+    pub listening: bool,
     /// Notes to wait for and claim.
     pub expected: BTreeSet<Hash>,
     /// Positions whose nullifiers are still to be looked up.
-    pub suspects: Vec<u64>,
+    suspects: Vec<u64>,
     /// Those in the question that is out.
     asked: Vec<u64>,
 }
@@ -41,98 +47,175 @@ impl Mailbox {
     pub fn is_busy(&self) -> bool {
         self.is_reading() || !self.expected.is_empty()
     }
+
+    pub fn is_subscribed(&self) -> bool {
+        self.watching || self.listening || !self.expected.is_empty()
+    }
 }
 
 impl Step<'_> {
     pub fn read_mailbox(&mut self) {
-        let mailbox = &self.work.mailbox;
-        let waiting = mailbox.watching || !mailbox.expected.is_empty();
-        if self.work.stale {
-            // Which keys can open a note depends on the account's records.
-        } else if mailbox.is_reading() {
-            self.read_page();
-        } else if waiting && !self.is_asking(Lane::Mailbox) {
-            self.ask_for_notes(MAX_WAIT_MS);
-        } else if !waiting && self.is_long_polling() {
-            self.work.calls.cancel(Lane::Mailbox);
+        let wants_page = mem::take(&mut self.work.mailbox.wants_page);
+        if !self.work.mailbox.is_subscribed() {
+            self.work.calls.cancel(Lane::Subscription);
+        }
+        let has_old_tip = self
+            .core
+            .tip
+            .as_ref()
+            .is_some_and(|it| it.version == FIRST_VERSION);
+        let subscribed = self.work.mailbox.is_subscribed();
+        if self.work.account.is_behind() || self.work.checks.are_open() {
+            // Which keys open a note depends on the account's records, and the cursor on the checks.
+        } else if self.work.mailbox.is_reading()
+            || wants_page
+            || (subscribed && self.reads_old_mailbox() && !has_old_tip)
+        {
+            // A subscription that is out stays out, since a gateway would go on holding it.
+            self.ask_for_notes(Lane::Page, 0);
+        } else if subscribed && !self.is_asking(Lane::Page) {
+            let wait_ms = if self.reads_old_mailbox() {
+                OLD_WAIT_MS
+            } else {
+                MAX_WAIT_MS
+            };
+            self.ask_for_notes(Lane::Subscription, wait_ms);
         }
         self.look_up_suspects();
     }
 
-    /// Asks for the next page, without waiting for a note to arrive.
-    pub fn read_page(&mut self) {
-        if self.is_long_polling() || !self.is_asking(Lane::Mailbox) {
-            self.ask_for_notes(0);
+    /// Version 1 blocks list notes under the address's own tag. They all come before the others.
+    fn reads_old_mailbox(&self) -> bool {
+        let was_upgraded = self.genesis().parameters().version == FIRST_VERSION;
+        was_upgraded && self.core.progress.old_cursor != u64::MAX
+    }
+
+    fn ask_for_notes(&mut self, lane: Lane, wait_ms: u32) {
+        if self.is_asking(lane) {
+            return;
         }
-    }
-
-    fn is_long_polling(&self) -> bool {
-        let call = self.work.calls.on(Lane::Mailbox).map(|it| &it.call);
-        matches!(call, Some(Call::Notes { wait_ms: 1.., .. }))
-    }
-
-    fn ask_for_notes(&mut self, wait_ms: u32) {
+        let (keys, progress) = (&self.core.keys, &self.core.progress);
+        let (tag, from_position) = match self.reads_old_mailbox() {
+            true => (keys.tag(), progress.old_cursor),
+            false => (keys.tag().mailbox_of(&keys.account()), progress.cursor),
+        };
         let call = Call::Notes {
-            tag: self.core.keys.tag(),
-            from_position: self.core.progress.cursor,
+            tag,
+            from_position,
             limit: MAX_ITEMS as u32,
             wait_ms,
         };
-        self.ask(Lane::Mailbox, call);
+        self.ask(lane, call);
     }
 
     pub fn mailbox_answer(&mut self, question: &Question, page: NotesPage) -> Result<(), Refusal> {
         let tip = self.check_tip(question, page.tip.clone())?;
-        let positions = positions(&tip, &page)?;
-        let (from, to) = (self.core.progress.cursor, page.next_position);
+        let Call::Notes {
+            tag,
+            from_position: from,
+            ..
+        } = question.call
+        else {
+            return Ok(());
+        };
+        if tip.next_position() < from {
+            return Err(self.start_over(&tip));
+        }
+        let is_old = self.reads_old_mailbox();
+        if self.work.checks.are_open() || is_old != (tag == self.core.keys.tag()) {
+            return Ok(());
+        }
+        let (positions, to) = (positions(&tip, &page)?, page.next_position);
         let in_order = positions.is_sorted_by(|a, b| a < b)
             && positions.iter().all(|at| (from..to).contains(at))
             && (to > from || !page.more)
-            && to <= tip.next_position().max(from);
+            && to <= tip.next_position();
         if !in_order {
             return Err(unsound("the page of notes is out of order"));
         }
-        let opened = self.unseal(&page.notes);
-        for ((listed, &position), note) in page.notes.iter().zip(&positions).zip(opened) {
-            // Anyone can put anything under a tag.
+        // Under the old tag, a stranger can still put anything into later blocks for free.
+        let counts = |note| block_of(&page, note).is_ok_and(|it| it.version == FIRST_VERSION);
+        let end = page
+            .notes
+            .iter()
+            .take_while(|it| !is_old || counts(it))
+            .count();
+        let progress = &self.core.progress;
+        let cursor = if is_old {
+            progress.old_cursor
+        } else {
+            progress.cursor
+        };
+        let start = positions.partition_point(|at| *at < cursor).min(end);
+        self.take_notes(&page, &positions, start..end)?;
+
+        let (progress, is_upgraded) = (&mut self.core.progress, tip.version != FIRST_VERSION);
+        if is_old {
+            let finished = is_upgraded && (!page.more || end < positions.len());
+            progress.old_cursor = if finished { u64::MAX } else { cursor.max(to) };
+        }
+        if !(is_old && is_upgraded) {
+            progress.cursor = progress.cursor.max(to);
+            self.core.notes.forget_consumed_before(to);
+            if !page.more {
+                self.reached_end(question.id);
+            }
+        }
+        self.rest_on(&tip);
+        let paths = Arc::new(Paths::new(tip, positions, page, false));
+        self.work.paths.add(paths, &self.core.notes);
+        Ok(())
+    }
+
+    fn rest_on(&mut self, tip: &CheckedHeader) {
+        let mark = &mut self.core.progress.notes_block;
+        if tip.height > mark.height {
+            *mark = BlockMark::of(tip);
+        }
+        self.save_progress();
+    }
+
+    fn take_notes(
+        &mut self,
+        page: &NotesPage,
+        positions: &[u64],
+        new: std::ops::Range<usize>,
+    ) -> Result<(), Refusal> {
+        let (listed, positions) = (&page.notes[new.clone()], &positions[new]);
+        for ((listed, &position), note) in listed.iter().zip(positions).zip(self.unseal(listed)) {
+            // A payer can seal anything.
             if let Some(note) = note {
                 self.found(HeldNote {
                     position,
                     height: listed.path.height,
-                    time_ms: block_of(&page, listed)?.time_ms,
+                    time_ms: block_of(page, listed)?.time_ms,
                     commitment: listed.commitment,
                     note,
                 });
-            } else if self.work.mailbox.watching {
+            } else if self.work.mailbox.is_subscribed() {
                 // It may be sealed to keys that a rotation elsewhere has brought in.
-                self.work.account.read_at = Some(self.now);
+                self.work.account.read_by(self.now);
             }
         }
-        self.core.progress.cursor = from.max(to);
-        let ahead = &mut self.core.notes.consumed_ahead;
-        *ahead = ahead.split_off(&to);
-        self.save_progress();
-        if !page.more {
-            self.reached_end(question.id);
-        }
-        self.work
-            .planner
-            .offer_paths(self.now, tip, positions, page);
         Ok(())
     }
 
     fn unseal(&self, notes: &[LedgerNote]) -> Vec<Option<Note>> {
+        if notes.is_empty() {
+            return Vec::new();
+        }
         let keys = &self.core.keys;
-        let generation = self.core.progress.generation;
         // Its own rotation may have committed unseen.
-        let next = (keys.newest() > generation).then(|| generation + 1);
+        let newest = keys
+            .newest()
+            .min(self.core.kept_generation().saturating_add(1));
+        let secrets: Vec<_> = (0..=newest).rev().map(|it| keys.sealing(it)).collect();
         let open = |listed: &LedgerNote| {
-            (0..=generation).rev().chain(next).find_map(|generation| {
-                let secret = keys.sealing(generation);
-                Note::open(&secret, &keys.account(), &listed.commitment, &listed.sealed).ok()
+            secrets.iter().find_map(|secret| {
+                Note::open(secret, &keys.account(), &listed.commitment, &listed.sealed).ok()
             })
         };
-        if notes.len() < 2 * NOTES_A_THREAD {
+        if notes.len() < 8 * NOTES_A_THREAD {
             return notes.iter().map(open).collect();
         }
         notes
@@ -143,31 +226,43 @@ impl Step<'_> {
     }
 
     fn found(&mut self, held: HeldNote) {
-        let held = Arc::new(held);
+        let (held, account) = (Arc::new(held), self.core.keys.account());
         let mailbox = &mut self.work.mailbox;
         let due = mailbox.expected.remove(&held.commitment) || mailbox.claiming || mailbox.watching;
-        if !self.core.notes.consumed_ahead.contains(&held.position) {
-            self.core.notes.insert(held.clone(), due);
+        if !self.core.notes.is_consumed_ahead(held.position) {
+            self.core
+                .notes
+                .insert(self.headers.genesis(), account, held.clone(), due);
         }
         self.save(Change::Note(held.clone()));
         self.tell(Event::NoteFound(held));
     }
 
     fn reached_end(&mut self, call: CallId) {
-        let was_reading = self.work.mailbox.is_reading();
-        self.work.mailbox.read = call;
-        if was_reading && !self.work.mailbox.is_reading() {
-            self.work.mailbox.claiming = false;
-            if self.work.syncing {
-                self.suspect_reclaimable();
+        let mailbox = &mut self.work.mailbox;
+        let was_reading = mailbox.is_reading();
+        mailbox.read = mailbox.read.max(call);
+        if was_reading && !mailbox.is_reading() {
+            mailbox.claiming = false;
+            if self.is_syncing() {
+                self.suspect(Vec::new());
             }
         }
     }
 
-    pub fn suspect_reclaimable(&mut self) {
+    /// Looks up these notes, and all that another party could have consumed.
+    pub fn suspect(&mut self, mut positions: Vec<u64>) {
         let held = self.core.notes.iter().map(|entry| &entry.held);
         let reclaimable = held.filter(|held| held.note.reclaim.is_some());
-        self.work.mailbox.suspects = reclaimable.map(|held| held.position).collect();
+        positions.extend(reclaimable.map(|held| held.position));
+        positions.append(&mut self.work.mailbox.suspects);
+        positions.sort_unstable();
+        positions.dedup();
+        self.work.mailbox.suspects = positions;
+    }
+
+    pub fn is_looking_up_notes(&self) -> bool {
+        self.is_asking(Lane::Nullifiers) || !self.work.mailbox.suspects.is_empty()
     }
 
     fn look_up_suspects(&mut self) {
@@ -180,7 +275,7 @@ impl Step<'_> {
         while nullifiers.len() < MAX_ITEMS
             && let Some(position) = mailbox.suspects.pop()
         {
-            if let Some(entry) = self.core.notes.by_position.get(&position) {
+            if let Some(entry) = self.core.notes.get(position) {
                 nullifiers.push(entry.held.note.nullifier(genesis, position));
                 mailbox.asked.push(position);
             }
@@ -200,35 +295,24 @@ impl Step<'_> {
         if answer.proofs.len() != self.work.mailbox.asked.len() {
             return Err(unsound("it leaves out a nullifier"));
         }
-        for (proof, position) in answer.proofs.iter().zip(&self.work.mailbox.asked) {
-            if let Some(entry) = self.core.notes.by_position.get_mut(position) {
-                let nullifier = entry.held.note.nullifier(genesis, *position);
-                entry.spent_at = proof.check(genesis, &tip, &nullifier).map_err(unsound)?;
-                if entry.spent_at.is_some() {
-                    self.work.account.read_at = Some(self.now);
-                    if let Some(reclaim) = entry.held.note.reclaim {
-                        self.work.planner.add_rival(reclaim.sender);
-                    }
+        for (proof, position) in answer.proofs.iter().zip(self.work.mailbox.asked.clone()) {
+            let Some(held) = self.core.notes.get(position).map(|it| it.held.clone()) else {
+                continue;
+            };
+            let nullifier = held.note.nullifier(genesis, position);
+            if let Some(height) = proof.check(genesis, &tip, &nullifier).map_err(unsound)? {
+                self.core
+                    .notes
+                    .update(position, |entry| entry.spent_at = Some(height));
+                self.work.account.read_by(self.now);
+                if let Some(reclaim) = held.note.reclaim {
+                    self.work.contests.add_rival(reclaim.sender);
+                }
+                if !self.work.checks.are_open() {
+                    self.rest_on(&tip);
                 }
             }
         }
         Ok(())
     }
-}
-
-/// Checks that each note of the page is in the chain as of `tip`, and gives its position.
-pub(super) fn positions(tip: &CheckedHeader, page: &NotesPage) -> Result<Vec<u64>, Refusal> {
-    let checked = page.blocks.iter().try_for_each(|block| block.check(tip));
-    checked.map_err(unsound)?;
-    let position = |note: &LedgerNote| {
-        let position = note.path.check(block_of(page, note)?, &note.commitment);
-        position.map_err(unsound)
-    };
-    page.notes.iter().map(position).collect()
-}
-
-fn block_of<'a>(page: &'a NotesPage, note: &LedgerNote) -> Result<&'a Header, Refusal> {
-    let blocks = &page.blocks;
-    let index = blocks.binary_search_by_key(&note.path.height, |block| block.header.height);
-    Ok(&blocks[index.map_err(|_| unsound("a note's block is missing"))?].header)
 }

@@ -4,19 +4,31 @@
 //! [`Wallet::wake_at`]. Nothing is built before that poll, so orders given together travel together.
 //!
 //! Two rules keep an order from committing twice, or after it was reported failed:
-//! - All attempts on one account state take the same nonce, so at most one commits. The wallet
-//!   moves to a later state only by reading the record that made it, which ends the orders in it.
-//! - An order fails only on a checked account proof that shows no unread transaction, at a height
-//!   that none of its attempts can outlive. A server's "never" only sends the wallet to look.
+//! - Along any branch of attempts a key appears at most once. The wallet builds only on its own
+//!   attempts, or on a state whose records it has all read, which ends the orders in them.
+//! - An order fails only on a checked account proof that shows no unread transaction, when no
+//!   branch that holds it can commit. A server's "never" only sends the wallet to look.
+//!
+//! `docs/wallet-rules.md` has them all, and `tests/rules` searches a model of them.
 
 mod account;
 mod attempt;
+mod build;
 mod calls;
+mod chain;
+mod claims;
+mod clock;
+mod device;
+mod losses;
 mod mailbox;
 mod notes;
 mod orders;
+mod paths;
 mod plan;
+mod saved;
+mod settle;
 mod types;
+mod verdicts;
 mod work;
 
 use std::sync::Arc;
@@ -27,14 +39,15 @@ use tally_api::{Refusal, Response};
 use tally_kernel::{AccountState, Address};
 use tally_protocol::{AccountId, CheckedHeader, Genesis, Hash, HeaderChecker, IntentId};
 
-pub use self::types::*;
 use self::{
     calls::Lane,
-    notes::{Notes, Standing},
-    orders::Pending,
+    chain::EARLIER_RUN,
+    notes::Notes,
+    orders::{Pending, Stage},
     work::{Step, Work},
 };
-use crate::{Key, Keys, MAX_ORDERS, Order, OrderError, Seed, Time};
+pub use self::{saved::*, types::*};
+use crate::{Failure, Generation, Key, Keys, MAX_ORDERS, Order, OrderError, Seed, Time};
 
 /// One device's view of one account. It holds no history: see [`Wallet::order`].
 #[derive(Clone)]
@@ -49,8 +62,9 @@ struct Core {
     keys: Keys,
     progress: Progress,
     notes: Notes,
-    /// The newest header, and about when it was the chain's tip.
-    tip: Option<(CheckedHeader, Time)>,
+    /// The newest header since the wallet was loaded, and when it last came.
+    tip: Option<CheckedHeader>,
+    tip_at: Time,
     proving: Proving,
     next_call: CallId,
 }
@@ -63,6 +77,7 @@ impl Wallet {
             progress: Progress::default(),
             notes: Notes::default(),
             tip: None,
+            tip_at: Time::ZERO,
             proving: Proving::Pool,
             next_call: 1,
         };
@@ -77,22 +92,37 @@ impl Wallet {
         wallet
     }
 
-    pub fn load(saved: Saved) -> Self {
+    pub fn load(genesis: &Genesis, saved: Saved) -> Self {
         let mut wallet = Self::new(saved.keys);
-        let open_until = saved.progress.open_until;
-        wallet.core.progress = saved.progress;
-        wallet.core.notes.consumed_ahead = saved.consumed_ahead.into_iter().collect();
+        let (account, core) = (wallet.account(), &mut wallet.core);
+        core.progress = saved.progress;
+        for position in saved.consumed_ahead {
+            core.notes.consume_ahead(position);
+        }
         for held in saved.notes {
-            wallet.core.notes.insert(held, false);
+            core.notes.insert(genesis, account, held, false);
         }
         let work = wallet.work.insert(Box::default());
-        // An attempt from before the restart may have committed since.
-        work.stale = open_until > 0;
-        for order in saved.orders {
+        work.chain.last_exposed = EARLIER_RUN;
+        if core.progress.rereading {
+            work.read_everything(core);
+        } else if !saved.orders.is_empty() {
+            // An attempt from before the restart may have committed since.
+            work.mark_stale(core);
+        }
+        for OpenOrder { order, limit } in saved.orders {
+            let (stage, latest_ms) = match limit {
+                Limit::Unmeasured => (Stage::Dormant, u64::MAX),
+                Limit::Deadline(deadline_ms) => (Stage::Waiting, deadline_ms),
+                Limit::Cancelled => (Stage::Doomed(Failure::Cancelled), 0),
+            };
             work.orders.push(Pending {
-                order,
-                since: wallet.core.next_call,
-                open_until,
+                limit,
+                latest_ms,
+                stage,
+                exposure: core.progress.exposure,
+                sent_in: EARLIER_RUN,
+                ..Pending::new(order, core.next_call)
             });
         }
         wallet
@@ -100,19 +130,19 @@ impl Wallet {
 
     /// What a store would hold after every `Save` so far, if `poll_output` has nothing left.
     pub fn saved(&self) -> Saved {
-        let Core {
-            keys,
-            progress,
-            notes,
-            ..
-        } = &self.core;
+        let orders = self.work.iter().flat_map(|work| work.orders.all());
         Saved {
-            keys: keys.clone(),
-            progress: progress.clone(),
-            orders: self.work.as_ref().map_or(Vec::new(), |it| it.orders.all()),
+            keys: self.core.keys.clone(),
+            progress: self.core.progress.clone(),
+            orders: orders.map(Pending::to_open).collect(),
             notes: self.notes().cloned().collect(),
-            consumed_ahead: notes.consumed_ahead.iter().copied().collect(),
+            consumed_ahead: self.core.notes.consumed_ahead().collect(),
         }
+    }
+
+    /// As if an earlier run had seen the chain clock at `chain_ms` when the device's was at `at`.
+    pub fn remember_clock(&mut self, at: Time, chain_ms: u64) {
+        self.core.progress.clock_offset_ms = Some(clock::offset(chain_ms, at));
     }
 
     pub fn account(&self) -> AccountId {
@@ -127,6 +157,11 @@ impl Wallet {
         &self.core.progress
     }
 
+    /// The newest header that it has checked since it was loaded.
+    pub fn tip(&self) -> Option<&CheckedHeader> {
+        self.core.tip.as_ref()
+    }
+
     /// As of the last transaction that the wallet has read, without unclaimed notes.
     pub fn balance(&self) -> u64 {
         self.core.progress.state.map_or(0, |state| state.balance)
@@ -138,15 +173,26 @@ impl Wallet {
     }
 
     pub fn pending(&self, key: &Key) -> Option<&Order> {
-        self.work.as_ref()?.orders.get(key)
+        Some(&self.work.as_ref()?.orders.get(key)?.order)
     }
 
     /// Whether a reply to `call` would still be of use.
     pub fn awaits(&self, call: CallId) -> bool {
-        self.work.as_ref().is_some_and(|work| work.calls.has(call))
+        self.work
+            .as_ref()
+            .is_some_and(|work| work.calls.get(call).is_some())
     }
 
-    /// Whether an order, a claim or a sync is unfinished. Watching does not count.
+    /// The attempt that `call` submits or waits for.
+    pub fn attempt_of(&self, call: CallId) -> Option<IntentId> {
+        let work = self.work.as_ref()?;
+        match work.calls.get(call)?.lane {
+            Lane::Attempt(serial) => Some(work.chain.get(serial)?.id()),
+            _ => None,
+        }
+    }
+
+    /// Whether an order, a claim or a sync is unfinished. Watching and listening do not count.
     pub fn is_busy(&self) -> bool {
         let busy = |work: &Work| work.is_busy() || self.core.is_busy();
         self.work.as_deref().is_some_and(busy)
@@ -163,28 +209,51 @@ impl Wallet {
     }
 
     /// Takes an order, which ends in one `Committed` or `Failed` event. Repeating an unfinished
-    /// order changes nothing.
+    /// order changes nothing, except that it wakes one that was loaded with [`Limit::Unmeasured`].
     ///
     /// The caller must not give a key that has ended, whether in such an event or in a `Settled`
     /// one from another device: remembering those is the store's job. A key that was paid in a
     /// transaction which this wallet has not read yet is safe, and ends with that receipt.
     pub fn order(&mut self, genesis: &Genesis, order: Order) -> Result<(), OrderError> {
         order.action.check(genesis, &self.account())?;
-        let work = self.work.get_or_insert_default();
-        match work.orders.get(&order.key) {
-            Some(known) if known.action == order.action => return Ok(()),
-            Some(_) => return Err(OrderError::KeyReused(order.key)),
-            None if work.orders.len() >= MAX_ORDERS => return Err(OrderError::TooManyOrders),
-            None => {}
+        let (orders, key) = (
+            &mut self.work.get_or_insert_default().orders,
+            order.key.clone(),
+        );
+        match orders.get(&key) {
+            Some(known) if known.order.action != order.action => {
+                return Err(OrderError::KeyReused(key));
+            }
+            Some(known) if known.stage != Stage::Dormant => return Ok(()),
+            Some(_) => {
+                orders.update(&key, |known| {
+                    known.order.give_up_at = known.order.give_up_at.min(order.give_up_at);
+                    known.stage = Stage::Waiting;
+                });
+            }
+            None if orders.len() >= MAX_ORDERS => return Err(OrderError::TooManyOrders),
+            None => orders.push(Pending::new(order, self.core.next_call)),
         }
-        let saved = Output::Save(Change::Ordered(order.clone()));
-        work.outputs.push_back(saved);
-        work.orders.push(Pending {
-            order,
-            since: self.core.next_call,
-            open_until: 0,
-        });
+        orders.unsaved.push(key.clone());
+        orders.unmeasured.push(key);
         Ok(())
+    }
+
+    /// Stops an unfinished order, and says whether there is one. If an attempt with it is at large,
+    /// a transaction races that for the nonce. The order ends as `Committed` if its attempt wins.
+    pub fn cancel(&mut self, key: &Key) -> bool {
+        let Some(work) = &mut self.work else {
+            return false;
+        };
+        let known = work
+            .orders
+            .update(key, |it| it.limit = Limit::Cancelled)
+            .is_some();
+        if known {
+            work.orders.unsaved.push(key.clone());
+            work.doom(&mut self.core, key, Failure::Cancelled);
+        }
+        known
     }
 
     /// Lets the `sync` or the `Rotate` order that follows use later generations' keys. They are
@@ -196,53 +265,71 @@ impl Wallet {
         Ok(())
     }
 
-    /// Reads the account, the mailbox and the fate of reclaimable notes, then gives `Synced`.
+    /// Checks that the chain still holds what the wallet has seen, reads the account, the mailbox
+    /// and the fate of reclaimable notes, and then gives `Synced`.
     pub fn sync(&mut self) {
-        let work = self.work.get_or_insert_default();
+        let (work, progress) = (self.work.get_or_insert_default(), &self.core.progress);
         work.syncing = true;
-        work.mark_stale();
-        work.mailbox.read_after = self.core.next_call;
+        work.checks.add(progress.seen);
+        work.checks.add(progress.notes_block);
+        work.read_everything(&self.core);
     }
 
     /// Reads the mailbox to its end and claims every note.
     pub fn claim(&mut self) {
         let work = self.work.get_or_insert_default();
+        work.checks.add(self.core.progress.notes_block);
         work.mailbox.claiming = true;
         work.mailbox.read_after = self.core.next_call;
-        self.core.make_incoming_due();
+        self.core.notes.make_due(|entry| entry.incoming);
     }
 
     /// Claims one note, and waits for it if the mailbox does not hold it yet. The caller must not
     /// name a note that has been consumed or lost.
     pub fn claim_note(&mut self, commitment: Hash) {
         let work = self.work.get_or_insert_default();
-        if !self.core.make_due(&commitment) {
+        if !self.core.notes.make_one_due(&commitment) {
             work.mailbox.expected.insert(commitment);
         }
     }
 
     /// Claims a note whose opening came some other way than through the mailbox. The caller must
     /// not give one that has been consumed or lost.
-    pub fn claim_opened(&mut self, held: HeldNote) {
-        let held = Arc::new(held);
-        self.core.notes.insert(held.clone(), true);
-        let saved = Output::Save(Change::Note(held));
-        self.work.get_or_insert_default().outputs.push_back(saved);
+    pub fn claim_opened(&mut self, genesis: &Genesis, held: HeldNote) {
+        let (held, account) = (Arc::new(held), self.account());
+        self.core.notes.insert(genesis, account, held.clone(), true);
+        self.work
+            .get_or_insert_default()
+            .saves
+            .push_back(Change::Note(held));
     }
 
-    /// While this is on, the wallet claims each note as it arrives.
+    /// While this is on, the wallet is told of each note as it arrives, and claims it.
     pub fn set_watching(&mut self, on: bool) {
-        self.work.get_or_insert_default().mailbox.watching = on;
+        self.subscription(on).watching = on;
         if on {
-            self.core.make_incoming_due();
+            self.core.notes.make_due(|entry| entry.incoming);
         }
     }
 
-    /// Takes back a note that this account sent, as soon as its height allows. It ends in
+    /// While this is on, the wallet is told of each note as it arrives.
+    pub fn set_listening(&mut self, on: bool) {
+        self.subscription(on).listening = on;
+    }
+
+    fn subscription(&mut self, on: bool) -> &mut mailbox::Mailbox {
+        let work = self.work.get_or_insert_default();
+        if on && !work.mailbox.is_subscribed() {
+            work.checks.add(self.core.progress.notes_block);
+        }
+        &mut work.mailbox
+    }
+
+    /// Takes back a note that this account sent, as soon as its reclaim moment allows. It ends in
     /// `NoteConsumed` or `NoteLost`.
     pub fn reclaim(&mut self, commitment: Hash) -> Result<(), OrderError> {
         let work = self.work.get_or_insert_default();
-        if !self.core.make_due(&commitment) {
+        if !self.core.notes.make_one_due(&commitment) {
             if self.core.progress.unlocated.is_empty() {
                 return Err(OrderError::NotReclaimable);
             }
@@ -251,14 +338,13 @@ impl Wallet {
         Ok(())
     }
 
-    /// Takes back every sent note whose height the wallet has seen.
+    /// Takes back every sent note whose reclaim moment the wallet has seen pass.
     pub fn reclaim_all(&mut self) {
         self.work.get_or_insert_default();
-        let (account, height) = (self.account(), self.core.progress.seen_height);
-        for entry in self.core.notes.iter_mut() {
-            entry.due |= !entry.is_incoming(&account)
-                && entry.standing(&account, height) == Standing::Contested;
-        }
+        let seen_ms = self.core.progress.seen_clock_ms;
+        self.core
+            .notes
+            .make_due(|it| !it.incoming && it.reclaim_ms <= seen_ms);
     }
 
     /// A reply that is late, repeated or unasked for does no harm.
@@ -279,14 +365,14 @@ impl Wallet {
         if let Some(work) = &mut self.work
             && let Some(question) = work.calls.take(call)
         {
-            work.calls.retry(now, question, Time::ZERO);
+            work.retry(&self.core, now, question, Time::ZERO);
         }
     }
 
-    /// The device has proved a transaction, or with `None` could not.
-    pub fn handle_proof(&mut self, now: Time, id: IntentId, proof: Option<Bytes>) {
+    /// The device has proved the job whose intent is `id`, or with `None` could not.
+    pub fn handle_proof(&mut self, id: IntentId, proof: Option<Bytes>) {
         if let Some(work) = &mut self.work {
-            work.attempts.proved(now, id, proof);
+            work.chain.proved(id, proof);
         }
     }
 
@@ -297,10 +383,10 @@ impl Wallet {
         rng: &mut impl CryptoRng,
     ) -> Option<Output> {
         let mut step = self.step(now, headers)?;
-        if step.work.outputs.is_empty() {
+        let output = step.work.next_output(step.core).or_else(|| {
             step.advance(rng);
-        }
-        let output = step.work.outputs.pop_front();
+            step.work.next_output(step.core)
+        });
         if output.is_none() && step.work.is_idle() && !step.core.is_busy() {
             self.work = None;
             self.core.notes.shrink();
@@ -312,7 +398,7 @@ impl Wallet {
     /// When to poll again if nothing else happens.
     pub fn wake_at(&self) -> Option<Time> {
         let work = self.work.as_ref().filter(|work| !work.locked_out)?;
-        let give_up = work.orders.next_give_up().map(|(time, _)| time);
+        let give_up = work.orders.next_give_up().map(|order| order.give_up_at);
         let times = [work.alarm, work.calls.next_due(), give_up];
         times.into_iter().flatten().min()
     }
@@ -329,34 +415,15 @@ impl Wallet {
 
 impl Core {
     fn is_busy(&self) -> bool {
-        !self.progress.unlocated.is_empty() || self.notes.iter().any(|entry| entry.due)
+        self.progress.rereading || !self.progress.unlocated.is_empty() || self.notes.has_due()
     }
 
-    fn make_incoming_due(&mut self) {
-        let account = self.keys.account();
-        for entry in self.notes.iter_mut() {
-            entry.due |= entry.is_incoming(&account);
-        }
+    fn nonce(&self) -> u64 {
+        self.progress.state.map_or(0, |state| state.nonce)
     }
 
-    /// Whether the wallet holds such a note.
-    fn make_due(&mut self, commitment: &Hash) -> bool {
-        let mut found = false;
-        for entry in self.notes.iter_mut() {
-            if entry.held.commitment == *commitment {
-                (entry.due, found) = (true, true);
-            }
-        }
-        found
-    }
-}
-
-impl Work {
-    /// Nothing is built until an account proof that is asked for after now has been read.
-    fn mark_stale(&mut self) {
-        self.stale = true;
-        if self.account.is_resting() {
-            self.calls.cancel(Lane::Account);
-        }
+    /// The newest generation whose keys the device keeps for good.
+    fn kept_generation(&self) -> Generation {
+        self.progress.generation.max(self.progress.lost_generation)
     }
 }

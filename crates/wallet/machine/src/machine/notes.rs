@@ -1,93 +1,211 @@
-//! The notes that the account could consume.
+//! The notes that the account could consume. A wallet may hold millions, so planning a transaction
+//! never goes through them all.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-use tally_protocol::{AccountId, LIFETIME_BLOCKS};
+use tally_protocol::{AccountId, Genesis, Hash};
 
 use super::HeldNote;
 
 #[derive(Clone)]
 pub(super) struct Entry {
     pub held: Arc<HeldNote>,
-    /// Worth a transaction of its own. Any other safe note only rides along in a payment.
+    /// To this account. Any other was sent by it, and can be reclaimed.
+    pub incoming: bool,
+    /// From when its sender may take it back, on the chain clock. `u64::MAX` if never.
+    pub reclaim_ms: u64,
+    /// Worth a transaction of its own. Any other only rides along in a payment.
     pub due: bool,
+    /// An attempt of the chain consumes it.
+    pub taken: bool,
     /// Proved spent at this height. By whom is known once the account is read up to there.
     pub spent_at: Option<u64>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Standing {
-    /// Nobody else can consume it while a transaction built now lives.
-    Safe,
-    /// Sender and recipient may race for it.
-    Contested,
-    /// Sent by this account, and reclaimable from this height on.
-    Locked(u64),
-    Spent,
-}
-
 impl Entry {
-    pub fn is_incoming(&self, account: &AccountId) -> bool {
-        self.held.note.recipient == *account
+    pub fn is_free(&self) -> bool {
+        !self.taken && self.spent_at.is_none()
     }
 
-    pub fn standing(&self, account: &AccountId, height: u64) -> Standing {
-        match self.held.note.reclaim {
-            _ if self.spent_at.is_some() => Standing::Spent,
-            None => Standing::Safe,
-            Some(reclaim) if !self.is_incoming(account) && reclaim.height > height => {
-                Standing::Locked(reclaim.height)
-            }
-            Some(reclaim) if reclaim.height >= height.saturating_add(LIFETIME_BLOCKS) => {
-                Standing::Safe
-            }
-            Some(_) => Standing::Contested,
-        }
+    /// Nobody else can consume it up to this time on the chain clock.
+    pub fn is_safe(&self, until_ms: u64) -> bool {
+        self.is_free() && self.incoming && self.reclaim_ms > until_ms
+    }
+
+    pub fn amount(&self) -> u64 {
+        self.held.note.amount
     }
 }
 
 #[derive(Clone, Default)]
-pub(super) struct Notes {
-    pub by_position: BTreeMap<u64, Entry>,
-    /// Consumed by another device before this one read that far in the mailbox.
-    pub consumed_ahead: BTreeSet<u64>,
+struct Indexed {
+    by_position: BTreeMap<u64, Entry>,
+    /// The free incoming notes, largest first, and what they add up to.
+    by_amount: BTreeSet<(Reverse<u64>, u64)>,
+    free_worth: u128,
+    /// The free notes that are due: whether each is incoming, its `reclaim_ms` and its position.
+    due: BTreeSet<(bool, u64, u64)>,
+    /// Taken and spent ones count too.
+    due_count: usize,
+    spent: BTreeSet<u64>,
+    /// Consumed before the wallet read that far in the mailbox.
+    consumed_ahead: BTreeSet<u64>,
 }
 
+/// Absent while there are none, which keeps an idle wallet small.
+#[derive(Clone, Default)]
+pub(super) struct Notes(Option<Box<Indexed>>);
+
 impl Notes {
-    pub fn insert(&mut self, held: Arc<HeldNote>, due: bool) {
+    /// A note that is held already only becomes due.
+    pub fn insert(&mut self, genesis: &Genesis, own: AccountId, held: Arc<HeldNote>, due: bool) {
+        if self.get(held.position).is_some() {
+            return self.update(held.position, |entry| entry.due |= due);
+        }
+        let reclaim = held
+            .note
+            .reclaim
+            .filter(|it| it.sender != held.note.recipient);
         let entry = Entry {
-            held,
+            incoming: held.note.recipient == own,
+            reclaim_ms: reclaim.map_or(u64::MAX, |it| it.from.clock_ms(genesis)),
             due,
+            taken: false,
             spent_at: None,
+            held,
         };
-        self.by_position.insert(entry.held.position, entry);
+        self.0.get_or_insert_default().put(entry);
+    }
+
+    pub fn get(&self, position: u64) -> Option<&Entry> {
+        self.0.as_ref()?.by_position.get(&position)
+    }
+
+    pub fn remove(&mut self, position: u64) -> Option<Entry> {
+        self.0.as_mut()?.take(position)
+    }
+
+    pub fn update(&mut self, position: u64, change: impl FnOnce(&mut Entry)) {
+        if let Some(notes) = &mut self.0
+            && let Some(mut entry) = notes.take(position)
+        {
+            change(&mut entry);
+            notes.put(entry);
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Entry> {
-        self.by_position.values()
+        self.0.iter().flat_map(|it| it.by_position.values())
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Entry> {
-        self.by_position.values_mut()
+    /// Whether any note was wanted.
+    pub fn make_due(&mut self, wanted: impl Fn(&Entry) -> bool) -> bool {
+        let wanted = self.iter().filter(|entry| wanted(entry));
+        let wanted: Vec<_> = wanted.map(|it| (it.held.position, it.due)).collect();
+        for (position, _) in wanted.iter().filter(|(_, due)| !due) {
+            self.update(*position, |entry| entry.due = true);
+        }
+        !wanted.is_empty()
     }
 
-    /// What the account would gain by claiming them all.
-    pub fn claimable(&self, account: &AccountId) -> u64 {
-        self.iter()
-            .filter(|entry| entry.is_incoming(account) && entry.spent_at.is_none())
-            .fold(0, |sum, entry| sum.saturating_add(entry.held.note.amount))
+    pub fn make_one_due(&mut self, commitment: &Hash) -> bool {
+        self.make_due(|entry| entry.held.commitment == *commitment)
     }
 
-    /// An emptied map keeps its last node, which is larger than a whole idle wallet.
+    pub fn has_due(&self) -> bool {
+        self.0.as_ref().is_some_and(|it| it.due_count > 0)
+    }
+
+    /// The free notes of one direction that are due and whose `reclaim_ms` is in `from..=to`,
+    /// soonest first and then by position.
+    pub fn due(&self, incoming: bool, from: u64, to: u64) -> impl Iterator<Item = &Entry> {
+        self.0.iter().flat_map(move |notes| {
+            let due = notes
+                .due
+                .range((incoming, from, 0)..=(incoming, to, u64::MAX));
+            due.map(|(_, _, position)| &notes.by_position[position])
+        })
+    }
+
+    /// The free incoming notes.
+    pub fn largest_first(&self) -> impl Iterator<Item = &Entry> {
+        self.0.iter().flat_map(|notes| {
+            let by_amount = notes.by_amount.iter();
+            by_amount.map(|(_, position)| &notes.by_position[position])
+        })
+    }
+
+    /// What the account would gain by claiming all the free incoming notes.
+    pub fn free_worth(&self) -> u64 {
+        let worth = self.0.as_ref().map_or(0, |it| it.free_worth);
+        worth.try_into().unwrap_or(u64::MAX)
+    }
+
+    pub fn spent(&self) -> impl Iterator<Item = &Entry> {
+        let notes = self.0.iter();
+        notes.flat_map(|it| it.spent.iter().map(|position| &it.by_position[position]))
+    }
+
+    pub fn consumed_ahead(&self) -> impl Iterator<Item = u64> {
+        self.0.iter().flat_map(|it| &it.consumed_ahead).copied()
+    }
+
+    pub fn is_consumed_ahead(&self, position: u64) -> bool {
+        self.0
+            .as_ref()
+            .is_some_and(|it| it.consumed_ahead.contains(&position))
+    }
+
+    pub fn consume_ahead(&mut self, position: u64) {
+        self.0
+            .get_or_insert_default()
+            .consumed_ahead
+            .insert(position);
+    }
+
+    pub fn forget_consumed_before(&mut self, cursor: u64) {
+        if let Some(notes) = &mut self.0 {
+            notes.consumed_ahead = notes.consumed_ahead.split_off(&cursor);
+        }
+    }
+
     pub fn shrink(&mut self) {
-        if self.by_position.is_empty() {
-            self.by_position = BTreeMap::new();
+        self.0
+            .take_if(|it| it.by_position.is_empty() && it.consumed_ahead.is_empty());
+    }
+}
+
+impl Indexed {
+    fn put(&mut self, entry: Entry) {
+        let position = entry.held.position;
+        if entry.is_free() && entry.incoming {
+            self.by_amount.insert((Reverse(entry.amount()), position));
+            self.free_worth += u128::from(entry.amount());
         }
-        if self.consumed_ahead.is_empty() {
-            self.consumed_ahead = BTreeSet::new();
+        if entry.is_free() && entry.due {
+            self.due
+                .insert((entry.incoming, entry.reclaim_ms, position));
         }
+        if entry.spent_at.is_some() {
+            self.spent.insert(position);
+        }
+        self.due_count += usize::from(entry.due);
+        self.by_position.insert(position, entry);
+    }
+
+    fn take(&mut self, position: u64) -> Option<Entry> {
+        let entry = self.by_position.remove(&position)?;
+        if self.by_amount.remove(&(Reverse(entry.amount()), position)) {
+            self.free_worth -= u128::from(entry.amount());
+        }
+        self.due
+            .remove(&(entry.incoming, entry.reclaim_ms, position));
+        self.spent.remove(&position);
+        self.due_count -= usize::from(entry.due);
+        Some(entry)
     }
 }

@@ -2,133 +2,170 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::CallId;
+use super::{CallId, Exposure, Limit, OpenOrder, chain::Serial};
 use crate::{Failure, Key, Order, Time};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stage {
+    Waiting,
+    /// In this attempt of the chain.
+    Riding(Serial),
+    /// Loaded with [`Limit::Unmeasured`], and not given again.
+    Dormant,
+    /// In no new attempt. It fails once the ledger proves that no earlier attempt holds it.
+    Doomed(Failure),
+}
 
 #[derive(Clone)]
 pub(super) struct Pending {
     pub order: Order,
+    pub limit: Limit,
+    /// No attempt gets a later deadline. It comes from an earlier run, whose clock is gone.
+    pub latest_ms: u64,
+    pub stage: Stage,
     /// The first call that was made after the order came, or after it was doomed.
     pub since: CallId,
-    /// The last block that may hold an attempt with this order in it. 0 if none is at large.
-    pub open_until: u64,
+    pub exposure: Exposure,
+    /// The last attempt that took it from the device.
+    pub sent_in: Serial,
 }
 
-/// Each key is in exactly one of `live` and `doomed`, under its place in line.
+impl Pending {
+    pub fn new(order: Order, since: CallId) -> Self {
+        Self {
+            order,
+            limit: Limit::Unmeasured,
+            latest_ms: u64::MAX,
+            stage: Stage::Waiting,
+            since,
+            exposure: Exposure::default(),
+            sent_in: 0,
+        }
+    }
+
+    pub fn to_open(&self) -> OpenOrder {
+        OpenOrder {
+            order: self.order.clone(),
+            limit: self.limit,
+        }
+    }
+}
+
+impl Exposure {
+    pub(super) fn widen(&mut self, other: Self) {
+        self.nonce = self.nonce.max(other.nonce);
+        self.deadline_ms = self.deadline_ms.max(other.deadline_ms);
+    }
+}
+
+/// Orders stand under their place in line. The sets only find them.
 #[derive(Clone, Default)]
 pub(super) struct Orders {
-    live: BTreeMap<u64, Pending>,
-    /// In no new attempt. Each fails once the ledger proves that no earlier attempt holds it.
-    doomed: BTreeMap<u64, (Pending, Failure)>,
+    all: BTreeMap<u64, Pending>,
     places: BTreeMap<Key, u64>,
-    /// Of the live orders.
+    waiting: BTreeSet<u64>,
+    doomed: BTreeSet<u64>,
+    /// Of those that are not doomed.
     give_up_times: BTreeSet<(Time, u64)>,
     next_place: u64,
+    /// Those that the store lacks, or has another limit for.
+    pub unsaved: Vec<Key>,
+    /// Those that are to get a deadline from the next header.
+    pub unmeasured: Vec<Key>,
 }
 
 impl Orders {
     pub fn len(&self) -> usize {
-        self.places.len()
+        self.all.len()
     }
 
-    pub fn get(&self, key: &Key) -> Option<&Order> {
-        let place = self.places.get(key)?;
-        let doomed = || self.doomed.get(place).map(|(pending, _)| pending);
-        self.live.get(place).or_else(doomed).map(|it| &it.order)
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
     }
 
-    pub fn live(&self) -> impl Iterator<Item = &Pending> {
-        self.live.values()
+    pub fn get(&self, key: &Key) -> Option<&Pending> {
+        self.all.get(self.places.get(key)?)
     }
 
-    pub fn first(&self) -> Option<&Pending> {
-        self.live().next()
-    }
-
-    pub fn is_live(&self, key: &Key) -> bool {
-        let place = self.places.get(key);
-        place.is_some_and(|place| self.live.contains_key(place))
+    /// In their order of arrival.
+    pub fn all(&self) -> impl Iterator<Item = &Pending> {
+        self.all.values()
     }
 
     pub fn any(&self, test: impl Fn(&Order) -> bool) -> bool {
-        let doomed = self.doomed.values().map(|(pending, _)| pending);
-        self.live().chain(doomed).any(|it| test(&it.order))
+        self.all().any(|it| test(&it.order))
     }
 
-    /// All of them, in their order of arrival.
-    pub fn all(&self) -> Vec<Order> {
-        let mut keys: Vec<_> = self.places.iter().collect();
-        keys.sort_unstable_by_key(|(_, place)| **place);
-        let orders = keys.into_iter().filter_map(|(key, _)| self.get(key));
-        orders.cloned().collect()
+    /// Those of `keys` that are still here, each once and in their order of arrival.
+    pub fn in_order(&self, keys: Vec<Key>) -> Vec<OpenOrder> {
+        let places: BTreeSet<_> = keys.iter().filter_map(|key| self.places.get(key)).collect();
+        places
+            .into_iter()
+            .map(|it| self.all[it].to_open())
+            .collect()
+    }
+
+    pub fn waiting(&self) -> impl Iterator<Item = &Pending> {
+        self.waiting.iter().map(|place| &self.all[place])
+    }
+
+    pub fn doomed(&self) -> impl Iterator<Item = &Pending> {
+        self.doomed.iter().map(|place| &self.all[place])
+    }
+
+    pub fn next_give_up(&self) -> Option<&Order> {
+        let (_, place) = self.give_up_times.first()?;
+        Some(&self.all[place].order)
     }
 
     pub fn push(&mut self, pending: Pending) {
         let place = self.next_place;
         self.next_place += 1;
         self.places.insert(pending.order.key.clone(), place);
-        self.give_up_times.insert((pending.order.give_up_at, place));
-        self.live.insert(place, pending);
+        self.all.insert(place, pending);
+        self.list(place);
+    }
+
+    pub fn update<T>(&mut self, key: &Key, change: impl FnOnce(&mut Pending) -> T) -> Option<T> {
+        let place = *self.places.get(key)?;
+        self.unlist(place);
+        let result = self.all.get_mut(&place).map(change);
+        self.list(place);
+        result
     }
 
     pub fn remove(&mut self, key: &Key) -> Option<Order> {
         let place = self.places.remove(key)?;
-        let pending = self.take_live(place);
-        let pending = pending.or_else(|| Some(self.doomed.remove(&place)?.0));
-        pending.map(|pending| pending.order)
+        self.unlist(place);
+        self.all.remove(&place).map(|pending| pending.order)
     }
 
-    /// The first `count` live orders are going out in an attempt that expires at `expiry`.
-    pub fn mark_sent(&mut self, count: usize, expiry: u64) {
-        for pending in self.live.values_mut().take(count) {
-            pending.open_until = pending.open_until.max(expiry);
+    /// Counts each order as last sent in `serial`, and gives the exposure of them all.
+    pub fn expose_again(&mut self, serial: Serial) -> Exposure {
+        let mut total = Exposure::default();
+        for pending in self.all.values_mut() {
+            pending.sent_in = serial;
+            total.widen(pending.exposure);
+        }
+        total
+    }
+
+    fn list(&mut self, place: u64) {
+        let Pending { stage, order, .. } = &self.all[&place];
+        if matches!(stage, Stage::Doomed(_)) {
+            self.doomed.insert(place);
+            return;
+        }
+        self.give_up_times.insert((order.give_up_at, place));
+        if *stage == Stage::Waiting {
+            self.waiting.insert(place);
         }
     }
 
-    /// The account has a new nonce, so every attempt so far is dead.
-    pub fn forget_attempts(&mut self) {
-        let doomed = self.doomed.values_mut().map(|(pending, _)| pending);
-        // Attempts take orders from the front.
-        let live = self.live.values_mut().take_while(|it| it.open_until > 0);
-        live.chain(doomed).for_each(|it| it.open_until = 0);
-    }
-
-    pub fn doom(&mut self, key: &Key, failure: Failure, since: CallId) {
-        if let Some(&place) = self.places.get(key)
-            && let Some(pending) = self.take_live(place)
-        {
-            let pending = Pending { since, ..pending };
-            self.doomed.insert(place, (pending, failure));
-        }
-    }
-
-    pub fn next_give_up(&self) -> Option<(Time, &Key)> {
-        let (time, place) = self.give_up_times.first()?;
-        Some((*time, &self.live[place].order.key))
-    }
-
-    /// Removes the doomed orders that are proved dead by `call`, which showed at `height` that
-    /// the wallet has read every transaction of the account.
-    pub fn take_failed(&mut self, call: CallId, height: u64) -> Vec<(Order, Failure)> {
-        let dead = |_: &u64, (pending, _): &mut (Pending, Failure)| {
-            pending.since <= call && pending.open_until <= height
-        };
-        let failed = self.doomed.extract_if(.., dead).map(|(_, (pending, why))| {
-            self.places.remove(&pending.order.key);
-            (pending.order, why)
-        });
-        failed.collect()
-    }
-
-    /// The lowest height at which another doomed order could be proved dead.
-    pub fn next_verdict_height(&self) -> Option<u64> {
-        self.doomed.values().map(|(it, _)| it.open_until).min()
-    }
-
-    fn take_live(&mut self, place: u64) -> Option<Pending> {
-        let pending = self.live.remove(&place)?;
+    fn unlist(&mut self, place: u64) {
         self.give_up_times
-            .remove(&(pending.order.give_up_at, place));
-        Some(pending)
+            .remove(&(self.all[&place].order.give_up_at, place));
+        self.waiting.remove(&place);
+        self.doomed.remove(&place);
     }
 }

@@ -1,296 +1,253 @@
-//! Decides what the next transaction holds, and gathers what it needs.
+//! Decides when the chain grows, and which orders its next attempt holds.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{mem, time::Duration};
 
 use rand::CryptoRng;
-use tally_api::{Answer, Call, NotesPage, Refusal};
-use tally_kernel::{Draft, InputNote, Salt};
-use tally_protocol::{
-    AccountId, BULK_CLAIM_NOTES, BlockPath, CheckedHeader, LIFETIME_BLOCKS, MAX_NOTES, NotePath,
-};
+use tally_kernel::AccountState;
+use tally_protocol::{BULK_CLAIM_NOTES, MAX_NOTES};
+use tally_timing::STALL;
 
 use super::{
-    calls::{Lane, Question},
-    mailbox::positions,
-    notes::{Entry, Standing},
-    work::{Step, unsound},
+    build::Plan,
+    calls::pause,
+    chain::{Attempt, Goal, MAX_CHAIN},
+    clock::to_ms,
+    notes::Entry,
+    orders::Pending,
+    paths::Inputs,
+    work::Step,
 };
-use crate::{Action, Failure, Time};
+use crate::{Action, Failure};
 
-/// A header this old still leaves the pool's whole queue, and a margin, before the expiry.
-const RECENT_BLOCKS: u64 = LIFETIME_BLOCKS / 5;
-/// Contested notes get a transaction of their own after at most this many others.
-const CONTESTED_TURN: u32 = 4;
-const MAX_RIVALS: usize = 1 << 16;
-/// After paths were refused, payments go without notes for this long.
-const PATHS_PAUSE: Duration = Duration::from_millis(500);
-
-#[derive(Clone, Default)]
-pub(super) struct Planner {
-    paths: Option<Paths>,
-    no_paths_until: Time,
-    /// Transactions since contested notes last had a turn.
-    pub turns: u32,
-    /// Senders who have taken back a note. Their other notes go last, and apart from everyone's.
-    rivals: BTreeSet<AccountId>,
-    /// Each lost race halves the contested batch, and each won race doubles it. This is for a
-    /// rival with many accounts.
-    pub halvings: u32,
-}
-
-/// Paths to one header, which is then the only reference block that they are good for.
-#[derive(Clone)]
-struct Paths {
-    tip: CheckedHeader,
-    received: Time,
-    blocks: Vec<BlockPath>,
-    notes: BTreeMap<u64, NotePath>,
-    /// They answer the planner's own question, so newer notes wait for the next transaction.
-    asked_for: bool,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Goal {
-    /// With any safe notes riding along.
-    Orders,
-    SafeNotes,
-    ContestedNotes,
-}
-
-impl Planner {
-    pub fn add_rival(&mut self, sender: AccountId) {
-        if self.rivals.len() >= MAX_RIVALS {
-            self.rivals.clear();
-        }
-        self.rivals.insert(sender);
-    }
-
-    /// Keeps the paths that came with a page of the mailbox, which saves a claim one round trip.
-    pub fn offer_paths(&mut self, now: Time, tip: CheckedHeader, at: Vec<u64>, page: NotesPage) {
-        if !at.is_empty() && !self.paths.as_ref().is_some_and(|paths| paths.asked_for) {
-            self.paths = Some(Paths::new(now, tip, at, page, false));
-        }
-    }
-}
-
-impl Paths {
-    fn new(now: Time, tip: CheckedHeader, at: Vec<u64>, page: NotesPage, asked_for: bool) -> Self {
-        let paths = page.notes.into_iter().map(|note| note.path);
-        Self {
-            tip,
-            received: now,
-            blocks: page.blocks,
-            notes: at.into_iter().zip(paths).collect(),
-            asked_for,
-        }
-    }
-
-    fn cover(&self, positions: &[u64]) -> bool {
-        let has = |position| self.notes.contains_key(position);
-        if self.asked_for {
-            positions.iter().any(has)
-        } else {
-            !positions.is_empty() && positions.iter().all(has)
-        }
-    }
-}
+/// An order with more patience than this is built again, so that no witness is at large for days.
+const LONGEST_ATTEMPT: Duration = Duration::from_secs(3600);
+/// So many attempts of a kind that are not full start at once.
+const UNPACED: usize = 2;
+/// So many are under way when one starts with each block and the pool keeps up. Beyond that each
+/// waits twice as long as the last, so that a busy wallet adds few jobs to a long queue.
+const STEADY: usize = 6;
 
 impl Step<'_> {
     pub fn plan(&mut self, rng: &mut impl CryptoRng) {
-        if self.work.attempts.current.is_some() || self.work.stale {
+        let chain = &mut self.work.chain;
+        if mem::take(&mut chain.needs_pause) && chain.setbacks > 1 {
+            let until = self.now + pause(STALL, chain.setbacks - 1, rng);
+            chain.not_before = chain.not_before.max(until);
+        }
+        let has_work = !self.work.orders.is_empty() || self.core.notes.has_due();
+        if !has_work || self.work.account.is_behind() {
             return;
         }
-        let Some(state) = self.core.progress.state else {
-            return;
-        };
-        if self.is_asking(Lane::Reference) {
-            return;
-        }
-        let Some((goal, positions)) = self.choose() else {
-            return self.await_reclaim_height();
-        };
-        if !self.has_reached(self.work.attempts.not_before(goal, positions.len())) {
-            return;
-        }
-        let paths = self.work.planner.paths.take();
-        let paths = paths.filter(|it| self.is_recent(it.received) && it.cover(&positions));
-        let tip = self.core.tip.clone().filter(|(_, at)| self.is_recent(*at));
-        let ((reference, reference_at), paths) = match (paths, tip) {
-            (Some(paths), _) => ((paths.tip.clone(), paths.received), Some(paths)),
-            (None, tip) if self.needs_paths(goal, &positions, tip.is_some()) => {
-                if self.has_reached(self.work.planner.no_paths_until) {
-                    self.ask(Lane::Reference, Call::NotePaths(positions));
-                }
-                return;
-            }
-            (None, Some(tip)) => (tip, None),
-            (None, None) => return self.ask(Lane::Reference, Call::TIP),
-        };
-        let account = self.core.keys.account();
-        let mut draft = Draft::new(account, state, Salt::default(), (*reference).clone());
-        let mut consumed = Vec::new();
-        if let Some(mut paths) = paths {
-            draft.blocks = paths.blocks;
-            for position in positions {
-                if let Some(path) = paths.notes.remove(&position) {
-                    let note = self.core.notes.by_position[&position].held.note.clone();
-                    draft.inputs.push(InputNote { note, path });
-                    consumed.push(position);
-                }
-            }
-        }
-        self.build(goal, draft, consumed, reference_at, rng);
-    }
-
-    /// The goal of the next transaction, and the notes that it should consume.
-    fn choose(&mut self) -> Option<(Goal, Vec<u64>)> {
-        let safe = self.pick(MAX_NOTES, |_, standing| standing == Standing::Safe);
-        let funds = self.funds_with(&safe);
-        let payable = self.first_order_is_payable(funds);
-        let contested = || {
-            let limit = (MAX_NOTES >> self.work.planner.halvings).max(1);
-            let due = |entry: &Entry, standing| entry.due && standing == Standing::Contested;
-            let rivals = &self.work.planner.rivals;
-            let is_rivals = |entry: &Entry| {
-                entry
-                    .held
-                    .note
-                    .reclaim
-                    .is_some_and(|it| rivals.contains(&it.sender))
-            };
-            let mut notes = self.pick(limit, |entry, it| due(entry, it) && !is_rivals(entry));
-            if notes.is_empty() {
-                notes = self.pick(limit, due);
-            }
-            let settled =
-                !self.is_asking(Lane::Nullifiers) && self.work.mailbox.suspects.is_empty();
-            (settled && !notes.is_empty()).then_some((Goal::ContestedNotes, notes))
-        };
-        // Payments never wait behind a claim that is itself waiting for the pool.
-        if self.work.planner.turns >= CONTESTED_TURN
-            && let Some((goal, notes)) = contested()
-            && self.work.attempts.not_before(goal, notes.len()) <= self.now
+        self.overtake_queued_claims();
+        while let Some(state) = self.state_to_build_on()
+            && let Some(plan) = self.next_plan(state)
         {
-            return Some((goal, notes));
-        }
-        if payable {
-            return Some((Goal::Orders, safe));
-        }
-        let due = self.pick(MAX_NOTES, is_safe_and_due);
-        if due.is_empty() {
-            contested()
-        } else {
-            Some((Goal::SafeNotes, due))
+            self.build(state, plan, rng);
         }
     }
 
-    pub fn has_bulk_claim(&self) -> bool {
-        self.pick(BULK_CLAIM_NOTES, is_safe_and_due).len() == BULK_CLAIM_NOTES
-    }
-
-    /// Deals with first orders that `funds` cannot pay: claims for them, or looks for more, or
-    /// dooms them.
-    fn first_order_is_payable(&mut self, funds: u64) -> bool {
-        let mut worth = None;
-        while let Some(first) = self.work.orders.first() {
-            let (cost, since) = (first.order.action.cost(), first.since);
-            if cost <= funds {
-                return true;
-            }
-            let worth = *worth.get_or_insert_with(|| {
-                let notes = self.core.notes.claimable(&self.core.keys.account());
-                self.funds_with(&[]).saturating_add(notes)
-            });
-            if cost <= worth {
-                self.core.make_incoming_due();
-            } else if self.work.account.checked < since {
-                self.work.mark_stale();
-            } else if self.work.mailbox.read < since {
-                self.read_page();
-            } else {
-                self.doom(&first.order.key.clone(), Failure::Overdraft);
-                continue;
-            }
-            break;
+    fn state_to_build_on(&mut self) -> Option<AccountState> {
+        let attempts = &self.work.chain.attempts;
+        // The device proves one at a time, so what comes meanwhile may as well travel together.
+        let is_end = |it: &Attempt| it.goal == Goal::Rotation || it.is_on_device();
+        if attempts.len() >= MAX_CHAIN || attempts.iter().any(is_end) {
+            return None;
         }
-        false
+        let state = attempts.back().map(|it| it.signed.witness.new);
+        let ready = !self.work.account.is_behind() && self.has_reached(self.work.chain.not_before);
+        state.or(self.core.progress.state).filter(|_| ready)
     }
 
-    fn needs_paths(&self, goal: Goal, positions: &[u64], has_tip: bool) -> bool {
-        let first = self.work.orders.first().map(|it| &it.order.action);
-        let unopened = self.core.progress.state.is_some_and(|it| it.is_unopened());
-        let needs_notes = goal != Goal::Orders
-            || first.is_some_and(|action| action.cost() > self.funds_with(&[]))
-            || (unopened && first == Some(&Action::Rotate));
-        // With no recent header, the paths come in the round trip that it would take anyway.
-        let wants_notes = || {
-            let due = |position| self.core.notes.by_position[position].due;
-            self.work.planner.no_paths_until <= self.now && (!has_tip || positions.iter().any(due))
+    fn next_plan(&mut self, state: AccountState) -> Option<Plan> {
+        let has_work = self.work.orders.waiting().next().is_some() || self.core.notes.has_due();
+        if has_work && self.needs_clock() {
+            return None;
+        }
+        self.plan_orders(state)
+            .or_else(|| self.plan_race(state))
+            .or_else(|| self.plan_claim())
+    }
+
+    /// Whether an attempt of this size may start now, or should gather more first.
+    pub fn is_time_for(&mut self, claim: bool, size: usize) -> bool {
+        let is_like = |it: &&Attempt| it.goal.is_claim() == claim && !it.is_full();
+        let like = || self.work.chain.attempts.iter().filter(is_like);
+        let (count, Some(last)) = (like().count(), like().next_back()) else {
+            return true;
         };
-        !positions.is_empty() && (needs_notes || wants_notes())
+        // Notes come once a block, and each block's should go at once.
+        let gap = self.genesis().shortest_interval() * 3 / 4;
+        let at = last.built_at + gap * (1 << count.saturating_sub(STEADY).min(16));
+        size >= MAX_NOTES || count < UNPACED || self.has_reached(at)
     }
 
-    fn await_reclaim_height(&mut self) {
-        let (account, seen) = (self.core.keys.account(), self.core.progress.seen_height);
-        let due = self.core.notes.iter().filter(|entry| entry.due);
-        let heights = due.filter_map(|entry| match entry.standing(&account, seen) {
-            Standing::Locked(height) => Some(height),
-            _ => None,
+    pub fn deadline_of(&self, pending: &Pending) -> u64 {
+        let give_up_at = pending.order.give_up_at.min(self.now + LONGEST_ATTEMPT);
+        self.chain_ms(give_up_at).min(pending.latest_ms)
+    }
+
+    /// The run of payments at the front, or one order of another kind.
+    fn front_run(&self) -> impl Iterator<Item = &Pending> {
+        let is_payment = |it: &&Pending| matches!(it.order.action, Action::Pay(_));
+        let first = self.work.orders.waiting().next();
+        let most = first.filter(is_payment).map_or(1, |_| MAX_NOTES);
+        let seen_ms = self.core.progress.seen_clock_ms;
+        let run = self.work.orders.waiting().take(most);
+        run.take_while(move |it| (most == 1 || is_payment(it)) && it.latest_ms > seen_ms)
+    }
+
+    fn plan_orders(&mut self, state: AccountState) -> Option<Plan> {
+        let (first, deadline_ms) = loop {
+            let first = self.work.orders.waiting().next()?;
+            let (key, deadline_ms) = (first.order.key.clone(), self.deadline_of(first));
+            match self.hopeless(first, state) {
+                Some(failure) => self.doom(&key, failure),
+                None => break (first.order.action.clone(), deadline_ms),
+            }
+        };
+        let (size, total) = self.front_run().fold((0, 0u64), |(size, total), it| {
+            (size + 1, total.saturating_add(it.order.action.cost()))
         });
-        let Some(height) = heights.min() else { return };
-        let tip_at = self.core.tip.as_ref().map(|(_, at)| *at);
-        if tip_at.is_none_or(|at| self.has_reached(at + self.blocks(height - seen))) {
-            self.ask(Lane::Reference, Call::TIP);
-        }
-    }
-
-    pub fn reference_answer(&mut self, question: &Question, answer: Answer) -> Result<(), Refusal> {
-        let Call::NotePaths(asked) = &question.call else {
-            return self.check_tip(question, answer.try_into()?).map(drop);
+        let dated = |it: &Pending| match &it.order.action {
+            Action::Pay(payment) => payment.reclaim_after.is_some(),
+            action => matches!(action, Action::Mint(_)),
         };
-        let page = NotesPage::try_from(answer)?;
-        let tip = self.check_tip(question, page.tip.clone())?;
-        let positions = positions(&tip, &page)?;
-        if positions != *asked {
-            return Err(unsound("it lists other notes than were asked for"));
+        // A wrong reclaim moment cannot be mended, and a mint is judged by the supply.
+        if (self.front_run().any(dated) && self.needs_recent_tip())
+            || (matches!(first, Action::Mint(_)) && !self.work.chain.attempts.is_empty())
+            || !self.is_time_for(false, size)
+        {
+            return None;
         }
-        self.work.planner.paths = Some(Paths::new(self.now, tip, positions, page, true));
-        Ok(())
-    }
-
-    /// Whether to ask the same again. Paths that cannot be had must not hold up a payment.
-    pub fn reference_refused(&mut self, question: &Question, refusal: &Refusal) -> bool {
-        let for_paths = matches!(question.call, Call::NotePaths(_));
-        if for_paths {
-            self.work.planner.no_paths_until = self.now + PATHS_PAUSE.max(refusal.retry_after());
+        let short = shortfall(state, &first);
+        let mut inputs = None;
+        if short > 0 {
+            let wanted = total.saturating_sub(state.balance).max(short);
+            let (notes, worth) = self.largest_safe_notes(wanted, deadline_ms);
+            if worth < short {
+                return self.look_for_funds(short, notes, deadline_ms);
+            }
+            inputs = Some(self.with_paths(notes)?);
         }
-        !for_paths
+        let inputs = self.with_riders(inputs, deadline_ms);
+        let mut funds = state.balance.saturating_add(self.worth_of(inputs.as_ref()));
+        let mut plan = Plan::new(Goal::Funds, inputs, deadline_ms);
+        for pending in self.front_run() {
+            let Some(left) = funds.checked_sub(pending.order.action.cost()) else {
+                break;
+            };
+            (funds, plan.goal) = (left, Goal::Orders);
+            plan.deadline_ms = plan.deadline_ms.min(self.deadline_of(pending));
+            plan.orders.push(pending.order.clone());
+        }
+        Some(plan)
     }
 
-    fn pick(&self, limit: usize, wanted: impl Fn(&Entry, Standing) -> bool) -> Vec<u64> {
-        let (account, height) = (self.core.keys.account(), self.core.progress.seen_height);
-        let notes = self.core.notes.iter();
-        let notes = notes.filter(|entry| wanted(entry, entry.standing(&account, height)));
-        notes.map(|entry| entry.held.position).take(limit).collect()
+    /// Why the first waiting order cannot be carried out, if that is sure.
+    fn hopeless(&self, first: &Pending, state: AccountState) -> Option<Failure> {
+        let (work, core) = (&self.work, &self.core);
+        let has_looked = work.account.checked.min(work.mailbox.read) >= first.since;
+        // An order of the chain that fails leaves its money for this one.
+        let is_next = || work.chain.attempts.iter().all(|it| it.keys.is_empty());
+        let supply = core.tip.as_ref().filter(|_| self.has_recent_tip());
+        let action = &first.order.action;
+        let lacks = shortfall(state, action) > core.notes.free_worth() && has_looked && is_next();
+        match action {
+            _ if first.latest_ms <= core.progress.seen_clock_ms => Some(Failure::GaveUp),
+            Action::Rotate if core.keys.newest() == core.progress.generation => {
+                Some(Failure::NoNextKey)
+            }
+            Action::Mint(amount) if work.chain.attempts.is_empty() => {
+                let overflows = supply.is_some_and(|it| it.supply.checked_add(*amount).is_none());
+                overflows.then_some(Failure::Overflow)
+            }
+            Action::Rotate if lacks => Some(Failure::NotOpen),
+            _ => lacks.then_some(Failure::Overdraft),
+        }
     }
 
-    pub fn funds_with(&self, positions: &[u64]) -> u64 {
-        let balance = self.core.progress.state.map_or(0, |state| state.balance);
-        let amount = |position| self.core.notes.by_position[position].held.note.amount;
-        positions
-            .iter()
-            .map(amount)
-            .fold(balance, u64::saturating_add)
+    /// One transaction's worth of safe notes, `largest`, does not make up what the first order is
+    /// `short` of. Reading on may find a larger note, and is cheaper than claiming many small ones.
+    fn look_for_funds(&mut self, short: u64, largest: Vec<u64>, deadline_ms: u64) -> Option<Plan> {
+        let since = self.work.orders.waiting().next()?.since;
+        if self.work.account.checked < since {
+            self.work.mark_stale(self.core);
+            self.work.checks.add(self.core.progress.notes_block);
+        } else if self.work.mailbox.read < since {
+            self.work.mailbox.wants_page = true;
+        } else if short > self.core.notes.free_worth() {
+            // It waits for the orders before it.
+        } else if largest.len() == MAX_NOTES {
+            let inputs = self.with_paths(largest)?;
+            return Some(Plan::new(Goal::Funds, Some(inputs), deadline_ms));
+        } else {
+            let is_contested = |it: &Entry| it.incoming && it.reclaim_ms <= deadline_ms;
+            self.core.notes.make_due(is_contested);
+        }
+        None
     }
 
-    fn is_recent(&self, tip_at: Time) -> bool {
-        self.now.saturating_sub(tip_at) <= self.blocks(RECENT_BLOCKS)
+    /// The fewest that add up to `wanted`, or a transaction's worth, and their sum.
+    fn largest_safe_notes(&self, wanted: u64, deadline_ms: u64) -> (Vec<u64>, u64) {
+        let (mut positions, mut worth) = (Vec::new(), 0u64);
+        let notes = self.core.notes.largest_first();
+        for entry in notes.filter(|it| it.is_safe(deadline_ms)).take(MAX_NOTES) {
+            if worth >= wanted {
+                break;
+            }
+            worth = worth.saturating_add(entry.amount());
+            positions.push(entry.held.position);
+        }
+        (positions, worth)
+    }
+
+    /// Adds notes that cost no call, but so few that the payment's upload stays short.
+    fn with_riders(&self, needed: Option<Inputs>, deadline_ms: u64) -> Option<Inputs> {
+        let Inputs {
+            paths,
+            mut positions,
+        } = needed.or_else(|| {
+            Some(Inputs {
+                paths: self.work.paths.newest()?.clone(),
+                positions: Vec::new(),
+            })
+        })?;
+        for entry in paths.free(&self.core.notes) {
+            if positions.len() >= BULK_CLAIM_NOTES {
+                break;
+            }
+            if entry.is_safe(deadline_ms) && !positions.contains(&entry.held.position) {
+                positions.push(entry.held.position);
+            }
+        }
+        positions.sort_unstable();
+        (!positions.is_empty()).then_some(Inputs { paths, positions })
+    }
+
+    fn worth_of(&self, inputs: Option<&Inputs>) -> u64 {
+        let positions = inputs.iter().flat_map(|it| &it.positions);
+        let notes = positions.filter_map(|at| self.core.notes.get(*at));
+        notes.map(Entry::amount).fold(0, u64::saturating_add)
+    }
+
+    /// A transaction that does nothing, but for the note that it takes to open an account.
+    fn plan_race(&mut self, state: AccountState) -> Option<Plan> {
+        let latest_ms = self.chain_now().saturating_add(to_ms(LONGEST_ATTEMPT));
+        let deadline_ms = self.race_deadline()?.min(latest_ms);
+        let mut inputs = None;
+        if state.is_unopened() {
+            let note = self.core.notes.largest_first().next()?.held.position;
+            inputs = Some(self.with_paths(vec![note])?);
+        }
+        Some(Plan::new(Goal::Race, inputs, deadline_ms))
     }
 }
 
-fn is_safe_and_due(entry: &Entry, standing: Standing) -> bool {
-    entry.due && standing == Standing::Safe
+/// What the notes of its transaction must add up to. Only a note or a mint opens an account.
+fn shortfall(state: AccountState, action: &Action) -> u64 {
+    let opens = state.is_unopened() && !matches!(action, Action::Mint(_));
+    action
+        .cost()
+        .saturating_sub(state.balance)
+        .max(opens.into())
 }

@@ -1,13 +1,14 @@
-//! What comes out of the state machine, and what it keeps across restarts.
+//! What comes out of the state machine.
 
 use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_api::{Refusal, Request};
-use tally_kernel::{AccountState, Note, Transaction};
-use tally_protocol::{CheckedReceipt, Hash, Intent};
+use tally_kernel::{Executed, KernelError, Note, SignedIntent, execute};
+use tally_protocol::{CheckedHeader, CheckedReceipt, Genesis, Hash, Intent, IntentId};
 
-use crate::{Action, Failure, Generation, Key, Keys, Order};
+use super::Change;
+use crate::{Action, Failure, Key};
 
 /// Names one question of one wallet. The same question may be sent more than once.
 pub type CallId = u64;
@@ -28,25 +29,60 @@ pub enum Output {
     /// Must be durable before any later output is acted on. The saves that one round of
     /// `poll_output` gives are made together or not at all.
     Save(Change),
-    /// Answer with `handle_reply` or `handle_lost`.
+    /// Answer with `handle_reply` or `handle_lost`. Only the link can tell slow from dead, so the
+    /// wallet itself waits as long as the slowest link could need.
     Send {
         call: CallId,
         request: Request,
     },
     /// Prove this on the device, and answer with `handle_proof`.
-    Prove(Arc<Transaction>),
+    Prove(Arc<DeviceJob>),
     Event(Event),
+}
+
+/// An attempt with the reference block that the device is to prove it against.
+#[derive(Debug)]
+pub struct DeviceJob {
+    pub signed: Arc<SignedIntent>,
+    pub reference: CheckedHeader,
+    /// Shows the witness's anchor under `reference`.
+    pub anchor_path: Vec<Hash>,
+}
+
+impl DeviceJob {
+    pub fn id(&self) -> IntentId {
+        self.signed.intent.id()
+    }
+
+    pub fn execute(&self, genesis: &Genesis) -> Result<Executed, KernelError> {
+        let SignedIntent { intent, witness } = &*self.signed;
+        execute(genesis, intent, witness, &self.reference, &self.anchor_path)
+    }
 }
 
 #[derive(Debug, Clone)]
 pub enum Event {
     /// A new attempt was built, for the orders under `keys` and for the notes in its witness.
     Submitted {
-        transaction: Arc<Transaction>,
+        transaction: Arc<SignedIntent>,
         keys: Vec<Key>,
     },
-    /// The pool is full. The wallet holds a place in line, and goes back by itself.
-    Waiting { expected: Duration },
+    /// A gateway has queued an attempt, and goes on with it if this device leaves. That is not
+    /// durable: while the wallet stays, it sends the attempt again if the gateway loses it.
+    Accepted {
+        keys: Vec<Key>,
+        expected: Duration,
+    },
+    /// The latest word on a wait: in the pool's queue, for a place in it, or for the device's proof.
+    Waiting {
+        expected: Duration,
+    },
+    /// The device's proof would outlast its reference block, so it has not begun. The pool gets
+    /// the attempt, and the device begins if blocks grow long enough first.
+    TooSlow {
+        needs: Duration,
+        window: Duration,
+    },
     /// A call went wrong. The wallet keeps trying: this is never an outcome.
     Setback(Refusal),
     Committed {
@@ -56,10 +92,14 @@ pub enum Event {
         transaction: Arc<Settled>,
     },
     /// The order will never commit, and the ledger has proved it.
-    Failed { key: Key, failure: Failure },
+    Failed {
+        key: Key,
+        failure: Failure,
+    },
     /// A note to this account. It may have been consumed already.
     NoteFound(Arc<HeldNote>),
-    /// This account claimed or reclaimed a note that the wallet held.
+    /// This account claimed or reclaimed a note that the wallet held. [`Settled::own`] says
+    /// whether this device did.
     NoteConsumed {
         note: Arc<HeldNote>,
         transaction: Arc<Settled>,
@@ -70,6 +110,13 @@ pub enum Event {
     Settled(Arc<Settled>),
     /// `sync` has finished.
     Synced,
+    /// The chain no longer holds a block that the wallet saw, at or below `seen_height`. The
+    /// wallet reads everything again, with all the events of a restore, and then gives `Reread`.
+    BlocksLost {
+        seen_height: u64,
+        tip_height: u64,
+    },
+    Reread,
     /// The account has a record that these keys cannot read: its key was rotated elsewhere.
     /// The wallet does nothing more.
     LockedOut,
@@ -79,7 +126,7 @@ pub enum Event {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HeldNote {
     pub position: u64,
-    /// Its block, and that block's time.
+    /// Its block, and that block's date.
     pub height: u64,
     pub time_ms: u64,
     pub commitment: Hash,
@@ -97,6 +144,8 @@ pub struct Settled {
     pub consumed: Vec<u64>,
     /// After the transaction.
     pub balance: u64,
+    /// This wallet built it, since it was loaded. Otherwise another device or an earlier run did.
+    pub own: bool,
 }
 
 impl std::fmt::Debug for Settled {
@@ -110,48 +159,4 @@ pub struct Done {
     pub key: Key,
     pub action: Action,
     pub note: Option<Note>,
-}
-
-/// How far the wallet has come.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Progress {
-    /// `None` until the ledger has said whether genesis funded the account.
-    pub state: Option<AccountState>,
-    /// Of `state`'s owner key.
-    pub generation: Generation,
-    /// The block of the transaction that made `state`, or 0.
-    pub last_height: u64,
-    /// The highest header that the wallet has checked.
-    pub seen_height: u64,
-    /// The last block that may hold an attempt that was sent on `state`.
-    pub open_until: u64,
-    /// Every note before this position has been read.
-    pub cursor: u64,
-    /// The block and nonce of each transaction whose reclaimable notes have no position yet.
-    pub unlocated: Vec<(u64, u64)>,
-}
-
-#[derive(Debug, Clone)]
-pub enum Change {
-    Keys(Keys),
-    Progress(Progress),
-    Ordered(Order),
-    Failed(Order, Failure),
-    /// Ends its orders and consumes its notes, those that are yet to be found too.
-    Settled(Arc<Settled>),
-    Note(Arc<HeldNote>),
-    NoteLost(u64),
-}
-
-/// What the changes add up to: all that a wallet needs after a restart.
-#[derive(Debug, Clone)]
-pub struct Saved {
-    pub keys: Keys,
-    pub progress: Progress,
-    /// The unfinished ones, oldest first.
-    pub orders: Vec<Order>,
-    /// Those that are neither consumed nor lost.
-    pub notes: Vec<Arc<HeldNote>>,
-    /// Positions from the cursor on that the account has consumed.
-    pub consumed_ahead: Vec<u64>,
 }

@@ -1,33 +1,40 @@
 //! What a wallet holds only while it is busy, and the step that moves all of it along.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use rand::CryptoRng;
-use tally_api::{Call, Cause, Refusal, Response};
-use tally_protocol::{CheckedHeader, Genesis, HeaderChecker, SignedHeader};
+use tally_api::{Answer, Call, Cause, Refusal, Response};
+use tally_protocol::{Genesis, HeaderChecker};
+use tally_timing::{PHONE_ROUND_TRIP, RoundTrip};
 
 use super::{
     CallId, Change, Core, Event, Output,
     account::AccountReader,
-    attempt::Attempts,
-    calls::{Calls, Lane, Question},
+    calls::{Calls, Lane, Question, millis},
+    chain::Chain,
+    claims::Contests,
+    losses::Checks,
     mailbox::Mailbox,
     orders::Orders,
-    plan::Planner,
+    paths::PathCache,
 };
-use crate::{Action, Failure, Time};
+use crate::{Action, Time};
 
 #[derive(Clone, Default)]
 pub(super) struct Work {
+    /// These go out first, then the progress if it has changed, and then `outputs`.
+    pub saves: VecDeque<Change>,
+    pub progress_changed: bool,
     pub outputs: VecDeque<Output>,
     pub calls: Calls,
     pub orders: Orders,
     pub account: AccountReader,
     pub mailbox: Mailbox,
-    pub planner: Planner,
-    pub attempts: Attempts,
-    /// The account may be ahead of the wallet, so nothing is built until it has been read.
-    pub stale: bool,
+    pub paths: PathCache,
+    pub contests: Contests,
+    pub chain: Chain,
+    pub checks: Checks,
+    pub round_trip: Option<RoundTrip>,
     pub syncing: bool,
     pub locked_out: bool,
     /// The soonest time that the last `advance` chose to wait for.
@@ -36,15 +43,31 @@ pub(super) struct Work {
 
 impl Work {
     pub fn is_busy(&self) -> bool {
-        self.orders.len() > 0
+        !self.orders.is_empty()
             || self.syncing
-            || self.stale
+            || self.account.is_behind()
             || self.mailbox.is_busy()
-            || self.attempts.current.is_some()
+            || !self.chain.attempts.is_empty()
     }
 
     pub fn is_idle(&self) -> bool {
-        !self.is_busy() && !self.locked_out && self.calls.is_empty()
+        let quiet = self.calls.is_empty() && self.alarm.is_none();
+        quiet && !self.is_busy() && !self.locked_out && !self.mailbox.is_subscribed()
+    }
+
+    pub fn round_trip(&self) -> RoundTrip {
+        self.round_trip
+            .unwrap_or(RoundTrip::guess(PHONE_ROUND_TRIP))
+    }
+
+    pub fn next_output(&mut self, core: &Core) -> Option<Output> {
+        if let Some(change) = self.saves.pop_front() {
+            return Some(Output::Save(change));
+        }
+        if std::mem::take(&mut self.progress_changed) {
+            return Some(Output::Save(Change::Progress(core.progress.clone())));
+        }
+        self.outputs.pop_front()
     }
 }
 
@@ -66,32 +89,45 @@ impl<'a> Step<'a> {
             return;
         }
         self.work.alarm = None;
-        self.work.stale |= self.core.progress.state.is_none();
-        while let Some((time, key)) = self.work.orders.next_give_up()
-            && time <= self.now
-        {
-            let key = key.clone();
-            self.doom(&key, Failure::GaveUp);
+        if self.core.progress.state.is_none() && !self.work.account.is_behind() {
+            self.work.mark_stale(self.core);
         }
-        self.tend_attempt();
+        self.save_orders();
+        self.give_up();
         self.plan(rng);
+        self.tend_device();
+        self.check_blocks();
         self.read_account();
         self.read_mailbox();
         self.finish_sync();
         self.forget_lent_keys();
+        self.drop_needless_calls();
+        self.send_calls(rng);
+    }
 
-        let min_height = self.core.progress.seen_height;
-        while let Some(question) = self.work.calls.due(self.now) {
+    fn send_calls(&mut self, rng: &mut impl CryptoRng) {
+        let (core, work) = (&mut *self.core, &mut *self.work);
+        work.calls.draw_pauses(rng);
+        while let Some(question) = work.calls.next_to_send(self.now) {
             // A proof counts only for what happened before its call was numbered. Under a new
             // number, the one that follows an outage serves the orders that were doomed in it.
             let after_failure = question.failures > 0 && question.sent_at.is_none();
             if after_failure && matches!(question.call, Call::Account(_)) {
-                question.id = self.core.next_call;
-                self.core.next_call += 1;
+                question.id = core.next_call;
+                core.next_call += 1;
+            }
+            if let (Lane::Attempt(serial), Call::Prove { patience_ms, .. }) =
+                (question.lane, &mut question.call)
+                && let Some(give_up_at) = work.chain.get(serial).and_then(|it| it.give_up_at)
+            {
+                *patience_ms = millis(give_up_at.saturating_sub(self.now));
             }
             question.sent_at.get_or_insert(self.now);
-            question.ask_at = self.now + question.timeout();
-            self.work.outputs.push_back(Output::Send {
+            let min_height = match question.lane {
+                Lane::Probe => 0,
+                _ => core.progress.seen.height,
+            };
+            work.outputs.push_back(Output::Send {
                 call: question.id,
                 request: question.call.clone().at_least(min_height),
             });
@@ -102,39 +138,80 @@ impl<'a> Step<'a> {
         let Some(question) = self.work.calls.take(call) else {
             return;
         };
-        let handled = reply.and_then(|Response { answer, .. }| match question.lane {
-            Lane::Account => self.account_answer(&question, answer),
-            Lane::Mailbox => self.mailbox_answer(&question, answer.try_into()?),
-            Lane::Nullifiers => self.nullifiers_answer(&question, answer.try_into()?),
-            Lane::Reference => self.reference_answer(&question, answer),
-            Lane::Attempt => self.outcome(answer.try_into()?),
-        });
-        let Err(refusal) = handled else { return };
-        let ask_again = match question.lane {
-            Lane::Attempt => self.attempt_refused(&refusal),
-            Lane::Reference => self.reference_refused(&question, &refusal),
-            _ => true,
-        };
-        if ask_again {
-            let hint = refusal.retry_after();
-            self.work.calls.retry(self.now, question, hint);
+        let handled = reply.and_then(|response| self.answer(&question, response.answer));
+        if let Err(refusal) = handled
+            && !self.work.checks.voids(call)
+        {
+            self.refused(question, refusal);
+        }
+        self.settle_receipts();
+    }
+
+    fn answer(&mut self, question: &Question, answer: Answer) -> Result<(), Refusal> {
+        if let (Call::Account(_) | Call::Header { .. }, Some(sent_at)) =
+            (&question.call, question.sent_at)
+        {
+            let mut round_trip = self.work.round_trip();
+            round_trip.observe(self.now.saturating_sub(sent_at));
+            self.work.round_trip = Some(round_trip);
+        }
+        match question.lane {
+            Lane::Account => self.account_answer(question, answer),
+            Lane::Page | Lane::Subscription => self.mailbox_answer(question, answer.try_into()?),
+            Lane::Nullifiers => self.nullifiers_answer(question, answer.try_into()?),
+            Lane::Paths => self.paths_answer(question, answer.try_into()?),
+            Lane::Tip => self.check_tip(question, answer.try_into()?).map(drop),
+            Lane::Probe => self.probe_answer(answer.try_into()?),
+            Lane::Check(height) => self.check_answer(height, answer.try_into()?),
+            Lane::Attempt(serial) => self.outcome(serial, question, answer.try_into()?),
+            Lane::Reference(serial) => self.reference_answer(serial, question, answer),
+        }
+    }
+
+    fn refused(&mut self, question: Question, refusal: Refusal) {
+        if refusal.cause() == Cause::Behind && question.failures > 0 {
+            self.ask_once(Lane::Probe, Call::TIP);
+        }
+        match question.lane {
+            Lane::Attempt(serial) => self.attempt_refused(serial, question, &refusal),
+            Lane::Probe => {}
+            _ => self.retry(question, &refusal),
         }
         if refusal.cause() != Cause::PoolFull {
             self.tell(Event::Setback(refusal));
         }
     }
 
-    pub fn ask(&mut self, lane: Lane, call: Call) {
-        self.work.calls.put(Question {
-            id: self.core.next_call,
+    pub fn retry(&mut self, question: Question, refusal: &Refusal) {
+        self.work
+            .retry(self.core, self.now, question, refusal.retry_after());
+    }
+
+    /// A call to be sent in this round.
+    pub fn question(&mut self, lane: Lane, call: Call) -> Question {
+        self.core.next_call += 1;
+        Question {
+            id: self.core.next_call - 1,
             lane,
             call,
-            min_height: self.core.progress.seen_height,
+            min_height: self.core.progress.seen.height,
             failures: 0,
             ask_at: self.now,
             sent_at: None,
-        });
-        self.core.next_call += 1;
+            needs_pause: false,
+        }
+    }
+
+    pub fn ask(&mut self, lane: Lane, call: Call) {
+        let question = self.question(lane, call);
+        self.work.calls.put(question);
+    }
+
+    /// Asks unless the lane has a question out.
+    pub fn ask_once(&mut self, lane: Lane, call: Call) {
+        if !self.is_asking(lane) {
+            self.ask(lane, call);
+        }
     }
 
     pub fn is_asking(&self, lane: Lane) -> bool {
@@ -146,11 +223,11 @@ impl<'a> Step<'a> {
     }
 
     pub fn save(&mut self, change: Change) {
-        self.work.outputs.push_back(Output::Save(change));
+        self.work.saves.push_back(change);
     }
 
     pub fn save_progress(&mut self) {
-        self.save(Change::Progress(self.core.progress.clone()));
+        self.work.progress_changed = true;
     }
 
     /// Whether `time` has come. If not, the wallet is woken then.
@@ -161,55 +238,44 @@ impl<'a> Step<'a> {
         time <= self.now
     }
 
-    /// The least time that the chain takes to seal this many blocks.
-    pub fn blocks(&self, count: u64) -> Duration {
-        let count = count.try_into().unwrap_or(u32::MAX);
-        self.genesis().block_interval().saturating_mul(count)
-    }
-
-    /// Checks the header that an answer is given at, and refuses one from before the question.
-    pub fn check_tip(
-        &mut self,
-        question: &Question,
-        tip: SignedHeader,
-    ) -> Result<CheckedHeader, Refusal> {
-        let tip = self.headers.check(tip).map_err(unsound)?;
-        if tip.height < question.min_height {
-            let why = "the server answered from an older block";
-            return Err(Refusal::new(Cause::Behind, why));
-        }
-        self.saw(&tip, self.now);
-        Ok(tip)
-    }
-
-    pub fn saw(&mut self, header: &CheckedHeader, tip_at: Time) {
-        if header.height >= self.core.progress.seen_height {
-            self.core.progress.seen_height = header.height;
-            self.core.tip = Some((header.clone(), tip_at));
-        }
+    pub fn is_syncing(&self) -> bool {
+        self.work.syncing || self.core.progress.rereading
     }
 
     fn finish_sync(&mut self) {
-        let work = &mut *self.work;
-        let reading = work.stale
-            || work.mailbox.is_reading()
-            || work.calls.on(Lane::Account).is_some()
-            || work.calls.on(Lane::Nullifiers).is_some();
-        if work.syncing && !reading {
-            work.syncing = false;
-            self.save_progress();
+        let reading = self.work.account.is_behind()
+            || self.work.mailbox.is_reading()
+            || self.work.checks.are_open()
+            || self.is_asking(Lane::Account)
+            || self.is_asking(Lane::Nullifiers);
+        if reading || !self.is_syncing() {
+            return;
+        }
+        self.save_progress();
+        if std::mem::take(&mut self.core.progress.rereading) {
+            self.save(Change::Reread);
+            self.tell(Event::Reread);
+        }
+        if std::mem::take(&mut self.work.syncing) {
             self.tell(Event::Synced);
         }
     }
 
     fn forget_lent_keys(&mut self) {
-        let generation = self.core.progress.generation;
+        let generation = self.core.kept_generation();
         if self.core.keys.newest() > generation
-            && !(self.work.syncing || self.work.stale)
+            && !(self.is_syncing() || self.work.account.is_behind())
             && !self.work.orders.any(|order| order.action == Action::Rotate)
         {
             self.core.keys = self.core.keys.through(generation);
             self.save(Change::Keys(self.core.keys.clone()));
+        }
+    }
+
+    fn drop_needless_calls(&mut self) {
+        if self.work.orders.is_empty() && !self.core.notes.has_due() {
+            self.work.calls.cancel(Lane::Paths);
+            self.work.calls.cancel(Lane::Tip);
         }
     }
 }

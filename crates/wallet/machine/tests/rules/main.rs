@@ -153,15 +153,31 @@ fn each_planted_break_is_caught() {
         (Break::ForgetsWhatItSent, CHAIN, COMMITTED),
         (Break::FailsAtTheDeadline, CHAIN, COMMITTED),
         (Break::LooksOnlyAtTheParent, CHAIN, TWICE),
-        (Break::ForgetsACancel, CHAIN, "a cancelled order was sent again"),
+        (
+            Break::ForgetsACancel,
+            CHAIN,
+            "a cancelled order was sent again",
+        ),
         (Break::TakesAnOldProof, SLOW_ANSWERS, COMMITTED),
         (Break::SkipsRecords, DEVICES, COMMITTED),
-        (Break::SavesTheNextKeyLate, DEVICES, "a rotation shut out its maker"),
+        (
+            Break::SavesTheNextKeyLate,
+            DEVICES,
+            "a rotation shut out its maker",
+        ),
         (Break::JudgesByItsOwnClock, CLOCKS, COMMITTED),
         (Break::ResumesUnmeasured, CLOCKS, LATE),
         (Break::ReckonsAgainAfterARestart, CLOCKS, LATE),
-        (Break::TakesAContestedNoteAlong, NOTE, "a reclaim spoiled a payment"),
-        (Break::TakesSpentForLost, NOTE, "a claimed note was called lost"),
+        (
+            Break::TakesAContestedNoteAlong,
+            NOTE,
+            "a reclaim spoiled a payment",
+        ),
+        (
+            Break::TakesSpentForLost,
+            NOTE,
+            "a claimed note was called lost",
+        ),
     ];
     for (planted, scenario, broken) in cases {
         assert_eq!(search(scenario, planted), Err(broken), "{planted:?}");

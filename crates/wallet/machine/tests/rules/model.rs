@@ -175,7 +175,10 @@ impl State {
                 let waiting = order.status == Status::Live && !riding && !late;
                 offer(builds && waiting, Move::Pay(d, k));
             }
-            let doomed = device.orders.iter().filter(|it| it.status == Status::Doomed);
+            let doomed = device
+                .orders
+                .iter()
+                .filter(|it| it.status == Status::Doomed);
             let newest = device.chain.last().copied().unwrap_or(0);
             let mut at_large = doomed.filter(|it| device.is_exposed(it.exposure));
             let races = at_large.any(|it| it.exposure.serial > newest);
@@ -193,7 +196,10 @@ impl State {
             offer(device.reading.is_none(), Move::Ask(d));
             offer(device.reading.is_some(), Move::Answer(d));
             for &skew in scenario.skews() {
-                offer(first && self.crashes < scenario.crashes, Move::Crash(d, skew));
+                offer(
+                    first && self.crashes < scenario.crashes,
+                    Move::Crash(d, skew),
+                );
             }
         }
         moves
@@ -361,8 +367,12 @@ impl State {
         ensure(in_time, "a payment was made after its give-up time")?;
         let taken = device.note_ended || device.chain.iter().any(|it| self.attempt(*it).claims);
         let safe = deadline < RECLAIM_MOMENT || planted == Break::TakesAContestedNoteAlong;
-        let (claims, guessed) = (scenario.note && !taken && safe, order.saved_deadline.is_none());
-        let fill = |it: &mut Attempt| (it.key, it.claims, it.guessed) = (Some(k as u8), claims, guessed);
+        let (claims, guessed) = (
+            scenario.note && !taken && safe,
+            order.saved_deadline.is_none(),
+        );
+        let fill =
+            |it: &mut Attempt| (it.key, it.claims, it.guessed) = (Some(k as u8), claims, guessed);
         let exposure = self.send(d, deadline, fill);
         self.devices[d].orders[k].exposure.widen(exposure);
         self.devices[d].saved_exposure.widen(exposure);
@@ -394,7 +404,10 @@ impl State {
         let (attempt, device) = (self.attempt(serial), &mut self.devices[d]);
         if attempt.rotates && !device.has_next_key {
             device.locked_out = true;
-            return ensure(usize::from(attempt.device) != d, "a rotation shut out its maker");
+            return ensure(
+                usize::from(attempt.device) != d,
+                "a rotation shut out its maker",
+            );
         }
         device.nonce += 1;
         device.note_ended |= attempt.claims;
@@ -408,7 +421,10 @@ impl State {
         if planted == Break::TakesAnyCommitForTheEndOfAll {
             device.dead_through = self.sent.len() as Serial;
         }
-        if let Some(k) = attempt.key.filter(|_| own || planted != Break::SkipsRecords) {
+        if let Some(k) = attempt
+            .key
+            .filter(|_| own || planted != Break::SkipsRecords)
+        {
             let order = &mut device.orders[usize::from(k)];
             if order.status != Status::Failed {
                 *order = Order {
@@ -454,7 +470,9 @@ impl Device {
     fn save_deadlines(&mut self) {
         for order in &mut self.orders {
             if self.measured && order.status == Status::Live {
-                order.saved_deadline.get_or_insert(order.give_up_at + self.offset);
+                order
+                    .saved_deadline
+                    .get_or_insert(order.give_up_at + self.offset);
             }
         }
     }

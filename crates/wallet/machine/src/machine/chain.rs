@@ -1,0 +1,228 @@
+//! The attempts under way, each built on the one before.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tally_kernel::SignedIntent;
+use tally_protocol::{CheckedReceipt, IntentId, MAX_NOTES, Reference};
+
+use super::{
+    Core,
+    calls::Lane,
+    orders::Stage,
+    paths::Inputs,
+    work::{Step, Work},
+};
+use crate::{Key, Time};
+
+/// A payout of 100,000 rows takes two rounds, and has about 30 MB under way.
+pub(super) const MAX_CHAIN: usize = 64;
+const MAX_ABANDONED: usize = 16 * MAX_CHAIN;
+
+/// Counts the attempts that one spell of work builds.
+pub(super) type Serial = u64;
+/// Stands for all the attempts that an earlier run sent.
+pub(super) const EARLIER_RUN: Serial = 1;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Goal {
+    /// With any safe notes that they need or that are at hand.
+    Orders,
+    /// Nothing can be built on it, as its keys are the account's only once it commits.
+    Rotation,
+    /// Only to take the nonce from an attempt that holds a doomed order.
+    Race,
+    /// Safe notes that an order needs, beyond what its own transaction can hold.
+    Funds,
+    SafeNotes,
+    ContestedNotes,
+}
+
+impl Goal {
+    /// Nothing waits for it, so it makes way.
+    pub fn is_claim(self) -> bool {
+        matches!(self, Self::SafeNotes | Self::ContestedNotes)
+    }
+}
+
+/// What the device's own prover has to do with an attempt.
+#[derive(Clone, PartialEq, Eq)]
+pub(super) enum Device {
+    Nothing,
+    /// It is to prove, if the window is wide enough at this time.
+    Wanted(Time),
+    /// The proof is sure to be of use until `until`.
+    Proving {
+        reference: Reference,
+        began: Time,
+        until: Time,
+    },
+    Proved {
+        reference: Reference,
+        began: Time,
+        proof: Bytes,
+    },
+    Submitted {
+        began: Time,
+    },
+    Failed,
+}
+
+#[derive(Clone)]
+pub(super) struct Attempt {
+    pub serial: Serial,
+    pub signed: Arc<SignedIntent>,
+    pub goal: Goal,
+    pub keys: Vec<Key>,
+    pub inputs: Option<Inputs>,
+    /// The soonest of its orders'.
+    pub give_up_at: Option<Time>,
+    pub built_at: Time,
+    /// Kept so that each copy is the same to a gateway.
+    pub sealed_witness: Option<Bytes>,
+    pub ticket: Bytes,
+    /// When the pool expects to prove it, if it has had to wait.
+    pub expected_at: Option<Time>,
+    pub device: Device,
+    pub too_slow: bool,
+    /// It has committed, and the receipt of an ancestor is still on its way.
+    pub receipt: Option<CheckedReceipt>,
+}
+
+impl Attempt {
+    pub fn id(&self) -> IntentId {
+        self.signed.intent.id()
+    }
+
+    pub fn positions(&self) -> &[u64] {
+        self.inputs.as_ref().map_or(&[], |it| &it.positions)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.keys.len().max(self.positions().len()) == MAX_NOTES
+    }
+
+    /// It waits for the pool, and for nothing else.
+    pub fn is_queued(&self) -> bool {
+        self.expected_at.is_some() && self.receipt.is_none() && !self.is_on_device()
+    }
+
+    pub fn is_on_device(&self) -> bool {
+        match self.device {
+            Device::Nothing | Device::Failed => false,
+            Device::Wanted(_) => !self.too_slow,
+            _ => true,
+        }
+    }
+}
+
+/// The first attempt extends the account's state, as the wallet has read it.
+#[derive(Clone, Default)]
+pub(super) struct Chain {
+    pub attempts: VecDeque<Attempt>,
+    built: u64,
+    /// No attempt up to this one can still commit.
+    pub dead_through: Serial,
+    /// The last attempt that left the device with an order in it.
+    pub last_exposed: Serial,
+    /// Dropped from the chain, but they may commit all the same.
+    abandoned: VecDeque<(IntentId, Serial)>,
+    /// Attempts that came to nothing since the last commit, and whether one has just now.
+    pub setbacks: u32,
+    pub needs_pause: bool,
+    pub not_before: Time,
+    pub device_refused: bool,
+    pub pool_refused: bool,
+    /// From the start of a proof on the device until it was refused as too late.
+    pub slowest_proof: Duration,
+}
+
+impl Chain {
+    pub fn next_serial(&mut self) -> Serial {
+        self.built += 1;
+        EARLIER_RUN + self.built
+    }
+
+    pub fn place_of(&self, serial: Serial) -> Option<usize> {
+        self.attempts
+            .binary_search_by_key(&serial, |it| it.serial)
+            .ok()
+    }
+
+    pub fn get(&self, serial: Serial) -> Option<&Attempt> {
+        self.attempts.get(self.place_of(serial)?)
+    }
+
+    pub fn get_mut(&mut self, serial: Serial) -> Option<&mut Attempt> {
+        let place = self.place_of(serial)?;
+        self.attempts.get_mut(place)
+    }
+
+    /// Counts every attempt so far as alive, and gives a serial that stands for them all.
+    pub fn forget_commits(&mut self) -> Serial {
+        self.abandoned.clear();
+        self.last_exposed = self.next_serial();
+        self.last_exposed
+    }
+}
+
+impl Work {
+    /// Takes `serial` and its descendants out of the chain, and frees their orders and notes.
+    pub fn drop_attempts_from(&mut self, core: &mut Core, serial: Serial) {
+        let kept = self.chain.attempts.partition_point(|it| it.serial < serial);
+        for attempt in self.chain.attempts.split_off(kept) {
+            self.end_calls(attempt.serial);
+            for key in &attempt.keys {
+                self.orders.update(key, |it| it.stage = Stage::Waiting);
+            }
+            for position in attempt.positions() {
+                core.notes.update(*position, |entry| entry.taken = false);
+            }
+            if self.chain.abandoned.len() == MAX_ABANDONED {
+                self.chain.abandoned.pop_front();
+            }
+            self.chain
+                .abandoned
+                .push_back((attempt.id(), attempt.serial));
+            if let Some(inputs) = attempt.inputs {
+                self.paths.add(inputs.paths, &core.notes);
+            }
+        }
+    }
+
+    pub fn end_calls(&mut self, serial: Serial) {
+        self.calls.cancel(Lane::Attempt(serial));
+        self.calls.cancel(Lane::Reference(serial));
+    }
+}
+
+impl Step<'_> {
+    pub fn drop_attempts(&mut self, from: Serial) {
+        self.work.drop_attempts_from(self.core, from);
+    }
+
+    /// The account's next transaction is `id`. Returns whether this wallet built it.
+    pub fn advance_chain(&mut self, id: IntentId) -> bool {
+        let serial = match self.work.chain.attempts.pop_front_if(|it| it.id() == id) {
+            Some(attempt) => {
+                self.work.end_calls(attempt.serial);
+                if attempt.goal == Goal::ContestedNotes {
+                    self.work.contests.won();
+                }
+                Some(attempt.serial)
+            }
+            None => {
+                self.drop_attempts(0);
+                let mut abandoned = self.work.chain.abandoned.iter();
+                abandoned
+                    .find(|(own, _)| *own == id)
+                    .map(|(_, serial)| *serial)
+            }
+        };
+        let chain = &mut self.work.chain;
+        chain.dead_through = chain.dead_through.max(serial.unwrap_or(0));
+        (chain.setbacks, chain.needs_pause, chain.not_before) = Default::default();
+        (chain.device_refused, chain.pool_refused) = (false, false);
+        serial.is_some()
+    }
+}

@@ -1,0 +1,176 @@
+//! Decides which notes get a transaction of their own, and keeps those out of a payment's way.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use tally_api::Call;
+use tally_protocol::{AccountId, BULK_CLAIM_NOTES, MAX_NOTES};
+
+use super::{
+    build::Plan,
+    calls::Lane,
+    chain::{Attempt, Goal},
+    clock::to_ms,
+    notes::Entry,
+    work::Step,
+};
+
+/// How long a claim may queue before it is built again.
+const CLAIM_LIFETIME: Duration = Duration::from_secs(600);
+/// A claim ends before any of its safe notes can be reclaimed, and lives at least this long.
+const SHORTEST_CLAIM: Duration = Duration::from_secs(15);
+const MAX_RIVALS: usize = 1 << 16;
+
+/// What the wallet has learnt from races for notes. One spent note voids a whole transaction.
+#[derive(Clone, Default)]
+pub(super) struct Contests {
+    /// Senders who have taken back a note. Their other notes go last, and apart from everyone's.
+    rivals: BTreeSet<AccountId>,
+    /// Each lost race halves the contested batch, and each won race doubles it. This is for a
+    /// rival with many accounts.
+    halvings: u32,
+}
+
+impl Contests {
+    pub fn add_rival(&mut self, sender: AccountId) {
+        if self.rivals.len() >= MAX_RIVALS {
+            self.rivals.clear();
+        }
+        self.rivals.insert(sender);
+    }
+
+    pub fn won(&mut self) {
+        self.halvings = self.halvings.saturating_sub(1);
+    }
+
+    pub fn lost(&mut self, notes: usize) {
+        self.halvings = (MAX_NOTES / notes.next_power_of_two()).ilog2() + 1;
+    }
+}
+
+fn position(entry: &Entry) -> u64 {
+    entry.held.position
+}
+
+impl Step<'_> {
+    fn safe_horizon(&self) -> u64 {
+        self.chain_now()
+            .saturating_add(to_ms(SHORTEST_CLAIM))
+            .min(u64::MAX - 1)
+    }
+
+    fn safe_due_notes(&self) -> impl Iterator<Item = &Entry> {
+        self.core.notes.due(true, self.safe_horizon() + 1, u64::MAX)
+    }
+
+    pub fn plan_claim(&mut self) -> Option<Plan> {
+        let plan = self
+            .plan_safe_claim()
+            .or_else(|| self.plan_contested_claim());
+        self.await_reclaim_moment();
+        plan
+    }
+
+    fn plan_safe_claim(&mut self) -> Option<Plan> {
+        let notes: Vec<_> = self
+            .safe_due_notes()
+            .take(MAX_NOTES)
+            .map(position)
+            .collect();
+        // While the pool is behind, small claims gather.
+        let queued = self.work.chain.attempts.iter().any(Attempt::is_queued);
+        let least = if queued { BULK_CLAIM_NOTES } else { 1 };
+        if notes.len() < least || !self.is_time_for(true, notes.len()) {
+            return None;
+        }
+        let inputs = self.with_paths(notes)?;
+        let notes = inputs
+            .positions
+            .iter()
+            .filter_map(|at| self.core.notes.get(*at));
+        let latest_ms = self.chain_now().saturating_add(to_ms(CLAIM_LIFETIME));
+        let deadline_ms = notes.map(|it| it.reclaim_ms - 1).fold(latest_ms, u64::min);
+        Some(Plan::new(Goal::SafeNotes, Some(inputs), deadline_ms))
+    }
+
+    /// Whatever is built on it dies if it loses, and is then built again ahead of the next one.
+    fn plan_contested_claim(&mut self) -> Option<Plan> {
+        let (notes, contests) = (&self.core.notes, &self.work.contests);
+        let is_racing = |it: &Attempt| it.goal == Goal::ContestedNotes && !it.is_full();
+        if self.work.chain.attempts.iter().any(is_racing) || self.is_looking_up_notes() {
+            return None;
+        }
+        let due = || {
+            let sent = notes.due(false, 0, self.core.progress.seen_clock_ms);
+            notes.due(true, 0, self.safe_horizon()).chain(sent)
+        };
+        let is_clean = |entry: &&Entry| {
+            let reclaim = entry.held.note.reclaim;
+            reclaim.is_none_or(|it| !contests.rivals.contains(&it.sender))
+        };
+        let limit = (MAX_NOTES >> contests.halvings).max(1);
+        let mut notes: Vec<_> = due().filter(is_clean).take(limit).map(position).collect();
+        if notes.is_empty() {
+            notes = due().take(limit).map(position).collect();
+        }
+        let inputs = self.with_paths(notes)?;
+        let deadline_ms = self.chain_now().saturating_add(to_ms(CLAIM_LIFETIME));
+        Some(Plan::new(Goal::ContestedNotes, Some(inputs), deadline_ms))
+    }
+
+    fn await_reclaim_moment(&mut self) {
+        let after = self.core.progress.seen_clock_ms.saturating_add(1);
+        let Some(locked) = self.core.notes.due(false, after, u64::MAX).next() else {
+            return;
+        };
+        let at = self.time_to_look_for(locked.reclaim_ms, self.core.tip_at);
+        if self.core.tip.is_none() || self.has_reached(at) {
+            self.ask_once(Lane::Tip, Call::TIP);
+        }
+    }
+
+    /// The pool serves claims last, and small ones last of all. A queued claim is therefore
+    /// replaced by an order, or by a bulk claim, that can take its notes along.
+    pub fn overtake_queued_claims(&mut self) {
+        let attempts = &self.work.chain.attempts;
+        let Some(place) = attempts
+            .iter()
+            .position(|it| it.goal.is_claim() && it.is_queued())
+        else {
+            return;
+        };
+        let (claim, from_it) = (&attempts[place], || attempts.range(place..));
+        let before = claim.signed.witness.old;
+        // An order that needs the notes gains nothing unless they can ride with it.
+        let funds = match claim.goal {
+            Goal::SafeNotes if claim.positions().len() < BULK_CLAIM_NOTES => {
+                claim.signed.witness.new
+            }
+            _ => before,
+        };
+        let behind = from_it().flat_map(|it| &it.keys).next();
+        let behind = behind.and_then(|key| self.work.orders.get(key));
+        let held_up = behind
+            .or(self.work.orders.waiting().next())
+            .is_some_and(|pending| {
+                let deadline_ms = self.deadline_of(pending);
+                let notes = claim
+                    .positions()
+                    .iter()
+                    .filter_map(|at| self.core.notes.get(*at));
+                let ride = notes.map(|it| it.reclaim_ms).all(|it| it > deadline_ms);
+                let funds = if ride { funds } else { before };
+                pending.order.action.cost() <= funds.balance && !funds.is_unopened()
+            });
+        let outgrown = || {
+            let claims = from_it().filter(|it| it.goal == Goal::SafeNotes);
+            let taken: usize = claims.map(|it| it.positions().len()).sum();
+            let due = self.safe_due_notes().take(BULK_CLAIM_NOTES).count();
+            claim.goal == Goal::SafeNotes
+                && claim.positions().len() < BULK_CLAIM_NOTES
+                && taken + due >= BULK_CLAIM_NOTES
+        };
+        if held_up || outgrown() {
+            self.drop_attempts(claim.serial);
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! Proves on the device, when that is sooner than the pool and fits in the reference's window.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tally_api::{Answer, BlockPathAnswer, Call, Cause, Refusal};
+use tally_protocol::{CheckedHeader, Hash, IntentId, LIFETIME_BLOCKS, Reference};
+use tally_timing::STALL;
+
+use super::{
+    DeviceJob, Event, Output, Proving,
+    calls::{Lane, Question},
+    chain::{Chain, Device, Serial},
+    work::{Step, unsound},
+};
+
+/// Of a window, the reference's own age takes up to one block, and ordering the proof two.
+const USABLE_BLOCKS: u32 = LIFETIME_BLOCKS as u32 - 3;
+
+impl Chain {
+    pub fn proved(&mut self, id: IntentId, proof: Option<Bytes>) {
+        if let Some(attempt) = self.attempts.iter_mut().find(|it| it.id() == id)
+            && let Device::Proving {
+                reference, began, ..
+            } = attempt.device
+        {
+            attempt.device = proof.map_or(Device::Failed, |proof| Device::Proved {
+                reference,
+                began,
+                proof,
+            });
+        }
+    }
+}
+
+impl Step<'_> {
+    /// How long the device would take, unless no window will ever be wide enough.
+    pub fn own_proof_time(&self) -> Option<Duration> {
+        self.proof_time()
+            .filter(|time| self.fits(*time, self.genesis().longest_interval()))
+    }
+
+    fn proof_time(&self) -> Option<Duration> {
+        let (Proving::Either(time) | Proving::Device(time)) = self.core.proving else {
+            return None;
+        };
+        let chain = &self.work.chain;
+        (!chain.device_refused).then_some(time.max(chain.slowest_proof))
+    }
+
+    fn fits(&self, proof_time: Duration, interval: Duration) -> bool {
+        proof_time.saturating_add(self.work.round_trip().late_after()) <= interval * USABLE_BLOCKS
+    }
+
+    pub fn prefers_device(&self) -> bool {
+        let asked = matches!(self.core.proving, Proving::Device(_));
+        (asked || self.work.chain.pool_refused) && self.proof_time().is_some()
+    }
+
+    /// The device takes over if it is quicker than what the pool `expects`, or than what the pool
+    /// has taken so far.
+    pub fn consider_device(
+        &mut self,
+        serial: Serial,
+        expects: Duration,
+        tip: Option<&CheckedHeader>,
+    ) {
+        let Some((own, attempt)) = self.proof_time().zip(self.work.chain.get_mut(serial)) else {
+            return;
+        };
+        let is_sooner = own < expects.max(self.now.saturating_sub(attempt.built_at));
+        let in_time = attempt.give_up_at.is_none_or(|at| self.now + own < at);
+        if attempt.device == Device::Nothing && is_sooner && in_time {
+            attempt.device = Device::Wanted(self.now);
+            let has_anchor = attempt.signed.witness.anchor.is_some();
+            if let Some(tip) = tip.filter(|_| !has_anchor && !self.is_proving()) {
+                self.begin(serial, tip.clone(), Vec::new());
+            }
+        }
+    }
+
+    fn is_proving(&self) -> bool {
+        let mut attempts = self.work.chain.attempts.iter();
+        attempts.any(|it| matches!(it.device, Device::Proving { .. }))
+    }
+
+    pub fn tend_device(&mut self) {
+        let mut is_free = !self.is_proving();
+        for place in 0..self.work.chain.attempts.len() {
+            let Some(attempt) = self.work.chain.attempts.get_mut(place) else {
+                return;
+            };
+            let serial = attempt.serial;
+            match attempt.device.clone() {
+                Device::Nothing | Device::Submitted { .. } => {}
+                Device::Wanted(at) => {
+                    let anchor = attempt.signed.witness.anchor_height();
+                    if is_free && self.has_reached(at) {
+                        let call = anchor.map_or(Call::TIP, |block| Call::BlockPath { block });
+                        self.ask_once(Lane::Reference(serial), call);
+                    }
+                    is_free = false;
+                }
+                // Blocks may have stretched since, so the device goes on too.
+                Device::Proving { until, .. } => {
+                    if self.has_reached(until) {
+                        self.fall_back_on_pool(serial);
+                    }
+                }
+                Device::Proved {
+                    reference,
+                    began,
+                    proof,
+                } => {
+                    attempt.device = Device::Submitted { began };
+                    let intent = attempt.signed.intent.bytes().clone();
+                    self.expose(serial);
+                    let call = Call::Submit {
+                        intent,
+                        reference,
+                        proof,
+                    };
+                    self.ask(Lane::Attempt(serial), call);
+                }
+                Device::Failed => self.fall_back_on_pool(serial),
+            }
+        }
+    }
+
+    fn fall_back_on_pool(&mut self, serial: Serial) {
+        if !self.is_asking(Lane::Attempt(serial)) {
+            self.send_to_pool(serial);
+        }
+    }
+
+    pub fn reference_answer(
+        &mut self,
+        serial: Serial,
+        question: &Question,
+        answer: Answer,
+    ) -> Result<(), Refusal> {
+        let signed = self.work.chain.get(serial).map(|it| it.signed.clone());
+        let (tip, path) = match signed.as_ref().and_then(|it| it.witness.anchor.as_ref()) {
+            None => (self.check_tip(question, answer.try_into()?)?, Vec::new()),
+            Some(anchor) => {
+                let BlockPathAnswer { tip, path } = answer.try_into()?;
+                let tip = self.check_tip(question, tip)?;
+                tip.check_ancestor(anchor, &path.path).map_err(unsound)?;
+                (tip, path.path)
+            }
+        };
+        self.begin(serial, tip, path);
+        Ok(())
+    }
+
+    /// Starts the proof against `tip`, or says that its window is too short.
+    fn begin(&mut self, serial: Serial, tip: CheckedHeader, anchor_path: Vec<Hash>) {
+        let (now, window, needs) = (self.now, tip.proving_window(), self.proof_time());
+        let interval = Duration::from_millis(tip.interval_ms.into());
+        let fits = needs.is_some_and(|it| self.fits(it, interval));
+        let could_fit = self.own_proof_time().is_some();
+        let is_wanted = |it: &&mut super::chain::Attempt| matches!(it.device, Device::Wanted(_));
+        let Some(attempt) = self.work.chain.get_mut(serial).filter(is_wanted) else {
+            return;
+        };
+        let needs = needs.unwrap_or(Duration::MAX);
+        if fits {
+            attempt.device = Device::Proving {
+                reference: Reference::of(&tip),
+                began: now,
+                until: now + window,
+            };
+            let job = DeviceJob {
+                signed: attempt.signed.clone(),
+                reference: tip,
+                anchor_path,
+            };
+            self.work.outputs.push_back(Output::Prove(Arc::new(job)));
+            return self.tell(Event::Waiting { expected: needs });
+        }
+        let done_at = (now + STALL).saturating_add(needs);
+        let worth_it = [attempt.expected_at, attempt.give_up_at]
+            .iter()
+            .flatten()
+            .all(|at| done_at < *at);
+        attempt.device = if could_fit && worth_it && attempt.expected_at.is_some() {
+            Device::Wanted(now + STALL)
+        } else {
+            Device::Nothing
+        };
+        if !std::mem::replace(&mut attempt.too_slow, true) {
+            self.tell(Event::TooSlow { needs, window });
+            self.fall_back_on_pool(serial);
+        }
+    }
+
+    /// The intent is still good, so the pool gets it.
+    pub fn proof_refused(&mut self, serial: Serial, cause: Cause) {
+        let chain = &mut self.work.chain;
+        let Some(attempt) = chain.get_mut(serial) else {
+            return;
+        };
+        match std::mem::replace(&mut attempt.device, Device::Nothing) {
+            Device::Submitted { began } if cause == Cause::StaleReference => {
+                chain.slowest_proof = self.now.saturating_sub(began);
+            }
+            _ => chain.device_refused = true,
+        }
+        self.send_to_pool(serial);
+    }
+}

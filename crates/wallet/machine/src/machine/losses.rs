@@ -1,0 +1,154 @@
+//! Notices that the chain has lost blocks which the wallet saw, and starts over on what is left.
+
+use std::{cmp::Ordering, mem, time::Duration};
+
+use tally_api::{Call, Cause, Refusal};
+use tally_protocol::{CheckedHeader, SignedHeader};
+
+use super::{
+    BlockMark, CallId, Change, Core, Event, Progress,
+    calls::{Lane, Question},
+    work::{Step, Work, unsound},
+};
+use crate::Time;
+
+/// A subscription that has failed this often in a row has met an outage, and not one dead gateway.
+const OUTAGE_FAILURES: u32 = 3;
+
+#[derive(Clone, Default)]
+pub(super) struct Checks {
+    /// Blocks that are yet to be found in the chain. Until they are, the mailbox is not read.
+    open: Vec<BlockMark>,
+    /// The restore that the wallet has come through unharmed, if they all are.
+    restored_ms: u64,
+    /// Earlier calls were about a chain that is gone.
+    first_call: CallId,
+}
+
+impl Checks {
+    pub fn add(&mut self, mark: BlockMark) {
+        if mark.is_known() && mark.height > 0 && !self.open.contains(&mark) {
+            self.open.push(mark);
+        }
+    }
+
+    pub fn are_open(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    pub fn voids(&self, call: CallId) -> bool {
+        call < self.first_call
+    }
+}
+
+impl Work {
+    pub fn retry(&mut self, core: &Core, now: Time, question: Question, hint: Duration) {
+        if question.lane == Lane::Subscription && question.failures + 1 >= OUTAGE_FAILURES {
+            self.checks.add(core.progress.notes_block);
+        }
+        self.calls.retry(now, question, hint);
+    }
+}
+
+impl Step<'_> {
+    pub fn check_blocks(&mut self) {
+        for index in 0..self.work.checks.open.len() {
+            let block = self.work.checks.open[index].height;
+            self.ask_once(Lane::Check(block), Call::Header { block: Some(block) });
+        }
+    }
+
+    pub fn check_answer(&mut self, height: u64, header: SignedHeader) -> Result<(), Refusal> {
+        let header = self.headers.check(header).map_err(unsound)?;
+        if header.height != height {
+            return Err(unsound("it gives another block than was asked for"));
+        }
+        let checks = &mut self.work.checks;
+        checks.open.retain(|mark| *mark != BlockMark::of(&header));
+        if checks.open.iter().any(|mark| mark.height == height) {
+            return Err(self.start_over(&header));
+        }
+        if !checks.are_open() && checks.restored_ms > self.core.progress.restored_ms {
+            self.core.progress.restored_ms = checks.restored_ms;
+            self.save_progress();
+        }
+        Ok(())
+    }
+
+    pub fn probe_answer(&mut self, tip: SignedHeader) -> Result<(), Refusal> {
+        let tip = self.headers.check(tip).map_err(unsound)?;
+        self.check_same_chain(&tip)
+    }
+
+    /// Along one chain, heights and clocks rise together and `restored_ms` never falls.
+    pub fn check_same_chain(&mut self, header: &CheckedHeader) -> Result<(), Refusal> {
+        let Progress {
+            seen,
+            seen_clock_ms,
+            restored_ms,
+            notes_block,
+            ..
+        } = self.core.progress;
+        if seen.height == 0 {
+            return Ok(());
+        }
+        let by_height = header.height.cmp(&seen.height);
+        let by_clock = self.genesis().clock_at(header).cmp(&seen_clock_ms);
+        let by_restore = header.restored_ms.cmp(&restored_ms);
+        let replaced = by_height.is_eq() && seen.is_known() && BlockMark::of(header) != seen;
+        let forked = replaced || by_height != by_clock;
+        match by_restore {
+            Ordering::Greater if forked || by_height.is_le() || !seen.is_known() => {
+                Err(self.start_over(header))
+            }
+            Ordering::Greater => {
+                self.work.checks.restored_ms = header.restored_ms;
+                self.work.checks.add(seen);
+                self.work.checks.add(notes_block);
+                let why = "the network was restored, and the wallet is checking what it holds";
+                Err(Refusal::new(Cause::Unavailable, why))
+            }
+            Ordering::Equal if forked && by_clock.is_ge() => Err(self.start_over(header)),
+            _ if forked || (by_restore.is_lt() && by_height.is_ge()) => {
+                Err(unsound("it follows a chain that has been replaced"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Forgets all that it has read. `header` is of the chain as it now is.
+    ///
+    /// Unfinished orders go on. The refusal is for the answer that showed the loss.
+    pub fn start_over(&mut self, header: &CheckedHeader) -> Refusal {
+        self.drop_attempts(0);
+        let lost_generation = self.core.kept_generation();
+        let old = mem::take(&mut self.core.progress);
+        // A lost transaction no longer stands in the way of its rivals.
+        let exposure = self
+            .work
+            .orders
+            .expose_again(self.work.chain.forget_commits());
+        self.core.progress = Progress {
+            lost_generation,
+            clock_offset_ms: old.clock_offset_ms,
+            exposure,
+            rereading: true,
+            ..Progress::default()
+        };
+        (self.core.notes, self.core.tip) = Default::default();
+        let work = &mut *self.work;
+        (work.calls, work.account, work.paths) = Default::default();
+        work.checks = Checks {
+            first_call: self.core.next_call,
+            ..Checks::default()
+        };
+        work.read_everything(self.core);
+        self.save(Change::StartOver);
+        self.save_progress();
+        self.tell(Event::BlocksLost {
+            seen_height: old.seen.height,
+            tip_height: header.height,
+        });
+        Refusal::new(Cause::Unavailable, "the chain has lost blocks")
+    }
+}

@@ -1,0 +1,165 @@
+//! What a wallet keeps across restarts.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tally_kernel::AccountState;
+use tally_protocol::{CheckedHeader, Genesis, LIFETIME_BLOCKS};
+
+use super::{HeldNote, Settled};
+use crate::{Failure, Generation, Keys, Order, keys::leading};
+
+/// What version 1 gave an order unless it was told otherwise.
+const VERSION_1_GIVE_UP_MS: u64 = 120_000;
+
+/// How far the wallet has come.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Progress {
+    /// `None` until the ledger has said whether genesis funded the account.
+    pub state: Option<AccountState>,
+    /// Of `state`'s owner key.
+    pub generation: Generation,
+    /// That of a rotation in a lost block. Its address may be in use, so its keys are kept.
+    pub lost_generation: Generation,
+    /// The block of the transaction that made `state`, or 0.
+    pub last_height: u64,
+    /// The highest header that the wallet has checked, and two of its fields.
+    pub seen: BlockMark,
+    pub seen_clock_ms: u64,
+    pub restored_ms: u64,
+    /// The chain clock less the device's, when they were last compared.
+    pub clock_offset_ms: Option<i64>,
+    /// Of all the unfinished orders together.
+    pub exposure: Exposure,
+    /// Every note before this position has been read.
+    pub cursor: u64,
+    /// The same for the mailbox that version 1 blocks use. `u64::MAX` once there can be no more.
+    pub old_cursor: u64,
+    /// The newest block on which the cursors, or what is known of a note, rest.
+    pub notes_block: BlockMark,
+    /// The block and nonce of each transaction whose reclaimable notes have no position yet.
+    pub unlocated: Vec<(u64, u64)>,
+    /// Between [`Change::StartOver`] and [`Change::Reread`].
+    pub rereading: bool,
+}
+
+/// Enough of a block to tell it from the one that a restored chain has at its height.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockMark {
+    pub height: u64,
+    /// Zeros if it is not known.
+    pub hash_prefix: [u8; 8],
+}
+
+impl BlockMark {
+    pub fn of(header: &CheckedHeader) -> Self {
+        Self {
+            height: header.height,
+            hash_prefix: leading(header.hash().0),
+        }
+    }
+
+    pub(super) fn is_known(&self) -> bool {
+        self.hash_prefix != [0; 8]
+    }
+}
+
+/// Bounds every attempt that has left the device with an order in it. None of them can commit once
+/// the account has this nonce, or the chain clock has reached this deadline.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Exposure {
+    pub nonce: u64,
+    pub deadline_ms: u64,
+}
+
+/// How long an unfinished order may go on after a restart, when the device's clock may have moved.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Limit {
+    /// The wallet has heard nothing from the chain around or since the order, so it cannot tell
+    /// later how old that is. It makes no new attempt unless the order is given again.
+    Unmeasured,
+    /// Its give-up time, on the chain clock.
+    Deadline(u64),
+    Cancelled,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct OpenOrder {
+    pub order: Order,
+    pub limit: Limit,
+}
+
+#[derive(Debug, Clone)]
+pub enum Change {
+    Keys(Keys),
+    Progress(Progress),
+    /// A new order, or one whose limit has changed.
+    Ordered(OpenOrder),
+    Failed(Order, Failure),
+    /// Ends its orders and consumes its notes, those that are yet to be found too.
+    Settled(Arc<Settled>),
+    Note(Arc<HeldNote>),
+    NoteLost(u64),
+    /// Takes back every `Settled`, `Note` and `NoteLost` so far: the chain has lost blocks.
+    StartOver,
+    /// All that the chain still holds has been saved again since `StartOver`. The rest was lost.
+    Reread,
+}
+
+/// What the changes add up to: all that a wallet needs after a restart.
+#[derive(Debug, Clone)]
+pub struct Saved {
+    pub keys: Keys,
+    pub progress: Progress,
+    /// The unfinished ones, oldest first.
+    pub orders: Vec<OpenOrder>,
+    /// Those that are neither consumed nor lost.
+    pub notes: Vec<Arc<HeldNote>>,
+    /// Positions from the cursor on that the account has consumed.
+    pub consumed_ahead: Vec<u64>,
+}
+
+/// [`Progress`] as a version 1 wallet stored it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProgressV1 {
+    pub state: Option<AccountState>,
+    pub generation: Generation,
+    pub last_height: u64,
+    pub seen_height: u64,
+    /// The last block that may hold an attempt that was sent on `state`.
+    pub open_until: u64,
+    pub cursor: u64,
+    pub unlocated: Vec<(u64, u64)>,
+}
+
+impl ProgressV1 {
+    pub fn upgrade(&self, genesis: &Genesis) -> Progress {
+        Progress {
+            state: self.state,
+            generation: self.generation,
+            last_height: self.last_height,
+            seen: BlockMark {
+                height: self.seen_height,
+                ..BlockMark::default()
+            },
+            // If an old program saw version 2 blocks at all, it could not read them.
+            seen_clock_ms: genesis.clock_of_blocks(self.seen_height),
+            exposure: Exposure {
+                nonce: self.state.map_or(0, |state| state.nonce) + 1,
+                deadline_ms: genesis.clock_of_blocks(self.open_until),
+            },
+            cursor: self.cursor,
+            old_cursor: self.cursor,
+            unlocated: self.unlocated.clone(),
+            ..Progress::default()
+        }
+    }
+
+    /// For the orders that were unfinished. The reference block of their last attempt dates them.
+    pub fn limit(&self, genesis: &Genesis) -> Limit {
+        match self.open_until.checked_sub(LIFETIME_BLOCKS) {
+            Some(sent) => Limit::Deadline(genesis.clock_of_blocks(sent) + VERSION_1_GIVE_UP_MS),
+            None => Limit::Unmeasured,
+        }
+    }
+}

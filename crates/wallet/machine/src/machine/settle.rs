@@ -1,0 +1,245 @@
+//! Moves the wallet past a committed transaction, whichever device made it.
+
+use std::sync::Arc;
+
+use tally_api::{CommittedTransaction, Refusal};
+use tally_kernel::AccountState;
+use tally_protocol::{CheckedReceipt, Intent};
+
+use super::{
+    Change, Done, Event, HeldNote, Settled,
+    work::{Step, unsound},
+};
+use crate::{
+    Action, Failure, Key,
+    record::{Envelope, Record},
+};
+
+/// A committed transaction whose record has been read.
+#[derive(Clone)]
+pub(super) struct Opened {
+    pub intent: Intent,
+    receipt: CheckedReceipt,
+    envelope: Arc<Envelope>,
+    pub record: Record,
+    first_position: Option<u64>,
+}
+
+impl Step<'_> {
+    pub fn open_listed(&mut self, listed: CommittedTransaction) -> Result<Option<Opened>, Refusal> {
+        let intent = Intent::decode(&self.genesis().network(), listed.intent);
+        let intent = intent.map_err(unsound)?;
+        let receipt = listed.receipt.check(self.headers, intent.id());
+        let receipt = receipt.map_err(unsound)?;
+        if intent.account() != self.core.keys.account() {
+            return Err(unsound("it lists another account's transaction"));
+        }
+        let first_position = intent.outputs().next().map(|output| {
+            let path = listed.first_note.ok_or_else(|| unsound("no note path"))?;
+            let position = path.check(receipt.header(), &output.commitment);
+            position.map_err(unsound)
+        });
+        let first_position = first_position.transpose()?;
+        Ok(self.open(intent, receipt, first_position))
+    }
+
+    /// `None` if these keys cannot read the record, which stops the wallet.
+    fn open(
+        &mut self,
+        intent: Intent,
+        receipt: CheckedReceipt,
+        first_position: Option<u64>,
+    ) -> Option<Opened> {
+        let generation = self.core.progress.generation;
+        let Some((envelope, record)) = Envelope::open(&self.core.keys, generation, &intent) else {
+            self.lock_out();
+            return None;
+        };
+        Some(Opened {
+            intent,
+            receipt,
+            envelope: Arc::new(envelope),
+            record,
+            first_position,
+        })
+    }
+
+    /// Receipts come in any order, and count in the chain's.
+    pub fn settle_receipts(&mut self) {
+        while let Some(first) = self.work.chain.attempts.front_mut()
+            && let Some(receipt) = first.receipt.take()
+        {
+            let intent = first.signed.intent.clone();
+            if let Some(opened) = self.open(intent, receipt, None) {
+                self.settle(opened);
+            }
+        }
+    }
+
+    /// Whether the wallet goes on from there. One that it has read before changes nothing.
+    pub fn settle(&mut self, opened: Opened) -> bool {
+        if self.work.locked_out || opened.intent.nonce() != self.core.nonce() + 1 {
+            return !self.work.locked_out;
+        }
+        let (keys, progress) = (&self.core.keys, &mut self.core.progress);
+        let old = progress.state.filter(|state| state.nonce > 0);
+        if old.is_some_and(|it| it.commitment(&keys.account()) != opened.intent.old_commitment()) {
+            self.start_over(opened.receipt.header());
+            return false;
+        }
+        let generation = opened.envelope.generation;
+        let rotated = generation != progress.generation;
+        let state = AccountState {
+            owner: match progress.state {
+                Some(state) if !rotated => state.owner,
+                _ => keys.owner(generation).public(),
+            },
+            nonce: opened.intent.nonce(),
+            balance: opened.record.balance,
+            salt: opened.envelope.salt(),
+        };
+        if state.commitment(&keys.account()) != opened.intent.new_commitment() {
+            self.lock_out();
+            return false;
+        }
+        (progress.state, progress.generation) = (Some(state), generation);
+        progress.last_height = opened.receipt.header().height;
+        if rotated {
+            self.save(Change::Keys(
+                self.core.keys.through(self.core.kept_generation()),
+            ));
+        }
+        let own = self.advance_chain(opened.intent.id());
+        let orders = self.orders_of(&opened);
+        self.hold_reclaimable(&opened, &orders);
+        let settled = Arc::new(Settled {
+            intent: opened.intent,
+            receipt: opened.receipt,
+            orders,
+            consumed: opened.record.consumed,
+            balance: state.balance,
+            own,
+        });
+        self.save(Change::Settled(settled.clone()));
+        self.end_orders(&settled);
+        self.consume_notes(&settled);
+        self.narrow_exposure();
+        self.save_progress();
+        self.tell(Event::Settled(settled));
+        true
+    }
+
+    fn end_orders(&mut self, settled: &Arc<Settled>) {
+        let mut commitments = settled.intent.outputs().map(|output| output.commitment);
+        for done in &settled.orders {
+            let note = done.note.as_ref().and_then(|_| commitments.next());
+            let Some(order) = self.work.orders.remove(&done.key) else {
+                continue;
+            };
+            self.tell(if order.action == done.action {
+                Event::Committed {
+                    key: order.key,
+                    note,
+                    transaction: settled.clone(),
+                }
+            } else {
+                Event::Failed {
+                    key: order.key,
+                    failure: Failure::KeyReused,
+                }
+            });
+        }
+        if self.work.orders.doomed().next().is_some() {
+            self.work.account.read_by(self.now);
+        }
+    }
+
+    fn consume_notes(&mut self, settled: &Arc<Settled>) {
+        for &position in &settled.consumed {
+            if position >= self.core.progress.cursor {
+                self.core.notes.consume_ahead(position);
+            }
+            if let Some(entry) = self.core.notes.remove(position) {
+                self.tell(Event::NoteConsumed {
+                    note: entry.held,
+                    transaction: settled.clone(),
+                });
+            }
+        }
+    }
+
+    fn orders_of(&self, opened: &Opened) -> Vec<Done> {
+        let mut notes = opened
+            .envelope
+            .notes(&self.core.keys, &opened.record)
+            .into_iter();
+        let done = |(key, action): &(Key, Action)| Done {
+            key: key.clone(),
+            action: action.clone(),
+            note: matches!(action, Action::Pay(_))
+                .then(|| notes.next())
+                .flatten(),
+        };
+        opened.record.orders.iter().map(done).collect()
+    }
+
+    /// Takes the positions of the reclaimable notes that the wallet's own receipts left open.
+    pub fn locate(&mut self, page: &[Opened]) -> Result<(), Refusal> {
+        let before = self.core.progress.unlocated.len();
+        for opened in page {
+            let transaction = (opened.receipt.header().height, opened.intent.nonce());
+            let unlocated = &mut self.core.progress.unlocated;
+            if let Some(index) = unlocated.iter().position(|it| *it == transaction) {
+                unlocated.remove(index);
+                self.hold_reclaimable(opened, &self.orders_of(opened));
+            }
+        }
+        if self.core.progress.unlocated.len() == before {
+            // Either the server lies, or the block is another than it was.
+            self.work.checks.add(self.core.progress.seen);
+            return Err(unsound("it leaves out a transaction"));
+        }
+        if self.core.progress.unlocated.is_empty() {
+            self.work.account.reclaim_when_located.clear();
+        }
+        self.save_progress();
+        Ok(())
+    }
+
+    fn hold_reclaimable(&mut self, opened: &Opened, orders: &[Done]) {
+        let (account, header) = (self.core.keys.account(), opened.receipt.header());
+        let notes = orders.iter().filter_map(|done| done.note.as_ref()).zip(0..);
+        // A note to oneself is found in the mailbox.
+        let notes = notes.filter(|(note, _)| note.reclaim.is_some() && note.recipient != account);
+        for (note, index) in notes {
+            let Some(first_position) = opened.first_position else {
+                // A receipt does not say where its notes are.
+                let transaction = (header.height, opened.intent.nonce());
+                return self.core.progress.unlocated.push(transaction);
+            };
+            let held = Arc::new(HeldNote {
+                position: first_position + index,
+                height: header.height,
+                time_ms: header.time_ms,
+                commitment: note.commitment(),
+                note: note.clone(),
+            });
+            let due = self
+                .work
+                .account
+                .reclaim_when_located
+                .remove(&held.commitment);
+            self.core
+                .notes
+                .insert(self.headers.genesis(), account, held.clone(), due);
+            self.save(Change::Note(held));
+        }
+    }
+
+    fn lock_out(&mut self) {
+        self.drop_attempts(0);
+        self.work.locked_out = true;
+        self.work.calls = Default::default();
+        self.tell(Event::LockedOut);
+    }
+}

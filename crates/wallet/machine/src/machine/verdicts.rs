@@ -1,0 +1,127 @@
+//! Stops orders, and decides when one that is stopped can never commit.
+
+use std::{mem, time::Duration};
+
+use super::{
+    CallId, Change, Core, Event, Exposure, Limit,
+    chain::Serial,
+    clock::to_ms,
+    orders::{Pending, Stage},
+    work::{Step, Work},
+};
+use crate::{Failure, Key, Time};
+
+/// A deadline that is no further off than this is waited for. It is about what a cancel takes on a
+/// bad day, and more than a phone's clock drifts between two payments.
+pub(super) const DEADLINE_SLACK: Duration = tally_timing::SLOWEST_ROUND_TRIP;
+
+impl Work {
+    /// The order gets no new attempt. One that is doomed already keeps its first cause.
+    pub fn doom(&mut self, core: &mut Core, key: &Key, failure: Failure) {
+        match self.orders.get(key).map(|it| it.stage) {
+            None | Some(Stage::Doomed(_)) => return,
+            Some(Stage::Riding(serial)) => self.drop_attempts_from(core, serial),
+            Some(Stage::Waiting | Stage::Dormant) => {}
+        }
+        self.orders.update(key, |pending| {
+            (pending.stage, pending.since) = (Stage::Doomed(failure), core.next_call);
+        });
+        self.account.read_by(Time::ZERO);
+    }
+}
+
+impl Step<'_> {
+    pub fn doom(&mut self, key: &Key, failure: Failure) {
+        self.work.doom(self.core, key, failure);
+    }
+
+    /// Saves new orders, and the deadline of each as soon as a header vouches for it.
+    pub fn save_orders(&mut self) {
+        let mut unsaved = mem::take(&mut self.work.orders.unsaved);
+        if self.has_recent_tip() {
+            for key in mem::take(&mut self.work.orders.unmeasured) {
+                if let Some(pending) = self.work.orders.get(&key)
+                    && pending.limit == Limit::Unmeasured
+                {
+                    let limit = Limit::Deadline(self.chain_ms(pending.order.give_up_at));
+                    self.work.orders.update(&key, |it| it.limit = limit);
+                    unsaved.push(key);
+                }
+            }
+        }
+        for open in self.work.orders.in_order(unsaved) {
+            self.save(Change::Ordered(open));
+        }
+    }
+
+    pub fn give_up(&mut self) {
+        while let Some(order) = self.work.orders.next_give_up()
+            && order.give_up_at <= self.now
+        {
+            self.doom(&order.key.clone(), Failure::GaveUp);
+        }
+    }
+
+    /// Whether an attempt within these bounds, and no later than `sent_in`, could follow the
+    /// transactions that the wallet has read.
+    ///
+    /// A commit of one of its own attempts ends all earlier ones: each is its ancestor, or lies on
+    /// a branch that has lost. A commit of another's ends only those up to its nonce, as it may be
+    /// an attempt from before a restart, whose children live on.
+    fn is_at_large(&self, exposure: Exposure, sent_in: Serial) -> bool {
+        exposure.nonce > self.core.nonce() && sent_in > self.work.chain.dead_through
+    }
+
+    /// The answer to `call` showed that the wallet had read every transaction up to a block with
+    /// this clock. Every later block is later on the clock too.
+    pub fn give_verdicts(&mut self, call: CallId, clock_ms: u64, asked_at: Time) {
+        let is_dead = |pending: &&Pending| {
+            let Pending { exposure, .. } = pending;
+            pending.since <= call
+                && (!self.is_at_large(*exposure, pending.sent_in)
+                    || exposure.deadline_ms <= clock_ms)
+        };
+        let dead = self.work.orders.doomed().filter(is_dead);
+        for (key, stage) in dead
+            .map(|it| (it.order.key.clone(), it.stage))
+            .collect::<Vec<_>>()
+        {
+            if let (Some(order), Stage::Doomed(failure)) = (self.work.orders.remove(&key), stage) {
+                self.save(Change::Failed(order, failure));
+                self.tell(Event::Failed { key, failure });
+            }
+        }
+        if self.core.progress.exposure.deadline_ms <= clock_ms {
+            self.core.progress.exposure = Exposure::default();
+        }
+        self.narrow_exposure();
+        let doomed = self.work.orders.doomed().filter(|it| it.since <= call);
+        if let Some(deadline_ms) = doomed.map(|it| it.exposure.deadline_ms).min() {
+            let at = self.time_to_look_for(deadline_ms, asked_at);
+            self.work.account.read_by(at);
+        }
+    }
+
+    /// Keeps orders that a later run loads from waiting for attempts that are dead.
+    pub fn narrow_exposure(&mut self) {
+        let at_large = self.is_at_large(self.core.progress.exposure, self.work.chain.last_exposed);
+        if !at_large || self.work.orders.is_empty() {
+            self.core.progress.exposure = Exposure::default();
+        }
+    }
+
+    /// If a doomed order could commit for long yet, and no attempt of the chain would rule that
+    /// out, until when a new one would be of use.
+    pub fn race_deadline(&self) -> Option<u64> {
+        let newest = self.work.chain.attempts.back().map_or(0, |it| it.serial);
+        let is_open = |it: &&Pending| {
+            it.since <= self.work.account.checked
+                && it.sent_in > newest
+                && self.is_at_large(it.exposure, it.sent_in)
+        };
+        let open = self.work.orders.doomed().filter(is_open);
+        let deadline_ms = open.map(|it| it.exposure.deadline_ms).max()?;
+        (deadline_ms > self.chain_now().saturating_add(to_ms(DEADLINE_SLACK)))
+            .then_some(deadline_ms)
+    }
+}
