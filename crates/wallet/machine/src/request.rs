@@ -1,4 +1,7 @@
 //! A request for payment, as a URI: `tally:ADDRESS?amount=250&memo=Table+4&id=order-17`.
+//!
+//! Mail, chat and QR tools change a link on its way. One whose id came out differently would be
+//! paid a second time, so a link is read as it was made or refused.
 
 use std::{fmt, str::FromStr};
 
@@ -8,6 +11,8 @@ use tally_protocol::Namespace;
 use crate::Key;
 
 const SCHEME: &str = "tally";
+/// What a sentence puts after a link.
+const PUNCTUATION: [char; 12] = ['.', ',', ';', ':', '!', '?', ')', ']', '>', '\'', '"', '*'];
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct PaymentRequest {
@@ -31,6 +36,8 @@ pub enum RequestError {
     Repeated(String),
     #[error("the request needs {0:?}, which this wallet does not know")]
     Unsupported(String),
+    #[error("the link was changed on its way, so use the original: {0}")]
+    Altered(&'static str),
 }
 
 impl PaymentRequest {
@@ -39,24 +46,47 @@ impl PaymentRequest {
         let digest = Namespace::WalletKey.hash(&("request", self.to.account, self.id.as_ref()?));
         Key::new(&format!("request-{digest:.24}")).ok()
     }
+
+    fn check(&self) -> String {
+        let fields = (self.to.account, self.amount, &self.memo, &self.id);
+        format!("{:.8}", Namespace::WalletKey.hash(&("check", fields)))
+    }
 }
 
-/// Also takes a bare address.
-impl FromStr for PaymentRequest {
-    type Err = RequestError;
+#[derive(Default)]
+struct Fields {
+    amount: Option<String>,
+    memo: Option<String>,
+    id: Option<String>,
+    check: Option<String>,
+    /// The name of the last one, whose value takes in whatever was put after the link.
+    last: String,
+}
 
-    fn from_str(text: &str) -> Result<Self, RequestError> {
-        let rest = match text.trim().split_once(':') {
-            Some((scheme, rest)) if scheme.eq_ignore_ascii_case(SCHEME) => rest,
-            _ => text,
-        };
-        let (address, query) = rest.split_once('?').unwrap_or((rest, ""));
-        let (mut amount, mut memo, mut id) = (None, None, None);
-        for (name, value) in form_urlencoded::parse(query.as_bytes()) {
-            let field = match &*name {
-                "amount" => &mut amount,
-                "memo" => &mut memo,
-                "id" => &mut id,
+impl Fields {
+    fn read(query: &str) -> Result<Self, RequestError> {
+        let mut fields = Self::default();
+        for pair in query.split('&') {
+            // Base64 ends in signs of its own.
+            if pair.trim_end_matches('=').matches('=').count() > 1 {
+                return Err(RequestError::Altered("two fields have run together"));
+            }
+            let Some((name, value)) = form_urlencoded::parse(pair.as_bytes()).next() else {
+                continue;
+            };
+            // HTML writes `&` as `&amp;`, once for each time that it was escaped.
+            let name = name.to_ascii_lowercase();
+            let name = name.trim_start_matches("amp;");
+            let is_plain = |it: char| it.is_ascii_alphanumeric() || "-_.".contains(it);
+            if !name.chars().all(is_plain) || value.contains(char::REPLACEMENT_CHARACTER) {
+                return Err(RequestError::Altered("a field is garbled"));
+            }
+            name.clone_into(&mut fields.last);
+            let field = match name {
+                "amount" => &mut fields.amount,
+                "memo" => &mut fields.memo,
+                "id" => &mut fields.id,
+                "check" => &mut fields.check,
                 _ if name.starts_with("req-") => {
                     return Err(RequestError::Unsupported(name.into()));
                 }
@@ -66,24 +96,74 @@ impl FromStr for PaymentRequest {
                 return Err(RequestError::Repeated(name.into()));
             }
         }
-        let whole = |text: String| text.parse().ok().filter(|amount| *amount > 0);
-        let amount = amount.map(|text| whole(text).ok_or(RequestError::Amount));
-        let memo = memo.unwrap_or_default();
-        if memo.len() > MAX_MEMO_BYTES {
-            return Err(RequestError::Memo);
+        Ok(fields)
+    }
+
+    /// Why a link with no check may not be what its maker wrote.
+    fn doubt(&self, link: &str, has_fragment: bool) -> Option<&'static str> {
+        let texts = || self.memo.iter().chain(&self.id);
+        if !link.contains(char::is_lowercase) && texts().any(|it| it.contains(char::is_uppercase)) {
+            Some("it is all in capitals")
+        } else if self.last == "memo" && has_fragment {
+            Some("a # cuts its memo short")
+        } else if self.last == "id" && link.ends_with(PUNCTUATION) {
+            Some("it ends in punctuation")
+        } else if self.last == "id" && link.rsplit('&').next()?.contains(char::is_whitespace) {
+            Some("words follow it")
+        } else {
+            None
         }
-        Ok(Self {
-            to: address.parse()?,
+    }
+}
+
+/// Also takes a bare address.
+impl FromStr for PaymentRequest {
+    type Err = RequestError;
+
+    fn from_str(text: &str) -> Result<Self, RequestError> {
+        let text = text.trim();
+        let bracketed = text.strip_prefix('<').and_then(|it| it.strip_suffix('>'));
+        let text = bracketed.unwrap_or(text);
+        let (link, fragment) = text.split_once('#').unwrap_or((text, ""));
+        if fragment.contains(['=', '&']) {
+            return Err(RequestError::Altered("a # cuts off some of its fields"));
+        }
+        let is_unseen = |it: char| it.is_control() || matches!(it, '\u{200b}'..='\u{200f}');
+        if link.contains(is_unseen) {
+            return Err(RequestError::Altered("it has a line break in it"));
+        }
+        let rest = match link.split_once(':') {
+            Some((scheme, rest)) if scheme.eq_ignore_ascii_case(SCHEME) => rest,
+            _ => link,
+        };
+        let (address, query) = rest.split_once('?').unwrap_or((rest, ""));
+        let to = address.trim_matches('/').parse()?;
+        let fields = Fields::read(query)?;
+        let doubt = fields.doubt(link, link.len() < text.len());
+        let whole = |text: String| text.parse().ok().filter(|amount| *amount > 0);
+        let amount = fields.amount.map(|it| whole(it).ok_or(RequestError::Amount));
+        let request = Self {
+            to,
             amount: amount.transpose()?,
-            memo,
-            id,
-        })
+            memo: fields.memo.unwrap_or_default(),
+            id: fields.id,
+        };
+        match (fields.check, doubt) {
+            _ if request.memo.len() > MAX_MEMO_BYTES => Err(RequestError::Memo),
+            (Some(check), _) if !check.eq_ignore_ascii_case(&request.check()) => {
+                Err(RequestError::Altered("its fields do not match its check"))
+            }
+            (None, Some(doubt)) => Err(RequestError::Altered(doubt)),
+            _ => Ok(request),
+        }
     }
 }
 
 impl fmt::Display for PaymentRequest {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut query = form_urlencoded::Serializer::new(String::new());
+        // First, so that a link that is cut short still has it.
+        query.extend_pairs(self.id.is_some().then(|| ("check", self.check())));
         query.extend_pairs(self.amount.map(|amount| ("amount", amount.to_string())));
         query.extend_pairs((!self.memo.is_empty()).then_some(("memo", &self.memo)));
         query.extend_pairs(self.id.as_ref().map(|id| ("id", id)));

@@ -142,6 +142,11 @@ fn a_bad_payroll_names_the_row_and_the_cause() {
             "@1,5,\"open\n@2,5,",
             "row 2: a quotation mark is not closed",
         ),
+        ("@1,1,250", "row 2: 1,250 may be one number or two"),
+        ("@1,7,\n@2,1250,50", "row 3: 1250,50 may be one number"),
+        ("@1,1,250\n@2,2,500.00", "row 2: 1,250 may be one number"),
+        ("@1,\"12\"5,", "row 2: a quotation mark is not closed, or"),
+        ("@1,5,\n@2,5,\"", "row 3: a quotation mark is not closed, or"),
         ("@1,5,\n,5,", "row 3: the address is missing"),
         ("@1x,5,", "row 2: the address is mistyped"),
         ("@1,,", "row 2: the amount is missing"),
@@ -162,6 +167,10 @@ fn a_bad_payroll_names_the_row_and_the_cause() {
     assert_eq!(sheet("@1,5\n"), Err(SheetError::NoHeader));
     let message = |text| sheet(text).unwrap_err().to_string();
     assert!(message("@1,5\naddress,amount\n@2,5").starts_with("row 1: an address stands above"));
+    let dittos = "team,address,amount\nsales,@1,5\n\",@2,6\n\",@1,7\n";
+    assert!(message(dittos).starts_with("row 3: a quotation mark is not closed"));
+    let shifted = "address,gross,amount,memo\n@1,1,500,1200";
+    assert!(message(shifted).starts_with("row 2: 1,500 may be one number"));
     assert!(message("address,amount,Amount\n@1,5,6").starts_with("row 1: two columns"));
 }
 
@@ -192,4 +201,66 @@ fn a_request_survives_its_uri_and_a_doubtful_one_is_refused() {
         parse("tally:@1?req-expiry=5"),
         Err(RequestError::Unsupported("req-expiry".into()))
     );
+}
+
+#[test]
+fn a_number_after_an_amount_is_a_memo_where_it_cannot_be_the_amounts_end() {
+    for (rows, memo) in [
+        ("@1,1,\"250\" ", "250"),
+        ("@1,\"1\",250", "250"),
+        ("@1,1,2500", "2500"),
+        ("@1,1,12 May", "12 May"),
+        ("@1,1,250\n@2,1,1000", "250"),
+        ("@1,1,a 5\" nail", "a 5\" nail"),
+    ] {
+        let first = &sheet(&format!("address,amount,memo\n{rows}")).unwrap()[0];
+        assert_eq!((first.amount, first.memo.as_str()), (1, memo));
+    }
+    assert_eq!(sheet("address;amount;memo\n@1;1;250").unwrap()[0].amount, 1);
+}
+
+#[test]
+fn a_link_that_was_passed_on_is_read_as_it_was_made_or_refused() {
+    let request = PaymentRequest {
+        to: address(1),
+        amount: Some(250),
+        memo: "Table 4, café".into(),
+        id: Some("Order-17".into()),
+    };
+    let checked = request.to_string();
+    let unchecked = fill("tally:@1?amount=250&memo=Table+4%2C+caf%C3%A9&id=Order-17");
+    for link in [&checked, &unchecked] {
+        let capitals = link.replace("memo=", "MEMO=").replace("id=", "Id=");
+        for same in [
+            capitals,
+            format!("{link}#top"),
+            format!("<{link}>\n"),
+            format!("{link}&utm_source=mail"),
+            link.replace('&', "&amp;"),
+            link.replace('+', "%20"),
+            link.replace("tally:", "Tally://").replace('?', "/?"),
+        ] {
+            assert_eq!(same.parse(), Ok(request.clone()), "{same}");
+        }
+        for altered in [
+            link.to_uppercase(),
+            format!("{link}."),
+            format!("{link})"),
+            format!("{link} thanks"),
+            format!("{link}?utm_source=mail"),
+            link.replace('&', "&#38;"),
+            link.replace("&id", ";id"),
+            link.replace("&id=", "&id%3D"),
+            link.replace("&id", "&\r\nid"),
+            link.replace("%C3%A9", "%E9"),
+        ] {
+            let read = altered.parse::<PaymentRequest>();
+            assert!(matches!(read, Err(RequestError::Altered(_))), "{altered}");
+        }
+    }
+    let fields = checked.find("check=").unwrap() + "check".len();
+    let cut_short = (fields..checked.len()).map(|end| checked[..end].to_owned());
+    for altered in cut_short.chain([checked.to_lowercase(), checked.replace('%', "%25")]) {
+        assert!(altered.parse::<PaymentRequest>().is_err(), "{altered}");
+    }
 }

@@ -1,6 +1,7 @@
 //! A payroll: checked whole before any money moves, and safe to run again after a crash.
 
 mod amount;
+mod cells;
 mod sheet;
 #[cfg(test)]
 mod tests;

@@ -2,14 +2,16 @@
 
 use std::fmt;
 
-use csv::{ReaderBuilder, StringRecord, Trim};
 use encoding_rs::Encoding;
 use rayon::prelude::*;
 use tally_kernel::{Address, MAX_MEMO_BYTES};
 use tally_protocol::NetworkId;
 use unicode_normalization::UnicodeNormalization;
 
-use super::parse_amount;
+use super::{
+    cells::{self, Cells},
+    parse_amount,
+};
 use crate::{MAX_ORDERS, OrderError, Payment};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -57,10 +59,12 @@ impl fmt::Display for Problems {
 }
 
 struct Columns {
-    header: StringRecord,
+    header: Cells,
     address: usize,
     amount: usize,
     memo: Option<usize>,
+    /// Whether an amount with a comma in it could pass for two cells.
+    amounts_may_split: bool,
 }
 
 /// Checks every row. `encoding` is a label such as `utf-8`, and a byte-order mark overrides it.
@@ -73,33 +77,37 @@ pub fn read_sheet(
     let known = known.ok_or_else(|| SheetError::UnknownEncoding(encoding.to_owned()))?;
     let (text, _, garbled) = known.decode(bytes);
     let find_header = |delimiter| {
-        let mut top = records(&text, delimiter).take(TITLE_ROWS);
-        top.find_map(|(row, cells)| Some((delimiter, row, Columns::named_by(cells)?)))
+        let mut top = cells::rows(&text, delimiter).take(TITLE_ROWS);
+        top.find_map(|cells| Some((delimiter, Columns::named_by(cells)?)))
     };
     let header = DELIMITERS.into_iter().find_map(find_header);
-    let (delimiter, header_row, columns) = header.ok_or(SheetError::NoHeader)?;
+    let (delimiter, mut columns) = header.ok_or(SheetError::NoHeader)?;
+    let header_row = columns.header.number;
     if let Some(name) = columns.repeated() {
         let why = format!("two columns are named {name:?}");
         return Err(SheetError::Rows(Problems(vec![(header_row, why)])));
     }
 
-    let records: Vec<_> = records(&text, delimiter).collect();
-    let read = |(number, cells): (usize, StringRecord)| {
-        let payment = if number < header_row && cells.iter().any(has_address) {
-            Err("an address stands above the header row".to_owned())
-        } else if number < header_row || cells == columns.header || cells.iter().all(str::is_empty)
-        {
-            return None;
-        } else {
-            columns.payment(&cells, garbled, network)
-        };
-        Some(
-            payment
-                .map(|payment| Row { number, payment })
-                .map_err(|why| (number, why)),
-        )
+    let wanted = |cells: &Cells| match cells.number < header_row {
+        true => cells.iter().any(has_address),
+        false => !cells.iter().eq(columns.header.iter()) && !cells.iter().all(str::is_empty),
     };
-    let results: Vec<_> = records.into_par_iter().filter_map(read).collect();
+    let records = cells::rows(&text, delimiter).filter(wanted);
+    let records: Vec<_> = records.take(MAX_ORDERS + 1).collect();
+    if records.len() > MAX_ORDERS {
+        return Err(SheetError::TooLong);
+    }
+    columns.amounts_may_split = delimiter == b',' && !is_numbered(&records, columns.amount + 1);
+    let read = |cells: Cells| {
+        let number = cells.number;
+        let payment = match number < header_row {
+            true => Err("an address stands above the header row".to_owned()),
+            false => columns.payment(&cells, garbled, network),
+        };
+        let row = payment.map(|payment| Row { number, payment });
+        row.map_err(|why| (number, why))
+    };
+    let results: Vec<_> = records.into_par_iter().map(read).collect();
     let (mut rows, mut problems) = (Vec::new(), Problems::default());
     for result in results {
         match result {
@@ -110,29 +118,17 @@ pub fn read_sheet(
     match rows.len() {
         _ if !problems.0.is_empty() => Err(SheetError::Rows(problems)),
         0 => Err(SheetError::Empty),
-        1..=MAX_ORDERS => Ok(rows),
-        _ => Err(SheetError::TooLong),
+        _ => Ok(rows),
     }
 }
 
-/// With their row numbers, which count the empty lines that the CSV reader passes over.
-fn records(text: &str, delimiter: u8) -> impl Iterator<Item = (usize, StringRecord)> {
-    let mut reader = ReaderBuilder::new();
-    reader
-        .delimiter(delimiter)
-        .has_headers(false)
-        .flexible(true)
-        .trim(Trim::All);
-    let records = reader.from_reader(text.as_bytes()).into_records();
-    let records = records.map(|it| it.expect("text in memory has no I/O or UTF-8 error"));
-    records.scan(0, |row, cells| {
-        let start = cells.position().map_or(0, |it| it.byte() as usize);
-        let bytes = text.as_bytes();
-        let breaks = (start..bytes.len()).take_while(|&at| matches!(bytes[at], b'\r' | b'\n'));
-        let ends_crlf = |&at: &usize| bytes[at] == b'\n' && at > 0 && bytes[at - 1] == b'\r';
-        *row += 1 + breaks.filter(|at| !ends_crlf(at)).count();
-        Some((*row, cells))
-    })
+/// Whether `column` plainly holds a number of its own in every row. A split amount then gives its
+/// row a cell too many. Two or three digits show nothing: they may all be the ends of amounts.
+fn is_numbered(rows: &[Cells], column: usize) -> bool {
+    let cells = || rows.iter().map(|row| row.get(column));
+    rows.len() > 1
+        && cells().all(|it| !it.is_empty() && it.bytes().all(|it| it.is_ascii_digit()))
+        && cells().any(|it| !matches!(it.len(), 2 | 3))
 }
 
 fn splits_a_number(next_cell: &str) -> bool {
@@ -144,12 +140,13 @@ fn has_address(cell: &str) -> bool {
 }
 
 impl Columns {
-    fn named_by(header: StringRecord) -> Option<Self> {
+    fn named_by(header: Cells) -> Option<Self> {
         let find = |name| header.iter().position(|it| it.eq_ignore_ascii_case(name));
         Some(Self {
             address: find("address")?,
             amount: find("amount")?,
             memo: find("memo"),
+            amounts_may_split: false,
             header,
         })
     }
@@ -166,31 +163,40 @@ impl Columns {
             .find(|name| count(*name) > 1)
     }
 
-    fn payment(
-        &self,
-        cells: &StringRecord,
-        garbled: bool,
-        network: &NetworkId,
-    ) -> Result<Payment, String> {
-        let cell = |index| cells.get(index).unwrap_or_default();
+    /// Refuses a row whose cells may not be the ones that its writer meant.
+    fn check_shape(&self, cells: &Cells) -> Result<(), String> {
+        if cells.of_several_lines().any(has_address) {
+            let why = "a quotation mark is not closed, and has swallowed the rows after it";
+            return Err(why.into());
+        }
+        if cells.broken {
+            return Err("a quotation mark is not closed, or its cell goes on after it".into());
+        }
         // An unquoted 1,000 or a comma in a memo shifts every cell after it.
-        let unnamed = |index| self.header.get(index).is_none_or(str::is_empty);
-        if (self.amount..cells.len()).any(|index| unnamed(index) && !cell(index).is_empty())
-            || (cells.len() > self.header.len() && splits_a_number(cell(self.amount + 1)))
+        let (amount, next) = (self.amount, cells.get(self.amount + 1));
+        let stray = |index| self.header.get(index).is_empty() && !cells.get(index).is_empty();
+        if (amount..cells.len()).any(stray)
+            || (cells.len() > self.header.len() && splits_a_number(next))
         {
-            return Err(
-                "it has more cells than the header names: quote a value that holds the separator"
-                    .into(),
-            );
+            let why = "it has more cells than the header names";
+            return Err(format!("{why}: quote a value that holds the separator"));
         }
-        if cells
-            .iter()
-            .any(|it| it.contains(['\n', '\r']) && has_address(it))
-        {
-            return Err(
-                "a quotation mark is not closed, and has swallowed the rows after it".into(),
-            );
+        // A split in the cell before would have pushed the real amount into the next.
+        let before = amount.checked_sub(1).filter(|_| parse_amount(next).is_ok());
+        let mut places = [amount].into_iter().chain(before);
+        match places.find(|at| self.amounts_may_split && cells.may_split_a_number(*at)) {
+            None => Ok(()),
+            Some(at) => Err(format!(
+                "{},{} may be one number or two cells: leave the comma out of a number, or put the second cell in quotation marks",
+                cells.get(at),
+                cells.get(at + 1)
+            )),
         }
+    }
+
+    fn payment(&self, cells: &Cells, garbled: bool, network: &NetworkId) -> Result<Payment, String> {
+        self.check_shape(cells)?;
+        let cell = |index| cells.get(index);
         if cell(self.address).is_empty() {
             return Err("the address is missing (if this is a total, remove the row)".into());
         }

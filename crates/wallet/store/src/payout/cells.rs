@@ -1,0 +1,96 @@
+//! A CSV file's rows, with what the CSV reader forgives and forgets: how each cell was quoted.
+
+use csv::{ReaderBuilder, StringRecord};
+
+pub(super) struct Cells {
+    /// As a spreadsheet numbers the row. It counts the empty lines that the reader passes over.
+    pub number: usize,
+    record: StringRecord,
+    /// The indexes of the cells that stood in quotation marks.
+    quoted: Vec<usize>,
+    /// A quotation mark that opens a cell is not closed, or the cell goes on after the closing one.
+    pub broken: bool,
+}
+
+pub(super) fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Cells> {
+    let mut reader = ReaderBuilder::new();
+    reader
+        .delimiter(delimiter)
+        .has_headers(false)
+        .flexible(true);
+    let records = reader.from_reader(text.as_bytes()).into_records();
+    let records = records.map(|it| it.expect("text in memory has no I/O or UTF-8 error"));
+    records.scan(0, move |number, record| {
+        let start = record.position().map_or(0, |it| it.byte() as usize);
+        let bytes = text.as_bytes();
+        let breaks = (start..bytes.len()).take_while(|&at| matches!(bytes[at], b'\r' | b'\n'));
+        let ends_crlf = |&at: &usize| bytes[at] == b'\n' && at > 0 && bytes[at - 1] == b'\r';
+        *number += 1 + breaks.clone().filter(|at| !ends_crlf(at)).count();
+        let quoted = quoted_cells(&bytes[start + breaks.count()..], &record);
+        Some(Cells {
+            number: *number,
+            broken: quoted.is_none(),
+            quoted: quoted.unwrap_or_default(),
+            record,
+        })
+    })
+}
+
+/// `None` unless each cell that opens with a quotation mark is written as RFC 4180 says.
+fn quoted_cells(mut written: &[u8], record: &StringRecord) -> Option<Vec<usize>> {
+    let mut quoted = Vec::new();
+    for (index, cell) in record.iter().enumerate() {
+        let mut length = cell.len();
+        if written.starts_with(b"\"") {
+            // Spaces may follow the closing mark, and the reader adds them to the cell.
+            let forms = [cell, cell.trim_end_matches(' ')];
+            length = forms.into_iter().find_map(|inside| {
+                let form = format!("\"{}\"", inside.replace('"', "\"\""));
+                let matches = written.starts_with(form.as_bytes());
+                matches.then(|| form.len() + cell.len() - inside.len())
+            })?;
+            quoted.push(index);
+        }
+        written = written.get(length + 1..).unwrap_or_default();
+    }
+    Some(quoted)
+}
+
+impl Cells {
+    pub fn len(&self) -> usize {
+        self.record.len()
+    }
+
+    /// Without the spaces around it. Past the row's end it is empty.
+    pub fn get(&self, index: usize) -> &str {
+        self.record.get(index).unwrap_or_default().trim()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &str> {
+        self.record.iter().map(str::trim)
+    }
+
+    /// The cells that run over more than one line of the file.
+    pub fn of_several_lines(&self) -> impl Iterator<Item = &str> {
+        self.record.iter().filter(|it| it.contains(['\n', '\r']))
+    }
+
+    /// Whether the comma after cell `index` could be part of a number, as in 1,250 or 12,50.
+    pub fn may_split_a_number(&self, index: usize) -> bool {
+        let bare = |index| (!self.quoted.contains(&index)).then(|| self.record.get(index))?;
+        let (Some(left), Some(right)) = (bare(index), bare(index + 1)) else {
+            return false;
+        };
+        let (left, right) = (left.trim(), right.trim());
+        let digits = right.bytes().take_while(u8::is_ascii_digit).count();
+        let is_number = |text: &str| text.chars().all(|it| it.is_ascii_digit() || it == '.');
+        left.ends_with(|it: char| it.is_ascii_digit())
+            && !left.contains(char::is_alphabetic)
+            && is_number(right.split(' ').next().unwrap_or_default())
+            && match digits {
+                1 | 2 => digits == right.len(),
+                3 => left.trim_start_matches('+').len() <= 3,
+                _ => false,
+            }
+    }
+}
