@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use tally_cluster::{LocalCluster, NetworkSpec, Shape};
 use tally_kernel::{Address, Note};
 use tally_node::{ProveMode, ProverConfig, Secret, SecretName};
-use tally_wallet::{Action, Key, Options, Payment, Purse, Seed};
+use tally_wallet::{Action, Key, OpenWallet, Options, Payment, Seed};
 
 use self::cheat::Cheat;
 use crate::process;
@@ -77,7 +77,7 @@ async fn play(cluster: &LocalCluster) -> Result<()> {
     let alice = Person::new(cluster, "Alice", Secret::generate()).await?;
     let bob = Person::new(cluster, "Bob", Secret::generate()).await?;
     issuer
-        .purse
+        .wallet
         .order(Key::random(), Action::Mint(2 * FUNDS))
         .await?;
     println!("  the issuer mints {}", 2 * FUNDS);
@@ -108,7 +108,7 @@ async fn play(cluster: &LocalCluster) -> Result<()> {
 
     println!("\nAuditing the ledger from genesis");
     let reader = Arc::new(cluster.operator().reader()?);
-    let last = alice.purse.balance().await?.height;
+    let last = alice.wallet.balance().await?.height;
     let report = tally_audit::audit(reader, Vec::new(), last, |_, _| {}).await?;
     report
         .to_string()
@@ -120,7 +120,7 @@ async fn play(cluster: &LocalCluster) -> Result<()> {
     );
     ensure!(cluster.unordered_exits().is_empty(), "a node crashed");
     for person in [issuer, alice, bob] {
-        person.purse.close().await;
+        person.wallet.close().await;
     }
     Ok(())
 }
@@ -128,13 +128,13 @@ async fn play(cluster: &LocalCluster) -> Result<()> {
 struct Person {
     name: &'static str,
     address: Address,
-    purse: Purse,
+    wallet: OpenWallet,
 }
 
 impl Person {
     async fn new(cluster: &LocalCluster, name: &'static str, secret: Secret) -> Result<Self> {
         let path = cluster.dir().join(format!("{name}.wallet"));
-        let address = Purse::create(
+        let address = OpenWallet::create(
             &path,
             &cluster.client_file(),
             &Seed::from_bytes(*secret),
@@ -143,14 +143,14 @@ impl Person {
         Ok(Self {
             name,
             address,
-            purse: Purse::open(&path, Options::default()).await?,
+            wallet: OpenWallet::open(&path, Options::default()).await?,
         })
     }
 
     async fn pay(&self, payee: &str, to: Address, amount: u64) -> Result<Note> {
         let tap = Instant::now();
         let commit = self
-            .purse
+            .wallet
             .pay(Key::random(), Payment::new(to, amount))
             .await?;
         let (name, block, ms) = (self.name, commit.height, tap.elapsed().as_millis());
@@ -164,12 +164,12 @@ impl Person {
     async fn claim(&self, expected_balance: u64) -> Result<()> {
         const LOOKS: usize = 100;
         for _ in 0..LOOKS {
-            if !self.purse.claim().await?.consumed.is_empty() {
+            if !self.wallet.claim().await?.consumed.is_empty() {
                 break;
             }
-            tokio::time::sleep(self.purse.genesis().block_interval()).await;
+            tokio::time::sleep(self.wallet.genesis().block_interval()).await;
         }
-        let (name, balance) = (self.name, self.purse.balance().await?.balance);
+        let (name, balance) = (self.name, self.wallet.balance().await?.balance);
         ensure!(
             balance == expected_balance,
             "{name} holds {balance}, not {expected_balance}"

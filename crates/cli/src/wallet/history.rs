@@ -4,7 +4,7 @@ use std::io::{self, BufWriter, Write};
 
 use anyhow::Result;
 use serde::Serialize;
-use tally_wallet::{Balance, Book, Entry, Purse};
+use tally_wallet::{Balance, Book, Entry, OpenWallet};
 
 use super::{format_time, open::Wallet, pay::count, print_json};
 
@@ -23,7 +23,7 @@ pub async fn balance(wallet: &Wallet, offline: bool) -> Result<()> {
         Book::open(&wallet.path)?.balance()?
     } else {
         wallet
-            .with(async |purse: &Purse| Ok(purse.sync().await?))
+            .with(async |open: &OpenWallet| Ok(open.sync().await?))
             .await?
     };
     print_balance(wallet, balance)
@@ -35,6 +35,15 @@ pub fn print_balance(wallet: &Wallet, balance: Balance) -> Result<()> {
         let notes = count(balance.unclaimed_notes as usize);
         text += &format!("\nUnclaimed: {} in {notes}", balance.unclaimed);
     }
+    if balance.revocable > 0 {
+        text += &format!(
+            ", of which senders can still take back {}",
+            balance.revocable
+        );
+    }
+    if balance.set_aside > 0 {
+        text += &format!("\nSet aside for unfinished payments: {}", balance.set_aside);
+    }
     if balance.reclaimable > 0 {
         text += &format!("\nSent and still reclaimable: {}", balance.reclaimable);
     }
@@ -44,7 +53,7 @@ pub fn print_balance(wallet: &Wallet, balance: Balance) -> Result<()> {
 pub async fn run(wallet: &Wallet, args: Args) -> Result<()> {
     if !args.offline {
         wallet
-            .with(async |purse: &Purse| Ok(purse.sync().await?))
+            .with(async |open: &OpenWallet| Ok(open.sync().await?))
             .await?;
     }
     let entries = Book::open(&wallet.path)?.history()?;
@@ -62,7 +71,11 @@ fn print_table(entries: &[Entry]) -> Result<()> {
     writeln!(out, "{header}")?;
     for entry in entries {
         let time = entry.time_ms.map(format_time).unwrap_or_default();
-        let (kind, status, amount) = (name(&entry.kind), name(&entry.status), entry.amount);
+        let (kind, amount) = (name(&entry.kind), entry.amount);
+        let status = match entry.revocable {
+            true => "revocable".to_owned(),
+            false => name(&entry.status),
+        };
         let address = entry.address.map(|it| it.to_string()).unwrap_or_default();
         // The start of every address on one network is the same.
         let tail = &address[address.len().saturating_sub(15)..];
@@ -86,7 +99,7 @@ fn print_table(entries: &[Entry]) -> Result<()> {
 
 fn print_csv(entries: &[Entry]) -> Result<()> {
     let mut out = csv::Writer::from_writer(io::stdout().lock());
-    let columns = "time,height,kind,status,amount,address,key,memo,transaction";
+    let columns = "time,height,kind,status,amount,address,key,memo,transaction,note,revocable";
     out.write_record(columns.split(','))?;
     for entry in entries {
         out.serialize((
@@ -99,6 +112,8 @@ fn print_csv(entries: &[Entry]) -> Result<()> {
             entry.key.as_deref().map(as_text),
             as_text(&entry.memo),
             entry.transaction,
+            entry.note,
+            entry.revocable,
         ))?;
     }
     Ok(out.flush()?)

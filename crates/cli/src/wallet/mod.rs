@@ -4,6 +4,7 @@ mod history;
 mod open;
 mod pay;
 mod payout;
+mod phrase;
 pub mod receipt;
 mod request;
 mod setup;
@@ -26,6 +27,8 @@ use self::open::Wallet;
 const EXIT_UNKNOWN: i32 = 3;
 /// Apart from other errors, which say nothing of an earlier attempt under the same key.
 const EXIT_FAILED: i32 = 4;
+/// The same was paid before, and nothing says whether it is meant to be paid again.
+const EXIT_REPEAT: i32 = 5;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -95,6 +98,16 @@ struct SupplyArgs {
     /// The idempotency key. [default: a random one]
     #[arg(long)]
     key: Option<Key>,
+    /// This is a new order, though an equal one with no key was cut off.
+    #[arg(long, conflicts_with = "key")]
+    again: bool,
+}
+
+impl SupplyArgs {
+    async fn order(self, wallet: &Wallet, action: fn(u64) -> Action) -> Result<()> {
+        let naming = pay::Naming::new(self.key, None, self.again);
+        pay::order(wallet, naming, action(self.amount)).await
+    }
 }
 
 pub async fn run(Args { wallet, command }: Args) -> Result<()> {
@@ -104,13 +117,21 @@ pub async fn run(Args { wallet, command }: Args) -> Result<()> {
     let (status, key, exit_code) = match (error.downcast_ref(), error.downcast_ref()) {
         (Some(Error::Failed(key, _)), _) => ("failed", Some(key.as_str()), EXIT_FAILED),
         (Some(Error::Unknown(key, _)), _) => ("unknown", Some(key.as_str()), EXIT_UNKNOWN),
-        (_, Some(PayoutError::Stopped { .. })) => ("unknown", None, EXIT_UNKNOWN),
+        (Some(Error::TakenBack(key)), _) => ("reclaimed", Some(key.as_str()), EXIT_FAILED),
+        (Some(Error::Repeat(key, _)), _) => ("repeat", Some(key.as_str()), EXIT_REPEAT),
+        (_, Some(PayoutError::AllPaidBefore(name) | PayoutError::PaidRecently { name, .. })) => {
+            ("repeat", Some(name.as_str()), EXIT_REPEAT)
+        }
+        (_, Some(PayoutError::Wallet(Error::Unknown(..)) | PayoutError::Stopped { .. })) => {
+            ("unknown", None, EXIT_UNKNOWN)
+        }
         _ => ("error", None, 1),
     };
-    if wallet.json {
-        print_json(&json!({"status": status, "key": key, "error": format!("{error:#}")}))?;
-    }
     eprintln!("error: {error:#}");
+    if wallet.json {
+        // The exit code stands even if nobody reads this.
+        _ = print_json(&json!({"status": status, "key": key, "error": format!("{error:#}")}));
+    }
     std::process::exit(exit_code)
 }
 
@@ -130,12 +151,12 @@ async fn execute(wallet: &Wallet, command: Command) -> Result<()> {
         Command::Claim { receipt } => pay::claim(wallet, receipt).await,
         Command::Reclaim { key } => pay::reclaim(wallet, key).await,
         Command::History(args) => history::run(wallet, args).await,
-        Command::Mint(args) => pay::order(wallet, args.key, Action::Mint(args.amount)).await,
-        Command::Redeem(args) => pay::order(wallet, args.key, Action::Redeem(args.amount)).await,
+        Command::Mint(args) => args.order(wallet, Action::Mint).await,
+        Command::Redeem(args) => args.order(wallet, Action::Redeem).await,
         Command::Watch(args) => watch::run(wallet, args).await,
         Command::Payout(args) => payout::run(wallet, args).await,
         Command::Request(args) => request::run(wallet, args),
-        Command::Receipt { key } => print(Book::open(&wallet.path)?.payment_proof(&key)?.to_json()),
+        Command::Receipt { key } => receipt::show(&wallet.path, &key),
         Command::Rotate(source) => setup::rotate(wallet, source).await,
         Command::Passphrase(args) => setup::passphrase(wallet, args),
         Command::Network { file } => setup::network(wallet, &file),

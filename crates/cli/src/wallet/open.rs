@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tally_node::{CertifiedKey, files};
-use tally_wallet::{Book, DeviceProver, Error, Event, Options, Purse};
+use tally_wallet::{Book, DeviceProver, Error, Event, OpenWallet, Options};
 use tokio::sync::broadcast::{Receiver, error::RecvError};
 use zeroize::Zeroizing;
 
@@ -62,17 +62,17 @@ impl Wallet {
     }
 
     /// Opens the wallet for `work`, and leaves its file whole and free afterwards.
-    pub async fn with<T>(&self, work: impl AsyncFnOnce(&Purse) -> Result<T>) -> Result<T> {
-        let purse = self.open(self.options(self.passphrase()?)?).await?;
-        let result = work(&purse).await;
-        purse.close().await;
+    pub async fn with<T>(&self, work: impl AsyncFnOnce(&OpenWallet) -> Result<T>) -> Result<T> {
+        let open = self.open(self.options(self.passphrase()?)?).await?;
+        let result = work(&open).await;
+        open.close().await;
         result
     }
 
-    pub async fn open(&self, options: Options) -> Result<Purse> {
-        let purse = Purse::open(&self.path, options).await?;
-        tokio::spawn(report_delays(purse.events()));
-        Ok(purse)
+    pub async fn open(&self, options: Options) -> Result<OpenWallet> {
+        let open = OpenWallet::open(&self.path, options).await?;
+        tokio::spawn(report_delays(open.events()));
+        Ok(open)
     }
 
     pub fn options(&self, passphrase: Option<Zeroizing<String>>) -> Result<Options> {

@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tally_wallet::{
-    Action, Claimed, Commit, Key, Payment, PaymentRequest, Purse, payout::parse_amount,
+    Action, Claimed, Commit, Error, Key, OpenWallet, Payment, PaymentRequest, payout::parse_amount,
 };
 
-use super::{open::Wallet, receipt::read_proof};
+use super::{format_time, open::Wallet, receipt::read_proof};
 
 #[derive(clap::Args)]
 pub struct PayArgs {
@@ -30,18 +30,25 @@ pub struct PayArgs {
     /// Let this wallet take the payment back if it is unclaimed after this many blocks.
     #[arg(long, value_name = "BLOCKS")]
     reclaim_after: Option<u64>,
+    /// Pay once more what the wallet has refused as a possible repeat.
+    #[arg(long, conflicts_with = "key")]
+    again: bool,
 }
 
 /// Where an order's idempotency key comes from.
 pub enum Naming {
     Given(Key),
     Request(Key),
-    Automatic,
+    Automatic { again: bool },
 }
 
-impl From<Option<Key>> for Naming {
-    fn from(key: Option<Key>) -> Self {
-        key.map_or(Self::Automatic, Self::Given)
+impl Naming {
+    pub fn new(given: Option<Key>, requested: Option<Key>, again: bool) -> Self {
+        match (given, requested) {
+            (Some(key), _) => Self::Given(key),
+            (None, Some(key)) if !again => Self::Request(key),
+            (None, _) => Self::Automatic { again },
+        }
     }
 }
 
@@ -53,10 +60,7 @@ pub async fn pay(wallet: &Wallet, args: PayArgs) -> Result<()> {
         asked == amount,
         "the request asks for {asked}, not {amount}"
     );
-    let key = match (args.key, request.key()) {
-        (None, Some(key)) => Naming::Request(key),
-        (given, _) => given.into(),
-    };
+    let naming = Naming::new(args.key, request.key(), args.again);
     let payment = Payment {
         to: request.to,
         amount,
@@ -64,26 +68,36 @@ pub async fn pay(wallet: &Wallet, args: PayArgs) -> Result<()> {
         return_address: args.return_address,
         reclaim_after: args.reclaim_after,
     };
-    order(wallet, key, Action::Pay(payment)).await
+    order(wallet, naming, Action::Pay(payment)).await
 }
 
-pub async fn order(wallet: &Wallet, naming: impl Into<Naming>, action: Action) -> Result<()> {
-    let order = async |purse: &Purse| {
-        let (key, commit) = match naming.into() {
-            Naming::Given(key) => (key.clone(), purse.order(key, action.clone()).await?),
-            Naming::Request(key) => (key.clone(), purse.retry(key, action.clone()).await?),
-            Naming::Automatic => {
-                let (key, repeated) = purse.key_for(action.clone()).await?;
-                if repeated {
-                    eprintln!("finishing the same order, which was cut off under key {key}");
-                }
-                (key.clone(), purse.order(key, action.clone()).await?)
+pub async fn order(wallet: &Wallet, naming: Naming, action: Action) -> Result<()> {
+    let order = async |open: &OpenWallet| {
+        let ordered = action.clone();
+        let outcome = match naming {
+            Naming::Given(key) => open.order(key.clone(), ordered).await.map(|it| (key, it)),
+            Naming::Request(key) => {
+                let commit = open.order_requested(key.clone(), ordered).await;
+                commit.map(|it| (key, it))
             }
+            Naming::Automatic { again } => open.order_unnamed(ordered, again).await,
         };
+        let (key, commit) = outcome.map_err(ask_if_repeat)?;
         print_commit(wallet, &key, &action, &commit)?;
-        Ok(purse.answered(key).await?)
+        Ok(open.answered(key).await?)
     };
     wallet.with(order).await
+}
+
+fn ask_if_repeat(error: Error) -> anyhow::Error {
+    let Error::Repeat(key, commit) = &error else {
+        return error.into();
+    };
+    let question = format!(
+        "is this the order of {}? If so, add --key {key} to see it. To make it once more, add --again",
+        format_time(commit.time_ms)
+    );
+    anyhow::Error::from(error).context(question)
 }
 
 fn print_commit(wallet: &Wallet, key: &Key, action: &Action, commit: &Commit) -> Result<()> {
@@ -95,6 +109,7 @@ fn print_commit(wallet: &Wallet, key: &Key, action: &Action, commit: &Commit) ->
     let note = commit.note.as_ref();
     let json = json!({
         "status": "committed",
+        "repeat": commit.repeat,
         "key": key.as_str(),
         "amount": amount,
         "transaction": commit.transaction,
@@ -103,22 +118,30 @@ fn print_commit(wallet: &Wallet, key: &Key, action: &Action, commit: &Commit) ->
         "reclaim_height": note.and_then(|note| Some(note.reclaim?.height)),
     });
     let (height, id) = (commit.height, commit.transaction);
-    let text = format!("{verb} {amount} in block {height}\nKey: {key}\nTransaction: {id}");
+    let done = match commit.repeat {
+        true => format!(
+            "Nothing moved now: this is a repeat. {amount} was {} in block {height} at {}",
+            verb.to_lowercase(),
+            format_time(commit.time_ms)
+        ),
+        false => format!("{verb} {amount} in block {height}"),
+    };
+    let text = format!("{done}\nKey: {key}\nTransaction: {id}");
     wallet.print(&json, text)
 }
 
 pub async fn claim(wallet: &Wallet, receipt: Option<PathBuf>) -> Result<()> {
     let proof = receipt.as_deref().map(read_proof).transpose()?;
-    consume(wallet, "Claimed", async |purse| match &proof {
-        Some(proof) => Ok(purse.claim_receipt(proof).await?),
-        None => Ok(purse.claim().await?),
+    consume(wallet, "Claimed", async |open| match &proof {
+        Some(proof) => Ok(open.claim_receipt(proof).await?),
+        None => Ok(open.claim().await?),
     })
     .await
 }
 
 pub async fn reclaim(wallet: &Wallet, key: Option<Key>) -> Result<()> {
-    consume(wallet, "Reclaimed", async |purse| {
-        Ok(purse.reclaim(key).await?)
+    consume(wallet, "Reclaimed", async |open| {
+        Ok(open.reclaim(key).await?)
     })
     .await
 }
@@ -126,16 +149,26 @@ pub async fn reclaim(wallet: &Wallet, key: Option<Key>) -> Result<()> {
 async fn consume(
     wallet: &Wallet,
     verb: &str,
-    work: impl AsyncFnOnce(&Purse) -> Result<Claimed>,
+    work: impl AsyncFnOnce(&OpenWallet) -> Result<Claimed>,
 ) -> Result<()> {
-    let work = async |purse: &Purse| Ok((work(purse).await?, purse.balance().await?.balance));
+    let work = async |open: &OpenWallet| Ok((work(open).await?, open.balance().await?.balance));
     let (claimed, balance) = wallet.with(work).await?;
     let (notes, amount, lost) = (claimed.consumed.len(), claimed.amount(), claimed.lost.len());
     let mut text = format!("{verb} {amount} from {}\nBalance: {balance}", count(notes));
     if lost > 0 {
         text += &format!("\nThe other party took {} first", count(lost));
     }
-    let json = json!({"notes": notes, "amount": amount, "lost_notes": lost, "balance": balance});
+    let elsewhere = claimed.elsewhere.len();
+    if elsewhere > 0 {
+        text += &format!("\nAnother device or command took {} in", count(elsewhere));
+    }
+    let json = json!({
+        "notes": notes,
+        "amount": amount,
+        "lost_notes": lost,
+        "notes_taken_elsewhere": elsewhere,
+        "balance": balance,
+    });
     wallet.print(&json, text)
 }
 

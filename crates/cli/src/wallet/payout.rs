@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use tally_wallet::{
-    Book, Purse,
-    payout::{Payout, read_sheet},
+    Book, OpenWallet,
+    payout::{Name, Payout, read_sheet},
 };
 
 use super::open::Wallet;
@@ -15,9 +15,12 @@ use super::open::Wallet;
 pub struct Args {
     /// A CSV file with the columns address, amount (in minor units) and, if you like, memo.
     file: PathBuf,
-    /// Names the payout. Needed once an earlier payout has paid anyone in the file. Under a new name every row is paid. [default: a hash of its payments]
+    /// Names the payout. Needed once an earlier payout has paid anyone in the file. [default: a hash of its payments]
     #[arg(long, value_name = "NAME")]
     key: Option<String>,
+    /// Pay rows that another payout has paid in the last three days.
+    #[arg(long, requires = "key")]
+    again: bool,
     /// Check the file and the funds, and pay nothing.
     #[arg(long)]
     check: bool,
@@ -34,8 +37,13 @@ pub async fn run(wallet: &Wallet, args: Args) -> Result<()> {
     let rows = rows.with_context(|| format!("nothing was paid from {file}"))?;
     let style =
         ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} paid, {eta} left")?;
-    let pay = async |purse: &Purse| {
-        let payout = Payout::check(purse, rows, args.key).await?;
+    let name = match args.key {
+        None => Name::Automatic,
+        Some(name) if args.again => Name::Again(name),
+        Some(name) => Name::Given(name),
+    };
+    let pay = async |open: &OpenWallet| {
+        let payout = Payout::check(open, rows, name).await?;
         if args.check {
             return Ok(payout.summary);
         }
@@ -49,7 +57,7 @@ pub async fn run(wallet: &Wallet, args: Args) -> Result<()> {
     let mut text = format!("Payout {name}: {payments} payments, {total} in all\n");
     text += &match (summary.paid_before, summary.paid_now) {
         (before, _) if before == payments => {
-            "All were paid before. To pay them again, name a new payout with --key.".to_owned()
+            "Nothing moved now: this is a repeat, and all were paid before.".to_owned()
         }
         (before, _) if args.check => format!("Checked. {} are still to pay.", payments - before),
         (0, now) => format!("Paid {now}."),

@@ -7,7 +7,7 @@ use serde_json::json;
 use tally_kernel::Address;
 use tally_node::files;
 use tally_protocol::HeaderChecker;
-use tally_wallet::PaymentProof;
+use tally_wallet::{Book, Fate, Key, PaymentProof};
 
 use super::{format_time, print, print_json};
 use crate::network::NetworkArg;
@@ -28,6 +28,18 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
+}
+
+/// `tally wallet receipt`.
+pub fn show(wallet: &Path, key: &Key) -> Result<()> {
+    let book = Book::open(wallet)?;
+    if let Some(Fate::Committed(commit)) = book.order(key)?.map(|order| order.fate)
+        && let Some(note) = &commit.note
+        && book.was_taken_back(note)?
+    {
+        eprintln!("This payment was taken back since, so its recipient does not have it.");
+    }
+    print(book.payment_proof(key)?.to_json())
 }
 
 pub fn read_proof(file: &Path) -> Result<PaymentProof> {
@@ -68,7 +80,12 @@ pub fn run(
         }
     };
     print(format_args!(
-        "Valid: {} was paid in block {} at {time}\nFrom account: {}\nTo account: {}\nMemo: {:?}\n{finality}",
-        note.amount, paid.height, paid.payer, note.recipient, note.memo
+        "Valid: {} was paid in block {} at {time}\nPayment id: {}\nFrom account: {}\nTo account: {}\nMemo: {:?}\n{finality}",
+        note.amount,
+        paid.height,
+        note.commitment(),
+        paid.payer,
+        note.recipient,
+        note.memo
     ))
 }

@@ -5,15 +5,16 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tally_node::{ClientFile, Secret, files};
-use tally_wallet::{Purse, Seed, Store, new_phrase};
+use tally_wallet::{Book, Keys, OpenWallet, Seed, Store, Unpublished, new_phrase};
 use zeroize::Zeroizing;
 
 use super::{
     history::print_balance,
-    open::{Wallet, ask, new_passphrase},
+    open::{Wallet, new_passphrase},
+    phrase::ask_for_phrase,
 };
 use crate::network::NetworkArg;
 
@@ -62,7 +63,7 @@ impl SeedSource {
             return Ok(Seed::from_bytes(*Secret::read(file)?));
         }
         let phrase = if io::stdin().is_terminal() {
-            ask("Recovery phrase: ")?
+            ask_for_phrase()?
         } else {
             Zeroizing::new(files::text_of(io::stdin())?)
         };
@@ -82,28 +83,38 @@ pub fn new(wallet: &Wallet, args: NewArgs) -> Result<()> {
         (Seed::from_phrase(&phrase)?, Some(phrase))
     };
     let passphrase = args.passphrase(wallet)?;
-    let address = Purse::create(&wallet.path, &network, &seed, as_str(&passphrase))?;
+    let keys = Keys::new(&seed, &network.genesis.network());
+    let file = Unpublished::create(&wallet.path, &network, &keys, as_str(&passphrase))?;
+    let address = keys.address();
     let mut text = format!("Made {}\nAddress: {address}", wallet.path.display());
     if let Some(phrase) = as_str(&phrase) {
         text += "\n\nWrite down this recovery phrase. It is not stored, and not shown again:\n\n";
         text += phrase;
     }
     let json = json!({"address": address, "account": address.account, "phrase": as_str(&phrase)});
-    wallet.print(&json, text)
+    // A wallet whose phrase nobody has seen would take money that no restore brings back.
+    let printed = wallet.print(&json, text);
+    let made = printed.and_then(|()| anyhow::Ok(file.publish()?));
+    made.context("no wallet was made")
 }
 
 pub async fn restore(wallet: &Wallet, args: RestoreArgs) -> Result<()> {
     let (network, seed) = (args.network.read()?, args.source.read()?);
     let options = wallet.options(args.passphrase(wallet)?)?;
-    let purse = Purse::restore(&wallet.path, &network, &seed, options).await?;
-    let balance = purse.balance().await;
-    purse.close().await;
+    let open = OpenWallet::restore(&wallet.path, &network, &seed, options).await?;
+    let balance = open.balance().await;
+    open.close().await;
+    let book = Book::open(&wallet.path)?;
+    if book.is_unused()? {
+        let address = book.address()?;
+        eprintln!("This account has never been used. If yours has, check the phrase.\n{address}");
+    }
     print_balance(wallet, balance?)
 }
 
 pub async fn rotate(wallet: &Wallet, source: SeedSource) -> Result<()> {
     let seed = source.read()?;
-    let rotate = async |purse: &Purse| Ok((purse.rotate(&seed).await?, purse.address().await?));
+    let rotate = async |open: &OpenWallet| Ok((open.rotate(&seed).await?, open.address().await?));
     let (commit, address) = wallet.with(rotate).await?;
     let text = format!(
         "Rotated in block {}. Other devices must be restored from the phrase.\n\

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use tally_wallet::{Error, Event, Purse};
+use tally_wallet::{Error, Event, OpenWallet};
 use tokio::time::{Instant, interval};
 
 use super::open::Wallet;
@@ -29,53 +29,53 @@ pub struct Args {
 
 pub async fn run(wallet: &Wallet, Args { mut cursor, once }: Args) -> Result<()> {
     if once {
-        let once = async |purse: &Purse| {
-            check_cursor(purse, cursor).await?;
-            let claim = async { tokio::try_join!(purse.sync(), purse.claim()) };
+        let once = async |open: &OpenWallet| {
+            check_cursor(open, cursor).await?;
+            let claim = async { tokio::try_join!(open.sync(), open.claim()) };
             tokio::select! {
                 claimed = claim => drop(claimed?),
-                printing = keep_printing(purse, &mut cursor, async || Ok(false)) => printing?,
+                printing = keep_printing(open, &mut cursor, async || Ok(false)) => printing?,
             }
-            print_new(purse, &mut cursor).await
+            print_new(open, &mut cursor).await
         };
         return wallet.with(once).await;
     }
     let (shutdown, options) = (shutdown_token()?, wallet.options(wallet.passphrase()?)?);
     while !shutdown.is_cancelled() {
-        let purse = match shutdown
+        let open = match shutdown
             .run_until_cancelled(wallet.open(options.clone()))
             .await
         {
             None => break,
             Some(Err(error)) if matches!(error.downcast_ref(), Some(Error::InUse(_))) => continue,
-            Some(purse) => purse?,
+            Some(open) => open?,
         };
         let turn = shutdown
-            .run_until_cancelled(take_turn(&purse, &mut cursor))
+            .run_until_cancelled(take_turn(&open, &mut cursor))
             .await;
-        purse.close().await;
+        open.close().await;
         turn.transpose()?;
     }
     Ok(())
 }
 
 /// Returns when another command wants the wallet, such as a refund.
-async fn take_turn(purse: &Purse, cursor: &mut u64) -> Result<()> {
-    check_cursor(purse, *cursor).await?;
+async fn take_turn(open: &OpenWallet, cursor: &mut u64) -> Result<()> {
+    check_cursor(open, *cursor).await?;
     let started = Instant::now();
-    purse.set_watching(true).await?;
-    let is_over = async || Ok(started.elapsed() >= SHORTEST_TURN && purse.is_wanted().await?);
-    keep_printing(purse, cursor, is_over).await
+    open.set_watching(true).await?;
+    let is_over = async || Ok(started.elapsed() >= SHORTEST_TURN && open.is_wanted().await?);
+    keep_printing(open, cursor, is_over).await
 }
 
 async fn keep_printing(
-    purse: &Purse,
+    open: &OpenWallet,
     cursor: &mut u64,
     is_over: impl AsyncFn() -> Result<bool>,
 ) -> Result<()> {
-    let (mut events, mut ticks) = (purse.events(), interval(LOOK_EVERY));
+    let (mut events, mut ticks) = (open.events(), interval(LOOK_EVERY));
     while !is_over().await? {
-        print_new(purse, cursor).await?;
+        print_new(open, cursor).await?;
         let settled =
             async { while !matches!(events.recv().await, Ok(Event::Settled(_)) | Err(_)) {} };
         tokio::select! {
@@ -87,10 +87,10 @@ async fn keep_printing(
 }
 
 /// A mistyped cursor, or another account's, would silently skip every payment below it.
-async fn check_cursor(purse: &Purse, cursor: u64) -> Result<()> {
-    let is_known = || purse.read(move |book| book.has_cursor(cursor));
+async fn check_cursor(open: &OpenWallet, cursor: u64) -> Result<()> {
+    let is_known = || open.read(move |book| book.has_cursor(cursor));
     if cursor > 0 && !is_known().await? {
-        purse.sync().await?;
+        open.sync().await?;
         ensure!(
             is_known().await?,
             "no payment to this account has the cursor {cursor}"
@@ -99,10 +99,10 @@ async fn check_cursor(purse: &Purse, cursor: u64) -> Result<()> {
     Ok(())
 }
 
-async fn print_new(purse: &Purse, cursor: &mut u64) -> Result<()> {
+async fn print_new(open: &OpenWallet, cursor: &mut u64) -> Result<()> {
     loop {
         let after = *cursor;
-        let page = purse.read(move |book| book.incoming(after, PAGE)).await?;
+        let page = open.read(move |book| book.incoming(after, PAGE)).await?;
         let mut out = BufWriter::new(io::stdout());
         for payment in &page {
             writeln!(out, "{}", serde_json::to_string(payment)?)?;

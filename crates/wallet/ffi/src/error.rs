@@ -7,12 +7,15 @@ pub enum WalletError {
     /// Bad input. Nothing has changed.
     #[error("{0}")]
     Invalid(String),
-    /// The payment will never commit.
+    /// The payment will never commit, or its payer has taken it back.
     #[error("{0}")]
     Failed(String),
     /// The payment may yet commit. Repeat it with the same key.
     #[error("{0}")]
     Unknown(String),
+    /// Some of `pay_many`'s payments are made and the rest never will be. `pay` tells which.
+    #[error("{0}")]
+    Partial(String),
     #[error("{0}")]
     Unreachable(String),
     /// The key was rotated on another device. Restore from the phrase.
@@ -33,10 +36,15 @@ pub fn invalid(why: impl ToString) -> WalletError {
 impl From<Error> for WalletError {
     fn from(error: Error) -> Self {
         let kind = match error {
-            Error::Refused(_) | Error::NoSuchPayment(_) | Error::Proof(_) | Error::Setup(_) => {
-                Self::Invalid
-            }
-            Error::Failed(..) => Self::Failed,
+            Error::Refused(_)
+            | Error::NoSuchPayment(_)
+            | Error::Proof(_)
+            | Error::Setup(_)
+            | Error::Repeat(..)
+            | Error::Short { .. }
+            | Error::ClaimedBefore => Self::Invalid,
+            Error::Failed(..) | Error::TakenBack(_) | Error::PayerTookItBack => Self::Failed,
+            Error::Partly { .. } => Self::Partial,
             Error::Unknown(..) => Self::Unknown,
             Error::Unreachable(_) => Self::Unreachable,
             Error::LockedOut => Self::LockedOut,

@@ -3,6 +3,7 @@
 //! Calls block, so an app makes them off its main thread. They may overlap on one wallet.
 
 mod error;
+mod process;
 mod types;
 mod wallet;
 
@@ -20,15 +21,26 @@ uniffi::setup_scaffolding!("tally_wallet");
 /// A new recovery phrase of 24 words. Show it to the user once: no wallet stores it.
 #[uniffi::export]
 fn new_phrase() -> String {
+    process::reseed();
     tally_wallet::new_phrase(&mut rand::rng()).to_string()
 }
 
-/// Checks a receipt offline. `network` is the text of `client.json`.
-#[uniffi::export]
-fn verify_receipt(network: &str, receipt: &str) -> Result<ProvedPayment, WalletError> {
+/// Checks a receipt offline. `network` is the text of `client.json`. With `to`, it also checks
+/// that the payment was delivered to that address.
+#[uniffi::export(default(to = None))]
+fn verify_receipt(
+    network: &str,
+    receipt: &str,
+    to: Option<String>,
+) -> Result<ProvedPayment, WalletError> {
     let headers = HeaderChecker::new(client_file(network)?.genesis);
     let proof = PaymentProof::from_json(receipt).map_err(invalid)?;
-    Ok(proof.verify(&headers).map_err(invalid)?.into())
+    let paid = proof.verify(&headers).map_err(invalid)?;
+    if let Some(to) = to {
+        let to = to.parse().map_err(invalid)?;
+        paid.check_recipient(&to).map_err(invalid)?;
+    }
+    Ok(paid.into())
 }
 
 /// The account that an address pays, to compare with a receipt's recipient.
@@ -46,7 +58,7 @@ fn parse_request(uri: &str) -> Result<PaymentRequest, WalletError> {
 }
 
 fn client_file(json: &str) -> Result<ClientFile, WalletError> {
-    let file: ClientFile = serde_json::from_str(json)
+    let file: ClientFile = serde_json::from_str(json.trim_start_matches('\u{feff}'))
         .map_err(|why| invalid(format!("client.json is not valid: {why}")))?;
     match file.version {
         ClientFile::VERSION => Ok(file),

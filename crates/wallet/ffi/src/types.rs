@@ -29,7 +29,8 @@ pub fn options(given: Option<Options>) -> Result<wallet::Options, WalletError> {
     };
     // The parser's message could quote the key.
     let parse = |json: String| {
-        serde_json::from_str(&json).map_err(|_| invalid("the device key is not valid"))
+        serde_json::from_str(json.trim_start_matches('\u{feff}'))
+            .map_err(|_| invalid("the device key is not valid"))
     };
     let key = given.device_key.map(parse).transpose()?;
     Ok(wallet::Options {
@@ -82,6 +83,8 @@ pub struct Commit {
     transaction: String,
     height: u64,
     time_ms: u64,
+    /// An earlier call or another device made the payment, so this call moved nothing.
+    repeat: bool,
 }
 
 impl From<wallet::Commit> for Commit {
@@ -90,6 +93,7 @@ impl From<wallet::Commit> for Commit {
             transaction: commit.transaction.to_string(),
             height: commit.height,
             time_ms: commit.time_ms,
+            repeat: commit.repeat,
         }
     }
 }
@@ -101,6 +105,10 @@ pub struct Balance {
     /// In notes that wait for it. A payment claims them by itself when it needs them.
     pub unclaimed: u64,
     pub unclaimed_notes: u64,
+    /// The part of `unclaimed` that its senders may take back until it is claimed.
+    pub revocable: u64,
+    /// For payments with no outcome yet. They may still take this from the account.
+    pub set_aside: u64,
     /// In reclaimable notes that it sent and that nobody has claimed.
     pub reclaimable: u64,
     pub height: u64,
@@ -112,6 +120,8 @@ pub struct Claimed {
     amount: u64,
     /// The other party consumed these first.
     lost_notes: u64,
+    /// The account has these, but through another call or another device.
+    notes_taken_elsewhere: u64,
 }
 
 impl From<wallet::Claimed> for Claimed {
@@ -120,6 +130,7 @@ impl From<wallet::Claimed> for Claimed {
             notes: claimed.consumed.len() as u64,
             amount: claimed.amount(),
             lost_notes: claimed.lost.len() as u64,
+            notes_taken_elsewhere: claimed.elsewhere.len() as u64,
         }
     }
 }
@@ -154,6 +165,10 @@ pub struct Entry {
     key: Option<String>,
     height: Option<u64>,
     time_ms: Option<u64>,
+    /// Nobody has claimed it, and its sender may take it back, now or later.
+    revocable: bool,
+    /// The payment's id, as in a checked receipt.
+    note: Option<String>,
 }
 
 impl From<wallet::Entry> for Entry {
@@ -167,6 +182,8 @@ impl From<wallet::Entry> for Entry {
             key: entry.key,
             height: entry.height,
             time_ms: entry.time_ms,
+            revocable: entry.revocable,
+            note: entry.note.map(|it| it.to_string()),
         }
     }
 }
@@ -180,6 +197,8 @@ pub struct Incoming {
     return_address: Option<String>,
     height: u64,
     time_ms: u64,
+    /// The payment's id, as in a checked receipt.
+    note: String,
 }
 
 impl From<wallet::Incoming> for Incoming {
@@ -191,6 +210,7 @@ impl From<wallet::Incoming> for Incoming {
             return_address: incoming.return_address.map(|it| it.to_string()),
             height: incoming.height,
             time_ms: incoming.time_ms,
+            note: incoming.note.to_string(),
         }
     }
 }
@@ -217,6 +237,8 @@ impl From<wallet::PaymentRequest> for PaymentRequest {
 
 #[derive(uniffi::Record)]
 pub struct ProvedPayment {
+    /// The payment's id. A receipt can be shown many times, so keep the ids that you have honoured.
+    note: String,
     amount: u64,
     /// Account ids.
     payer: String,
@@ -232,6 +254,7 @@ pub struct ProvedPayment {
 impl From<wallet::ProvedPayment> for ProvedPayment {
     fn from(paid: wallet::ProvedPayment) -> Self {
         Self {
+            note: paid.note.commitment().to_string(),
             amount: paid.note.amount,
             payer: paid.payer.to_string(),
             recipient: paid.note.recipient.to_string(),

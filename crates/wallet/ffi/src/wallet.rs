@@ -1,29 +1,21 @@
-use std::sync::{Arc, LazyLock};
-
-use tally_wallet::{Balance, Book, Event, Key, PaymentProof, Purse, Seed};
-use tokio::{
-    runtime::{Builder, Runtime},
-    sync::broadcast::error::RecvError,
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
 };
+
+use tally_wallet::{Balance, Book, Event, Key, OpenWallet, PaymentProof, Seed};
+use tokio::sync::broadcast::error::RecvError;
 
 use crate::{
     client_file,
     error::{WalletError, invalid},
+    process::{Unforked, reseed, runtime},
     types::{self, Claimed, Commit, Entry, Incoming, Options, Payment},
 };
 
 type Result<T> = std::result::Result<T, WalletError>;
 
-/// It carries only the connections: each wallet has a thread of its own.
-static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-    let runtime = Builder::new_multi_thread()
-        .worker_threads(1)
-        .enable_all()
-        .build();
-    runtime.expect("the system lets a thread start")
-});
-
-/// Called on a thread of the library's.
+/// Called on a thread of the library's. An exception is printed, and later events still come.
 #[uniffi::export(with_foreign)]
 pub trait Listener: Send + Sync {
     /// The proving pool is full. The wallet holds a place in line, and expects this wait.
@@ -34,7 +26,13 @@ pub trait Listener: Send + Sync {
 
 /// A wallet file, opened and connected. Opening it resumes any payment that it had not finished.
 #[derive(uniffi::Object)]
-pub struct Wallet(Purse);
+pub struct Wallet(Unforked<OpenWallet>);
+
+impl Wallet {
+    fn new(open: OpenWallet) -> Self {
+        Self(Unforked::new(open))
+    }
+}
 
 #[uniffi::export]
 impl Wallet {
@@ -42,63 +40,70 @@ impl Wallet {
     #[uniffi::constructor(default(options = None))]
     fn create(path: &str, network: &str, phrase: &str, options: Option<Options>) -> Result<Self> {
         let options = types::options(options)?;
-        Purse::create(
+        reseed();
+        OpenWallet::create(
             path.as_ref(),
             &client_file(network)?,
             &seed(phrase)?,
             options.passphrase(),
         )?;
-        wait(Purse::open(path.as_ref(), options)).map(Self)
+        wait(OpenWallet::open(path.as_ref(), options)).map(Self::new)
     }
 
     /// Makes the file of an existing account, with its balance, history and notes.
     #[uniffi::constructor(default(options = None))]
     fn restore(path: &str, network: &str, phrase: &str, options: Option<Options>) -> Result<Self> {
         let (network, options) = (client_file(network)?, types::options(options)?);
-        wait(Purse::restore(
+        reseed();
+        wait(OpenWallet::restore(
             path.as_ref(),
             &network,
             &seed(phrase)?,
             options,
         ))
-        .map(Self)
+        .map(Self::new)
     }
 
     #[uniffi::constructor(default(options = None))]
     fn load(path: &str, options: Option<Options>) -> Result<Self> {
-        wait(Purse::open(path.as_ref(), types::options(options)?)).map(Self)
+        wait(OpenWallet::open(path.as_ref(), types::options(options)?)).map(Self::new)
     }
 
     /// Frees the file for another process. Unfinished payments stay in it.
     fn release(&self) {
-        RUNTIME.block_on(self.0.close());
+        if let Ok(open) = self.0.get() {
+            runtime().block_on(open.close());
+        }
     }
 
-    fn listen(&self, listener: Arc<dyn Listener>) {
-        let mut events = self.0.events();
+    fn listen(&self, listener: Arc<dyn Listener>) -> Result<()> {
+        let mut events = self.0.get()?.events();
+        let tell = move |event| match event {
+            Ok(Event::Waiting { expected }) => listener.waiting(expected.as_millis() as u64),
+            Ok(Event::Settled(_)) | Err(_) => listener.changed(),
+            Ok(_) => {}
+        };
         // Its own thread, so that a listener may call the wallet.
         std::thread::spawn(move || {
             loop {
                 match events.blocking_recv() {
-                    Ok(Event::Waiting { expected }) => {
-                        listener.waiting(expected.as_millis() as u64)
-                    }
-                    Ok(Event::Settled(_)) | Err(RecvError::Lagged(_)) => listener.changed(),
-                    Ok(_) => {}
                     Err(RecvError::Closed) => return,
+                    // UniFFI turns the listener's exception into a panic.
+                    event => _ = catch_unwind(AssertUnwindSafe(|| tell(event))),
                 }
             }
         });
+        Ok(())
     }
 
     fn address(&self) -> Result<String> {
-        Ok(wait(self.0.address())?.to_string())
+        Ok(wait(self.0.get()?.address())?.to_string())
     }
 
     /// A `tally:` URI to show as a QR code. One account pays a request with an `id` at most once.
     #[uniffi::method(default(amount = None, memo = "", id = None))]
     fn request(&self, amount: Option<u64>, memo: String, id: Option<String>) -> Result<String> {
-        let to = wait(self.0.address())?;
+        let to = wait(self.0.get()?.address())?;
         let uri = tally_wallet::PaymentRequest {
             to,
             amount,
@@ -112,57 +117,55 @@ impl Wallet {
 
     /// Catches up with the account's other devices and its mailbox.
     fn sync(&self) -> Result<Balance> {
-        wait(self.0.sync())
+        wait(self.0.get()?.sync())
     }
 
     /// As far as the wallet has read. It does not use the network.
     fn balance(&self) -> Result<Balance> {
-        wait(self.0.balance())
+        wait(self.0.get()?.balance())
     }
 
-    /// Returns once the payment is committed. A key that has ended gives the same answer again.
+    /// Returns once the payment is committed. A key that has ended pays nothing: it fails again,
+    /// or gives its commit with `repeat` set.
     fn pay(&self, payment: Payment) -> Result<Commit> {
         let (key, action) = payment.into_order()?;
-        Ok(wait(self.0.order(key, action))?.into())
+        Ok(wait(self.0.get()?.order(key, action))?.into())
     }
 
     /// Like `pay`, but a key that has failed is tried again. It is for a payment request's key.
     fn retry(&self, payment: Payment) -> Result<Commit> {
         let (key, action) = payment.into_order()?;
-        Ok(wait(self.0.retry(key, action))?.into())
+        Ok(wait(self.0.get()?.retry(key, action))?.into())
     }
 
-    /// Pays up to 1,024 in each transaction. If any is not valid, it pays none. Any other error is
-    /// the first payment's that went wrong: `pay` then gives each one's own answer.
+    /// Pays all of them, or none if one is not valid or the money is short. Only a race, such as
+    /// with another device, can end in `Partial`.
     fn pay_many(&self, payments: Vec<Payment>) -> Result<Vec<Commit>> {
         let orders = payments.into_iter().map(Payment::into_order);
-        let placed = wait(self.0.place(orders.collect::<Result<_>>()?))?;
-        placed
-            .into_iter()
-            .map(|it| Ok(wait(it.outcome())?.into()))
-            .collect()
+        let commits = wait(self.0.get()?.order_all(orders.collect::<Result<_>>()?))?;
+        Ok(commits.into_iter().map(Into::into).collect())
     }
 
     fn claim(&self) -> Result<Claimed> {
-        Ok(wait(self.0.claim())?.into())
+        Ok(wait(self.0.get()?.claim())?.into())
     }
 
-    /// Claims the one note in a payer's receipt.
+    /// Claims the one note in a payer's receipt. It raises unless this call brought the money in.
     fn claim_receipt(&self, receipt: &str) -> Result<Claimed> {
         let proof = PaymentProof::from_json(receipt).map_err(invalid)?;
-        Ok(wait(self.0.claim_receipt(&proof))?.into())
+        Ok(wait(self.0.get()?.claim_receipt(&proof))?.into())
     }
 
     /// Takes back one payment, waiting for its height, or with no key all that are ready.
     #[uniffi::method(default(key = None))]
     fn reclaim(&self, key: Option<String>) -> Result<Claimed> {
         let key = key.map(|key| Key::new(&key)).transpose().map_err(invalid)?;
-        Ok(wait(self.0.reclaim(key))?.into())
+        Ok(wait(self.0.get()?.reclaim(key))?.into())
     }
 
     /// While this is on, notes are claimed as they arrive, and `incoming` lists them.
     fn set_watching(&self, on: bool) -> Result<()> {
-        wait(self.0.set_watching(on))
+        wait(self.0.get()?.set_watching(on))
     }
 
     /// Claimed payments after `cursor`. Start at 0, then pass the last one's cursor.
@@ -170,25 +173,26 @@ impl Wallet {
     fn incoming(&self, cursor: u64, limit: u32) -> Result<Vec<Incoming>> {
         let page = wait(
             self.0
+                .get()?
                 .read(move |book| book.incoming(cursor, limit as usize)),
         )?;
         Ok(page.into_iter().map(Into::into).collect())
     }
 
     fn history(&self) -> Result<Vec<Entry>> {
-        let entries = wait(self.0.read(Book::history))?;
+        let entries = wait(self.0.get()?.read(Book::history))?;
         Ok(entries.into_iter().map(Into::into).collect())
     }
 
     /// What `verify_receipt` checks: one payment's receipt, with its note's opening.
     fn receipt(&self, key: &str) -> Result<String> {
         let key = Key::new(key).map_err(invalid)?;
-        Ok(wait(self.0.read(move |book| book.payment_proof(&key)))?.to_json())
+        Ok(wait(self.0.get()?.read(move |book| book.payment_proof(&key)))?.to_json())
     }
 
     /// After a theft: shuts out every other device. The address changes, and old ones still work.
     fn rotate(&self, phrase: &str) -> Result<Commit> {
-        Ok(wait(self.0.rotate(&seed(phrase)?))?.into())
+        Ok(wait(self.0.get()?.rotate(&seed(phrase)?))?.into())
     }
 }
 
@@ -197,5 +201,5 @@ fn seed(phrase: &str) -> Result<Seed> {
 }
 
 fn wait<T>(work: impl Future<Output = std::result::Result<T, tally_wallet::Error>>) -> Result<T> {
-    Ok(RUNTIME.block_on(work)?)
+    Ok(runtime().block_on(work)?)
 }

@@ -13,7 +13,7 @@ fun main(args: Array<String>) {
     val payer = Wallet.load(System.getenv("TALLY_WALLET"))
 
     val payment = Payment(key = "kotlin", to = shop.address(), amount = 250uL, memo = "café")
-    check(payer.pay(payment) == payer.pay(payment))
+    check(payer.pay(payment).copy(repeat = true) == payer.pay(payment))
     check(shop.claim().amount == 250uL)
     check(verifyReceipt(network, payer.receipt("kotlin")).memo == "café")
     val overdraft = runCatching { shop.pay(Payment("k", payer.address(), 251uL)) }

@@ -1,5 +1,6 @@
 """The installed wheel, on the live network that `../check` starts."""
 
+import multiprocessing
 import os
 import subprocess
 import threading
@@ -37,9 +38,10 @@ def test_a_request_is_paid_once_and_its_receipt_verifies(tmp_path: Path) -> None
     request = parse_request(shop.request(250, "café", "order-17"))
     assert request.key is not None and request.amount is not None
     payment = Payment(key=request.key, to=request.to, amount=request.amount, memo=request.memo)
-    assert payer.pay(payment) == payer.pay(payment)
+    first, second = payer.pay(payment), payer.pay(payment)
+    assert (first.transaction, first.repeat, second.repeat) == (second.transaction, False, True)
     assert (shop.claim().amount, payer.balance().balance) == (250, 750)
-    proved = verify_receipt(NETWORK, payer.receipt(request.key))
+    proved = verify_receipt(NETWORK, payer.receipt(request.key), shop.address())
     assert (proved.amount, proved.memo) == (250, "café")
     assert proved.recipient == account_of(shop.address())
 
@@ -47,7 +49,7 @@ def test_a_request_is_paid_once_and_its_receipt_verifies(tmp_path: Path) -> None
 def test_threads_share_a_wallet_and_a_watcher_sees_every_payment(tmp_path: Path) -> None:
     payer = funded(tmp_path / "payer", new_phrase())
     shop = Wallet.create(str(tmp_path / "shop"), NETWORK, new_phrase())
-    all_in = threading.Event()
+    once, all_in = threading.Event(), threading.Event()
 
     class Till(Listener):
         def waiting(self, expected_ms: int) -> None:
@@ -56,10 +58,14 @@ def test_threads_share_a_wallet_and_a_watcher_sees_every_payment(tmp_path: Path)
         def changed(self) -> None:
             if len(shop.incoming()) == 30:
                 all_in.set()
+            once.set()
+            raise RuntimeError("a listener's own fault")
 
     shop.listen(Till())
     shop.set_watching(True)
     payments = [Payment(key=str(n), to=shop.address(), amount=n) for n in range(1, 31)]
+    payer.pay(payments[0])
+    assert once.wait(60)
     with ThreadPoolExecutor(10) as threads:
         singles = threads.map(payer.pay, payments[:10])
         assert len(payer.pay_many(payments[10:])) + len(list(singles)) == 30
@@ -87,3 +93,48 @@ def test_errors_say_what_kind_they_are_and_the_phrase_restores(tmp_path: Path) -
     restored.rotate(phrase)
     with pytest.raises(WalletError.LockedOut):
         Wallet.load(str(tmp_path / "wallet"), options).sync()
+
+
+def test_pay_many_with_too_little_money_pays_none(tmp_path: Path) -> None:
+    payer = funded(tmp_path / "payer", new_phrase())
+    shop = Wallet.create(str(tmp_path / "shop"), NETWORK, new_phrase())
+    payments = [Payment(key=str(n), to=shop.address(), amount=300) for n in range(4)]
+    with pytest.raises(WalletError.Invalid, match="come to 1200, and the wallet has 1000"):
+        payer.pay_many(payments)
+    assert shop.sync().unclaimed == 0
+    assert [commit.repeat for commit in payer.pay_many(payments[:2])] == [False, False]
+    assert [commit.repeat for commit in payer.pay_many(payments[:3])] == [True, True, False]
+    with pytest.raises(WalletError.Failed):
+        payer.pay(payments[3])
+    with pytest.raises(WalletError.Partial, match="3 of the payments are made, and 1"):
+        payer.pay_many(payments)
+
+
+def test_calls_that_overlap_count_a_note_once(tmp_path: Path) -> None:
+    shop = funded(tmp_path / "shop", new_phrase())
+    with ThreadPoolExecutor(4) as threads:
+        claims = [threads.submit(shop.claim) for _ in range(4)]
+    assert sum(claim.result().amount for claim in claims) == 1000
+
+
+def test_a_forked_child_has_its_own_threads_and_secrets(tmp_path: Path) -> None:
+    def pay_itself(wallet: Wallet, name: str) -> None:
+        to = wallet.address()
+        wallet.pay_many([Payment(key=f"{name} {n}", to=to, amount=1) for n in range(300)])
+        wallet.claim()
+
+    parents = funded(tmp_path / "parent", new_phrase())
+    pay_itself(parents, "parent")
+    funded(tmp_path / "child", new_phrase()).release()
+
+    def child() -> None:
+        (tmp_path / "phrase").write_text(new_phrase())
+        with pytest.raises(WalletError.Storage, match="before a fork"):
+            parents.balance()
+        pay_itself(Wallet.load(str(tmp_path / "child")), "child")
+
+    process = multiprocessing.get_context("fork").Process(target=child, daemon=True)
+    process.start()
+    process.join(60)
+    assert process.exitcode == 0
+    assert (tmp_path / "phrase").read_text() != new_phrase()

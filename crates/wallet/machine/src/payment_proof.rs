@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use tally_api::CommittedTransaction;
 use tally_kernel::{Address, Note};
 use tally_protocol::{
-    AccountId, DecodeError, Hash, HeaderChecker, Intent, IntentId, Receipt, ReceiptError, decode,
-    encode,
+    AccountId, DecodeError, Hash, HeaderChecker, Intent, IntentId, Receipt, ReceiptError, Tag,
+    decode, encode,
 };
 
 use crate::HeldNote;
@@ -40,6 +40,10 @@ pub enum ProofError {
     OtherNote,
     #[error("the payment is to another address")]
     OtherRecipient,
+    #[error(
+        "the payment is to that address's account, but its wallet will not find it. It can be claimed from this receipt"
+    )]
+    NotDelivered,
 }
 
 #[derive(Debug, Clone)]
@@ -53,6 +57,7 @@ pub struct ProvedPayment {
     /// Among the transaction's outputs.
     index: usize,
     first_output: Hash,
+    tag: Tag,
 }
 
 impl PaymentProof {
@@ -70,6 +75,7 @@ impl PaymentProof {
     }
 
     pub fn from_json(text: &str) -> Result<Self, ProofError> {
+        let text = text.trim_start_matches('\u{feff}');
         serde_json::from_str(text).map_err(|why| ProofError::NotAReceipt(why.to_string()))
     }
 
@@ -94,6 +100,11 @@ impl PaymentProof {
             time_ms: receipt.header().time_ms,
             index,
             first_output: outputs[0],
+            tag: intent
+                .outputs()
+                .nth(index)
+                .ok_or(ProofError::OtherNote)?
+                .tag,
             note,
         })
     }
@@ -122,8 +133,16 @@ impl ProvedPayment {
         })
     }
 
-    pub fn check_recipient(&self, address: &Address) -> Result<(), ProofError> {
-        let same = self.note.recipient == address.account;
+    /// Whether `account` can claim the note, if it is given this receipt.
+    pub fn check_account(&self, account: &AccountId) -> Result<(), ProofError> {
+        let same = self.note.recipient == *account;
         same.then_some(()).ok_or(ProofError::OtherRecipient)
+    }
+
+    /// Whether the note went to the mailbox of `address`.
+    pub fn check_recipient(&self, address: &Address) -> Result<(), ProofError> {
+        self.check_account(&address.account)?;
+        let same = self.tag == address.tag;
+        same.then_some(()).ok_or(ProofError::NotDelivered)
     }
 }

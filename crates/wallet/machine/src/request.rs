@@ -141,7 +141,9 @@ impl FromStr for PaymentRequest {
         let fields = Fields::read(query)?;
         let doubt = fields.doubt(link, link.len() < text.len());
         let whole = |text: String| text.parse().ok().filter(|amount| *amount > 0);
-        let amount = fields.amount.map(|it| whole(it).ok_or(RequestError::Amount));
+        let amount = fields
+            .amount
+            .map(|it| whole(it).ok_or(RequestError::Amount));
         let request = Self {
             to,
             amount: amount.transpose()?,

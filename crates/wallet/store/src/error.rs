@@ -1,6 +1,6 @@
 use std::path::PathBuf;
 
-use crate::{Failure, Key, OrderError, ProofError};
+use crate::{Commit, Failure, Key, OrderError, ProofError};
 
 /// Only `Failed` says that an order will never commit.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -13,6 +13,25 @@ pub enum Error {
         "the outcome under key {0:?} is unknown, and repeating the order with that key is safe: {1}"
     )]
     Unknown(Key, String),
+    #[error(
+        "the payment under key {0:?} was made and then taken back, so its recipient does not have it. Pay under a new key"
+    )]
+    TakenBack(Key),
+    /// The order has no key of the user's, and may or may not be meant as a second one.
+    #[error("nothing was paid now: the same order was carried out in block {}, under key {:?}", .1.height, .0)]
+    Repeat(Key, Box<Commit>),
+    #[error("nothing was paid: the payments come to {needed}, and the wallet has {available}")]
+    Short { needed: u128, available: u64 },
+    #[error("{paid} of the payments are made, and {} are not. First, {cause}", unpaid.len())]
+    Partly {
+        paid: usize,
+        unpaid: Vec<Key>,
+        cause: Box<Error>,
+    },
+    #[error("nothing was claimed: this account has claimed that payment before")]
+    ClaimedBefore,
+    #[error("nothing was claimed: the payer has taken that payment back")]
+    PayerTookItBack,
     #[error("the network does not answer: {0}")]
     Unreachable(String),
     #[error(

@@ -146,7 +146,10 @@ fn a_bad_payroll_names_the_row_and_the_cause() {
         ("@1,7,\n@2,1250,50", "row 3: 1250,50 may be one number"),
         ("@1,1,250\n@2,2,500.00", "row 2: 1,250 may be one number"),
         ("@1,\"12\"5,", "row 2: a quotation mark is not closed, or"),
-        ("@1,5,\n@2,5,\"", "row 3: a quotation mark is not closed, or"),
+        (
+            "@1,5,\n@2,5,\"",
+            "row 3: a quotation mark is not closed, or",
+        ),
         ("@1,5,\n,5,", "row 3: the address is missing"),
         ("@1x,5,", "row 2: the address is mistyped"),
         ("@1,,", "row 2: the amount is missing"),

@@ -146,7 +146,7 @@ fn a_damaged_newer_or_foreign_file_is_refused() {
     // SQLite's header holds its magic at 0, and ends the user's version at 63.
     assert!(matches!(
         load_with_bit_flipped(63),
-        Err(Error::UnknownVersion(1))
+        Err(Error::UnknownVersion(6))
     ));
     assert!(matches!(
         load_with_bit_flipped(0),

@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::json;
 use tokio::time::timeout;
 
-use super::{Town, merchants::Watch};
+use super::{Town, merchants::Watch, repeat_of};
 use crate::harness::PATIENCE;
 
 #[tokio::test]
@@ -35,13 +35,13 @@ async fn the_phrase_restores_everything_and_second_devices_and_old_backups_never
         tablet
             .pay(&bo, 10, &["--key", "rent", "--memo", "May"])
             .await,
-        rent
+        repeat_of(&rent)
     );
     assert_eq!(
         backup
             .pay(&bo, 10, &["--key", "rent", "--memo", "May"])
             .await,
-        rent
+        repeat_of(&rent)
     );
 
     let same = ["--key", "same"];
@@ -50,7 +50,8 @@ async fn the_phrase_restores_everything_and_second_devices_and_old_backups_never
         tablet.pay(&bo, 1, &same),
         backup.pay(&bo, 2, &[])
     );
-    assert_eq!(one, other);
+    assert_eq!(repeat_of(&one), repeat_of(&other));
+    assert_ne!(one["repeat"], other["repeat"]);
     assert_eq!(tablet.json(&["reclaim"]).await["amount"], 20);
     backup.json(&["claim"]).await;
     for device in [&phone, &tablet, &backup] {
@@ -145,7 +146,10 @@ async fn a_backup_that_is_put_over_a_crashed_wallet_does_not_pay_again() {
     watch.child.kill().await.unwrap();
 
     fs::write(&shop.file, backup).unwrap();
-    assert_eq!(shop.pay(&issuer, 10, &["--key", "refund"]).await, refund);
+    assert_eq!(
+        shop.pay(&issuer, 10, &["--key", "refund"]).await,
+        repeat_of(&refund)
+    );
     assert_eq!(shop.money().await, [91, 0, 0]);
     town.network.finish().await;
 }

@@ -75,10 +75,8 @@ async fn watch_prints_each_payment_once_across_a_crash_and_lets_a_refund_in() {
         50
     );
     assert_eq!(watch.next().await["amount"], 50);
-    assert_eq!(
-        shop.json(&["claim", "--receipt", &receipt]).await["amount"],
-        0
-    );
+    let used = shop.run(&["claim", "--receipt", &receipt]).await;
+    used.fails_with("has claimed that payment before");
 
     let restored = town.restore("restored", &shop).await;
     let mistyped = restored.run(&["watch", "--cursor", "999999"]).await;
@@ -110,7 +108,10 @@ async fn a_request_is_paid_once_and_its_receipt_convinces_a_stranger_offline() {
     ann.run(&["pay", uri]).await.fails_with("overdraft");
     issuer.pay(&ann, 500, &[]).await;
     let paid = ann.json(&["pay", uri]).await;
-    assert_eq!(ann.json(&["pay", uri]).await, paid);
+    for device in [&ann, &town.restore("tablet", &ann).await] {
+        let (code, answer) = device.refusal(&["pay", uri]).await;
+        assert_eq!((code, &answer["key"]), (5, &paid["key"]));
+    }
 
     let csv = shop.run(&["history", "--csv"]).await.success();
     let rows: Vec<_> = csv::Reader::from_reader(csv.as_bytes())

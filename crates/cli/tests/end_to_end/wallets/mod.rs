@@ -1,9 +1,11 @@
 //! `tally wallet` and `tally receipt`, as a person or a merchant's script uses them.
 
+mod answers;
 mod devices;
 mod merchants;
 mod payments;
 mod payouts;
+mod phrases;
 
 use std::{fs, path::PathBuf, process::Stdio};
 
@@ -27,6 +29,13 @@ struct Person {
     file: PathBuf,
     address: String,
     phrase: String,
+}
+
+/// The answer to the same order, from a call that did not carry it out.
+fn repeat_of(first: &Value) -> Value {
+    let mut repeat = first.clone();
+    repeat["repeat"] = true.into();
+    repeat
 }
 
 impl Town {
@@ -119,6 +128,14 @@ impl Person {
 
     async fn json(&self, args: &[&str]) -> Value {
         self.run(&[args, &["--json"]].concat()).await.json()
+    }
+
+    /// The exit code and the JSON of a command that must not succeed.
+    async fn refusal(&self, args: &[&str]) -> (i32, Value) {
+        let ran = self.run(&[args, &["--json"]].concat()).await;
+        let answer: Value = serde_json::from_str(&ran.stdout()).unwrap();
+        assert!(answer["error"].is_string(), "{answer}");
+        (ran.0.status.code().unwrap(), answer)
     }
 
     async fn pay(&self, to: &Person, amount: u64, options: &[&str]) -> Value {

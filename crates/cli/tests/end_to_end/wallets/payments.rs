@@ -5,7 +5,7 @@ use tally_node::{Peer, Role};
 use tally_protocol::Grant;
 use tally_wallet::{Book, Status};
 
-use super::Town;
+use super::{Town, repeat_of};
 use crate::harness::{eventually, text};
 
 #[tokio::test]
@@ -13,7 +13,11 @@ async fn money_is_minted_paid_claimed_reclaimed_and_redeemed() {
     let (town, issuer) = Town::start().await;
     let (ann, bo) = (town.person("ann").await, town.person("bo").await);
     let first = issuer.pay(&ann, 100, &["--key", "k"]).await;
-    assert_eq!(issuer.pay(&ann, 100, &["--key", "k"]).await, first);
+    assert_eq!(first["repeat"], false);
+    assert_eq!(
+        issuer.pay(&ann, 100, &["--key", "k"]).await,
+        repeat_of(&first)
+    );
     assert_eq!(ann.money().await, [0, 100, 0]);
     assert_eq!(ann.json(&["claim"]).await["balance"], 100);
     ann.pay(&bo, 30, &["--key", "loan", "--reclaim-after", "4"])
@@ -96,7 +100,7 @@ async fn a_payment_with_no_answer_is_unknown_and_its_key_finishes_it_once() {
     killed.kill().await.unwrap();
     let pay = || issuer.pay(&ann, 7, &["--key", "b"]);
     let (one, two, three) = tokio::join!(pay(), pay(), pay());
-    assert!(one == two && two == three);
+    assert!(repeat_of(&one) == repeat_of(&two) && repeat_of(&two) == repeat_of(&three));
     assert_eq!(ann.money().await, [0, 12, 0]);
     town.network.start(Peer::gateway(0)).unwrap();
     town.network.finish().await;
@@ -135,23 +139,31 @@ async fn a_payment_with_no_key_that_was_cut_off_is_finished_by_the_same_command(
     let ann = town.person("ann").await;
     let pay = ["pay", &ann.address, "5"];
     let provers = town.network.nodes_of(Role::Prover);
-    provers.iter().for_each(|node| town.network.kill(*node));
-    let mut killed = issuer.spawn(&pay);
-    let saved = async || (issuer.count_sent(Status::Pending) == 1).then_some(());
-    eventually("the payment is saved", saved).await;
-    killed.kill().await.unwrap();
-    town.network.start(provers[0]).unwrap();
-
-    // Another command finishes it unseen.
-    issuer.pay(&ann, 100, &[]).await;
-    assert_eq!(ann.money().await, [0, 105, 0]);
-    let repeated = issuer.run(&pay).await;
-    assert!(String::from_utf8_lossy(&repeated.0.stderr).contains("was cut off"));
-    assert!(repeated.success().starts_with("Paid 5"));
-    assert_eq!(ann.money().await, [0, 105, 0]);
+    let cut_off = async || {
+        provers.iter().for_each(|node| town.network.kill(*node));
+        let mut killed = issuer.spawn(&pay);
+        let saved = async || (issuer.count_sent(Status::Pending) == 1).then_some(());
+        eventually("the payment is saved", saved).await;
+        killed.kill().await.unwrap();
+        town.network.start(provers[0]).unwrap();
+    };
+    cut_off().await;
+    issuer.json(&pay).await;
+    assert_eq!(ann.money().await, [0, 5, 0]);
     // Once it has been answered, the same command is another payment.
-    issuer.run(&pay).await.success();
-    assert_eq!(ann.money().await, [0, 110, 0]);
+    assert_eq!(issuer.json(&pay).await["repeat"], false);
+    assert_eq!(ann.money().await, [0, 10, 0]);
+
+    // After another payment, nothing says which is meant.
+    cut_off().await;
+    issuer.pay(&ann, 100, &[]).await;
+    let (code, answer) = issuer.refusal(&pay).await;
+    assert_eq!((code, answer["status"].as_str()), (5, Some("repeat")));
+    assert_eq!(ann.money().await, [0, 115, 0]);
+    assert_eq!(issuer.pay(&ann, 5, &["--again"]).await["repeat"], false);
+    let key = answer["key"].as_str().unwrap();
+    assert_eq!(issuer.pay(&ann, 5, &["--key", key]).await["repeat"], true);
+    assert_eq!(ann.money().await, [0, 120, 0]);
     town.network.finish().await;
 }
 

@@ -3,7 +3,7 @@
 use tally_wallet::Status;
 
 use super::Town;
-use crate::harness::eventually;
+use crate::harness::{Ran, eventually};
 
 #[tokio::test]
 async fn a_payout_is_checked_whole_and_finishes_once_after_a_crash() {
@@ -49,8 +49,11 @@ async fn a_payout_is_checked_whole_and_finishes_once_after_a_crash() {
         .fails_with("is unfinished");
     let summary = issuer.json(&["payout", &good]).await;
     assert!(summary["paid_before"].as_u64() > Some(0) && summary["paid_now"].as_u64() > Some(0));
-    assert_eq!(issuer.json(&["payout", &good]).await["paid_now"], 0);
     let name = summary["name"].as_str().unwrap();
+    // It may be next month's.
+    assert_eq!(issuer.refusal(&["payout", &good]).await.0, 5);
+    let repeat = issuer.json(&["payout", &good, "--key", name]).await;
+    assert!(repeat["repeat"] == true && repeat["paid_now"] == 0);
     issuer
         .run(&["payout", &edited, "--key", name])
         .await
@@ -74,7 +77,16 @@ async fn a_payout_that_is_sorted_mended_or_run_on_another_device_pays_no_row_twi
     };
     let (first, longer) = (sheet("first", &[1, 2, 2]), sheet("longer", &[1, 2, 2, 10]));
     let payout = ["payout", &first];
-    let (summary, _) = tokio::join!(phone.json(&payout), tablet.json(&payout));
+    let payout = [&payout[..], &["--json"]].concat();
+    let (one, other) = tokio::join!(phone.run(&payout), tablet.run(&payout));
+    // One that starts late is told that all are paid.
+    let ran = [one, other]
+        .into_iter()
+        .filter(|it| it.0.status.code() != Some(5));
+    let summaries: Vec<_> = ran.map(Ran::json).collect();
+    let paid_now = summaries.iter().map(|it| it["paid_now"].as_u64().unwrap());
+    assert_eq!(paid_now.sum::<u64>(), 3);
+    let summary = &summaries[0];
     assert_eq!(ann.money().await, [0, 5, 0]);
 
     let (name, laptop) = (
@@ -89,8 +101,12 @@ async fn a_payout_that_is_sorted_mended_or_run_on_another_device_pays_no_row_twi
         laptop.json(&["payout", &longer, "--key", name]).await["paid_now"],
         1
     );
+    let renamed = laptop.run(&["payout", &first, "--key", "june"]).await;
+    renamed.fails_with("in the last three days");
     assert_eq!(
-        laptop.json(&["payout", &first, "--key", "june"]).await["paid_now"],
+        laptop
+            .json(&["payout", &first, "--key", "june", "--again"])
+            .await["paid_now"],
         3
     );
     let mended = laptop.run(&["payout", &sheet("mended", &[100])]).await;

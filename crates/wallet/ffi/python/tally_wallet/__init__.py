@@ -28,6 +28,7 @@ if TYPE_CHECKING:
         Invalid: type["WalletError"]
         Failed: type["WalletError"]
         Unknown: type["WalletError"]
+        Partial: type["WalletError"]
         Unreachable: type["WalletError"]
         LockedOut: type["WalletError"]
         Passphrase: type["WalletError"]

@@ -2,22 +2,21 @@
 
 mod amount;
 mod cells;
+mod earlier;
 mod sheet;
 #[cfg(test)]
 mod tests;
 
-use std::{
-    collections::{HashMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::VecDeque, sync::Arc};
 
 use tally_protocol::{MAX_NOTES, Namespace, encode};
 
+use self::earlier::{find_earlier_form, find_recent_copy, payout_of};
 pub use self::{
     amount::{AmountError, parse_amount},
     sheet::{Problems, Row, SheetError, read_sheet},
 };
-use crate::{Action, Book, Error, Fate, Key, OrderError, Placed, Purse};
+use crate::{Action, Error, Fate, Key, OpenWallet, OrderError, Placed};
 
 /// Payments in the wallet at once. It keeps transactions full, while a payout that is stopped
 /// leaves little behind to be resumed by the next command.
@@ -37,8 +36,14 @@ pub enum PayoutError {
         "nothing was paid, because these rows have moved or changed since they were paid:\n{0}"
     )]
     Changed(Problems),
-    #[error("nothing was paid: the rows come to {needed}, and the wallet has {available}")]
-    Overdraft { needed: u128, available: u64 },
+    #[error(
+        "nothing was paid: payout {name} paid the amount in row {row} to the same recipient in the last three days. To finish, mend or extend that payout, give its name as the key. To pay these rows once more, add --again"
+    )]
+    PaidRecently { row: usize, name: String },
+    #[error(
+        "nothing was paid now: payout {0} has paid every row of this file. To pay them once more, as for another month, give a new name as the key"
+    )]
+    AllPaidBefore(String),
     #[error(
         "stopped at row {row}, which has no receipt yet: {why}. Run the same payout again to finish it"
     )]
@@ -53,69 +58,81 @@ pub struct Summary {
     pub name: String,
     pub payments: usize,
     pub total: u128,
-    /// By earlier runs.
+    /// By earlier runs, or by another device.
     pub paid_before: usize,
     pub paid_now: usize,
+    /// Every row was paid before, so this run moved nothing.
+    pub repeat: bool,
+}
+
+#[derive(Debug, Clone)]
+pub enum Name {
+    /// A hash of the payments, so that the same ones are never paid again.
+    Automatic,
+    Given(String),
+    /// Its rows are meant to be paid even if another payout has just paid the same.
+    Again(String),
 }
 
 /// A payroll that has passed every check.
 pub struct Payout<'a> {
-    purse: &'a Purse,
-    unpaid: Vec<(Key, Row)>,
+    wallet: &'a OpenWallet,
+    unpaid: Arc<[(Key, Row)]>,
     pub summary: Summary,
 }
 
 impl<'a> Payout<'a> {
-    /// Without a name, a payout is known by its payments, so the same ones are never paid again.
     pub async fn check(
-        purse: &'a Purse,
+        wallet: &'a OpenWallet,
         rows: Vec<Row>,
-        name: Option<String>,
+        naming: Name,
     ) -> Result<Self, PayoutError> {
-        let named = name.is_some();
-        let name = name.unwrap_or_else(|| default_name(&rows));
+        let name = match &naming {
+            Name::Automatic => default_name(&rows),
+            Name::Given(name) | Name::Again(name) => name.clone(),
+        };
         let key = |(row, index): (Row, usize)| Ok((Key::new(&format!("{name}:{index}"))?, row));
         let rows = rows.into_iter().zip(1..).map(key);
         let rows: Arc<[_]> = rows
             .collect::<Result<_, OrderError>>()
             .map_err(Error::from)?;
 
-        // What an earlier run left in the wallet must end before the rest can be counted.
-        let pending = |fate: Option<&Fate>| matches!(fate, Some(Fate::Pending { .. }));
-        let left = select(purse, rows.clone(), pending).await?;
-        for placed in purse.place(orders(&left)).await? {
-            if let Err(error) = placed.outcome().await
-                && !matches!(error, Error::Failed(..))
-            {
-                return Err(error.into());
+        let unfinished = finish_what_is_left(wallet).await?;
+        let funds = wallet.sync().await?;
+        let unpaid: Arc<[_]> = unpaid_of(wallet, rows.clone()).await?.into();
+        let (own, left) = (name.clone(), unpaid.clone());
+        let refusal = match naming {
+            Name::Automatic if unpaid.is_empty() => {
+                (unfinished.as_ref() != Some(&name)).then_some(PayoutError::AllPaidBefore(own))
             }
-        }
-        let funds = purse.sync().await?;
-        let unpaid = |fate: Option<&Fate>| !matches!(fate, Some(Fate::Committed(_)));
-        let unpaid = select(purse, rows.clone(), unpaid).await?;
-        if !named && !unpaid.is_empty() {
-            let (name, rows) = (name.clone(), rows.clone());
-            purse
-                .read(move |book| find_earlier_form(book, &name, &rows))
-                .await?
-                .map_or(Ok(()), Err)?;
-        }
-        let (needed, available) = (
-            total(&unpaid),
-            funds.balance.saturating_add(funds.unclaimed),
-        );
-        if needed > available.into() {
-            return Err(PayoutError::Overdraft { needed, available });
-        }
+            Name::Automatic => {
+                wallet
+                    .read(move |it| find_earlier_form(it, &own, &left))
+                    .await?
+            }
+            Name::Given(_) => {
+                let tip = wallet.ledger().tip().await;
+                let now_ms = tip
+                    .map_err(|why| Error::Unreachable(why.to_string()))?
+                    .time_ms;
+                wallet
+                    .read(move |it| find_recent_copy(it, &own, &left, now_ms))
+                    .await?
+            }
+            Name::Again(_) => None,
+        };
+        refusal.map_or(Ok(()), Err)?;
+        funds.check_covers(total(&unpaid))?;
         let summary = Summary {
             name,
             payments: rows.len(),
             total: total(&rows),
             paid_before: rows.len() - unpaid.len(),
             paid_now: 0,
+            repeat: unpaid.is_empty(),
         };
         Ok(Self {
-            purse,
+            wallet,
             unpaid,
             summary,
         })
@@ -124,27 +141,27 @@ impl<'a> Payout<'a> {
     /// `progress` is called with the number of payments that have a receipt.
     pub async fn pay(self, mut progress: impl FnMut(usize)) -> Result<Summary, PayoutError> {
         let Self {
-            purse,
+            wallet,
             unpaid,
             mut summary,
         } = self;
         if unpaid.is_empty()
-            && purse.read(|it| it.unfinished_payout()).await? != Some(summary.name.clone())
+            && wallet.read(|it| it.unfinished_payout()).await? != Some(summary.name.clone())
         {
             return Ok(summary);
         }
-        purse
+        wallet
             .set_unfinished_payout(Some(summary.name.clone()))
             .await?;
         let (mut batches, mut placed) = (unpaid.chunks(MAX_NOTES), VecDeque::<Placed>::new());
-        for (_, row) in &unpaid {
+        for (_, row) in unpaid.iter() {
             while placed.len() + MAX_NOTES <= WINDOW
                 && let Some(batch) = batches.next()
             {
-                placed.extend(purse.place_or_renew(orders(batch), true).await?);
+                placed.extend(wallet.place_rows(orders(batch)).await?);
             }
             let outcome = placed.pop_front().ok_or(Error::Closed)?.outcome().await;
-            outcome.map_err(|error| PayoutError::Stopped {
+            let commit = outcome.map_err(|error| PayoutError::Stopped {
                 row: row.number,
                 why: match error {
                     Error::Failed(_, why) => why.to_string(),
@@ -152,10 +169,12 @@ impl<'a> Payout<'a> {
                     other => other.to_string(),
                 },
             })?;
-            summary.paid_now += 1;
+            summary.paid_before += usize::from(commit.repeat);
+            summary.paid_now += usize::from(!commit.repeat);
             progress(summary.paid_before + summary.paid_now);
         }
-        purse.set_unfinished_payout(None).await?;
+        wallet.set_unfinished_payout(None).await?;
+        summary.repeat = summary.paid_now == 0;
         Ok(summary)
     }
 }
@@ -167,55 +186,37 @@ fn default_name(rows: &[Row]) -> String {
     format!("{:.16}", Namespace::WalletKey.hash(&("payout", payments)))
 }
 
-/// An edited file gets another name, and would pay again the rows that its first form has paid.
-fn find_earlier_form(
-    book: &Book,
-    name: &str,
-    rows: &[(Key, Row)],
-) -> Result<Option<PayoutError>, Error> {
-    match book.unfinished_payout()? {
-        Some(unfinished) if unfinished == name => return Ok(None),
-        Some(other) => return Ok(Some(PayoutError::AnotherUnfinished(other))),
-        None => {}
+/// What an earlier run left in the wallet must end before the rest can be counted. Gives the name
+/// of that run's payout.
+async fn finish_what_is_left(wallet: &OpenWallet) -> Result<Option<String>, Error> {
+    let read = wallet.read(|book| Ok((book.unfinished_payout()?, book.pending_orders()?)));
+    let (name, pending) = read.await?;
+    let left = pending.into_iter().map(|order| (order.key, order.action));
+    let left = left.filter(|(key, _)| name.is_some() && payout_of(key) == name.as_deref());
+    for placed in wallet.place(left.collect()).await? {
+        match placed.outcome().await {
+            Ok(_) | Err(Error::Failed(..) | Error::Refused(_)) => {}
+            Err(unknown) => return Err(unknown),
+        }
     }
-    // By recipient alone: an edit may change any amount or memo, and may come at any time.
-    let recipients = rows.iter().rev();
-    let first_rows: HashMap<_, _> = recipients
-        .map(|(_, row)| (row.payment.to.account, row.number))
-        .collect();
-    book.find_newest_order(|order| {
-        let (payout, index) = order.key.as_str().rsplit_once(':')?;
-        let Action::Pay(payment) = &order.action else {
-            return None;
-        };
-        let row = *first_rows.get(&payment.to.account)?;
-        let may_be_paid = !matches!(order.fate, Fate::Failed(_));
-        (may_be_paid && payout != name && index.parse::<usize>().is_ok()).then(|| {
-            let name = payout.to_owned();
-            PayoutError::Repeats { row, name }
-        })
-    })
+    Ok(name)
 }
 
-/// The rows whose fate in the wallet's file is `wanted`.
-async fn select(
-    purse: &Purse,
+async fn unpaid_of(
+    wallet: &OpenWallet,
     rows: Arc<[(Key, Row)]>,
-    wanted: fn(Option<&Fate>) -> bool,
 ) -> Result<Vec<(Key, Row)>, PayoutError> {
-    let read = purse.read(move |book| {
+    let read = wallet.read(move |book| {
         let (mut selected, mut changed) = (Vec::new(), Problems::default());
         for (key, row) in rows.iter() {
-            let stored = book
-                .order(key)?
-                .filter(|it| !matches!(it.fate, Fate::Failed(_)));
+            let stored = book.order(key)?.filter(|it| !it.fate.has_failed());
             if stored
                 .as_ref()
                 .is_some_and(|it| it.action != Action::Pay(row.payment.clone()))
             {
                 let why = OrderError::KeyReused(key.clone());
                 changed.0.push((row.number, why.to_string()));
-            } else if wanted(stored.as_ref().map(|it| &it.fate)) {
+            } else if !stored.is_some_and(|it| matches!(it.fate, Fate::Committed(_))) {
                 selected.push((key.clone(), row.clone()));
             }
         }

@@ -194,7 +194,12 @@ impl Columns {
         }
     }
 
-    fn payment(&self, cells: &Cells, garbled: bool, network: &NetworkId) -> Result<Payment, String> {
+    fn payment(
+        &self,
+        cells: &Cells,
+        garbled: bool,
+        network: &NetworkId,
+    ) -> Result<Payment, String> {
         self.check_shape(cells)?;
         let cell = |index| cells.get(index);
         if cell(self.address).is_empty() {

@@ -1,17 +1,11 @@
-use tally_config::ClientFile;
-use tally_protocol::{IntentId, testing::TestNetwork};
+use tally_protocol::IntentId;
 
 use super::*;
 use crate::{Commit, Failure, Keys, Payment, Seed, Store};
 
 #[test]
 fn an_unnamed_file_is_refused_if_any_payout_has_ever_paid_one_of_its_recipients() {
-    let network = ClientFile {
-        version: ClientFile::VERSION,
-        genesis: TestNetwork::default().genesis,
-        authority_pem: String::new(),
-        gateways: Vec::new(),
-    };
+    let network = crate::store::tests::network();
     let keys = |person| Keys::new(&Seed::from_bytes([person; 32]), &network.genesis.network());
     let payment = |person, amount| Payment::new(keys(person).address(), amount);
     let dir = tempfile::tempdir().unwrap();
@@ -25,6 +19,7 @@ fn an_unnamed_file_is_refused_if_any_payout_has_ever_paid_one_of_its_recipients(
         height: 1,
         time_ms: 0,
         note: None,
+        repeat: false,
     }));
     for (key, person, fate) in [
         ("april:1", 1, paid_in_1970.clone()),
@@ -50,4 +45,17 @@ fn an_unnamed_file_is_refused_if_any_payout_has_ever_paid_one_of_its_recipients(
     assert_eq!(repeat(3, 10), of_may, "it may yet commit");
     assert_eq!(repeat(2, 10), None, "it was never paid");
     assert_eq!(repeat(4, 10), None, "it was in no payout");
+
+    let copies = |name, amount, hours: u64| {
+        let (number, payment) = (2, payment(1, amount));
+        let rows = [(Key::from(1), Row { number, payment })];
+        let found = find_recent_copy(store.book(), name, &rows, hours * 3_600_000);
+        found.unwrap().is_some()
+    };
+    assert!(copies("May", 10, 71));
+    assert!(
+        !copies("May", 10, 73),
+        "a named one is new after three days"
+    );
+    assert!(!copies("May", 11, 71), "or with other amounts");
 }

@@ -6,16 +6,17 @@ use borsh::BorshDeserialize;
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Row, Transaction};
 use tally_config::ClientFile;
-use tally_kernel::Address;
+use tally_kernel::{Address, Note};
 
 use super::{
     APPLICATION_ID, Fate, StoredOrder, VERSION,
     lock::{LONGEST_WAIT, Lock, beside},
+    migrate::{OLDEST_VERSION, migrate},
     rows::{Mark, StoredTransaction},
     unpack,
     vault::Vault,
 };
-use crate::{Error, Key, PaymentProof, Progress};
+use crate::{Error, Key, Order, PaymentProof, Progress, Time};
 
 pub struct Book {
     pub(super) connection: Connection,
@@ -38,10 +39,18 @@ impl Book {
             }
             _ => return Err(Error::NotAWallet(path.to_owned())),
         }
-        match pragma("user_version")? {
-            VERSION => Ok(Self { connection }),
-            other => Err(Error::UnknownVersion(other)),
+        let book = Self { connection };
+        match book.version()? {
+            VERSION => {}
+            OLDEST_VERSION => migrate(&book, path)?,
+            other => return Err(Error::UnknownVersion(other)),
         }
+        Ok(book)
+    }
+
+    pub(super) fn version(&self) -> Result<u32, Error> {
+        let db = &self.connection;
+        Ok(db.pragma_query_value(None, "user_version", |row| row.get(0))?)
     }
 
     /// A crash in a write leaves a journal, which SQLite plays back into whatever file has the
@@ -82,6 +91,12 @@ impl Book {
         serde_json::from_str(&self.setting::<String>("network")?).map_err(|_| Error::Damaged)
     }
 
+    /// Whether the account has no money and no history.
+    pub fn is_unused(&self) -> Result<bool, Error> {
+        let used = "SELECT 1 FROM notes UNION ALL SELECT 1 FROM transactions";
+        Ok(!self.connection.prepare(used)?.exists([])? && self.balance()?.balance == 0)
+    }
+
     pub fn has_passphrase(&self) -> Result<bool, Error> {
         Ok(matches!(self.setting("keys")?, Vault::Sealed { .. }))
     }
@@ -114,15 +129,46 @@ impl Book {
         Ok(self.optional_setting("payout")?.flatten())
     }
 
-    /// The keys that the wallet chose for orders whose caller has not had the answer.
-    pub(crate) fn unanswered(&self) -> Result<Vec<Key>, Error> {
-        Ok(self.optional_setting("unanswered")?.unwrap_or_default())
+    /// Oldest first.
+    pub(crate) fn pending_orders(&self) -> Result<Vec<Order>, Error> {
+        let open = "SELECT body FROM orders WHERE NOT committed ORDER BY place";
+        let order = |stored: StoredOrder| match stored.fate {
+            Fate::Pending { give_up_ms } => Some(Order {
+                key: stored.key,
+                action: stored.action,
+                give_up_at: Time::from_millis(give_up_ms),
+            }),
+            _ => None,
+        };
+        Ok(self
+            .bodies(open, [])?
+            .into_iter()
+            .filter_map(order)
+            .collect())
+    }
+
+    pub(crate) fn has_committed_any(&self, keys: &[Key]) -> Result<bool, Error> {
+        let sql = "SELECT 1 FROM orders WHERE key = ? AND committed";
+        let mut query = self.connection.prepare_cached(sql)?;
+        for key in keys {
+            if query.exists([key.as_str()])? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether this account reclaimed a note that it had sent.
+    pub fn was_taken_back(&self, note: &Note) -> Result<bool, Error> {
+        let sql = "SELECT 1 FROM sent_notes JOIN consumed USING (position) WHERE commitment = ?";
+        let mut query = self.connection.prepare_cached(sql)?;
+        Ok(note.reclaim.is_some() && query.exists([note.commitment().0])?)
     }
 
     /// What `pick` makes of the newest order that it takes.
     pub(crate) fn find_newest_order<T>(
         &self,
-        pick: impl Fn(&StoredOrder) -> Option<T>,
+        mut pick: impl FnMut(&StoredOrder) -> Option<T>,
     ) -> Result<Option<T>, Error> {
         let newest_first = "SELECT body FROM orders ORDER BY place DESC";
         let mut query = self.connection.prepare(newest_first)?;
@@ -154,7 +200,10 @@ impl Book {
         self.optional_setting(name)?.ok_or(Error::Damaged)
     }
 
-    fn optional_setting<T: BorshDeserialize>(&self, name: &str) -> Result<Option<T>, Error> {
+    pub(super) fn optional_setting<T: BorshDeserialize>(
+        &self,
+        name: &str,
+    ) -> Result<Option<T>, Error> {
         let sql = "SELECT body FROM settings WHERE name = ?";
         Ok(self.bodies(sql, [name])?.pop())
     }

@@ -7,7 +7,7 @@ use tally_kernel::Address;
 use tally_protocol::{AccountId, Hash, IntentId};
 
 use super::{Book, Fate, StoredOrder, unpack};
-use crate::{Action, Error, HeldNote, Progress};
+use crate::{Action, Error, HeldNote, Order, Progress};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -47,6 +47,8 @@ pub struct Entry {
     pub time_ms: Option<u64>,
     /// The height from which the sender may take it back.
     pub reclaim_height: Option<u64>,
+    /// Nobody has claimed it, and its sender may take it back, now or later.
+    pub revocable: bool,
     /// Of this account's orders only.
     pub transaction: Option<IntentId>,
     /// The note's commitment.
@@ -74,6 +76,10 @@ pub struct Balance {
     /// In notes that wait for it. A payment claims them by itself when it needs them.
     pub unclaimed: u64,
     pub unclaimed_notes: u64,
+    /// The part of `unclaimed` that its senders may take back until it is claimed.
+    pub revocable: u64,
+    /// For payments with no outcome yet. They may still take this from the account.
+    pub set_aside: u64,
     /// In reclaimable notes that it sent and that nobody has claimed.
     pub reclaimable: u64,
     pub height: u64,
@@ -84,11 +90,15 @@ impl Balance {
         account: AccountId,
         progress: &Progress,
         open_notes: impl Iterator<Item = &'a Arc<HeldNote>>,
+        pending: &[Order],
     ) -> Self {
+        let costs = pending.iter().map(|order| order.action.cost());
         let mut sums = Self {
             balance: progress.state.map_or(0, |state| state.balance),
             unclaimed: 0,
             unclaimed_notes: 0,
+            revocable: 0,
+            set_aside: costs.fold(0, u64::saturating_add),
             reclaimable: 0,
             height: progress.seen_height,
         };
@@ -96,11 +106,27 @@ impl Balance {
             if note.recipient == account {
                 sums.unclaimed = sums.unclaimed.saturating_add(note.amount);
                 sums.unclaimed_notes += 1;
+                if note.reclaim.is_some() {
+                    sums.revocable = sums.revocable.saturating_add(note.amount);
+                }
             } else {
                 sums.reclaimable = sums.reclaimable.saturating_add(note.amount);
             }
         }
         sums
+    }
+
+    /// What new payments can spend.
+    pub fn available(&self) -> u64 {
+        let held = self.balance.saturating_add(self.unclaimed);
+        held.saturating_sub(self.set_aside)
+    }
+
+    pub(crate) fn check_covers(&self, needed: u128) -> Result<(), Error> {
+        match self.available() {
+            available if needed > available.into() => Err(Error::Short { needed, available }),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -108,7 +134,8 @@ impl Book {
     pub fn balance(&self) -> Result<Balance, Error> {
         let _snapshot = self.snapshot()?;
         let (account, notes) = (self.address()?.account, self.open_notes()?);
-        Ok(Balance::of(account, &self.progress()?, notes.iter()))
+        let (progress, pending) = (self.progress()?, self.pending_orders()?);
+        Ok(Balance::of(account, &progress, notes.iter(), &pending))
     }
 
     pub(super) fn open_notes(&self) -> Result<Vec<Arc<HeldNote>>, Error> {
@@ -194,6 +221,7 @@ fn received(held: HeldNote, status: Status) -> Entry {
         height: Some(held.height),
         time_ms: Some(held.time_ms),
         reclaim_height: held.note.reclaim.map(|reclaim| reclaim.height),
+        revocable: status == Status::Unclaimed && held.note.reclaim.is_some(),
         transaction: None,
         note: Some(held.commitment),
     }
@@ -213,9 +241,11 @@ fn ordered(order: StoredOrder, sent: &HashMap<Hash, Status>) -> Entry {
     };
     let note = commit.and_then(|commit| commit.note.as_ref());
     let commitment = note.map(|note| note.commitment());
+    let status = *commitment.and_then(|it| sent.get(&it)).unwrap_or(&status);
     Entry {
         kind,
-        status: *commitment.and_then(|it| sent.get(&it)).unwrap_or(&status),
+        status,
+        revocable: status == Status::Unclaimed,
         amount,
         memo,
         address,

@@ -4,11 +4,17 @@
 //! write from an older copy that has taken its place.
 
 use std::{
-    fs::{File, TryLockError},
+    fs::File,
+    io,
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     thread::sleep,
     time::{Duration, Instant},
+};
+
+use rustix::{
+    fs::{FlockOperation, flock},
+    io::Errno,
 };
 
 use crate::Error;
@@ -32,17 +38,17 @@ impl Lock {
             let options = options.create(true).read(true).write(true).mode(0o600);
             let file = options.open(beside(&real, suffix))?;
             loop {
-                match file.try_lock() {
+                match try_lock(&file) {
                     Ok(()) => return Ok(file),
-                    Err(TryLockError::Error(error)) => return Err(error.into()),
-                    Err(TryLockError::WouldBlock) if Instant::now() < deadline => sleep(POLL),
-                    Err(TryLockError::WouldBlock) => return Err(Error::InUse(wallet.to_owned())),
+                    Err(Errno::WOULDBLOCK) if Instant::now() < deadline => sleep(POLL),
+                    Err(Errno::WOULDBLOCK) => return Err(Error::InUse(wallet.to_owned())),
+                    Err(error) => return Err(io::Error::from(error).into()),
                 }
             }
         };
         let next = lock("-next")?;
         let held = lock("-lock")?;
-        next.unlock()?;
+        unlock(&next)?;
         Ok(Self { held, next })
     }
 
@@ -63,8 +69,24 @@ impl Lock {
     }
 
     pub fn is_wanted(&self) -> bool {
-        self.next.try_lock().is_err() || self.next.unlock().is_err()
+        try_lock(&self.next).is_err() || unlock(&self.next).is_err()
     }
+}
+
+/// Closing is not enough while a forked child has the file open too.
+impl Drop for Lock {
+    fn drop(&mut self) {
+        _ = unlock(&self.held);
+    }
+}
+
+/// The standard library's locks do not work on Android.
+fn try_lock(file: &File) -> Result<(), Errno> {
+    flock(file, FlockOperation::NonBlockingLockExclusive)
+}
+
+fn unlock(file: &File) -> io::Result<()> {
+    Ok(flock(file, FlockOperation::Unlock)?)
 }
 
 pub(super) fn beside(path: &Path, suffix: &str) -> PathBuf {

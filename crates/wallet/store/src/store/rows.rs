@@ -4,7 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tally_kernel::Note;
 use tally_protocol::{IntentId, Receipt, encode};
 
-use crate::{Action, Done, Error, Failure, Key, Progress, Settled};
+use crate::{
+    Action, Done, Error, Failure, Key, Progress, Settled,
+    shell::{Clock, CutOff},
+};
 
 /// How far the file has come. A file that has moved past a key and lost its row would pay that key
 /// again, and no row's checksum can show that another is missing. So this counts them.
@@ -13,6 +16,13 @@ pub(super) struct Mark {
     pub progress: Progress,
     pub committed_keys: u64,
     pub writes: u64,
+}
+
+/// What the shell keeps between runs, apart from the state machine's own.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Memory {
+    pub clock: Clock,
+    pub cut_off: Vec<CutOff>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -29,6 +39,12 @@ pub enum Fate {
     Failed(Failure),
 }
 
+impl Fate {
+    pub fn has_failed(&self) -> bool {
+        matches!(self, Self::Failed(_))
+    }
+}
+
 /// Where an order committed. The wallet has checked and stored the receipt.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Commit {
@@ -38,6 +54,9 @@ pub struct Commit {
     pub time_ms: u64,
     /// What a payment made.
     pub note: Option<Note>,
+    /// An earlier call or another device carried it out, so this call moved nothing.
+    #[borsh(skip)]
+    pub repeat: bool,
 }
 
 impl Commit {
@@ -49,6 +68,14 @@ impl Commit {
             height: header.height,
             time_ms: header.time_ms,
             note: done.note.clone(),
+            repeat: false,
+        }
+    }
+
+    pub(crate) fn repeated(self) -> Self {
+        Self {
+            repeat: true,
+            ..self
         }
     }
 }

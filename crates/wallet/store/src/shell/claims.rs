@@ -1,0 +1,118 @@
+//! Claiming notes and taking them back.
+
+use std::sync::Arc;
+
+use tally_api::{Call, TransactionsPage};
+use tally_protocol::Hash;
+use tokio::sync::oneshot;
+
+use super::{OpenWallet, driver::Driver};
+use crate::{Error, Fate, HeldNote, Key, OrderError, PaymentProof};
+
+/// What one call did. No two calls count the same note as consumed, on any device.
+#[derive(Debug, Clone, Default)]
+pub struct Claimed {
+    pub consumed: Vec<Arc<HeldNote>>,
+    /// The account has these, but through another call or another device.
+    pub elsewhere: Vec<Arc<HeldNote>>,
+    /// The other party was first.
+    pub lost: Vec<Arc<HeldNote>>,
+}
+
+impl Claimed {
+    pub fn amount(&self) -> u64 {
+        let amounts = self.consumed.iter().map(|held| held.note.amount);
+        amounts.fold(0, u64::saturating_add)
+    }
+}
+
+/// The notes that a call is about.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Wanted {
+    Received,
+    Sent,
+    One(Hash),
+}
+
+impl OpenWallet {
+    /// Claims every note that is waiting.
+    pub async fn claim(&self) -> Result<Claimed, Error> {
+        self.consume(|driver| {
+            driver.wallet.claim();
+            Ok(Wanted::Received)
+        })
+        .await
+    }
+
+    /// Claims the note in a payer's receipt, even one that was not sealed so that it can be read.
+    /// It succeeds only if this call brought the money in.
+    pub async fn claim_receipt(&self, proof: &PaymentProof) -> Result<Claimed, Error> {
+        let paid = proof.verify(&self.headers)?;
+        paid.check_account(&self.address().await?.account)?;
+        self.sync().await?;
+        let call = Call::Transactions {
+            account: paid.payer,
+            block: paid.height,
+            from_nonce: paid.nonce,
+        };
+        let page = self.client.ask(call.at_least(paid.height)).await;
+        let page: TransactionsPage = page.map_err(|why| Error::Unreachable(why.to_string()))?;
+        let listed = page.transactions.first();
+        let held = listed.and_then(|it| paid.locate(&self.headers, it));
+        let held = held.ok_or_else(|| Error::Unreachable("no path to the note".to_owned()))?;
+        let claimed = self.consume(move |driver| {
+            if driver.store.book().has_consumed(held.position)? {
+                return Err(Error::ClaimedBefore);
+            }
+            let wanted = Wanted::One(held.commitment);
+            driver.wallet.claim_opened(held);
+            Ok(wanted)
+        });
+        match claimed.await? {
+            claimed if !claimed.lost.is_empty() => Err(Error::PayerTookItBack),
+            claimed if claimed.consumed.is_empty() => Err(Error::ClaimedBefore),
+            claimed => Ok(claimed),
+        }
+    }
+
+    /// Takes back the payment under `key`, waiting for its time if need be, and fails unless this
+    /// call got the money. With no key, takes back every unclaimed payment whose time has come.
+    pub async fn reclaim(&self, key: Option<Key>) -> Result<Claimed, Error> {
+        self.sync().await?;
+        let is_one = key.is_some();
+        let claimed = self.consume(move |driver| {
+            let Some(key) = key else {
+                driver.wallet.reclaim_all();
+                return Ok(Wanted::Sent);
+            };
+            let note = match driver.store.book().order(&key)?.map(|order| order.fate) {
+                Some(Fate::Committed(commit)) => commit.note,
+                _ => None,
+            };
+            let note = note.ok_or(Error::NoSuchPayment(key))?;
+            note.reclaim.ok_or(OrderError::NotReclaimable)?;
+            driver.wallet.reclaim(note.commitment())?;
+            Ok(Wanted::One(note.commitment()))
+        });
+        match claimed.await? {
+            claimed if is_one && claimed.consumed.is_empty() => {
+                Err(OrderError::NotReclaimable.into())
+            }
+            claimed => Ok(claimed),
+        }
+    }
+
+    async fn consume(
+        &self,
+        start: impl FnOnce(&mut Driver) -> Result<Wanted, Error> + Send + 'static,
+    ) -> Result<Claimed, Error> {
+        let (answer, claimed) = oneshot::channel();
+        self.with(move |driver| {
+            let wanted = start(driver)?;
+            driver.waiters.wait_for_notes(wanted, answer);
+            Ok(())
+        })
+        .await?;
+        claimed.await.map_err(|_| Error::Closed)?
+    }
+}

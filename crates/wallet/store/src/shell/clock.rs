@@ -1,0 +1,109 @@
+//! The wallet's own time. It runs through a suspend and across restarts, and never falls.
+//!
+//! Neither of the system's clocks will do alone: the wall clock can be set back, and the uptime
+//! starts again at each boot.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::Time;
+
+/// The uptime that counts sleep, which `Instant` does not.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+const UPTIME: ClockId = ClockId::Boottime;
+#[cfg(not(any(target_os = "linux", target_os = "android")))]
+const UPTIME: ClockId = ClockId::Monotonic;
+
+/// The two clocks drift apart by this much, in microseconds, before one counts as having been set.
+const SLACK: u64 = 1_000_000;
+
+/// The system's two clocks at one moment, in microseconds.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Reading {
+    wall: u64,
+    uptime: u64,
+}
+
+impl Reading {
+    pub fn now() -> Self {
+        let wall = SystemTime::now().duration_since(UNIX_EPOCH);
+        let uptime = Duration::try_from(clock_gettime(UPTIME));
+        Self {
+            wall: wall.unwrap_or_default().as_micros() as u64,
+            uptime: uptime.unwrap_or_default().as_micros() as u64,
+        }
+    }
+}
+
+/// The wallet's time at one reading. The default makes it start at the wall clock's.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Clock {
+    time: u64,
+    at: Reading,
+}
+
+impl Clock {
+    /// Goes on in a new process. False if the wall clock has been set back since, so that nothing
+    /// says how long the wallet was closed.
+    pub fn resume(&mut self, now: Reading) -> bool {
+        let at_least = now.uptime.checked_sub(self.at.uptime);
+        let known = now.wall + SLACK >= self.at.wall + at_least.unwrap_or(now.uptime);
+        self.time += now.wall.saturating_sub(self.at.wall);
+        self.at = now;
+        known
+    }
+
+    pub fn read(&mut self, now: Reading) -> Time {
+        let running = now.uptime.saturating_sub(self.at.uptime);
+        let by_wall = now.wall.saturating_sub(self.at.wall);
+        // A paused virtual machine's uptime stands still too.
+        let jumped = by_wall > running + SLACK;
+        self.time += if jumped { by_wall } else { running };
+        self.at = now;
+        Time::from_micros(self.time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR: u64 = 3600;
+    const START: u64 = 1_000_000;
+
+    fn at(wall: u64, uptime: u64) -> Reading {
+        Reading {
+            wall: wall * 1_000_000,
+            uptime: uptime * 1_000_000,
+        }
+    }
+
+    fn started() -> Clock {
+        let mut clock = Clock::default();
+        assert!(clock.resume(at(START, 100)));
+        clock
+    }
+
+    #[test]
+    fn it_runs_through_a_suspend_and_is_never_set_back() {
+        for (wall, uptime, passed) in [
+            (START + 8 * HOUR, 100 + 8 * HOUR, 8 * HOUR),
+            (START + 8 * HOUR, 101, 8 * HOUR),
+            (START - HOUR, 130, 30),
+        ] {
+            let time = started().read(at(wall, uptime));
+            assert_eq!(time.as_secs(), START + passed);
+        }
+    }
+
+    #[test]
+    fn a_wall_clock_that_was_set_back_leaves_the_time_closed_unknown() {
+        assert!(started().resume(at(START + 30, 130)));
+        assert!(started().resume(at(START + HOUR, 20)), "after a reboot");
+        assert!(!started().resume(at(START - HOUR, 130)));
+        assert!(!started().resume(at(START + 5, 100 + HOUR)));
+        assert!(!started().resume(at(START + 5, 20)), "after a reboot");
+    }
+}

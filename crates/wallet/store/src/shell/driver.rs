@@ -1,0 +1,271 @@
+//! The thread that owns a wallet and its file. It saves, then sends, then answers callers.
+
+use std::{
+    collections::BTreeSet,
+    path::Path,
+    sync::{
+        Arc,
+        mpsc::{Receiver, RecvTimeoutError, Sender},
+    },
+    time::Duration,
+};
+
+use tally_api::{Cause, Refusal, Request, Response};
+use tally_client::Client;
+use tally_kernel::{Transaction, execute};
+use tally_proof::{Effort, Prover};
+use tally_protocol::{HeaderChecker, Intent, IntentId};
+use tokio::{
+    runtime::Handle,
+    sync::{broadcast, oneshot},
+};
+
+use super::{
+    Cores, Options, Reading,
+    waiters::{Consumer, Waiters},
+};
+use crate::{
+    CallId, Change, Commit, Error, Event, Failure, OrderError, Output, Settled, Store, Time, Wallet,
+};
+
+pub(super) enum Input {
+    /// A caller's job. It runs only when the file holds every outcome that the wallet knows.
+    Run(Box<dyn FnOnce(&mut Driver) + Send>),
+    Reply(CallId, Box<Result<Response, Refusal>>),
+    /// The sender is dropped once the file is free.
+    Close(Option<oneshot::Sender<()>>),
+}
+
+/// The driver's ways to the rest of the process.
+pub(super) struct Links {
+    pub headers: Arc<HeaderChecker>,
+    pub client: Client,
+    pub runtime: Handle,
+    pub inputs: Sender<Input>,
+    pub events: broadcast::Sender<Event>,
+}
+
+pub(super) struct Driver {
+    pub wallet: Wallet,
+    pub store: Store,
+    pub links: Links,
+    pub waiters: Waiters,
+    pub give_up_after: Duration,
+    patience: Duration,
+    prover: Option<Arc<Prover>>,
+    /// The attempts that this process has built and that could still commit, by nonce.
+    attempts: BTreeSet<(u64, IntentId)>,
+}
+
+impl Driver {
+    pub fn open(path: &Path, options: Options, links: Links) -> Result<Self, Error> {
+        let mut store = Store::open(path, options.passphrase())?;
+        if !store.memory.clock.resume(Reading::now()) {
+            run_out_of_time(&mut store)?;
+        }
+        let mut wallet = Wallet::load(store.load()?);
+        let device = options.device.as_ref();
+        let device = device.map(|it| it.prepare(links.headers.genesis(), wallet.account()));
+        let (prover, proving) = device.transpose()?.unzip();
+        wallet.set_proving(proving.unwrap_or_default());
+        Ok(Self {
+            wallet,
+            store,
+            links,
+            waiters: Waiters::default(),
+            give_up_after: options.give_up_after,
+            patience: options.patience,
+            prover: prover.map(Arc::new),
+            attempts: BTreeSet::new(),
+        })
+    }
+
+    pub fn now(&mut self) -> Time {
+        self.store.memory.clock.read(Reading::now())
+    }
+
+    pub fn run(mut self, inputs: Receiver<Input>) {
+        let cores = Cores::of_this_process();
+        let closer = 'open: loop {
+            cores.run(|| self.turn_or_stop());
+            let wake_at = self.wallet.wake_at();
+            let wake_at = wake_at.filter(|_| self.waiters.stopped.is_none());
+            let wait = wake_at.map_or(Duration::MAX, |at| at.saturating_sub(self.now()));
+            let first = match inputs.recv_timeout(wait) {
+                Ok(input) => input,
+                Err(RecvTimeoutError::Timeout) => continue,
+                Err(RecvTimeoutError::Disconnected) => break None,
+            };
+            for input in [first].into_iter().chain(inputs.try_iter()) {
+                match input {
+                    Input::Run(job) => job(&mut self),
+                    // It may end an order, whose key only the file remembers from then on.
+                    Input::Reply(call, reply) => {
+                        cores.run(|| self.reply(call, *reply));
+                        break;
+                    }
+                    Input::Close(closer) => break 'open closer,
+                }
+            }
+        };
+        if self.waiters.stopped.is_none() && self.store.has_unsaved_memory() {
+            // If this fails, the next equal order is told that it may be a repeat.
+            _ = self.store.apply(&[]);
+        }
+        drop(self);
+        drop(closer);
+    }
+
+    fn turn_or_stop(&mut self) {
+        if self.waiters.stopped.is_none() {
+            self.waiters.stopped = self.turn().err();
+        }
+        if let Some(error) = self.waiters.stopped.clone() {
+            self.waiters.fail(|key| match (key, &error) {
+                (None, _) | (_, Error::LockedOut) => error.clone(),
+                // An attempt may be on its way.
+                (Some(key), _) => Error::Unknown(key, error.to_string()),
+            });
+        }
+    }
+
+    /// Takes all that the wallet has to say. Nothing leaves the process until it is saved.
+    fn turn(&mut self) -> Result<(), Error> {
+        let (now, mut changes, mut rest) = (self.now(), Vec::new(), Vec::new());
+        let rng = &mut rand::rng();
+        while let Some(output) = self.wallet.poll_output(now, &self.links.headers, rng) {
+            match output {
+                Output::Save(change) => changes.push(change),
+                other => rest.push(other),
+            }
+        }
+        if !changes.is_empty() || self.store.has_unsaved_memory() {
+            self.store.apply(&changes)?;
+        }
+        for output in rest {
+            match output {
+                Output::Save(_) => {}
+                Output::Send { call, request } => self.send(call, request),
+                Output::Prove(transaction) => self.prove(transaction),
+                Output::Event(event) => {
+                    _ = self.links.events.send(event.clone());
+                    self.answer(now, event)?;
+                }
+            }
+        }
+        if self.waiters.has_claims() && !self.wallet.is_claiming() {
+            self.waiters.end_claims();
+        }
+        self.waiters.lose_patience(now, self.patience);
+        Ok(())
+    }
+
+    fn answer(&mut self, now: Time, event: Event) -> Result<(), Error> {
+        let account = self.wallet.account();
+        match event {
+            Event::Submitted { transaction, .. } => {
+                let intent = &transaction.intent;
+                self.attempts.insert((intent.nonce(), intent.id()));
+            }
+            Event::Settled(settled) => self.end_orders(&settled),
+            Event::Failed { key, failure } => {
+                let error = match failure {
+                    Failure::KeyReused => OrderError::KeyReused(key.clone()).into(),
+                    _ => Error::Failed(key.clone(), failure),
+                };
+                self.waiters.end(&key, Err(error));
+            }
+            Event::NoteConsumed { note, transaction } => {
+                let by = match self.has_built(&transaction.intent) {
+                    true => Consumer::ThisProcess,
+                    false => Consumer::ThisAccount,
+                };
+                self.waiters.count_note(&account, &note, by);
+            }
+            Event::NoteLost(note) => self
+                .waiters
+                .count_note(&account, &note, Consumer::OtherParty),
+            Event::Synced => self
+                .waiters
+                .syncs
+                .drain(..)
+                .for_each(|it| _ = it.send(Ok(()))),
+            Event::Setback(refusal) => self.waiters.setback(now, refusal),
+            Event::Waiting { .. } => self.waiters.progress(),
+            Event::LockedOut => return Err(Error::LockedOut),
+            Event::Committed { .. } | Event::NoteFound(_) => {}
+        }
+        Ok(())
+    }
+
+    fn has_built(&self, intent: &Intent) -> bool {
+        self.attempts.contains(&(intent.nonce(), intent.id()))
+    }
+
+    /// An order whose key was used with other details has had its `Failed` already.
+    fn end_orders(&mut self, settled: &Settled) {
+        self.waiters.progress();
+        let is_ours = self.has_built(&settled.intent);
+        for done in &settled.orders {
+            if self.waiters.awaits(&done.key) {
+                let commit = Commit::new(settled, done);
+                let outcome = match is_ours {
+                    true => Ok(commit),
+                    false => self.repeat(&done.key, commit),
+                };
+                self.waiters.end(&done.key, outcome);
+            }
+        }
+        let spent = settled.intent.nonce();
+        self.attempts.retain(|(nonce, _)| *nonce > spent);
+    }
+
+    fn send(&self, call: CallId, request: Request) {
+        let (client, inputs) = (self.links.client.clone(), self.links.inputs.clone());
+        self.links.runtime.spawn(async move {
+            let reply = client.call(request).await;
+            _ = inputs.send(Input::Reply(call, Box::new(reply)));
+        });
+    }
+
+    fn reply(&mut self, call: CallId, reply: Result<Response, Refusal>) {
+        if reply.is_ok() {
+            self.waiters.had_reply();
+        }
+        let now = self.now();
+        self.wallet
+            .handle_reply(now, &self.links.headers, call, reply);
+    }
+
+    fn prove(&self, transaction: Arc<Transaction>) {
+        let (prover, headers) = (self.prover.clone(), self.links.headers.clone());
+        let (inputs, events) = (self.links.inputs.clone(), self.links.events.clone());
+        self.links.runtime.spawn_blocking(move || {
+            let Transaction { intent, witness } = &*transaction;
+            let executed = execute(headers.genesis(), intent, witness).inspect_err(|error| {
+                _ = events.send(Event::Setback(Refusal::new(Cause::BadWitness, error)));
+            });
+            let proof = executed.ok().zip(prover);
+            let proof = proof.map(|(executed, prover)| executed.prove(&prover, Effort::Work));
+            let id = intent.id();
+            let handle = move |driver: &mut Driver| {
+                let now = driver.now();
+                driver.wallet.handle_proof(now, id, proof);
+            };
+            _ = inputs.send(Input::Run(Box::new(handle)));
+        });
+    }
+}
+
+/// Nothing says how long the wallet was closed, so it counts as longer than any limit.
+fn run_out_of_time(store: &mut Store) -> Result<(), Error> {
+    let now = store.memory.clock.read(Reading::now());
+    for cut_off in &mut store.memory.cut_off {
+        cut_off.repeat_until_ms = 0;
+    }
+    let mut orders = store.book().pending_orders()?;
+    for order in &mut orders {
+        order.give_up_at = order.give_up_at.min(now);
+    }
+    store.apply(&orders.into_iter().map(Change::Ordered).collect::<Vec<_>>())
+}

@@ -1,0 +1,213 @@
+//! A wallet file, opened and connected to its network.
+
+mod claims;
+mod clock;
+mod cores;
+mod driver;
+mod options;
+mod orders;
+mod unnamed;
+mod waiters;
+
+use std::{
+    path::Path,
+    sync::{Arc, mpsc},
+};
+
+use tally_client::{CheckedReader, Client};
+use tally_config::ClientFile;
+use tally_kernel::Address;
+use tally_protocol::{Genesis, HeaderChecker};
+use tokio::sync::{broadcast, oneshot};
+
+use self::driver::{Driver, Input};
+pub use self::{
+    claims::Claimed,
+    options::{DeviceProver, Options},
+    orders::Placed,
+};
+pub(crate) use self::{
+    clock::{Clock, Reading},
+    cores::Cores,
+    unnamed::CutOff,
+};
+use crate::{Balance, Book, Error, Event, Keys, Seed, Store, store::Unpublished};
+
+/// A subscriber that falls further behind misses events. No outcome depends on them.
+const EVENT_BACKLOG: usize = 4096;
+
+/// Calls may overlap: payments that wait together share a transaction. Opening a wallet resumes
+/// the orders that it had not finished.
+pub struct OpenWallet {
+    inputs: mpsc::Sender<Input>,
+    events: broadcast::Sender<Event>,
+    headers: Arc<HeaderChecker>,
+    client: Client,
+}
+
+impl OpenWallet {
+    /// Makes the file of a new account, without using the network.
+    pub fn create(
+        path: &Path,
+        network: &ClientFile,
+        seed: &Seed,
+        passphrase: Option<&str>,
+    ) -> Result<Address, Error> {
+        let keys = Keys::new(seed, &network.genesis.network());
+        Store::create(path, network, &keys, passphrase)?;
+        Ok(keys.address())
+    }
+
+    /// Makes the file of an existing account, with its balance, history and notes.
+    pub async fn restore(
+        path: &Path,
+        network: &ClientFile,
+        seed: &Seed,
+        options: Options,
+    ) -> Result<Self, Error> {
+        // Only a finished file knows which generation of keys the account is at.
+        let keys = Keys::new(seed, &network.genesis.network());
+        let file = Unpublished::create(path, network, &keys, options.passphrase())?;
+        let wallet = Self::open(&file.path(), options.clone()).await?;
+        let synced = wallet.sync_with(Some(seed.clone())).await;
+        wallet.close().await;
+        synced?;
+        file.publish()?;
+        Self::open(path, options).await
+    }
+
+    pub async fn open(path: &Path, options: Options) -> Result<Self, Error> {
+        let network = Book::open(path)?.network()?;
+        let client = Client::to_gateways(&network.authority_pem, &network.gateways);
+        let (inputs, receiver) = mpsc::channel();
+        let wallet = Self {
+            inputs,
+            events: broadcast::Sender::new(EVENT_BACKLOG),
+            headers: Arc::new(HeaderChecker::new(network.genesis)),
+            client: client.map_err(|why| Error::Setup(format!("{why:#}")))?,
+        };
+        let (path, links) = (path.to_owned(), wallet.links());
+        let (answer, opened) = oneshot::channel();
+        let run = move || match Driver::open(&path, options, links) {
+            Ok(driver) => {
+                _ = answer.send(Ok(()));
+                driver.run(receiver);
+            }
+            Err(error) => _ = answer.send(Err(error)),
+        };
+        let thread = std::thread::Builder::new().name("wallet".to_owned());
+        thread.spawn(run)?;
+        opened.await.map_err(|_| Error::Closed)??;
+        Ok(wallet)
+    }
+
+    fn links(&self) -> driver::Links {
+        driver::Links {
+            headers: self.headers.clone(),
+            client: self.client.clone(),
+            runtime: tokio::runtime::Handle::current(),
+            inputs: self.inputs.clone(),
+            events: self.events.clone(),
+        }
+    }
+
+    /// Returns once another process can open the file. Unfinished orders stay in it.
+    pub async fn close(&self) {
+        let (closer, closed) = oneshot::channel();
+        _ = self.inputs.send(Input::Close(Some(closer)));
+        _ = closed.await;
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        self.headers.genesis()
+    }
+
+    /// Checked reads of the ledger, over the wallet's own connection.
+    pub fn ledger(&self) -> CheckedReader {
+        CheckedReader::new(self.client.clone(), self.genesis().clone())
+    }
+
+    /// Progress from now on, such as the wait that the pool expects.
+    pub fn events(&self) -> broadcast::Receiver<Event> {
+        self.events.subscribe()
+    }
+
+    pub async fn address(&self) -> Result<Address, Error> {
+        self.with(|driver| Ok(driver.wallet.address())).await
+    }
+
+    /// Reads the history in the wallet's file.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Book) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        self.with(|driver| {
+            let _snapshot = driver.store.book().snapshot()?;
+            read(driver.store.book())
+        })
+        .await
+    }
+
+    /// Whether another process is waiting for [`close`](Self::close).
+    pub async fn is_wanted(&self) -> Result<bool, Error> {
+        self.with(|driver| Ok(driver.store.is_wanted())).await
+    }
+
+    /// Catches up with the account's other devices and its mailbox.
+    pub async fn sync(&self) -> Result<Balance, Error> {
+        self.sync_with(None).await
+    }
+
+    async fn sync_with(&self, seed: Option<Seed>) -> Result<Balance, Error> {
+        let (answer, synced) = oneshot::channel();
+        self.with(move |driver| {
+            seed.map(|seed| driver.wallet.lend_seed(&seed))
+                .transpose()?;
+            driver.wallet.sync();
+            driver.waiters.syncs.push(answer);
+            Ok(())
+        })
+        .await?;
+        synced.await.map_err(|_| Error::Closed)??;
+        self.balance().await
+    }
+
+    /// As far as the wallet has read. It does not use the network.
+    pub async fn balance(&self) -> Result<Balance, Error> {
+        self.with(|Driver { wallet, store, .. }| {
+            let pending = store.book().pending_orders()?;
+            let (account, progress) = (wallet.account(), wallet.progress());
+            Ok(Balance::of(account, progress, wallet.notes(), &pending))
+        })
+        .await
+    }
+
+    /// While this is on, notes are claimed as they arrive. [`Book::incoming`] lists them.
+    pub async fn set_watching(&self, on: bool) -> Result<(), Error> {
+        self.with(move |driver| {
+            driver.wallet.set_watching(on);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Runs `job` on the wallet's thread.
+    async fn with<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&mut Driver) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (answer, result) = oneshot::channel();
+        let job = move |driver: &mut Driver| {
+            let stopped = driver.waiters.stopped.clone();
+            _ = answer.send(stopped.map_or_else(|| job(driver), Err));
+        };
+        _ = self.inputs.send(Input::Run(Box::new(job)));
+        result.await.map_err(|_| Error::Closed)?
+    }
+}
+
+impl Drop for OpenWallet {
+    fn drop(&mut self) {
+        _ = self.inputs.send(Input::Close(None));
+    }
+}

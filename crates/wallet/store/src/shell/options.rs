@@ -1,0 +1,71 @@
+//! How a wallet is opened.
+
+use std::time::Duration;
+
+use tally_config::CertifiedKey;
+use tally_proof::{PROOF_TIME, Prover, calibrate};
+use tally_protocol::{AccountId, Genesis, Grant};
+use zeroize::Zeroizing;
+
+use crate::{Error, Proving};
+
+#[derive(Clone)]
+pub struct Options {
+    pub passphrase: Option<Zeroizing<String>>,
+    pub device: Option<DeviceProver>,
+    /// No new attempt at an order starts this long after it was first given.
+    pub give_up_after: Duration,
+    /// How long callers wait while every call goes wrong, before they are told "unknown".
+    pub patience: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            passphrase: None,
+            device: None,
+            give_up_after: Duration::from_secs(120),
+            patience: Duration::from_secs(30),
+        }
+    }
+}
+
+/// Lets this device prove for its own account.
+#[derive(Clone)]
+pub struct DeviceProver {
+    pub key: CertifiedKey,
+    /// Prove here even when the pool would be as quick.
+    pub always: bool,
+}
+
+impl Options {
+    pub fn passphrase(&self) -> Option<&str> {
+        self.passphrase.as_deref().map(String::as_str)
+    }
+}
+
+impl DeviceProver {
+    pub(super) fn prepare(
+        &self,
+        genesis: &Genesis,
+        account: AccountId,
+    ) -> Result<(Prover, Proving), Error> {
+        let CertifiedKey { secret, credential } = &self.key;
+        let key = secret.signing_key();
+        if credential.grant != Grant::Device(account)
+            || credential.key != key.public()
+            || !credential.is_issued_by(genesis)
+        {
+            let why = "the device key was not issued for this account on this network";
+            return Err(Error::Setup(why.to_owned()));
+        }
+        let slowness = genesis.parameters().work_rounds as f64 / calibrate().max(1) as f64;
+        let proving = if self.always {
+            Proving::Device
+        } else {
+            Proving::Either
+        };
+        let prover = Prover::new(genesis, key, *credential);
+        Ok((prover, proving(PROOF_TIME.mul_f64(slowness))))
+    }
+}

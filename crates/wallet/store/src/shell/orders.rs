@@ -1,0 +1,195 @@
+//! Payments and other orders, each under its idempotency key.
+
+use std::collections::{HashMap, HashSet};
+
+use tokio::sync::oneshot;
+
+use super::{OpenWallet, driver::Driver};
+use crate::{Action, Commit, Error, Fate, Key, Order, OrderError, Payment, Seed};
+
+/// An order that the wallet has taken. Dropping this does not cancel it.
+pub struct Placed(oneshot::Receiver<Result<Commit, Error>>);
+
+impl Placed {
+    pub async fn outcome(self) -> Result<Commit, Error> {
+        self.0.await.map_err(|_| Error::Closed)?
+    }
+}
+
+pub(super) async fn only_outcome(mut placed: Vec<Placed>) -> Result<Commit, Error> {
+    placed.pop().ok_or(Error::Closed)?.outcome().await
+}
+
+/// What a key that has failed before does.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum IfFailed {
+    Fail,
+    TryAgain,
+}
+
+impl OpenWallet {
+    /// A key that has ended pays nothing. It fails again, or gives its commit marked as a repeat.
+    pub async fn pay(&self, key: Key, payment: Payment) -> Result<Commit, Error> {
+        self.order(key, Action::Pay(payment)).await
+    }
+
+    pub async fn order(&self, key: Key, action: Action) -> Result<Commit, Error> {
+        only_outcome(self.place(vec![(key, action)]).await?).await
+    }
+
+    /// Like [`order`](Self::order), but a key that has failed is tried again. It is for a key that
+    /// the payer did not choose, such as a payment request's. It still commits at most once.
+    pub async fn retry(&self, key: Key, action: Action) -> Result<Commit, Error> {
+        self.catch_up_on_repeats(vec![key.clone()]).await?;
+        let place = move |it: &mut Driver| it.place(vec![(key, action)], IfFailed::TryAgain);
+        only_outcome(self.with(place).await?).await
+    }
+
+    /// Takes all of the orders or, if one is not valid, none.
+    pub async fn place(&self, orders: Vec<(Key, Action)>) -> Result<Vec<Placed>, Error> {
+        let keys = orders.iter().map(|(key, _)| key.clone()).collect();
+        self.catch_up_on_repeats(keys).await?;
+        self.with(|it| it.place(orders, IfFailed::Fail)).await
+    }
+
+    /// Carries out all of the orders, or none if one is not valid or the money is short. Only a
+    /// race, such as with another device, can still end in [`Error::Partly`].
+    pub async fn order_all(&self, orders: Vec<(Key, Action)>) -> Result<Vec<Commit>, Error> {
+        let keys: Vec<_> = orders.iter().map(|(key, _)| key.clone()).collect();
+        self.sync().await?;
+        let placed = self.with(|driver| {
+            driver.check_funds(&orders)?;
+            driver.place(orders, IfFailed::Fail)
+        });
+        let (mut commits, mut unpaid, mut cause) = (Vec::new(), Vec::new(), None);
+        for (placed, key) in placed.await?.into_iter().zip(keys) {
+            match placed.outcome().await {
+                Ok(commit) => commits.push(commit),
+                Err(error @ (Error::Failed(..) | Error::TakenBack(_) | Error::Refused(_))) => {
+                    unpaid.push(key);
+                    cause.get_or_insert(error);
+                }
+                Err(unknown) => return Err(unknown),
+            }
+        }
+        match cause {
+            None => Ok(commits),
+            Some(cause) if commits.is_empty() => Err(cause),
+            Some(cause) => Err(Error::Partly {
+                paid: commits.len(),
+                unpaid,
+                cause: cause.into(),
+            }),
+        }
+    }
+
+    /// Shuts out every other device of the account. The address changes, and old ones still work.
+    pub async fn rotate(&self, seed: &Seed) -> Result<Commit, Error> {
+        // A device that is shut out already may have passed over notes that it could not read.
+        self.sync().await?;
+        let seed = seed.clone();
+        let placed = self.with(move |driver| {
+            driver.wallet.lend_seed(&seed)?;
+            driver.place(vec![(Key::random(), Action::Rotate)], IfFailed::Fail)
+        });
+        only_outcome(placed.await?).await
+    }
+
+    pub(crate) async fn set_unfinished_payout(&self, name: Option<String>) -> Result<(), Error> {
+        let set = move |driver: &mut Driver| driver.store.set_unfinished_payout(name.as_deref());
+        self.with(set).await
+    }
+
+    pub(crate) async fn place_rows(&self, rows: Vec<(Key, Action)>) -> Result<Vec<Placed>, Error> {
+        self.with(|it| it.place(rows, IfFailed::TryAgain)).await
+    }
+
+    /// What the file says of a paid key may be out of date: another device may have taken the
+    /// payment back. With no network, the file's word stands.
+    pub(super) async fn catch_up_on_repeats(&self, keys: Vec<Key>) -> Result<(), Error> {
+        if !self.read(move |book| book.has_committed_any(&keys)).await? {
+            return Ok(());
+        }
+        match self.sync().await {
+            Ok(_) | Err(Error::Unreachable(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+impl Driver {
+    /// Checks every order before it takes any.
+    pub(super) fn place(
+        &mut self,
+        orders: Vec<(Key, Action)>,
+        if_failed: IfFailed,
+    ) -> Result<Vec<Placed>, Error> {
+        let fates = self.fates(&orders, if_failed)?;
+        self.note_other_orders(&orders);
+        let give_up_at = self.now().saturating_add(self.give_up_after);
+        let mut outcomes = Vec::with_capacity(orders.len());
+        for ((key, action), fate) in orders.into_iter().zip(fates) {
+            let (answer, outcome) = oneshot::channel();
+            outcomes.push(Placed(outcome));
+            match fate {
+                Some(Fate::Committed(commit)) => _ = answer.send(self.repeat(&key, *commit)),
+                Some(Fate::Failed(why)) => _ = answer.send(Err(Error::Failed(key, why))),
+                Some(Fate::Pending { .. }) | None => {
+                    let order = Order {
+                        key: key.clone(),
+                        action,
+                        give_up_at,
+                    };
+                    match self.wallet.order(self.links.headers.genesis(), order) {
+                        Ok(()) => self.waiters.wait_for(key, answer),
+                        Err(error) => _ = answer.send(Err(error.into())),
+                    }
+                }
+            }
+        }
+        Ok(outcomes)
+    }
+
+    /// The answer for an order that something other than this call carried out.
+    pub(super) fn repeat(&self, key: &Key, commit: Commit) -> Result<Commit, Error> {
+        let book = self.store.book();
+        match &commit.note {
+            Some(note) if book.was_taken_back(note)? => Err(Error::TakenBack(key.clone())),
+            _ => Ok(commit.repeated()),
+        }
+    }
+
+    /// What the file knows of each order.
+    fn fates(
+        &self,
+        orders: &[(Key, Action)],
+        if_failed: IfFailed,
+    ) -> Result<Vec<Option<Fate>>, Error> {
+        let _snapshot = self.store.book().snapshot()?;
+        let (mut fates, mut seen) = (Vec::new(), HashMap::with_capacity(orders.len()));
+        let forgotten = |fate: &Fate| if_failed == IfFailed::TryAgain && fate.has_failed();
+        for (key, action) in orders {
+            action.check(self.links.headers.genesis(), &self.wallet.account())?;
+            let stored = self.store.book().order(key)?;
+            let stored = stored.filter(|it| !forgotten(&it.fate));
+            let known = self.wallet.pending(key).map(|order| &order.action);
+            let known = known.or(stored.as_ref().map(|order| &order.action));
+            if known.is_some_and(|it| it != action) || *seen.entry(key).or_insert(action) != action
+            {
+                return Err(OrderError::KeyReused(key.clone()).into());
+            }
+            fates.push(stored.map(|order| order.fate));
+        }
+        Ok(fates)
+    }
+
+    fn check_funds(&self, orders: &[(Key, Action)]) -> Result<(), Error> {
+        let (fates, mut counted) = (self.fates(orders, IfFailed::Fail)?, HashSet::new());
+        let is_new = |key| self.wallet.pending(key).is_none();
+        let new = orders.iter().zip(fates);
+        let new =
+            new.filter(|((key, _), fate)| fate.is_none() && is_new(key) && counted.insert(key));
+        let needed = new.map(|((_, action), _)| u128::from(action.cost())).sum();
+        self.store.book().balance()?.check_covers(needed)
+    }
+}

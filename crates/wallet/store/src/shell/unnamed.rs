@@ -1,0 +1,142 @@
+//! Orders whose key the user did not choose. The same command may be a repeat of one that was cut
+//! off, or a second payment, and the wallet acts only where it can tell.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{
+    OpenWallet,
+    driver::Driver,
+    orders::{IfFailed, only_outcome},
+};
+use crate::{Action, Commit, Error, Key};
+
+/// How long a person or a script takes to run a command again that gave no answer.
+const REPEATED_WITHIN: Duration = Duration::from_secs(10 * 60);
+const MOST_REMEMBERED: usize = 1024;
+
+/// An order whose caller has not had the answer.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct CutOff {
+    pub key: Key,
+    /// Until when the same order is plainly a repeat of it, in the wallet's time. Any other order
+    /// ends that.
+    pub repeat_until_ms: u64,
+}
+
+impl OpenWallet {
+    /// An order with no key. Call [`answered`](Self::answered) once the user has seen the result.
+    ///
+    /// Until then the same order finishes this one, if it comes at once. If it comes later, or
+    /// after other orders, it gives [`Error::Repeat`] unless `again` says that it is a new one.
+    pub async fn order_unnamed(&self, action: Action, again: bool) -> Result<(Key, Commit), Error> {
+        let wanted = action.clone();
+        let earlier = self.with(move |it| it.find_cut_off(&wanted)).await?;
+        if let Some((key, is_repeat)) = earlier {
+            let outcome = match (again, is_repeat) {
+                (true, _) => None,
+                (_, true) => Some(
+                    self.order_until_answered(&key, &action, IfFailed::Fail)
+                        .await,
+                ),
+                (_, false) => Some(self.order(key.clone(), action.clone()).await),
+            };
+            match outcome {
+                Some(Ok(commit)) if is_repeat => return Ok((key, commit)),
+                Some(Ok(commit)) => return Err(Error::Repeat(key, commit.into())),
+                Some(Err(Error::Failed(..) | Error::TakenBack(_))) | None => {
+                    self.answered(key).await?;
+                }
+                Some(Err(unknown)) => return Err(unknown),
+            }
+        }
+        let key = Key::random();
+        let commit = self.order_until_answered(&key, &action, IfFailed::Fail);
+        commit.await.map(|commit| (key.clone(), commit))
+    }
+
+    /// Pays a one-time request under its key. Call [`answered`](Self::answered) afterwards: from
+    /// then on, and if another device has paid it, the same request gives [`Error::Repeat`].
+    pub async fn order_requested(&self, key: Key, action: Action) -> Result<Commit, Error> {
+        let wanted = key.clone();
+        let is_listed = move |it: &mut Driver| Ok(it.cut_off().iter().any(|it| it.key == wanted));
+        let was_cut_off = self.with(is_listed).await?;
+        let commit = self.order_until_answered(&key, &action, IfFailed::TryAgain);
+        match commit.await? {
+            commit if commit.repeat && !was_cut_off => {
+                self.answered(key.clone()).await?;
+                Err(Error::Repeat(key, commit.into()))
+            }
+            commit => Ok(commit),
+        }
+    }
+
+    /// The user has been told how the order under `key` ended.
+    pub async fn answered(&self, key: Key) -> Result<(), Error> {
+        self.with(move |driver| {
+            driver.cut_off().retain(|it| it.key != key);
+            Ok(())
+        })
+        .await
+    }
+
+    async fn order_until_answered(
+        &self,
+        key: &Key,
+        action: &Action,
+        if_failed: IfFailed,
+    ) -> Result<Commit, Error> {
+        self.catch_up_on_repeats(vec![key.clone()]).await?;
+        let (key, action) = (key.clone(), action.clone());
+        let placed = self.with(move |driver| {
+            let placed = driver.place(vec![(key.clone(), action)], if_failed)?;
+            let until = driver.now() + REPEATED_WITHIN;
+            let cut_off = driver.cut_off();
+            cut_off.retain(|it| it.key != key);
+            cut_off.truncate(MOST_REMEMBERED - 1);
+            let repeat_until_ms = until.as_millis() as u64;
+            cut_off.insert(
+                0,
+                CutOff {
+                    key,
+                    repeat_until_ms,
+                },
+            );
+            Ok(placed)
+        });
+        only_outcome(placed.await?).await
+    }
+}
+
+impl Driver {
+    /// Newest first. It is saved with the next turn, before the order goes out.
+    fn cut_off(&mut self) -> &mut Vec<CutOff> {
+        &mut self.store.memory.cut_off
+    }
+
+    /// The key of an equal order that was cut off, and whether this is plainly its repeat.
+    fn find_cut_off(&mut self, action: &Action) -> Result<Option<(Key, bool)>, Error> {
+        let now = self.now().as_millis() as u64;
+        let (mut found, mut alive) = (None, Vec::new());
+        for cut_off in self.cut_off().clone() {
+            let order = self.store.book().order(&cut_off.key)?;
+            if let Some(order) = order.filter(|it| !it.fate.has_failed()) {
+                if found.is_none() && order.action == *action {
+                    found = Some((order.key, now < cut_off.repeat_until_ms));
+                }
+                alive.push(cut_off);
+            }
+        }
+        *self.cut_off() = alive;
+        Ok(found)
+    }
+
+    pub(super) fn note_other_orders(&mut self, orders: &[(Key, Action)]) {
+        for cut_off in self.cut_off() {
+            if orders.iter().any(|(key, _)| *key != cut_off.key) {
+                cut_off.repeat_until_ms = 0;
+            }
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! The callers who wait for an answer, and for how long they do.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use tally_api::Refusal;
+use tally_protocol::AccountId;
+use tokio::sync::oneshot;
+
+use super::{Claimed, claims::Wanted};
+use crate::{Commit, Error, HeldNote, Key, Time};
+
+pub(super) type Answer<T> = oneshot::Sender<Result<T, Error>>;
+
+#[derive(Default)]
+pub(super) struct Waiters {
+    orders: HashMap<Key, Vec<Answer<Commit>>>,
+    pub syncs: Vec<Answer<()>>,
+    claims: Vec<Claim>,
+    /// Since when every call has gone wrong, and how the last one did.
+    trouble: Option<(Time, Refusal)>,
+    /// Why the wallet has stopped for good.
+    pub stopped: Option<Error>,
+}
+
+struct Claim {
+    wanted: Wanted,
+    so_far: Claimed,
+    answer: Answer<Claimed>,
+}
+
+/// Who consumed a note.
+#[derive(Clone, Copy)]
+pub(super) enum Consumer {
+    ThisProcess,
+    ThisAccount,
+    OtherParty,
+}
+
+impl Waiters {
+    pub fn wait_for(&mut self, key: Key, answer: Answer<Commit>) {
+        self.orders.entry(key).or_default().push(answer);
+    }
+
+    pub fn awaits(&self, key: &Key) -> bool {
+        self.orders.contains_key(key)
+    }
+
+    pub fn wait_for_notes(&mut self, wanted: Wanted, answer: Answer<Claimed>) {
+        // A call for one note has the first right to it.
+        let place = self.claims.partition_point(|it| match wanted {
+            Wanted::One(_) => matches!(it.wanted, Wanted::One(_)),
+            _ => true,
+        });
+        let so_far = Claimed::default();
+        self.claims.insert(
+            place,
+            Claim {
+                wanted,
+                so_far,
+                answer,
+            },
+        );
+    }
+
+    /// Only the first of several callers made the payment.
+    pub fn end(&mut self, key: &Key, mut outcome: Result<Commit, Error>) {
+        let mut answers = self.orders.remove(key).unwrap_or_default();
+        let Some(last) = answers.pop() else { return };
+        for answer in answers {
+            _ = answer.send(outcome.clone());
+            outcome = outcome.map(Commit::repeated);
+        }
+        _ = last.send(outcome);
+    }
+
+    pub fn count_note(&mut self, account: &AccountId, held: &Arc<HeldNote>, mut by: Consumer) {
+        let kind = match held.note.recipient == *account {
+            true => Wanted::Received,
+            false => Wanted::Sent,
+        };
+        let wants = |it: &&mut Claim| [kind, Wanted::One(held.commitment)].contains(&it.wanted);
+        for Claim { so_far, .. } in self.claims.iter_mut().filter(wants) {
+            match by {
+                Consumer::ThisProcess => {
+                    so_far.consumed.push(held.clone());
+                    by = Consumer::ThisAccount;
+                }
+                Consumer::ThisAccount => so_far.elsewhere.push(held.clone()),
+                Consumer::OtherParty => so_far.lost.push(held.clone()),
+            }
+        }
+    }
+
+    pub fn has_claims(&self) -> bool {
+        !self.claims.is_empty()
+    }
+
+    pub fn end_claims(&mut self) {
+        for claim in self.claims.drain(..) {
+            _ = claim.answer.send(Ok(claim.so_far));
+        }
+    }
+
+    pub fn setback(&mut self, now: Time, refusal: Refusal) {
+        let since = self.trouble.take().map(|(since, _)| since);
+        self.trouble = Some((since.unwrap_or(now), refusal));
+    }
+
+    pub fn progress(&mut self) {
+        self.trouble = None;
+    }
+
+    /// A long read, such as a restore, may outlast the patience on a link that drops now and then.
+    pub fn had_reply(&mut self) {
+        if self.orders.is_empty() {
+            self.trouble.take_if(|(_, it)| it.cause().is_temporary());
+        }
+    }
+
+    /// Callers stop waiting. The wallet goes on trying.
+    pub fn lose_patience(&mut self, now: Time, patience: Duration) {
+        if self.orders.is_empty() && self.syncs.is_empty() && self.claims.is_empty() {
+            self.trouble = None;
+        }
+        if let Some((_, refusal)) = self.trouble.take_if(|(since, _)| now - *since >= patience) {
+            self.fail(|key| match key {
+                Some(key) => Error::Unknown(key, refusal.to_string()),
+                None => Error::Unreachable(refusal.to_string()),
+            });
+        }
+    }
+
+    pub fn fail(&mut self, error: impl Fn(Option<Key>) -> Error) {
+        for (key, answers) in self.orders.drain() {
+            let error = error(Some(key));
+            for answer in answers {
+                _ = answer.send(Err(error.clone()));
+            }
+        }
+        for answer in self.syncs.drain(..) {
+            _ = answer.send(Err(error(None)));
+        }
+        for claim in self.claims.drain(..) {
+            _ = claim.answer.send(Err(error(None)));
+        }
+    }
+}

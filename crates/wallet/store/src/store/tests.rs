@@ -1,0 +1,33 @@
+use tally_protocol::testing::TestNetwork;
+
+use super::*;
+use crate::Seed;
+
+pub(crate) fn network() -> ClientFile {
+    ClientFile {
+        version: ClientFile::VERSION,
+        genesis: TestNetwork::default().genesis,
+        authority_pem: String::new(),
+        gateways: Vec::new(),
+    }
+}
+
+#[test]
+fn a_passphrase_that_is_stopped_half_way_is_not_set_over_plain_keys() {
+    let (dir, network) = (tempfile::tempdir().unwrap(), network());
+    let keys = Keys::new(&Seed::from_bytes([1; 32]), &network.genesis.network());
+    let path = dir.path().join("wallet");
+    Store::create(&path, &network, &keys, None).unwrap();
+    let mut store = Store::open(&path, None).unwrap();
+    // Rewriting the file attaches a second database, so this stops it where a kill could.
+    let attach = rusqlite::limits::Limit::SQLITE_LIMIT_ATTACHED;
+    store.book.connection.set_limit(attach, 0).unwrap();
+    assert!(store.set_passphrase(Some("open sesame")).is_err());
+    assert!(!store.book.has_passphrase().unwrap());
+
+    let db = &store.book.connection;
+    for pragma in ["secure_delete", "fullfsync"] {
+        let is_on = db.pragma_query_value(None, pragma, |row| row.get::<_, bool>(0));
+        assert!(is_on.unwrap(), "{pragma}");
+    }
+}

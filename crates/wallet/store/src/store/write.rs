@@ -1,0 +1,105 @@
+//! The statements that change a wallet's file.
+
+use rusqlite::{Connection, params};
+use tally_config::ClientFile;
+use tally_protocol::{AccountId, MAX_NOTES};
+
+use super::{
+    Commit, Fate,
+    rows::{StoredTransaction, pack},
+    vault::{Cipher, Vault},
+};
+use crate::{Action, Error, HeldNote, Key, Keys, Settled};
+
+/// Not a write-ahead log, which outlives a crash and is then replayed into whatever backup has
+/// taken the file's place. On Apple's systems only `fullfsync` empties the drive's cache.
+pub(super) const SAFE_WRITES: &str = "
+    PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
+    PRAGMA secure_delete = ON;
+";
+
+fn run(db: &Connection, sql: &str, values: impl rusqlite::Params) -> Result<(), Error> {
+    db.prepare_cached(sql)?.execute(values)?;
+    Ok(())
+}
+
+pub(super) fn put(
+    db: &Connection,
+    name: &str,
+    value: &impl borsh::BorshSerialize,
+) -> Result<(), Error> {
+    let sql = "REPLACE INTO settings VALUES (?, ?)";
+    run(db, sql, params![name, pack(value)])
+}
+
+pub(super) fn put_network(db: &Connection, network: &ClientFile) -> Result<(), Error> {
+    let json = serde_json::to_string(network).expect("a client file is plain data");
+    put(db, "network", &json)
+}
+
+pub(super) fn put_keys(db: &Connection, keys: &Keys, cipher: Option<&Cipher>) -> Result<(), Error> {
+    put(db, "keys", &Vault::new(keys, cipher))
+}
+
+/// Whether it was stored. A key that has committed keeps its row for ever.
+pub(super) fn put_order(
+    db: &Connection,
+    key: &Key,
+    action: &Action,
+    fate: Fate,
+) -> Result<bool, Error> {
+    let committed = matches!(fate, Fate::Committed(_));
+    // The same bytes as a `StoredOrder`, without copying its parts.
+    let body = pack(&(key, action, fate));
+    let sql = "DELETE FROM orders WHERE key = ? AND NOT committed";
+    run(db, sql, [key.as_str()])?;
+    let sql = "INSERT OR IGNORE INTO orders (key, committed, body) VALUES (?, ?, ?)";
+    run(db, sql, params![key.as_str(), committed, body])?;
+    Ok(db.changes() > 0)
+}
+
+/// Returns the number of keys that it adds to the committed ones.
+pub(super) fn put_settled(db: &Connection, settled: &Settled) -> Result<u64, Error> {
+    let nonce = settled.intent.nonce();
+    let transaction = StoredTransaction {
+        intent: settled.intent.bytes().to_vec(),
+        receipt: settled.receipt.to_receipt(),
+    };
+    let sql = "REPLACE INTO transactions VALUES (?, ?)";
+    run(db, sql, params![nonce, pack(&transaction)])?;
+    let mut keys = 0;
+    for done in &settled.orders {
+        let fate = Fate::Committed(Commit::new(settled, done).into());
+        keys += u64::from(put_order(db, &done.key, &done.action, fate)?);
+    }
+    for (&position, cursor) in settled.consumed.iter().zip(nonce * MAX_NOTES as u64..) {
+        run(
+            db,
+            "REPLACE INTO consumed VALUES (?, ?)",
+            [cursor, position],
+        )?;
+        close_note(db, position)?;
+    }
+    Ok(keys)
+}
+
+pub(super) fn put_note(db: &Connection, account: &AccountId, held: &HeldNote) -> Result<(), Error> {
+    put_sent(db, account, held)?;
+    let sql = "REPLACE INTO notes VALUES (?, ?)";
+    run(db, sql, params![held.position, pack(held)])?;
+    let sql = "REPLACE INTO open_notes SELECT ?1
+        WHERE NOT EXISTS (SELECT 1 FROM consumed WHERE position = ?1)";
+    run(db, sql, [held.position])
+}
+
+pub(super) fn close_note(db: &Connection, position: u64) -> Result<(), Error> {
+    run(db, "DELETE FROM open_notes WHERE position = ?", [position])
+}
+
+pub(super) fn put_sent(db: &Connection, account: &AccountId, held: &HeldNote) -> Result<(), Error> {
+    if held.note.recipient == *account {
+        return Ok(());
+    }
+    let sql = "REPLACE INTO sent_notes VALUES (?, ?)";
+    run(db, sql, params![held.commitment.0, held.position])
+}

@@ -1,0 +1,50 @@
+//! What release dcd3bff wrote, in `release-1/`: a wallet under the passphrase "sesame", its
+//! `history --json`, and the receipt of its payment "rent".
+
+use std::{fs, path::Path};
+
+use serde_json::Value;
+use tally_protocol::HeaderChecker;
+use tally_wallet::{Book, Fate, Key, PaymentProof, Store};
+
+fn released(name: &str) -> Vec<u8> {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/release-1");
+    fs::read(folder.join(name)).unwrap()
+}
+
+#[test]
+fn a_wallet_of_version_3_opens_whole() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("wallet");
+    fs::write(&path, released("wallet-3")).unwrap();
+    let book = Book::open(&path).unwrap();
+
+    let old: Vec<Value> = serde_json::from_slice(&released("history.json")).unwrap();
+    let new = serde_json::to_value(book.history().unwrap()).unwrap();
+    assert_eq!(new.as_array().unwrap().len(), old.len());
+    for (index, entry) in old.iter().enumerate() {
+        for (field, value) in entry.as_object().unwrap() {
+            assert_eq!(new[index][field], *value, "{field} of entry {index}");
+        }
+    }
+    let sums = book.balance().unwrap();
+    assert_eq!([sums.balance, sums.unclaimed, sums.revocable], [967, 7, 7]);
+    assert_eq!([sums.reclaimable, sums.set_aside, sums.height], [20, 40, 23]);
+
+    let taken_back = |key| match book.order(&Key::new(key).unwrap()).unwrap().unwrap().fate {
+        Fate::Committed(commit) => book.was_taken_back(&commit.note.unwrap()).unwrap(),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(["undone", "loan"].map(taken_back), [true, false]);
+
+    let printed = String::from_utf8(released("receipt.json")).unwrap();
+    let proof = book.payment_proof(&Key::new("rent").unwrap()).unwrap();
+    assert_eq!(proof.to_json(), printed.trim_end());
+    let headers = HeaderChecker::new(book.network().unwrap().genesis);
+    let paid = PaymentProof::from_json(&printed).unwrap().verify(&headers);
+    assert_eq!(paid.unwrap().note.memo, "May");
+
+    let saved = Store::open(&path, Some("sesame")).unwrap().load().unwrap();
+    assert_eq!(saved.keys.address(), book.address().unwrap());
+    assert_eq!((saved.orders.len(), saved.notes.len()), (1, 2));
+}
