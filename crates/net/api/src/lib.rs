@@ -1,6 +1,7 @@
 //! Tally's gRPC API. `pb` is the wire form; [`Request`] and [`Response`] are the same messages with
 //! their fields decoded, and nothing yet checked against a header.
 
+pub mod datagram;
 pub mod frames;
 mod refusal;
 mod request;
@@ -25,7 +26,7 @@ pub const PUBLIC_DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/
 
 /// No gRPC message is larger, in either direction.
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
-/// What a gateway takes from one connection, which may carry many wallets, as an app's back end does.
+/// What a gateway reads from one connection, which may carry many wallets, as an app's back end does.
 pub const MAX_CALLS_PER_SECOND: u32 = 50_000;
 /// A page of entries or transactions ends once it holds this much.
 pub const PAGE_BYTES: usize = 2 << 20;

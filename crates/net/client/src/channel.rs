@@ -1,61 +1,96 @@
-//! The gRPC channel beneath a link. It connects on first use, and reconnects by itself.
+//! gRPC channels. They connect on first use, reconnect by themselves, and end a connection only
+//! when no byte moves on it.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
-use anyhow::{Context, Result};
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+use anyhow::Result;
+use hyper_util::rt::TokioIo;
+use tally_timing::{IDLE_CONNECTION, SLOWEST_ROUND_TRIP, STALL};
+use tokio::time::{Instant, timeout};
+use tonic::transport::Channel;
 
-/// The name in every gateway's certificate.
-pub const GATEWAY_NAME: &str = "gateway.tally.internal";
+use crate::{
+    Dialer, GATEWAY_NAME,
+    dial::public_tls,
+    wire::{HTTP2_FILLER, Wire},
+};
+
+pub const HTTP2: &[u8] = b"h2";
 
 /// Holds a few hundred ms of traffic at the highest rate that one link carries.
 pub const STREAM_WINDOW: u32 = 16 << 20;
 /// Several streams' worth, so that one stalled stream does not block its neighbours.
 pub const CONNECTION_WINDOW: u32 = 128 << 20;
 pub const MAX_FRAME: u32 = 1 << 20;
+/// A ping's answer waits behind all that was sent before it, so it is given no deadline that
+/// matters. The ping only makes a live peer send bytes.
+pub const PING_TIMEOUT: Duration = IDLE_CONNECTION.saturating_mul(100);
 
+#[derive(Debug, Clone, Copy)]
 pub struct KeepAlive {
-    pub handshake: Duration,
     pub ping_after: Duration,
-    pub ping_timeout: Duration,
+    /// A connection, or a step of its handshake, on which nothing moves for this long is dead.
+    pub silence: Duration,
 }
 
-/// Allows for a mobile round trip, and for a gateway that thousands are reconnecting to.
-const TO_A_GATEWAY: KeepAlive = KeepAlive {
-    handshake: Duration::from_secs(10),
-    ping_after: Duration::from_secs(2),
-    ping_timeout: Duration::from_secs(3),
-};
+impl KeepAlive {
+    /// A silent server is dropped inside the time that a fault may stall payments.
+    pub const BETWEEN_SERVERS: Self = Self {
+        ping_after: STALL.checked_div(4).unwrap(),
+        silence: STALL.checked_div(8).unwrap().saturating_mul(5),
+    };
+    const TO_A_GATEWAY: Self = Self {
+        ping_after: SLOWEST_ROUND_TRIP,
+        silence: SLOWEST_ROUND_TRIP.saturating_mul(5),
+    };
+}
 
-/// A wallet's link to any gateway of the network whose authority is `authority_pem`.
+/// Makes channels to one server.
+#[derive(Clone)]
+pub struct Endpoint {
+    dialer: Dialer,
+    keep_alive: KeepAlive,
+    http2: tonic::transport::Endpoint,
+}
+
+impl Endpoint {
+    /// The dialer's protocol must be [`HTTP2`].
+    pub fn new(dialer: Dialer, keep_alive: KeepAlive) -> Result<Self> {
+        // The dialer does TLS, so tonic must not.
+        let http2 = Channel::from_shared(format!("http://{}", dialer.address))?
+            .origin(format!("https://{}", dialer.address).parse()?)
+            .http2_keep_alive_interval(keep_alive.ping_after)
+            .keep_alive_timeout(PING_TIMEOUT)
+            .keep_alive_while_idle(true)
+            .initial_stream_window_size(STREAM_WINDOW)
+            .initial_connection_window_size(CONNECTION_WINDOW)
+            .max_frame_size(MAX_FRAME);
+        Ok(Self {
+            dialer,
+            keep_alive,
+            http2,
+        })
+    }
+
+    /// A channel with its own connection, which its clones share. Call it inside a Tokio runtime.
+    pub fn connect_lazy(&self) -> Channel {
+        let (dialer, silence) = (self.dialer.clone(), self.keep_alive.silence);
+        let connect = tower::service_fn(move |_| connect(dialer.clone(), silence));
+        self.http2.connect_with_connector_lazy(connect)
+    }
+}
+
+async fn connect(dialer: Dialer, silence: Duration) -> io::Result<TokioIo<Wire>> {
+    let stream = timeout(silence, dialer.connect()).await??;
+    let start = Instant::now();
+    let wire = timeout(silence, dialer.secure(stream, HTTP2_FILLER)).await??;
+    Ok(TokioIo::new(
+        wire.ending_after_silence(silence, start.elapsed()),
+    ))
+}
+
+/// A channel to any gateway of the network whose authority is `authority_pem`.
 pub fn public_channel(authority_pem: &str, address: &str) -> Result<Channel> {
-    Ok(public_endpoint(authority_pem, address)?.connect_lazy())
-}
-
-/// What [`public_channel`] connects with, for a caller that needs other time-outs.
-pub fn public_endpoint(authority_pem: &str, address: &str) -> Result<Endpoint> {
-    let tls = ClientTlsConfig::new().domain_name(GATEWAY_NAME);
-    endpoint(address, authority_pem, tls, &TO_A_GATEWAY)
-}
-
-pub fn endpoint(
-    address: &str,
-    authority_pem: &str,
-    tls: ClientTlsConfig,
-    patience: &KeepAlive,
-) -> Result<Endpoint> {
-    let tls = tls
-        .ca_certificate(Certificate::from_pem(authority_pem))
-        .timeout(patience.handshake);
-    Ok(Endpoint::from_shared(format!("https://{address}"))
-        .with_context(|| format!("{address:?} is not a host:port address"))?
-        .tls_config(tls)
-        .context("cannot set up TLS")?
-        .tcp_nodelay(true)
-        .connect_timeout(patience.handshake)
-        .http2_keep_alive_interval(patience.ping_after)
-        .keep_alive_timeout(patience.ping_timeout)
-        .initial_stream_window_size(STREAM_WINDOW)
-        .initial_connection_window_size(CONNECTION_WINDOW)
-        .max_frame_size(MAX_FRAME))
+    let dialer = Dialer::new(address, GATEWAY_NAME, public_tls(authority_pem, HTTP2)?)?;
+    Ok(Endpoint::new(dialer, KeepAlive::TO_A_GATEWAY)?.connect_lazy())
 }

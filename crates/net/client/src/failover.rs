@@ -1,56 +1,87 @@
-//! Sends each call to a server that is up, and to the next one if that server cannot answer.
+//! Sends each call to one server, and to the next if that one is late or cannot answer.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::ensure;
-use futures::future::select_all;
+use futures::future::{join_all, select_all};
+use parking_lot::Mutex;
 use tally_api::{Answer, CallBody, Cause, Refusal, ReplyBody, Request, Response};
-use tokio::sync::oneshot;
-use tonic::transport::Channel;
+use tokio::time::Instant;
 
-use crate::{Link, Patience, channel::public_channel};
+use crate::{
+    Dialer, Gateways, Learned, Link, Patience, Sent,
+    errand::Errand,
+    gateways::Memory,
+    sockets::{Sockets, System},
+    standing::Standing,
+};
 
-/// How often a call that waits for a first connection looks whether every attempt has failed.
-const CONNECT_POLL: Duration = Duration::from_millis(20);
-
-/// Clones share the links.
+/// Clones share the links. Make one inside a Tokio runtime.
+///
+/// A call ends with an answer or a refusal, however slow the link, so it needs no time-out.
 #[derive(Clone)]
 pub struct Client(Arc<Servers>);
 
-struct Servers {
-    links: Vec<Link>,
-    /// Calls go here first. It moves on from a server that could not answer.
-    preferred: AtomicUsize,
+pub(crate) struct Servers {
+    pub links: Vec<Link>,
+    pub standing: Mutex<Standing>,
+    seed: u64,
+    /// A phone's.
+    memory: Option<Arc<Mutex<Memory>>>,
 }
 
 impl Client {
-    /// Call these inside a Tokio runtime. They connect in the background.
-    pub fn to_gateways(authority_pem: &str, addresses: &[String]) -> anyhow::Result<Self> {
-        let channels = addresses
-            .iter()
-            .map(|address| public_channel(authority_pem, address));
-        Self::new(channels.collect::<anyhow::Result<_>>()?, Patience::WALLET)
+    /// For one wallet. It uses one gateway at a time, by datagram where it can, and has no socket
+    /// or task while it has no call.
+    pub fn phone(gateways: &Gateways, learned: Learned) -> Self {
+        Self::phone_over(gateways, learned, Arc::new(System))
     }
 
-    pub fn new(channels: Vec<Channel>, patience: Patience) -> anyhow::Result<Self> {
-        Self::over(
-            channels
-                .into_iter()
-                .map(|channel| Link::new(channel, patience))
-                .collect(),
-        )
+    pub fn phone_over(gateways: &Gateways, learned: Learned, sockets: Arc<dyn Sockets>) -> Self {
+        let mut memory = Memory::new(learned, Patience::WALLET.round_trip);
+        let seed = memory.seed();
+        let memory = Arc::new(Mutex::new(memory));
+        let link = |(dialer, listed): &(Dialer, _)| {
+            let key = memory.lock().key(&dialer.address).or(*listed);
+            let mut dialer = dialer.clone();
+            dialer.sockets = sockets.clone();
+            Link::on_demand(dialer, memory.clone(), key)
+        };
+        let links = gateways.0.iter().map(link).collect();
+        Self::build(links, seed, Some(memory))
+    }
+
+    /// For a back end or a tool. It keeps a session open to every gateway.
+    pub fn to_gateways(authority_pem: &str, addresses: &[String]) -> anyhow::Result<Self> {
+        let gateways = Gateways::new(authority_pem, addresses, &[])?;
+        let link = |(dialer, _): &(Dialer, _)| Link::new(dialer.clone(), Patience::WALLET);
+        Self::over(gateways.0.iter().map(link).collect())
     }
 
     pub fn over(links: Vec<Link>) -> anyhow::Result<Self> {
         ensure!(!links.is_empty(), "no server is listed");
-        let preferred = rand::random_range(..links.len()).into();
-        Ok(Self(Arc::new(Servers { links, preferred })))
+        Ok(Self::build(links, rand::random(), None))
+    }
+
+    fn build(links: Vec<Link>, seed: u64, memory: Option<Arc<Mutex<Memory>>>) -> Self {
+        let standing = Standing::new(links.len()).into();
+        Self(Arc::new(Servers {
+            links,
+            standing,
+            seed,
+            memory,
+        }))
+    }
+
+    /// What a phone should store for its next process, if that has changed since it last asked.
+    pub fn take_learned(&self) -> Option<Learned> {
+        self.0.memory.as_ref()?.lock().take_learned()
+    }
+
+    /// The shortest to any server, which is a guess until one has answered.
+    pub fn round_trip(&self) -> Duration {
+        let round_trips = self.links().iter().map(Link::round_trip);
+        round_trips.min().expect("a client has a link")
     }
 
     /// In the order of the addresses.
@@ -62,10 +93,26 @@ impl Client {
         self.links().iter().any(Link::is_up)
     }
 
-    /// Tries each server at most once, and calls `done` exactly once. It does not wait for a
-    /// connection.
-    pub fn send(&self, body: CallBody, done: impl FnOnce(ReplyBody) + Send + 'static) {
-        self.send_from(self.0.preferred.load(Relaxed), body, done);
+    /// Calls `done` once, unless the call is cancelled. That may be before it returns.
+    pub fn send(&self, body: CallBody, done: impl FnOnce(ReplyBody) + Send + 'static) -> Sent {
+        self.send_as(self.0.seed, body, done)
+    }
+
+    /// Like [`send`](Self::send), for one of many wallets that share this client. Each has its own
+    /// order of servers.
+    pub fn send_as(
+        &self,
+        wallet: u64,
+        body: CallBody,
+        done: impl FnOnce(ReplyBody) + Send + 'static,
+    ) -> Sent {
+        let order = self.0.standing.lock().order(Instant::now(), wallet);
+        Errand::start(&self.0, order, body, Box::new(done))
+    }
+
+    /// The server that [`send_as`](Self::send_as) would try first now, if all were up.
+    pub fn first_choice(&self, wallet: u64) -> usize {
+        self.0.standing.lock().order(Instant::now(), wallet)[0]
     }
 
     /// Like [`send`](Self::send), starting at server `first`, modulo their number.
@@ -74,84 +121,32 @@ impl Client {
         first: usize,
         body: CallBody,
         done: impl FnOnce(ReplyBody) + Send + 'static,
-    ) {
-        self.attempt(
-            first % self.links().len(),
-            self.links().len(),
-            body,
-            None,
-            done,
-        );
+    ) -> Sent {
+        let mut order: Vec<_> = (0..self.links().len()).collect();
+        order.rotate_left(first % self.links().len());
+        Errand::start(&self.0, order, body, Box::new(done))
     }
 
-    fn attempt<F>(
-        &self,
-        from: usize,
-        left: usize,
-        body: CallBody,
-        refused: Option<Refusal>,
-        done: F,
-    ) where
-        F: FnOnce(ReplyBody) + Send + 'static,
-    {
-        let links = self.links();
-        let Some(skipped) = (0..left).find(|step| links[(from + step) % links.len()].is_up())
-        else {
-            return done(ReplyBody::Refusal(
-                refused.unwrap_or_else(|| self.unreachable()),
-            ));
-        };
-        let index = (from + skipped) % links.len();
-        // Weak, or a call in flight would keep its own link alive.
-        let (servers, again) = (Arc::downgrade(&self.0), body.clone());
-        links[index].send(body, move |reply| match (reply, servers) {
-            (ReplyBody::Refusal(refusal), servers) if refusal.cause().is_local_to_server() => {
-                let Some(servers) = servers.upgrade() else {
-                    return done(ReplyBody::Refusal(refusal));
-                };
-                let next = (index + 1) % servers.links.len();
-                _ = servers
-                    .preferred
-                    .compare_exchange(index, next, Relaxed, Relaxed);
-                Self(servers).attempt(next, left - skipped - 1, again, Some(refusal), done);
-            }
-            (reply, _) => done(reply),
-        });
-    }
-
-    fn unreachable(&self) -> Refusal {
-        let why = self
-            .links()
-            .iter()
-            .find_map(Link::failure)
-            .unwrap_or_else(|| "not connected yet".to_owned());
-        Refusal::new(
-            Cause::Unavailable,
-            format!("no server can be reached: {why}"),
-        )
-    }
-
-    /// Returns once a server is up, or every one has been tried and has failed.
+    /// Returns once a server is up, or every one has been tried and has failed. A phone connects
+    /// only for a call, so for one it returns at once.
     pub async fn connected(&self) {
-        while !self.is_up() && self.links().iter().any(|link| link.failure().is_none()) {
-            let any_up = select_all(
-                self.links()
-                    .iter()
-                    .map(|link| Box::pin(link.wait_until_up())),
-            );
-            _ = tokio::time::timeout(CONNECT_POLL, any_up).await;
+        if self.0.memory.is_none() {
+            let links = self.links().iter();
+            let any_up = select_all(links.clone().map(|link| Box::pin(link.wait_until_up())));
+            let all_failed =
+                join_all(links.map(|link| link.wait_until(|it| it.failure().is_some())));
+            tokio::select! {
+                _ = any_up => {}
+                _ = all_failed => {}
+            }
         }
     }
 
+    /// Dropping the future cancels the call.
     pub async fn call(&self, request: Request) -> Result<Response, Refusal> {
-        self.connected().await;
         let min_height = request.min_height;
-        let (sender, reply) = oneshot::channel();
-        self.send(request.into(), |body| _ = sender.send(body));
-        let response = reply
-            .await
-            .map_err(|_| self.unreachable())?
-            .into_response()?;
+        let reply = Sent::reply(|done| self.send(request.into(), done)).await;
+        let response = reply.into_response()?;
         if response.height < min_height {
             return Err(Refusal::new(
                 Cause::Behind,

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use tally_protocol::Genesis;
+use tally_protocol::{Genesis, SealingKey};
 
 use crate::files;
 
@@ -17,6 +17,10 @@ pub struct ClientFile {
     pub authority_pem: String,
     /// Each gateway's `host:port`.
     pub gateways: Vec<String>,
+    /// The key that each gateway's datagrams are sealed to, in the same order. A wallet learns one
+    /// that is missing or out of date over TLS.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gateway_keys: Vec<SealingKey>,
 }
 
 impl ClientFile {

@@ -159,7 +159,7 @@ impl Tls {
         self.0.refused_keys.read().contains(key)
     }
 
-    pub(crate) fn server_config(&self, mutual: bool, protocol: &[u8]) -> Result<ServerConfig> {
+    pub(crate) fn server_config(&self, mutual: bool, protocols: &[&[u8]]) -> Result<ServerConfig> {
         let builder = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&rustls::version::TLS13])?;
         let builder = if mutual {
@@ -172,7 +172,9 @@ impl Tls {
         let mut config = builder
             .with_single_cert(vec![self.0.certificate.clone()], self.0.key.clone_key())
             .context("the TLS key does not match the certificate")?;
-        config.alpn_protocols = vec![protocol.to_vec()];
+        config.alpn_protocols = protocols.iter().map(|it| it.to_vec()).collect();
+        // Tally's clients do not resume, so a ticket would be wasted bytes.
+        config.send_tls13_tickets = 0;
         Ok(config)
     }
 

@@ -1,23 +1,15 @@
-//! Outgoing gRPC links. They connect on first use, reconnect by themselves, and check the server's
-//! role rather than its address, so a proxy or a moved host needs no new certificate.
-
-use std::time::Duration;
+//! Outgoing links. They reconnect by themselves, and check the server's role rather than its
+//! address, so a proxy or a moved host needs no new certificate.
 
 use anyhow::Result;
+use tally_api::frames::SESSION_PROTOCOL;
 use tally_client::{
-    Client, Patience,
-    channel::{KeepAlive, endpoint},
+    Client, Dialer, Link, Patience,
+    channel::{Endpoint, HTTP2, KeepAlive},
 };
-use tonic::transport::{Channel, ClientTlsConfig, Endpoint, Identity};
+use tonic::transport::Channel;
 
 use crate::{Peer, Role, Tls};
-
-/// A silent server is dropped within 1.5 s, inside the 2 s that a pause may stall payments.
-const BETWEEN_SERVERS: KeepAlive = KeepAlive {
-    handshake: Duration::from_secs(1),
-    ping_after: Duration::from_millis(500),
-    ping_timeout: Duration::from_secs(1),
-};
 
 impl Tls {
     /// A mutual-TLS link to `server` at `address` (`host:port`). Each call makes its own TCP
@@ -32,17 +24,34 @@ impl Tls {
         (0..).zip(addresses).map(link).collect()
     }
 
-    /// What [`channel`](Self::channel) connects with, for a caller that needs other time-outs.
+    /// For a caller that makes a new [`channel`](Self::channel) for each attempt.
     pub fn endpoint(&self, server: Peer, address: &str) -> Result<Endpoint> {
-        let tls = ClientTlsConfig::new()
-            .domain_name(server.server_name())
-            .identity(Identity::from_pem(self.certificate_pem(), self.key_pem()));
-        let endpoint = endpoint(address, self.authority_pem(), tls, &BETWEEN_SERVERS)?;
-        Ok(endpoint.keep_alive_while_idle(true))
+        Endpoint::new(
+            self.dialer(server, address, HTTP2)?,
+            KeepAlive::BETWEEN_SERVERS,
+        )
+    }
+
+    /// A session for the reads of the `Tally` service.
+    pub fn replica_link(&self, index: u32, address: &str) -> Result<Link> {
+        let dialer = self.dialer(Peer::replica(index), address, SESSION_PROTOCOL)?;
+        Ok(Link::new(dialer, Patience::SERVER))
+    }
+
+    /// One to each replica, where `addresses[i]` is that of index `i`.
+    pub fn replica_links(&self, addresses: &[String]) -> Result<Vec<Link>> {
+        let link = |(index, address): (u32, &String)| self.replica_link(index, address);
+        (0..).zip(addresses).map(link).collect()
     }
 
     /// A client that sends each call to a replica that is up.
     pub fn replica_client(&self, addresses: &[String]) -> Result<Client> {
-        Client::new(self.channels(Role::Replica, addresses)?, Patience::SERVER)
+        Client::over(self.replica_links(addresses)?)
+    }
+
+    fn dialer(&self, server: Peer, address: &str, protocol: &[u8]) -> Result<Dialer> {
+        let mut tls = self.client_config()?;
+        tls.alpn_protocols = vec![protocol.to_vec()];
+        Dialer::new(address, &server.server_name(), tls.into())
     }
 }

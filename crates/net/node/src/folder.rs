@@ -8,8 +8,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use aws_lc_rs::hmac;
 use serde::de::DeserializeOwned;
-use tally_protocol::{Credential, FundedAccount, Genesis, SealingKey, SigningKey};
+use tally_protocol::{
+    Credential, FundedAccount, Genesis, SealingKey, SigningKey, hpke::SealingSecret,
+};
 use tokio::net::TcpListener;
 use tonic::transport::Channel;
 use zeroize::Zeroizing;
@@ -158,6 +161,14 @@ impl NodeFolder {
             self.path.display()
         );
         Ok(secret)
+    }
+
+    /// What opens a gateway's datagrams. It derives from the signing key, so the two are replaced
+    /// together.
+    pub fn datagram_secret(&self) -> Result<SealingSecret> {
+        let signing = hmac::Key::new(hmac::HMAC_SHA256, &*self.secret(SecretName::Signing)?);
+        let secret = hmac::sign(&signing, b"tally datagram key");
+        Ok(SealingSecret::new(secret.as_ref().try_into()?))
     }
 
     /// The key that all dispatchers share, so that each honours the others' tickets.

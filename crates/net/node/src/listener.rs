@@ -11,13 +11,22 @@ use std::{
 
 use anyhow::{Context as _, Result, ensure};
 use rustls::{ServerConfig, server::Acceptor};
+use tally_api::{
+    frames::{FILLER, SESSION_PROTOCOL},
+    serve::{self, Port},
+};
+use tally_client::{
+    channel::HTTP2,
+    wire::{HTTP2_FILLER, Socket, Wire},
+};
 use tally_protocol::PublicKey;
+use tally_timing::{IDLE_CONNECTION, SLOWEST_ROUND_TRIP, STALL};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpSocket, TcpStream},
     runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
-    time::timeout,
+    time::{Instant, timeout},
 };
 use tokio_rustls::{LazyConfigAcceptor, server::TlsStream};
 use tonic::transport::server::Connected;
@@ -31,10 +40,16 @@ use crate::{
 /// The kernel lowers this to `net.core.somaxconn`.
 const ACCEPT_BACKLOG: u32 = 65_535;
 /// Connections on one port, handshakes included. Further ones are closed at once.
-const MAX_CONNECTIONS: usize = 50_000;
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_CONNECTIONS: usize = 400_000;
+/// An HTTP/2 connection takes about this many sessions' memory, and counts as that many.
+const HTTP2_PLACES: u32 = 8;
+const HANDSHAKE_TIMEOUT: Duration = SLOWEST_ROUND_TRIP.saturating_mul(4);
+/// A client that waits for notes pings within `IDLE_CONNECTION`.
+const IDLE_SILENCE: Duration = IDLE_CONNECTION.saturating_mul(2);
+/// Longer than a node waits for its server, so that the client's side decides.
+const NODE_SILENCE: Duration = STALL.saturating_mul(2);
 /// Well inside a client's patience, or a long line would serve only those who are about to hang up.
-const TURN_TIMEOUT: Duration = Duration::from_secs(5);
+const TURN_TIMEOUT: Duration = STALL.saturating_mul(2);
 /// Finished handshakes that the server has not picked up yet.
 const READY_QUEUE: usize = 1024;
 /// Accepting fails when file descriptors run out, and retrying at once would spin.
@@ -56,11 +71,12 @@ pub fn bind(address: SocketAddr) -> Result<TcpListener> {
 }
 
 /// Who is at the other end of a connection. Every request carries it in its extensions.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone)]
 pub struct Caller {
     pub address: SocketAddr,
     /// `None` on the public port.
     pub peer: Option<Peer>,
+    pub(crate) limits: Arc<serve::Connection>,
 }
 
 #[derive(Clone)]
@@ -74,12 +90,18 @@ pub(crate) fn accept(
     listener: TcpListener,
     tls: &Tls,
     admit: Admit,
-    protocol: &[u8],
+    protocols: &[&[u8]],
 ) -> Result<mpsc::Receiver<Connection>> {
     let mutual = matches!(admit, Admit::Roles(_));
     let (ready, connections) = mpsc::channel(READY_QUEUE);
     let door = Door {
-        config: Arc::new(tls.server_config(mutual, protocol)?),
+        config: Arc::new(tls.server_config(mutual, protocols)?),
+        port: if mutual {
+            Port::for_nodes()
+        } else {
+            Port::for_strangers()
+        },
+        places: Arc::new(Semaphore::new(MAX_CONNECTIONS)),
         turns: Semaphore::new(Handle::current().metrics().num_workers()),
         admit,
         tls: tls.clone(),
@@ -96,6 +118,8 @@ pub(crate) fn accept(
 
 struct Door {
     config: Arc<ServerConfig>,
+    port: Arc<Port>,
+    places: Arc<Semaphore>,
     /// For the costly step of a handshake. Nobody holds one while waiting for the network.
     turns: Semaphore,
     admit: Admit,
@@ -106,7 +130,6 @@ struct Door {
 }
 
 async fn accept_loop(listener: TcpListener, door: Arc<Door>) {
-    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     loop {
         let accepted = tokio::select! {
             accepted = listener.accept() => accepted,
@@ -120,13 +143,20 @@ async fn accept_loop(listener: TcpListener, door: Arc<Door>) {
                 continue;
             }
         };
-        let Ok(place) = places.clone().try_acquire_owned() else {
+        let Ok(place) = door.places.clone().try_acquire_owned() else {
             door.refused.inc();
             continue;
         };
         let door = door.clone();
         tokio::spawn(async move {
-            match door.handshake(socket, address, place).await {
+            // A phone whose datagram got through hangs up without a word.
+            if !timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut [0]))
+                .await
+                .is_ok_and(|it| matches!(it, Ok(1)))
+            {
+                return;
+            }
+            match Box::pin(door.handshake(socket, address, place)).await {
                 // Sending fails only while the server is stopping.
                 Ok(connection) => _ = door.ready.send(connection).await,
                 Err(error) => {
@@ -141,7 +171,8 @@ async fn accept_loop(listener: TcpListener, door: Arc<Door>) {
 impl Door {
     /// A crowd's handshakes take seconds of CPU. They go a few at a time, each behind the work that
     /// is ready, so that calls on open connections do not queue behind them all.
-    async fn secure(&self, socket: TcpStream) -> Result<TlsStream<TcpStream>> {
+    async fn secure(&self, socket: TcpStream) -> Result<TlsStream<Socket>> {
+        let socket = Socket::new(Box::new(socket));
         let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
         let turn = timeout(TURN_TIMEOUT, self.turns.acquire()).await??;
         tokio::task::yield_now().await;
@@ -154,9 +185,10 @@ impl Door {
         &self,
         socket: TcpStream,
         address: SocketAddr,
-        place: OwnedSemaphorePermit,
+        mut place: OwnedSemaphorePermit,
     ) -> Result<Connection> {
         socket.set_nodelay(true)?;
+        let start = Instant::now();
         let stream = timeout(HANDSHAKE_TIMEOUT, self.secure(socket)).await??;
         let certificate = stream
             .get_ref()
@@ -178,10 +210,32 @@ impl Door {
                 "{peer} is revoked"
             );
         }
+        let protocol = stream.get_ref().1.alpn_protocol().unwrap_or_default();
+        let is_session = protocol == SESSION_PROTOCOL;
+        let (filler, silence) = match protocol {
+            SESSION_PROTOCOL => (FILLER, IDLE_SILENCE),
+            HTTP2 if peer.is_some() => (HTTP2_FILLER, NODE_SILENCE),
+            HTTP2 => (HTTP2_FILLER, IDLE_SILENCE),
+            _ => (&[][..], IDLE_SILENCE),
+        };
+        if !is_session {
+            place.merge(
+                self.places
+                    .clone()
+                    .try_acquire_many_owned(HTTP2_PLACES - 1)?,
+            );
+        }
+        let stream = Wire::new(stream, filler).ending_after_silence(silence, start.elapsed());
+        let limits = self.port.connect();
         self.open.inc();
         Ok(Connection {
-            stream,
-            caller: Caller { address, peer },
+            stream: Box::new(stream),
+            is_session,
+            caller: Caller {
+                address,
+                peer,
+                limits,
+            },
             key,
             tls: self.tls.clone(),
             open: self.open.clone(),
@@ -190,14 +244,23 @@ impl Door {
     }
 }
 
-pub(crate) struct Connection {
-    stream: TlsStream<TcpStream>,
-    pub(crate) caller: Caller,
+/// An admitted connection. One task must do all its reading and writing.
+pub struct Connection {
+    stream: Box<Wire>,
+    /// It speaks the session protocol, and not HTTP.
+    pub(crate) is_session: bool,
+    caller: Caller,
     /// The signing key that the caller's certificate is tied to.
     key: Option<PublicKey>,
     tls: Tls,
     open: metrics::Gauge,
     _place: OwnedSemaphorePermit,
+}
+
+impl Connection {
+    pub fn caller(&self) -> &Caller {
+        &self.caller
+    }
 }
 
 impl Drop for Connection {
@@ -210,7 +273,7 @@ impl Connected for Connection {
     type ConnectInfo = Caller;
 
     fn connect_info(&self) -> Caller {
-        self.caller
+        self.caller.clone()
     }
 }
 

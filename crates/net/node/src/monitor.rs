@@ -28,7 +28,8 @@ pub async fn serve(listener: TcpListener, tls: &Tls) -> Result<()> {
 /// Serves for ever, to monitors and operators only.
 pub async fn serve_mutual_tls(listener: TcpListener, tls: &Tls) -> Result<()> {
     let address = listener.local_addr()?;
-    let connections = listener::accept(listener, tls, Admit::Roles(READERS.into()), b"http/1.1")?;
+    let connections =
+        listener::accept(listener, tls, Admit::Roles(READERS.into()), &[b"http/1.1"])?;
     Ok(axum::serve(
         TlsListener {
             address,
@@ -97,7 +98,7 @@ impl Listener for TlsListener {
         let Some(connection) = self.connections.recv().await else {
             return std::future::pending().await;
         };
-        let address = connection.caller.address;
+        let address = connection.caller().address;
         (connection, address)
     }
 

@@ -1,12 +1,18 @@
-//! gRPC servers: mutual TLS between nodes, and plain TLS for wallets.
+//! Servers: mutual TLS between nodes, and plain TLS and datagrams for wallets.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use tally_client::channel::{CONNECTION_WINDOW, MAX_FRAME, STREAM_WINDOW};
-use tokio::net::TcpListener;
+use tally_api::{
+    frames::SESSION_PROTOCOL,
+    serve::{self, DatagramServer, Handler},
+};
+use tally_client::channel::{CONNECTION_WINDOW, HTTP2, MAX_FRAME, PING_TIMEOUT, STREAM_WINDOW};
+use tally_protocol::{SealingKey, hpke::SealingSecret};
+use tally_timing::{IDLE_CONNECTION, STALL};
+use tokio::{net::TcpListener, sync::mpsc};
 use tokio_stream::{StreamExt, wrappers::ReceiverStream};
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use tonic::{
     Request,
     body::Body,
@@ -17,29 +23,35 @@ use tonic::{
 };
 
 use crate::{
-    Peer, Role, Tls,
+    Caller, Connection, NodeFolder, Peer, Role, Tls,
+    datagrams::DatagramSocket,
     listener::{self, Admit},
 };
 
 /// Long-lived streams never end by themselves, so a stopping server waits only this long.
-const STOP_GRACE: Duration = Duration::from_millis(500);
+const STOP_GRACE: Duration = STALL.checked_div(4).unwrap();
+const PROTOCOLS: &[&[u8]] = &[SESSION_PROTOCOL, HTTP2];
 
-const INTERNAL_PING_AFTER: Duration = Duration::from_secs(1);
-const INTERNAL_PING_TIMEOUT: Duration = Duration::from_secs(2);
+const INTERNAL_PING_AFTER: Duration = STALL.checked_div(2).unwrap();
 const INTERNAL_MAX_STREAMS: u32 = 16_384;
+/// Diverted connections that their taker has not picked up yet. Further ones are closed.
+const DIVERTED_QUEUE: usize = 4096;
 
-/// Rare enough not to keep a phone's radio awake.
-const PUBLIC_PING_AFTER: Duration = Duration::from_secs(30);
-const PUBLIC_PING_TIMEOUT: Duration = Duration::from_secs(20);
+/// Just often enough that the networks on the way remember the connection.
+const PUBLIC_PING_AFTER: Duration = IDLE_CONNECTION.checked_div(5).unwrap().saturating_mul(4);
 const PUBLIC_MAX_STREAMS: u32 = 1024;
-/// The most unread data that one stranger's connection can make a gateway hold.
+/// The most unread data that one stranger's connection can make HTTP/2 hold.
 const PUBLIC_WINDOW: u32 = 4 << 20;
+
+/// Takes a connection that is not for gRPC, or gives it back. The token ends what it starts.
+type Taker = Box<dyn Fn(Connection, &CancellationToken) -> Option<Connection> + Send + Sync>;
 
 /// A mutual-TLS server on which every service names the roles that may call it.
 pub struct InternalServer {
     tls: Tls,
     routes: Routes,
     roles: Vec<Role>,
+    takers: Vec<Taker>,
 }
 
 impl InternalServer {
@@ -48,6 +60,7 @@ impl InternalServer {
             tls: tls.clone(),
             routes: Routes::default(),
             roles: Vec::new(),
+            takers: Vec::new(),
         }
     }
 
@@ -71,6 +84,34 @@ impl InternalServer {
         self
     }
 
+    /// Serves the calls of the `Tally` service, over gRPC and on sessions.
+    #[must_use]
+    pub fn calls<H: Handler>(mut self, handler: Arc<H>, roles: &'static [Role]) -> Self {
+        let take = take_sessions(handler.clone(), None);
+        self.takers.push(Box::new(move |connection, stopped| {
+            if has_role(&connection, roles) {
+                take(connection, stopped)
+            } else {
+                Some(connection)
+            }
+        }));
+        self.service(grpc_service(handler), roles)
+    }
+
+    /// Hands over the connections of `roles` after their handshake, in place of serving them gRPC.
+    pub fn divert(&mut self, roles: &'static [Role]) -> mpsc::Receiver<Connection> {
+        let (taker, connections) = mpsc::channel(DIVERTED_QUEUE);
+        self.roles.extend(roles);
+        self.takers.push(Box::new(move |connection, _| {
+            if !has_role(&connection, roles) {
+                return Some(connection);
+            }
+            _ = taker.try_send(connection);
+            None
+        }));
+        connections
+    }
+
     /// Serves until `shutdown`. A role that no service admits is dropped at the handshake.
     pub async fn serve(self, listener: TcpListener, shutdown: CancellationToken) -> Result<()> {
         let server = Server::builder()
@@ -80,41 +121,91 @@ impl InternalServer {
             .max_concurrent_streams(INTERNAL_MAX_STREAMS)
             .http2_max_pending_accept_reset_streams(Some(INTERNAL_MAX_STREAMS as usize))
             .http2_keepalive_interval(Some(INTERNAL_PING_AFTER))
-            .http2_keepalive_timeout(Some(INTERNAL_PING_TIMEOUT));
+            .http2_keepalive_timeout(Some(PING_TIMEOUT));
         let admit = Admit::Roles(self.roles.into());
-        run(server, self.routes, listener, &self.tls, admit, shutdown).await
+        let connections = listener::accept(listener, &self.tls, admit, PROTOCOLS)?;
+        run(server, self.routes, self.takers, connections, shutdown).await
     }
 }
 
-/// Serves `routes` to anyone over TLS until `shutdown`. Requests carry a [`Caller`](crate::Caller).
-pub async fn serve_public(
-    tls: &Tls,
-    routes: Routes,
+/// [`serve_public`] with a gateway's own keys.
+pub async fn serve_gateway<H: Handler>(
+    folder: &NodeFolder,
+    handler: Arc<H>,
+    other: Routes,
     listener: TcpListener,
     shutdown: CancellationToken,
 ) -> Result<()> {
+    let secret = folder.datagram_secret()?;
+    serve_public(&folder.tls, secret, handler, other, listener, shutdown).await
+}
+
+/// Serves anyone until `shutdown`: `handler` over gRPC, on sessions and by datagram on the same
+/// port number, and the `other` gRPC services.
+pub async fn serve_public<H: Handler>(
+    tls: &Tls,
+    datagram_secret: SealingSecret,
+    handler: Arc<H>,
+    other: Routes,
+    listener: TcpListener,
+    shutdown: CancellationToken,
+) -> Result<()> {
+    let takers = vec![take_sessions(
+        handler.clone(),
+        Some(datagram_secret.public()),
+    )];
+    let socket = DatagramSocket::bind(listener.local_addr()?)?;
+    let datagrams = socket.serve(DatagramServer::new(handler.clone(), datagram_secret));
+    let _datagrams = AbortOnDropHandle::new(tokio::spawn(datagrams));
     let server = Server::builder()
         .initial_stream_window_size(PUBLIC_WINDOW)
         .initial_connection_window_size(PUBLIC_WINDOW)
         .max_frame_size(MAX_FRAME)
         .max_concurrent_streams(PUBLIC_MAX_STREAMS)
         .http2_keepalive_interval(Some(PUBLIC_PING_AFTER))
-        .http2_keepalive_timeout(Some(PUBLIC_PING_TIMEOUT));
-    run(server, routes, listener, tls, Admit::Anyone, shutdown).await
+        .http2_keepalive_timeout(Some(PING_TIMEOUT));
+    let routes = other.add_service(grpc_service(handler));
+    let connections = listener::accept(listener, tls, Admit::Anyone, PROTOCOLS)?;
+    run(server, routes, takers, connections, shutdown).await
+}
+
+fn grpc_service<H: Handler>(handler: Arc<H>) -> serve::Service<H> {
+    serve::service(handler, |request| {
+        Some(request.get::<Caller>()?.limits.clone())
+    })
+}
+
+fn take_sessions<H: Handler>(handler: Arc<H>, datagram_key: Option<SealingKey>) -> Taker {
+    Box::new(move |connection, stopped| {
+        if !connection.is_session {
+            return Some(connection);
+        }
+        let limits = connection.caller().limits.clone();
+        let session = serve::serve_session(handler.clone(), limits, datagram_key, connection);
+        tokio::spawn(stopped.clone().run_until_cancelled_owned(Box::pin(session)));
+        None
+    })
+}
+
+fn has_role(connection: &Connection, roles: &[Role]) -> bool {
+    (connection.caller().peer).is_some_and(|peer| roles.contains(&peer.role))
 }
 
 async fn run(
     mut server: Server,
     routes: Routes,
-    listener: TcpListener,
-    tls: &Tls,
-    admit: Admit,
+    takers: Vec<Taker>,
+    connections: mpsc::Receiver<Connection>,
     shutdown: CancellationToken,
 ) -> Result<()> {
-    let connections = ReceiverStream::new(listener::accept(listener, tls, admit, b"h2")?);
+    let stopped = CancellationToken::new();
+    let _stop = stopped.clone().drop_guard();
+    let for_grpc = ReceiverStream::new(connections)
+        .filter_map(move |it| takers.iter().try_fold(it, |it, take| take(it, &stopped)))
+        .filter(|connection| !connection.is_session);
     let serving = server
         .add_routes(routes)
-        .serve_with_incoming_shutdown(connections.map(Ok::<_, Infallible>), shutdown.cancelled());
+        .serve_with_incoming_shutdown(for_grpc.map(Ok::<_, Infallible>), shutdown.cancelled());
     let grace_over = async {
         shutdown.cancelled().await;
         tokio::time::sleep(STOP_GRACE).await;

@@ -1,10 +1,13 @@
 //! Throwaway identities and ports for tests.
 
+mod proxy;
+
 use std::net::Ipv4Addr;
 
 use tally_protocol::PublicKey;
 use tokio::net::TcpListener;
 
+pub use self::proxy::{Conditions, Proxy, Traffic};
 use crate::{CertificateAuthority, Peer, Tls};
 
 /// A certificate authority that lives in memory.
@@ -35,9 +38,13 @@ impl Default for TestAuthority {
     }
 }
 
-/// A listener on a free loopback port, and its `host:port`.
+/// A listener on a loopback port that is free for UDP too, and its `host:port`.
 pub fn loopback_listener() -> (TcpListener, String) {
-    let listener = crate::bind((Ipv4Addr::LOCALHOST, 0).into()).expect("a free loopback port");
-    let address = listener.local_addr().expect("a bound address").to_string();
-    (listener, address)
+    loop {
+        let listener = crate::bind((Ipv4Addr::LOCALHOST, 0).into()).expect("a free loopback port");
+        let address = listener.local_addr().expect("a bound address");
+        if std::net::UdpSocket::bind(address).is_ok() {
+            return (listener, address.to_string());
+        }
+    }
 }

@@ -1,15 +1,24 @@
+use std::sync::Arc;
+
+use tally_api::serve::{Handler, Incoming};
 use tally_client::channel::public_channel;
 use tally_node::{
     InternalServer, Peer, Role, Scraper, monitor, serve_public,
     testing::{TestAuthority, loopback_listener},
 };
-use tally_protocol::testing::key;
+use tally_protocol::{hpke::SealingSecret, testing::key};
 use tokio_util::sync::CancellationToken;
 use tonic::{Request, Status, service::Routes, transport::Channel};
 use tonic_health::{
     pb::{HealthCheckRequest, health_client::HealthClient},
     server::health_reporter,
 };
+
+struct NoCalls;
+
+impl Handler for NoCalls {
+    fn handle(self: &Arc<Self>, _: Vec<Incoming>) {}
+}
 
 async fn call(channel: Channel) -> Result<(), Status> {
     let request = Request::new(HealthCheckRequest::default());
@@ -71,7 +80,8 @@ async fn a_wallet_needs_no_certificate_but_talks_only_to_gateways() {
         let tls = authority.identity(server);
         let routes = Routes::new(health_reporter().1);
         tokio::spawn(async move {
-            serve_public(&tls, routes, listener, CancellationToken::new()).await
+            let (secret, stop) = (SealingSecret::new(&[1; 32]), CancellationToken::new());
+            serve_public(&tls, secret, Arc::new(NoCalls), routes, listener, stop).await
         });
         let answer = call(public_channel(authority.certificate_pem(), &address).unwrap()).await;
         assert_eq!(

@@ -5,7 +5,7 @@ use std::{fs::File, path::Path};
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tally_node::{NodeConfig, NodeFolder, Peer, ProverConfig, Role, files};
-use tally_protocol::{AccountId, Credential, Grant, PublicKey};
+use tally_protocol::{AccountId, Credential, Grant, PublicKey, SealingKey};
 
 use crate::Operator;
 
@@ -18,6 +18,9 @@ pub struct Issued {
     pub name: String,
     pub grant: Grant,
     pub key: PublicKey,
+    /// A gateway's, for `client.json`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub datagram_key: Option<SealingKey>,
 }
 
 impl Operator {
@@ -30,12 +33,18 @@ impl Operator {
         }
     }
 
-    pub(crate) fn register(&self, name: String, credential: &Credential) -> Result<()> {
+    pub(crate) fn register(
+        &self,
+        name: String,
+        credential: &Credential,
+        datagram_key: Option<SealingKey>,
+    ) -> Result<()> {
         let mut issued = self.issued()?;
         issued.push(Issued {
             name,
             grant: credential.grant,
             key: credential.key,
+            datagram_key,
         });
         files::write_json(&self.folder().path().join(REGISTER), &issued)
     }
@@ -50,7 +59,7 @@ impl Operator {
             .filter(|line| matches!(line.grant, Grant::Device(_)));
         let name = format!("device-{}", devices.count());
         let key = self.certify(Grant::Device(account))?;
-        self.register(name.clone(), &key.credential)?;
+        self.register(name.clone(), &key.credential, None)?;
         key.write(out)?;
         Ok(name)
     }

@@ -66,11 +66,21 @@ impl Operator {
     }
 
     pub fn client_file(&self) -> ClientFile {
+        // Wallets learn a key that is not listed.
+        let issued = self.issued().unwrap_or_default();
+        let key_of = |node: Peer| {
+            issued
+                .iter()
+                .find(|it| it.name == node.to_string())?
+                .datagram_key
+        };
+        let gateways = self.layout.of(Role::Gateway);
         ClientFile {
             version: ClientFile::VERSION,
             genesis: self.genesis().clone(),
             authority_pem: self.folder.tls.authority_pem().to_owned(),
             gateways: self.layout.addresses(Role::Gateway),
+            gateway_keys: gateways.map_while(|place| key_of(place.node)).collect(),
         }
     }
 
@@ -187,8 +197,10 @@ impl Operator {
         let tls = self.identity_tied_to(peer, key.as_ref().map(|key| key.credential.key))?;
         let node = NodeFolder::create(path, config, tls, self.genesis().clone())?;
         if let Some(key) = key {
-            self.register(peer.to_string(), &key.credential)?;
             node.save_secret(SecretName::Signing, &key.secret)?;
+            let datagram_key = node.datagram_secret()?.public();
+            let datagram_key = (peer.role == Role::Gateway).then_some(datagram_key);
+            self.register(peer.to_string(), &key.credential, datagram_key)?;
             node.save_credential(&key.credential)?;
         }
         let share = |name| node.save_secret(name, &self.folder.secret(name)?);

@@ -1,0 +1,212 @@
+//! Answers sealed datagrams. It does no I/O, and remembers a call only while it is arriving or
+//! under way, so a restart loses nothing that a repeat does not bring back.
+
+use std::{
+    collections::{HashMap, HashSet},
+    hash::{BuildHasher, Hash},
+    mem,
+    sync::Arc,
+    task::{Context, Poll},
+    time::{Duration, Instant},
+};
+
+use tally_protocol::hpke::SealingSecret;
+use tally_timing::SLOWEST_ROUND_TRIP;
+use tokio::sync::mpsc;
+
+use super::{CallerId, ConnectionId, Handler, Incoming, Responder, Route, Slot};
+use crate::{
+    Call, ReplyBody, Request,
+    datagram::{
+        self, AMPLIFICATION, Kind, MAX_PACKET_BYTES, MAX_REQUEST_PACKETS, Packet, Parts, ReplyKey,
+    },
+    frames::decode_call,
+};
+
+/// Further callers are sent to a session, where their address is verified.
+const MAX_UNDER_WAY: usize = 1 << 15;
+/// Requests that lack a part are forgotten after this many others, or up to twice as many.
+const ARRIVING_PER_GENERATION: usize = 1 << 12;
+/// By then the client has its answer, or has asked on a session.
+const CALLER_WAITS: Duration = SLOWEST_ROUND_TRIP.saturating_mul(5);
+/// The IPv6 and UDP headers, which count against what an address may be sent.
+const PACKET_OVERHEAD_BYTES: usize = 48;
+/// More notes than any reply can hold. It keeps the read of a full mailbox cheap.
+const MOST_NOTES: u32 = 64;
+
+/// `A` is where a packet came from, and so where its answer goes.
+pub struct DatagramServer<H, A> {
+    handler: Arc<H>,
+    secret: SealingSecret,
+    /// The newer generation, then the older.
+    arriving: [HashMap<(A, u64), Parts>; 2],
+    under_way: HashMap<CallerId, Exchange<A>>,
+    known: HashSet<(A, u64)>,
+    calls: Vec<Incoming>,
+    reply_sender: mpsc::UnboundedSender<(CallerId, ReplyBody)>,
+    replies: mpsc::UnboundedReceiver<(CallerId, ReplyBody)>,
+    outgoing: Vec<(A, Vec<u8>)>,
+}
+
+struct Exchange<A> {
+    from: A,
+    call: u64,
+    key: ReplyKey,
+    request_bytes: usize,
+    is_payment: bool,
+}
+
+impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
+    pub fn new(handler: Arc<H>, secret: SealingSecret) -> Self {
+        let (reply_sender, replies) = mpsc::unbounded_channel();
+        Self {
+            handler,
+            secret,
+            arriving: Default::default(),
+            under_way: HashMap::new(),
+            known: HashSet::new(),
+            calls: Vec::new(),
+            reply_sender,
+            replies,
+            outgoing: Vec::new(),
+        }
+    }
+
+    pub fn handle_packet(&mut self, from: A, bytes: &[u8]) {
+        let Some(packet) = Packet::decode(bytes).filter(|it| it.kind == Kind::Request) else {
+            return;
+        };
+        let kind = if self.known.contains(&(from, packet.call)) {
+            (packet.index == 0).then_some(Kind::Received)
+        } else {
+            let request = self.join(from, &packet);
+            request.map(|request| {
+                self.begin(from, &packet, &request)
+                    .unwrap_or(Kind::UseSession)
+            })
+        };
+        let signal = |kind| (from, Packet::signal(kind, packet.call, packet.copy, 1));
+        self.outgoing.extend(kind.map(signal));
+    }
+
+    /// Hands the calls so far to the handler.
+    pub fn hand_over(&mut self) {
+        if !self.calls.is_empty() {
+            self.handler.handle(mem::take(&mut self.calls));
+        }
+    }
+
+    /// The next packets to send.
+    pub fn poll_packets(&mut self, context: &mut Context<'_>) -> Poll<Vec<(A, Vec<u8>)>> {
+        while let Poll::Ready(Some((caller, reply))) = self.replies.poll_recv(context) {
+            self.finish(caller, reply);
+        }
+        if self.outgoing.is_empty() {
+            return Poll::Pending;
+        }
+        Poll::Ready(mem::take(&mut self.outgoing))
+    }
+
+    fn join(&mut self, from: A, packet: &Packet) -> Option<Vec<u8>> {
+        let ([newer, older], name) = (&mut self.arriving, (from, packet.call));
+        let parts = newer.remove(&name).or_else(|| older.remove(&name));
+        let mut parts = parts.unwrap_or_default();
+        let whole = parts.add(packet);
+        if whole.is_none() {
+            if newer.len() == ARRIVING_PER_GENERATION {
+                *older = mem::take(newer);
+            }
+            newer.insert(name, parts);
+        }
+        whole
+    }
+
+    fn begin(&mut self, from: A, packet: &Packet, sealed: &[u8]) -> Option<Kind> {
+        if self.under_way.len() >= MAX_UNDER_WAY {
+            return None;
+        }
+        let (call, key) = datagram::open_request(&self.secret, sealed)?;
+        let request = decode_call(call).ok()?.1;
+        if (request.as_ref()).is_ok_and(|it| !datagram::may_carry(&it.clone().into())) {
+            return None;
+        }
+        let is_payment = |it: &Request| matches!(it.call, Call::Prove { .. } | Call::Submit { .. });
+        let exchange = Exchange {
+            from,
+            call: packet.call,
+            key,
+            request_bytes: datagram::size_in_packets(sealed.len()).0,
+            is_payment: request.as_ref().is_ok_and(is_payment),
+        };
+        let route = Arc::new(ByDatagram {
+            connection: ConnectionId(self.known.hasher().hash_one(from) | ConnectionId::DATAGRAM),
+            arrived: Instant::now(),
+            replies: self.reply_sender.clone(),
+        });
+        let responder = Responder::new(route, Slot::new(0, 0));
+        self.known.insert((from, packet.call));
+        self.under_way.insert(responder.caller(), exchange);
+        match request {
+            Ok(mut request) => {
+                if let Call::Notes { limit, .. } = &mut request.call {
+                    *limit = MOST_NOTES.min(*limit);
+                }
+                self.calls.push(Incoming { request, responder });
+            }
+            Err(refusal) => {
+                self.handler.refused(&refusal);
+                responder.refuse(refusal);
+            }
+        }
+        Some(Kind::Received)
+    }
+
+    fn finish(&mut self, caller: CallerId, reply: ReplyBody) {
+        let Some(exchange) = self.under_way.remove(&caller) else {
+            return;
+        };
+        let (from, call) = (exchange.from, exchange.call);
+        self.known.remove(&(from, call));
+        let sealed = exchange.key.seal(reply);
+        let cost = |(bytes, packets)| bytes + packets * PACKET_OVERHEAD_BYTES;
+        let reply_cost = cost(datagram::size_in_packets(sealed.len()));
+        // `Received` has been sent already.
+        let signal_cost = cost(datagram::size_in_packets(1));
+        let allowance = (AMPLIFICATION * exchange.request_bytes).saturating_sub(signal_cost);
+        if reply_cost > allowance {
+            let packets = (reply_cost + signal_cost).div_ceil(AMPLIFICATION * MAX_PACKET_BYTES);
+            let signal = match u8::try_from(packets) {
+                Ok(count @ ..=MAX_REQUEST_PACKETS) => Packet::signal(Kind::Pad, call, 0, count),
+                _ => Packet::signal(Kind::UseSession, call, 0, 1),
+            };
+            return self.outgoing.push((from, signal));
+        }
+        // A phone cannot tell a lost receipt from a slow proof, so it would be slow to ask again.
+        let copies = 1 + usize::from(exchange.is_payment && 2 * reply_cost <= allowance);
+        let copy = rand::random();
+        for _ in 0..copies {
+            let packets = datagram::split(Kind::Reply, call, copy, &sealed);
+            self.outgoing.extend(packets.map(|packet| (from, packet)));
+        }
+    }
+}
+
+struct ByDatagram {
+    connection: ConnectionId,
+    arrived: Instant,
+    replies: mpsc::UnboundedSender<(CallerId, ReplyBody)>,
+}
+
+impl Route for ByDatagram {
+    fn reply(&self, slot: Slot, body: ReplyBody) {
+        _ = self.replies.send((slot.caller, body));
+    }
+
+    fn is_gone(&self, _: Slot) -> bool {
+        self.arrived.elapsed() > CALLER_WAITS
+    }
+
+    fn connection(&self) -> ConnectionId {
+        self.connection
+    }
+}

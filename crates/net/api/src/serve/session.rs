@@ -1,0 +1,177 @@
+//! Reads a session's calls, and serves one that runs straight over TLS.
+
+use std::{
+    future::poll_fn,
+    io,
+    mem::{self, MaybeUninit},
+    pin::{Pin, pin},
+    sync::Arc,
+    task::{Poll, ready},
+};
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use tally_protocol::SealingKey;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+
+use super::{
+    CallerId, Connection, Handler, Incoming, VERSION, connection::Arriving, outbox::Outbox,
+};
+use crate::{
+    Cause, Refusal,
+    frames::{Frame, Item, Items, Reader, decode_call},
+};
+
+/// After this many, the calls are handed over and other connections get a turn.
+const BATCH_CALLS: u32 = 256;
+/// A TLS record.
+const READ_BYTES: usize = 16 << 10;
+
+/// Dropping it tells the handler that the callers who still wait have gone.
+pub(super) struct Session<H: Handler> {
+    handler: Arc<H>,
+    outbox: Arc<Outbox>,
+    calls: Vec<Incoming>,
+    gone: Vec<CallerId>,
+    /// Calls, cancels and pings since the last turn.
+    taken: u32,
+}
+
+impl<H: Handler> Session<H> {
+    pub fn new(handler: Arc<H>, outbox: Arc<Outbox>) -> Self {
+        Self {
+            handler,
+            outbox,
+            calls: Vec::new(),
+            gone: Vec::new(),
+            taken: 0,
+        }
+    }
+
+    /// Returns at the end of the stream, or at the first message that cannot be read.
+    pub async fn read_calls(
+        &mut self,
+        chunks: impl Stream<Item = Result<Bytes, Refusal>>,
+    ) -> Result<(), Refusal> {
+        let (mut chunks, mut reader) = (pin!(chunks), Reader::default());
+        let mut arriving = Arriving::on(&self.outbox.connection);
+        while let Some(chunk) = chunks.next().await {
+            reader.push(&chunk?);
+            arriving.set(reader.held())?;
+            while let Some(frame) = reader.next_frame()? {
+                if let Frame::Message(message) = frame {
+                    self.read_message(message).await?;
+                }
+            }
+            arriving.set(reader.held())?;
+            self.hand_over().await;
+        }
+        Ok(())
+    }
+
+    /// The calls that were read still get their replies, and then the replies end.
+    pub fn finish(&mut self) {
+        self.pass_on();
+        self.outbox.expect_no_more_calls();
+    }
+
+    async fn read_message(&mut self, message: Bytes) -> Result<(), Refusal> {
+        if message.is_empty() {
+            self.outbox.answer_ping();
+            self.count_one().await;
+        }
+        let mut items = Items::of(message);
+        while let Some(item) = items.next_item()? {
+            match item {
+                Item::Encoded(call) => self.take_call(call)?,
+                Item::Cancel(id) => self.outbox.cancel(id, &mut self.gone),
+                Item::DatagramKey(_) => {}
+            }
+            self.count_one().await;
+        }
+        Ok(())
+    }
+
+    fn take_call(&mut self, call: Bytes) -> Result<(), Refusal> {
+        let bytes = call.len();
+        let (id, request) = decode_call(call)?;
+        match request.and_then(|request| Ok((request, self.outbox.begin(id, bytes)?))) {
+            Ok((request, responder)) => self.calls.push(Incoming { request, responder }),
+            Err(refusal) => {
+                self.handler.refused(&refusal);
+                self.outbox.refuse(id, refusal);
+            }
+        }
+        Ok(())
+    }
+
+    async fn count_one(&mut self) {
+        self.taken += 1;
+        if self.taken == BATCH_CALLS {
+            self.hand_over().await;
+            tokio::task::yield_now().await;
+        }
+    }
+
+    async fn hand_over(&mut self) {
+        self.pass_on();
+        let taken = mem::take(&mut self.taken);
+        self.outbox.connection.wait_for_turn(taken).await;
+    }
+
+    fn pass_on(&mut self) {
+        if !self.calls.is_empty() {
+            self.handler.handle(mem::take(&mut self.calls));
+        }
+        if !self.gone.is_empty() {
+            self.handler.gone(mem::take(&mut self.gone));
+        }
+    }
+}
+
+impl<H: Handler> Drop for Session<H> {
+    fn drop(&mut self) {
+        self.gone.extend(self.outbox.cancel_all());
+        self.outbox.discard_replies();
+        self.pass_on();
+    }
+}
+
+/// Serves until the client hangs up. One task does it all, and it holds no buffer while idle.
+pub async fn serve_session<H: Handler>(
+    handler: Arc<H>,
+    connection: Arc<Connection>,
+    datagram_key: Option<SealingKey>,
+    stream: impl AsyncRead + AsyncWrite,
+) -> Result<(), Refusal> {
+    let outbox = Outbox::new(connection, VERSION, datagram_key);
+    let mut session = Session::new(handler, outbox.clone());
+    let (input, output) = tokio::io::split(stream);
+    tokio::select! {
+        biased;
+        ended = session.read_calls(chunks_of(input)) => ended,
+        ended = write_replies(&outbox, output) => ended.map_err(broken),
+    }
+}
+
+fn chunks_of(mut input: impl AsyncRead + Unpin) -> impl Stream<Item = Result<Bytes, Refusal>> {
+    stream::poll_fn(move |context| {
+        let mut space = [MaybeUninit::uninit(); READ_BYTES];
+        let mut chunk = ReadBuf::uninit(&mut space);
+        ready!(Pin::new(&mut input).poll_read(context, &mut chunk)).map_err(broken)?;
+        let chunk = Bytes::copy_from_slice(chunk.filled());
+        Poll::Ready((!chunk.is_empty()).then_some(Ok(chunk)))
+    })
+}
+
+async fn write_replies(outbox: &Outbox, mut output: impl AsyncWrite + Unpin) -> io::Result<()> {
+    while let Some(message) = poll_fn(|context| outbox.poll_message(context)).await {
+        output.write_all(&message).await?;
+        output.flush().await?;
+    }
+    Ok(())
+}
+
+fn broken(error: io::Error) -> Refusal {
+    Refusal::new(Cause::Unavailable, error)
+}

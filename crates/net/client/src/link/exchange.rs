@@ -1,0 +1,188 @@
+//! One call by datagram. Whenever the gateway has not acknowledged it, the call also waits for the
+//! session, and takes whichever way opens first.
+
+use std::{collections::BTreeMap, future::poll_fn, io, mem, task::Poll, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use tally_api::{
+    CallBody, ReplyBody,
+    datagram::{self, Kind, MAX_PACKET_BYTES, Packet, Parts, ReplyKey},
+};
+use tally_timing::{HICCUP, SLOWEST_ROUND_TRIP};
+use tokio::{
+    io::ReadBuf,
+    time::{Instant, timeout_at},
+};
+
+use super::{Shared, Wait, state::State};
+use crate::sockets::Datagrams;
+
+/// After this many unanswered copies in a row, only the session is waited for.
+const MAX_UNANSWERED: u32 = 2;
+/// `Received` is not authenticated, so no number of them keeps a call from the session.
+const MAX_COPIES: usize = 5;
+/// Each repeat may be answered anew, and with its own nonce.
+const MAX_PARTIAL_REPLIES: usize = MAX_COPIES;
+
+/// Never returns.
+pub(super) async fn run_all(link: &Shared) {
+    let mut exchanges = FuturesUnordered::new();
+    poll_fn(|context| {
+        let mut state = link.state.lock();
+        state.waker = Some(context.waker().clone());
+        let new = mem::take(&mut state.new_datagrams);
+        state.datagrams_under_way = exchanges.len() + new.len();
+        drop(state);
+        exchanges.extend(new.into_iter().map(|(id, body)| run(link, id, body)));
+        while !exchanges.is_empty() && exchanges.poll_next_unpin(context).is_ready() {}
+        if exchanges.is_empty() {
+            link.state.lock().datagrams_under_way = 0;
+        }
+        Poll::Pending
+    })
+    .await
+}
+
+async fn run(link: &Shared, id: u64, body: CallBody) {
+    match ask(link, id, &body).await {
+        Ok(Some(reply)) => link.hear(vec![(id, reply)]),
+        Ok(None) | Err(_) => _ = link.change(|state| offer_to_session(state, id, &body)),
+    }
+}
+
+/// Returns whether a datagram could still be of use.
+fn offer_to_session(state: &mut State, id: u64, body: &CallBody) -> bool {
+    let is_wanted = state.flights.get(&id).is_some_and(|it| !it.is_written);
+    if is_wanted {
+        state.unwritten.insert(id, body.clone());
+    }
+    is_wanted && !state.is_open
+}
+
+enum Outcome {
+    Reply(Box<ReplyBody>),
+    Pad(u8),
+    UseSession,
+}
+
+async fn ask(link: &Shared, id: u64, body: &CallBody) -> io::Result<Option<ReplyBody>> {
+    let key = link.state.lock().key.ok_or(io::ErrorKind::NotFound)?;
+    let mut socket = link.dialer.sockets.datagrams(&link.dialer.address).await?;
+    let mut packets = 1;
+    loop {
+        let sealed = datagram::seal_request(&key, body.clone(), packets);
+        let (sealed, reply_key) = sealed.map_err(io::Error::other)?;
+        let exchange = Exchange {
+            link,
+            id,
+            body,
+            call: rand::random(),
+            sealed,
+            reply_key,
+        };
+        match exchange.run(&mut *socket).await? {
+            Outcome::Reply(reply) => return Ok(Some(*reply)),
+            Outcome::Pad(more) if more > packets => packets = more,
+            Outcome::Pad(_) | Outcome::UseSession => return Ok(None),
+        }
+    }
+}
+
+struct Exchange<'a> {
+    link: &'a Shared,
+    id: u64,
+    body: &'a CallBody,
+    call: u64,
+    sealed: Vec<u8>,
+    reply_key: ReplyKey,
+}
+
+impl Exchange<'_> {
+    async fn run(&self, socket: &mut dyn Datagrams) -> io::Result<Outcome> {
+        let mut sent_at = Vec::new();
+        let (mut unanswered, mut replies) = (0, BTreeMap::<u16, Parts>::new());
+        let mut space = vec![0; MAX_PACKET_BYTES];
+        loop {
+            for packet in
+                datagram::split(Kind::Request, self.call, sent_at.len() as u16, &self.sealed)
+            {
+                socket.send(&packet)?;
+            }
+            sent_at.push(Instant::now());
+            unanswered += 1;
+            let is_last = unanswered == MAX_UNANSWERED || sent_at.len() == MAX_COPIES;
+            let mut deadline = Instant::now() + self.time_to_acknowledge(is_last);
+            loop {
+                let mut packet = ReadBuf::new(&mut space);
+                let receive = poll_fn(|context| socket.poll_recv(context, &mut packet));
+                let Ok(received) = timeout_at(deadline, receive).await else {
+                    break;
+                };
+                received?;
+                let Some(packet) =
+                    Packet::decode(packet.filled()).filter(|it| it.call == self.call)
+                else {
+                    continue;
+                };
+                match packet.kind {
+                    Kind::Received
+                        if unanswered > 0
+                            && let Some(sent) = sent_at.get(usize::from(packet.copy)) =>
+                    {
+                        unanswered = 0;
+                        self.acknowledge(sent.elapsed());
+                        deadline = Instant::now() + self.time_to_answer();
+                    }
+                    Kind::Reply
+                        if replies.len() < MAX_PARTIAL_REPLIES
+                            || replies.contains_key(&packet.copy) =>
+                    {
+                        let whole = replies.entry(packet.copy).or_default().add(&packet);
+                        if let Some(reply) = whole.and_then(|it| self.reply_key.open(&it)) {
+                            return Ok(Outcome::Reply(reply.into()));
+                        }
+                    }
+                    Kind::Pad => return Ok(Outcome::Pad(packet.count)),
+                    Kind::UseSession => return Ok(Outcome::UseSession),
+                    _ => {}
+                }
+            }
+            let is_of_use = self
+                .link
+                .change(|state| offer_to_session(state, self.id, self.body));
+            if !is_of_use || unanswered == MAX_UNANSWERED || sent_at.len() == MAX_COPIES {
+                return Ok(Outcome::UseSession);
+            }
+        }
+    }
+
+    fn acknowledge(&self, round_trip: Duration) {
+        self.link.memory.lock().observe(round_trip);
+        self.link.change(|state| {
+            state.unwritten.remove(&self.id);
+            state.liveness.is_greeted = true;
+            state.datagram_heard_at = Some(Instant::now());
+        });
+        self.link.hear(Vec::new());
+    }
+
+    /// The last copy's answer is waited for as long as the slowest link would take.
+    fn time_to_acknowledge(&self, is_last: bool) -> Duration {
+        let memory = self.link.memory.lock();
+        match memory.known_round_trip() {
+            _ if is_last => 2 * SLOWEST_ROUND_TRIP,
+            Some(round_trip) => round_trip + round_trip / 4 + HICCUP / 10,
+            None => memory.round_trip().late_after(),
+        }
+    }
+
+    /// From the acknowledgement. A calm payment takes a proof and a block, which is within `quiet`.
+    fn time_to_answer(&self) -> Duration {
+        let round_trip = self.link.memory.lock().round_trip().smoothed();
+        round_trip / 4
+            + match Wait::of(self.body) {
+                Wait::SmallPayment => self.link.patience.quiet,
+                _ => HICCUP / 2,
+            }
+    }
+}

@@ -1,0 +1,181 @@
+//! Opens a link's session when it is needed, and moves its bytes.
+
+use std::{
+    convert::Infallible,
+    future::poll_fn,
+    io,
+    mem::MaybeUninit,
+    pin::Pin,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use tally_api::{
+    Refusal, ReplyBody,
+    frames::{FILLER, Frame, Item, Items, PING, Reader, decode_reply},
+};
+use tally_timing::PHONE_ROUND_TRIP;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    time::{Instant, sleep_until},
+};
+
+use super::{Shared, state::State};
+use crate::wire::Wire;
+
+/// A TLS record.
+const READ_BYTES: usize = 16 << 10;
+/// What a gateway takes to open a datagram, beyond what its kernel takes to accept a connection.
+const OPENING_TIME: Duration = Duration::from_millis(3);
+
+/// Returns why the session ended, or could not be opened.
+pub(super) async fn run(link: &Shared) -> io::Error {
+    // Boxed, so that an open link does not keep the handshake's memory.
+    let wire = match Box::pin(open(link)).await {
+        Ok(wire) => wire,
+        Err(error) => return error,
+    };
+    let mut session = Session {
+        link,
+        heard: wire.received(),
+        wire,
+        reader: Reader::default(),
+        writing: Vec::new(),
+        written: 0,
+    };
+    let Err(error) = poll_fn(|context| session.poll(context)).await;
+    error
+}
+
+/// TCP starts beside a cold phone's datagram, so that the two are answered together. If only TCP
+/// is, the handshake goes on at once, and a network that blocks UDP has cost nothing.
+async fn open(link: &Shared) -> io::Result<Wire> {
+    let is_needed = |state: &mut State| !link.on_demand || !state.unwritten.is_empty();
+    loop {
+        link.until(|state| is_needed(state).then_some(())).await;
+        let start = Instant::now();
+        let stream = link.dialer.connect().await?;
+        let connecting = start.elapsed();
+        let known = {
+            let mut memory = link.memory.lock();
+            // A proxy may accept for the server, so a quick answer shows nothing.
+            if connecting > memory.round_trip().smoothed() {
+                memory.observe(connecting);
+            }
+            memory.known_round_trip().unwrap_or_default()
+        };
+        link.progress();
+        if link.state.lock().datagrams_under_way > 0 {
+            let round_trip = connecting.max(known.min(PHONE_ROUND_TRIP));
+            tokio::select! {
+                biased;
+                () = link.until(|state| (!is_needed(state)).then_some(())) => continue,
+                () = sleep_until(start + round_trip + round_trip / 32 + OPENING_TIME) => {}
+            }
+        }
+        let start = Instant::now();
+        let wire = link.dialer.secure(stream, FILLER).await?;
+        link.memory.lock().observe(start.elapsed());
+        link.change(|state| {
+            (state.is_open, state.failure) = (true, None);
+            state.liveness.open(Instant::now());
+        });
+        link.progress();
+        return Ok(wire);
+    }
+}
+
+struct Session<'a> {
+    link: &'a Shared,
+    wire: Wire,
+    /// What the wire had received when the link was last told.
+    heard: u64,
+    reader: Reader,
+    writing: Vec<u8>,
+    written: usize,
+}
+
+impl Session<'_> {
+    fn poll(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Infallible>> {
+        // Reading goes first, since replies bring new calls.
+        while self.poll_read(context)?.is_ready() {}
+        loop {
+            ready!(self.poll_write(context))?;
+        }
+    }
+
+    fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while self.written < self.writing.len() {
+            let rest = &self.writing[self.written..];
+            self.written += ready!(Pin::new(&mut self.wire).poll_write(context, rest))?;
+        }
+        (self.writing, self.written) = (Vec::new(), 0);
+        ready!(Pin::new(&mut self.wire).poll_flush(context))?;
+        let mut state = self.link.state.lock();
+        let (ping, message) = (
+            state.liveness.take_ping(Instant::now()),
+            state.take_message(),
+        );
+        state.is_writing = ping || message.is_some();
+        if !state.is_writing {
+            state.waker = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        drop(state);
+        self.writing = message.map(|encode| encode()).unwrap_or_default();
+        if ping {
+            self.writing.splice(..0, PING.iter().copied());
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_read(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut space = [MaybeUninit::uninit(); READ_BYTES];
+        let mut chunk = ReadBuf::uninit(&mut space);
+        let read = Pin::new(&mut self.wire).poll_read(context, &mut chunk);
+        if let Poll::Ready(result) = &read
+            && chunk.filled().is_empty()
+            && !matches!(result, Err(error) if error.kind() != io::ErrorKind::UnexpectedEof)
+        {
+            return Poll::Ready(Err(io::Error::other("the server closed the connection")));
+        }
+        let read = read?;
+        let before = std::mem::replace(&mut self.heard, self.wire.received());
+        if read.is_ready() || self.heard > before {
+            self.reader.push(chunk.filled());
+            let (replies, ended_whole) = self.take_frames().map_err(io::Error::other)?;
+            let in_transfer = !ended_whole || self.reader.held() > 0;
+            self.link.state.lock().liveness.is_in_transfer = in_transfer;
+            self.link.hear(replies);
+        }
+        read.map(Ok)
+    }
+
+    /// Returns the replies, and whether the last frame was a message.
+    fn take_frames(&mut self) -> Result<(Vec<(u64, ReplyBody)>, bool), Refusal> {
+        let (link, mut replies, mut ended_whole) = (self.link, Vec::new(), false);
+        while let Some(frame) = self.reader.next_frame()? {
+            ended_whole = frame != Frame::Filler;
+            let Frame::Message(message) = frame else {
+                continue;
+            };
+            if message.is_empty() {
+                let round_trip = link.state.lock().liveness.handle_pong(Instant::now());
+                round_trip.inspect(|&sample| link.memory.lock().observe(sample));
+            }
+            let mut items = Items::of(message);
+            while let Some(item) = items.next_item()? {
+                match item {
+                    Item::Encoded(reply) => replies.push(decode_reply(reply)?),
+                    Item::DatagramKey(key) if link.on_demand => {
+                        if link.state.lock().key.replace(key) != Some(key) {
+                            link.memory.lock().learn_key(&link.dialer.address, key);
+                        }
+                    }
+                    Item::DatagramKey(_) | Item::Cancel(_) => {}
+                }
+            }
+        }
+        Ok((replies, ended_whole))
+    }
+}

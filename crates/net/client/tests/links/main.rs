@@ -1,0 +1,4 @@
+//! The client and the serving shell, over real sockets and TLS, against scripted servers.
+
+mod failover;
+mod servers;
