@@ -323,6 +323,11 @@ impl Intent {
         (0..self.output_count).map(move |_| Output::read(&mut cursor).expect("checked in decode"))
     }
 
+    /// The outputs as they are encoded, back to back.
+    pub fn output_bytes(&self) -> &[u8] {
+        &self.bytes[self.outputs_at()..self.record_at as usize]
+    }
+
     pub fn record(&self) -> &[u8] {
         &self.bytes[self.record_at as usize..]
     }

@@ -118,7 +118,7 @@ async fn main() -> anyhow::Result<()> {
         payload[..8].copy_from_slice(&(due.as_nanos() as u64).to_le_bytes());
         if cluster
             .replica(leader)
-            .propose(term, Bytes::copy_from_slice(&payload))
+            .propose(term, vec![Bytes::copy_from_slice(&payload)])
             .is_err()
         {
             refused += 1;

@@ -7,10 +7,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use crate::ReplicaIndex;
-use crate::config::{LEASE, MAX_REPLICAS};
+use crate::config::{HEARTBEAT, LEASE, MAX_REPLICAS};
 use crate::log::Vote;
 use crate::node::Node;
 
@@ -20,7 +20,6 @@ const TURN: Duration = Duration::from_millis(40);
 const LEASE_MARGIN: Duration = Duration::from_millis(10);
 /// Waits stretch up to this factor, so that a slow disk or network can still finish an election.
 const MAX_STRETCH: u32 = 5;
-const TICK: Duration = Duration::from_millis(5);
 
 struct Turns {
     me: ReplicaIndex,
@@ -32,6 +31,7 @@ struct Turns {
     elections: u32,
     /// Turns taken in this silence, and when the next is due.
     retry: Option<(u32, Instant)>,
+    goes_last: bool,
 }
 
 impl Turns {
@@ -43,6 +43,7 @@ impl Turns {
             quiet_since: now,
             elections: 0,
             retry: None,
+            goes_last: false,
         }
     }
 
@@ -69,32 +70,46 @@ impl Turns {
         now >= due_at
     }
 
+    fn due_at(&self) -> Instant {
+        self.retry.map_or(self.first_turn(), |(_, due_at)| due_at)
+    }
+
     /// The order starts after the silent leader or, if the term had none, moves on with the term.
     fn first_turn(&self) -> Instant {
         let replicas = u64::from(self.replicas);
         let last = self.vote.leader().map_or(self.vote.term, u64::from) % replicas;
         let rank = (u64::from(self.me) + replicas - last - 1) % replicas;
+        let rank = rank + u64::from(self.goes_last) * replicas;
         let wait = LEASE + LEASE_MARGIN + TURN * rank as u32;
         self.quiet_since + wait * self.elections.clamp(1, MAX_STRETCH)
     }
 }
 
 pub async fn take_turns(node: Arc<Node>) -> anyhow::Result<()> {
-    let vote = || node.log.state.get().vote;
-    let mut turns = Turns::new(
-        node.config.index,
-        node.config.replicas,
-        Instant::now(),
-        vote(),
-    );
+    let vote = node.log.state.get().vote;
+    let (me, replicas) = (node.config.index, node.config.replicas);
+    let mut turns = Turns::new(me, replicas, Instant::now(), vote);
+    let mut by_raft_in = None;
     loop {
-        sleep(TICK).await;
-        let (may_campaign, leader_heard_at) = {
+        // A change of vote is noticed within a heartbeat, and only puts the turn off.
+        sleep_until(turns.due_at().min(Instant::now() + HEARTBEAT)).await;
+        let (may_campaign, vote, leader_heard_at) = {
             let member = node.member.lock();
-            (member.may_campaign, member.leader_heard_at)
+            turns.goes_last = member.campaigns_last;
+            let vote = node.standing_vote(&member);
+            (member.may_campaign, vote, member.leader_heard_at)
         };
-        if turns.handle_tick(Instant::now(), vote(), leader_heard_at) && may_campaign {
-            node.raft()?.trigger().elect(true).await?;
+        if by_raft_in.take_if(|term| *term != vote.term).is_some() {
+            node.raft()?.runtime_config().elect(false);
+        }
+        if turns.handle_tick(Instant::now(), vote, leader_heard_at) && may_campaign {
+            let raft = node.raft()?;
+            // A leader whose successor never stood ignores the trigger, and heeds only Raft's timer.
+            if node.led_term() == Some(vote.term) {
+                by_raft_in = Some(vote.term);
+                raft.runtime_config().elect(true);
+            }
+            raft.trigger().elect(true).await?;
         }
     }
 }

@@ -17,8 +17,6 @@ pub(crate) const HEARTBEAT: Duration = Duration::from_millis(50);
 pub(crate) const LEASE: Duration = Duration::from_millis(400);
 /// After this long without word, a leader counts as gone: every follower has had its turn.
 pub(crate) const LEADER_SILENCE: Duration = Duration::from_millis(600);
-/// A replica serves clients through an election, but not much longer without a majority.
-pub(crate) const CUT_OFF_AFTER: Duration = Duration::from_millis(1500);
 /// The deadline of a small call: a poll, a vote or a heartbeat.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The deadline for a batch of entries, to which an append adds [`time_to_send`].
@@ -42,9 +40,6 @@ pub struct Config {
     /// How much log to keep before the checkpoint, so that a follower that was briefly away needs
     /// no checkpoint. The default is over two minutes at 15,000 transactions a second.
     pub retained_bytes: u64,
-    /// Proposals are refused while the machine is this far behind them. The default is two thirds
-    /// of a second at 200 MB/s.
-    pub max_backlog_bytes: u64,
 }
 
 impl Config {
@@ -54,7 +49,6 @@ impl Config {
             replicas,
             folder: folder.into(),
             retained_bytes: 1 << 30,
-            max_backlog_bytes: 128 << 20,
         }
     }
 

@@ -16,8 +16,8 @@ use crate::log::{LogState, next_index};
 use crate::node::{Node, Surroundings};
 use crate::wire::Standing;
 use crate::{
-    Bodies, Checkpoint, Config, Machine, Progress, Proposal, ProposeError, ReplicaIndex, Service,
-    Status, proposal,
+    Bodies, Checkpoint, Config, Machine, Position, Progress, Proposal, ProposeError, ReplicaIndex,
+    Service, Status, proposal,
 };
 
 /// An ordinary election would be over by then.
@@ -75,20 +75,44 @@ impl Consensus {
     }
 
     pub fn progress(&self) -> Progress {
-        let backlog_bytes = proposal::backlog_bytes(&self.0);
         let log = self.0.log.state.get();
         Progress {
             appended: next_index(log.last()),
             committed: next_index(log.committed),
             purged: next_index(log.purged),
-            backlog_bytes,
         }
     }
 
-    /// Appends `payload` in `term` or not at all, after every earlier call's and without waiting
-    /// for them. Refused unless the status says `leading` in that term.
-    pub fn propose(&self, term: u64, payload: Bytes) -> Result<Proposal, ProposeError> {
-        proposal::propose(&self.0, term, payload)
+    /// How long the oldest write has waited that the disk has yet to sync.
+    pub fn disk_delay(&self) -> Duration {
+        self.0.log.disk_delay()
+    }
+
+    /// Appends one or more `payloads` in `term` or not at all, after every earlier call's and
+    /// without waiting for them. Refused unless the status says `leading` in that term.
+    pub fn propose(&self, term: u64, payloads: Vec<Bytes>) -> Result<Proposal, ProposeError> {
+        proposal::propose(&self.0, term, payloads)
+    }
+
+    /// Returns once the machine has settled every entry up to `position`, which is committed.
+    pub async fn settle(&self, position: Position) -> anyhow::Result<()> {
+        self.0.feeder.settle(position).await
+    }
+
+    /// Gives up the lead, and asks `successor` to take it. If that fails there is an election.
+    pub async fn pass_lead(&self, successor: ReplicaIndex) {
+        let node = &self.0;
+        if let (Some(term), Ok(raft)) = (node.led_term(), node.raft()) {
+            node.member.lock().passed_term = Some(term);
+            node.refresh_status();
+            // It fails only when Raft has stopped, which is noticed elsewhere.
+            _ = raft.trigger().transfer_leader(successor).await;
+        }
+    }
+
+    /// Whether to stand for election only after every other replica has had its turn.
+    pub fn campaign_last(&self, last: bool) {
+        self.0.member.lock().campaigns_last = last;
     }
 
     /// Reports a durable checkpoint, so that the log before it can go. The files of earlier ones
@@ -107,14 +131,13 @@ impl Consensus {
         node.member.lock().handing_over = true;
         node.member.lock().may_campaign = false;
         node.refresh_status();
-        let Ok(raft) = node.raft() else { return };
         let Some(term) = node.led_term().filter(|_| node.config.replicas > 1) else {
             return;
         };
 
         let handed_over = timeout(HAND_OVER_TIMEOUT, async {
             let successor = self.successor().await.context("no other replica is open")?;
-            raft.trigger().transfer_leader(successor).await?;
+            self.pass_lead(successor).await;
             let replaced = |log: &LogState| log.vote.term > term && log.vote.won;
             node.log.state.wait_until(replaced).await;
             anyhow::Ok(())

@@ -59,7 +59,7 @@ pub trait Machine: Send + 'static {
     fn apply(&mut self, entry: Committed) -> impl Future<Output = anyhow::Result<()>> + Send;
 
     /// Returns once every entry taken so far has had its effect. Called before the status turns
-    /// to `serving` or `leading`.
+    /// to `caught_up` or `leading`.
     fn settle(&mut self) -> impl Future<Output = anyhow::Result<()>> + Send;
 
     /// Replaces the whole state by a peer's checkpoint, whose checked and synced files are in

@@ -7,16 +7,16 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, timeout};
 use tokio_util::task::TaskTracker;
 
-use crate::config::{CALL_TIMEOUT, CUT_OFF_AFTER, LEADER_SILENCE};
+use crate::config::{CALL_TIMEOUT, LEADER_SILENCE};
 use crate::feeder::Feeder;
 use crate::gate::ballot::Ballot;
 use crate::halt::Halt;
-use crate::log::{Disk, Log, Recovered};
-use crate::proposal::Proposals;
+use crate::log::{Disk, Log, Recovered, Vote};
+use crate::proposal::{self, Proposals};
 use crate::raft::{self, Instance, Raft};
 use crate::transport::{Staged, Transport};
 use crate::watched::Watched;
@@ -41,14 +41,18 @@ pub struct Member {
     pub fence: u64,
     pub waiting_for: Vec<ReplicaIndex>,
     pub leader_heard_at: Option<Instant>,
-    /// When it last heard from a majority as leader, or from a leader that had.
+    /// When it last heard from a majority as leader.
     pub majority_heard_at: Option<Instant>,
     /// The machine has passed a ReadIndex barrier since the start.
     pub caught_up: bool,
     /// The last term that it led and settled the machine for.
     pub settled_term: Option<u64>,
     pub may_campaign: bool,
+    /// It is slow, and lets every other replica have its turn first.
+    pub campaigns_last: bool,
     pub handing_over: bool,
+    /// The last term whose lead it gave up.
+    pub passed_term: Option<u64>,
 }
 
 pub struct Node {
@@ -86,7 +90,7 @@ impl Node {
         let halt = Halt::default();
         let log = Log::new(config.index, disk, recovered, checkpoint, halt.clone())?;
         let (feeder, feed) = Feeder::new(log.clone(), machine);
-        let (proposals, queued) = Proposals::new();
+        let (proposals, queued) = mpsc::unbounded_channel();
         let node = Arc::new(Self {
             config,
             nonce,
@@ -104,7 +108,7 @@ impl Node {
             tasks: TaskTracker::new(),
         });
         node.spawn(feed);
-        node.spawn(queued.submit(node.clone()));
+        node.spawn(proposal::submit(node.clone(), queued));
         node.spawn(gate::shell::rejoin(node.clone()));
         node.spawn(campaign::take_turns(node.clone()));
         node.spawn(upkeep::publish_status(node.clone()));
@@ -188,6 +192,15 @@ impl Node {
         (vote.leader() == Some(self.config.index)).then_some(vote.term)
     }
 
+    /// The vote, without a lead that this replica has given up.
+    pub fn standing_vote(&self, member: &Member) -> Vote {
+        let vote = self.log.state.get().vote;
+        match member.passed_term == Some(vote.term) {
+            true => vote.disowned_by(self.config.index),
+            false => vote,
+        }
+    }
+
     pub fn has_majority(&self) -> bool {
         within(self.member.lock().majority_heard_at, LEADER_SILENCE)
     }
@@ -203,7 +216,7 @@ impl Node {
                 raft::majority_silence(&instance.raft).map(|silence| Instant::now() - silence);
             member.majority_heard_at = member.majority_heard_at.max(acked);
         }
-        let vote = self.log.state.get().vote;
+        let vote = self.standing_vote(&member);
         let phase = if self.halt.is_halted() {
             Phase::Silent
         } else {
@@ -229,9 +242,7 @@ impl Node {
                 term: vote.term,
                 leader,
                 leading: open && settled && leader.is_some_and(is_me),
-                serving: open
-                    && member.caught_up
-                    && within(member.majority_heard_at, CUT_OFF_AFTER),
+                caught_up: open && member.caught_up,
                 fetched_bytes: self.transport.fetched_bytes(),
                 alarms: status.alarms.clone(),
             };

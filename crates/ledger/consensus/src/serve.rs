@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use futures::{Stream, StreamExt};
 use openraft::ReadPolicy;
-use openraft::raft::{AppendError, TransferLeaderRequest, VoteRequest};
+use openraft::raft::{AppendError, TransferLeaderError, TransferLeaderRequest, VoteRequest};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -37,13 +37,11 @@ pub fn append(
     node: Arc<Node>,
     requests: impl Stream<Item = wire::AppendRequest> + Send + 'static,
 ) -> anyhow::Result<AppendReplies> {
-    // For each request that Raft has yet to answer: when it came, and its leader's standing.
+    // When each request came that Raft has yet to answer.
     let unanswered = Arc::new(Mutex::new(VecDeque::new()));
     let received = unanswered.clone();
     let requests = requests.scan((), move |(), request| {
-        received
-            .lock()
-            .push_back((Instant::now(), request.has_majority));
+        received.lock().push_back(Instant::now());
         let request = convert::append_from_wire(request);
         ready(
             request
@@ -53,14 +51,10 @@ pub fn append(
     });
     let replies = node.raft()?.stream_append(requests).map(move |result| {
         let result = result?;
-        let request = unanswered.lock().pop_front();
+        let came_at = unanswered.lock().pop_front();
         if !matches!(result, Err(AppendError::HigherVote(_))) {
             let mut member = node.member.lock();
-            let with_majority = request.filter(|(_, has_majority)| *has_majority);
-            member.leader_heard_at = member.leader_heard_at.max(request.map(|(at, _)| at));
-            member.majority_heard_at = member
-                .majority_heard_at
-                .max(with_majority.map(|(at, _)| at));
+            member.leader_heard_at = member.leader_heard_at.max(came_at);
         }
         Ok(convert::append_reply_to_wire(result))
     });
@@ -138,7 +132,14 @@ async fn hand_over(node: &Node, request: wire::HandOver) -> anyhow::Result<wire:
     let leader = convert::raft_vote(request.leader.context("no leader is named")?);
     let asked =
         TransferLeaderRequest::new(leader, request.successor, request.last.map(convert::log_id));
-    open_raft(node)?.handle_transfer_leader(asked).await??;
+    let raft = open_raft(node)?;
+    if let Err(TransferLeaderError::LogNotFlushed { .. }) =
+        raft.handle_transfer_leader(asked).await?
+    {
+        // The rest is stuck on a slow leader's link. The voters check that none of it is committed.
+        let at_once = TransferLeaderRequest::new(leader, request.successor, None);
+        raft.handle_transfer_leader(at_once).await??;
+    }
     Ok(wire::Empty {})
 }
 

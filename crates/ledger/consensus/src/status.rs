@@ -40,9 +40,8 @@ pub struct Status {
     pub leader: Option<ReplicaIndex>,
     /// This replica leads `term`, and its machine has settled every entry of earlier terms.
     pub leading: bool,
-    /// Clients may be answered: the gate is open, the machine has caught up since the start, and
-    /// the replica is in touch with a leader or, as leader, with a majority.
-    pub serving: bool,
+    /// The gate is open, and the machine holds everything that was committed before the start.
+    pub caught_up: bool,
     /// How much of peers' checkpoints has arrived since the start.
     pub fetched_bytes: u64,
     /// Damage that was repaired at the start, which an operator should hear of.
@@ -58,6 +57,4 @@ pub struct Progress {
     pub committed: u64,
     /// How many of those have left the log, because a checkpoint covers them.
     pub purged: u64,
-    /// Bytes proposed or appended that the machine has not taken yet.
-    pub backlog_bytes: u64,
 }

@@ -116,7 +116,11 @@ impl Test {
             let payload = Bytes::from(payload);
             loop {
                 let (leader, term) = self.cluster.leader().await;
-                match self.cluster.replica(leader).propose(term, payload.clone()) {
+                match self
+                    .cluster
+                    .replica(leader)
+                    .propose(term, vec![payload.clone()])
+                {
                     Ok(proposal) => {
                         if proposal.await.is_ok() {
                             break;
@@ -132,7 +136,8 @@ impl Test {
     async fn all_agree(&self) {
         for (index, list) in (0..).zip(&self.lists) {
             let status = self.cluster.replica(index).status();
-            let ready = || status.borrow().serving && list.state.lock().payloads == self.committed;
+            let ready =
+                || status.borrow().caught_up && list.state.lock().payloads == self.committed;
             eventually("every replica to hold every payload", || {
                 ready().then_some(())
             })
@@ -292,7 +297,7 @@ async fn a_failed_write_is_never_acknowledged_and_the_replica_says_why() {
     fs::remove_dir_all(test.cluster.folder(0).join("bodies")).unwrap();
 
     let replica = test.cluster.replica(0);
-    let proposal = replica.propose(term, Bytes::from_static(b"lost")).unwrap();
+    let proposal = replica.propose(term, vec!["lost".into()]).unwrap();
     assert_eq!(proposal.await, Err(ProposeError::Unknown));
     let cause = replica.failed().await.to_string();
     assert!(
@@ -300,8 +305,8 @@ async fn a_failed_write_is_never_acknowledged_and_the_replica_says_why() {
         "{cause}"
     );
     assert!(test.lists[0].state.lock().payloads.is_empty());
-    eventually("serving to end", || {
-        (!replica.status().borrow().serving).then_some(())
+    eventually("it to stop", || {
+        (!replica.status().borrow().caught_up).then_some(())
     })
     .await;
 }
@@ -320,7 +325,7 @@ async fn a_restarted_replica_names_the_peer_that_it_waits_for() {
     })
     .await;
     assert_eq!(status.borrow().phase, Phase::Silent);
-    assert!(!status.borrow().serving);
+    assert!(!status.borrow().caught_up);
     test.start_one(2).await.unwrap();
     test.all_agree().await;
 }
@@ -332,7 +337,7 @@ async fn bad_proposals_and_a_second_process_are_refused_by_name() {
     let propose = |term, length| {
         test.cluster
             .replica(0)
-            .propose(term, vec![0; length].into())
+            .propose(term, vec![vec![0; length].into()])
             .err()
     };
     assert_eq!(propose(term + 1, 1), Some(ProposeError::NotLeader));

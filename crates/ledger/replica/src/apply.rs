@@ -1,39 +1,39 @@
-//! Has the ledger judge each sealed block, and passes it on to be attested.
+//! Has the ledger judge each closed block, and passes it on to be attested.
 
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
 use tally_consensus::{Checkpoint, Location, Position};
 use tally_ledger::{Applied, Ledger, View};
 use tally_node::metrics;
-use tally_protocol::{Directive, Entry, PublicKey};
+use tally_protocol::{Close, Directive, Entry, FIRST_VERSION, PublicKey};
 use tokio::{
     runtime::Handle,
-    sync::{mpsc, oneshot},
+    sync::{mpsc, oneshot, watch},
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{attest::Attester, checkpoint::CheckpointStore, health::Health, intake::Checking};
+use crate::{attest::Attester, checkpoint::CheckpointStore, health::Health, rules::Timeline};
 
 /// Applied blocks that may wait for attestations or for the archive. Each holds its entries.
 const MAX_UNPUBLISHED_BLOCKS: u64 = 16;
 
 pub enum Step {
-    Apply(SealedBlock),
+    Apply(ClosedBlock),
     /// Answered with the ledger's height.
     Report(oneshot::Sender<u64>),
     Install(PathBuf, oneshot::Sender<Result<Checkpoint>>),
 }
 
-pub struct SealedBlock {
-    pub entries: Vec<(Checking, Location)>,
-    pub time_ms: u64,
+pub struct ClosedBlock {
+    pub entries: Vec<(Entry, Location)>,
+    pub close: Close,
     pub position: Position,
-    pub seen_at: Instant,
+    pub seen_at: Duration,
 }
 
 pub struct AppliedBlock {
@@ -41,10 +41,10 @@ pub struct AppliedBlock {
     pub locations: Vec<Location>,
     pub applied: Applied,
     pub view: View,
-    /// Of its seal.
+    /// Of its close.
     pub position: Position,
-    /// When this replica learned that the seal was committed.
-    pub seen_at: Instant,
+    /// When this replica learned that the close was committed.
+    pub seen_at: Duration,
 }
 
 impl AppliedBlock {
@@ -53,18 +53,19 @@ impl AppliedBlock {
         self.entries.iter().filter_map(|entry| match entry {
             Entry::Directive(signed) => match signed.directive {
                 Directive::Revoke(key) => Some(key),
-                Directive::Upgrade { .. } => None,
+                Directive::Upgrade { .. } | Directive::Restored { .. } => None,
             },
-            Entry::Batch(_) | Entry::Seal { .. } => None,
+            Entry::Batch(_) | Entry::Close(_) => None,
         })
     }
 }
 
 pub struct Applier {
     pub ledger: Ledger,
-    pub shelf: Arc<CheckpointStore>,
+    pub checkpoints: Arc<CheckpointStore>,
     pub attester: Arc<Attester>,
     pub health: Arc<Health>,
+    pub timeline: watch::Sender<Timeline>,
     pub runtime: Handle,
     pub stop: CancellationToken,
 }
@@ -83,7 +84,8 @@ impl Applier {
                 Step::Report(done) => _ = done.send(self.ledger.view().height()),
                 Step::Install(staging, done) => _ = done.send(self.install(&staging)),
             }
-            self.shelf.offer_fresh(|fresh| self.ledger.adopt(fresh))?;
+            self.checkpoints
+                .offer_fresh(|fresh| self.ledger.adopt(fresh))?;
         }
         Ok(())
     }
@@ -96,37 +98,50 @@ impl Applier {
         self.runtime.block_on(room).is_some()
     }
 
-    fn apply(&mut self, block: SealedBlock) -> Result<()> {
-        let (mut entries, mut locations) = (Vec::new(), Vec::new());
-        for (checking, location) in block.entries {
-            match checking.blocking_recv().context("a check panicked")? {
-                Ok(entry) => {
-                    entries.push(entry.into_inner());
-                    locations.push(location);
-                }
-                // Every replica leaves out the same entry, so blocks go on.
-                Err(error) => self.health.raise_alarm(format!(
-                    "a leader ordered a bad entry before {}, which is left out: {error}",
-                    block.position
-                )),
-            }
-        }
-        let applied = self.ledger.apply(&entries, block.time_ms)?;
+    fn apply(&mut self, block: ClosedBlock) -> Result<()> {
+        let (entries, locations): (Vec<_>, _) = block.entries.into_iter().unzip();
+        let applied = self.ledger.apply(&entries, &block.close)?;
+        let view = self.ledger.view();
         self.attester.handle_applied(AppliedBlock {
             entries,
             locations,
             applied,
-            view: self.ledger.view().clone(),
+            view: view.clone(),
             position: block.position,
             seen_at: block.seen_at,
+        });
+        let is_live = self.health.caught_up_at.get().is_some();
+        self.timeline.send_modify(|timeline| {
+            timeline.handle_block(
+                block.seen_at,
+                view.header().clone(),
+                paced_from(view),
+                is_live,
+            );
         });
         Ok(())
     }
 
     fn install(&mut self, staging: &Path) -> Result<Checkpoint> {
-        let restored = self.shelf.install(self.ledger.view().genesis(), staging)?;
+        let restored = (self.checkpoints).install(self.ledger.view().genesis(), staging)?;
         self.ledger = restored.ledger;
-        (self.attester).handle_installed(restored.header, self.ledger.view().clone());
+        let view = self.ledger.view();
+        self.timeline
+            .send_replace(timeline(self.health.now(), view));
+        self.attester
+            .handle_installed(restored.header, view.clone());
         restored.checkpoint.context("a checkpoint has a position")
+    }
+}
+
+pub fn timeline(now: Duration, view: &View) -> Timeline {
+    let (genesis, header) = (view.genesis().clone(), view.header().clone());
+    Timeline::new(now, genesis, header, paced_from(view))
+}
+
+fn paced_from(view: &View) -> Option<u64> {
+    match view.next_version() {
+        FIRST_VERSION => view.planned_upgrade().map(|(height, _)| height),
+        _ => Some(0),
     }
 }

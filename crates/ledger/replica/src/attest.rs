@@ -5,11 +5,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
-        mpsc,
-    },
+    sync::{Arc, mpsc},
     time::Duration,
 };
 
@@ -18,26 +14,22 @@ use parking_lot::Mutex;
 use tally_ledger::View;
 use tally_node::metrics::{self, Histogram};
 use tally_protocol::{Attestation, CheckedHeader, Genesis, Hash, SignedHeader, SigningKey, decode};
-use tokio::{
-    sync::watch,
-    time::{sleep, timeout},
-};
+use tally_timing::HICCUP;
+use tokio::{sync::watch, time::sleep};
 use tonic::transport::Channel;
 
 use crate::{
-    Dissent, Quorum,
     apply::AppliedBlock,
     feed::{self, Feed},
     health::Health,
     publish::Event,
+    rules::{Dissent, Quorum},
     wire::{AttestRequest, Attested, blocks_client::BlocksClient},
 };
 
 /// Own attestations kept in memory. Older blocks are in the archive, with their whole proofs.
 const REMEMBERED: usize = 256;
-/// A stream that is this much later than a block interval is opened again.
-const STALLED_AFTER: Duration = Duration::from_secs(1);
-const RETRY_AFTER: Duration = Duration::from_millis(50);
+const RETRY_AFTER: Duration = HICCUP.checked_div(2).unwrap();
 
 pub struct Attester {
     genesis: Genesis,
@@ -47,14 +39,14 @@ pub struct Attester {
     feed: Arc<Feed>,
     /// This replica's attestations of the blocks that it applied last.
     own: Mutex<BTreeMap<u64, (Hash, Attestation)>>,
-    /// Raised before a signature can be seen.
-    signed: AtomicU64,
+    /// The last of them, or an installed checkpoint's height. Raised before a signature can be seen.
+    signed: watch::Sender<u64>,
     /// The last block that `quorum` was given.
     applied: watch::Sender<u64>,
     quorum: Mutex<Quorum<(AppliedBlock, tally_api::pb::BlockSummary)>>,
     /// Bounded by the blocks that may be applied and not yet published.
     events: mpsc::Sender<Event>,
-    seal_to_feed: Histogram,
+    close_to_feed: Histogram,
 }
 
 impl Attester {
@@ -65,13 +57,13 @@ impl Attester {
         events: mpsc::Sender<Event>,
     ) -> Self {
         let genesis = health.tip.borrow().view.genesis().clone();
-        let help = "From learning of a committed seal to sending its block to the gateways";
+        let help = "From learning of a committed close to sending its block to the gateways";
         Self {
             quorum: Mutex::new(Quorum::new(genesis.majority(), health.height())),
             applied: watch::Sender::new(health.height()),
             own: Mutex::default(),
-            signed: AtomicU64::new(0),
-            seal_to_feed: metrics::histogram("seal_to_feed_seconds", help),
+            signed: watch::Sender::new(health.height()),
+            close_to_feed: metrics::histogram("close_to_feed_seconds", help),
             genesis,
             index,
             key,
@@ -81,8 +73,8 @@ impl Attester {
         }
     }
 
-    pub fn applied(&self) -> watch::Receiver<u64> {
-        self.applied.subscribe()
+    pub fn signed(&self) -> watch::Receiver<u64> {
+        self.signed.subscribe()
     }
 
     pub fn attested(&self) -> u64 {
@@ -92,7 +84,7 @@ impl Attester {
     /// `None` until the replay has passed all that this replica may have signed before its start.
     pub fn highest_signed(&self) -> Option<u64> {
         let before_start = self.health.caught_up_at.get()?;
-        Some(self.signed.load(SeqCst).max(*before_start))
+        Some((*before_start).max(*self.signed.borrow()))
     }
 
     /// This replica's attestation of a recent block.
@@ -103,8 +95,9 @@ impl Attester {
     pub fn handle_applied(&self, block: AppliedBlock) {
         let (height, hash) = (block.view.height(), block.view.header_hash());
         let own = Attestation::new(self.index, &self.key, &hash);
-        self.signed.fetch_max(height, SeqCst);
+        // Peers that this wakes wait for the lock.
         let mut recent = self.own.lock();
+        self.signed.send_replace(height);
         recent.insert(height, (hash, own));
         if recent.len() > REMEMBERED {
             recent.pop_first();
@@ -120,6 +113,7 @@ impl Attester {
         let mut quorum = self.quorum.lock();
         *quorum = Quorum::new(self.genesis.majority(), header.height);
         self.applied.send_replace(header.height);
+        self.signed.send_replace(header.height);
         self.feed.interrupt();
         _ = self.events.send(Event::Installed(header, view));
     }
@@ -143,15 +137,14 @@ impl Attester {
         client: &mut BlocksClient<Channel>,
         from_height: u64,
     ) -> Result<()> {
-        let patience = self.genesis.block_interval() + STALLED_AFTER;
-        let opened = timeout(patience, client.attest(AttestRequest { from_height })).await??;
-        let (mut stream, mut applied) = (opened.into_inner(), self.applied());
-        while let Some(message) = timeout(patience, stream.message()).await?? {
-            self.health.note_peers_tip(message.tip);
+        let opened = client.attest(AttestRequest { from_height }).await?;
+        let (mut stream, mut applied) = (opened.into_inner(), self.applied.subscribe());
+        while let Some(message) = stream.message().await? {
+            self.health.note_proved(message.tip);
             let height = message.height;
             if height > self.attested() {
                 let (hash, attestations) = self.check(&message)?;
-                timeout(patience, applied.wait_for(|applied| *applied >= height)).await??;
+                applied.wait_for(|applied| *applied >= height).await?;
                 self.handle_attestations(height, hash, attestations);
             }
         }
@@ -184,7 +177,8 @@ impl Attester {
                 attestations,
             };
             (self.feed).send(summary, &signed, &block.view, self.health.leader());
-            (self.seal_to_feed).observe(block.seen_at.elapsed().as_secs_f64());
+            (self.close_to_feed).observe((self.health.now() - block.seen_at).as_secs_f64());
+            self.health.note_proved(signed.header.height);
             _ = self
                 .events
                 .send(Event::Attested(Box::new(signed), Box::new(block)));

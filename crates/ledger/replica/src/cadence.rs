@@ -40,7 +40,11 @@ mod tests {
 
     /// The heights at which one of three replicas saves, given each block's size.
     fn saved_at(replica: u32, sizes: &[u64]) -> Vec<usize> {
-        let mut cadence = Cadence::new(Settings::default(), replica, 3);
+        let settings = Settings {
+            checkpoint_blocks: 240,
+            ..Settings::default()
+        };
+        let mut cadence = Cadence::new(settings, replica, 3);
         let saves = |height: &usize| {
             let is_due = cadence.is_due_after(sizes[height - 1]);
             is_due.then(|| cadence.handle_saved()).is_some()

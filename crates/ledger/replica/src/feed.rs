@@ -1,45 +1,72 @@
-//! The summaries of attested blocks that gateways follow.
+//! The summaries of attested blocks that gateways and dispatchers follow.
+
+use std::collections::VecDeque;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::BoxStream};
-use parking_lot::Mutex;
-use tally_api::{Cause, Refusal, pb::BlockSummary};
+use futures::{StreamExt, stream, stream::BoxStream};
+use prost::Message;
+use tally_api::{
+    AccountRow, Cause, Refusal,
+    pb::{BlockSummary, FollowRequest},
+};
 use tally_ledger::View;
-use tally_protocol::{Entry, PublicKey, SignedHeader, encode};
-use tokio::sync::broadcast;
-use tokio_stream::wrappers::BroadcastStream;
+use tally_protocol::{Entry, LIFETIME_BLOCKS, PublicKey, SignedHeader, encode};
+use tokio::sync::watch;
 use tonic::Status;
 
 use crate::apply::AppliedBlock;
 
-/// A subscriber that is further behind than this is dropped.
-const MAX_UNREAD_BLOCKS: usize = 32;
+/// Summaries kept for a subscriber that lags or comes back.
+const KEPT_BLOCKS: usize = 2 * LIFETIME_BLOCKS as usize;
+const KEPT_BYTES: usize = 256 << 20;
 
-pub struct Feed(Mutex<Subscribers>);
+#[derive(Default)]
+pub struct Feed(watch::Sender<Recent>);
 
-struct Subscribers {
-    sender: broadcast::Sender<BlockSummary>,
-    newest: Option<(BlockSummary, View)>,
+#[derive(Default)]
+struct Recent {
+    /// Consecutive, oldest first.
+    summaries: VecDeque<BlockSummary>,
+    bytes: usize,
+    /// The newest summary's height, and every key revoked up to it.
+    newest: u64,
+    revoked: Bytes,
+    /// Rises to end every stream.
+    generation: u64,
 }
 
-impl Subscribers {
-    fn new() -> Self {
-        Self {
-            sender: broadcast::Sender::new(MAX_UNREAD_BLOCKS),
-            newest: None,
-        }
+impl Recent {
+    fn oldest(&self) -> u64 {
+        self.newest + 1 - self.summaries.len() as u64
+    }
+
+    fn get(&self, height: u64) -> Option<&BlockSummary> {
+        let at = height.checked_sub(self.oldest())?;
+        self.summaries.get(at as usize)
     }
 }
 
 /// All of a block's summary but its header, which has no proof yet.
 pub fn summarize(block: &AppliedBlock) -> BlockSummary {
-    let intents = block.entries.iter().flat_map(Entry::intents);
-    let judged = intents.zip(block.applied.verdicts.iter().flatten());
-    let rejected = judged.filter_map(|(intent, verdict)| Some((intent.id(), verdict.err()?)));
+    let accepted = block.applied.transactions.leaves();
+    let (mut changes, mut rejected) = (Vec::with_capacity(accepted.len()), Vec::new());
+    let mut notes = Vec::new();
+    let intents = block.entries.iter().flat_map(Entry::read_intents);
+    for (intent, verdict) in intents.zip(block.applied.verdicts.iter().flatten()) {
+        if let Err(rejection) = verdict {
+            rejected.push((intent.id(), *rejection));
+            continue;
+        }
+        let (account, commitment) = (intent.account(), intent.new_commitment());
+        changes.push(AccountRow::new(&account, intent.nonce(), &commitment));
+        notes.extend_from_slice(intent.output_bytes());
+    }
     BlockSummary {
-        accepted: Bytes::copy_from_slice(bytemuck::cast_slice(block.applied.transactions.leaves())),
-        rejected: encode(&rejected.collect::<Vec<_>>()).into(),
+        accepted: Bytes::copy_from_slice(bytemuck::cast_slice(accepted)),
+        rejected: encode(&rejected).into(),
         revoked: pack(block.revoked()),
+        changes: Bytes::copy_from_slice(bytemuck::cast_slice(&changes)),
+        notes: notes.into(),
         ..BlockSummary::default()
     }
 }
@@ -49,10 +76,6 @@ fn pack(keys: impl Iterator<Item = PublicKey>) -> Bytes {
 }
 
 impl Feed {
-    pub fn new() -> Self {
-        Self(Mutex::new(Subscribers::new()))
-    }
-
     pub fn send(
         &self,
         body: BlockSummary,
@@ -65,26 +88,82 @@ impl Feed {
             leader,
             ..body
         };
-        let mut subscribers = self.0.lock();
-        _ = subscribers.sender.send(summary.clone());
-        subscribers.newest = Some((summary, view.clone()));
+        self.0.send_modify(|recent| {
+            if recent.summaries.is_empty() || !summary.revoked.is_empty() {
+                recent.revoked = pack(view.revoked().copied());
+            }
+            while recent.summaries.len() >= KEPT_BLOCKS || recent.bytes > KEPT_BYTES {
+                recent.bytes -= recent
+                    .summaries
+                    .pop_front()
+                    .map_or(0, |it| it.encoded_len());
+            }
+            recent.bytes += summary.encoded_len();
+            recent.summaries.push_back(summary);
+            recent.newest = header.header.height;
+        });
     }
 
-    /// Ends every stream, since the next block will not follow the last one sent.
+    /// Sends subscribers to another replica.
+    pub fn end_streams(&self) {
+        self.0.send_modify(|recent| recent.generation += 1);
+    }
+
+    /// Ends every stream and forgets every block, since the next will not follow the last.
     pub fn interrupt(&self) {
-        *self.0.lock() = Subscribers::new();
+        self.0.send_modify(|recent| {
+            *recent = Recent {
+                generation: recent.generation + 1,
+                ..Recent::default()
+            };
+        });
     }
 
-    pub fn subscribe(&self) -> Result<BoxStream<'static, Result<BlockSummary, Status>>, Refusal> {
-        let (newest, later) = {
-            let subscribers = self.0.lock();
-            (subscribers.newest.clone(), subscribers.sender.subscribe())
+    pub fn subscribe(
+        &self,
+        wanted: FollowRequest,
+    ) -> Result<BoxStream<'static, Result<BlockSummary, Status>>, Refusal> {
+        let (feed, recent) = (self.0.subscribe(), self.0.borrow());
+        let at_hand = wanted.from_height.filter(|it| recent.get(*it).is_some());
+        let (height, generation) = (at_hand.unwrap_or(recent.newest), recent.generation);
+        let none = || Refusal::new(Cause::Behind, "this replica has attested no block yet");
+        let first = BlockSummary {
+            revoked: recent.revoked.clone(),
+            ..recent.get(height).ok_or_else(none)?.clone()
         };
-        let (mut first, view) = newest
-            .ok_or_else(|| Refusal::new(Cause::Behind, "this replica has attested no block yet"))?;
-        first.revoked = pack(view.revoked().copied());
-        let fell_behind = |_| Refusal::new(Cause::Overloaded, "the subscriber fell behind").into();
-        let later = BroadcastStream::new(later).map(move |summary| summary.map_err(fell_behind));
-        Ok(futures::stream::iter([Ok(first)]).chain(later).boxed())
+        let next = move |(mut feed, height): (watch::Receiver<Recent>, u64)| async move {
+            let summary = next_summary(&mut feed, generation, height).await?;
+            Ok::<_, Status>(Some((summary, (feed, height + 1))))
+        };
+        let later = stream::try_unfold((feed, height + 1), next);
+        let all = stream::iter([Ok(first)]).chain(later);
+        Ok(all.map(move |it| it.map(|it| trim(it, &wanted))).boxed())
     }
+}
+
+async fn next_summary(
+    feed: &mut watch::Receiver<Recent>,
+    generation: u64,
+    height: u64,
+) -> Result<BlockSummary, Refusal> {
+    let recent = feed.wait_for(|it| it.generation != generation || it.newest >= height);
+    let recent = recent.await.ok().filter(|it| it.generation == generation);
+    let stopped = || Refusal::new(Cause::Unavailable, "this replica has stopped serving");
+    let summary = recent.ok_or_else(stopped)?.get(height).cloned();
+    summary.ok_or_else(|| Refusal::new(Cause::Overloaded, "the subscriber fell behind"))
+}
+
+fn trim(mut summary: BlockSummary, wanted: &FollowRequest) -> BlockSummary {
+    if wanted.headers_only {
+        summary.accepted.clear();
+        // An empty list, which is not the same as no bytes.
+        summary.rejected = Bytes::from_static(&[0; 4]);
+    }
+    if !wanted.changes {
+        summary.changes.clear();
+    }
+    if !wanted.notes {
+        summary.notes.clear();
+    }
+    summary
 }

@@ -3,9 +3,9 @@
 use std::{
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, Ordering::SeqCst},
     },
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use parking_lot::{Mutex, RwLock};
@@ -17,28 +17,20 @@ use tally_node::NodeStatus;
 use tally_protocol::CheckedHeader;
 use tokio::sync::watch;
 
-use crate::stall::{Behind, STALLED_AFTER, Stall};
+use crate::rules::{Behind, Clocks, Freshness, STALLED_AFTER, Slowness, Stall};
 
-/// A replica that is further behind a peer than this sends clients elsewhere.
+/// A read that asks for a block further ahead than this is sent elsewhere at once.
 pub const MAX_LAG_BLOCKS: u64 = 10;
-/// So does one whose next block is this late: an election and a slow commit take less.
-pub const MAX_BLOCK_DELAY: Duration = Duration::from_secs(3);
 
 /// An attested block, the state after it, and an archive that has been given it.
 pub struct Tip {
     pub header: CheckedHeader,
     pub view: View,
-    pub published_at: Instant,
 }
 
 impl Tip {
     pub fn new(header: CheckedHeader, view: View) -> Arc<Self> {
-        let published_at = Instant::now();
-        Arc::new(Self {
-            header,
-            view,
-            published_at,
-        })
+        Arc::new(Self { header, view })
     }
 }
 
@@ -48,30 +40,62 @@ pub struct Health {
     pub diverged: watch::Sender<Option<String>>,
     /// The height applied when the log first said that this replica had caught up.
     pub caught_up_at: OnceLock<u64>,
+    /// The highest block for which this replica or a peer holds a proof.
+    pub proved: watch::Sender<u64>,
+    pub peers: Mutex<Peers>,
     consensus: OnceLock<watch::Receiver<Status>>,
-    /// The highest tip that any peer has reported.
-    peers_tip: AtomicU64,
-    /// This replica holds every block that a majority reported when it was asked at this time.
-    confirmed: RwLock<Option<Instant>>,
+    /// In microseconds, as [`Self::now`] counts.
+    fresh_until: AtomicU64,
+    hold: RwLock<Option<&'static str>>,
     alarm: Mutex<Option<String>>,
     /// Of reaching the tip, and of fetching old blocks.
     stalls: Mutex<[Stall; 2]>,
     started: Instant,
 }
 
+/// What the probes have shown. Read [`Health::now`] under its lock, so that time never runs back.
+pub struct Peers {
+    pub freshness: Freshness,
+    pub slowness: Slowness,
+    pub clocks: Clocks,
+}
+
+/// This machine's date, in ms since 1970.
+pub fn own_date_ms() -> u64 {
+    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    since_1970.as_millis() as u64
+}
+
 impl Health {
-    pub fn new(tip: Arc<Tip>) -> Self {
+    pub fn new(index: u32, tip: Arc<Tip>) -> Self {
+        let genesis = tip.view.genesis();
+        let peers = Peers {
+            freshness: Freshness::new(genesis.majority()),
+            slowness: Slowness::new(index, genesis.replica_count() as u32),
+            clocks: Clocks::new(genesis.majority()),
+        };
         Self {
+            proved: watch::Sender::new(tip.header.height),
             tip: watch::Sender::new(tip),
             diverged: watch::Sender::new(None),
             caught_up_at: OnceLock::new(),
+            peers: Mutex::new(peers),
             consensus: OnceLock::new(),
-            peers_tip: AtomicU64::new(0),
-            confirmed: RwLock::new(None),
+            fresh_until: AtomicU64::new(0),
+            hold: RwLock::new(None),
             alarm: Mutex::new(None),
             stalls: Mutex::default(),
             started: Instant::now(),
         }
+    }
+
+    /// The clock of all the [`rules`](crate::rules).
+    pub fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    pub fn instant(&self, at: Duration) -> Instant {
+        self.started + at
     }
 
     pub fn follow_consensus(&self, status: watch::Receiver<Status>) {
@@ -86,13 +110,23 @@ impl Health {
         self.consensus.get()?.borrow().leader
     }
 
-    pub fn note_peers_tip(&self, height: u64) {
-        self.peers_tip.fetch_max(height, Relaxed);
+    pub fn note_proved(&self, height: u64) {
+        (self.proved).send_if_modified(|it| std::mem::replace(it, height.max(*it)) < height);
     }
 
-    pub fn confirm(&self, asked: Instant) {
-        let mut confirmed = self.confirmed.write();
-        *confirmed = Some(asked).max(*confirmed);
+    /// Renews the time for which clients may be answered, as far as the peers' answers allow.
+    pub fn confirm(&self, freshness: &mut Freshness) {
+        let until = freshness.handle_tip(self.height()).unwrap_or_default();
+        self.fresh_until.store(until.as_micros() as u64, SeqCst);
+    }
+
+    /// While there is a reason, no client is answered and no batch is taken. Blocks go on.
+    pub fn set_hold(&self, reason: Option<&'static str>) {
+        *self.hold.write() = reason;
+    }
+
+    pub fn refuse_if_held(&self) -> Result<(), Refusal> {
+        (self.hold.read()).map_or(Ok(()), |why| Err(Refusal::new(Cause::Unavailable, why)))
     }
 
     pub fn raise_alarm(&self, alarm: String) {
@@ -102,55 +136,32 @@ impl Health {
 
     /// The tip, if clients may be answered from it.
     pub fn serving_tip(&self) -> Result<Arc<Tip>, Refusal> {
-        let unavailable = |why: &str| Err(Refusal::new(Cause::Unavailable, why));
         if self.diverged.borrow().is_some() {
-            return unavailable(
-                "this replica disagrees with the majority, and has stopped serving",
-            );
+            let why = "this replica disagrees with the majority, and has stopped serving";
+            return Err(Refusal::new(Cause::Unavailable, why));
         }
-        if !(self.consensus.get()).is_some_and(|status| status.borrow().serving) {
-            return unavailable("this replica is rejoining, or is cut off from the others");
-        }
+        self.refuse_if_held()?;
         // Read first, so that the tip is no older than what was confirmed.
-        let confirmed = *self.confirmed.read();
+        let fresh_until = Duration::from_micros(self.fresh_until.load(SeqCst));
         let tip = self.tip.borrow().clone();
+        if self.now() < fresh_until {
+            return Ok(tip);
+        }
         let height = tip.header.height;
-        let lags = height + MAX_LAG_BLOCKS < self.peers_tip.load(Relaxed);
-        if lags || self.caught_up_at.get().is_none_or(|at| height < *at) {
+        Err(if height < *self.proved.borrow() {
             let why = format!("this replica is catching up, and is at block {height}");
-            return Err(Refusal::new(Cause::Behind, why));
-        }
-        if tip.published_at.elapsed() > tip.view.genesis().block_interval() + MAX_BLOCK_DELAY {
-            return unavailable("this replica has seen no new block for seconds");
-        }
-        if confirmed.is_none_or(|asked| asked.elapsed() > MAX_BLOCK_DELAY) {
-            return unavailable("this replica cannot confirm that it is up to date");
-        }
-        Ok(tip)
-    }
-
-    fn stall(&self, ready: bool, fetched_bytes: u64, missing: u64) -> Option<String> {
-        let (now, height) = (self.started.elapsed(), self.height());
-        let behind = |blocks, bytes_done| Behind { blocks, bytes_done };
-        let lag = self.peers_tip.load(Relaxed).saturating_sub(height);
-        let [tip, old_blocks] = &mut *self.stalls.lock();
-        let tip = tip.handle_look(now, (!ready).then(|| behind(lag, fetched_bytes)));
-        let old_blocks = old_blocks.handle_look(now, (missing > 0).then(|| behind(missing, 0)));
-        let what = match (tip, old_blocks) {
-            (true, _) => format!("is not serving, at block {height}"),
-            (_, true) => format!("lacks {missing} old blocks"),
-            _ => return None,
-        };
-        Some(format!(
-            "this replica {what}, and has made no progress for over {STALLED_AFTER:?}: \
-             check the other replicas, its links to them and its disk"
-        ))
+            Refusal::new(Cause::Behind, why)
+        } else {
+            let why = "this replica is rejoining, or is cut off from the others";
+            Refusal::new(Cause::Unavailable, why)
+        })
     }
 
     pub fn status(&self, archive: &Archive) -> NodeStatus {
         let consensus = self.consensus.get().map(|status| status.borrow().clone());
         let consensus = consensus.unwrap_or_default();
-        let (ready, height) = (self.serving_tip().is_ok(), self.height());
+        let height = self.height();
+        let ready = self.serving_tip().is_ok() && consensus.leader.is_some();
         let diverged = self.diverged.borrow().clone();
         let state = match consensus.phase {
             _ if diverged.is_some() => "diverged".to_owned(),
@@ -163,9 +174,13 @@ impl Health {
         let missing = crate::backfill::count(&archive.gaps(height + 1));
         let stall = self.stall(ready, consensus.fetched_bytes, missing);
         let alarm = self.alarm.lock().clone();
-        let alarms = [diverged, alarm, archive.latest_damage(), stall];
+        let hold = self.hold.read().map(str::to_owned);
+        let alarms = [diverged, alarm, archive.latest_damage(), hold.or(stall)];
         let alarms: Vec<_> = (alarms.into_iter().flatten())
             .chain(consensus.alarms)
+            .collect();
+        let slow: Vec<_> = (self.peers.lock().slowness.slow())
+            .map(|(index, delay, by)| format!("replica-{index}: {delay} ({} ms)", by.as_millis()))
             .collect();
         NodeStatus {
             ready,
@@ -177,9 +192,29 @@ impl Health {
             details: serde_json::json!({
                 "term": consensus.term,
                 "leader": consensus.leader,
+                "slow": slow,
                 "blocks_missing": missing,
                 "mailbox_runs": archive.mailbox_runs(),
             }),
+            ..NodeStatus::default()
         }
+    }
+
+    fn stall(&self, ready: bool, fetched_bytes: u64, missing: u64) -> Option<String> {
+        let (now, height) = (self.now(), self.height());
+        let behind = |blocks, bytes_done| Behind { blocks, bytes_done };
+        let lag = self.proved.borrow().saturating_sub(height);
+        let [tip, old_blocks] = &mut *self.stalls.lock();
+        let tip = tip.handle_look(now, (!ready).then(|| behind(lag, fetched_bytes)));
+        let old_blocks = old_blocks.handle_look(now, (missing > 0).then(|| behind(missing, 0)));
+        let what = match (tip, old_blocks) {
+            (true, _) => format!("is not serving, at block {height}"),
+            (_, true) => format!("lacks {missing} old blocks"),
+            _ => return None,
+        };
+        Some(format!(
+            "this replica {what}, and has made no progress for over {STALLED_AFTER:?}: \
+             check the other replicas, its links to them and its disk"
+        ))
     }
 }

@@ -1,51 +1,37 @@
 //! Takes committed entries from the log, and checks them while their block is still open.
 
-use std::{mem, path::Path, sync::Arc, time::Instant};
+use std::{collections::VecDeque, mem, path::Path, sync::Arc};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tally_consensus::{Checkpoint, Committed, Location, Machine, Position};
-use tally_proof::{CheckedEntry, Verifier, VerifyError};
-use tally_protocol::{Entry, NetworkId};
-use tokio::sync::{mpsc, oneshot, watch};
+use tally_proof::Verifier;
+use tally_protocol::Entry;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    apply::{SealedBlock, Step},
+    apply::{ClosedBlock, Step},
     health::Health,
-    workers::Workers,
 };
 
-/// Decoding and hashing take about half a core at 1,000,000 transactions a second.
-const CHECKING_THREADS: usize = 4;
+/// The entries that this replica has checked as leader and not seen committed, in the log's order.
+#[derive(Default)]
+pub struct Proposed(pub Mutex<VecDeque<Entry>>);
 
-pub type Checking = oneshot::Receiver<Result<CheckedEntry, VerifyError>>;
-
-/// Decodes entries and checks their proofs, several at once.
-#[derive(Clone)]
-pub struct Checker {
-    verifier: Arc<Verifier>,
-    workers: Workers,
-}
-
-impl Checker {
-    pub fn new(verifier: Arc<Verifier>) -> Result<Self> {
-        let workers = Workers::new("check", CHECKING_THREADS)?;
-        Ok(Self { verifier, workers })
-    }
-
-    pub fn check(&self, entry: Bytes) -> Checking {
-        let verifier = self.verifier.clone();
-        (self.workers).compute(move || verifier.verify_entry_bytes(entry))
+impl Proposed {
+    fn take(&self, bytes: &Bytes) -> Option<Entry> {
+        let is_same = |own: Bytes| std::ptr::eq(&*own, &**bytes) || own == bytes;
+        self.0.lock().pop_front_if(|next| is_same(next.to_bytes()))
     }
 }
 
 pub struct Intake {
-    pub network: NetworkId,
-    pub checker: Checker,
+    pub verifier: Arc<Verifier>,
+    pub proposed: Arc<Proposed>,
     pub health: Arc<Health>,
     pub steps: mpsc::Sender<Step>,
-    pub last_seal_seen: watch::Sender<Instant>,
-    pub open_block: Vec<(Checking, Location)>,
+    pub open_block: Vec<(Entry, Location)>,
 }
 
 impl Intake {
@@ -57,24 +43,32 @@ impl Intake {
 }
 
 impl Machine for Intake {
-    async fn apply(&mut self, entry: Committed) -> Result<()> {
-        let seal = Entry::is_seal(&entry.payload)
-            .then(|| Entry::decode(&self.network, entry.payload.clone()));
-        let Some(Ok(Entry::Seal { time_ms })) = seal else {
-            let checking = self.checker.check(entry.payload);
-            self.open_block.push((checking, entry.location));
-            return Ok(());
+    async fn apply(&mut self, committed: Committed) -> Result<()> {
+        let (position, payload) = (committed.position, committed.payload);
+        let entry = match self.proposed.take(&payload) {
+            Some(checked) => Ok(checked),
+            None => (self.verifier.verify_entry_bytes(payload)).map(|it| it.into_inner()),
         };
-        let seen_at = Instant::now();
-        self.last_seal_seen.send_replace(seen_at);
-        let block = SealedBlock {
-            entries: mem::take(&mut self.open_block),
-            time_ms,
-            position: entry.position,
-            seen_at,
-        };
-        let sent = self.steps.send(Step::Apply(block)).await;
-        sent.ok().context("the ledger has stopped")
+        match entry {
+            Ok(Entry::Close(close)) => {
+                let block = ClosedBlock {
+                    entries: mem::take(&mut self.open_block),
+                    close,
+                    position,
+                    seen_at: self.health.now(),
+                };
+                let sent = self.steps.send(Step::Apply(block)).await;
+                sent.ok().context("the ledger has stopped")?;
+            }
+            Ok(entry) => self.open_block.push((entry, committed.location)),
+            // Every replica leaves out the same entry, so blocks go on.
+            Err(error) => self.health.raise_alarm(format!(
+                "a leader ordered a bad entry as {position}, which is left out: {error}"
+            )),
+        }
+        // A long backlog must leave room for heartbeats.
+        tokio::task::coop::consume_budget().await;
+        Ok(())
     }
 
     async fn settle(&mut self) -> Result<()> {
@@ -85,7 +79,6 @@ impl Machine for Intake {
 
     async fn install(&mut self, _: Position, staging: &Path) -> Result<Checkpoint> {
         self.open_block.clear();
-        self.last_seal_seen.send_replace(Instant::now());
         self.ask(|done| Step::Install(staging.to_owned(), done))
             .await?
     }

@@ -1,235 +1,313 @@
-//! What only the leader does: it proposes entries in the order they came, and seals blocks.
+//! Runs a [`Sequencer`] for as long as this replica leads.
 
 use std::{
-    sync::Arc,
-    thread,
-    time::{Duration, Instant},
+    collections::BTreeMap,
+    future::pending,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use anyhow::Result;
 use bytes::Bytes;
+use futures::{StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use parking_lot::Mutex;
-use tally_api::{Cause, Refusal};
-use tally_consensus::{Consensus, Proposal, ProposeError};
-use tally_node::metrics::{self, Counter, Histogram};
+use tally_api::{
+    Cause, Refusal,
+    pb::{Grant, Offered},
+};
+use tally_archive::Archive;
+use tally_consensus::{Consensus, Position, ProposeError};
+use tally_node::metrics;
+use tally_proof::Verifier;
 use tally_protocol::Entry;
 use tokio::{
-    runtime::Handle,
-    sync::{mpsc, oneshot, watch},
+    sync::{Notify, watch},
+    task::spawn_blocking,
+    time::{sleep, sleep_until},
 };
-use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Admission, Overload, Sealer,
-    attest::Attester,
-    clocks::Clocks,
-    intake::{Checker, Checking},
-    line::{Line, Place},
+    health::{Health, own_date_ms},
+    intake::Proposed,
+    rules::{Closer, LOOK_EVERY, NoCredit, Sequencer, StreamId, Timeline},
 };
 
-/// Entries that are admitted and not yet checked. Their bytes are bounded by the [`Line`].
-const MAX_UNCHECKED_ENTRIES: usize = 8192;
-/// Only a full or stalled line refuses, and room comes back a block at a time.
-const RETRY_OVERLOADED: Duration = Duration::from_millis(250);
-const RETRY_SEAL: Duration = Duration::from_millis(5);
-/// The async timer is a millisecond or two late, which would add up to a block a minute. The end
-/// of each wait is therefore slept by the thread itself.
-const EXACT_WAIT: Duration = Duration::from_millis(5);
+/// Batches that come by `Order` share one stream's credit. Directives have their own, so that no
+/// flood keeps a revocation out.
+const ORDERED_BATCHES: StreamId = 0;
+const DIRECTIVES: StreamId = 1;
 
-type Proposed = Result<Proposal, Refusal>;
-
-pub struct Arrival {
-    term: u64,
-    bytes: Bytes,
-    checking: Checking,
-    place: Place,
-    proposed: oneshot::Sender<Proposed>,
-}
+/// Each group's outcome, and when it was proposed.
+type Groups = FuturesOrdered<BoxFuture<'static, (Result<Position, ProposeError>, Duration)>>;
 
 pub struct Leader {
-    consensus: Consensus,
-    checker: Checker,
-    attester: Arc<Attester>,
-    clocks: Arc<Clocks>,
-    interval: Duration,
-    epoch: Instant,
-    /// The term that this replica leads, and what it has admitted in it.
-    reign: Mutex<Option<(u64, Admission)>>,
-    line: Line,
-    arrivals: mpsc::Sender<Arrival>,
-    overloaded: Counter,
-    seal_seconds: Histogram,
+    pub index: u32,
+    pub stretches: bool,
+    pub consensus: Consensus,
+    pub verifier: Arc<Verifier>,
+    pub proposed: Arc<Proposed>,
+    pub health: Arc<Health>,
+    pub archive: Arc<Archive>,
+    pub timeline: watch::Receiver<Timeline>,
+    pub spell: Spell,
+}
+
+/// What exists only while this replica leads.
+#[derive(Default)]
+pub struct Spell {
+    state: Mutex<Option<State>>,
+    /// The sequencer is due sooner than it was.
+    sooner: Notify,
+    pub began: Notify,
+    streams_opened: AtomicU64,
+}
+
+struct State {
+    sequencer: Sequencer,
+    /// Dropping one ends its stream.
+    grants: BTreeMap<StreamId, watch::Sender<Grant>>,
+}
+
+impl State {
+    fn open(&mut self, id: StreamId) -> watch::Receiver<Grant> {
+        self.sequencer.handle_opened(id);
+        self.grants.entry(id).or_default().subscribe()
+    }
+
+    fn send_grants(&mut self, now: Duration) {
+        while let Some((id, grant)) = self.sequencer.poll_grant(now) {
+            self.grants[&id].send_replace(grant);
+        }
+    }
 }
 
 impl Leader {
-    pub fn new(
-        consensus: Consensus,
-        checker: Checker,
-        attester: Arc<Attester>,
-        clocks: Arc<Clocks>,
-        interval: Duration,
-    ) -> (Self, mpsc::Receiver<Arrival>) {
-        let (arrivals, arrived) = mpsc::channel(MAX_UNCHECKED_ENTRIES);
-        let leader = Self {
-            consensus,
-            checker,
-            attester,
-            clocks,
-            interval,
-            epoch: Instant::now(),
-            reign: Mutex::new(None),
-            line: Line::new(),
-            arrivals,
-            overloaded: metrics::counter("orders_refused", "Entries refused for overload"),
-            seal_seconds: metrics::histogram("seal_commit_seconds", "A seal's time to commit"),
-        };
-        (leader, arrived)
+    /// Opens a gateway's stream, which must be [`end`](Self::end)ed.
+    pub fn open(&self) -> Result<(StreamId, watch::Receiver<Grant>), Refusal> {
+        let id = DIRECTIVES + 1 + self.spell.streams_opened.fetch_add(1, Relaxed);
+        self.with_state(|state, _| Ok((id, state.open(id))))
+    }
+
+    pub fn end(&self, id: StreamId) {
+        if let Some(state) = &mut *self.spell.state.lock() {
+            state.sequencer.handle_ended(id);
+            state.grants.remove(&id);
+        }
+    }
+
+    /// After a refusal the stream must end.
+    pub fn offer(&self, id: StreamId, offered: &Offered) -> Result<(), Refusal> {
+        let checked = offered.entries.iter().map(|it| self.check(it.clone()));
+        let checked: Vec<_> = checked.collect::<Result<_, _>>()?;
+        self.with_state(|state, now| {
+            if !state.grants.contains_key(&id) {
+                return Err(self.not_leader());
+            }
+            (state.sequencer).handle_hint(now, id, offered);
+            (checked.into_iter()).try_for_each(|entry| self.take(state, now, id, entry).map(drop))
+        })
     }
 
     /// Returns once a majority has stored the entry.
     pub async fn order(&self, bytes: Bytes) -> Result<(), Refusal> {
-        if Entry::is_seal(&bytes) {
-            return Err(Refusal::new(Cause::Malformed, "only the leader seals"));
-        }
-        let (term, proposal) = self.enter(bytes).await.map_err(|e| self.refusal(e))?;
-        let stopped = |_| self.refusal(ProposeError::NotLeader);
-        let proposal = proposal.await.map_err(stopped)??;
-        (self.commit(term, proposal).await).map_err(|error| self.refusal(error))
-    }
-
-    /// Waits in line for admission, and then starts the entry's check.
-    async fn enter(
-        &self,
-        bytes: Bytes,
-    ) -> Result<(u64, oneshot::Receiver<Proposed>), ProposeError> {
-        let place = self.line.join(bytes.len())?;
-        let (proposed, proposal) = oneshot::channel();
-        let admit = || {
-            let slot = self.arrivals.try_reserve();
-            Ok((
-                slot.map_err(|_| ProposeError::Busy)?,
-                self.admit(bytes.len())?,
-            ))
+        self.with_state(|_, _| Ok(()))?;
+        let entry = self.check(bytes)?;
+        let id = match entry {
+            Entry::Directive(_) => DIRECTIVES,
+            _ => ORDERED_BATCHES,
         };
-        let ((slot, term), _head) = self.line.in_turn(&place, admit).await?;
-        slot.send(Arrival {
-            term,
-            checking: self.checker.check(bytes.clone()),
-            bytes,
-            place,
-            proposed,
-        });
-        Ok((term, proposal))
+        let (count, mut grants) = self.with_state(|state, now| {
+            let count = self.take(state, now, id, entry)?;
+            Ok((count, state.grants[&id].subscribe()))
+        })?;
+        let stored = grants.wait_for(|grant| grant.stored >= count).await;
+        stored.map(drop).map_err(|_| self.not_leader())
     }
 
-    /// Checks run side by side, but one account's consecutive transactions must not swap places.
-    pub async fn propose_in_order(&self, mut arrived: mpsc::Receiver<Arrival>) -> Result<()> {
-        while let Some(arrival) = arrived.recv().await {
-            let proposal = match arrival.checking.await? {
-                Ok(_) => {
-                    let propose = || self.consensus.propose(arrival.term, arrival.bytes.clone());
-                    let proposal = arrival.place.retry_while_busy(propose).await;
-                    proposal.map_err(|error| self.refusal(error))
-                }
-                Err(error) => Err(error.into()),
-            };
-            _ = arrival.proposed.send(proposal);
+    pub fn not_leader(&self) -> Refusal {
+        let why = "this replica does not lead, and what it has not reported as stored may still be";
+        Refusal {
+            leader: self.health.leader(),
+            ..Refusal::new(Cause::NotLeader, why)
         }
+    }
+
+    fn check(&self, bytes: Bytes) -> Result<Entry, Refusal> {
+        if Entry::is_close(&bytes) {
+            let why = "only the leader closes blocks";
+            return Err(Refusal::new(Cause::Malformed, why));
+        }
+        let entry = self.verifier.verify_entry_bytes(bytes)?.into_inner();
+        if let Entry::Batch(_) = entry {
+            self.health.refuse_if_held()?;
+        }
+        Ok(entry)
+    }
+
+    fn take(
+        &self,
+        state: &mut State,
+        now: Duration,
+        id: StreamId,
+        entry: Entry,
+    ) -> Result<u64, Refusal> {
+        let taken = state.sequencer.handle_entry(now, id, entry.to_bytes());
+        let count = taken.map_err(|NoCredit| {
+            metrics::counter("orders_refused", "Entries refused for lack of credit").inc();
+            Refusal::new(
+                Cause::Overloaded,
+                "the sender has no credit left in this block",
+            )
+        })?;
+        self.proposed.0.lock().push_back(entry);
+        Ok(count)
+    }
+
+    fn with_state<T>(
+        &self,
+        change: impl FnOnce(&mut State, Duration) -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
+        let mut state = self.spell.state.lock();
+        let state = state.as_mut().ok_or_else(|| self.not_leader())?;
+        let (now, due_before) = (self.health.now(), state.sequencer.due_at());
+        let result = change(state, now);
+        state.send_grants(now);
+        if state.sequencer.due_at() != due_before {
+            self.spell.sooner.notify_one();
+        }
+        result
+    }
+
+    /// Leads whenever this replica is elected.
+    pub async fn run(self: Arc<Self>) -> Result<()> {
+        let mut status = self.consensus.status();
+        loop {
+            let term = status.wait_for(|now| now.leading).await?.term;
+            let (mut groups, mut stored) = (Groups::new(), None);
+            tokio::select! {
+                ended = self.lead(term, &mut groups, &mut stored) => ended?,
+                _ = status.wait_for(|now| !now.leading || now.term != term) => {}
+            }
+            *self.spell.state.lock() = None;
+            self.proposed.0.lock().clear();
+            // It may lead the same term again, and must then know which of its closes stand.
+            let settled = async {
+                while let Some((outcome, _)) = groups.next().await {
+                    stored = stored.max(outcome.ok());
+                }
+                if let Some(position) = stored {
+                    self.consensus.settle(position).await?;
+                }
+                sleep(LOOK_EVERY).await;
+                anyhow::Ok(())
+            };
+            tokio::select! {
+                settled = settled => settled?,
+                _ = status.wait_for(|now| now.term != term) => {}
+            }
+        }
+    }
+
+    /// Returns when a proposal has failed.
+    async fn lead(
+        &self,
+        term: u64,
+        groups: &mut Groups,
+        stored: &mut Option<Position>,
+    ) -> Result<()> {
+        let seconds =
+            metrics::histogram("log_commit_seconds", "A group of entries' time to commit");
+        self.begin().await?;
+        let (mut timeline, mut proved) = (self.timeline.clone(), self.health.proved.subscribe());
+        loop {
+            let Ok(due) = self.propose_due(term, groups) else {
+                return Ok(());
+            };
+            let due = async {
+                match due {
+                    Some(due) => sleep_until(self.health.instant(due).into()).await,
+                    None => pending().await,
+                }
+            };
+            tokio::select! {
+                Some((outcome, proposed_at)) = groups.next() => {
+                    let Ok(position) = outcome else {
+                        return Ok(());
+                    };
+                    *stored = Some(position);
+                    seconds.observe((self.health.now() - proposed_at).as_secs_f64());
+                    self.update(|sequencer, _| sequencer.handle_stored());
+                }
+                _ = proved.changed() => {
+                    let height = *proved.borrow();
+                    self.update(|sequencer, now| sequencer.handle_proved(now, height));
+                }
+                _ = timeline.changed() => {
+                    self.update(|sequencer, _| sequencer.handle_applied(&timeline.borrow()));
+                }
+                () = self.spell.sooner.notified() => {}
+                () = due => {}
+            }
+        }
+    }
+
+    fn update(&self, change: impl FnOnce(&mut Sequencer, Duration)) {
+        if let Some(state) = &mut *self.spell.state.lock() {
+            change(&mut state.sequencer, self.health.now());
+        }
+    }
+
+    async fn begin(&self) -> Result<()> {
+        let (mut timeline, archive) = (self.timeline.borrow().clone(), self.archive.clone());
+        let recall_promises = move || {
+            for height in Vec::from_iter(timeline.unknown_promises()) {
+                if let Ok(header) = archive.read(height, |block| Ok(block.header().clone())) {
+                    timeline.handle_promise(&header);
+                }
+            }
+            timeline
+        };
+        let timeline = spawn_blocking(recall_promises).await?;
+        let closer = loop {
+            let now = self.health.now();
+            let majority_ms = (self.health.peers.lock().clocks).majority_ms(now, own_date_ms());
+            match Closer::new(now, &timeline, majority_ms) {
+                Some(closer) => break closer,
+                None => sleep(LOOK_EVERY).await,
+            }
+        };
+        let mut state = State {
+            sequencer: Sequencer::new(self.index, &timeline, closer, self.stretches),
+            grants: BTreeMap::new(),
+        };
+        state.open(ORDERED_BATCHES);
+        state.open(DIRECTIVES);
+        *self.spell.state.lock() = Some(state);
+        self.spell.began.notify_waiters();
         Ok(())
     }
 
-    /// Seals blocks in every term that this replica leads. It blocks its thread until `stop`.
-    pub fn seal_blocks(
+    /// Returns when more will be due.
+    fn propose_due(
         &self,
-        last_seal_seen: &watch::Receiver<Instant>,
-        runtime: &Handle,
-        stop: &CancellationToken,
-    ) {
-        let (mut sealer, mut status) = (Sealer::new(self.interval), self.consensus.status());
-        runtime.block_on(stop.run_until_cancelled(async {
-            while let Ok(term) = status.wait_for(|now| now.leading).await.map(|now| now.term) {
-                let open_height = *self.attester.applied().borrow() + 1;
-                *self.reign.lock() = Some((term, Admission::new(self.interval, open_height)));
-                sealer.handle_elected(last_seal_seen.borrow().duration_since(self.epoch));
-                tokio::select! {
-                    () = self.seal_in_term(term, &mut sealer) => {}
-                    () = self.deposed(term) => {}
-                }
-                sealer.handle_deposed();
-                *self.reign.lock() = None;
-                tokio::time::sleep(RETRY_SEAL).await;
-            }
-        }));
-    }
-
-    async fn seal_in_term(&self, term: u64, sealer: &mut Sealer) {
-        while let Some(due) = sealer.due_at() {
-            tokio::time::sleep(due.saturating_sub(self.now() + EXACT_WAIT)).await;
-            thread::sleep(due.saturating_sub(self.now()));
-            let time_ms = self.clocks.agreed_ms();
-            let seal = Entry::Seal { time_ms }.to_bytes();
-            let proposal = match self.consensus.propose(term, seal) {
-                Ok(proposal) => proposal,
-                Err(_) => {
-                    tokio::time::sleep(RETRY_SEAL).await;
-                    continue;
-                }
-            };
-            let proposed_at = self.now();
-            sealer.handle_proposed(proposed_at);
-            if let Some((_, admission)) = &mut *self.reign.lock() {
-                admission.handle_sealed();
-            }
-            if proposal.await.is_ok() {
-                sealer.handle_committed();
-                (self.seal_seconds).observe((self.now() - proposed_at).as_secs_f64());
-            }
+        term: u64,
+        groups: &mut Groups,
+    ) -> Result<Option<Duration>, ProposeError> {
+        let mut state = self.spell.state.lock();
+        let state = state.as_mut().ok_or(ProposeError::NotLeader)?;
+        let now = self.health.now();
+        let date_ms = || {
+            let tip_ms = self.health.tip.borrow().header.time_ms;
+            (self.health.peers.lock().clocks).agreed_ms(now, own_date_ms(), tip_ms)
+        };
+        if let Some(entries) = state.sequencer.poll_group(now, date_ms) {
+            let proposal = self.consensus.propose(term, entries)?;
+            groups.push_back(Box::pin(async move { (proposal.await, now) }));
         }
-    }
-
-    fn now(&self) -> Duration {
-        self.epoch.elapsed()
-    }
-
-    /// Returns the term in which to propose.
-    fn admit(&self, bytes: usize) -> Result<u64, ProposeError> {
-        let attested = self.attester.attested();
-        let mut reign = self.reign.lock();
-        let (term, admission) = reign.as_mut().ok_or(ProposeError::NotLeader)?;
-        admission.handle_attested(attested);
-        let admitted = admission.admit(self.now(), bytes);
-        admitted.map_err(|Overload| ProposeError::Busy)?;
-        Ok(*term)
-    }
-
-    /// A proposal alone would wait for as long as its leader is cut off.
-    async fn commit(&self, term: u64, proposal: Proposal) -> Result<(), ProposeError> {
-        tokio::select! {
-            biased;
-            committed = proposal => committed.map(drop),
-            () = self.deposed(term) => Err(ProposeError::Unknown),
-        }
-    }
-
-    async fn deposed(&self, term: u64) {
-        let mut status = self.consensus.status();
-        _ = status
-            .wait_for(|now| !now.leading || now.term != term)
-            .await;
-    }
-
-    fn refusal(&self, error: ProposeError) -> Refusal {
-        match error {
-            ProposeError::NotLeader | ProposeError::Unknown => Refusal {
-                leader: self.consensus.status().borrow().leader,
-                ..Refusal::new(Cause::NotLeader, error)
-            },
-            ProposeError::Busy => {
-                self.overloaded.inc();
-                let why = "the ledger is behind with what it has already taken";
-                Refusal::new(Cause::Overloaded, why).with_retry_after(RETRY_OVERLOADED)
-            }
-            ProposeError::TooLarge => Refusal::new(Cause::TooLarge, error),
-        }
+        state.send_grants(now);
+        Ok(state.sequencer.due_at())
     }
 }

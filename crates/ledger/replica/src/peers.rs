@@ -7,6 +7,7 @@ use futures::{StreamExt, stream, stream::BoxStream};
 use tally_archive::Archive;
 use tally_node::NodeFolder;
 use tally_protocol::{Attestation, Hash, encode};
+use tally_timing::STALL;
 use tokio::{
     sync::{Semaphore, mpsc},
     task::spawn_blocking,
@@ -17,8 +18,8 @@ use tonic::{Request, Response, Status, transport::Channel};
 
 use crate::{
     attest::Attester,
-    clocks,
     health::Health,
+    probes,
     wire::{
         AttestRequest, Attested, BlockEnd, BlockPart, Entry, FetchRequest, ProgressRequest,
         ProgressResponse,
@@ -36,7 +37,7 @@ const FETCH_BLOCKS: usize = 1024;
 const UNSENT_PARTS: usize = 4;
 /// One for each other replica.
 const MAX_FETCHES: usize = 4;
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
+const PROGRESS_TIMEOUT: Duration = STALL;
 
 #[derive(Clone)]
 pub struct Service {
@@ -80,14 +81,14 @@ impl Service {
             let (hash, own) = self.attester.own(height)?;
             Some((hash, vec![own]))
         };
-        let mut applied = self.attester.applied();
+        let mut signed = self.attester.signed();
         let (hash, attestations) = match own() {
             Some(own) => own,
             // After a restart the archive is ahead of the ledger.
             None => match self.archived_proof(height).await {
                 Some(proof) => proof,
                 None => {
-                    applied.wait_for(|applied| *applied >= height).await.ok()?;
+                    signed.wait_for(|signed| *signed >= height).await.ok()?;
                     own()?
                 }
             },
@@ -128,15 +129,7 @@ impl Blocks for Service {
         &self,
         _: Request<ProgressRequest>,
     ) -> Result<Response<ProgressResponse>, Status> {
-        let serving_tip = self.health.serving_tip().ok().map(|tip| tip.header.height);
-        let attested = self.attester.attested();
-        Ok(ProgressResponse {
-            serving_tip,
-            attested,
-            signed: self.attester.highest_signed(),
-            clock_ms: clocks::own_ms(),
-        }
-        .into())
+        Ok(probes::answer(&self.health, &self.attester).into())
     }
 
     async fn fetch(

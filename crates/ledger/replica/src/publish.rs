@@ -9,13 +9,12 @@ use tally_node::{
     Tls,
     metrics::{self, Counter},
 };
-use tally_protocol::{CheckedHeader, Intent, JudgedEntry, PublicKey, SignedHeader};
+use tally_protocol::{CheckedHeader, JudgedEntry, PublicKey, SignedHeader};
 
 use crate::{
     apply::AppliedBlock,
     checkpoint::Schedule,
     health::{Health, Tip},
-    reads::Reads,
 };
 
 pub enum Event {
@@ -28,7 +27,6 @@ pub enum Event {
 pub struct Publisher {
     archive: Arc<Archive>,
     health: Arc<Health>,
-    reads: Arc<Reads>,
     schedule: Schedule,
     /// Shuts out the nodes whose keys are revoked.
     tls: Tls,
@@ -37,18 +35,11 @@ pub struct Publisher {
 }
 
 impl Publisher {
-    pub fn new(
-        archive: Arc<Archive>,
-        health: Arc<Health>,
-        reads: Arc<Reads>,
-        schedule: Schedule,
-        tls: Tls,
-    ) -> Self {
+    pub fn new(archive: Arc<Archive>, health: Arc<Health>, schedule: Schedule, tls: Tls) -> Self {
         refuse(&tls, health.tip.borrow().view.revoked().copied());
         Self {
             archive,
             health,
-            reads,
             schedule,
             tls,
             committed: metrics::counter("transactions_committed", "Transactions accepted"),
@@ -61,10 +52,8 @@ impl Publisher {
             match event {
                 Event::Attested(signed, block) => self.publish(*signed, *block)?,
                 Event::Installed(header, view) => {
-                    let height = header.height;
                     refuse(&self.tls, view.revoked().copied());
                     self.health.tip.send_replace(Tip::new(header, view));
-                    self.reads.wake_all(height);
                 }
                 Event::Stop => break,
             }
@@ -85,13 +74,11 @@ impl Publisher {
             entries: entries.iter().cloned().zip(block.locations).collect(),
             transactions: block.applied.transactions,
             notes: block.applied.notes,
+            links: block.applied.links,
         })?;
         let tip = Tip::new(header.clone(), block.view);
         self.health.tip.send_replace(tip.clone());
 
-        let transactions = entries.iter().flat_map(JudgedEntry::transactions);
-        let notes = transactions.flat_map(Intent::outputs);
-        self.reads.wake(header.height, notes.map(|note| note.tag));
         self.committed.inc_by(header.transaction_count.into());
         (self.rejected).inc_by(ordered - u64::from(header.transaction_count));
         self.schedule.handle_block(tip, block.position, ordered);

@@ -19,17 +19,16 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Settings,
-    apply::Applier,
+    apply::{self, Applier},
     attest::Attester,
     backfill::Backfill,
     checkpoint::{CheckpointStore, Schedule},
-    clocks::Clocks,
     feed::Feed,
-    freshness::keep_confirming,
     health::{Health, Tip},
-    intake::{Checker, Intake},
-    leader::Leader,
-    peers,
+    intake::{Intake, Proposed},
+    leader::{Leader, Spell},
+    offers::Offers,
+    peers, probes,
     publish::{Event, Publisher},
     reads::Reads,
     repair,
@@ -38,7 +37,7 @@ use crate::{
     workers::stage,
 };
 
-/// Sealed blocks that may wait for the ledger. Later ones wait in the log.
+/// Closed blocks that may wait for the ledger. Later ones wait in the log.
 const MAX_UNAPPLIED_BLOCKS: usize = 2;
 
 /// Runs a replica until `shutdown`, and then hands over the lead if it has it.
@@ -128,38 +127,28 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
 
     let (restored, archive) = (storage.restored, Arc::new(storage.archive));
     let tip = Tip::new(restored.header, restored.ledger.view().clone());
-    let health = Arc::new(Health::new(tip));
-    let clocks = Arc::new(Clocks::new(health.clone()));
-    let for_progress = peers::channels(folder)?;
-    for (peer, channel) in for_progress.clone() {
-        stages.task(clocks.clone().keep_reading(peer, channel));
-    }
+    let health = Arc::new(Health::new(index, tip));
     storage
         .alarm
         .into_iter()
         .for_each(|a| health.raise_alarm(a));
     let verifier = Arc::new(Verifier::new(genesis.clone()));
-    let checker = Checker::new(verifier.clone())?;
     let (damage, mut damaged) = mpsc::channel(1);
-    let reads = Reads::new(health.clone(), archive.clone(), &settings, damage);
-    let (reads, feed) = (Arc::new(reads?), Arc::new(Feed::new()));
+    let reads = Reads::start(health.clone(), archive.clone(), damage)?;
+    let (feed, proposed) = (Arc::new(Feed::default()), Arc::new(Proposed::default()));
     let (events, attested) = blocking::channel();
     let attester = Attester::new(signer, health.clone(), feed.clone(), events.clone());
     let attester = Arc::new(attester);
-    stages.task(keep_confirming(
-        health.clone(),
-        attester.clone(),
-        for_progress,
-    ));
+    for peer in for_attestations.clone() {
+        stages.task(probes::keep_asking(health.clone(), attester.clone(), peer));
+    }
 
-    let (steps, sealed) = mpsc::channel(MAX_UNAPPLIED_BLOCKS);
-    let (seal_seen, last_seal_seen) = watch::channel(Instant::now());
+    let (steps, closed) = mpsc::channel(MAX_UNAPPLIED_BLOCKS);
     let intake = Intake {
-        network: genesis.network(),
-        checker: checker.clone(),
+        verifier: verifier.clone(),
+        proposed: proposed.clone(),
         health: health.clone(),
         steps,
-        last_seal_seen: seal_seen,
         open_block: Vec::new(),
     };
     let config = Config {
@@ -175,27 +164,34 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
     tracing::info!(after = ?began.elapsed(), "opened the log");
     health.follow_consensus(consensus.status());
 
-    let interval = genesis.block_interval();
-    let (leader, arrived) = Leader::new(
-        consensus.clone(),
-        checker,
-        attester.clone(),
-        clocks,
-        interval,
-    );
-    let leader = Arc::new(leader);
-    start_leader(stages, &leader, arrived, last_seal_seen);
+    let looking = probes::keep_looking(index, health.clone(), feed.clone(), consensus.clone());
+    stages.task(looking);
 
-    let shelf = Arc::new(CheckpointStore::new(storage.checkpoints));
+    let timeline = watch::Sender::new(apply::timeline(health.now(), restored.ledger.view()));
+    let leader = Arc::new(Leader {
+        index,
+        stretches: !settings.fixed_interval,
+        consensus: consensus.clone(),
+        verifier: verifier.clone(),
+        proposed,
+        health: health.clone(),
+        archive: archive.clone(),
+        timeline: timeline.subscribe(),
+        spell: Spell::default(),
+    });
+    stages.task(leader.clone().run());
+
+    let checkpoints = Arc::new(CheckpointStore::new(storage.checkpoints));
     let applier = Applier {
         ledger: restored.ledger,
-        shelf: shelf.clone(),
+        checkpoints: checkpoints.clone(),
         attester: attester.clone(),
         health: health.clone(),
+        timeline,
         runtime: Handle::current(),
         stop: stages.stop.clone(),
     };
-    stages.thread("apply", || applier.run(sealed));
+    stages.thread("apply", || applier.run(closed));
     for (peer, channel) in for_attestations {
         stages.task(attester.clone().gather(peer, channel));
     }
@@ -204,7 +200,6 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
     let publisher = Publisher::new(
         archive.clone(),
         health.clone(),
-        reads.clone(),
         schedule,
         folder.tls.clone(),
     );
@@ -216,7 +211,7 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
     });
     let (synced, log) = (archive.clone(), consensus.clone());
     stages.thread("checkpoint", move || {
-        shelf.write_all(orders, &synced, &log)?;
+        checkpoints.write_all(orders, &synced, &log)?;
         Ok(synced.sync()?)
     });
 
@@ -227,7 +222,6 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
         health: health.clone(),
     };
     stages.task(Arc::new(backfill).run(for_blocks));
-    stages.task(reads.clone().expire_polls());
     stages.task(async move {
         damaged
             .recv()
@@ -237,33 +231,19 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
     stages.task(resign_if_diverged(health.clone(), consensus.clone()));
     publish_status(&health, &archive);
 
+    let replicas = folder.replica_channels()?;
     let service = Service {
-        leader,
+        offers: Offers { leader, replicas },
         feed,
         health: health.clone(),
     };
     let server = InternalServer::new(&folder.tls)
         .service(consensus.service(), &[Role::Replica])
         .service(peers::server(attester, archive, health), &[Role::Replica])
-        .service(service.into_server(), service::FOLLOWERS)
-        .service(tally_api::serve::service(reads), service::CLIENTS);
+        .service(service.into_server(), service::CALLERS)
+        .calls(reads, service::CLIENTS);
     (stages.running).spawn(server.serve(listener, stages.stop.clone()));
     Ok(consensus)
-}
-
-fn start_leader(
-    stages: &mut Stages,
-    leader: &Arc<Leader>,
-    arrived: mpsc::Receiver<crate::leader::Arrival>,
-    last_seal_seen: watch::Receiver<Instant>,
-) {
-    let (proposer, sealer) = (leader.clone(), leader.clone());
-    stages.task(async move { proposer.propose_in_order(arrived).await });
-    let (runtime, stop) = (Handle::current(), stages.stop.clone());
-    stages.thread("seal", move || {
-        sealer.seal_blocks(&last_seal_seen, &runtime, &stop);
-        Ok(())
-    });
 }
 
 /// The process stays up, to show its alarm and to go on storing the log for the others.

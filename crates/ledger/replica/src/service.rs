@@ -2,26 +2,45 @@
 
 use std::sync::Arc;
 
-use futures::stream::BoxStream;
+use bytes::Bytes;
+use futures::{StreamExt, stream, stream::BoxStream};
 use tally_api::{
-    MAX_MESSAGE_BYTES,
+    AccountRow, MAX_MESSAGE_BYTES,
     pb::{
-        BlockSummary, FollowRequest, OrderRequest, OrderResponse,
+        AccountsPage, AccountsRequest, BlockSummary, FollowRequest, Offered, OrderRequest,
+        OrderResponse,
         replica_server::{Replica, ReplicaServer},
     },
 };
+use tally_ledger::View;
 use tally_node::{Peer, Role};
-use tonic::{Request, Response, Status};
+use tally_protocol::AccountId;
+use tokio::task::spawn_blocking;
+use tonic::{Request, Response, Status, Streaming};
 
-use crate::{feed::Feed, health::Health, leader::Leader};
+use crate::{
+    feed::Feed,
+    health::Health,
+    offers::{Grants, Offers},
+};
 
 /// Who may order entries and read.
 pub const CLIENTS: &[Role] = &[Role::Gateway, Role::Operator];
-/// Dispatchers follow the feed too, to learn of revoked keys.
-pub const FOLLOWERS: &[Role] = &[Role::Gateway, Role::Operator, Role::Dispatcher];
+/// Followers relay the gateways' entries.
+const SENDERS: &[Role] = &[Role::Gateway, Role::Operator, Role::Replica];
+/// Dispatchers follow the feed too, for references and revoked keys.
+pub const CALLERS: &[Role] = &[
+    Role::Gateway,
+    Role::Operator,
+    Role::Replica,
+    Role::Dispatcher,
+];
+
+/// A megabyte.
+const ACCOUNTS_PER_PAGE: usize = (1 << 20) / size_of::<AccountRow>();
 
 pub struct Service {
-    pub leader: Arc<Leader>,
+    pub offers: Offers,
     pub feed: Arc<Feed>,
     pub health: Arc<Health>,
 }
@@ -34,22 +53,63 @@ impl Service {
 
 #[tonic::async_trait]
 impl Replica for Service {
+    type OfferStream = Grants;
     type FollowStream = BoxStream<'static, Result<BlockSummary, Status>>;
+    type AccountsStream = BoxStream<'static, Result<AccountsPage, Status>>;
 
     async fn order(
         &self,
         request: Request<OrderRequest>,
     ) -> Result<Response<OrderResponse>, Status> {
         Peer::require(&request, CLIENTS)?;
-        self.leader.order(request.into_inner().entry).await?;
+        self.offers.leader.order(request.into_inner().entry).await?;
         Ok(OrderResponse {}.into())
+    }
+
+    async fn offer(
+        &self,
+        request: Request<Streaming<Offered>>,
+    ) -> Result<Response<Grants>, Status> {
+        let may_relay = Peer::require(&request, SENDERS)?.role != Role::Replica;
+        let grants = self.offers.serve(request.into_inner(), may_relay).await?;
+        Ok(grants.into())
     }
 
     async fn follow(
         &self,
-        _: Request<FollowRequest>,
+        request: Request<FollowRequest>,
     ) -> Result<Response<Self::FollowStream>, Status> {
         self.health.serving_tip()?;
-        Ok(self.feed.subscribe()?.into())
+        Ok(self.feed.subscribe(request.into_inner())?.into())
     }
+
+    async fn accounts(
+        &self,
+        request: Request<AccountsRequest>,
+    ) -> Result<Response<Self::AccountsStream>, Status> {
+        Peer::require(&request, CLIENTS)?;
+        let view = self.health.serving_tip()?.view.clone();
+        // A page is made only when the last has been taken.
+        let next = move |from: Option<AccountId>| {
+            let view = view.clone();
+            async move {
+                let page = spawn_blocking(move || Some(accounts_page(&view, from?))).await;
+                page.map_err(|error| Status::internal(error.to_string()))
+            }
+        };
+        Ok((stream::try_unfold(Some(AccountId([0; 32])), next).boxed()).into())
+    }
+}
+
+/// Also returns where the next page begins.
+fn accounts_page(view: &View, from: AccountId) -> (AccountsPage, Option<AccountId>) {
+    let mut accounts = view.accounts_from(from);
+    let rows: Vec<_> = (accounts.by_ref().take(ACCOUNTS_PER_PAGE))
+        .map(|(id, leaf)| AccountRow::new(&id, leaf.nonce, &leaf.commitment))
+        .collect();
+    let page = AccountsPage {
+        height: view.height(),
+        rows: Bytes::copy_from_slice(bytemuck::cast_slice(&rows)),
+    };
+    (page, accounts.next().map(|(id, _)| id))
 }

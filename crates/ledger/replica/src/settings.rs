@@ -15,16 +15,21 @@ pub struct Settings {
     pub recent_block_bytes: usize,
     /// How many of the newest nullifier trees stay in memory.
     pub resident_eras: usize,
+    /// Keeps blocks at the shortest interval while the pool is behind. That saves about 2% of a long
+    /// wait for the pool, but slow phones then cannot prove for themselves in time. Turn it on
+    /// only to compare the two: see `journal/closing-blocks.md`.
+    pub fixed_interval: bool,
 }
 
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            checkpoint_blocks: 240,
+            checkpoint_blocks: 480,
             checkpoint_transactions: 8_000_000,
             retained_log_bytes: tally_consensus::Config::new(0, 1, "").retained_bytes,
             recent_block_bytes: tally_archive::Limits::default().recent_bytes,
             resident_eras: tally_ledger::DEFAULT_RESIDENT_ERAS,
+            fixed_interval: false,
         }
     }
 }

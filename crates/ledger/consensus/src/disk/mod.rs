@@ -30,7 +30,7 @@ type Queued = (Write, Completion);
 
 pub struct FileDisk {
     bodies: Bodies,
-    /// Bounded by what feeds it: the leader's backlog limit, or a follower's 64 open appends.
+    /// Bounded by what feeds it: the leader's credits, or a follower's 64 open appends.
     writer: Mutex<Option<(mpsc::Sender<Queued>, JoinHandle<()>)>>,
 }
 

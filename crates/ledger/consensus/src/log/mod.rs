@@ -4,15 +4,19 @@ mod state;
 #[cfg(test)]
 mod tests;
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
-pub use self::state::{ENTRY_OVERHEAD_BYTES, LogState, Slot, next_index};
+pub use self::state::{LogState, Slot, next_index};
 use crate::halt::Halt;
 use crate::watched::Watched;
 use crate::{Checkpoint, Location, Position, ReplicaIndex};
@@ -101,6 +105,8 @@ pub struct CheckpointMissing(u64);
 pub struct Log {
     pub state: Arc<Watched<LogState>>,
     disk: Arc<dyn Disk>,
+    /// When each write was queued that is not durable yet.
+    queued_at: Arc<Mutex<VecDeque<Instant>>>,
     halt: Halt,
 }
 
@@ -124,6 +130,7 @@ impl Log {
         let log = Self {
             state: Arc::new(Watched::new(state)),
             disk,
+            queued_at: Arc::default(),
             halt,
         };
         // A crash can fall between installing a checkpoint and purging the log up to it.
@@ -208,6 +215,11 @@ impl Log {
         Ok(slots.iter().map(load).collect())
     }
 
+    pub fn disk_delay(&self) -> Duration {
+        let oldest = self.queued_at.lock().front().copied();
+        oldest.map(|at| at.elapsed()).unwrap_or_default()
+    }
+
     pub async fn close(&self) {
         self.disk.close().await;
     }
@@ -223,8 +235,10 @@ impl Log {
         write: Write,
         then: impl FnOnce(io::Result<Vec<Option<Location>>>) + Send + 'static,
     ) {
-        let halt = self.halt.clone();
+        let (halt, queued_at) = (self.halt.clone(), self.queued_at.clone());
+        queued_at.lock().push_back(Instant::now());
         let on_durable = move |written: io::Result<_>| {
+            queued_at.lock().pop_front();
             then(written.inspect_err(|error| {
                 halt.fail(format_args!("cannot write the log: {error}"));
             }));

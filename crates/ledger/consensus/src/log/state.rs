@@ -12,7 +12,7 @@ use crate::{Checkpoint, Location, Position};
 /// Durable payloads stay in memory up to this size, for followers and a machine that lag a little.
 const CACHE_BYTES: u64 = 64 << 20;
 /// What an entry counts for beside its payload, so that limits in bytes bound empty entries too.
-pub const ENTRY_OVERHEAD_BYTES: u64 = 128;
+const ENTRY_OVERHEAD_BYTES: u64 = 128;
 
 pub fn next_index(position: Option<Position>) -> u64 {
     position.map_or(0, |position| position.index.saturating_add(1))
@@ -118,10 +118,6 @@ impl LogState {
     /// The next entries for the machine: committed, and durable here.
     pub fn deliverable(&self) -> Vec<Slot> {
         self.batch(next_index(self.delivered)..next_index(self.committed).min(self.unflushed))
-    }
-
-    pub fn undelivered_bytes(&self) -> u64 {
-        self.bytes_from(next_index(self.delivered))
     }
 
     pub fn unsynced_bytes(&self) -> u64 {

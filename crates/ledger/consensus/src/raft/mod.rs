@@ -22,7 +22,6 @@ use self::storage::{Commits, LogStore};
 use crate::ReplicaIndex;
 use crate::config::{HEARTBEAT, LEASE};
 use crate::node::Node;
-use crate::proposal::Reservation;
 
 #[cfg(not(test))]
 type Runtime = openraft::impls::TokioRuntime;
@@ -51,11 +50,6 @@ const QUIET_PERIOD: Duration = LEASE.saturating_mul(2);
 const MAX_BATCH_ENTRIES: u64 = 4096;
 
 pub enum Payload {
-    /// Counts towards the backlog until it reaches the log.
-    Proposed(
-        Bytes,
-        #[expect(dead_code, reason = "only held")] Reservation,
-    ),
     Loaded(Bytes),
     /// Left in the log, by a reader that needs only positions.
     Omitted,
@@ -64,7 +58,7 @@ pub enum Payload {
 impl Payload {
     fn into_bytes(self) -> Option<Bytes> {
         match self {
-            Self::Proposed(bytes, _) | Self::Loaded(bytes) => Some(bytes),
+            Self::Loaded(bytes) => Some(bytes),
             Self::Omitted => None,
         }
     }

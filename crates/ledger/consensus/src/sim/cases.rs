@@ -88,7 +88,7 @@ fn a_rolled_back_replica_waits_for_the_only_other_holder_of_a_commit() {
             (world.status(b).phase, world.status(b).waiting_for),
             (Phase::Silent, vec![a])
         );
-        assert!(!world.status(b).serving && !world.status(c).serving);
+        assert!(!world.status(b).caught_up && world.status(c).leader.is_none());
     });
 }
 
@@ -290,7 +290,7 @@ fn one_dead_replica_of_five_does_not_keep_a_wiped_one_out() {
         world.crash(dead);
         world.roll_back(wiped, Image::default());
         world
-            .until("it to serve", || world.status(wiped).serving)
+            .until("it to serve", || world.status(wiped).caught_up)
             .await;
     });
 }
@@ -317,6 +317,6 @@ fn with_no_leader_an_empty_replica_copies_a_checkpoint_and_the_log_after_it() {
             .until("it to open", || world.status(wiped).phase == Phase::Open)
             .await;
         assert_eq!(last_durable(world, wiped), Some(last));
-        assert!(world.backup(wiped).checkpoint.is_some() && !world.status(wiped).serving);
+        assert!(world.backup(wiped).checkpoint.is_some() && !world.status(wiped).caught_up);
     });
 }

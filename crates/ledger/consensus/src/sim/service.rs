@@ -8,8 +8,8 @@ use tokio::time::Instant;
 
 use super::cases::script;
 use super::network::Topic;
-use super::world::{MAX_BACKLOG_BYTES, Weather, World};
-use crate::{ProposeError, ReplicaIndex};
+use super::world::{Weather, World};
+use crate::ReplicaIndex;
 
 /// The one-way delay between zones that are 10 ms apart.
 const ZONE_DELAY_MS: u64 = 5;
@@ -100,36 +100,59 @@ fn nothing_is_acknowledged_or_applied_before_a_majority_holds_it() {
 }
 
 #[test]
-fn a_minority_that_is_cut_off_stops_serving_even_with_the_old_leader() {
+fn a_minority_that_is_cut_off_stops_leading() {
     script(async |world, [leader, follower, other, _, _]| {
         let inside = move |index| index == leader || index == follower;
         world.drop_messages(move |message| inside(message.from) != inside(message.to));
         world.wait(2500).await;
         for _ in 0..50 {
-            assert!(!world.status(leader).serving && !world.status(follower).serving);
-            assert!(!world.status(leader).leading && world.status(other).serving);
+            let followed = world.status(other).leader;
+            assert!(!world.status(leader).leading && followed.is_some_and(|it| !inside(it)));
             world.wait(100).await;
         }
     });
 }
 
 #[test]
-fn a_stalled_machine_refuses_large_proposals_but_not_seals_and_causes_no_election() {
+fn a_stalled_machine_holds_up_no_commit_and_causes_no_election() {
     script(async |world, [leader, _, _]| {
         let (replica, term) = (world.consensus(leader).unwrap(), world.status(leader).term);
-        let propose = |length| replica.propose(term, vec![0; length].into());
+        let propose = |length| replica.propose(term, vec![vec![0; length].into()]);
         world.machines_paused.update(|paused| *paused = true);
-        propose(MAX_BACKLOG_BYTES as usize).unwrap().await.unwrap();
+        propose(1 << 20).unwrap().await.unwrap();
         world.wait(5000).await;
-
-        assert_eq!(propose(1000).err(), Some(ProposeError::Busy));
         propose(16).unwrap().await.unwrap();
         world.machines_paused.update(|paused| *paused = false);
+    });
+}
+
+#[test]
+fn the_lead_passes_while_entries_are_stuck_on_the_leaders_links() {
+    script(async |world, [leader, successor, _]| {
+        let replica = world.consensus(leader).unwrap();
+        let pass = || {
+            world.hold_messages(move |it| it.topic == Topic::Entries && it.from == leader);
+            drop(world.propose(leader));
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+                replica.pass_lead(successor).await;
+            });
+        };
+        assert!(failover(world, leader, pass).await < Duration::from_millis(400));
+        assert!(world.status(successor).leading);
+    });
+}
+
+#[test]
+fn a_leader_whose_successor_has_died_is_elected_again_if_nobody_else_can_be() {
+    script(async |world, [leader, successor, other]| {
+        world.drop_messages(move |it| it.topic == Topic::Entries && it.to == other);
+        world.commit().await;
+        world.crash(successor);
+        let term = world.status(leader).term;
+        world.consensus(leader).unwrap().pass_lead(successor).await;
         world
-            .until("the backlog to clear", || {
-                replica.progress().backlog_bytes == 0
-            })
+            .until("its new term", || world.status(leader).term > term)
             .await;
-        propose(1000).unwrap().await.unwrap();
     });
 }

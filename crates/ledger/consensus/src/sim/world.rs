@@ -21,7 +21,6 @@ use crate::{Checkpoint, Config, Consensus, Phase, Position, ProposeError, Replic
 
 /// How long a healed cluster may take to do anything, in virtual time.
 const PATIENCE: Duration = Duration::from_secs(30);
-pub const MAX_BACKLOG_BYTES: u64 = 1 << 20;
 
 /// Chances are for each message or sync.
 #[derive(Clone, Copy, Debug, Default)]
@@ -161,7 +160,6 @@ impl World {
         };
         let config = Config {
             retained_bytes: 1000,
-            max_backlog_bytes: MAX_BACKLOG_BYTES,
             ..Config::new(index, self.replicas().len() as u32, "")
         };
         let surroundings = Surroundings {
@@ -266,7 +264,7 @@ impl World {
         let payload = Bytes::copy_from_slice(&draw(0..u64::MAX).to_le_bytes());
         let replica = self.consensus(index).ok_or(ProposeError::NotLeader);
         let term = self.status(index).term;
-        let proposal = replica.and_then(|replica| replica.propose(term, payload.clone()));
+        let proposal = replica.and_then(|replica| replica.propose(term, vec![payload.clone()]));
         let world = self.clone();
         tokio::spawn(async move {
             let position = proposal?.await?;
@@ -316,7 +314,7 @@ impl World {
             let node = self.consensus(index).unwrap().0;
             let applied = || node.log.state.get().delivered >= last;
             self.until("all to catch up", || {
-                applied() && self.status(index).serving
+                applied() && self.status(index).caught_up
             })
             .await;
         }
@@ -365,7 +363,7 @@ impl World {
             host.stale &= node.member.lock().phase != Phase::Open;
             let behind = node.log.state.get().delivered < host.must_hold;
             assert!(
-                !(node.status.borrow().serving && behind),
+                !(node.status.borrow().caught_up && behind),
                 "replica {index} serves too early"
             );
         }

@@ -90,7 +90,7 @@ mod tests {
     fn a_flood_delays_another_sender_by_one_job_and_cannot_fill_the_queue() {
         let queue = FairQueue::new(100, 1000);
         assert_eq!(queue.push((0..5000).map(|job| ('a', job))).len(), 4900);
-        assert_eq!(queue.push([('b', -1)]), []);
+        assert!(queue.push([('b', -1)]).is_empty());
         queue.close();
         let served: Vec<_> = std::iter::from_fn(|| queue.pop()).collect();
         assert_eq!(served, [vec![0, -1], (1..100).collect()].concat());

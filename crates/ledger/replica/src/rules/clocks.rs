@@ -1,59 +1,46 @@
-//! The time that goes into a seal. It strays from the tip's only as far as a majority of all the
+//! The date that goes into a close. It strays from the tip's only as far as a majority of all the
 //! replicas' clocks says, so no minority of wrong ones misdates a block.
 
-use std::{
-    collections::BTreeMap,
-    sync::Arc,
-    time::{Duration, Instant, SystemTime},
-};
+use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::Result;
-use parking_lot::Mutex;
 use tally_protocol::CLOCK_TOLERANCE_MS;
-use tonic::transport::Channel;
+use tally_timing::STALL;
 
-use crate::{health::Health, peers};
-
-const READ_EVERY: Duration = Duration::from_millis(100);
 /// An older reading may be of a clock that has been put right since.
-const READING_LASTS: Duration = Duration::from_secs(2);
+const READING_LASTS: Duration = STALL;
 
+#[derive(Debug)]
 pub struct Clocks {
-    health: Arc<Health>,
+    majority: usize,
     /// What each peer's clock last said, and when it was asked.
-    readings: Mutex<BTreeMap<usize, (u64, Instant)>>,
-}
-
-pub fn own_ms() -> u64 {
-    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    since_1970.as_millis() as u64
+    readings: BTreeMap<u32, (u64, Duration)>,
 }
 
 impl Clocks {
-    pub fn new(health: Arc<Health>) -> Self {
-        let readings = Mutex::default();
-        Self { health, readings }
+    pub fn new(majority: usize) -> Self {
+        let readings = BTreeMap::new();
+        Self { majority, readings }
     }
 
-    pub async fn keep_reading(self: Arc<Self>, peer: usize, channel: Channel) -> Result<()> {
-        loop {
-            let asked = Instant::now();
-            if let Some(progress) = peers::progress(&channel).await {
-                self.readings
-                    .lock()
-                    .insert(peer, (progress.clock_ms, asked));
-            }
-            tokio::time::sleep(READ_EVERY).await;
-        }
+    pub fn handle_reading(&mut self, peer: u32, asked_at: Duration, clock_ms: u64) {
+        self.readings.insert(peer, (clock_ms, asked_at));
     }
 
-    pub fn agreed_ms(&self) -> u64 {
-        let recent =
-            |(ms, asked): &(u64, Instant)| (asked.elapsed() < READING_LASTS).then_some(*ms);
-        let peers = self.readings.lock().values().filter_map(recent).collect();
-        let tip = self.health.tip.borrow().clone();
-        let majority = tip.view.genesis().majority();
-        agree(own_ms(), peers, majority, tip.header.time_ms)
+    /// The date for the block after one dated `tip_ms`.
+    pub fn agreed_ms(&self, now: Duration, own_ms: u64, tip_ms: u64) -> u64 {
+        agree(own_ms, self.recent(now).collect(), self.majority, tip_ms)
+    }
+
+    /// The latest date that a majority of the clocks has reached. `None` while fewer are heard.
+    pub fn majority_ms(&self, now: Duration, own_ms: u64) -> Option<u64> {
+        let mut clocks: Vec<_> = self.recent(now).chain([own_ms]).collect();
+        clocks.sort_unstable();
+        clocks.into_iter().nth_back(self.majority - 1)
+    }
+
+    fn recent(&self, now: Duration) -> impl Iterator<Item = u64> {
+        let is_recent = move |(_, asked_at): &&(u64, Duration)| now < *asked_at + READING_LASTS;
+        self.readings.values().filter(is_recent).map(|(ms, _)| *ms)
     }
 }
 
@@ -97,7 +84,7 @@ mod tests {
     }
 
     #[test]
-    fn no_minority_of_wrong_clocks_misdates_a_seal_whoever_is_unheard() {
+    fn no_minority_of_wrong_clocks_misdates_a_close_whoever_is_unheard() {
         for (replicas, majority) in [(3, 2), (5, 3)] {
             for (own, peers) in every_case(replicas) {
                 if peers.len() + 1 - right_clocks(own, &peers) < majority {

@@ -1,0 +1,121 @@
+//! When the leader closes a block, and what the close says.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tally_protocol::{Close, FIRST_VERSION, LIFETIME_BLOCKS, Pace};
+
+use super::{Timeline, timeline::binding};
+
+/// A lifetime of blocks lasts this many times the pool's wait.
+const MARGIN: f64 = 1.2;
+/// A silent pool counts as a wait of this many times its silence so far. A promise binds 60 blocks,
+/// so a dispatcher's restart must not stretch them, and a real outage soon stretches them fully.
+const WAIT_PER_SILENCE: u32 = 3;
+
+/// How long a payment waits for the pool, as the gateways report it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PoolWait {
+    Quoted(Duration),
+    Silent,
+}
+
+/// Closes the blocks of one spell as leader, never sooner than any header has promised.
+///
+/// It counts from when the last leader's close was seen committed, and its own closes from their
+/// proposal, so that the time a commit takes is not added to every block.
+#[derive(Debug)]
+pub struct Closer {
+    /// As it stood at the election, but for news of an upgrade.
+    timeline: Timeline,
+    /// Of the last close.
+    height: u64,
+    closed_at: Duration,
+    /// The chain clock's advance up to `closed_at` that no close has carried yet.
+    carried_ms: u64,
+    promises: BTreeMap<u64, Duration>,
+    silent_since: Option<Duration>,
+}
+
+impl Closer {
+    /// Every close that was ever proposed is in `timeline`, or will never commit. `None` if the
+    /// chain clock needs `majority_ms`, a date that a majority of the clocks has reached.
+    pub fn new(now: Duration, timeline: &Timeline, majority_ms: Option<u64>) -> Option<Self> {
+        let since_seen = (now.as_millis() - timeline.seen_at.as_millis()) as u64;
+        let mut promises = timeline.promises.clone();
+        let longest = timeline.genesis.longest_interval();
+        if timeline.last.version != FIRST_VERSION {
+            promises.extend(timeline.unknown_promises().map(|height| (height, longest)));
+        }
+        Some(Self {
+            height: timeline.height(),
+            closed_at: timeline.seen_at,
+            carried_ms: timeline.elapsed_ms(now, majority_ms)? - since_seen,
+            promises,
+            silent_since: None,
+            timeline: timeline.clone(),
+        })
+    }
+
+    /// Call it as blocks are applied, to learn of an upgrade.
+    pub fn handle_applied(&mut self, timeline: &Timeline) {
+        self.timeline.paced_from = timeline.paced_from;
+    }
+
+    /// The height of the last close.
+    pub fn height(&self) -> u64 {
+        self.height
+    }
+
+    /// The least time for which the open block stays open.
+    pub fn interval(&self) -> Duration {
+        let genesis = &self.timeline.genesis;
+        match self.is_paced() {
+            true => (self.promises.values().copied()).fold(genesis.shortest_interval(), Ord::max),
+            false => genesis.reclaim_block(),
+        }
+    }
+
+    pub fn due_at(&self) -> Duration {
+        self.closed_at + self.interval()
+    }
+
+    /// Closes the open block, which is dated `time_ms`.
+    pub fn close(&mut self, now: Duration, time_ms: u64, pool: PoolWait) -> Close {
+        // Whole milliseconds of the clock, not of the difference, so that no remainder is lost.
+        let passed_ms = (now.as_millis() - self.closed_at.as_millis()) as u64;
+        let elapsed_ms = passed_ms.saturating_add(std::mem::take(&mut self.carried_ms));
+        let interval_ms = self.promise(now, pool).as_millis() as u32;
+        // A replica of version 1 cannot read a pace.
+        let pace = self.is_paced().then_some(Pace {
+            elapsed_ms,
+            interval_ms,
+        });
+        (self.height, self.closed_at) = (self.height + 1, now);
+        let promised = Duration::from_millis(pace.map_or(0, |pace| pace.interval_ms.into()));
+        self.promises.insert(self.height, promised);
+        self.promises = self.promises.split_off(binding(self.height).start());
+        Close { time_ms, pace }
+    }
+
+    fn promise(&mut self, now: Duration, pool: PoolWait) -> Duration {
+        let blocks = LIFETIME_BLOCKS as u32;
+        let wanted = match pool {
+            PoolWait::Quoted(wait) => {
+                self.silent_since = None;
+                wait.mul_f64(MARGIN) / blocks
+            }
+            PoolWait::Silent => {
+                let silence = now - *self.silent_since.get_or_insert(now);
+                // The silence may be older than this leader.
+                let last = self.promises.get(&self.height).copied().unwrap_or_default();
+                last.max(silence * WAIT_PER_SILENCE / blocks)
+            }
+        };
+        let genesis = &self.timeline.genesis;
+        wanted.clamp(genesis.shortest_interval(), genesis.longest_interval())
+    }
+
+    fn is_paced(&self) -> bool {
+        (self.timeline.paced_from).is_some_and(|from| self.height + 1 >= from)
+    }
+}

@@ -1,0 +1,215 @@
+//! Which replica is slow, why, and whether the lead should move.
+//!
+//! Each replica measures its own delays and hears the others'. One is slow only if a majority does
+//! far better at the same thing, for a while. So nobody is slow when everybody is.
+
+use std::{collections::BTreeMap, fmt, ops::Index, time::Duration};
+
+use tally_timing::{HICCUP, STALL, ZONE_ROUND_TRIP};
+
+/// How often [`Slowness::handle_look`] expects to be called. A later call shows a pause.
+pub const LOOK_EVERY: Duration = HICCUP.checked_div(4).unwrap();
+/// A replica is slow once it has done worse for this much longer than it has not.
+const SLOW_AFTER: Duration = HICCUP.saturating_mul(4);
+/// A replica that has handed over is not chosen again for this long, and twice as long each time.
+/// If it is the leader's own work that makes it slow, the lead thus soon stays where it is.
+const FIRST_REST: Duration = STALL.saturating_mul(15);
+const LONGEST_REST: Duration = FIRST_REST.saturating_mul(32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delay {
+    /// The age of the oldest write that its log has not synced.
+    Disk,
+    /// How late its timers run.
+    Paused,
+    /// Its round trip to the nearest majority.
+    Link,
+    /// For how long it has lacked a block that another has signed.
+    Behind,
+}
+
+impl Delay {
+    /// Causes come before their effects.
+    pub const ALL: [Self; 4] = [Self::Disk, Self::Paused, Self::Link, Self::Behind];
+
+    /// A leader's pauses and links are in every payment's way. A majority can do without its disk.
+    fn tolerated(self) -> Duration {
+        match self {
+            Self::Paused => 3 * ZONE_ROUND_TRIP,
+            Self::Link => 5 * ZONE_ROUND_TRIP,
+            Self::Disk | Self::Behind => 3 * HICCUP,
+        }
+    }
+
+    fn is_far_worse(self, one: &Delays, other: &Delays) -> bool {
+        one[self] > self.tolerated() + 2 * other[self]
+    }
+}
+
+impl fmt::Display for Delay {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Disk => "its disk is late",
+            Self::Paused => "its process is kept waiting",
+            Self::Link => "its links to the other replicas are slow",
+            Self::Behind => "its blocks are late",
+        })
+    }
+}
+
+/// One for each of [`Delay::ALL`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Delays(pub [Duration; 4]);
+
+impl Index<Delay> for Delays {
+    type Output = Duration;
+
+    fn index(&self, delay: Delay) -> &Duration {
+        &self.0[delay as usize]
+    }
+}
+
+/// What a replica says of itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PeerReport {
+    pub delays: Delays,
+    pub is_serving: bool,
+    pub is_resting: bool,
+}
+
+#[derive(Debug)]
+pub struct Slowness {
+    me: u32,
+    majority: usize,
+    replicas: BTreeMap<u32, Replica>,
+    looked_at: Option<Duration>,
+    /// When the last rest began, and its length.
+    rest: Option<(Duration, Duration)>,
+}
+
+#[derive(Debug, Default)]
+struct Replica {
+    report: Option<(Duration, PeerReport)>,
+    /// When the question that it has yet to answer was sent.
+    asked_at: Option<Duration>,
+    round_trip: Option<Duration>,
+    /// What it did worse at in the last look.
+    worse_at: Option<Delay>,
+    /// Rises while it does worse, and falls while it does not.
+    evidence: Duration,
+    verdict: Option<Delay>,
+}
+
+impl Slowness {
+    pub fn new(me: u32, replicas: u32) -> Self {
+        Self {
+            me,
+            majority: replicas as usize / 2 + 1,
+            replicas: (0..replicas).map(|it| (it, Replica::default())).collect(),
+            looked_at: None,
+            rest: None,
+        }
+    }
+
+    /// A peer is asked one question at a time. One that fails counts as unanswered.
+    pub fn handle_asked(&mut self, now: Duration, peer: u32) {
+        self.replica(peer).asked_at.get_or_insert(now);
+    }
+
+    /// A peer of the last release makes no report.
+    pub fn handle_answer(&mut self, now: Duration, peer: u32, report: Option<PeerReport>) {
+        let peer = self.replica(peer);
+        peer.round_trip = peer.asked_at.take().map(|asked_at| now - asked_at);
+        peer.report = report.map(|report| (now, report));
+    }
+
+    /// Takes this replica's own measures, and judges every replica anew.
+    pub fn handle_look(&mut self, now: Duration, disk: Duration, behind: Duration, serves: bool) {
+        // One long pause is one hiccup. It is the election's business if it goes on.
+        let passed = (now - self.looked_at.replace(now).unwrap_or(now)).min(HICCUP);
+        let late = passed.saturating_sub(LOOK_EVERY);
+        let paused = (3 * self.own_report().delays[Delay::Paused] + late) / 4;
+        let own = PeerReport {
+            delays: Delays([disk, paused, self.round_trip_to_majority(now), behind]),
+            is_serving: serves,
+            is_resting: self.rest.is_some_and(|(since, rest)| now < since + rest),
+        };
+        self.replica(self.me).report = Some((now, own));
+
+        let reports: BTreeMap<_, _> = self.reports(now).collect();
+        for (index, replica) in &mut self.replicas {
+            replica.worse_at = reports.get(index).and_then(|one| {
+                Delay::ALL.into_iter().find(|delay| {
+                    let is_better = |it: &&PeerReport| delay.is_far_worse(&one.delays, &it.delays);
+                    reports.values().filter(is_better).count() >= self.majority
+                })
+            });
+            replica.evidence = match replica.worse_at {
+                Some(_) => (replica.evidence + passed).min(SLOW_AFTER),
+                None => replica.evidence.saturating_sub(passed),
+            };
+            match replica.evidence {
+                Duration::ZERO => replica.verdict = None,
+                SLOW_AFTER => replica.verdict = replica.worse_at.or(replica.verdict),
+                _ => {}
+            }
+        }
+    }
+
+    pub fn own_report(&self) -> PeerReport {
+        let report = self.replicas[&self.me].report;
+        report.map(|(_, report)| report).unwrap_or_default()
+    }
+
+    /// Each slow replica, with the cause and its size.
+    pub fn slow(&self) -> impl Iterator<Item = (u32, Delay, Duration)> {
+        self.replicas.iter().filter_map(|(index, replica)| {
+            let (delay, (_, report)) = replica.verdict.zip(replica.report)?;
+            Some((*index, delay, report.delays[delay]))
+        })
+    }
+
+    /// For the leader, after a look: the follower to hand over to, if it should.
+    pub fn poll_successor(&mut self, now: Duration) -> Option<u32> {
+        let (me, own) = (&self.replicas[&self.me], self.own_report().delays);
+        let delay = me.worse_at.filter(|_| me.evidence == SLOW_AFTER)?;
+        let is_urgent = own[delay] > STALL / 2;
+        let is_well = |(index, report): &(u32, PeerReport)| {
+            let replica = &self.replicas[index];
+            delay.is_far_worse(&own, &report.delays)
+                && replica.worse_at.or(replica.verdict).is_none()
+                && report.is_serving
+                && (is_urgent || !report.is_resting)
+        };
+        let total = |(_, report): &(u32, PeerReport)| report.delays.0.iter().sum::<Duration>();
+        let (successor, _) = self.reports(now).filter(is_well).min_by_key(total)?;
+
+        let recent = self
+            .rest
+            .filter(|(since, _)| now < *since + 2 * LONGEST_REST);
+        let rest = recent.map_or(FIRST_REST, |(_, rest)| LONGEST_REST.min(2 * rest));
+        self.rest = Some((now, rest));
+        Some(successor)
+    }
+
+    fn reports(&self, now: Duration) -> impl Iterator<Item = (u32, PeerReport)> {
+        self.replicas.iter().filter_map(move |(index, replica)| {
+            let (_, report) = replica.report.filter(|(at, _)| now < *at + STALL)?;
+            Some((*index, report))
+        })
+    }
+
+    fn round_trip_to_majority(&self, now: Duration) -> Duration {
+        let peers = self.replicas.iter().filter(|(index, _)| **index != self.me);
+        let known = |peer: &Replica| peer.round_trip.max(peer.asked_at.map(|at| now - at));
+        let mut trips: Vec<_> = peers
+            .map(|(_, peer)| known(peer).unwrap_or(STALL))
+            .collect();
+        trips.sort_unstable();
+        trips[self.majority - 2]
+    }
+
+    fn replica(&mut self, index: u32) -> &mut Replica {
+        self.replicas.entry(index).or_default()
+    }
+}

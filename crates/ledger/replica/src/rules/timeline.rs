@@ -1,0 +1,97 @@
+//! What every replica notes of the blocks that it applies, so that it can go on from them if it is
+//! elected. Monotonic clocks are never compared between replicas.
+
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
+
+use tally_protocol::{FIRST_VERSION, Genesis, Header, LIFETIME_BLOCKS};
+
+/// Taken off the reckoned chain clock with each block, so that a fast crystal does not add up.
+const DRIFT_MS_PER_BLOCK: u64 = 1;
+
+#[derive(Clone, Debug)]
+pub struct Timeline {
+    pub(super) genesis: Genesis,
+    pub(super) last: Header,
+    /// When the last block's close was seen committed, which is after it was made.
+    pub(super) seen_at: Duration,
+    /// The least that the chain clock read at `seen_at`. The last header alone would say less if
+    /// its close was slow to arrive.
+    reckoned_ms: u64,
+    /// `reckoned_ms` rests on a block that was closed while this process ran.
+    is_live: bool,
+    /// The intervals that the last `LIFETIME_BLOCKS` headers promised, as far as they are known.
+    pub(super) promises: BTreeMap<u64, Duration>,
+    /// The first height known to follow version 2.
+    pub(super) paced_from: Option<u64>,
+}
+
+impl Timeline {
+    /// Starts at a header from a checkpoint, or at genesis.
+    pub fn new(now: Duration, genesis: Genesis, header: Header, paced_from: Option<u64>) -> Self {
+        let mut timeline = Self {
+            genesis,
+            last: header.clone(),
+            seen_at: now,
+            reckoned_ms: 0,
+            is_live: false,
+            promises: BTreeMap::new(),
+            paced_from,
+        };
+        timeline.handle_block(now, header, paced_from, false);
+        timeline
+    }
+
+    /// Takes the next block. `is_live` is false while the log is replayed after a start.
+    pub fn handle_block(
+        &mut self,
+        seen_at: Duration,
+        header: Header,
+        paced_from: Option<u64>,
+        is_live: bool,
+    ) {
+        let reckoned_ms = match header.version {
+            FIRST_VERSION => 0,
+            _ => self.reckon(seen_at).saturating_sub(DRIFT_MS_PER_BLOCK),
+        };
+        self.reckoned_ms = reckoned_ms.max(self.genesis.clock_at(&header));
+        self.handle_promise(&header);
+        (self.last, self.seen_at) = (header, seen_at);
+        (self.paced_from, self.is_live) = (paced_from, is_live);
+        self.promises = self.promises.split_off(binding(self.last.height).start());
+    }
+
+    pub fn height(&self) -> u64 {
+        self.last.height
+    }
+
+    /// Blocks from before the start whose promises still bind. Each that is not handed to
+    /// [`handle_promise`](Self::handle_promise) counts as having promised the longest interval.
+    pub fn unknown_promises(&self) -> impl Iterator<Item = u64> {
+        binding(self.last.height).filter(|height| !self.promises.contains_key(height))
+    }
+
+    pub fn handle_promise(&mut self, header: &Header) {
+        let interval = Duration::from_millis(header.interval_ms.into());
+        self.promises.insert(header.height, interval);
+    }
+
+    /// The time since the last block was closed. Only across a restart does that take the date,
+    /// `majority_ms`, which a majority of the clocks has reached. `None` if it is needed and absent.
+    pub(super) fn elapsed_ms(&self, now: Duration, majority_ms: Option<u64>) -> Option<u64> {
+        let monotonic = self.reckon(now) - self.genesis.clock_at(&self.last);
+        match self.is_live {
+            true => Some(monotonic),
+            false => Some(monotonic.max(majority_ms?.saturating_sub(self.last.time_ms))),
+        }
+    }
+
+    fn reckon(&self, now: Duration) -> u64 {
+        let passed = now.as_millis().saturating_sub(self.seen_at.as_millis());
+        self.reckoned_ms.saturating_add(passed as u64)
+    }
+}
+
+/// The blocks whose promises bind the one after `height`.
+pub(super) fn binding(height: u64) -> RangeInclusive<u64> {
+    (height + 1).saturating_sub(LIFETIME_BLOCKS)..=height
+}

@@ -1,0 +1,196 @@
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::Bytes;
+use tally_api::pb::{Grant, Offered};
+use tally_protocol::{Close, Entry, Header, testing::TestNetwork};
+use tally_replica::rules::{
+    Closer, GATHER_FOR, MAX_UNPROVED_BLOCKS, NoCredit, Sequencer, Timeline,
+};
+
+use crate::ms;
+
+const ENTRY_BYTES: usize = 20_000;
+static ENTRY: [u8; ENTRY_BYTES] = [1; ENTRY_BYTES];
+
+struct Leader {
+    sequencer: Sequencer,
+    timeline: Timeline,
+    header: Header,
+    grants: Vec<Grant>,
+}
+
+impl Leader {
+    fn new(gateways: u64, stretches: bool) -> Self {
+        let genesis = TestNetwork::default().genesis;
+        let header = genesis.header();
+        let timeline = Timeline::new(ms(0), genesis, header.clone(), Some(0));
+        let closer = Closer::new(ms(0), &timeline, Some(0)).unwrap();
+        let mut sequencer = Sequencer::new(0, &timeline, closer, stretches);
+        (0..gateways).for_each(|id| sequencer.handle_opened(id));
+        Self {
+            sequencer,
+            timeline,
+            header,
+            grants: vec![Grant::default(); gateways as usize],
+        }
+    }
+
+    fn send(&mut self, now: Duration, gateway: u64) -> Result<u64, NoCredit> {
+        (self.sequencer).handle_entry(now, gateway, Bytes::from_static(&ENTRY))
+    }
+
+    /// The group's batches, and its close.
+    fn poll(&mut self, now: Duration) -> (usize, Option<Close>) {
+        let mut group = self.sequencer.poll_group(now, || 0).unwrap_or_default();
+        let close = group.pop_if(|last| Entry::is_close(last));
+        while let Some((id, grant)) = self.sequencer.poll_grant(now) {
+            let last = std::mem::replace(&mut self.grants[id as usize], grant);
+            assert!(grant.stored >= last.stored && grant.credit_bytes >= last.credit_bytes);
+        }
+        let close = close.map(|bytes| match Entry::decode(&self.header.network, bytes) {
+            Ok(Entry::Close(close)) => close,
+            other => panic!("{other:?}"),
+        });
+        (group.len(), close)
+    }
+
+    fn prove(&mut self, now: Duration, is_applied_here: bool) {
+        self.header.height += 1;
+        self.sequencer.handle_proved(now, self.header.height);
+        if is_applied_here {
+            (self.timeline).handle_block(now, self.header.clone(), Some(0), true);
+            self.sequencer.handle_applied(&self.timeline);
+        }
+    }
+}
+
+struct Outcome {
+    /// The share of the time that the ledger worked.
+    busy: f64,
+    /// From a close to its proof, once the first blocks have shown the ledger's speed.
+    longest_wait: Duration,
+    /// Bytes for each millisecond.
+    taken: Vec<f64>,
+}
+
+/// Gateways offer so many bytes each millisecond to a ledger that takes `capacity`.
+fn run(capacity: usize, offers: &[usize]) -> Outcome {
+    const RUN_MS: u64 = 120_000;
+    let mut leader = Leader::new(offers.len() as u64, true);
+    let (mut waiting, mut sent) = (vec![0; offers.len()], vec![0; offers.len()]);
+    // For each unproved block: the bytes left to apply, and when it was closed.
+    let (mut closed, mut open) = (VecDeque::new(), 0);
+    let (mut busy_ms, mut longest_wait) = (0, ms(0));
+    for now in (1..=RUN_MS).map(ms) {
+        for (id, offer) in offers.iter().enumerate() {
+            waiting[id] += offer;
+            while waiting[id] >= ENTRY_BYTES && sent[id] < leader.grants[id].credit_bytes {
+                leader.send(now, id as u64).unwrap();
+                waiting[id] -= ENTRY_BYTES;
+                sent[id] += ENTRY_BYTES as u64;
+            }
+        }
+        let (batches, close) = leader.poll(now);
+        leader.sequencer.handle_stored();
+        open += batches * ENTRY_BYTES;
+        if close.is_some() {
+            closed.push_back((std::mem::take(&mut open), now));
+        }
+        while let Some((_, since)) = closed.pop_front_if(|(left, _)| *left == 0) {
+            leader.prove(now, true);
+            if now > ms(RUN_MS / 2) {
+                longest_wait = longest_wait.max(now - since);
+            }
+        }
+        if let Some((left, _)) = closed.front_mut() {
+            *left = left.saturating_sub(capacity);
+            busy_ms += 1;
+        }
+    }
+    Outcome {
+        busy: f64::from(busy_ms) / RUN_MS as f64,
+        longest_wait,
+        taken: sent.iter().map(|it| *it as f64 / RUN_MS as f64).collect(),
+    }
+}
+
+#[test]
+fn offered_three_times_its_capacity_the_ledger_stays_busy_and_blocks_stay_prompt() {
+    for megabytes_per_s in [1, 10, 50, 100, 150, 200, 250, 300] {
+        let capacity = megabytes_per_s * 1000;
+        let outcome = run(capacity, &[capacity; 3]);
+        println!(
+            "{megabytes_per_s} MB/s: {} {:?}",
+            outcome.busy, outcome.longest_wait
+        );
+        assert!(outcome.busy >= 0.97);
+        assert!(outcome.longest_wait < ms(700));
+    }
+}
+
+#[test]
+fn a_flood_takes_nothing_from_a_quiet_gateway_and_two_floods_get_the_same() {
+    let taken = run(50_000, &[5000, 40_000, 400_000]).taken;
+    assert!(taken[0] > 4990.0, "{taken:?}");
+    assert!((taken[1] / taken[2] - 1.0).abs() < 0.02, "{taken:?}");
+}
+
+#[test]
+fn a_stall_makes_no_run_of_blocks_and_admits_no_more_than_their_credit() {
+    let mut leader = Leader::new(1, true);
+    let (mut closes, mut entries) = (0, 0);
+    for now in (0..60_000).map(ms) {
+        entries += usize::from(leader.send(now, 0).is_ok());
+        closes += usize::from(leader.poll(now).1.is_some());
+    }
+    assert_eq!(closes, MAX_UNPROVED_BLOCKS);
+    assert!(entries * ENTRY_BYTES < 9 << 20, "{entries}");
+    leader.prove(ms(60_000), true);
+    assert!(leader.poll(ms(60_000)).1.is_some());
+    assert!(leader.send(ms(60_000), 0).is_ok());
+}
+
+#[test]
+fn the_leaders_own_disk_holds_nothing_up_while_a_majority_proves_blocks() {
+    let mut leader = Leader::new(1, true);
+    for now in (1..=24).map(|block| ms(125 * block)) {
+        (0..50).for_each(|_| _ = leader.send(now, 0).unwrap());
+        assert!(matches!(leader.poll(now), (50, Some(_))));
+        leader.prove(now + ms(5), false);
+    }
+}
+
+#[test]
+fn entries_share_a_write_and_a_close_takes_along_whatever_waits() {
+    let mut leader = Leader::new(2, true);
+    leader.send(ms(10), 0).unwrap();
+    leader.send(ms(20), 1).unwrap();
+    assert_eq!(leader.poll(ms(20)), (0, None));
+    assert_eq!(leader.poll(ms(10) + GATHER_FOR), (2, None));
+    assert_eq!(leader.send(ms(124), 0), Ok(2));
+    assert!(matches!(leader.poll(ms(125)), (1, Some(_))));
+    for stored in [[1, 1], [2, 1]] {
+        leader.sequencer.handle_stored();
+        leader.poll(ms(126));
+        assert_eq!([0, 1].map(|id| leader.grants[id].stored), stored);
+    }
+}
+
+#[test]
+fn only_a_wait_that_every_gateway_sees_stretches_blocks() {
+    let promise = |stretches, waits: [(u64, u32); 2]| {
+        let mut leader = Leader::new(2, stretches);
+        for (id, (at_ms, pool_wait_ms)) in (0..).zip(waits) {
+            let offered = Offered {
+                pool_wait_ms,
+                ..Offered::default()
+            };
+            leader.sequencer.handle_hint(ms(at_ms), id, &offered);
+        }
+        leader.poll(ms(2000)).1.unwrap().pace.unwrap().interval_ms
+    };
+    assert_eq!(promise(true, [(1900, 50_000), (1900, 0)]), 125);
+    assert_eq!(promise(true, [(1900, 50_000), (1900, 10_000)]), 200);
+    assert_eq!(promise(true, [(1900, 25_000), (0, 0)]), 500);
+    assert_eq!(promise(false, [(1900, 50_000), (1900, 50_000)]), 125);
+}

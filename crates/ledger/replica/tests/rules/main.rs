@@ -1,0 +1,12 @@
+//! The replica's state machines, in virtual time.
+
+mod closing;
+mod credits;
+mod quorum;
+mod slowness;
+
+use std::time::Duration;
+
+fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}

@@ -1,0 +1,168 @@
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tally_replica::rules::{Delay, LOOK_EVERY, PeerReport, Slowness};
+
+use crate::ms;
+
+/// What ails one replica in one millisecond.
+#[derive(Clone, Copy, Default)]
+struct Ailment {
+    is_frozen: bool,
+    disk_ms: u64,
+    /// Added to each of its round trips.
+    link_ms: u64,
+}
+
+const WELL: Ailment = Ailment {
+    is_frozen: false,
+    disk_ms: 0,
+    link_ms: 0,
+};
+const ONSET: u64 = 5000;
+
+fn ailing(delay: Delay, now: u64) -> Ailment {
+    match (now.checked_sub(ONSET), delay) {
+        (None, _) => WELL,
+        (_, Delay::Paused) => Ailment {
+            is_frozen: now % 100 < 90,
+            ..WELL
+        },
+        (_, Delay::Link) => Ailment {
+            link_ms: 200,
+            ..WELL
+        },
+        // 7 MB/s come, and one is written.
+        (Some(since), _) => Ailment {
+            disk_ms: since * 6 / 7,
+            ..WELL
+        },
+    }
+}
+
+/// When each hand-over came and to whom, and whom the last replica finds slow at the end.
+type Outcome = (Vec<(u64, usize)>, Vec<(u32, Delay)>);
+
+/// Replicas in zones 10 ms apart, of which 0 leads at first. `ail` takes the time, a replica and
+/// whether it leads.
+fn run(count: usize, run_ms: u64, mut ail: impl FnMut(u64, usize, bool) -> Ailment) -> Outcome {
+    let new = |index| Slowness::new(index, count as u32);
+    let mut replicas: Vec<_> = (0..count as u32).map(new).collect();
+    let mut next_look = vec![Duration::ZERO; count];
+    // For each asker and peer: when it last asked, and the answer once that is on its way.
+    let mut probes = vec![vec![(0, None::<Option<PeerReport>>); count]; count];
+    let (mut leader, mut hand_overs) = (0, Vec::new());
+    for now in 0..run_ms {
+        let ailments: Vec<_> = (0..count).map(|it| ail(now, it, it == leader)).collect();
+        for me in (0..count).filter(|it| !ailments[*it].is_frozen) {
+            for peer in (0..count).filter(|peer| *peer != me) {
+                let trip = 10 + ailments[me].link_ms + ailments[peer].link_ms;
+                match &mut probes[me][peer] {
+                    (asked, answer @ None) if now >= *asked + 100 => {
+                        (*asked, *answer) = (now, Some(None));
+                        replicas[me].handle_asked(ms(now), peer as u32);
+                    }
+                    (asked, Some(report @ None))
+                        if now >= *asked + trip / 2 && !ailments[peer].is_frozen =>
+                    {
+                        *report = Some(replicas[peer].own_report());
+                    }
+                    (asked, answer @ Some(Some(_))) if now >= *asked + trip => {
+                        replicas[me].handle_answer(ms(now), peer as u32, answer.take().flatten());
+                    }
+                    _ => {}
+                }
+            }
+            if ms(now) >= next_look[me] {
+                next_look[me] = ms(now) + LOOK_EVERY;
+                replicas[me].handle_look(ms(now), ms(ailments[me].disk_ms), ms(0), true);
+                if me == leader
+                    && let Some(successor) = replicas[me].poll_successor(ms(now))
+                {
+                    leader = successor as usize;
+                    hand_overs.push((now, leader));
+                }
+            }
+        }
+    }
+    let slow = replicas[count - 1].slow();
+    (hand_overs, slow.map(|(it, delay, _)| (it, delay)).collect())
+}
+
+const CAUSES: [Delay; 3] = [Delay::Disk, Delay::Paused, Delay::Link];
+
+#[test]
+fn a_leader_that_alone_is_slow_hands_over_within_a_second_and_all_know_why() {
+    for (count, cause) in CAUSES.into_iter().flat_map(|it| [(3, it), (5, it)]) {
+        let ail = |now, replica, _| [ailing(cause, now), WELL][usize::from(replica > 0)];
+        let (hand_overs, slow) = run(count, 30_000, ail);
+        println!("{cause:?} of {count}: {hand_overs:?}");
+        assert!(matches!(hand_overs[..], [(at, _)] if (ONSET..ONSET + 1000).contains(&at)));
+        assert_eq!(slow, [(0, cause)]);
+    }
+}
+
+#[test]
+fn the_lead_never_goes_to_a_follower_that_is_slow_in_another_way() {
+    for sick in [1, 2] {
+        let ail = |now: u64, replica, _| match replica {
+            0 => ailing(Delay::Link, now.saturating_sub(2000)),
+            _ if replica == sick => ailing(Delay::Disk, now),
+            _ => WELL,
+        };
+        assert!(matches!(run(3, 20_000, ail).0[..], [(_, to)] if to == 3 - sick));
+    }
+}
+
+#[test]
+fn nobody_moves_when_all_are_slow_or_only_a_follower_is() {
+    for cause in CAUSES {
+        assert_eq!(
+            run(3, 30_000, |now, _, _| ailing(cause, now)),
+            (vec![], vec![])
+        );
+        let ail = |now, replica, _| [WELL, ailing(cause, now)][usize::from(replica == 1)];
+        assert_eq!(run(3, 30_000, ail), (vec![], vec![(1, cause)]));
+    }
+}
+
+#[test]
+fn nobody_moves_in_twenty_minutes_of_hiccups() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    // Every few seconds each replica stands still, or waits for a sync or a lost packet.
+    let mut hiccups = [(0, 0, 0); 3];
+    let ail = |now, replica: usize, _| {
+        let (kind, began, ends) = &mut hiccups[replica];
+        if now > *ends + 1000 && rng.random_bool(0.0005) {
+            (*kind, *began) = (rng.random_range(0..3), now);
+            *ends = now + rng.random_range(..[300u64, 600, 250][*kind]);
+        }
+        let is = |wanted| *kind == wanted && now < *ends;
+        Ailment {
+            is_frozen: is(0),
+            disk_ms: if is(1) { now - *began } else { 3 },
+            link_ms: if is(2) { 250 } else { 0 },
+        }
+    };
+    assert_eq!(run(3, 1_200_000, ail).0, []);
+}
+
+#[test]
+fn a_lead_that_makes_its_holder_slow_soon_stops_moving() {
+    let ail = |_, _, leads| Ailment {
+        disk_ms: if leads { 500 } else { 0 },
+        ..WELL
+    };
+    let (hand_overs, _) = run(3, 600_000, ail);
+    assert!((3..=16).contains(&hand_overs.len()), "{hand_overs:?}");
+}
+
+#[test]
+fn a_replica_that_is_well_again_is_used_again() {
+    let ail = |now, replica, leads| match (now, replica) {
+        (..10_000, 0) | (60_000.., 1..) if leads => ailing(Delay::Link, now),
+        _ => WELL,
+    };
+    assert_eq!(run(3, 70_000, ail).0.last().unwrap().1, 0);
+}
