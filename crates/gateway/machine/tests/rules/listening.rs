@@ -1,0 +1,147 @@
+use tally_api::{Call, NotesPage};
+use tally_gateway_machine::Client;
+use tally_protocol::{Hash, Output, Tag};
+
+use crate::world::{Phone, World};
+
+const MINE: Tag = Tag([1; 8]);
+const OTHER: Tag = Tag([2; 8]);
+
+fn mailbox(from_position: u64, limit: u32, wait_ms: u32) -> Call {
+    Call::Notes {
+        tag: MINE,
+        from_position,
+        limit,
+        wait_ms,
+    }
+}
+
+fn page(phone: &Phone) -> NotesPage {
+    phone.answer().try_into().unwrap()
+}
+
+fn pay(world: &mut World, tags: &[Tag]) {
+    let payer = world.first(world.ledger.height() as u32 * 100 + world.ledger.open.len() as u32);
+    let output = |(tag, index): (&Tag, u8)| Output {
+        commitment: Hash([index; 32]),
+        tag: *tag,
+        sealed: vec![index; 40 + usize::from(index)],
+    };
+    let outputs = tags.iter().zip(0..).map(output).collect();
+    world.commit_elsewhere(&world.changed(&payer, |it| it.outputs = outputs));
+}
+
+/// The feed carries notes, and the paths of recent blocks are known.
+fn listened_to() -> World {
+    let mut world = World::new();
+    world.call(mailbox(0, 1, 100));
+    world.run(510);
+    world
+}
+
+#[test]
+fn a_listener_gets_its_note_with_its_block_and_costs_no_replica_anything() {
+    let mut world = listened_to();
+    let (reads, mut from) = (world.reads(), 0);
+    for _ in 0..3 {
+        let phone = world.call(mailbox(from, 1024, 3_600_000));
+        pay(&mut world, &[OTHER]);
+        world.run(10_000);
+        assert!(phone.waits());
+        pay(&mut world, &[OTHER, MINE, OTHER, MINE]);
+        world.run(125);
+        assert_eq!(phone.answer(), world.ledger.answer(&mailbox(from, 1024, 0)));
+        from = page(&phone).next_position;
+    }
+    assert_eq!((world.reads(), world.figures().listeners), (reads, 0));
+}
+
+#[test]
+fn a_page_of_recent_blocks_is_the_one_that_a_replica_would_give() {
+    let mut world = listened_to();
+    let reads = world.reads();
+    for tags in [
+        &[MINE, OTHER, MINE][..],
+        &[],
+        &[OTHER],
+        &[MINE; 3],
+        &[OTHER],
+    ] {
+        pay(&mut world, tags);
+        world.run(125);
+    }
+    for (from, limit) in (0..10).flat_map(|from| [1, 2, 3, 1024].map(|limit| (from, limit))) {
+        let phone = world.call(mailbox(from, limit, 0));
+        world.run(0);
+        assert_eq!(
+            phone.answer(),
+            world.ledger.answer(&mailbox(from, limit, 0))
+        );
+    }
+    assert_eq!(world.reads(), reads);
+}
+
+#[test]
+fn notes_from_before_the_feed_carried_any_are_not_missed() {
+    let mut world = World::new();
+    pay(&mut world, &[MINE, OTHER]);
+    world.run(250);
+    let [behind, level] = [0, 1].map(|from| world.call(mailbox(from, 1024, 60_000)));
+    world.run(300);
+    assert!(page(&behind).notes.len() == 1 && level.waits());
+    pay(&mut world, &[MINE]);
+    world.run(130);
+    assert_eq!(page(&level).next_position, 3);
+}
+
+#[test]
+fn a_note_in_a_gap_of_the_feed_is_not_missed() {
+    let mut world = listened_to();
+    let phone = world.call(mailbox(0, 1024, 60_000));
+    world.feed_is_frozen = true;
+    pay(&mut world, &[MINE]);
+    (0..200).for_each(|_| world.ledger.close(world.clock_ms()));
+    world.run(1400);
+    world.feed_is_frozen = false;
+    world.run(300);
+    // It may have been sent away meanwhile, but never told that there is nothing.
+    assert!(phone.reply().is_err() || page(&phone).notes.len() == 1);
+
+    world.run(300);
+    let from = world.ledger.tip().next_position();
+    let phone = world.call(mailbox(from, 1024, 60_000));
+    let source = world.figures().feed_from.unwrap();
+    world.replicas[source].is_cut = true;
+    pay(&mut world, &[MINE]);
+    (0..200).for_each(|_| world.ledger.close(world.clock_ms()));
+    world.run(600);
+    assert_eq!(page(&phone).notes.len(), 1);
+}
+
+#[test]
+fn a_wait_ends_with_an_empty_page_at_the_tip() {
+    let mut world = listened_to();
+    let (phone, reads) = (world.call(mailbox(0, 1024, 20_000)), world.reads());
+    pay(&mut world, &[OTHER]);
+    world.run(19_900);
+    assert!(phone.waits());
+    world.run(250);
+    assert!(page(&phone).notes.is_empty());
+    assert_eq!((page(&phone).next_position, world.reads()), (1, reads));
+}
+
+#[test]
+fn listeners_whose_connections_closed_are_forgotten_and_the_rest_still_hear() {
+    let mut world = listened_to();
+    let listen = |connection| {
+        world.client = Client::Connection(connection);
+        world.call(mailbox(0, 1, 3_600_000))
+    };
+    let phones: Vec<_> = (0..1000).map(listen).collect();
+    phones.iter().step_by(2).for_each(Phone::hang_up);
+    world.run(110);
+    assert_eq!(world.figures().listeners, 500);
+    pay(&mut world, &[MINE]);
+    world.run(130);
+    assert!((phones.iter().skip(1).step_by(2)).all(|it| page(it).notes.len() == 1));
+}

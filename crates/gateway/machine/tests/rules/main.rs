@@ -1,0 +1,9 @@
+//! The gateway's rules, in virtual time, against a small model of the ledger and the pool.
+
+mod chains;
+mod health;
+mod listening;
+mod payments;
+mod reads;
+mod strangers;
+mod world;

@@ -1,0 +1,87 @@
+use std::time::Duration;
+
+use tally_api::{Call, Cause};
+use tally_gateway_machine::Client;
+
+use crate::world::{Phone, World};
+
+fn history(world: &mut World) -> Phone {
+    let account = world.first(1).account();
+    world.call(Call::Transactions {
+        account,
+        block: 1,
+        from_nonce: 0,
+    })
+}
+
+#[test]
+fn the_tip_is_answered_here_only_while_it_is_known_to_be_fresh() {
+    let mut world = World::new();
+    let reads = world.reads();
+    let fresh = world.call(Call::TIP);
+    world.run(0);
+    assert!(!fresh.waits() && world.reads() == reads);
+
+    world.freeze(5000);
+    (0..40).for_each(|_| world.ledger.close(world.clock_ms()));
+    let (height, after_a_pause) = (world.ledger.height(), world.call(Call::TIP));
+    world.run(200);
+    assert!(after_a_pause.reply().unwrap().height >= height);
+}
+
+#[test]
+fn no_answer_is_below_what_its_caller_has_seen() {
+    let mut world = World::new();
+    world.feed_is_frozen = true;
+    world.run(400);
+    let seen = world.ledger.height();
+    let [read, beyond] = [seen, seen + 100].map(|it| world.request(Call::TIP.at_least(it)));
+    world.run(10);
+    assert!(read.reply().unwrap().height >= seen);
+    assert_eq!(beyond.cause(), Cause::Behind);
+}
+
+#[test]
+fn one_connections_heavy_reads_do_not_delay_anothers() {
+    let mut world = World::new();
+    (world.replicas.iter_mut()).for_each(|it| it.delay = Duration::from_millis(20));
+    let flood: Vec<_> = (0..5000).map(|_| history(&mut world)).collect();
+    world.run(100);
+    world.client = Client::Connection(2);
+    let other = history(&mut world);
+    world.run(22);
+    assert!(other.reply().is_ok() && flood[4999].waits());
+    assert!(world.most_reads_in_flight <= 40);
+}
+
+#[test]
+fn abandoned_reads_reach_no_replica_and_hold_nothing() {
+    let mut world = World::new();
+    let reads = world.reads();
+    let flood: Vec<_> = (0..5000).map(|_| history(&mut world)).collect();
+    world.run(0);
+    flood.iter().for_each(Phone::hang_up);
+    world.run(10);
+    assert!(world.reads() - reads <= 8);
+    assert_eq!(world.figures().reads, 0);
+}
+
+#[test]
+fn a_read_moves_on_from_a_silent_replica_and_waits_out_an_outage() {
+    let mut world = World::new();
+    world.replicas[1].is_cut = true;
+    let phones = [(); 3].map(|()| history(&mut world));
+    world.run(410);
+    assert!(phones.iter().all(|it| it.reply().is_ok()));
+
+    world.makes_blocks = false;
+    (world.replicas.iter_mut()).for_each(|it| it.is_cut = true);
+    let early = history(&mut world);
+    world.run(5000);
+    let (late, reads) = (history(&mut world), world.reads());
+    world.run(4000);
+    assert!(early.cause() == Cause::Unavailable && late.waits() && world.reads() == reads);
+    world.replicas[0].is_cut = false;
+    world.run(600);
+    assert!(late.reply().is_ok());
+}

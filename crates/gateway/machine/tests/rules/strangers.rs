@@ -1,0 +1,216 @@
+use std::time::Duration;
+
+use bytes::Bytes;
+use tally_api::{Call, Cause};
+use tally_gateway_machine::{Client, limits::RIVALS};
+use tally_protocol::{Hash, Intent, Nullifier, Output, Reference, Tag};
+
+use crate::world::{Phone, World};
+
+const STRANGER: Client = Client::Connection(66);
+const OWNER: Client = Client::Connection(1);
+
+fn consuming(world: &World, intent: &Intent, era: u32) -> Intent {
+    let digest = Hash([7; 32]);
+    world.changed(intent, |it| it.nullifiers = vec![Nullifier { era, digest }])
+}
+
+fn forge(world: &mut World, intent: &Intent) -> Phone {
+    let reference = Reference::of(&world.ledger.signed(world.ledger.height() - 1).header);
+    let proof = world.proof(&world.first(0), reference);
+    world.call(Call::Submit {
+        intent: intent.bytes().clone(),
+        reference,
+        proof,
+    })
+}
+
+#[test]
+fn a_made_up_state_reaches_neither_the_pool_nor_the_log() {
+    let mut world = World::new();
+    let future = world.changed(&world.first(1), |it| it.nonce = 9);
+    let wrong = world.changed(&world.first(1), |it| it.old_commitment = Hash([9; 32]));
+    let [a, b, c, d] = [
+        world.prove(&future),
+        world.submit(&future),
+        world.prove(&wrong),
+        world.submit(&wrong),
+    ];
+    world.run(4000);
+    assert!(a.is_pending() && b.is_pending() && c.is_never() && d.is_never());
+    assert_eq!(
+        (world.pool.jobs_sent, world.verified, world.ledger.logged),
+        (0, 0, 0)
+    );
+    assert_eq!(world.figures().job_bytes, 0);
+}
+
+#[test]
+fn a_strangers_witness_under_the_owners_intent_does_not_shadow_it() {
+    let mut world = World::new();
+    let intent = world.first(1);
+    world.client = STRANGER;
+    let stranger = world.prove_with(&intent, b"junk", 0);
+    world.client = OWNER;
+    let (asker, owner) = (world.await_outcome(&intent, 5000), world.prove(&intent));
+    world.run(330);
+    assert_eq!(stranger.cause(), Cause::BadWitness);
+    assert_eq!(
+        world.receipt(&owner, &intent),
+        world.receipt(&asker, &intent)
+    );
+}
+
+#[test]
+fn a_flood_of_rivals_neither_keeps_out_nor_evicts_the_owners_job() {
+    let mut world = World::new();
+    world.pool.wait = Duration::from_secs(1);
+    let intent = world.first(1);
+    let flood = |world: &mut World, clients: u32| {
+        for salt in 0..clients * 10 {
+            world.client = Client::Connection(100 + u64::from(salt % clients));
+            world.prove_with(&world.rival(&intent, salt), b"junk", 0);
+        }
+    };
+    flood(&mut world, 50);
+    world.client = OWNER;
+    world.prove(&intent);
+    flood(&mut world, 3);
+    assert!(world.figures().jobs <= RIVALS);
+    world.run(5);
+    flood(&mut world, 50);
+    world.run(1400);
+    assert!(world.ledger.height_of(&intent).is_some());
+    assert_eq!(world.pool.proofs, 1);
+}
+
+#[test]
+fn a_spent_note_is_proved_and_ordered_once_whatever_the_salt() {
+    let mut world = World::new();
+    world.commit_elsewhere(&consuming(&world, &world.first(2), 0));
+    let intent = consuming(&world, &world.first(1), 0);
+    for salt in 0..10 {
+        let attempt = world.rival(&intent, salt / 2);
+        let phone = if salt % 2 == 0 {
+            world.prove(&attempt)
+        } else {
+            world.submit(&attempt)
+        };
+        world.run(400);
+        assert!(phone.is_never());
+    }
+    assert_eq!((world.pool.proofs, world.ledger.logged), (1, 1));
+    let honest = world.changed(&intent, |it| it.nullifiers[0].digest = Hash([8; 32]));
+    let phone = world.prove(&honest);
+    world.run(400);
+    world.receipt(&phone, &honest);
+}
+
+#[test]
+fn an_account_whose_transactions_keep_being_rejected_must_wait_ever_longer() {
+    let mut world = World::new();
+    let intent = consuming(&world, &world.first(1), 9);
+    for _ in 0..3 {
+        let phone = world.submit(&intent);
+        world.run(200);
+        assert_eq!(phone.cause(), Cause::Malformed);
+    }
+    assert_eq!(world.ledger.logged, 1);
+    for salt in 0..100 {
+        world.submit(&world.rival(&intent, salt));
+        world.run(200);
+    }
+    assert!(
+        world.ledger.logged <= 7,
+        "{} in the log",
+        world.ledger.logged
+    );
+}
+
+#[test]
+fn a_connection_that_sends_forgeries_is_cut_short_and_no_other_is() {
+    let mut world = World::new();
+    world.client = STRANGER;
+    let mut forgeries = Vec::new();
+    for account in 100..3100 {
+        let intent = world.first(account);
+        forgeries.push(forge(&mut world, &intent));
+        world.run((account % 50 == 0).into());
+    }
+    world.client = OWNER;
+    let intent = world.first(1);
+    let phone = world.submit(&intent);
+    world.run(700);
+    world.receipt(&phone, &intent);
+    assert_eq!(
+        [forgeries[0].cause(), forgeries[2999].cause()],
+        [Cause::BadProof, Cause::RateLimited]
+    );
+    assert!(world.verified < 1300, "{} verified", world.verified);
+}
+
+#[test]
+fn one_connection_cannot_take_all_the_room_for_transactions() {
+    let mut world = World::new();
+    let output = Output {
+        commitment: Hash([1; 32]),
+        tag: Tag([0; 8]),
+        sealed: vec![0; 500],
+    };
+    let large = |world: &World, account, nonce| {
+        world.changed(&world.first(account), |it| {
+            (it.nonce, it.outputs) = (nonce, vec![output.clone(); 1024])
+        })
+    };
+    world.client = STRANGER;
+    let flood: Vec<_> = (100..250)
+        .map(|account| world.submit(&large(&world, account, 5)))
+        .collect();
+    world.client = OWNER;
+    let intent = large(&world, 1, 1);
+    let phone = world.submit(&intent);
+    world.run(200);
+    assert_eq!(flood[149].cause(), Cause::Overloaded);
+    world.receipt(&phone, &intent);
+}
+
+#[test]
+fn made_up_datagram_addresses_hold_memory_as_one_client() {
+    let mut world = World::new();
+    let (witness, mut last) = (Bytes::from(vec![0; 3 << 20]), None);
+    for address in 0..400 {
+        world.client = Client::Datagram(address);
+        let intent = world.changed(&world.first(address as u32 + 100), |it| it.nonce = 5);
+        last = Some(world.call(Call::Prove {
+            intent: intent.bytes().clone(),
+            sealed_witness: witness.clone(),
+            ticket: Bytes::new(),
+            own_proof_ms: 0,
+            anchor_height: None,
+            patience_ms: 0,
+        }));
+    }
+    world.run(1);
+    assert_eq!(last.unwrap().cause(), Cause::Overloaded);
+    assert!(world.figures().job_bytes <= 1 << 30);
+}
+
+#[test]
+fn a_client_that_retries_without_pause_has_its_refusals_held() {
+    let mut world = World::new();
+    world.gateway.drain(world.now);
+    let (mut phones, mut refusals) = (Vec::new(), 0);
+    for _ in 0..1000 {
+        refusals += phones.extract_if(.., |it: &mut Phone| !it.waits()).count();
+        phones.extend((phones.len()..100).map(|_| world.call(Call::TIP)));
+        world.run(2);
+    }
+    assert!(
+        (1000..2000).contains(&refusals),
+        "{refusals} of a possible 100,000"
+    );
+    world.client = STRANGER;
+    let other = world.call(Call::TIP);
+    world.run(0);
+    assert_eq!(other.cause(), Cause::Unavailable);
+}

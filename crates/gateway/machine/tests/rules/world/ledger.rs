@@ -1,0 +1,303 @@
+//! A ledger in memory that judges as the real one does, with real headers and paths.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tally_api::{
+    AccountAnswer, AccountRow, Answer, BlockPathAnswer, BlockSummary, Call, LedgerNote, NotesPage,
+};
+use tally_protocol::{
+    AccountId, AccountLeaf, AccountProof, Batch, BlockPath, Hash, Header, Intent, ListTree,
+    NeverReason, NotePath, Nullifier, Outcome, PublicKey, Receipt, Reference, Rejection,
+    SignedHeader,
+    sparse::{self, SparseProof, Value},
+    testing::TestNetwork,
+};
+
+pub struct Block {
+    pub summary: BlockSummary,
+    pub intents: Vec<Intent>,
+}
+
+pub struct Ledger {
+    pub network: TestNetwork,
+    pub blocks: Vec<Block>,
+    pub accounts: BTreeMap<AccountId, AccountLeaf>,
+    pub spent: BTreeSet<Nullifier>,
+    pub revoked: Vec<PublicKey>,
+    pub restored_ms: u64,
+    /// Stored, and in no block yet.
+    pub open: Vec<(Intent, Reference, PublicKey)>,
+    /// Transactions that have reached the log, accepted or not.
+    pub logged: usize,
+}
+
+impl Ledger {
+    pub fn new(network: TestNetwork) -> Self {
+        let header = network.sign(network.genesis.header());
+        let mut ledger = Self {
+            network,
+            blocks: Vec::new(),
+            accounts: BTreeMap::new(),
+            spent: BTreeSet::new(),
+            revoked: Vec::new(),
+            restored_ms: 0,
+            open: Vec::new(),
+            logged: 0,
+        };
+        ledger.push(header, Vec::new(), Vec::new());
+        ledger
+    }
+
+    pub fn height(&self) -> u64 {
+        self.blocks.len() as u64 - 1
+    }
+
+    pub fn tip(&self) -> &Header {
+        &self.signed(self.height()).header
+    }
+
+    pub fn signed(&self, height: u64) -> &SignedHeader {
+        &self.blocks[height as usize].summary.header
+    }
+
+    pub fn store(&mut self, batch: &Batch) {
+        for (index, intent) in batch.intents().iter().enumerate() {
+            (self.open).push((
+                intent.clone(),
+                batch.window_of(index).0,
+                *batch.prover_of(index),
+            ));
+            self.logged += 1;
+        }
+    }
+
+    pub fn rows(&self) -> Vec<AccountRow> {
+        let row = |(id, leaf): (_, &AccountLeaf)| AccountRow::new(id, leaf.nonce, &leaf.commitment);
+        self.accounts.iter().map(row).collect()
+    }
+
+    pub fn height_of(&self, intent: &Intent) -> Option<u64> {
+        let found = self
+            .blocks
+            .iter()
+            .position(|it| it.intents.contains(intent));
+        found.map(|height| height as u64)
+    }
+
+    fn state(&self, intent: &Intent) -> (u64, Hash) {
+        let leaf = self.accounts.get(&intent.account());
+        leaf.map_or((0, Hash::ZERO), |leaf| (leaf.nonce, leaf.commitment))
+    }
+
+    pub fn close(&mut self, clock_ms: u64) {
+        let (height, mut intents, mut rejected) = (self.height() + 1, Vec::new(), Vec::new());
+        for (intent, reference, prover) in std::mem::take(&mut self.open) {
+            let why = if height > reference.expiry() {
+                Rejection::Expired
+            } else if clock_ms > intent.deadline() {
+                Rejection::PastDeadline
+            } else if self.revoked.contains(&prover) {
+                Rejection::RevokedProver
+            } else if self.state(&intent) != (intent.nonce() - 1, intent.old_commitment()) {
+                Rejection::StaleAccount
+            } else if intent.nullifiers().any(|it| it.era > 0) {
+                Rejection::UnknownEra
+            } else if intent.nullifiers().any(|it| self.spent.contains(&it)) {
+                Rejection::NoteSpent
+            } else {
+                let (commitment, nonce) = (intent.new_commitment(), intent.nonce());
+                (self.accounts).insert(
+                    intent.account(),
+                    AccountLeaf {
+                        commitment,
+                        nonce,
+                        height,
+                    },
+                );
+                self.spent.extend(intent.nullifiers());
+                intents.push(intent);
+                continue;
+            };
+            rejected.push((intent.id(), why));
+        }
+        let notes = note_tree(&intents);
+        let header = Header {
+            parent: self.tip().hash(),
+            height,
+            clock_ms: if self.tip().version == 1 { 0 } else { clock_ms },
+            restored_ms: self.restored_ms,
+            first_position: self.tip().next_position(),
+            note_count: notes.leaves().len() as u32,
+            note_root: notes.root(),
+            transaction_count: intents.len() as u32,
+            transaction_root: transaction_tree(&intents).root(),
+            account_root: sparse::subtree_root(&self.leaves(), 0),
+            chain_root: self.chain_tree(height).root(),
+            ..self.tip().clone()
+        };
+        self.push(self.network.sign(header), intents, rejected);
+    }
+
+    fn push(
+        &mut self,
+        header: SignedHeader,
+        intents: Vec<Intent>,
+        rejected: Vec<(tally_protocol::IntentId, Rejection)>,
+    ) {
+        let mut notes = Vec::new();
+        for output in intents.iter().flat_map(Intent::outputs) {
+            let length = (output.sealed.len() as u16).to_le_bytes();
+            notes.extend(
+                [
+                    &output.commitment.0[..],
+                    &output.tag.0,
+                    &length,
+                    output.sealed,
+                ]
+                .concat(),
+            );
+        }
+        let row = |it: &Intent| AccountRow::new(&it.account(), it.nonce(), &it.new_commitment());
+        let summary = BlockSummary {
+            header,
+            accepted: transaction_tree(&intents).leaves().to_vec(),
+            rejected,
+            revoked: self.revoked.clone(),
+            leader: None,
+            changes: intents.iter().map(row).collect(),
+            notes: notes.into(),
+        };
+        self.blocks.push(Block { summary, intents });
+    }
+
+    fn leaves(&self) -> Vec<([u8; 32], Hash)> {
+        let leaf = |(id, leaf): (&AccountId, &AccountLeaf)| (id.0, leaf.leaf_hash(&id.0));
+        self.accounts.iter().map(leaf).collect()
+    }
+
+    fn chain_tree(&self, count: u64) -> ListTree {
+        ListTree::new((0..count).map(|it| self.signed(it).header.hash()).collect())
+    }
+
+    fn path(&self, block: u64) -> BlockPath {
+        BlockPath {
+            header: self.signed(block).header.clone(),
+            path: match block == self.height() {
+                true => Vec::new(),
+                false => self.chain_tree(self.height()).path(block as usize),
+            },
+        }
+    }
+
+    pub fn answer(&self, call: &Call) -> Answer {
+        let tip = self.signed(self.height()).clone();
+        match call {
+            Call::BlockPath { block } => Answer::BlockPath(BlockPathAnswer {
+                tip,
+                path: self.path(*block),
+            }),
+            Call::Account(account) => Answer::Account(AccountAnswer {
+                tip,
+                proof: self.prove(account),
+            }),
+            Call::Outcome { intent, .. } => {
+                let intent = Intent::decode(&tip.header.network, intent.clone()).unwrap();
+                Answer::Outcome(self.outcome(&intent, tip.into()))
+            }
+            Call::Notes {
+                tag,
+                from_position,
+                limit,
+                ..
+            } => {
+                let (mut notes, mut blocks, mut left_out) = (Vec::new(), Vec::new(), None);
+                for (block, height) in self.blocks.iter().zip(0..) {
+                    let (first, had) = (block.summary.header.header.first_position, notes.len());
+                    for (output, index) in
+                        block.intents.iter().flat_map(Intent::outputs).zip(0u32..)
+                    {
+                        let position = first + u64::from(index);
+                        if output.tag != *tag || position < *from_position {
+                        } else if notes.len() == *limit as usize {
+                            left_out.get_or_insert(position);
+                        } else {
+                            let path = note_tree(&block.intents).path(index as usize);
+                            notes.push(LedgerNote {
+                                commitment: output.commitment,
+                                tag: *tag,
+                                sealed: output.sealed.to_vec().into(),
+                                path: NotePath {
+                                    height,
+                                    index,
+                                    path,
+                                },
+                            });
+                        }
+                    }
+                    blocks.extend((notes.len() > had).then(|| self.path(height)));
+                }
+                let next_position =
+                    left_out.unwrap_or(tip.header.next_position().max(*from_position));
+                Answer::Notes(NotesPage {
+                    tip,
+                    notes,
+                    blocks,
+                    next_position,
+                    more: left_out.is_some(),
+                })
+            }
+            _ => Answer::Header(tip),
+        }
+    }
+
+    fn prove(&self, account: &AccountId) -> AccountProof {
+        let (mut leaves, mut siblings) = (self.leaves(), Vec::new());
+        while leaves.len() > 1 {
+            let depth = siblings.len();
+            let way = sparse::goes_right(&account.0, depth);
+            let others: Vec<_>;
+            (leaves, others) = leaves
+                .iter()
+                .partition(|it| sparse::goes_right(&it.0, depth) == way);
+            siblings.push(sparse::subtree_root(&others, depth + 1));
+        }
+        let leaf = leaves
+            .first()
+            .map(|(key, _)| (*key, self.accounts[&AccountId(*key)]));
+        AccountProof(SparseProof { siblings, leaf })
+    }
+
+    fn outcome(&self, intent: &Intent, tip: Box<SignedHeader>) -> Outcome {
+        if let Some(height) = self.height_of(intent) {
+            let intents = &self.blocks[height as usize].intents;
+            let index = intents.iter().position(|it| it == intent).unwrap();
+            return Outcome::Committed(Box::new(Receipt {
+                block: self.signed(height).clone(),
+                index: index as u32,
+                path: transaction_tree(intents).path(index),
+            }));
+        }
+        let (nonce, commitment) = self.state(intent);
+        let reason = if nonce >= intent.nonce() {
+            NeverReason::NonceTaken
+        } else if tip.header.clock_ms >= intent.deadline() {
+            NeverReason::Expired
+        } else if nonce + 1 == intent.nonce() && commitment != intent.old_commitment() {
+            NeverReason::WrongState
+        } else if let Some(spent) = intent.nullifiers().find(|it| self.spent.contains(it)) {
+            NeverReason::NoteSpent(spent)
+        } else {
+            return Outcome::Pending { tip };
+        };
+        Outcome::Never { reason, tip }
+    }
+}
+
+fn transaction_tree(intents: &[Intent]) -> ListTree {
+    ListTree::new(intents.iter().map(|it| it.id().into()).collect())
+}
+
+fn note_tree(intents: &[Intent]) -> ListTree {
+    let outputs = intents.iter().flat_map(Intent::outputs);
+    ListTree::new(outputs.map(|it| it.commitment).collect())
+}

@@ -1,0 +1,112 @@
+//! A pool with slots to spare, whose kernel accepts one witness.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tally_pool_link::{Cause, Command, Event, Job, JobId, Maker, Outlook, Refusal, Start};
+use tally_protocol::Reference;
+use tally_timing::PROOF;
+
+use super::{GOOD_WITNESS, MS, World};
+
+#[derive(Default)]
+pub struct Pool {
+    jobs: BTreeMap<JobId, Job>,
+    /// How long a job queues.
+    pub wait: Duration,
+    pub is_unreachable: bool,
+    /// So many of the next proofs are forged.
+    pub forgeries: usize,
+    pub jobs_sent: usize,
+    pub proofs: usize,
+    pub bad_proofs: usize,
+}
+
+impl World {
+    pub(super) fn command(&mut self, command: Command) {
+        match command {
+            _ if self.pool.is_unreachable => {}
+            Command::Prove(job) => {
+                let (id, start) = (job.id, job.start);
+                self.pool.jobs_sent += 1;
+                self.pool.jobs.insert(id, job);
+                if start == Start::Held || self.pool.jobs[&id].sealed_witness != GOOD_WITNESS {
+                    self.check(id);
+                }
+                if start == Start::Now {
+                    self.queue(id);
+                }
+            }
+            Command::Release(id) => self.queue(id),
+            Command::Check(id) => self.check(id),
+            Command::Withdraw(id) => _ = self.pool.jobs.remove(&id),
+            Command::BadProof(_) => self.pool.bad_proofs += 1,
+            Command::Tip { .. } => {}
+        }
+    }
+
+    pub(super) fn outlook(&mut self) {
+        let is_up = !self.pool.is_unreachable;
+        self.tell(Event::Outlook(Outlook {
+            wait: is_up.then_some(self.pool.wait),
+            slots: 8,
+            height: is_up.then(|| self.ledger.height()),
+        }));
+    }
+
+    fn tell(&mut self, event: Event) {
+        self.after(MS, move |it| it.gateway.handle_pool(it.now, vec![event]));
+    }
+
+    fn check(&mut self, job: JobId) {
+        match self.pool.jobs.get(&job) {
+            Some(known) if known.sealed_witness == GOOD_WITNESS => {
+                self.tell(Event::Checked { job })
+            }
+            Some(_) => {
+                self.pool.jobs.remove(&job);
+                let refusal = Refusal {
+                    cause: Cause::BadWitness,
+                    message: "the kernel refused it".into(),
+                    retry_after: Duration::ZERO,
+                    expected_wait: Duration::ZERO,
+                    ticket: Default::default(),
+                };
+                self.tell(Event::Refused { job, refusal });
+            }
+            None => {}
+        }
+    }
+
+    fn queue(&mut self, job: JobId) {
+        let wait = self.pool.wait;
+        if !wait.is_zero() {
+            self.tell(Event::Queued {
+                job,
+                wait: wait + PROOF,
+            });
+            self.check(job);
+        }
+        self.after(wait, move |it| {
+            let Some(intent) = it.pool.jobs.get(&job).map(|job| job.intent.clone()) else {
+                return;
+            };
+            let mut reference = Reference::of(it.ledger.tip());
+            let proof = it.proof(&intent, reference);
+            if it.pool.forgeries > 0 {
+                it.pool.forgeries -= 1;
+                reference = Reference::of(&it.ledger.signed(reference.height - 1).header);
+            }
+            it.pool.proofs += 1;
+            it.after(PROOF, move |it| {
+                if it.pool.jobs.remove(&job).is_some() {
+                    it.tell(Event::Proved {
+                        job,
+                        reference,
+                        proof,
+                        maker: Maker::default(),
+                    });
+                }
+            });
+        });
+    }
+}

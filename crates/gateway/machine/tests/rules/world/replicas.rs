@@ -1,0 +1,209 @@
+//! Three replicas of one ledger, and the links to them.
+
+use std::time::Duration;
+
+use tally_api::{Cause, Refusal, ReplyBody, Response, pb};
+use tally_gateway_machine::{Block, Probed, Read, StreamId};
+use tally_protocol::Batch;
+
+use super::{MS, World};
+
+/// A link gives up on a silent replica after this long.
+const SILENCE: Duration = Duration::from_millis(400);
+
+#[derive(Clone, Default)]
+pub struct Replica {
+    /// Added to every round trip.
+    pub delay: Duration,
+    /// Nothing passes between it and the gateway.
+    pub is_cut: bool,
+    /// It has had no block since this one.
+    pub stuck_at: Option<u64>,
+    pub reads: usize,
+}
+
+pub(super) struct Follower {
+    replica: usize,
+    next: u64,
+    notes: bool,
+}
+
+pub(super) struct Offers {
+    stream: StreamId,
+    replica: usize,
+    stored: u64,
+    received: u64,
+    credit: u64,
+}
+
+impl World {
+    fn answer_after(&mut self, replica: usize, answer: impl FnOnce(&mut Self, bool) + 'static) {
+        let Replica { delay, is_cut, .. } = self.replicas[replica];
+        self.after(if is_cut { SILENCE } else { MS + delay }, move |it| {
+            answer(it, !is_cut)
+        });
+    }
+
+    fn height_at(&self, replica: usize) -> u64 {
+        self.replicas[replica]
+            .stuck_at
+            .unwrap_or(self.ledger.height())
+    }
+
+    pub(super) fn probe(&mut self, replica: usize) {
+        let (height, restored_ms) = (self.height_at(replica), self.ledger.tip().restored_ms);
+        self.answer_after(replica, move |it, is_up| {
+            let probed = if is_up {
+                Probed::Tip {
+                    height,
+                    restored_ms,
+                }
+            } else {
+                Probed::Unreachable
+            };
+            it.gateway.handle_probe(it.now, replica, probed);
+        });
+    }
+
+    pub(super) fn read(
+        &mut self,
+        Read {
+            id,
+            replica,
+            request,
+            ..
+        }: Read,
+    ) {
+        self.replicas[replica].reads += 1;
+        self.reads_in_flight += 1;
+        self.most_reads_in_flight = self.most_reads_in_flight.max(self.reads_in_flight);
+        self.answer_after(replica, move |it, is_up| {
+            let height = it.height_at(replica);
+            let reply = match is_up {
+                false => ReplyBody::Refusal(Refusal::new(Cause::Unavailable, "silent")),
+                true if height < request.min_height => {
+                    ReplyBody::Refusal(Refusal::new(Cause::Behind, "behind"))
+                }
+                true => Response {
+                    height,
+                    answer: it.ledger.answer(&request.call),
+                }
+                .into(),
+            };
+            it.reads_in_flight -= 1;
+            it.gateway.handle_read(it.now, id, reply);
+        });
+    }
+
+    pub(super) fn follow(&mut self, replica: usize, request: pb::FollowRequest) {
+        let newest = self.height_at(replica);
+        let at_hand = |from: &u64| (newest.saturating_sub(128)..=newest + 1).contains(from);
+        self.follower = Some(Follower {
+            replica,
+            next: request.from_height.filter(at_hand).unwrap_or(newest),
+            notes: request.notes,
+        });
+        self.follows += 1;
+        self.send_blocks();
+    }
+
+    pub(super) fn send_blocks(&mut self) {
+        while let Some(Follower {
+            replica,
+            next,
+            notes,
+        }) = self.follower
+            && next <= self.height_at(replica)
+            && !self.replicas[replica].is_cut
+            && !self.feed_is_frozen
+        {
+            let mut summary = self.ledger.blocks[next as usize].summary.clone();
+            summary.leader = Some(self.leader as u32);
+            summary.notes.truncate(if notes { usize::MAX } else { 0 });
+            let block = Block::check(&self.headers, summary).unwrap();
+            self.answer_after(replica, |it, _| it.gateway.handle_block(it.now, block));
+            self.follower = Some(Follower {
+                replica,
+                next: next + 1,
+                notes,
+            });
+        }
+    }
+
+    pub(super) fn load_accounts(&mut self, stream: StreamId) {
+        let (height, rows) = (self.ledger.height(), self.ledger.rows());
+        self.after(self.snapshot_time, move |it| {
+            it.gateway.handle_accounts(it.now, stream, height, &rows);
+            it.gateway.handle_accounts_loaded(stream);
+        });
+    }
+
+    pub(super) fn open_offers(&mut self, stream: StreamId, replica: usize) {
+        self.offers = Some(Offers {
+            stream,
+            replica,
+            stored: 0,
+            received: 0,
+            credit: self.credit_per_block,
+        });
+        self.offer_streams += 1;
+        self.grant();
+    }
+
+    fn offers_pass(&self) -> bool {
+        let is_up = |offers: &Offers| !self.replicas[offers.replica].is_cut;
+        self.offers.as_ref().is_some_and(is_up) && !self.stores_nothing
+    }
+
+    pub(super) fn offer(&mut self, offered: pb::Offered) {
+        if !self.offers_pass() {
+            return;
+        }
+        let offers = self.offers.as_mut().unwrap();
+        for entry in offered.entries {
+            assert!(
+                offers.received < offers.credit,
+                "a batch was sent without credit"
+            );
+            offers.received += entry.len() as u64;
+            offers.stored += 1;
+            let network = self.ledger.network.genesis.network();
+            self.ledger.store(&Batch::decode(&network, entry).unwrap());
+        }
+        self.grant();
+    }
+
+    pub(super) fn renew_credit(&mut self) {
+        if let Some(offers) = &mut self.offers {
+            offers.credit = offers.credit.max(offers.received + self.credit_per_block);
+        }
+        self.grant();
+    }
+
+    fn grant(&mut self) {
+        let Some(offers) = self.offers.as_ref().filter(|_| self.offers_pass()) else {
+            return;
+        };
+        let grant = pb::Grant {
+            stored: offers.stored,
+            credit_bytes: offers.credit,
+            leader: self.leader as u32,
+            others_delay_ms: self.others_delay_ms,
+        };
+        let stream = offers.stream;
+        self.answer_after(offers.replica, move |it, _| {
+            it.gateway.handle_grant(it.now, stream, &grant)
+        });
+    }
+
+    /// Whatever the old leader had not stored is lost.
+    pub fn change_leader(&mut self, leader: usize) {
+        (self.leader, self.stores_nothing) = (leader, false);
+        if let Some(Offers { stream, .. }) = self.offers.take() {
+            self.after(MS, move |it| {
+                it.gateway
+                    .handle_stream_ended(it.now, stream, Some(leader as u32))
+            });
+        }
+    }
+}
