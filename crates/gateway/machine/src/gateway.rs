@@ -423,7 +423,7 @@ impl<C: Caller> Gateway<C> {
                 self.offers.push(now, entry);
             }
         }
-        let delay = (self.fitness.unfit().is_none()).then(|| self.replicas.least_delay());
+        let delay = (self.fitness.unfit().is_none()).then(|| self.replicas.own_delay());
         if let Some(offered) = self.offers.poll(now, self.fitness.pool_wait(), delay) {
             return Some(Output::Offer(offered));
         }
@@ -453,7 +453,7 @@ impl<C: Caller> Gateway<C> {
             usable_replicas: self.replicas.usable().len(),
             feed_from: self.feed.source(),
             offers_to: self.offers.target(),
-            delay: self.replicas.least_delay(),
+            delay: self.replicas.own_delay(),
             pool_slots: self.fitness.pool_slots(),
             ..self.jobs.figures()
         }
@@ -479,7 +479,7 @@ impl<C: Caller> Gateway<C> {
                 .map(|chain| (chain.height(), chain.quiet_after(&self.genesis))),
             is_revoked: (self.chain.as_ref()).is_some_and(|it| it.revoked.contains(&self.key)),
             any_replica_serves: self.replicas.highest().is_some(),
-            delay: self.replicas.least_delay(),
+            delay: self.replicas.own_delay(),
             stuck_since: self.offers.stuck_since(),
             fruitless_since: self.jobs.fruitless_since,
         }

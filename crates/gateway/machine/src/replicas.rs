@@ -3,8 +3,12 @@
 use std::time::{Duration, Instant};
 
 use tally_api::{Answer, ReplyBody};
+use tally_timing::HICCUP;
 
 use crate::limits::{LONGEST_SAMPLE, PROBATION, PROBE_PERIOD, REPLICA_SLACK};
+
+/// A payment's call, its proof, its batch and its block.
+const PASSES: u32 = 4;
 
 /// What came of asking a replica for its newest header.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -32,13 +36,13 @@ impl Probed {
 }
 
 struct Replica {
-    /// When the open probe was due, or the next one is. Counting from here includes this
-    /// gateway's own lateness.
+    /// When the next probe is due.
     due: Instant,
+    sent: Instant,
     /// The highest height known when the open probe left.
     expected: Option<u64>,
     last: Probed,
-    /// When the last answer's probe was due.
+    /// When the last answer's probe left.
     asked: Instant,
     delay: Duration,
     /// Blocks that it lacked at its last answer, summed while it keeps lacking some.
@@ -55,7 +59,7 @@ impl Replica {
     }
 
     fn delay_at(&self, now: Instant) -> Duration {
-        let unanswered = self.expected.map(|_| now.duration_since(self.due) / 2);
+        let unanswered = self.expected.map(|_| now.duration_since(self.sent) / 2);
         self.delay.max(unanswered.unwrap_or_default())
     }
 
@@ -69,12 +73,15 @@ pub(crate) struct Replicas {
     all: Vec<Replica>,
     /// Those to use, best first. Empty only if none serves.
     usable: Vec<usize>,
+    /// How late this gateway's own timers run.
+    lateness: Duration,
 }
 
 impl Replicas {
     pub fn new(now: Instant, count: usize) -> Self {
         let replica = |_| Replica {
             due: now,
+            sent: now,
             expected: None,
             last: Probed::Unreachable,
             asked: now,
@@ -85,6 +92,7 @@ impl Replicas {
         Self {
             all: (0..count).map(replica).collect(),
             usable: Vec::new(),
+            lateness: Duration::ZERO,
         }
     }
 
@@ -125,10 +133,11 @@ impl Replicas {
         self.all.iter().filter_map(Replica::height).max()
     }
 
-    /// The round trip to the nearest replica, which is as slow as this gateway and its link are.
-    pub fn least_delay(&self) -> Duration {
+    /// What this gateway and its link add to a payment: a round trip to the nearest replica, and
+    /// its own lateness each time that the payment passes through it.
+    pub fn own_delay(&self) -> Duration {
         let delays = self.all.iter().map(|replica| replica.delay);
-        delays.min().unwrap_or_default()
+        delays.min().unwrap_or_default() + PASSES * self.lateness
     }
 
     /// The latest time at which a current replica was no further than `height`.
@@ -147,6 +156,12 @@ impl Replicas {
         let is_due = |it: &Replica| it.expected.is_none() && it.due <= now;
         let index = self.all.iter().position(is_due)?;
         self.all[index].expected = Some(tip.max(self.highest().unwrap_or(0)));
+        self.all[index].sent = now;
+        let (late, weight) = (
+            (now - self.all[index].due).min(HICCUP),
+            4 * self.count() as u32,
+        );
+        self.lateness = (self.lateness * (weight - 1) + late) / weight;
         Some(index)
     }
 
@@ -155,7 +170,7 @@ impl Replicas {
         let Some(expected) = replica.expected.take() else {
             return;
         };
-        let sample = now.duration_since(replica.due).min(LONGEST_SAMPLE);
+        let sample = now.duration_since(replica.sent).min(LONGEST_SAMPLE);
         replica.delay = match (replica.last, probed) {
             (_, Probed::Unreachable) => LONGEST_SAMPLE,
             (Probed::Unreachable, _) => sample,
@@ -167,7 +182,7 @@ impl Replicas {
             }
             _ => 0,
         };
-        (replica.last, replica.asked) = (probed, replica.due);
+        (replica.last, replica.asked) = (probed, replica.sent);
         replica.due = now.max(replica.due + PROBE_PERIOD);
         self.judge(now);
     }

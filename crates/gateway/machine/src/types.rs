@@ -119,7 +119,7 @@ pub struct Figures {
     pub usable_replicas: usize,
     pub feed_from: Option<usize>,
     pub offers_to: Option<usize>,
-    /// The round trip to the nearest replica, this gateway's own lateness included.
+    /// What this gateway and its link add to a payment.
     pub delay: Duration,
     pub pool_slots: u64,
     /// Totals: jobs whose owner's signature held, and what became of them.

@@ -40,7 +40,7 @@ const GAUGES: [(&str, &str, Reading); 8] = [
     ),
     (
         "gateway_delay_ms",
-        "The round trip to the nearest replica, with the gateway's own lateness",
+        "What this gateway and its link add to a payment",
         |it| it.delay.as_millis() as u64,
     ),
     ("gateway_jobs", "Transactions under way", |it| {

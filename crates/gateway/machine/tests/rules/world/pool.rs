@@ -101,7 +101,10 @@ impl World {
                 if it.pool.jobs.remove(&job).is_some() {
                     it.tell(Event::Proved {
                         job,
-                        reference,
+                        reference: tally_pool_link::Reference {
+                            height: reference.height,
+                            hash: reference.hash,
+                        },
                         proof,
                         maker: Maker::default(),
                     });
