@@ -2,14 +2,14 @@
 
 use bytes::Bytes;
 use tally_api::{Call, Cause, MAX_MESSAGE_BYTES, pb};
-use tally_kernel::Transaction;
+use tally_kernel::SignedIntent;
 use tally_proof::{Effort, Prover};
 use tally_protocol::{
-    Grant, MAX_INTENT_BYTES, Supply, encode,
+    Grant, MAX_INTENT_BYTES, Reference, Supply, encode,
     testing::{TestNetwork, key, opening_fields},
 };
 
-use crate::harness::{Network, OPENING_BALANCE, prover, settle, submit_with};
+use crate::harness::{Network, OPENING_BALANCE, prover, settle};
 
 async fn assert_refused(network: &Network, call: Call, cause: Cause, words: &str) {
     let refusal = settle(network.reader.client(), call)
@@ -32,9 +32,15 @@ async fn a_gateway_names_what_is_wrong_with_an_intent_or_its_proof() {
     ];
     let claim = payee.sign(network.consuming(&payee, &[&notes[0], &notes[1]]).await);
     let (intent, good) = (&claim.intent, claim.intent.bytes());
-    let proof = network.prover.prove(intent.id(), Effort::Work);
+    network.tip().await;
+    let transaction = network.bind(intent);
+    let (proof, reference) = (
+        network.prover.prove(transaction.id(), Effort::Work),
+        transaction.reference,
+    );
     let submit = |intent: Bytes| Call::Submit {
         intent,
+        reference,
         proof: proof.clone(),
     };
     let refused = async |call, cause, words| assert_refused(&network, call, cause, words).await;
@@ -50,7 +56,7 @@ async fn a_gateway_names_what_is_wrong_with_an_intent_or_its_proof() {
     refused(submit(oversized.into()), Cause::TooLarge, "over the limit").await;
 
     let elsewhere = TestNetwork::default();
-    let fields = opening_fields(payee.id(), &elsewhere.genesis.header());
+    let fields = opening_fields(payee.id());
     let foreign = fields.encode(&elsewhere.genesis.network()).unwrap();
     refused(
         submit(foreign.bytes().clone()),
@@ -87,10 +93,25 @@ async fn a_gateway_names_what_is_wrong_with_an_intent_or_its_proof() {
         "does not hold",
     )
     .await;
-    let timer = network.prover.prove(intent.id(), Effort::Timer);
+    let late = payee.tamper(claim.clone(), |fields, _| fields.deadline += 1);
+    refused(
+        submit(late.intent.bytes().clone()),
+        Cause::BadProof,
+        "does not hold",
+    )
+    .await;
+    let earlier = network.reader.header(reference.height - 1).await.unwrap();
+    let moved = Call::Submit {
+        intent: good.clone(),
+        reference: Reference::of(&earlier),
+        proof: proof.clone(),
+    };
+    refused(moved, Cause::BadProof, "does not hold").await;
+    let timer = network.prover.prove(transaction.id(), Effort::Timer);
     refused(
         Call::Submit {
             intent: good.clone(),
+            reference,
             proof: timer,
         },
         Cause::BadProof,
@@ -99,7 +120,12 @@ async fn a_gateway_names_what_is_wrong_with_an_intent_or_its_proof() {
     .await;
     let credential = elsewhere.certify(Grant::Prover, &key(9));
     let stranger = Prover::new(network.genesis(), key(9), credential);
-    refused(submit_with(&stranger, intent), Cause::UnknownKey, "unknown").await;
+    refused(
+        network.submit_with(&stranger, intent),
+        Cause::UnknownKey,
+        "unknown",
+    )
+    .await;
 
     let certified = network.operator().certify(Grant::Prover).unwrap();
     let height = network
@@ -109,7 +135,12 @@ async fn a_gateway_names_what_is_wrong_with_an_intent_or_its_proof() {
         .unwrap();
     network.wait_for_height(height + 1).await;
     let revoked = prover(network.genesis(), &certified);
-    refused(submit_with(&revoked, intent), Cause::RevokedKey, "revoked").await;
+    refused(
+        network.submit_with(&revoked, intent),
+        Cause::RevokedKey,
+        "revoked",
+    )
+    .await;
 
     // None of those copies shadows the honest one.
     network.commit(&claim).await;
@@ -120,7 +151,7 @@ async fn a_gateway_names_what_is_wrong_with_an_intent_or_its_proof() {
 async fn the_pool_names_the_rule_that_a_witness_breaks() {
     let network = Network::start().await;
     let (mut payer, payee, thief) = (network.account(), network.account(), network.account());
-    let refused = async |transaction: Transaction, words| {
+    let refused = async |transaction: SignedIntent, words| {
         assert_refused(
             &network,
             network.prove(&transaction),
@@ -175,6 +206,8 @@ async fn the_pool_names_the_rule_that_a_witness_breaks() {
         sealed_witness,
         ticket,
         own_proof_ms: 0,
+        anchor_height: None,
+        patience_ms: 0,
     };
     assert_refused(&network, garbled, Cause::BadWitness, "do not open").await;
 

@@ -7,11 +7,11 @@ use prost::Message;
 use tally_api::{Call, Cause, ReplyBody, pb};
 use tally_protocol::{Hash, Nullifier, Outcome};
 
-use crate::harness::Network;
+use crate::harness::{Network, outcome_of};
 
 const POLLERS: usize = 2000;
 
-/// Each payment is built once, so one that the flood holds up for its 60 blocks fails the test.
+/// Each payment is built once, so one that the flood holds up until its deadline fails the test.
 /// `workloads/heavy-reads.toml` measures the pace.
 #[tokio::test]
 async fn payments_commit_through_a_flood_of_status_checks() {
@@ -22,8 +22,7 @@ async fn payments_commit_through_a_flood_of_status_checks() {
     let (done, answered) = (Cell::new(false), Cell::new(0));
     let poll = async |poller: usize| {
         while !done.get() {
-            let intent = intent.bytes().clone();
-            let request = Call::Outcome { intent }.at_least(0);
+            let request = outcome_of(&intent).at_least(0);
             match gateways[poller % 2].ask(request).await {
                 Ok(Outcome::Committed(_) | Outcome::Pending { .. }) => answered.update(|n| n + 1),
                 Ok(never) => panic!("a committed payment was denied: {never:?}"),
@@ -51,13 +50,13 @@ async fn every_mangled_call_is_answered_and_no_server_panics() {
     let claim = payee.sign(network.consuming(&payee, &[&paid]).await);
     let mut calls = vec![network.submit(&paid.intent), network.prove(&claim)];
     for intent in [&paid.intent, &claim.intent] {
-        let intent = intent.bytes().clone();
-        calls.push(Call::Outcome { intent });
+        calls.push(outcome_of(intent));
     }
     for number in [0, paid.receipt.height(), u32::MAX.into(), u64::MAX] {
         let (block, small) = (number, number as u32);
         calls.extend([
             Call::Header { block: Some(block) },
+            Call::BlockPath { block },
             Call::Block {
                 block: paid.receipt.height(),
                 from_entry: small,

@@ -6,6 +6,7 @@ mod credentials;
 mod docs;
 mod floods;
 mod freshness;
+mod gateway_rules;
 mod gateways;
 mod getting_started;
 mod harness;

@@ -28,6 +28,7 @@ use tonic_health::{
 
 use crate::{door::Door, driver::Driver, metrics::Metrics};
 
+const SERVING: &str = "serving";
 /// A stopping gateway gives its jobs this many stalls' time. Their wallets resend the rest.
 const DRAIN_STALLS: u32 = 5;
 /// The most that a stranger may send to the health and reflection services.
@@ -69,7 +70,7 @@ async fn report_health(mut figures: watch::Receiver<Figures>, health: HealthRepo
             health.set_service_status(service, status).await;
         }
         is_fit = !is_fit;
-        if (figures.wait_for(|it| it.unfit.is_none() == is_fit).await).is_err() {
+        if (figures.wait_for(|it| (state(it) == SERVING) == is_fit).await).is_err() {
             return;
         }
     }
@@ -88,17 +89,21 @@ async fn drain(
     drained.cancel();
 }
 
-fn node_status(figures: &Figures) -> NodeStatus {
+fn state(figures: &Figures) -> &'static str {
     let is_stalled = (figures.trouble).is_some_and(|(trouble, _)| trouble.is_the_ledgers());
-    let state = match figures.unfit {
+    match figures.unfit {
         Some(Unfit::Starting) => "starting",
         Some(Unfit::Draining) => "draining",
         Some(_) => "refusing",
         None if is_stalled => "holding",
-        None => "serving",
-    };
+        None => SERVING,
+    }
+}
+
+fn node_status(figures: &Figures) -> NodeStatus {
+    let state = state(figures);
     NodeStatus {
-        ready: state == "serving" && figures.usable_replicas > 0,
+        ready: state == SERVING && figures.usable_replicas > 0,
         state: state.to_owned(),
         height: figures.height,
         alarm: (figures.unfit == Some(Unfit::Revoked)).then(|| "its key is revoked".to_owned()),

@@ -1,0 +1,216 @@
+//! The gateway's rules on real processes. `tally-gateway-machine` tests each of them in more detail.
+
+use futures::future::join_all;
+use serde_json::Value;
+use tally_api::{Call, Cause, NotesPage};
+use tally_kernel::{Moment, Note, Reclaim, SignedIntent};
+use tally_node::{
+    Peer, Role,
+    testing::{Conditions, Proxy},
+};
+use tally_protocol::{NeverReason, Outcome};
+
+use crate::harness::{Account, Network, eventually, never, outcome_of, settle};
+
+async fn chain(network: &Network, payer: &mut Account, length: usize) -> Vec<SignedIntent> {
+    let (tip, payee) = (network.tip().await, network.account());
+    let next = |_| {
+        let payment = payer.payment(&tip, &payee, 1);
+        payer.state = payment.witness.new;
+        payment
+    };
+    (0..length).map(next).collect()
+}
+
+async fn detail_becomes(network: &Network, name: &str, is_right: impl Fn(&Value) -> bool) {
+    let check = async || {
+        let status = network.status(Peer::gateway(0)).await.ok()?;
+        is_right(&status.details[name]).then_some(())
+    };
+    eventually(&format!("the gateway's {name} is right"), check).await;
+}
+
+/// Restarts gateway 0 with a proxy before each replica.
+async fn put_behind_proxies(network: &Network, conditions: Conditions) -> Vec<Option<Proxy>> {
+    let mut folder = network.folder(Peer::gateway(0)).unwrap();
+    let proxy = |address: &mut String| {
+        let proxy = Proxy::to(address, conditions.clone());
+        address.clone_from(&proxy.address);
+        Some(proxy)
+    };
+    let proxies = folder.config.replicas.iter_mut().map(proxy).collect();
+    folder.save_config().unwrap();
+    network.kill(Peer::gateway(0));
+    network.start(Peer::gateway(0)).unwrap();
+    proxies
+}
+
+#[tokio::test]
+async fn a_chain_commits_in_order_when_sent_backward_or_through_two_gateways() {
+    let network = Network::start().await;
+    let gateways = [network.gateway(0), network.gateway(1)];
+    for spread in [1, 2] {
+        let chain = chain(&network, &mut network.account(), 8).await;
+        let send = async |(index, payment): (usize, &SignedIntent)| {
+            let call = match index % 3 {
+                0 => network.submit(&payment.intent),
+                _ => network.prove(payment),
+            };
+            let outcome = settle(&gateways[index % spread], call).await.unwrap();
+            let receipt = network.receipt(&payment.intent, outcome);
+            (receipt.height(), receipt.index)
+        };
+        let places = join_all(chain.iter().enumerate().rev().map(send)).await;
+        assert!(places.iter().rev().is_sorted());
+    }
+    let audit = network.tally(&["audit", "--json"]).await.json();
+    assert_eq!(
+        (&audit["transactions"], &audit["rejected"]),
+        (&16.into(), &0.into())
+    );
+    network.finish().await;
+}
+
+#[tokio::test]
+async fn a_made_up_state_never_reaches_the_log_and_a_spent_note_only_once() {
+    let network = Network::start().await;
+    let (gateway, tip) = (network.gateway(0), network.tip().await);
+    let mut dreamer = network.account();
+    (dreamer.state.nonce, dreamer.state.balance) = (7, 1 << 40);
+    let made_up = dreamer.payment(&tip, &dreamer, 1 << 30);
+    let ask = async |call: Call| gateway.ask::<Outcome>(call.at_least(0)).await.unwrap();
+    for outcome in
+        join_all([network.prove(&made_up), network.submit(&made_up.intent)].map(ask)).await
+    {
+        assert!(matches!(outcome, Outcome::Pending { .. }), "{outcome:?}");
+    }
+
+    let (mut sender, recipient) = (network.account(), network.account());
+    let reclaim = Some(Reclaim {
+        sender: sender.id(),
+        from: Moment::Clock(0),
+    });
+    let note = Note {
+        reclaim,
+        ..recipient.note(7)
+    };
+    let paid = network.send(&mut sender, note, &recipient).await;
+    let reclaim = sender.sign(network.consuming(&sender, &[&paid]).await);
+    network.commit(&reclaim).await;
+    for _ in 0..4 {
+        let claim = recipient.sign(network.consuming(&recipient, &[&paid]).await);
+        let outcome = settle(&gateway, network.prove(&claim)).await.unwrap();
+        assert!(matches!(never(&outcome), Some(NeverReason::NoteSpent(_))));
+    }
+    assert_eq!(
+        network.tally(&["audit", "--json"]).await.json()["rejected"],
+        1
+    );
+    network.finish().await;
+}
+
+#[tokio::test]
+async fn a_payment_accepted_in_an_outage_commits_after_its_phone_has_left() {
+    let network = Network::start().await;
+    network
+        .pay(&mut network.account(), &network.account(), 1)
+        .await;
+    let payment = chain(&network, &mut network.account(), 1).await.remove(0);
+    detail_becomes(&network, "accounts_loaded", |it| it == true).await;
+    let replicas = network.nodes_of(Role::Replica);
+    replicas.iter().for_each(|it| network.pause(*it).unwrap());
+    let call = network.prove(&payment).at_least(0);
+    let outcome: Outcome = network.gateway(0).ask(call).await.unwrap();
+    assert!(matches!(outcome, Outcome::Accepted { .. }), "{outcome:?}");
+    detail_becomes(&network, "trouble", |it| it == "no blocks are coming").await;
+    replicas.iter().for_each(|it| network.resume(*it).unwrap());
+
+    let outcome = settle(&network.gateway(1), outcome_of(&payment.intent)).await;
+    network.receipt(&payment.intent, outcome.unwrap());
+    network.finish().await;
+}
+
+#[tokio::test]
+async fn a_subscription_brings_each_note_once_and_ends_with_its_connection() {
+    let network = Network::start().await;
+    let (mut payer, payee, gateway) = (network.account(), network.account(), network.gateway(0));
+    let listen = |from_position| Call::Notes {
+        tag: payee.address.mailbox(),
+        from_position,
+        limit: 10,
+        wait_ms: tally_api::MAX_WAIT_MS,
+    };
+    let mut from = 0;
+    for amount in 1..4 {
+        let pay = async {
+            detail_becomes(&network, "listeners", |it| it == 1).await;
+            network.pay(&mut payer, &payee, amount).await
+        };
+        let (page, paid) = tokio::join!(gateway.ask::<NotesPage>(listen(from).at_least(0)), pay);
+        let page = page.unwrap();
+        let ([note], [block]) = (&page.notes[..], &page.blocks[..]) else {
+            panic!("not one note: {page:?}");
+        };
+        block
+            .check(&page.tip.clone().check(network.genesis()).unwrap())
+            .unwrap();
+        note.path
+            .check(&block.header, &paid.note.commitment())
+            .unwrap();
+        from = page.next_position;
+    }
+    for _ in 0..1000 {
+        gateway.links()[0].send(listen(from).at_least(0).into(), |_| {});
+    }
+    detail_becomes(&network, "listeners", |it| it == 1000).await;
+    drop(gateway);
+    detail_becomes(&network, "listeners", |it| it == 0).await;
+    network.finish().await;
+}
+
+#[tokio::test]
+async fn a_gateway_cut_from_the_leader_pays_through_a_follower() {
+    let network = Network::start().await;
+    let mut proxies = put_behind_proxies(&network, Conditions::default()).await;
+    let leader = network.wait_for_leader().await.unwrap().index;
+    detail_becomes(&network, "offers_to", Value::is_number).await;
+    proxies[leader as usize] = None;
+    let gateway = network.gateway(0);
+    for payment in chain(&network, &mut network.account(), 3).await {
+        let outcome = settle(&gateway, network.prove(&payment)).await;
+        network.receipt(&payment.intent, outcome.unwrap());
+    }
+    detail_becomes(&network, "offers_to", |it| it.is_number() && it != leader).await;
+    network.finish().await;
+}
+
+#[tokio::test]
+async fn a_gateway_on_a_slow_link_sends_wallets_away_only_while_there_is_another() {
+    let network = Network::start().await;
+    let round_trip = tally_timing::STALL / 8;
+    let _proxies = put_behind_proxies(
+        &network,
+        Conditions {
+            round_trip,
+            ..Conditions::default()
+        },
+    )
+    .await;
+    let is_slow = |it: &Value| it.as_str().is_some_and(|why| why.contains("slower"));
+    detail_becomes(&network, "refusing_because", is_slow).await;
+    let (gateway, payment) = (
+        network.gateway(0),
+        chain(&network, &mut network.account(), 1).await.remove(0),
+    );
+    let refusal = gateway
+        .call(network.prove(&payment).at_least(0))
+        .await
+        .unwrap_err();
+    assert_eq!(refusal.cause(), Cause::Unavailable);
+
+    network.kill(Peer::gateway(1));
+    let outcome = settle(&gateway, network.prove(&payment)).await;
+    network.receipt(&payment.intent, outcome.unwrap());
+    network.start(Peer::gateway(1)).unwrap();
+    network.finish().await;
+}
