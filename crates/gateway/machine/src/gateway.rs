@@ -387,14 +387,12 @@ impl<C: Caller> Gateway<C> {
         self.judge();
         self.steer();
         self.out.tick();
-        let unfit = self.fitness.unfit().filter(|it| it.affects_reads());
-        let all = unfit.is_some_and(|it| it != Unfit::Draining);
-        for purpose in self.out.reads.sweep(now, all, Purpose::is_wanted) {
-            let silent = || Refusal::new(Cause::Unavailable, "no replica can answer");
-            self.deliver(
-                purpose,
-                ReplyBody::Refusal(unfit.map_or_else(silent, Unfit::refusal)),
-            );
+        let unfit =
+            (self.fitness.unfit()).filter(|it| it.affects_reads() && *it != Unfit::Draining);
+        for (purpose, refusal) in
+            (self.out.reads).sweep(now, unfit.map(Unfit::refusal), Purpose::is_wanted)
+        {
+            self.deliver(purpose, ReplyBody::Refusal(refusal));
         }
         if let Some(chain) = &self.chain {
             let weather = if now <= chain.quiet_after(&self.genesis) {

@@ -19,6 +19,8 @@ pub const TICK: Duration = HICCUP;
 pub const JOB_BYTES: usize = 2 << 30;
 /// Submitted transactions that are in no batch yet: a quarter of a second at the highest rate.
 pub const SUBMIT_BYTES: usize = 64 << 20;
+/// Jobs that wait for a parent, a block or a replica. Anyone can make those, so they count apart.
+pub const WAITING_BYTES: usize = 256 << 20;
 /// What a job takes beyond the bytes that were sent.
 pub const JOB_OVERHEAD_BYTES: usize = 640;
 /// Jobs for one account and nonce, and how many of them one client may have.
@@ -88,8 +90,11 @@ pub const NOTES_LINGER: Duration = part(STALL, 15, 1);
 pub const BUDGET_BURST: Duration = Duration::from_secs(5);
 /// A forged proof or a bad witness: 200 a second, or 2% of a core.
 pub const JUNK_COST: Duration = Duration::from_millis(5);
-/// A refusal that asks for a retry: 200 a second. Later ones are held for `REFUSAL_HOLD`.
+/// A refusal that asks for a retry: 200 a second.
 pub const REFUSAL_COST: Duration = Duration::from_millis(5);
+/// In a surge every wallet of a back end is owed one of these: 5,000 a second.
+pub const POOL_FULL_COST: Duration = Duration::from_micros(200);
+/// Past the budget, a refusal is held this long.
 pub const REFUSAL_HOLD: Duration = part(STALL, 1, 4);
 pub const HELD_REFUSALS: usize = 1 << 19;
 /// A note in a page that the gateway builds: 50,000 a second. Later pages come from a replica.

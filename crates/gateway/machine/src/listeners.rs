@@ -159,6 +159,9 @@ impl<C: Caller> Listeners<C> {
             };
             if listener.asker.caller.is_gone() {
                 self.take(key);
+            } else if self.shares.is_over(&listener.asker.client.holder()) {
+                let Asker { caller, client, .. } = self.take(key).asker;
+                out.refuse(caller, client, too_many());
             } else if listener.until <= out.now {
                 let mut listener = self.take(key);
                 listener.from = listener.from.max(chain.tip().next_position());
@@ -177,8 +180,7 @@ impl<C: Caller> Listeners<C> {
     fn park(&mut self, out: &mut Outbox<C>, listener: Listener<C>) {
         let client = listener.asker.client;
         if !self.shares.try_take(client.holder(), 1) {
-            let refusal = Refusal::new(Cause::Overloaded, "too many mailboxes are being watched");
-            return out.refuse(listener.asker.caller, client, refusal);
+            return out.refuse(listener.asker.caller, client, too_many());
         }
         let list = self.by_tag.entry(listener.tag).or_default();
         list.push(self.parked.insert((listener, list.len() as u32)) as u32);
@@ -196,6 +198,10 @@ impl<C: Caller> Listeners<C> {
         self.shares.give_back(listener.asker.client.holder(), 1);
         listener
     }
+}
+
+fn too_many() -> Refusal {
+    Refusal::new(Cause::Overloaded, "too many mailboxes are being watched")
 }
 
 fn is_empty(page: &pb::NotesResponse) -> bool {

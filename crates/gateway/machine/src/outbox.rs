@@ -9,9 +9,9 @@ use crate::{
     Caller, Client, Output, StreamId,
     budget::Budget,
     jobs::JobId,
-    limits::{HELD_REFUSALS, REFUSAL_COST, REFUSAL_HOLD},
+    limits::{HELD_REFUSALS, POOL_FULL_COST, REFUSAL_COST, REFUSAL_HOLD},
     listeners::Listener,
-    reads::Reads,
+    reads::{Reads, too_many_reads},
 };
 
 /// A call that is owed an answer.
@@ -87,7 +87,11 @@ impl<C: Caller> Outbox<C> {
             if is_spent && self.held.len() < HELD_REFUSALS {
                 return (self.held).push_back((self.now + REFUSAL_HOLD, caller, refusal));
             }
-            self.refusals.spend(self.now, client, REFUSAL_COST);
+            let cost = match refusal.cause() {
+                Cause::PoolFull => POOL_FULL_COST,
+                _ => REFUSAL_COST,
+            };
+            self.refusals.spend(self.now, client, cost);
         }
         self.refuse_now(caller, refusal);
     }
@@ -97,7 +101,7 @@ impl<C: Caller> Outbox<C> {
         let Some(purpose) = self.reads.push(self.now, client, request, purpose) else {
             return true;
         };
-        let refusal = Refusal::new(Cause::Overloaded, "too many reads are under way");
+        let refusal = too_many_reads();
         match purpose {
             Purpose::Relay(caller, _) => self.refuse(caller, client, refusal),
             Purpose::Listen(listener) => self.refuse(listener.asker.caller, client, refusal),

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, time::Instant};
 
 use foldhash::HashMap;
 use slotmap::SlotMap;
-use tally_api::{Call, Cause, ReplyBody, Request};
+use tally_api::{Call, Cause, Refusal, ReplyBody, Request};
 
 use crate::{
     Client,
@@ -192,17 +192,39 @@ impl<P> Reads<P> {
         self.remove(id)
     }
 
-    /// Ends the reads that are unwanted or have waited too long, or `all` that are with no replica.
-    /// Returns the purposes that are still owed an answer.
-    pub fn sweep(&mut self, now: Instant, all: bool, is_wanted: impl Fn(&P) -> bool) -> Vec<P> {
-        let is_over = |entry: &Entry<P>| {
-            entry.with.is_none()
-                && (all || now >= entry.since + LONGEST_READ_WAIT || !is_wanted(&entry.purpose))
-        };
-        let over = self.entries.iter().filter(|(_, entry)| is_over(entry));
-        let over: Vec<_> = over.map(|(id, _)| id).collect();
-        let mut owed: Vec<_> = over.iter().filter_map(|id| self.remove(*id)).collect();
-        owed.retain(is_wanted);
+    /// Ends the waiting reads that are unwanted, too old or past their client's share, or all of them
+    /// if there is a `refusal` for all. Returns those that are owed one.
+    pub fn sweep(
+        &mut self,
+        now: Instant,
+        refusal: Option<Refusal>,
+        is_wanted: impl Fn(&P) -> bool,
+    ) -> Vec<(P, Refusal)> {
+        if self.entries.is_empty() && self.entries.capacity() > READ_WINDOW / SMALL_READ {
+            // Or every later sweep would walk the room that a flood once took.
+            *self = Self::default();
+        }
+        let (ids, mut owed): (Vec<_>, _) = (self.entries.keys().collect(), Vec::new());
+        for id in &ids {
+            let entry = &self.entries[*id];
+            let refusal = if entry.with.is_some() {
+                continue;
+            } else if !is_wanted(&entry.purpose) {
+                None
+            } else if refusal.is_some() {
+                refusal.clone()
+            } else if now >= entry.since + LONGEST_READ_WAIT {
+                Some(Refusal::new(
+                    Cause::Unavailable,
+                    "no replica has answered in time",
+                ))
+            } else if self.bytes.is_over(&entry.client.holder()) {
+                Some(too_many_reads())
+            } else {
+                continue;
+            };
+            owed.extend(self.remove(*id).zip(refusal));
+        }
         for id in std::mem::take(&mut self.waiting) {
             if let Some(entry) = self.entries.get_mut(id) {
                 entry.tried = 0;
@@ -210,7 +232,7 @@ impl<P> Reads<P> {
                 queue.turns.push(&mut LastTurn::default(), 0, id);
             }
         }
-        if !over.is_empty() {
+        if self.entries.len() < ids.len() {
             let is_kept = |id: ReadId| self.entries.contains_key(id);
             (self.lanes.iter_mut()).for_each(|queue| queue.turns.retain(is_kept));
             (self.readers.values_mut()).for_each(|reader| reader.backlog.retain(|id| is_kept(*id)));
@@ -228,6 +250,10 @@ impl<P> Reads<P> {
         }
         Some(entry.purpose)
     }
+}
+
+pub(crate) fn too_many_reads() -> Refusal {
+    Refusal::new(Cause::Overloaded, "too many reads are under way")
 }
 
 /// A usable replica in turn, or after those any that serves, since it may hold what they lack.

@@ -5,7 +5,9 @@ use std::{collections::hash_map::Entry, hash::Hash};
 use foldhash::HashMap;
 
 /// A holder may have as much as it leaves free. So one alone gets half, `n` greedy ones get
-/// `1 / (n + 1)` each, and a newcomer finds as much room as any of them has, with no eviction.
+/// `1 / (n + 1)` each, and a newcomer finds as much room as any of them has. What is held for long
+/// must also be taken back from a holder that [`Shares::is_over`], or a few could take half of what
+/// is left in turn.
 pub(crate) struct Shares<Holder> {
     capacity: usize,
     used: usize,
@@ -28,6 +30,13 @@ impl<Holder: Hash + Eq> Shares<Holder> {
     pub fn has_room(&self, holder: &Holder, amount: usize) -> bool {
         let held = self.held.get(holder).unwrap_or(&0);
         self.used + held + 2 * amount <= self.capacity
+    }
+
+    /// Others have come since it took its share. The factor keeps a holder at its limit from losing
+    /// one item for each that another takes.
+    pub fn is_over(&self, holder: &Holder) -> bool {
+        let free = self.capacity.saturating_sub(self.used);
+        self.used > 2 * free && self.held.get(holder).is_some_and(|held| *held > 2 * free)
     }
 
     #[must_use]
@@ -59,6 +68,19 @@ impl<Holder: Hash + Eq> Shares<Holder> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn holders_that_each_took_half_of_what_was_left_are_over_until_there_is_room_again() {
+        let mut shares = Shares::new(1024);
+        (0..10).for_each(|holder| while shares.try_take(holder, 1) {});
+        assert!(!shares.has_room(&10, 1));
+        for holder in 0..10 {
+            while shares.is_over(&holder) {
+                shares.give_back(holder, 1);
+            }
+        }
+        assert!(shares.has_room(&10, 64));
+    }
 
     #[test]
     fn greedy_holders_leave_a_newcomer_as_much_room_as_each_has() {

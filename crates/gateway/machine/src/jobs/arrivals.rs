@@ -11,8 +11,10 @@ use tally_protocol::Intent;
 use tally_timing::PROOF;
 
 use super::{
-    Ending, JobId, Jobs, look_up, no_pool,
-    table::{Job, Stage, Waiter, Witness, slot_of},
+    Ending, JobId, Jobs,
+    job::{Job, Stage, Waiter, Witness},
+    look_up, no_pool,
+    table::slot_of,
     with_tip,
 };
 use crate::{

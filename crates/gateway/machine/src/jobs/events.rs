@@ -6,10 +6,12 @@ use tally_pool_link::{self as pool, Command, Event};
 use tally_protocol::{Outcome, Rejection};
 
 use super::{
-    Ending, JobId, Jobs, Verdicts, look_up,
+    Ending, JobId, Jobs, Verdicts,
+    job::{Footing, Stage},
+    look_up,
     rules::spoiled,
     suspects::refusal_for,
-    table::{Footing, Rivals, Stage},
+    table::Rivals,
 };
 use crate::{
     Block, Caller, Output, Receipts, Waits,
@@ -248,6 +250,11 @@ impl<C: Caller> Jobs<C> {
         self.junk.forget_paid(now);
         self.suspects.tick(now);
         self.verifying.tick();
+        // In an outage nothing else would clear these of jobs that have ended.
+        self.early.retain(|id| self.table.get(*id).is_some());
+        if self.to_send.len() > 2 * self.table.len() {
+            self.to_send.retain(|id| self.table.get(id).is_some());
+        }
         self.fruitless_since = (self.table.owned > 0).then(|| self.fruitless_since.unwrap_or(now));
         while let Some((_, id)) = self.reviews.pop_front_if(|(at, _)| *at <= now) {
             if self.table.get(id).is_some() {
@@ -262,11 +269,16 @@ impl<C: Caller> Jobs<C> {
         job.waiters.retain(|waiter| !waiter.asker.caller.is_gone());
         let is_orphan = job.stage == Stage::Waiting && !job.is_asking;
         if (job.stage < Stage::Sent && now >= job.patience_ends)
-            || (is_orphan && weather == Weather::BlocksCome && now >= job.arrived + ORPHAN_WAIT)
+            || (is_orphan
+                && (weather == Weather::BlocksCome || job.waiters.is_empty())
+                && now >= job.arrived + ORPHAN_WAIT)
         {
             return self.end(chain, out, id, Ending::LookUp);
         }
-        if job.intent.deadline() <= chain.tip().clock_ms || spoiled(chain, job).is_some() {
+        if is_orphan
+            || job.intent.deadline() <= chain.tip().clock_ms
+            || spoiled(chain, job).is_some()
+        {
             self.marked.push_back(id);
         }
         let is_owners = job.is_owners;

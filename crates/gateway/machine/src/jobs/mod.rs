@@ -8,6 +8,7 @@
 
 mod arrivals;
 mod events;
+mod job;
 mod rules;
 mod suspects;
 mod table;
@@ -23,8 +24,9 @@ use tally_protocol::{Intent, PublicKey};
 pub use self::verifying::{Verdicts, Verification};
 pub(crate) use self::{events::Weather, table::JobId};
 use self::{
+    job::{Footing, Job, Stage},
     suspects::Suspects,
-    table::{Footing, Job, Stage, Table},
+    table::Table,
     verifying::Verifying,
 };
 use crate::{
@@ -187,7 +189,8 @@ impl<C: Caller> Jobs<C> {
             match &ending {
                 Ending::LookUp => look_up(chain, out, waiter.asker, &job.intent),
                 Ending::Refuse(refusal) => {
-                    out.refuse_now(waiter.asker.caller, with_tip(chain, refusal.clone()));
+                    let Asker { caller, client, .. } = waiter.asker;
+                    out.refuse(caller, client, with_tip(chain, refusal.clone()));
                 }
             }
         }

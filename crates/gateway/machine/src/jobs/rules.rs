@@ -8,9 +8,10 @@ use tally_proof::Proved;
 use tally_protocol::{Batch, LIFETIME_BLOCKS, MAX_BATCH_BYTES, Rejection};
 
 use super::{
-    Ending, JobId, Jobs, outcome_of, pool_id,
+    Ending, JobId, Jobs,
+    job::{Footing, Job, Stage},
+    outcome_of, pool_id,
     suspects::Standing,
-    table::{Footing, Job, Stage},
 };
 use crate::{
     Caller,
@@ -18,6 +19,7 @@ use crate::{
     chain::Chain,
     limits::{ATTEMPTS, SMALLEST_FULL_BATCH_BYTES},
     outbox::{Outbox, Purpose},
+    reads::too_many_reads,
     turns::LastTurn,
 };
 
@@ -33,11 +35,20 @@ impl<C: Caller> Jobs<C> {
     pub fn advance(&mut self, chain: &Chain, out: &mut Outbox<C>) {
         while let Some(id) = self.marked.pop_front() {
             if self.table.get(id).is_some()
-                && let Err(ending) = self.step(chain, out, id)
+                && let Err(ending) = (self.step(chain, out, id)).and_then(|()| self.let_wait(id))
             {
                 self.end(chain, out, id, ending);
             }
         }
+    }
+
+    fn let_wait(&mut self, id: JobId) -> Result<(), Ending> {
+        let waits = (self.table.get(id)).is_some_and(|job| job.stage == Stage::Waiting);
+        if waits && !self.table.let_wait(id) {
+            let why = "too many transactions wait for their parents";
+            return Err(Ending::Refuse(Refusal::new(Cause::Overloaded, why)));
+        }
+        Ok(())
     }
 
     fn ground(&self, chain: &Chain, job: &Job<C>) -> Ground {
@@ -153,6 +164,9 @@ impl<C: Caller> Jobs<C> {
             }
             _ => {}
         }
+        let allowance = job.allowance();
+        self.table.charge(id, Some(allowance));
+        let job = &mut self.table[id];
         let Some(witness) = &job.witness else {
             job.stage = Stage::Verifying;
             self.verifying.push_submitted(job.client, id);
@@ -191,8 +205,7 @@ impl<C: Caller> Jobs<C> {
         if !std::mem::replace(&mut job.is_asking, true)
             && !out.ask(job.client, call.at_least(chain.height()), Purpose::Job(id))
         {
-            let refusal = Refusal::new(Cause::Overloaded, "too many reads are under way");
-            return Err(Ending::Refuse(refusal));
+            return Err(Ending::Refuse(too_many_reads()));
         }
         Ok(())
     }

@@ -2,19 +2,16 @@
 
 use std::{collections::hash_map::Entry, time::Instant};
 
-use bytes::Bytes;
 use foldhash::HashMap;
 use slotmap::SlotMap;
 use smallvec::SmallVec;
-use tally_pool_link::Maker;
-use tally_proof::Proved;
-use tally_protocol::{Intent, IntentId, Reference};
+use tally_protocol::{Intent, IntentId};
 
+use super::job::{Allowance, Job, Stage};
 use crate::{
     Client,
     accounts::{AccountKey, key_of},
-    limits::{JOB_BYTES, JOB_OVERHEAD_BYTES, SUBMIT_BYTES},
-    outbox::Asker,
+    limits::{JOB_BYTES, SUBMIT_BYTES, WAITING_BYTES},
     shares::Shares,
 };
 
@@ -31,145 +28,15 @@ pub(crate) fn slot_of(intent: &Intent) -> Slot {
     (key_of(&intent.account()), intent.nonce())
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Stage {
-    /// For a parent, a block or a replica's answer. It has cost nothing yet.
-    Waiting,
-    /// The pool checks it, and will prove it once its ancestors have passed their checks.
-    Held,
-    Proving,
-    Verifying,
-    /// It waits for its parent to be sent, or for a rival's fate.
-    Verified,
-    /// For the next batch that there is credit for.
-    Queued,
-    Sent,
-}
-
-/// What a job gives its children to stand on. It is never more than its own footing.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Footing {
-    None,
-    /// Jobs in the table lead here from the account's real state, but may be a stranger's.
-    Linked,
-    /// All of them are the owner's.
-    Sound,
-    /// All of them are in batches, or this is the account's state itself.
-    Sent,
-}
-
-pub(crate) struct Witness {
-    pub sealed: Bytes,
-    pub anchor_height: Option<u64>,
-    pub ticket: Bytes,
-    pub own_proof_ms: u32,
-    /// When the pool said that the proof would be ready.
-    pub ready_at: Option<Instant>,
-    pub maker: Maker,
-    pub check_asked: bool,
-}
-
-pub(crate) struct Waiter<C> {
-    pub asker: Asker<C>,
-    /// It sent the job, rather than asked for its outcome.
-    pub is_sender: bool,
-    /// From then on it is answered with "accepted".
-    pub until: Option<Instant>,
-}
-
-pub(crate) struct Job<C> {
-    pub intent: Intent,
-    /// Absent if the sender proved it.
-    pub witness: Option<Box<Witness>>,
-    pub proof: Option<(Reference, Bytes)>,
-    /// From `Stage::Verified` on.
-    pub proved: Option<Proved>,
-    pub stage: Stage,
-    pub gives: Footing,
-    /// A kernel or a proof has shown that the owner signed it.
-    pub is_owners: bool,
-    /// A replica has been asked about it, and has not answered.
-    pub is_asking: bool,
-    /// A replica said that its account does not exist.
-    pub is_unopened: bool,
-    /// A replica said that it can commit.
-    pub is_vetted: bool,
-    /// Its callers were sent to try another gateway, and are kept if they come back.
-    pub was_doubted: bool,
-    pub attempts: u8,
-    pub waiters: SmallVec<[Waiter<C>; 1]>,
-    pub client: Client,
-    pub arrived: Instant,
-    pub proof_came: Instant,
-    pub sent: Option<Instant>,
-    pub patience_ends: Instant,
-    /// What it holds of its client's share.
-    bytes: usize,
-}
-
-impl<C> Job<C> {
-    pub fn new(
-        intent: Intent,
-        witness: Option<Box<Witness>>,
-        proof: Option<(Reference, Bytes)>,
-        client: Client,
-        [arrived, patience_ends]: [Instant; 2],
-    ) -> Self {
-        let witness_bytes = witness.as_ref().map_or(0, |it| it.sealed.len());
-        Self {
-            bytes: JOB_OVERHEAD_BYTES + intent.bytes().len() + witness_bytes,
-            intent,
-            witness,
-            proof,
-            proved: None,
-            stage: Stage::Waiting,
-            gives: Footing::None,
-            is_owners: false,
-            is_asking: false,
-            is_unopened: false,
-            is_vetted: false,
-            was_doubted: false,
-            attempts: 0,
-            waiters: SmallVec::new(),
-            client,
-            arrived,
-            proof_came: arrived,
-            sent: None,
-            patience_ends,
-        }
-    }
-
-    pub fn slot(&self) -> Slot {
-        slot_of(&self.intent)
-    }
-
-    /// Whether `new` asks for nothing more than this job does. Until the kernel has accepted a
-    /// witness, only the same bytes do, so a stranger's witness never stands in for the owner's.
-    pub fn covers(&self, new: &Self) -> bool {
-        self.intent.id() == new.intent.id()
-            && match (&self.witness, &new.witness) {
-                (Some(ours), Some(theirs)) => {
-                    self.is_owners
-                        || (ours.sealed == theirs.sealed
-                            && ours.anchor_height == theirs.anchor_height)
-                }
-                (None, None) => self.proof == new.proof,
-                _ => false,
-            }
-    }
-}
-
 pub(crate) struct Table<C> {
     jobs: SlotMap<JobId, Job<C>>,
     /// Oldest first.
     slots: HashMap<Slot, Rivals>,
     /// Those in `Stage::Sent`, since the feed names a rejection by id alone.
     sent: HashMap<IntentId, JobId>,
-    witnesses: Shares<Client>,
+    allowances: [Shares<Client>; 3],
     /// Only what the owner signed counts against an account.
     owners: Shares<AccountKey>,
-    /// Held until the transaction is in a batch, which is how a slow ledger closes the door.
-    submits: Shares<Client>,
     /// Jobs that are known to be their owners'.
     pub owned: usize,
 }
@@ -180,9 +47,8 @@ impl<C> Default for Table<C> {
             jobs: SlotMap::default(),
             slots: HashMap::default(),
             sent: HashMap::default(),
-            witnesses: Shares::new(JOB_BYTES),
+            allowances: [WAITING_BYTES, JOB_BYTES, SUBMIT_BYTES].map(Shares::new),
             owners: Shares::new(JOB_BYTES),
-            submits: Shares::new(SUBMIT_BYTES),
             owned: 0,
         }
     }
@@ -194,7 +60,7 @@ impl<C> Table<C> {
     }
 
     pub fn bytes(&self) -> usize {
-        self.witnesses.used() + self.submits.used()
+        self.allowances.iter().map(Shares::used).sum()
     }
 
     pub fn ids(&self) -> Vec<JobId> {
@@ -239,23 +105,40 @@ impl<C> Table<C> {
     }
 
     pub fn has_room_for(&self, job: &Job<C>) -> bool {
-        let client = job.client.holder();
-        match job.witness {
-            None => self.submits.has_room(&client, job.bytes),
-            Some(_) => {
-                self.witnesses.has_room(&client, job.bytes)
-                    && self.owners.has_room(&job.slot().0, job.bytes)
+        self.allowances[job.allowance() as usize].has_room(&job.client.holder(), job.bytes)
+            && (job.witness.is_none() || self.owners.has_room(&job.slot().0, job.bytes))
+    }
+
+    /// Moves the job's bytes to another allowance, whether or not that has room.
+    pub fn charge(&mut self, id: JobId, to: Option<Allowance>) {
+        let job = &mut self.jobs[id];
+        if let Some(from) = std::mem::replace(&mut job.charged, to) {
+            self.allowances[from as usize].give_back(job.client.holder(), job.bytes);
+        }
+        if let Some(to) = to {
+            self.allowances[to as usize].take(job.client.holder(), job.bytes);
+        }
+    }
+
+    /// False if the job may not go on waiting.
+    pub fn let_wait(&mut self, id: JobId) -> bool {
+        let (job, waiting) = (
+            &self.jobs[id],
+            &self.allowances[Allowance::Waiting as usize],
+        );
+        match job.charged {
+            Some(Allowance::Waiting) => !waiting.is_over(&job.client.holder()),
+            None if !job.is_owners && !waiting.has_room(&job.client.holder(), job.bytes) => false,
+            _ => {
+                self.charge(id, Some(Allowance::Waiting));
+                true
             }
         }
     }
 
-    /// The job is not in `Stage::Sent`.
+    /// The job is in `Stage::Waiting`, and is charged when it is first looked at.
     pub fn insert(&mut self, job: Job<C>) -> JobId {
         let (slot, is_owners) = (job.slot(), job.is_owners);
-        match job.witness {
-            None => self.submits.take(job.client.holder(), job.bytes),
-            Some(_) => self.witnesses.take(job.client.holder(), job.bytes),
-        }
         let id = self.jobs.insert(Job {
             is_owners: false,
             ..job
@@ -283,7 +166,7 @@ impl<C> Table<C> {
         (job.stage, job.sent) = (Stage::Sent, Some(now));
         self.sent.insert(job.intent.id(), id);
         if job.witness.is_none() {
-            (self.submits).give_back(job.client.holder(), std::mem::take(&mut job.bytes));
+            self.charge(id, None);
         }
     }
 
@@ -294,6 +177,8 @@ impl<C> Table<C> {
     }
 
     pub fn remove(&mut self, id: JobId) -> Option<Job<C>> {
+        self.jobs.get(id)?;
+        self.charge(id, None);
         let job = self.jobs.remove(id)?;
         if let Entry::Occupied(mut rivals) = self.slots.entry(job.slot()) {
             rivals.get_mut().retain(|rival| *rival != id);
@@ -305,13 +190,8 @@ impl<C> Table<C> {
             self.sent.remove(&job.intent.id());
         }
         self.owned -= usize::from(job.is_owners);
-        if job.witness.is_some() {
-            self.witnesses.give_back(job.client.holder(), job.bytes);
-            if job.is_owners {
-                self.owners.give_back(job.slot().0, job.bytes);
-            }
-        } else if job.bytes > 0 {
-            self.submits.give_back(job.client.holder(), job.bytes);
+        if job.is_owners && job.witness.is_some() {
+            self.owners.give_back(job.slot().0, job.bytes);
         }
         Some(job)
     }

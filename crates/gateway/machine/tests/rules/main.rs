@@ -1,6 +1,7 @@
 //! The gateway's rules, in virtual time, against a small model of the ledger and the pool.
 
 mod chains;
+mod chaos;
 mod health;
 mod listening;
 mod payments;

@@ -152,47 +152,74 @@ fn a_connection_that_sends_forgeries_is_cut_short_and_no_other_is() {
 #[test]
 fn one_connection_cannot_take_all_the_room_for_transactions() {
     let mut world = World::new();
+    world.credit_per_block = 1;
+    world.change_leader(1);
     let output = Output {
         commitment: Hash([1; 32]),
         tag: Tag([0; 8]),
         sealed: vec![0; 500],
     };
-    let large = |world: &World, account, nonce| {
+    let large = |world: &World, account| {
         world.changed(&world.first(account), |it| {
-            (it.nonce, it.outputs) = (nonce, vec![output.clone(); 1024])
+            it.outputs = vec![output.clone(); 1024]
         })
     };
     world.client = STRANGER;
     let flood: Vec<_> = (100..250)
-        .map(|account| world.submit(&large(&world, account, 5)))
+        .map(|account| world.submit(&large(&world, account)))
         .collect();
     world.client = OWNER;
-    let intent = large(&world, 1, 1);
+    let intent = world.first(1);
     let phone = world.submit(&intent);
-    world.run(200);
+    world.run(500);
     assert_eq!(flood[149].cause(), Cause::Overloaded);
     world.receipt(&phone, &intent);
 }
 
 #[test]
-fn made_up_datagram_addresses_hold_memory_as_one_client() {
+fn orphans_from_any_number_of_connections_take_no_room_from_real_payments() {
     let mut world = World::new();
-    let (witness, mut last) = (Bytes::from(vec![0; 3 << 20]), None);
-    for address in 0..400 {
-        world.client = Client::Datagram(address);
-        let intent = world.changed(&world.first(address as u32 + 100), |it| it.nonce = 5);
-        last = Some(world.call(Call::Prove {
+    let (witness, mut phones) = (Bytes::from(vec![0; 3 << 20]), Vec::new());
+    for connection in 100..5000 {
+        world.client = Client::Connection(connection);
+        let intent = world.changed(&world.first(connection as u32), |it| it.nonce = 5);
+        phones.push(world.call(Call::Prove {
             intent: intent.bytes().clone(),
-            sealed_witness: witness.clone(),
+            sealed_witness: witness.slice(..witness.len() >> (connection / 200)),
             ticket: Bytes::new(),
             own_proof_ms: 0,
             anchor_height: None,
             patience_ms: 0,
         }));
     }
+    world.client = OWNER;
+    let [pooled, own] = [1, 2].map(|account| world.first(account));
+    let paid = [world.prove(&pooled), world.submit(&own)];
+    world.run(400);
+    assert_eq!(phones.last().unwrap().cause(), Cause::Overloaded);
+    world.receipt(&paid[0], &pooled);
+    world.receipt(&paid[1], &own);
+    phones.iter().for_each(Phone::hang_up);
+    world.makes_blocks = false;
+    world.run(4000);
+    assert_eq!(world.figures().job_bytes, 0);
+}
+
+#[test]
+fn made_up_datagram_addresses_hold_memory_as_one_client() {
+    let mut world = World::new();
+    let witness = vec![0; 1 << 20];
+    let mut orphan = |client, account| {
+        world.client = client;
+        let intent = world.changed(&world.first(account), |it| it.nonce = 5);
+        world.prove_with(&intent, &witness, 0)
+    };
+    let flood: Vec<_> = (0..200)
+        .map(|it| orphan(Client::Datagram(it.into()), it))
+        .collect();
+    let other = orphan(OWNER, 999);
     world.run(1);
-    assert_eq!(last.unwrap().cause(), Cause::Overloaded);
-    assert!(world.figures().job_bytes <= 1 << 30);
+    assert!(flood[199].cause() == Cause::Overloaded && other.waits());
 }
 
 #[test]
