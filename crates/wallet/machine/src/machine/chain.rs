@@ -131,6 +131,8 @@ pub(super) struct Chain {
     pub setbacks: u32,
     pub needs_pause: bool,
     pub not_before: Time,
+    /// A claim has made way for an order, and is not built again before that is.
+    pub order_is_next: bool,
     pub device_refused: bool,
     pub pool_refused: bool,
     /// From the start of a proof on the device until it was refused as too late.

@@ -63,6 +63,10 @@ impl Step<'_> {
     }
 
     pub fn plan_claim(&mut self) -> Option<Plan> {
+        self.work.chain.order_is_next &= self.work.orders.waiting().next().is_some();
+        if self.work.chain.order_is_next {
+            return None;
+        }
         let plan = self
             .plan_safe_claim()
             .or_else(|| self.plan_contested_claim());
@@ -169,8 +173,13 @@ impl Step<'_> {
                 && claim.positions().len() < BULK_CLAIM_NOTES
                 && taken + due >= BULK_CLAIM_NOTES
         };
-        if held_up || outgrown() {
+        if held_up {
             self.drop_attempts(claim.serial);
+            self.work.chain.order_is_next = true;
+        } else if outgrown() {
+            self.drop_attempts(claim.serial);
+            // Its own paths would only make the same claim again.
+            self.work.paths = Default::default();
         }
     }
 }

@@ -119,6 +119,7 @@ impl Step<'_> {
         {
             return None;
         }
+        self.work.chain.order_is_next = false;
         let short = shortfall(state, &first);
         let mut inputs = None;
         if short > 0 {

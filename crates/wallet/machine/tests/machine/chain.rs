@@ -1,17 +1,18 @@
 //! One honest server in memory: the real ledger, with the plainest answer to each call.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use tally_api::{
-    AccountAnswer, Answer, Call, CommittedTransaction, LedgerNote, NotesPage, NullifiersAnswer,
-    Response, TransactionsPage,
+    AccountAnswer, Answer, BlockPathAnswer, Call, Cause, CommittedTransaction, LedgerNote,
+    NotesPage, NullifiersAnswer, Refusal, Request, Response, TransactionsPage,
 };
 use tally_kernel::{AccountState, SealingSecret, Witness, execute};
 use tally_ledger::{Ledger, Outlook, funding};
 use tally_protocol::{
-    Batch, BlockPath, Entry, Genesis, Header, Intent, ListTree, Never, NeverReason, NotePath,
-    Outcome, Receipt, SignedHeader, Tag, testing::TestNetwork,
+    AccountId, Batch, BlockPath, Close, Directive, Entry, FIRST_VERSION, FundedAccount, Genesis,
+    Header, Intent, IntentId, ListTree, NetworkId, NeverReason, NotePath, Outcome, Pace, Receipt,
+    Reference, SignedHeader, Tag, Transaction, VERSION, testing::TestNetwork,
 };
 use tally_wallet_machine::Seed;
 
@@ -23,6 +24,9 @@ pub const ISSUER: u8 = 99;
 pub struct Block {
     pub signed: SignedHeader,
     pub intents: Vec<Intent>,
+    entries: Vec<Entry>,
+    close: Close,
+    links: Vec<u64>,
     transactions: ListTree,
     notes: ListTree,
 }
@@ -33,7 +37,12 @@ pub struct Chain {
     pub blocks: Vec<Block>,
     /// By position.
     notes: Vec<LedgerNote>,
-    pub queue: Vec<Intent>,
+    /// For the next block.
+    pub queue: Vec<Transaction>,
+    /// While this is set, the pool quotes it and keeps every job in `held`.
+    pub pool_wait: Option<Duration>,
+    pub held: Vec<Intent>,
+    pub interval: Duration,
     /// The most notes or transactions in one answer.
     pub page_size: usize,
 }
@@ -42,31 +51,42 @@ pub fn seed(number: u8) -> Seed {
     Seed::from_bytes([number; 32])
 }
 
+fn funded(network: NetworkId) -> Vec<FundedAccount> {
+    let row = |n| AccountState::genesis_row(&network, seed(n).first_owner(), OPENING_BALANCE);
+    (0..FUNDED).map(row).collect()
+}
+
 impl Chain {
-    pub fn new() -> Self {
-        let rows = |network| {
-            let row =
-                |n| AccountState::genesis_row(&network, seed(n).first_owner(), OPENING_BALANCE);
-            (0..FUNDED).map(row).collect::<Vec<_>>()
-        };
+    pub fn new(version: u8) -> Self {
         let network = TestNetwork::new(
             3,
-            |parameters| parameters.issuer = seed(ISSUER).first_owner(),
-            |parameters| funding(rows(parameters.network()), OPENING_BALANCE).unwrap(),
+            |parameters| {
+                (parameters.issuer, parameters.version) = (seed(ISSUER).first_owner(), version);
+                if version == FIRST_VERSION {
+                    parameters.block_interval_ms = 250;
+                }
+            },
+            |parameters| funding(funded(parameters.network()), OPENING_BALANCE).unwrap(),
         );
         let genesis = network.genesis.clone();
         let first = Block {
             signed: network.sign(genesis.header()),
             intents: Vec::new(),
+            entries: Vec::new(),
+            close: Close::of(&genesis, &genesis.header(), &genesis.header()),
+            links: Vec::new(),
             transactions: ListTree::new(Vec::new()),
             notes: ListTree::new(Vec::new()),
         };
         Self {
-            ledger: Ledger::from_genesis(genesis.clone(), rows(genesis.network())).unwrap(),
+            ledger: Ledger::from_genesis(genesis.clone(), funded(genesis.network())).unwrap(),
+            interval: Duration::from_millis(genesis.parameters().block_interval_ms.into()),
             network,
             blocks: vec![first],
             notes: Vec::new(),
             queue: Vec::new(),
+            pool_wait: None,
+            held: Vec::new(),
             page_size: usize::MAX,
         }
     }
@@ -83,23 +103,68 @@ impl Chain {
         self.blocks.iter().flat_map(|block| &block.intents)
     }
 
-    pub fn seal(&mut self) {
+    /// What anyone who holds its witness can do with an intent.
+    pub fn order(&mut self, intent: Intent) {
+        let reference = Reference::of(self.tip());
+        self.queue.push(Transaction { intent, reference });
+    }
+
+    pub fn close(&mut self, elapsed: Duration, directive: Option<Directive>) {
+        if self.pool_wait.is_none() {
+            std::mem::take(&mut self.held)
+                .into_iter()
+                .for_each(|it| self.order(it));
+        }
         let (network, key) = (self.genesis().network(), self.network.authority.public());
-        let batch = |intent| {
-            let bytes = Batch::encode(&network, &key, [(intent, &key)].into_iter(), |_| vec![0]);
+        let batch = |it| {
+            let bytes = Batch::encode(&network, &key, [(it, &key)].into_iter(), |_| vec![0]);
             Entry::decode(&network, bytes.unwrap()).unwrap()
         };
-        let mut intents = std::mem::take(&mut self.queue);
-        let entries: Vec<_> = intents.iter().map(batch).collect();
-        let applied = self
-            .ledger
-            .apply(&entries, self.tip().time_ms + 250)
-            .unwrap();
+        // A child waits for its parent.
+        let queued: Vec<_> = self.queue.iter().map(|it| (it.intent.account(), it.intent.nonce())).collect();
+        self.queue.sort_by_key(|Transaction { intent, .. }| {
+            let is_ancestor = |(account, nonce): &&(AccountId, u64)| *account == intent.account() && *nonce < intent.nonce();
+            queued.iter().filter(is_ancestor).count()
+        });
+        let mut entries: Vec<_> = self.queue.iter().map(batch).collect();
+        let sign = |it: Directive| it.sign(&network, &self.network.authority);
+        entries.extend(directive.map(sign).map(Entry::Directive));
+        let close = Close {
+            time_ms: self.tip().time_ms + elapsed.as_millis() as u64,
+            pace: Some(Pace {
+                elapsed_ms: elapsed.as_millis() as u64,
+                interval_ms: self.interval.as_millis() as u32,
+            }),
+        };
+        self.queue.clear();
+        self.apply(entries, close);
+    }
+
+    /// Every replica is restored from a backup that ends at `height`.
+    pub fn lose_blocks_after(&mut self, height: u64) {
+        let kept = self
+            .blocks
+            .drain(1..)
+            .take(height as usize)
+            .collect::<Vec<_>>();
+        *self = Self::new(self.genesis().parameters().version);
+        kept.into_iter()
+            .for_each(|it| self.apply(it.entries, it.close));
+    }
+
+    fn apply(&mut self, entries: Vec<Entry>, close: Close) {
+        let applied = self.ledger.apply(&entries, &close).unwrap();
         let mut verdicts = applied.verdicts.iter().flatten();
-        intents.retain(|_| verdicts.next().unwrap().is_ok());
+        let intents = entries.iter().flat_map(Entry::intents);
         let block = Block {
             signed: self.network.sign(applied.header),
-            intents,
+            intents: intents
+                .filter(|_| verdicts.next().unwrap().is_ok())
+                .cloned()
+                .collect(),
+            entries,
+            close,
+            links: applied.links,
             transactions: applied.transactions,
             notes: applied.notes,
         };
@@ -121,26 +186,82 @@ impl Chain {
 
     /// What a server does once, when a call arrives.
     pub fn receive(&mut self, call: &Call) {
-        let (Call::Prove { intent, .. } | Call::Submit { intent, .. }) = call else {
-            return;
-        };
-        let intent = self.decode(intent);
-        if let Call::Prove { sealed_witness, .. } = call {
-            let pool = SealingSecret::new(&TestNetwork::POOL_SECRET);
-            let witness = Witness::open(&pool, intent.id(), sealed_witness).unwrap();
-            execute(self.genesis(), &intent, &witness).expect("the kernel accepts it");
+        match call {
+            Call::Submit {
+                intent, reference, ..
+            } => {
+                let (intent, reference) = (self.decode(intent), *reference);
+                self.queue.push(Transaction { intent, reference });
+            }
+            Call::Prove {
+                intent,
+                sealed_witness,
+                anchor_height,
+                ..
+            } => {
+                let (intent, pool) = (
+                    self.decode(intent),
+                    SealingSecret::new(&TestNetwork::POOL_SECRET),
+                );
+                let witness = Witness::open(&pool, intent.id(), sealed_witness).unwrap();
+                assert_eq!(witness.anchor_height(), *anchor_height);
+                let is_here = |it: &Header| {
+                    self.blocks
+                        .get(it.height as usize)
+                        .is_some_and(|own| own.signed.header == *it)
+                };
+                if witness.anchor.iter().all(is_here) {
+                    let path = anchor_height.map_or(Vec::new(), |it| self.block_path(it).path);
+                    let executed = execute(self.genesis(), &intent, &witness, self.tip(), &path);
+                    executed.expect("the kernel accepts it");
+                    self.held.push(intent);
+                }
+            }
+            _ => {}
         }
-        self.queue.push(intent);
     }
 
-    /// `None` while the call waits.
+    /// `None` while the call waits. It has waited for `waited` so far.
+    pub fn reply(&self, request: &Request, waited: Duration) -> Option<Result<Response, Refusal>> {
+        let height = self.tip().height;
+        let refuse = |cause| Some(Err(Refusal::new(cause, "no")));
+        match &request.call {
+            _ if request.min_height > height => refuse(Cause::Behind),
+            Call::Header { block: Some(block) } if *block > height => refuse(Cause::Behind),
+            Call::NotePaths(at) if at.iter().any(|at| *at >= self.notes.len() as u64) => {
+                refuse(Cause::NotFound)
+            }
+            Call::Prove { .. } if self.ledger.view().next_version() < VERSION => {
+                refuse(Cause::Unavailable)
+            }
+            Call::Submit {
+                intent, reference, ..
+            } if reference.expiry() <= height && self.decided(&self.decode(intent)).is_none() => {
+                refuse(Cause::StaleReference)
+            }
+            call => self.answer_after(call, waited).map(Ok),
+        }
+    }
+
     pub fn answer(&self, call: &Call) -> Option<Response> {
-        let (view, tip) = (
-            self.ledger.view(),
-            self.blocks.last().unwrap().signed.clone(),
-        );
+        self.answer_after(call, Duration::ZERO)
+    }
+
+    pub fn signed_tip(&self) -> SignedHeader {
+        self.blocks.last().unwrap().signed.clone()
+    }
+
+    fn answer_after(&self, call: &Call, waited: Duration) -> Option<Response> {
+        let (view, tip) = (self.ledger.view(), self.signed_tip());
+        let is_over = |wait_ms: &u32| waited.as_millis() >= (*wait_ms).into();
         let answer = match call {
-            Call::Header { block: None } => Answer::Header(tip),
+            Call::Header { block } => {
+                Answer::Header(block.map_or(tip, |it| self.blocks[it as usize].signed.clone()))
+            }
+            Call::BlockPath { block } => Answer::BlockPath(BlockPathAnswer {
+                tip,
+                path: self.block_path(*block),
+            }),
             Call::Account(id) => Answer::Account(AccountAnswer {
                 tip,
                 proof: view.account_proof(id),
@@ -159,35 +280,19 @@ impl Chain {
                 wait_ms,
             } => {
                 let page = self.mailbox(*tag, *from_position, self.page_size.min(*limit as usize));
-                Answer::Notes(Some(page).filter(|page| *wait_ms == 0 || !page.notes.is_empty())?)
+                Answer::Notes(Some(page).filter(|page| is_over(wait_ms) || !page.notes.is_empty())?)
             }
             Call::NotePaths(positions) => Answer::Notes(self.page(positions)),
             Call::Transactions {
                 account,
                 block,
                 from_nonce,
-            } => {
-                let own = |it: &&Intent| it.account() == *account && it.nonce() >= *from_nonce;
-                let listed = |block: &Block| -> Vec<_> {
-                    let own = block.intents.iter().filter(own);
-                    own.map(|it| block.listed(it)).collect()
-                };
-                let mut transactions = listed(&self.blocks[*block as usize]);
-                let more = transactions.len() > self.page_size;
-                transactions.truncate(self.page_size);
-                // A replica reaches back as far as it likes, so this one does only at times.
-                let reach = if more || transactions.is_empty() {
-                    0
-                } else {
-                    *block as usize % 8
-                };
-                for earlier in self.blocks[..*block as usize].iter().rev().take(reach) {
-                    transactions.splice(..0, listed(earlier));
-                }
-                Answer::Transactions(TransactionsPage { transactions, more })
-            }
+            } => Answer::Transactions(self.history(*account, *block, *from_nonce)),
             Call::Prove { intent, .. } | Call::Submit { intent, .. } => {
-                Answer::Outcome(self.outcome(&self.decode(intent))?)
+                Answer::Outcome(self.outcome(&self.decode(intent), self.pool_wait.is_some())?)
+            }
+            Call::Outcome { intent, wait_ms } => {
+                Answer::Outcome(self.outcome(&self.decode(intent), is_over(wait_ms))?)
             }
             other => panic!("no wallet asks {other:?}"),
         };
@@ -201,20 +306,85 @@ impl Chain {
         Intent::decode(&self.genesis().network(), intent.clone()).unwrap()
     }
 
-    fn outcome(&self, intent: &Intent) -> Option<Outcome> {
+    fn outcome(&self, intent: &Intent, must_answer: bool) -> Option<Outcome> {
+        let tip = Box::new(self.signed_tip());
+        self.decided(intent).or_else(|| match self.pool_wait {
+            _ if self.queue.iter().any(|it| it.intent == *intent) => None,
+            _ if !self.held.contains(intent) => Some(Outcome::Pending { tip }),
+            wait => wait.filter(|_| must_answer).map(|wait| Outcome::Accepted {
+                expected_wait_ms: wait.as_millis() as u32,
+                tip,
+            }),
+        })
+    }
+
+    fn decided(&self, intent: &Intent) -> Option<Outcome> {
         let reason = match self.ledger.view().outlook(intent).unwrap() {
             Outlook::Possible => return None,
             Outlook::Never(reason) => reason,
-            Outlook::NonceUsed { .. } => NeverReason::NonceTaken,
+            Outlook::NonceUsed { .. } | Outlook::NoncePassed { .. } => NeverReason::NonceTaken,
         };
-        let holder = self.blocks.iter().find(|it| it.intents.contains(intent));
-        Some(match holder {
-            Some(block) => Outcome::Committed(block.listed(intent).receipt.into()),
-            None => Outcome::Never(Never {
-                height: self.tip().height,
-                reason,
-            }),
+        let tip = Box::new(self.signed_tip());
+        Some(match self.find(intent.id()) {
+            Some((block, index)) => Outcome::Committed(block.listed(index).receipt.into()),
+            None => Outcome::Never { reason, tip },
         })
+    }
+
+    fn find(&self, id: IntentId) -> Option<(&Block, usize)> {
+        let mut blocks = self.blocks.iter().rev();
+        blocks.find_map(|block| Some((block, block.intents.iter().position(|it| it.id() == id)?)))
+    }
+
+    /// Follows the links back from `block` while whole blocks fit. Version 1 blocks have none.
+    fn history(&self, account: AccountId, block: u64, from_nonce: u64) -> TransactionsPage {
+        let own = |block: u64| {
+            let intents = self
+                .blocks
+                .get(block as usize)
+                .map_or(&[][..], |it| &it.intents);
+            let is_own = |at: &usize| {
+                intents[*at].account() == account && intents[*at].nonce() >= from_nonce
+            };
+            (0..intents.len())
+                .filter(is_own)
+                .map(|at| (block as usize, at))
+                .collect::<Vec<_>>()
+        };
+        let link = |page: &[(usize, usize)]| {
+            let (block, index) = page
+                .first()
+                .map(|(block, index)| (&self.blocks[*block], *index))?;
+            Some(block.links[index])
+                .filter(|it| *it > 0 && block.signed.header.version > FIRST_VERSION)
+        };
+        let mut page = own(block);
+        let more = page.len() > self.page_size;
+        page.truncate(self.page_size);
+        while let Some(earlier) = link(&page).filter(|it| *it < page[0].0 as u64).map(own)
+            && (1..=self.page_size - page.len()).contains(&earlier.len())
+        {
+            page.splice(..0, earlier);
+        }
+        TransactionsPage {
+            transactions: page
+                .iter()
+                .map(|(block, at)| self.blocks[*block].listed(*at))
+                .collect(),
+            more,
+            earlier_block: link(&page),
+        }
+    }
+
+    fn block_path(&self, height: u64) -> BlockPath {
+        let (_, earlier) = self.blocks.split_last().unwrap();
+        let later = &self.blocks[1..];
+        let chain = || ListTree::new(later.iter().map(|it| it.signed.header.parent).collect());
+        let path = ((height as usize) < earlier.len()).then(|| chain().path(height as usize));
+        BlockPath {
+            header: self.blocks[height as usize].signed.header.clone(),
+            path: path.unwrap_or_default(),
+        }
     }
 
     fn mailbox(&self, tag: Tag, from: u64, limit: usize) -> NotesPage {
@@ -234,21 +404,11 @@ impl Chain {
             .iter()
             .map(|at| self.notes[*at as usize].clone())
             .collect();
-        let (tip, earlier) = self.blocks.split_last().unwrap();
-        let chain = ListTree::new(earlier.iter().map(|it| it.signed.header.hash()).collect());
-        let heights: BTreeSet<_> = notes.iter().map(|it| it.path.height as usize).collect();
-        let path = |height: usize| BlockPath {
-            header: self.blocks[height].signed.header.clone(),
-            path: if height < earlier.len() {
-                chain.path(height)
-            } else {
-                Vec::new()
-            },
-        };
+        let heights: BTreeSet<_> = notes.iter().map(|it| it.path.height).collect();
         NotesPage {
-            tip: tip.signed.clone(),
+            tip: self.signed_tip(),
             notes,
-            blocks: heights.into_iter().map(path).collect(),
+            blocks: heights.into_iter().map(|it| self.block_path(it)).collect(),
             next_position: 0,
             more: false,
         }
@@ -264,8 +424,8 @@ impl Block {
         }
     }
 
-    fn listed(&self, intent: &Intent) -> CommittedTransaction {
-        let index = self.intents.iter().position(|it| it == intent).unwrap();
+    fn listed(&self, index: usize) -> CommittedTransaction {
+        let intent = &self.intents[index];
         let notes_before = self.intents[..index]
             .iter()
             .map(|it| it.outputs().len())

@@ -2,14 +2,11 @@
 
 use std::time::Duration;
 
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha8Rng;
-use tally_protocol::NeverReason;
 use tally_wallet_machine::{Action, Event, Failure, OrderError, Payment};
 
 use crate::{
     chain::{OPENING_BALANCE, seed},
-    world::{Device, Fate, World, is_attempt},
+    world::World,
 };
 
 #[test]
@@ -52,7 +49,7 @@ fn an_old_backup_finds_its_key_paid_even_if_it_has_given_up_or_cannot_afford_it(
         world.pay(&mut friend, "gift", phone.address(), 100);
         let note = world.pay(&mut phone, "k", friend.address(), amount);
         for n in 0..3 {
-            world.seal(70);
+            world.close(70);
             world.pay(&mut phone, &n.to_string(), friend.address(), 1);
         }
         let action = Action::Pay(Payment::new(friend.address(), amount));
@@ -136,80 +133,23 @@ fn after_a_rotation_the_thief_is_out_and_old_addresses_and_the_seed_still_work()
     );
 }
 
-/// Three devices get the same orders over a network that loses and lies, and they crash.
 #[test]
-fn whatever_happens_each_key_is_paid_at_most_once_and_answered_truly() {
-    for run in 0..25 {
-        let (mut world, mut rng) = (World::new(), ChaCha8Rng::seed_from_u64(run));
-        let to = world.keys(1).address();
-        let mut devices = [0; 3].map(|number| world.device(number));
-        let mut answers = Vec::new();
-        for step in 0..120u64 {
-            let device = &mut devices[rng.random_range(..3usize)];
-            if rng.random_ratio(1, 8) {
-                world.exchange(device);
-                answers.append(&mut device.events);
-                *device = device.restarted();
-            }
-            let mut luck = ChaCha8Rng::seed_from_u64(rng.random());
-            device.network = Box::new(move |call| match luck.random_range(..10u8) {
-                0 => Fate::Swallow,
-                1 | 2 => Fate::LoseReply,
-                3 if is_attempt(call) => Fate::never(NeverReason::Expired),
-                4 if is_attempt(call) => Fate::never(NeverReason::NonceTaken),
-                _ => Fate::Deliver,
-            });
-            if step % 6 == 0 {
-                let (name, amount) = (step.to_string(), step + 1);
-                let give_up = Duration::from_secs(rng.random_range(1..20));
-                let copies = if step % 12 == 0 { 3 } else { 1 };
-                for device in devices.iter_mut().take(copies) {
-                    world.order_until(
-                        device,
-                        &name,
-                        Action::Pay(Payment::new(to, amount)),
-                        give_up,
-                    );
-                }
-            }
-            world.run(1, &mut devices.each_mut());
-        }
-        devices
-            .iter_mut()
-            .for_each(|it| it.network = Box::new(|_| Fate::Deliver));
-        world.finish(&mut devices.each_mut());
-        world.seal(70);
-        answers.extend(
-            devices
-                .iter_mut()
-                .flat_map(|it| std::mem::take(&mut it.events)),
-        );
-        check_answers(&world.restore(0), &answers, run);
+fn a_history_comes_in_a_few_calls_at_any_page_size() {
+    let mut world = World::new();
+    let mut phone = world.device(0);
+    for n in 0..200 {
+        world.tap(&mut phone, &n.to_string(), world.keys(1).address(), 1);
+        world.exchange(&mut phone);
+        world.close(n % 2);
     }
-}
-
-fn check_answers(restored: &Device, answers: &[Event], run: u64) {
-    let paid = restored.events.iter().flat_map(|event| match event {
-        Event::Settled(transaction) => &transaction.orders[..],
-        _ => &[],
-    });
-    let spent: u64 = paid.clone().map(|done| done.action.cost()).sum();
-    assert_eq!(restored.balance(), OPENING_BALANCE - spent, "run {run}");
-    for step in (0..120).step_by(6) {
-        let name = step.to_string();
-        let times = paid
-            .clone()
-            .filter(|done| done.key.as_str() == name)
-            .count();
-        let told = answers.iter().filter_map(|event| match event {
-            Event::Committed { key, .. } if key.as_str() == name => Some(1),
-            Event::Failed { key, .. } if key.as_str() == name => Some(0),
-            _ => None,
-        });
-        let told: Vec<_> = told.collect();
-        // A device answers for its own attempts: another one may still pay the same key.
-        let copies = if step % 12 == 0 { 3 } else { 1 };
-        assert_eq!(told.len(), copies, "run {run}, key {name}");
-        assert_eq!(told.iter().max(), Some(&times), "run {run}, key {name}");
+    world.finish(&mut [&mut phone]);
+    for (page_size, most_calls) in [(1024, 3), (64, 6), (3, 102), (1, 202)] {
+        world.chain.page_size = page_size;
+        let restored = world.restore(0);
+        assert_eq!(
+            (restored.store.paid.len(), restored.balance()),
+            (200, phone.balance())
+        );
+        assert!(restored.sent.len() <= most_calls, "{}", restored.sent.len());
     }
 }

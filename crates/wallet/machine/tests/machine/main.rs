@@ -1,9 +1,15 @@
 //! The payment logic against the real kernel and ledger, in virtual time.
 
 mod chain;
+mod chains;
+mod clocks;
 mod devices;
+mod losses;
 mod notes;
 mod payments;
 mod pool;
+mod random;
+mod store;
+mod upgrade;
 mod verdicts;
 mod world;

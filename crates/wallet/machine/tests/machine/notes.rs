@@ -5,7 +5,7 @@ use tally_wallet_machine::{Event, OrderError};
 
 use crate::{
     chain::OPENING_BALANCE,
-    world::{Fate, World},
+    world::{Fate, SECOND, World},
 };
 
 const NEWCOMER: u8 = 50;
@@ -85,13 +85,13 @@ fn a_note_that_its_sender_could_reclaim_never_rides_with_a_payment_or_a_safe_not
     let mut world = World::new();
     let (mut payer, mut payee) = (world.device(0), world.device(1));
     world.tap_reclaimable(&mut payer, "contested", payee.address(), 30);
-    world.tap_reclaimable(&mut payer, "safe for now", payee.address(), 1000);
+    world.tap_reclaimable(&mut payer, "safe for now", payee.address(), 10_000);
     world.pay(&mut payer, "final", payee.address(), 1);
-    payee.sync();
-    world.finish(&mut [&mut payee]);
+    payee.set_listening(true);
+    world.exchange(&mut payee);
     payee.claim();
     world.pay(&mut payee, "k", payer.address(), 1);
-    let shape = |it: &&std::sync::Arc<tally_kernel::Transaction>| {
+    let shape = |it: &&std::sync::Arc<tally_kernel::SignedIntent>| {
         (it.witness.inputs.len(), it.witness.outputs.len())
     };
     assert_eq!(
@@ -131,7 +131,7 @@ fn of_a_claim_and_a_reclaim_exactly_one_wins_and_the_other_is_told() {
 }
 
 #[test]
-fn a_reclaim_waits_for_its_height() {
+fn a_reclaim_waits_for_its_moment() {
     let mut world = World::new();
     let mut sender = world.device(0);
     world.tap_reclaimable(&mut sender, "k", world.keys(1).address(), 40);
@@ -141,7 +141,7 @@ fn a_reclaim_waits_for_its_height() {
     world.finish(&mut [&mut sender]);
     assert_eq!(
         (world.chain.tip().height, sender.balance()),
-        (41, OPENING_BALANCE)
+        (81, OPENING_BALANCE)
     );
 }
 
@@ -162,7 +162,7 @@ fn a_sender_who_reclaims_one_note_a_block_cannot_hold_up_the_others() {
         griefer.reclaim(note).unwrap();
         world.exchange(&mut griefer);
         world.exchange(&mut merchant);
-        world.seal(1);
+        world.close(1);
     }
     let claimed = |it: &Event| matches!(it, Event::NoteConsumed { note, .. } if note.commitment == honest.note("k"));
     assert_eq!(merchant.count(claimed), 1);
@@ -178,7 +178,7 @@ fn contested_notes_get_a_turn_among_endless_payments() {
     for n in 0..8 {
         world.tap(&mut busy, &n.to_string(), payer.address(), 1);
         world.exchange(&mut busy);
-        world.seal(1);
+        world.close(1);
     }
     assert_eq!(busy.count(|it| matches!(it, Event::NoteConsumed { .. })), 1);
 }
@@ -190,12 +190,88 @@ fn paths_that_no_server_has_yet_hold_up_no_payment() {
     world.pay(&mut payer, "in", payee.address(), 5);
     payee.sync();
     world.finish(&mut [&mut payee]);
-    world.seal(20);
+    world.close(20);
     payee.network = Box::new(|call| match call {
         Call::NotePaths(_) => Fate::refuse(Refusal::new(Cause::NotHereYet, "backfilling")),
         _ => Fate::Deliver,
     });
+    payee.claim();
     world.tap(&mut payee, "out", payer.address(), 1);
     world.run(1, &mut [&mut payee]);
     assert!(matches!(payee.outcome("out"), Some(Ok(_))));
+}
+
+#[test]
+fn a_payment_takes_the_one_large_note_behind_many_small_ones() {
+    let mut world = World::new();
+    let (mut payer, mut shop) = (world.device(0), world.device(NEWCOMER));
+    let to = shop.address();
+    (0..3000).for_each(|n| world.tap(&mut payer, &n.to_string(), to, 1));
+    world.pay(&mut payer, "large", to, 500_000);
+    // The small ones alone would do too, in three transactions.
+    world.pay(&mut shop, "k", payer.address(), 2500);
+    assert_eq!(shop.attempts().len(), 1);
+    assert!(shop.balance() >= 500_000 - 2500);
+}
+
+#[test]
+fn only_the_device_that_claimed_a_note_calls_the_claim_its_own() {
+    let mut world = World::new();
+    let (mut payer, mut till, mut office) = (world.device(0), world.device(1), world.device(1));
+    world.pay(&mut payer, "k", till.address(), 70);
+    till.claim();
+    office.claim();
+    world.finish(&mut [&mut till, &mut office]);
+    let own = |it: &Event| matches!(it, Event::NoteConsumed { transaction, .. } if transaction.own);
+    assert_eq!((till.count(own), office.count(own)), (1, 0));
+    assert_eq!(office.balance(), OPENING_BALANCE + 70);
+}
+
+#[test]
+fn an_idle_listener_asks_once_an_hour_and_claims_nothing() {
+    let mut world = World::new();
+    let (mut payer, mut listener) = (world.device(0), world.device(1));
+    listener.set_listening(true);
+    for _ in 0..180 {
+        world.exchange(&mut listener);
+        world.pass(60 * SECOND);
+    }
+    assert_eq!(listener.sent.len(), 3);
+    world.pay(&mut payer, "k", listener.address(), 5);
+    world.exchange(&mut listener);
+    assert_eq!(listener.count(|it| matches!(it, Event::NoteFound(_))), 1);
+    assert_eq!(listener.submissions(), 0);
+}
+
+#[test]
+fn syncs_leave_a_watchers_one_subscription_standing_and_find_no_note_twice() {
+    let mut world = World::new();
+    let (mut payer, mut shop) = (world.device(0), world.device(1));
+    shop.set_watching(true);
+    for _ in 0..5 {
+        world.run(1, &mut [&mut shop]);
+        shop.sync();
+    }
+    let is_subscription = |it: &&&Call| matches!(it, Call::Notes { wait_ms: 1.., .. });
+    assert_eq!(shop.calls().iter().filter(is_subscription).count(), 1);
+    world.pay(&mut payer, "k", shop.address(), 5);
+    world.finish(&mut [&mut shop]);
+    assert_eq!(shop.count(|it| matches!(it, Event::NoteFound(_))), 1);
+    assert_eq!(shop.balance(), OPENING_BALANCE + 5);
+}
+
+#[test]
+fn a_note_that_was_claimed_from_a_receipt_is_not_claimed_again_from_the_mailbox() {
+    let mut world = World::new();
+    let (mut payer, mut payee) = (world.device(0), world.device(1));
+    world.pay(&mut payer, "k", payee.address(), 5);
+    let held = (**world.restore(1).notes().next().unwrap()).clone();
+    payee.claim_opened(world.chain.genesis(), held);
+    world.finish(&mut [&mut payee]);
+    payee.claim();
+    world.finish(&mut [&mut payee]);
+    assert_eq!(
+        (payee.submissions(), payee.balance()),
+        (1, OPENING_BALANCE + 5)
+    );
 }

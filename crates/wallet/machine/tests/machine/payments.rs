@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tally_api::{Call, Cause, Refusal};
-use tally_protocol::{LIFETIME_BLOCKS, MAX_NOTES, MAX_RECORD_BYTES, NeverReason, SealingKey};
+use tally_protocol::{MAX_NOTES, NeverReason, SealingKey, max_record_bytes};
 use tally_wallet_machine::{
     Action, Event, Failure, Key, MAX_KEY_BYTES, Order, OrderError, Payment, TYPICAL_RECORD_BYTES,
     Wallet,
@@ -11,21 +11,26 @@ use tally_wallet_machine::{
 
 use crate::{
     chain::{ISSUER, OPENING_BALANCE},
-    world::{Fate, World, is_attempt, key},
+    world::{Fate, SECOND, World, key},
 };
 
 #[test]
-fn an_idle_wallet_asks_for_a_header_and_a_busy_one_pays_in_one_round_trip() {
+fn a_wallet_that_has_ever_seen_a_header_pays_with_one_call() {
     let mut world = World::new();
     let (mut payer, to) = (world.device(0), world.keys(1).address());
     world.pay(&mut payer, "first", to, 5);
-    world.pay(&mut payer, "second", to, 5);
-    let calls: Vec<_> = payer.sent.iter().map(|(_, call)| call).collect();
     assert!(matches!(
-        calls[..],
-        [Call::Header { .. }, Call::Prove { .. }, Call::Prove { .. }]
+        payer.calls()[..],
+        [Call::Header { .. }, Call::Prove { .. }]
     ));
-    assert_eq!(payer.balance(), OPENING_BALANCE - 10);
+    for (name, drift_ms) in [("slow", -2000), ("fast", 2000)] {
+        world.pass(3600 * SECOND);
+        payer = payer.restarted();
+        payer.skew_ms += drift_ms;
+        world.pay(&mut payer, name, to, 5);
+        assert!(matches!(payer.calls()[..], [Call::Prove { .. }]));
+    }
+    assert_eq!(payer.balance(), OPENING_BALANCE - 15);
     assert_eq!(payer.wake_at(), None);
 }
 
@@ -57,10 +62,12 @@ fn a_typical_record_has_the_advertised_size_and_the_largest_fits() {
     let mut world = World::new();
     let (mut a, mut b) = (world.device(0), world.device(1));
     world.pay(&mut a, "in", b.address(), 1);
-    b.sync();
-    world.finish(&mut [&mut b]);
-    world.seal(20);
-    world.pay(&mut b, Key::from(7).as_str(), a.address(), 1);
+    world.pay(
+        &mut b,
+        Key::from(7).as_str(),
+        a.address(),
+        OPENING_BALANCE + 1,
+    );
     let typical = world.chain.committed().last().unwrap();
     assert_eq!(
         (typical.nullifiers().len(), typical.record().len()),
@@ -69,9 +76,6 @@ fn a_typical_record_has_the_advertised_size_and_the_largest_fits() {
 
     (0..MAX_NOTES).for_each(|n| world.tap(&mut a, &n.to_string(), b.address(), 1));
     world.finish(&mut [&mut a]);
-    b.sync();
-    world.finish(&mut [&mut b]);
-    world.seal(20);
     let largest = Payment {
         memo: "m".repeat(tally_kernel::MAX_MEMO_BYTES),
         return_address: true,
@@ -91,7 +95,7 @@ fn a_typical_record_has_the_advertised_size_and_the_largest_fits() {
         (full.nullifiers().len(), full.outputs().len()),
         (MAX_NOTES, MAX_NOTES)
     );
-    assert!(full.record().len() <= MAX_RECORD_BYTES);
+    assert!(full.record().len() <= max_record_bytes(MAX_NOTES, MAX_NOTES));
     assert_eq!(world.restore(1).balance(), b.balance());
 }
 
@@ -141,7 +145,7 @@ fn a_wallet_that_is_killed_at_any_step_makes_one_payment() {
         });
         world.tap(&mut payer, "k", to, 5);
         world.exchange(&mut payer);
-        world.seal(blocks_down);
+        world.close(blocks_down);
         let mut payer = payer.restarted();
         world.pay(&mut payer, "k", to, 5);
         assert_eq!(
@@ -177,17 +181,17 @@ fn a_false_never_neither_fails_a_payment_nor_doubles_it() {
     ] {
         let mut world = World::new();
         let (mut payer, to) = (world.device(0), world.keys(1).address());
-        payer.spoil_attempts(usize::MAX, move || Fate::never(reason));
+        payer.spoil_attempts(usize::MAX, move || Fate::Never(reason));
         world.order_until(
             &mut payer,
             "k",
             Action::Pay(Payment::new(to, 5)),
             Duration::from_secs(1),
         );
-        world.run(50, &mut [&mut payer]);
+        world.run(7, &mut [&mut payer]);
         assert_eq!(payer.outcome("k"), None);
         // The gateway that lied has kept the first attempt, and now orders it.
-        world.chain.queue.push(payer.attempts()[0].intent.clone());
+        world.chain.order(payer.attempts()[0].intent.clone());
         world.finish(&mut [&mut payer]);
         assert!(matches!(payer.outcome("k"), Some(Ok(_))));
         assert_eq!(world.notes_made(), 1);
@@ -195,7 +199,7 @@ fn a_false_never_neither_fails_a_payment_nor_doubles_it() {
 }
 
 #[test]
-fn a_payment_that_gave_up_fails_only_once_its_last_attempt_has_expired() {
+fn a_payment_that_gave_up_fails_only_once_its_deadline_is_in_the_chain() {
     for restart in [false, true] {
         let mut world = World::new();
         let (mut payer, to) = (world.device(0), world.keys(1).address());
@@ -210,20 +214,27 @@ fn a_payment_that_gave_up_fails_only_once_its_last_attempt_has_expired() {
         );
         world.run(8, &mut [&mut payer]);
         let attempt = payer.attempts()[0].intent.clone();
+        assert_eq!(attempt.deadline(), 2000);
         if restart {
             payer = payer.restarted();
         }
-        payer.sent.clear();
-        world.run(LIFETIME_BLOCKS as usize - 9, &mut [&mut payer]);
-        assert_eq!(
-            (world.chain.tip().height + 1, payer.outcome("k")),
-            (attempt.expiry(), None)
-        );
-        world.run(1, &mut [&mut payer]);
+        // The chain stands still past the give-up time, and its next block is yet in time.
+        for _ in 0..2 {
+            world.now += 2 * SECOND;
+            world.exchange(&mut payer);
+            payer.sent.clear();
+        }
+        world.pass(Duration::from_millis(999));
+        world.now += 3 * SECOND;
+        world.exchange(&mut payer);
+        assert_eq!(payer.outcome("k"), None);
+        world.pass(Duration::from_millis(1));
+        world.now += 3 * SECOND;
+        world.exchange(&mut payer);
         assert_eq!(payer.outcome("k"), Some(Err(Failure::GaveUp)));
-        assert!(!payer.sent.iter().any(|(_, call)| is_attempt(call)));
-        world.chain.queue.push(attempt);
-        world.seal(1);
+        assert_eq!(payer.submissions(), 0);
+        world.chain.order(attempt);
+        world.close(1);
         assert_eq!(world.notes_made(), 0);
     }
 }

@@ -1,15 +1,11 @@
 //! The wallet's part when the proving pool is full.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use tally_api::{Call, Cause, Refusal};
 use tally_protocol::BULK_CLAIM_NOTES;
-use tally_wallet_machine::{Event, Proving};
+use tally_wallet_machine::{Action, Event, Failure, Payment, Proving};
 
-use crate::world::{Device, Fate, World, is_attempt};
-
-const SECOND: Duration = Duration::from_secs(1);
+use crate::world::{Device, Fate, SECOND, World, is_attempt};
 
 fn full(come_back_s: u32, expected_s: u32) -> Fate {
     Fate::refuse(Refusal {
@@ -33,7 +29,7 @@ fn route(device: &Device) -> String {
 }
 
 #[test]
-fn a_ticket_holder_returns_on_time_with_its_ticket_and_a_fresh_reference() {
+fn a_ticket_holder_returns_on_time_with_its_ticket_and_the_same_attempt() {
     let mut world = World::new();
     let (mut payer, start) = (world.device(0), world.now);
     payer.spoil_attempts(1, || full(20, 30));
@@ -45,9 +41,8 @@ fn a_ticket_holder_returns_on_time_with_its_ticket_and_a_fresh_reference() {
     let (at, Call::Prove { ticket, .. }) = payer.sent.last().unwrap() else {
         panic!("the last call is to the pool");
     };
-    assert_eq!((*at - start, &ticket[..]), (20 * SECOND, &b"place"[..]));
-    assert_eq!(payer.attempts()[1].intent.reference_height(), 80);
-    assert_eq!(payer.sent.len(), 4);
+    assert_eq!(((*at - start).as_secs(), &ticket[..]), (20, &b"place"[..]));
+    assert_eq!((payer.attempts().len(), payer.sent.len()), (1, 3));
 }
 
 #[test]
@@ -67,11 +62,15 @@ fn a_payment_does_not_wait_for_a_claims_ticket_and_takes_the_claim_along() {
 
 #[test]
 fn a_merchant_leaves_the_line_or_the_queue_of_claims_once_it_has_a_bulk_claim() {
-    let ticketed_or_queued: [fn() -> Fate; 2] = [|| full(60, 200), || Fate::Swallow];
-    for fate in ticketed_or_queued {
+    for ticketed in [true, false] {
         let mut world = World::new();
         let (mut payer, mut merchant) = (world.device(0), world.device(1));
-        merchant.spoil_attempts(1, fate);
+        merchant.network = Box::new(move |call| match call {
+            Call::Prove { intent, .. } if intent.len() < 1000 && ticketed => full(60, 200),
+            Call::Prove { intent, .. } if intent.len() < 1000 => Fate::Accepted(200 * SECOND),
+            Call::Outcome { .. } => Fate::Swallow,
+            _ => Fate::Deliver,
+        });
         merchant.set_watching(true);
         for sale in 1..BULK_CLAIM_NOTES {
             world.tap(&mut payer, &sale.to_string(), merchant.address(), 1);
@@ -92,16 +91,18 @@ fn a_payment_overtakes_a_claim_that_the_pool_holds_whichever_then_commits() {
         let mut world = World::new();
         let (mut payer, mut payee) = (world.device(0), world.device(1));
         world.pay(&mut payer, "in", payee.address(), 5);
-        payee.spoil_attempts(1, || Fate::Swallow);
+        world.chain.pool_wait = Some(60 * SECOND);
         payee.claim();
         world.run(1, &mut [&mut payee]);
         world.tap(&mut payee, "out", payer.address(), 1);
-        world.run(2, &mut [&mut payee]);
-        assert_eq!(route(&payee), "P", "an idle pool would still answer");
-        if claim_commits {
-            world.chain.receive(&payee.sent.last().unwrap().1);
+        world.exchange(&mut payee);
+        let nonces = world.chain.held.iter().map(|it| it.nonce());
+        assert_eq!(nonces.collect::<Vec<_>>(), [1, 1]);
+        if !claim_commits {
+            world.chain.held.reverse();
         }
-        world.run(3, &mut [&mut payee]);
+        world.chain.pool_wait = None;
+        world.run(2, &mut [&mut payee]);
         assert!(matches!(payee.outcome("out"), Some(Ok(_))));
         assert_eq!(payee.balance(), payer.balance() + 9);
         assert_eq!(
@@ -131,6 +132,8 @@ fn a_phone_proves_for_itself_only_when_that_is_sooner_and_in_time() {
         });
         world.pay(&mut payer, "k", world.keys(1).address(), 5);
         assert_eq!(route(&payer), expected_route, "{proving:?}");
+        let too_slow = payer.count(|it| matches!(it, Event::TooSlow { .. }));
+        assert_eq!(too_slow > 0, expected_s == 30 && expected_route == "PP");
     }
 }
 
@@ -160,6 +163,109 @@ fn a_phone_proves_for_itself_when_the_pool_cannot_be_reached() {
         _ => Fate::Deliver,
     });
     world.tap(&mut payer, "k", world.keys(1).address(), 5);
-    world.run(16, &mut [&mut payer]);
+    world.run(24, &mut [&mut payer]);
     assert!(matches!(payer.outcome("k"), Some(Ok(_))));
+}
+
+#[test]
+fn an_accepted_payment_is_submitted_once_however_long_it_queues() {
+    let mut world = World::new();
+    let mut payer = world.device(0);
+    world.chain.pool_wait = Some(5 * SECOND);
+    world.tap(&mut payer, "k", world.keys(1).address(), 5);
+    world.run(800, &mut [&mut payer]);
+    world.chain.pool_wait = None;
+    world.run(1, &mut [&mut payer]);
+    assert!(matches!(payer.outcome("k"), Some(Ok(_))));
+    assert_eq!(payer.count(|it| matches!(it, Event::Accepted { .. })), 1);
+    assert_eq!((payer.submissions(), payer.sent.len()), (1, 6));
+}
+
+#[test]
+fn a_job_that_the_gateway_has_lost_is_sent_again_with_the_patience_that_is_left() {
+    let mut world = World::new();
+    let mut payer = world.device(0);
+    world.chain.pool_wait = Some(60 * SECOND);
+    world.tap(&mut payer, "k", world.keys(1).address(), 5);
+    world.run(80, &mut [&mut payer]);
+    (world.chain.held, world.chain.pool_wait) = (Vec::new(), None);
+    world.finish(&mut [&mut payer]);
+    let patience = payer.calls().into_iter().filter_map(|call| match call {
+        Call::Prove { patience_ms, .. } => Some(patience_ms / 1000),
+        _ => None,
+    });
+    assert_eq!(patience.collect::<Vec<_>>(), [120, 109]);
+    assert_eq!((payer.attempts().len(), world.notes_made()), (1, 1));
+}
+
+#[test]
+fn a_phone_that_leaves_once_it_is_accepted_finds_its_payment_made() {
+    let mut world = World::new();
+    let mut payer = world.device(0);
+    world.chain.pool_wait = Some(60 * SECOND);
+    world.tap(&mut payer, "k", world.keys(1).address(), 5);
+    world.exchange(&mut payer);
+    world.chain.pool_wait = None;
+    world.close(1);
+    world.pass(3600 * SECOND);
+    let mut payer = payer.restarted();
+    world.finish(&mut [&mut payer]);
+    assert!(matches!(payer.outcome("k"), Some(Ok(_))));
+    assert_eq!(payer.submissions(), 0);
+}
+
+#[test]
+fn a_queued_payment_whose_clock_has_drifted_gives_up_after_one_submission() {
+    for drift_ms in [-2000, 0, 2000] {
+        let mut world = World::new();
+        let mut payer = world.device(0);
+        world.pay(&mut payer, "first", world.keys(1).address(), 5);
+        let mut payer = payer.restarted();
+        world.pass(600 * SECOND);
+        (payer.skew_ms, world.chain.pool_wait) = (drift_ms, Some(60 * SECOND));
+        let action = Action::Pay(Payment::new(world.keys(1).address(), 5));
+        world.order_until(&mut payer, "k", action, 15 * SECOND);
+        world.run(18 * 8, &mut [&mut payer]);
+        assert_eq!(
+            (payer.outcome("k"), payer.submissions()),
+            (Some(Err(Failure::GaveUp)), 1)
+        );
+    }
+}
+
+#[test]
+fn a_phone_too_slow_for_short_blocks_is_told_and_begins_when_they_stretch() {
+    for with_note in [false, true] {
+        let mut world = World::new();
+        let (mut friend, mut payer) = (
+            world.device(1),
+            world.device(if with_note { 50 } else { 0 }),
+        );
+        world.pay(&mut friend, "gift", payer.address(), 5);
+        payer.set_proving(Proving::Either(20 * SECOND));
+        (payer.proof_time, world.chain.pool_wait) = (20 * SECOND, Some(300 * SECOND));
+        world.tap(&mut payer, "k", friend.address(), 5);
+        world.run(40, &mut [&mut payer]);
+        let told =
+            |it: &Event| matches!(it, Event::TooSlow { window, .. } if window.as_millis() == 7500);
+        assert_eq!(payer.count(told), 1);
+        world.chain.interval = SECOND / 2;
+        world.run(2 * (3 + 20 + 1), &mut [&mut payer]);
+        assert!(matches!(payer.outcome("k"), Some(Ok(_))));
+        assert_eq!((route(&payer), payer.attempts().len()), ("PD".into(), 1));
+    }
+}
+
+#[test]
+fn a_proof_that_took_longer_than_its_window_goes_to_the_pool_and_is_not_tried_again() {
+    let mut world = World::new();
+    let mut payer = world.device(0);
+    payer.set_proving(Proving::Device(SECOND));
+    (payer.proof_time, world.chain.pool_wait) = (10 * SECOND, Some(60 * SECOND));
+    world.tap(&mut payer, "k", world.keys(1).address(), 5);
+    world.run(400, &mut [&mut payer]);
+    assert_eq!(route(&payer), "PDP");
+    world.chain.pool_wait = None;
+    world.run(1, &mut [&mut payer]);
+    assert_eq!(world.notes_made(), 1);
 }

@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use tally_api::{Call, Cause, Refusal};
-use tally_protocol::{Hash, LIFETIME_BLOCKS, NeverReason};
-use tally_wallet_machine::{Action, Failure, Payment, Proving};
+use tally_protocol::{Hash, NeverReason};
+use tally_wallet_machine::{Action, Event, Failure, Payment, Proving};
 
-use crate::world::{BLOCK, Device, Fate, World, is_attempt};
+use crate::chain::OPENING_BALANCE;
+use crate::world::{BLOCK, Device, Fate, SECOND, World, key};
 
-const SECOND: Duration = Duration::from_secs(1);
 const GAVE_UP: Option<Result<Option<Hash>, Failure>> = Some(Err(Failure::GaveUp));
 
 fn order(world: &World, payer: &mut Device, name: &str, amount: u64, give_up: Duration) {
@@ -28,8 +27,7 @@ fn a_slow_answer_does_not_put_off_the_next_question() {
         _ => Fate::Deliver,
     });
     order(&world, &mut payer, "k", 5, SECOND);
-    let blocks = LIFETIME_BLOCKS as usize + TRIP_BLOCKS as usize;
-    world.run(blocks, &mut [&mut payer]);
+    world.run(8 + TRIP_BLOCKS as usize, &mut [&mut payer]);
     assert_eq!(payer.outcome("k"), GAVE_UP);
 }
 
@@ -38,17 +36,21 @@ fn an_attempt_that_never_left_the_device_is_not_waited_for_and_never_leaves() {
     let mut world = World::new();
     let mut payer = world.device(0);
     payer.set_proving(Proving::Device(6 * SECOND));
-    payer.slow_prover = true;
-    order(&world, &mut payer, "k", 5, SECOND);
+    payer.proof_time = 6 * SECOND;
+    order(&world, &mut payer, "k", 5, 60 * SECOND);
     world.run(4, &mut [&mut payer]);
-    assert_eq!(payer.outcome("k"), GAVE_UP);
+    assert!(payer.cancel(&key("k")));
+    world.exchange(&mut payer);
+    assert_eq!(payer.outcome("k"), Some(Err(Failure::Cancelled)));
 
     // The key is tried again for another amount, and only then is the old proof done.
-    let old = payer.attempts()[0].intent.id();
+    payer.events.clear();
     order(&world, &mut payer, "k", 6, 60 * SECOND);
-    payer.handle_proof(world.now, old, Some(Bytes::new()));
-    world.run(4, &mut [&mut payer]);
-    assert!(!payer.sent.iter().any(|(_, call)| is_attempt(call)));
+    world.finish(&mut [&mut payer]);
+    assert_eq!(
+        (payer.submissions(), payer.balance()),
+        (1, OPENING_BALANCE - 6)
+    );
 }
 
 #[test]
@@ -58,15 +60,17 @@ fn a_proof_from_the_device_is_waited_for_once_sent_even_across_a_restart() {
         let mut payer = world.device(0);
         payer.set_proving(Proving::Device(SECOND));
         payer.spoil_attempts(1, || Fate::Swallow);
-        order(&world, &mut payer, "k", 5, SECOND);
+        order(&world, &mut payer, "k", 5, 2 * SECOND);
         world.run(1, &mut [&mut payer]);
         let attempt = payer.attempts()[0].intent.clone();
-        world.seal(4);
+        // By its own clock it has given up.
+        payer.skew_ms += 2000;
         if restart {
             payer = payer.restarted();
         }
-        world.run(50, &mut [&mut payer]);
-        world.chain.queue.push(attempt);
+        payer.sync();
+        world.run(10, &mut [&mut payer]);
+        world.chain.order(attempt);
         world.finish(&mut [&mut payer]);
         assert!(matches!(payer.outcome("k"), Some(Ok(_))));
     }
@@ -78,7 +82,7 @@ fn a_phone_that_gave_up_while_offline_knows_two_round_trips_after_its_return() {
     let (mut phone, mut tablet) = (world.device(0), world.device(0));
     world.pay(&mut tablet, "first", world.keys(1).address(), 1);
     phone.network = Box::new(|call| match call {
-        Call::Prove { .. } => Fate::never(NeverReason::NonceTaken),
+        Call::Prove { .. } => Fate::Never(NeverReason::NonceTaken),
         Call::Account(_) => Fate::LoseReply,
         _ => Fate::Deliver,
     });
@@ -87,19 +91,76 @@ fn a_phone_that_gave_up_while_offline_knows_two_round_trips_after_its_return() {
 
     // The longest pause, the account and the records.
     phone.network = Box::new(|_| Fate::Late(6 * BLOCK));
-    world.run(2 + 6 + 6, &mut [&mut phone]);
+    world.run(16 + 6 + 6, &mut [&mut phone]);
     assert_eq!(phone.outcome("k"), GAVE_UP);
 }
 
 #[test]
-fn a_ticket_holder_who_will_not_be_back_finds_a_stray_copy_by_its_expiry() {
+fn a_cancel_races_for_the_nonce_and_says_who_won() {
+    for (restart, payment_wins) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut world = World::new();
+        let mut payer = world.device(0);
+        world.chain.pool_wait = Some(30 * SECOND);
+        order(&world, &mut payer, "k", 5, 120 * SECOND);
+        world.run(4, &mut [&mut payer]);
+        assert!(payer.cancel(&key("k")));
+        world.run(4, &mut [&mut payer]);
+        if restart {
+            payer = payer.restarted();
+        }
+        world.run(4, &mut [&mut payer]);
+        assert_eq!(payer.outcome("k"), None);
+        if !payment_wins {
+            world.chain.held.reverse();
+        }
+        world.chain.pool_wait = None;
+        world.run(2, &mut [&mut payer]);
+        let told = payer.outcome("k").unwrap().map(drop);
+        assert_eq!(told, payment_wins.then_some(()).ok_or(Failure::Cancelled));
+        assert_eq!(world.notes_made(), u64::from(payment_wins));
+        assert!(!payer.is_busy() && !payer.cancel(&key("k")));
+    }
+}
+
+#[test]
+fn a_cancel_on_an_account_that_is_not_open_yet_claims_a_note() {
+    let mut world = World::new();
+    let (mut friend, mut payer) = (world.device(2), world.device(50));
+    world.pay(&mut friend, "gift", payer.address(), 9);
+    payer.spoil_attempts(1, || Fate::Swallow);
+    order(&world, &mut payer, "k", 5, 120 * SECOND);
+    world.run(1, &mut [&mut payer]);
+    payer.cancel(&key("k"));
+    world.run(2, &mut [&mut payer]);
+    assert_eq!(
+        (payer.outcome("k"), payer.balance()),
+        (Some(Err(Failure::Cancelled)), 9)
+    );
+}
+
+#[test]
+fn a_cancel_of_one_row_leaves_the_others_and_needs_no_transaction_of_its_own() {
     let mut world = World::new();
     let mut payer = world.device(0);
-    let full = Refusal::new(Cause::PoolFull, "full").with_retry_after(25 * SECOND);
-    payer.spoil_attempts(1, move || Fate::refuse(full.clone()));
-    order(&world, &mut payer, "k", 5, 24 * SECOND);
+    payer.spoil_attempts(1, || Fate::Swallow);
+    (1..=3).for_each(|n| order(&world, &mut payer, &n.to_string(), n, 120 * SECOND));
     world.run(1, &mut [&mut payer]);
-    world.chain.receive(&payer.sent.last().unwrap().1);
-    world.run(LIFETIME_BLOCKS as usize - 1, &mut [&mut payer]);
-    assert!(matches!(payer.outcome("k"), Some(Ok(_))));
+    payer.cancel(&key("2"));
+    world.run(1, &mut [&mut payer]);
+    assert_eq!(payer.outcome("2"), Some(Err(Failure::Cancelled)));
+    assert_eq!(
+        (payer.balance(), payer.submissions()),
+        (OPENING_BALANCE - 4, 2)
+    );
+}
+
+#[test]
+fn an_order_that_is_cancelled_before_the_first_poll_never_leaves() {
+    let mut world = World::new();
+    let mut payer = world.device(0);
+    order(&world, &mut payer, "k", 5, 120 * SECOND);
+    payer.cancel(&key("k"));
+    world.finish(&mut [&mut payer]);
+    assert_eq!(payer.count(|it| matches!(it, Event::Submitted { .. })), 0);
+    assert_eq!(payer.outcome("k"), Some(Err(Failure::Cancelled)));
 }

@@ -9,17 +9,21 @@ use std::{
 use bytes::Bytes;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tally_api::{Answer, Call, Refusal, Response};
-use tally_kernel::{Address, Transaction, execute};
-use tally_protocol::{Hash, HeaderChecker, Never, NeverReason, Outcome};
+use tally_api::{Answer, Call, Refusal, Request, Response};
+use tally_kernel::{Address, SignedIntent};
+use tally_protocol::{Genesis, Hash, HeaderChecker, NeverReason, Outcome, VERSION};
 use tally_wallet_machine::{
-    Action, CallId, Event, Failure, Key, Keys, Order, Output, Payment, Time, Wallet,
+    Action, CallId, DeviceJob, Event, Failure, Key, Keys, Order, Output, Payment, Time, Wallet,
 };
 
-use crate::chain::{Chain, FUNDED, seed};
+use crate::{
+    chain::{Chain, FUNDED, seed},
+    store::Store,
+};
 
-pub const BLOCK: Duration = Duration::from_millis(250);
-const GIVE_UP: Duration = Duration::from_secs(120);
+pub const BLOCK: Duration = Duration::from_millis(125);
+pub const SECOND: Duration = Duration::from_secs(1);
+pub const GIVE_UP: Duration = Duration::from_secs(120);
 
 /// What the network does with one call.
 pub enum Fate {
@@ -28,20 +32,18 @@ pub enum Fate {
     LoseReply,
     /// Nothing arrives and nothing is said.
     Swallow,
-    /// A read is answered at once, and the answer takes this long to arrive.
+    /// The server gets it at once, and the answer takes this long to arrive.
     Late(Duration),
     Reply(Box<Result<Response, Refusal>>),
+    /// A false "never", with a true header.
+    Never(NeverReason),
+    /// The gateway says that it holds the job, and does not.
+    Accepted(Duration),
 }
 
 impl Fate {
     pub fn refuse(refusal: Refusal) -> Self {
         Self::Reply(Box::new(Err(refusal)))
-    }
-
-    pub fn never(reason: NeverReason) -> Self {
-        let height = u64::MAX;
-        let answer = Answer::Outcome(Outcome::Never(Never { height, reason }));
-        Self::Reply(Box::new(Ok(Response { height, answer })))
     }
 }
 
@@ -50,11 +52,17 @@ pub struct Device {
     pub events: Vec<Event>,
     pub sent: Vec<(Time, Call)>,
     pub network: Box<dyn FnMut(&Call) -> Fate>,
-    /// The test, not the world, says when a proof on the device is done.
-    pub slow_prover: bool,
-    waiting: Vec<(CallId, Call)>,
-    on_the_way: Vec<(Time, CallId, Response)>,
-    highest_sent: u64,
+    /// What its proofs really take.
+    pub proof_time: Duration,
+    /// How far its clock is ahead of the world's, in ms.
+    pub skew_ms: i64,
+    pub store: Store,
+    genesis: Genesis,
+    out: Vec<CallId>,
+    proving: Vec<(Time, Arc<DeviceJob>)>,
+    /// With when each was sent, and how long its answer takes.
+    waiting: Vec<(CallId, Request, Time, Duration)>,
+    on_the_way: Vec<(Time, CallId, Result<Response, Refusal>)>,
     /// The test has given the wallet an input since it was last polled.
     touched: bool,
 }
@@ -83,23 +91,62 @@ pub fn is_attempt(call: &Call) -> bool {
 }
 
 impl Device {
-    pub fn new(wallet: Wallet) -> Self {
+    pub fn new(genesis: &Genesis, wallet: Wallet) -> Self {
         Self {
+            store: Store::new(wallet.saved()),
+            genesis: genesis.clone(),
+            out: Vec::new(),
             wallet,
             events: Vec::new(),
             sent: Vec::new(),
             network: Box::new(|_| Fate::Deliver),
-            slow_prover: false,
+            proof_time: Duration::ZERO,
+            skew_ms: 0,
+            proving: Vec::new(),
             waiting: Vec::new(),
             on_the_way: Vec::new(),
-            highest_sent: 0,
             touched: true,
         }
     }
 
     /// The same device after a crash.
     pub fn restarted(&self) -> Self {
-        Self::new(Wallet::load(self.saved()))
+        Self {
+            store: self.store.clone(),
+            skew_ms: self.skew_ms,
+            ..Self::new(
+                &self.genesis,
+                Wallet::load(&self.genesis, self.store.saved()),
+            )
+        }
+    }
+
+    pub fn clock(&self, now: Time) -> Time {
+        Time::from_millis(
+            (now.as_millis() as u64)
+                .checked_add_signed(self.skew_ms)
+                .unwrap(),
+        )
+    }
+
+    /// Every call that is out is lost, and the wallet is told.
+    pub fn break_connection(&mut self, now: Time) {
+        (self.waiting, self.on_the_way) = Default::default();
+        let now = self.clock(now);
+        for call in std::mem::take(&mut self.out) {
+            self.handle_lost(now, call);
+        }
+    }
+
+    pub fn calls(&self) -> Vec<&Call> {
+        self.sent.iter().map(|(_, call)| call).collect()
+    }
+
+    pub fn submissions(&self) -> usize {
+        self.sent
+            .iter()
+            .filter(|(_, call)| is_attempt(call))
+            .count()
     }
 
     /// Gives the first `count` attempts this fate, and delivers everything else.
@@ -129,7 +176,7 @@ impl Device {
         self.outcome(name).unwrap().unwrap().unwrap()
     }
 
-    pub fn attempts(&self) -> Vec<&Arc<Transaction>> {
+    pub fn attempts(&self) -> Vec<&Arc<SignedIntent>> {
         let attempts = self.events.iter().filter_map(|event| match event {
             Event::Submitted { transaction, .. } => Some(transaction),
             _ => None,
@@ -151,11 +198,15 @@ pub struct World {
 
 impl World {
     pub fn new() -> Self {
-        let chain = Chain::new();
+        Self::of_version(VERSION)
+    }
+
+    pub fn of_version(version: u8) -> Self {
+        let chain = Chain::new(version);
         Self {
             headers: HeaderChecker::new(chain.genesis().clone()),
             chain,
-            now: Time::from_secs(1000),
+            now: Time::from_secs(1_000_000),
             rng: ChaCha8Rng::seed_from_u64(0),
         }
     }
@@ -165,14 +216,17 @@ impl World {
     }
 
     pub fn device(&self, number: u8) -> Device {
-        Device::new(match number {
-            ..FUNDED => Wallet::funded(self.keys(number), self.chain.genesis()),
-            _ => Wallet::new(self.keys(number)),
-        })
+        Device::new(
+            self.chain.genesis(),
+            match number {
+                ..FUNDED => Wallet::funded(self.keys(number), self.chain.genesis()),
+                _ => Wallet::new(self.keys(number)),
+            },
+        )
     }
 
     pub fn restore(&mut self, number: u8) -> Device {
-        let mut device = Device::new(Wallet::new(self.keys(number)));
+        let mut device = Device::new(self.chain.genesis(), Wallet::new(self.keys(number)));
         device.lend_seed(&seed(number)).unwrap();
         device.sync();
         self.finish(&mut [&mut device]);
@@ -183,7 +237,7 @@ impl World {
         let order = Order {
             key: key(name),
             action,
-            give_up_at: self.now + give_up,
+            give_up_at: device.clock(self.now) + give_up,
         };
         device.order(self.chain.genesis(), order).unwrap();
     }
@@ -212,12 +266,12 @@ impl World {
 
     /// Runs until no device is busy.
     pub fn finish(&mut self, devices: &mut [&mut Device]) {
-        for _ in 0..1000 {
+        for _ in 0..3000 {
             devices.iter_mut().for_each(|device| self.exchange(device));
             if devices.iter().all(|device| !device.is_busy()) {
                 return;
             }
-            self.seal(1);
+            self.close(1);
         }
         panic!("a wallet never finished");
     }
@@ -225,46 +279,53 @@ impl World {
     pub fn run(&mut self, blocks: usize, devices: &mut [&mut Device]) {
         for _ in 0..blocks {
             devices.iter_mut().for_each(|device| self.exchange(device));
-            self.seal(1);
+            self.close(1);
         }
         devices.iter_mut().for_each(|device| self.exchange(device));
     }
 
-    pub fn seal(&mut self, blocks: usize) {
+    pub fn close(&mut self, blocks: usize) {
         for _ in 0..blocks {
-            self.chain.seal();
-            self.now += BLOCK;
+            self.pass(self.chain.interval);
         }
+    }
+
+    /// One block that takes this long.
+    pub fn pass(&mut self, time: Duration) {
+        self.chain.close(time, None);
+        self.now += time;
     }
 
     /// Passes messages until the device waits for a block or a timer. A device with no message
     /// is polled only at the time that it asked for.
     pub fn exchange(&mut self, device: &mut Device) {
-        let arrived = device.on_the_way.extract_if(.., |it| it.0 <= self.now);
-        for (_, call, response) in arrived.collect::<Vec<_>>() {
-            device.handle_reply(self.now, &self.headers, call, Ok(response));
-        }
-        let woken = device.wake_at().is_some_and(|at| at <= self.now);
+        let now = device.clock(self.now);
+        let woken = device.wake_at().is_some_and(|at| at <= now);
         let mut poll = std::mem::take(&mut device.touched) || woken;
         for _ in 0..10_000 {
-            while poll
-                && let Some(output) =
-                    device
-                        .wallet
-                        .poll_output(self.now, &self.headers, &mut self.rng)
-            {
-                self.act(device, output);
+            if poll {
+                while let Some(output) =
+                    device.wallet.poll_output(now, &self.headers, &mut self.rng)
+                {
+                    self.act(device, output);
+                }
             }
-            let ready = |(index, (_, call)): (usize, &(CallId, Call))| {
-                Some((index, self.chain.answer(call)?))
-            };
-            let Some((index, response)) = device.waiting.iter().enumerate().find_map(ready) else {
+            device.waiting.retain(|(call, request, sent_at, delay)| {
+                let reply = self.chain.reply(request, self.now - *sent_at);
+                let reply = reply.map(|reply| (self.now + *delay, *call, reply));
+                reply.map(|it| device.on_the_way.push(it)).is_none()
+            });
+            let is_due = |at: &Time| *at <= self.now;
+            if let Some(index) = device.proving.iter().position(|it| is_due(&it.0)) {
+                let (_, job) = device.proving.remove(index);
+                job.execute(self.chain.genesis()).unwrap();
+                device.wallet.handle_proof(job.id(), Some(Bytes::new()));
+            } else if let Some(index) = device.on_the_way.iter().position(|it| is_due(&it.0)) {
+                let (_, call, reply) = device.on_the_way.remove(index);
+                device.wallet.handle_reply(now, &self.headers, call, reply);
+            } else {
                 return;
-            };
-            let (call, _) = device.waiting.remove(index);
-            device
-                .wallet
-                .handle_reply(self.now, &self.headers, call, Ok(response));
+            }
             poll = true;
         }
         panic!("the wallet asks without end");
@@ -272,45 +333,50 @@ impl World {
 
     fn act(&mut self, device: &mut Device, output: Output) {
         match output {
-            Output::Save(_) => {}
+            Output::Save(change) => device.store.apply(change),
             Output::Event(event) => device.events.push(event),
-            Output::Prove(_) if device.slow_prover => {}
-            Output::Prove(transaction) => {
-                let Transaction { intent, witness } = &*transaction;
-                execute(self.chain.genesis(), intent, witness).unwrap();
-                device
-                    .wallet
-                    .handle_proof(self.now, intent.id(), Some(Bytes::new()));
-            }
-            Output::Send { call, request } => {
-                assert!(
-                    request.min_height >= device.highest_sent,
-                    "a read went backward"
-                );
-                device.highest_sent = request.min_height;
-                device.sent.push((self.now, request.call.clone()));
-                match (device.network)(&request.call) {
-                    Fate::Deliver => {
-                        self.chain.receive(&request.call);
-                        device.waiting.push((call, request.call));
-                    }
-                    Fate::LoseReply => {
-                        self.chain.receive(&request.call);
-                        device.wallet.handle_lost(self.now, call);
-                    }
-                    Fate::Swallow => {}
-                    Fate::Late(delay) => {
-                        let response = self.chain.answer(&request.call).unwrap();
-                        device.on_the_way.push((self.now + delay, call, response));
-                    }
-                    Fate::Reply(reply) => {
-                        device
-                            .wallet
-                            .handle_reply(self.now, &self.headers, call, *reply)
-                    }
-                }
-            }
+            Output::Prove(job) => device.proving.push((self.now + device.proof_time, job)),
+            Output::Send { call, request } => self.send(device, call, request),
         }
+    }
+
+    fn send(&mut self, device: &mut Device, call: CallId, request: Request) {
+        let is_probe = request == Call::TIP.at_least(0);
+        let seen = device.progress().seen.height;
+        assert!(
+            request.min_height == seen || is_probe,
+            "a read went backward"
+        );
+        device.sent.push((self.now, request.call.clone()));
+        device.out.push(call);
+        let fate = (device.network)(&request.call);
+        let (height, tip) = (self.chain.tip().height, || self.chain.signed_tip().into());
+        let mut say = |outcome| {
+            let answer = Answer::Outcome(outcome);
+            device
+                .on_the_way
+                .push((self.now, call, Ok(Response { height, answer })));
+        };
+        let delay = match fate {
+            Fate::Deliver => Duration::ZERO,
+            Fate::Late(delay) => delay,
+            Fate::LoseReply => {
+                self.chain.receive(&request.call);
+                return device.wallet.handle_lost(device.clock(self.now), call);
+            }
+            Fate::Swallow => return,
+            Fate::Reply(reply) => return device.on_the_way.push((self.now, call, *reply)),
+            Fate::Never(reason) => return say(Outcome::Never { reason, tip: tip() }),
+            Fate::Accepted(wait) => {
+                let expected_wait_ms = wait.as_millis() as u32;
+                return say(Outcome::Accepted {
+                    expected_wait_ms,
+                    tip: tip(),
+                });
+            }
+        };
+        self.chain.receive(&request.call);
+        device.waiting.push((call, request, self.now, delay));
     }
 
     pub fn notes_made(&self) -> u64 {

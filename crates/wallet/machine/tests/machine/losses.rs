@@ -1,0 +1,183 @@
+//! Every replica is restored from a backup that lacks committed blocks.
+
+use std::time::Duration;
+
+use tally_api::Call;
+use tally_protocol::Directive;
+use tally_wallet_machine::{Action, Event};
+
+use crate::{
+    chain::{OPENING_BALANCE, seed},
+    world::{Device, Fate, SECOND, World, key},
+};
+
+/// Whether the restore is announced, and how many blocks follow before a wallet looks.
+const RESTORES: [(bool, usize); 4] = [(true, 0), (true, 50), (false, 0), (false, 50)];
+
+fn restore(world: &mut World, height: u64, (announced, blocks): (bool, usize)) {
+    let clock_ms = world.chain.tip().clock_ms;
+    world.chain.lose_blocks_after(height);
+    let lost = Duration::from_millis(clock_ms - world.chain.tip().clock_ms);
+    let directive = announced.then_some(Directive::Restored { time_ms: clock_ms });
+    world.chain.close(lost + 10 * SECOND, directive);
+    world.now += 10 * SECOND;
+    world.close(blocks);
+}
+
+fn losses(device: &Device) -> [usize; 2] {
+    let said = device.count(|it| matches!(it, Event::BlocksLost { .. }));
+    [said, device.count(|it| matches!(it, Event::Reread))]
+}
+
+#[test]
+fn a_payer_names_its_lost_payment_and_can_make_it_again() {
+    for case in RESTORES {
+        let mut world = World::new();
+        let (mut payer, to) = (world.device(0), world.keys(1).address());
+        world.pay(&mut payer, "kept", to, 1);
+        world.close(10);
+        world.pay(&mut payer, "lost", to, 700);
+        restore(&mut world, 5, case);
+        let mut payer = payer.restarted();
+        payer.sync();
+        world.finish(&mut [&mut payer]);
+        assert_eq!(
+            (losses(&payer), payer.balance()),
+            ([1, 1], OPENING_BALANCE - 1),
+            "{case:?}"
+        );
+        assert_eq!(Vec::from_iter(&payer.store.lost), [&key("lost")]);
+        assert_eq!(payer.submissions(), 0);
+        world.pay(&mut payer, "lost", to, 700);
+        assert_eq!(world.notes_made(), 2);
+    }
+}
+
+#[test]
+fn a_payment_on_a_lost_state_notices_and_is_made_once_on_the_true_one() {
+    for (case, rivals) in RESTORES
+        .into_iter()
+        .flat_map(|it| [0, 1, 2, 3].map(|n| (it, n)))
+    {
+        let mut world = World::new();
+        let (mut phone, mut tablet, to) =
+            (world.device(0), world.device(0), world.keys(1).address());
+        world.close(10);
+        world.pay(&mut phone, "lost", to, 700);
+        world.pay(&mut phone, "lost too", to, 70);
+        restore(&mut world, 5, case);
+        (0..rivals).for_each(|n| _ = world.pay(&mut tablet, &n.to_string(), to, 1));
+        world.pay(&mut phone, "k", to, 10);
+        assert_eq!(losses(&phone), [1, 1], "{case:?} {rivals}");
+        assert_eq!(phone.balance(), OPENING_BALANCE - 10 - rivals);
+    }
+}
+
+#[test]
+fn a_shop_forgets_a_lost_note_and_finds_the_one_that_took_its_position() {
+    let ways: [fn(&mut Device); 3] = [|it| it.sync(), |it| it.claim(), |it| it.set_watching(true)];
+    for (case, look) in RESTORES
+        .into_iter()
+        .flat_map(|it| ways.map(|way| (it, way)))
+    {
+        let mut world = World::new();
+        let mut shop = world.device(1);
+        world.close(10);
+        world.pay(&mut world.device(0), "lost", shop.address(), 700);
+        shop.sync();
+        world.finish(&mut [&mut shop]);
+        restore(&mut world, 5, case);
+        world.pay(&mut world.device(2), "new", shop.address(), 3);
+        // A receipt from the new chain must not hide that the cursor is from the old one.
+        world.pay(&mut shop, "own", world.keys(3).address(), 1);
+        look(&mut shop);
+        world.run(20, &mut [&mut shop]);
+        let notes: u64 = shop.notes().map(|it| it.note.amount).sum();
+        assert_eq!(
+            (losses(&shop), shop.balance() + notes),
+            ([1, 1], OPENING_BALANCE + 2),
+            "{case:?}"
+        );
+    }
+}
+
+#[test]
+fn a_watcher_that_stays_open_through_a_restore_misses_no_new_payment() {
+    for case in RESTORES {
+        let mut world = World::new();
+        let mut shop = world.device(1);
+        shop.set_watching(true);
+        world.close(10);
+        world.pay(&mut world.device(0), "lost", shop.address(), 700);
+        world.exchange(&mut shop);
+        shop.network = Box::new(|_| Fate::LoseReply);
+        shop.break_connection(world.now);
+        world.run(8, &mut [&mut shop]);
+        restore(&mut world, 5, case);
+        shop.network = Box::new(|_| Fate::Deliver);
+        world.pay(&mut world.device(2), "new", shop.address(), 3);
+        world.run(60, &mut [&mut shop]);
+        assert_eq!(
+            (losses(&shop), shop.balance()),
+            ([1, 1], OPENING_BALANCE + 3),
+            "{case:?}"
+        );
+    }
+}
+
+#[test]
+fn a_wallet_that_saw_no_lost_block_goes_on_as_it_was() {
+    for case in RESTORES {
+        let mut world = World::new();
+        let (mut payer, to) = (world.device(0), world.keys(1).address());
+        world.pay(&mut payer, "before", to, 1);
+        world.close(10);
+        restore(&mut world, 5, case);
+        world.pay(&mut payer, "after", to, 1);
+        payer.sync();
+        world.finish(&mut [&mut payer]);
+        assert_eq!((losses(&payer), world.notes_made()), ([0, 0], 2));
+        assert_eq!(payer.progress().restored_ms, world.chain.tip().restored_ms);
+    }
+}
+
+#[test]
+fn a_crash_in_the_middle_of_reading_again_loses_nothing() {
+    let mut world = World::new();
+    let (mut payer, to) = (world.device(0), world.keys(1).address());
+    world.pay(&mut payer, "kept", to, 1);
+    world.pay(&mut payer, "lost", to, 700);
+    restore(&mut world, 1, (true, 50));
+    payer.network = Box::new(|call| match call {
+        Call::Transactions { .. } => Fate::Swallow,
+        _ => Fate::Deliver,
+    });
+    payer.sync();
+    world.run(20, &mut [&mut payer]);
+    assert_eq!(losses(&payer), [1, 0]);
+    let mut payer = payer.restarted();
+    // The store has set this key aside, and only the chain can say that it is still paid.
+    world.pay(&mut payer, "kept", to, 1);
+    assert_eq!((losses(&payer), world.notes_made()), ([0, 1], 1));
+    assert_eq!(Vec::from_iter(&payer.store.lost), [&key("lost")]);
+}
+
+#[test]
+fn the_address_of_a_lost_rotation_still_delivers() {
+    let mut world = World::new();
+    let mut owner = world.device(0);
+    world.close(10);
+    owner.lend_seed(&seed(0)).unwrap();
+    world.order(&mut owner, "rotate", Action::Rotate);
+    world.finish(&mut [&mut owner]);
+    let new_address = owner.address();
+    restore(&mut world, 5, (true, 50));
+    owner.sync();
+    world.finish(&mut [&mut owner]);
+    assert_ne!(owner.address(), new_address);
+    world.pay(&mut world.device(1), "k", new_address, 5);
+    let mut owner = owner.restarted();
+    owner.claim();
+    world.finish(&mut [&mut owner]);
+    assert_eq!(owner.balance(), OPENING_BALANCE + 5);
+}

@@ -1,0 +1,100 @@
+//! The least that a wallet's file must do with its changes. A restart loads nothing else.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use tally_wallet_machine::{Change, HeldNote, Key, Keys, OpenOrder, Progress, Saved};
+
+#[derive(Clone)]
+pub struct Store {
+    keys: Keys,
+    progress: Progress,
+    /// With their order of arrival.
+    orders: BTreeMap<Key, (u64, OpenOrder)>,
+    changes: u64,
+    notes: BTreeMap<u64, Arc<HeldNote>>,
+    consumed: BTreeSet<u64>,
+    pub paid: BTreeSet<Key>,
+    /// Paid in blocks that the chain has lost.
+    pub lost: BTreeSet<Key>,
+}
+
+impl Store {
+    pub fn new(saved: Saved) -> Self {
+        let mut store = Self {
+            keys: saved.keys,
+            progress: saved.progress,
+            orders: BTreeMap::new(),
+            changes: 0,
+            notes: saved
+                .notes
+                .into_iter()
+                .map(|it| (it.position, it))
+                .collect(),
+            consumed: saved.consumed_ahead.into_iter().collect(),
+            paid: BTreeSet::new(),
+            lost: BTreeSet::new(),
+        };
+        saved
+            .orders
+            .into_iter()
+            .for_each(|it| store.apply(Change::Ordered(it)));
+        store
+    }
+
+    pub fn apply(&mut self, change: Change) {
+        self.changes += 1;
+        match change {
+            Change::Keys(keys) => self.keys = keys,
+            Change::Progress(progress) => self.progress = progress,
+            Change::Ordered(open) => {
+                let place = self
+                    .orders
+                    .get(&open.order.key)
+                    .map_or(self.changes, |it| it.0);
+                self.orders.insert(open.order.key.clone(), (place, open));
+            }
+            Change::Failed(order, _) => _ = self.orders.remove(&order.key),
+            Change::Settled(settled) => {
+                for done in &settled.orders {
+                    self.orders.remove(&done.key);
+                    assert!(
+                        self.paid.insert(done.key.clone()),
+                        "{} was paid twice",
+                        done.key
+                    );
+                }
+                for position in &settled.consumed {
+                    self.notes.remove(position);
+                    self.consumed.insert(*position);
+                }
+            }
+            Change::Note(held) if self.consumed.contains(&held.position) => {}
+            Change::Note(held) => _ = self.notes.insert(held.position, held),
+            Change::NoteLost(position) => _ = self.notes.remove(&position),
+            Change::StartOver => {
+                self.lost.append(&mut self.paid);
+                (self.notes, self.consumed) = Default::default();
+            }
+            Change::Reread => self.lost.retain(|key| !self.paid.contains(key)),
+        }
+    }
+
+    pub fn saved(&self) -> Saved {
+        let mut orders: Vec<_> = self.orders.values().cloned().collect();
+        orders.sort_by_key(|(place, _)| *place);
+        Saved {
+            keys: self.keys.clone(),
+            progress: self.progress.clone(),
+            orders: orders.into_iter().map(|(_, open)| open).collect(),
+            notes: self.notes.values().cloned().collect(),
+            consumed_ahead: self
+                .consumed
+                .range(self.progress.cursor..)
+                .copied()
+                .collect(),
+        }
+    }
+}
