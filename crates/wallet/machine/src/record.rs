@@ -222,11 +222,13 @@ fn next<T: BorshDeserialize>(input: &mut &[u8]) -> io::Result<T> {
 
 #[cfg(test)]
 mod tests {
-    use tally_protocol::testing::{TestNetwork, opening_fields};
+    use tally_protocol::testing::{TestNetwork, opening_fields, version_1_transaction};
     use tally_protocol::{Hash, IntentFields, NetworkId, Nullifier, Output};
 
     use super::*;
     use crate::Seed;
+
+    const DOC: &str = include_str!("../../../../docs/wallet-rules.md");
 
     /// A thief with the owner key can seal any bytes to the account's other devices.
     #[test]
@@ -307,10 +309,33 @@ mod tests {
         ];
         for (name, value) in vectors {
             let line = format!("\n{name:14} {value}\n");
-            assert!(
-                include_str!("../../../../docs/wallet-rules.md").contains(&line),
-                "{line}"
-            );
+            assert!(DOC.contains(&line), "{line}");
         }
+
+        let old = DOC
+            .lines()
+            .find_map(|line| line.strip_prefix("record 1 "))
+            .unwrap();
+        let fields = IntentFields {
+            nullifiers: vec![Nullifier {
+                era: 0,
+                digest: Hash::ZERO,
+            }],
+            outputs: vec![Output {
+                commitment: Hash::ZERO,
+                tag: keys.tag(),
+                sealed: Vec::new(),
+            }],
+            record: hex::decode(old.trim()).unwrap(),
+            ..opening_fields(keys.account())
+        };
+        let reference = TestNetwork::version_1().genesis.header();
+        let intent = version_1_transaction(&NetworkId([1; 32]), &fields, &reference, 60).intent;
+        let expected = Record {
+            previous_height: Some(7),
+            moments: vec![Moment::Height(240)],
+            ..record
+        };
+        assert!(Envelope::open(&keys, 0, &intent).is_some_and(|(_, it)| it == expected));
     }
 }

@@ -121,9 +121,15 @@ impl Chain {
             Entry::decode(&network, bytes.unwrap()).unwrap()
         };
         // A child waits for its parent.
-        let queued: Vec<_> = self.queue.iter().map(|it| (it.intent.account(), it.intent.nonce())).collect();
+        let queued: Vec<_> = self
+            .queue
+            .iter()
+            .map(|it| (it.intent.account(), it.intent.nonce()))
+            .collect();
         self.queue.sort_by_key(|Transaction { intent, .. }| {
-            let is_ancestor = |(account, nonce): &&(AccountId, u64)| *account == intent.account() && *nonce < intent.nonce();
+            let is_ancestor = |(account, nonce): &&(AccountId, u64)| {
+                *account == intent.account() && *nonce < intent.nonce()
+            };
             queued.iter().filter(is_ancestor).count()
         });
         let mut entries: Vec<_> = self.queue.iter().map(batch).collect();

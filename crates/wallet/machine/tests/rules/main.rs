@@ -15,7 +15,7 @@ pub enum Break {
     BelievesNever,
     TakesAnyCommitForTheEndOfAll,
     ForgetsWhatItSent,
-    FailsAtTheDeadline,
+    FailsATickEarly,
     TakesAnOldProof,
     LooksOnlyAtTheParent,
     ForgetsACancel,
@@ -151,7 +151,7 @@ fn each_planted_break_is_caught() {
         (Break::BelievesNever, CHAIN, COMMITTED),
         (Break::TakesAnyCommitForTheEndOfAll, CHAIN, COMMITTED),
         (Break::ForgetsWhatItSent, CHAIN, COMMITTED),
-        (Break::FailsAtTheDeadline, CHAIN, COMMITTED),
+        (Break::FailsATickEarly, CHAIN, COMMITTED),
         (Break::LooksOnlyAtTheParent, CHAIN, TWICE),
         (
             Break::ForgetsACancel,

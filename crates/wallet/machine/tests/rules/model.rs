@@ -444,7 +444,7 @@ impl State {
         let device = &mut self.devices[d];
         let clock = match planted {
             Break::JudgesByItsOwnClock => self.clock + device.skew + device.offset,
-            Break::FailsAtTheDeadline => reading.clock + 1,
+            Break::FailsATickEarly => reading.clock + 1,
             _ => reading.clock,
         };
         // The header has aged on its way, so this errs on the early side.
