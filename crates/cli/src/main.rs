@@ -104,7 +104,7 @@ async fn run(command: Command) -> Result<()> {
         Command::Init(args) => init::run(args),
         Command::Replica(args) => serve::run(Role::Replica, args, tally_replica::run).await,
         Command::Wallet(args) => wallet::run(args).await,
-        Command::Receipt(command) => wallet::receipt::run(command),
+        Command::Receipt(command) => wallet::receipt::run(command).await,
         Command::Gateway(args) => serve::run(Role::Gateway, args, tally_gateway::run).await,
         Command::Dispatcher(args) => serve::run(Role::Dispatcher, args, tally_dispatch::run).await,
         Command::Prover { node, prover } => {

@@ -1,6 +1,10 @@
 //! The balance and the history.
 
-use std::io::{self, BufWriter, Write};
+use std::{
+    io::{self, BufWriter, Write},
+    ops::RangeInclusive,
+    time::UNIX_EPOCH,
+};
 
 use anyhow::Result;
 use serde::Serialize;
@@ -16,6 +20,26 @@ pub struct Args {
     /// Do not catch up with the ledger first.
     #[arg(long)]
     offline: bool,
+    /// The first day, such as 2027-05-01, or a time, such as 2027-05-01T08:00:00. Both are in UTC.
+    #[arg(long, value_name = "DATE", value_parser = parse_period)]
+    from: Option<RangeInclusive<u64>>,
+    /// The last day or time. With this, orders that are in no block are left out.
+    #[arg(long, value_name = "DATE", value_parser = parse_period)]
+    to: Option<RangeInclusive<u64>>,
+}
+
+/// The first and the last millisecond of a day or a second.
+fn parse_period(text: &str) -> Result<RangeInclusive<u64>, &'static str> {
+    const DAY_MS: u64 = 24 * 3600 * 1000;
+    let (time, length_ms) = match text.trim() {
+        day if !day.contains(':') => (format!("{day}T00:00:00"), DAY_MS),
+        time => (time.to_owned(), 1000),
+    };
+    let start = humantime::parse_rfc3339_weak(&time).ok();
+    let start = start.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    let start = start.ok_or("write it as 2027-05-01 or 2027-05-01T08:00:00, in UTC")?;
+    let start_ms = start.as_millis() as u64;
+    Ok(start_ms..=start_ms + length_ms - 1)
 }
 
 pub async fn balance(wallet: &Wallet, offline: bool) -> Result<()> {
@@ -56,7 +80,10 @@ pub async fn run(wallet: &Wallet, args: Args) -> Result<()> {
             .with(async |open: &OpenWallet| Ok(open.sync().await?))
             .await?;
     }
-    let entries = Book::open(&wallet.path)?.history()?;
+    let mut entries = Book::open(&wallet.path)?.history()?;
+    let first = args.from.map_or(0, |it| *it.start());
+    let period = first..=args.to.map_or(u64::MAX, |it| *it.end());
+    entries.retain(|entry| period.contains(&entry.time_ms.unwrap_or(u64::MAX)));
     match (wallet.json, args.csv) {
         (true, _) => print_json(&entries),
         (_, true) => print_csv(&entries),
@@ -99,7 +126,8 @@ fn print_table(entries: &[Entry]) -> Result<()> {
 
 fn print_csv(entries: &[Entry]) -> Result<()> {
     let mut out = csv::Writer::from_writer(io::stdout().lock());
-    let columns = "time,height,kind,status,amount,address,key,memo,transaction,note,revocable";
+    let columns =
+        "time,height,kind,status,amount,address,key,memo,transaction,note,request,revocable";
     out.write_record(columns.split(','))?;
     for entry in entries {
         out.serialize((
@@ -113,6 +141,7 @@ fn print_csv(entries: &[Entry]) -> Result<()> {
             as_text(&entry.memo),
             entry.transaction,
             entry.note,
+            entry.request.as_deref().map(as_text),
             entry.revocable,
         ))?;
     }

@@ -7,6 +7,7 @@ mod payout;
 mod phrase;
 pub mod receipt;
 mod request;
+mod serve;
 mod setup;
 mod watch;
 
@@ -15,9 +16,9 @@ use std::{io::Write, path::PathBuf};
 use anyhow::Result;
 use clap::Subcommand;
 use serde::Serialize;
-use serde_json::json;
+use serde_json::{Value, json};
 use tally_wallet::{
-    Action, Book, Error, Key,
+    Action, Book, Error, Key, Terms,
     payout::{PayoutError, parse_amount},
 };
 
@@ -54,6 +55,8 @@ enum Command {
     },
     /// Pay an address or a payment request, and wait for the receipt.
     Pay(pay::PayArgs),
+    /// Give a claimed payment back to its return address, whole or in part.
+    Refund(pay::RefundArgs),
     /// Claim the notes that were paid to this account.
     Claim {
         /// Claim the one note in a payer's receipt.
@@ -73,6 +76,8 @@ enum Command {
     Redeem(SupplyArgs),
     /// Claim notes as they arrive, and print each payment as a line of JSON.
     Watch(watch::Args),
+    /// Let many programs on this machine pay, refund and read payments, over HTTP.
+    Serve(serve::Args),
     /// Pay every row of a CSV file. It is safe to run again.
     Payout(payout::Args),
     /// Make a payment request, as a URI and a QR code.
@@ -106,7 +111,7 @@ struct SupplyArgs {
 impl SupplyArgs {
     async fn order(self, wallet: &Wallet, action: fn(u64) -> Action) -> Result<()> {
         let naming = pay::Naming::new(self.key, None, self.again);
-        pay::order(wallet, naming, action(self.amount)).await
+        pay::order(wallet, naming, Terms::default(), action(self.amount)).await
     }
 }
 
@@ -114,6 +119,17 @@ pub async fn run(Args { wallet, command }: Args) -> Result<()> {
     let Err(error) = execute(&wallet, command).await else {
         return Ok(());
     };
+    let (json, exit_code) = describe(&error);
+    eprintln!("error: {error:#}");
+    if wallet.json {
+        // The exit code stands even if nobody reads this.
+        _ = print_json(&json);
+    }
+    std::process::exit(exit_code)
+}
+
+/// What an error means for the money, as JSON and as an exit code.
+fn describe(error: &anyhow::Error) -> (Value, i32) {
     let (status, key, exit_code) = match (error.downcast_ref(), error.downcast_ref()) {
         (Some(Error::Failed(key, _)), _) => ("failed", Some(key.as_str()), EXIT_FAILED),
         (Some(Error::Unknown(key, _)), _) => ("unknown", Some(key.as_str()), EXIT_UNKNOWN),
@@ -127,12 +143,8 @@ pub async fn run(Args { wallet, command }: Args) -> Result<()> {
         }
         _ => ("error", None, 1),
     };
-    eprintln!("error: {error:#}");
-    if wallet.json {
-        // The exit code stands even if nobody reads this.
-        _ = print_json(&json!({"status": status, "key": key, "error": format!("{error:#}")}));
-    }
-    std::process::exit(exit_code)
+    let json = json!({"status": status, "key": key, "error": format!("{error:#}")});
+    (json, exit_code)
 }
 
 async fn execute(wallet: &Wallet, command: Command) -> Result<()> {
@@ -148,6 +160,8 @@ async fn execute(wallet: &Wallet, command: Command) -> Result<()> {
         }
         Command::Balance { offline } => history::balance(wallet, offline).await,
         Command::Pay(args) => pay::pay(wallet, args).await,
+        Command::Refund(args) => pay::refund(wallet, args).await,
+        Command::Serve(args) => serve::run(wallet, args).await,
         Command::Claim { receipt } => pay::claim(wallet, receipt).await,
         Command::Reclaim { key } => pay::reclaim(wallet, key).await,
         Command::History(args) => history::run(wallet, args).await,

@@ -2,10 +2,12 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
-use serde_json::json;
+use anyhow::Result;
+use serde_json::{Value, json};
+use tally_protocol::Hash;
 use tally_wallet::{
-    Action, Claimed, Commit, Error, Key, OpenWallet, Payment, PaymentRequest, payout::parse_amount,
+    Action, Claimed, Commit, Error, Key, OpenWallet, Payment, PaymentRequest, Terms,
+    payout::parse_amount,
 };
 
 use super::{format_time, open::Wallet, receipt::read_proof};
@@ -35,6 +37,18 @@ pub struct PayArgs {
     again: bool,
 }
 
+#[derive(clap::Args)]
+pub struct RefundArgs {
+    /// The payment's id, which `watch` and `history` give as "note".
+    note: Hash,
+    /// In minor units. [default: all that is left]
+    #[arg(value_parser = parse_amount, allow_negative_numbers = true)]
+    amount: Option<u64>,
+    /// Numbers the refunds of one payment. Each is made at most once.
+    #[arg(long, default_value_t = 1)]
+    part: u32,
+}
+
 /// Where an order's idempotency key comes from.
 pub enum Naming {
     Given(Key),
@@ -53,34 +67,42 @@ impl Naming {
 }
 
 pub async fn pay(wallet: &Wallet, args: PayArgs) -> Result<()> {
-    let request = args.to;
-    let amount = args.amount.or(request.amount).context("give an amount")?;
-    let asked = request.amount.unwrap_or(amount);
-    ensure!(
-        asked == amount,
-        "the request asks for {asked}, not {amount}"
-    );
-    let naming = Naming::new(args.key, request.key(), args.again);
+    let mut request = args.to;
+    request.memo = args.memo.unwrap_or(request.memo);
+    request.refundable |= args.return_address;
     let payment = Payment {
-        to: request.to,
-        amount,
-        memo: args.memo.unwrap_or(request.memo),
-        return_address: args.return_address,
         reclaim_after: args.reclaim_after,
+        ..request.payment(args.amount)?
     };
-    order(wallet, naming, Action::Pay(payment)).await
+    let naming = Naming::new(args.key, request.key(), args.again);
+    let terms = Terms {
+        expires: request.expires,
+        ..Terms::default()
+    };
+    order(wallet, naming, terms, Action::Pay(payment)).await
 }
 
-pub async fn order(wallet: &Wallet, naming: Naming, action: Action) -> Result<()> {
+pub async fn refund(wallet: &Wallet, args: RefundArgs) -> Result<()> {
+    let refund = async |open: &OpenWallet| {
+        let (key, action, commit) = open.refund(args.note, args.amount, args.part).await?;
+        print_commit(wallet, &key, &action, &commit)
+    };
+    wallet.with(refund).await
+}
+
+pub async fn order(wallet: &Wallet, naming: Naming, terms: Terms, action: Action) -> Result<()> {
     let order = async |open: &OpenWallet| {
         let ordered = action.clone();
         let outcome = match naming {
-            Naming::Given(key) => open.order(key.clone(), ordered).await.map(|it| (key, it)),
+            Naming::Given(key) => open
+                .order_on(terms, key.clone(), ordered)
+                .await
+                .map(|it| (key, it)),
             Naming::Request(key) => {
-                let commit = open.order_requested(key.clone(), ordered).await;
+                let commit = open.order_requested(terms, key.clone(), ordered).await;
                 commit.map(|it| (key, it))
             }
-            Naming::Automatic { again } => open.order_unnamed(ordered, again).await,
+            Naming::Automatic { again } => open.order_unnamed(terms, ordered, again).await,
         };
         let (key, commit) = outcome.map_err(ask_if_repeat)?;
         print_commit(wallet, &key, &action, &commit)?;
@@ -100,23 +122,30 @@ fn ask_if_repeat(error: Error) -> anyhow::Error {
     anyhow::Error::from(error).context(question)
 }
 
-fn print_commit(wallet: &Wallet, key: &Key, action: &Action, commit: &Commit) -> Result<()> {
-    let (verb, amount) = match *action {
+fn verb_and_amount(action: &Action) -> (&'static str, u64) {
+    match *action {
         Action::Mint(amount) => ("Minted", amount),
         Action::Redeem(amount) => ("Redeemed", amount),
         _ => ("Paid", action.cost()),
-    };
+    }
+}
+
+pub fn commit_json(key: &Key, action: &Action, commit: &Commit) -> Value {
     let note = commit.note.as_ref();
-    let json = json!({
+    json!({
         "status": "committed",
         "repeat": commit.repeat,
         "key": key.as_str(),
-        "amount": amount,
+        "amount": verb_and_amount(action).1,
         "transaction": commit.transaction,
         "height": commit.height,
         "note": note.map(|note| note.commitment()),
         "reclaim_height": note.and_then(|note| Some(note.reclaim?.height)),
-    });
+    })
+}
+
+fn print_commit(wallet: &Wallet, key: &Key, action: &Action, commit: &Commit) -> Result<()> {
+    let (json, (verb, amount)) = (commit_json(key, action, commit), verb_and_amount(action));
     let (height, id) = (commit.height, commit.transaction);
     let done = match commit.repeat {
         true => format!(

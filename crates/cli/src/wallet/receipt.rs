@@ -1,13 +1,14 @@
-//! `tally receipt verify`, which needs no wallet and no connection.
+//! `tally receipt verify`, which needs no wallet, and a connection only with `--live`.
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::json;
+use tally_client::{CheckedReader, Client};
 use tally_kernel::Address;
 use tally_node::files;
 use tally_protocol::HeaderChecker;
-use tally_wallet::{Book, Fate, Key, PaymentProof};
+use tally_wallet::{Book, Fate, Key, PaymentProof, PaymentRequest, Standing, look_up};
 
 use super::{format_time, print, print_json};
 use crate::network::NetworkArg;
@@ -24,6 +25,9 @@ pub enum Command {
         /// Fail unless the payment is to this address.
         #[arg(long, value_name = "ADDRESS")]
         to: Option<Address>,
+        /// Also ask the ledger whether it still holds the payment, and whether it is claimed.
+        #[arg(long)]
+        live: bool,
         /// Print one JSON object.
         #[arg(long)]
         json: bool,
@@ -46,18 +50,30 @@ pub fn read_proof(file: &Path) -> Result<PaymentProof> {
     Ok(PaymentProof::from_json(&files::read_text(file)?)?)
 }
 
-pub fn run(
+pub async fn run(
     Command::Verify {
         file,
         network,
         to,
+        live,
         json,
     }: Command,
 ) -> Result<()> {
-    let headers = HeaderChecker::new(network.read()?.genesis);
+    let network = network.read()?;
+    let headers = HeaderChecker::new(network.genesis.clone());
     let paid = read_proof(&file)?.verify(&headers)?;
     to.map(|address| paid.check_recipient(&address))
         .transpose()?;
+    let mut standing = None;
+    if live {
+        let client = Client::to_gateways(&network.authority_pem, &network.gateways)?;
+        standing = Some(look_up(&CheckedReader::new(client, network.genesis), &paid).await?);
+        ensure!(
+            standing != Some(Standing::Reclaimed),
+            "the payer has taken that payment back"
+        );
+    }
+    let (memo, request) = PaymentRequest::split_memo(&paid.note.memo);
     let (note, time) = (&paid.note, format_time(paid.time_ms));
     let reclaim_height = note.reclaim.map(|reclaim| reclaim.height);
     if json {
@@ -65,7 +81,9 @@ pub fn run(
             "amount": note.amount,
             "payer": paid.payer,
             "recipient": note.recipient,
-            "memo": note.memo,
+            "memo": memo,
+            "request": request,
+            "standing": standing,
             "reclaim_height": reclaim_height,
             "transaction": paid.transaction,
             "note": note.commitment(),
@@ -74,6 +92,7 @@ pub fn run(
         }));
     }
     let finality = match reclaim_height {
+        _ if standing == Some(Standing::Claimed) => "Its recipient has claimed it.".to_owned(),
         None => "The payer cannot take it back.".to_owned(),
         Some(height) => {
             format!("If it is unclaimed, the payer can take it back from block {height}.")
@@ -86,6 +105,6 @@ pub fn run(
         note.commitment(),
         paid.payer,
         note.recipient,
-        note.memo
+        memo
     ))
 }

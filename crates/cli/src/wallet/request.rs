@@ -1,19 +1,21 @@
 //! `tally wallet request`.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use qrcode::{
     QrCode,
     render::{svg, unicode::Dense1x2},
 };
-use serde_json::json;
+use serde_json::{Value, json};
+use tally_kernel::Address;
 use tally_node::files;
 use tally_wallet::{Book, Key, PaymentRequest, payout::parse_amount};
 
 use super::open::Wallet;
 
-#[derive(clap::Args)]
+#[derive(clap::Args, serde::Deserialize, Default)]
+#[serde(default, deny_unknown_fields)]
 pub struct Args {
     /// In minor units. [default: the payer chooses, and may pay many times]
     #[arg(value_parser = parse_amount, allow_negative_numbers = true)]
@@ -32,23 +34,36 @@ pub struct Args {
     /// Leave out the id, for a code that is paid again and again.
     #[arg(long, conflicts_with = "id")]
     reusable: bool,
+    /// No wallet pays it after this many seconds.
+    #[arg(long, value_name = "SECONDS")]
+    expires_in: Option<u64>,
     /// Write the QR code to an SVG file, in place of the terminal.
     #[arg(long, value_name = "FILE")]
+    #[serde(skip)]
     svg: Option<PathBuf>,
 }
 
+impl Args {
+    pub fn uri(&self, to: Address) -> Result<String> {
+        let single = self.amount.is_some() && !self.reusable;
+        let id = (self.id.clone()).or_else(|| single.then(|| Key::random().to_string()));
+        let now = UNIX_EPOCH.elapsed()?.as_secs();
+        let request = PaymentRequest {
+            to,
+            amount: self.amount,
+            memo: self.memo.clone(),
+            refundable: id.is_some(),
+            id,
+            expires: self.expires_in.map(|seconds| now.saturating_add(seconds)),
+        };
+        let uri = request.to_string();
+        uri.parse::<PaymentRequest>()?;
+        Ok(uri)
+    }
+}
+
 pub fn run(wallet: &Wallet, args: Args) -> Result<()> {
-    let single = args.amount.is_some() && !args.reusable;
-    let request = PaymentRequest {
-        to: Book::open(&wallet.path)?.address()?,
-        amount: args.amount,
-        memo: args.memo,
-        id: args
-            .id
-            .or_else(|| single.then(|| Key::random().to_string())),
-    };
-    let uri = request.to_string();
-    uri.parse::<PaymentRequest>()?;
+    let uri = args.uri(Book::open(&wallet.path)?.address()?)?;
     let code = QrCode::new(&uri).context("the request is too long for a QR code")?;
     let text = if let Some(file) = &args.svg {
         files::write_public(file, code.render::<svg::Color>().build())?;
@@ -61,5 +76,10 @@ pub fn run(wallet: &Wallet, args: Args) -> Result<()> {
             .light_color(Dense1x2::Dark);
         format!("{}\n{uri}", drawing.build())
     };
-    wallet.print(&json!({"uri": uri}), text)
+    wallet.print(&request_json(&uri)?, text)
+}
+
+pub fn request_json(uri: &str) -> Result<Value> {
+    let request: PaymentRequest = uri.parse()?;
+    Ok(json!({"uri": uri, "id": request.id, "expires": request.expires}))
 }

@@ -87,7 +87,7 @@ async fn keep_printing(
 }
 
 /// A mistyped cursor, or another account's, would silently skip every payment below it.
-async fn check_cursor(open: &OpenWallet, cursor: u64) -> Result<()> {
+pub async fn check_cursor(open: &OpenWallet, cursor: u64) -> Result<()> {
     let is_known = || open.read(move |book| book.has_cursor(cursor));
     if cursor > 0 && !is_known().await? {
         open.sync().await?;

@@ -41,6 +41,9 @@ impl From<Error> for WalletError {
             | Error::Proof(_)
             | Error::Setup(_)
             | Error::Repeat(..)
+            | Error::Expired
+            | Error::NoRefund(_)
+            | Error::NotInChain(_)
             | Error::Short { .. }
             | Error::ClaimedBefore => Self::Invalid,
             Error::Failed(..) | Error::TakenBack(_) | Error::PayerTookItBack => Self::Failed,

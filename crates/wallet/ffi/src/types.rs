@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tally_wallet::{self as wallet, Balance, DeviceProver, Kind, Status};
+use tally_wallet::{self as wallet, Balance, DeviceProver, Kind, Standing, Status};
 
 use crate::error::{WalletError, invalid};
 
@@ -154,6 +154,13 @@ pub enum Status {
     Reclaimed,
 }
 
+#[uniffi::remote(Enum)]
+pub enum Standing {
+    Unclaimed,
+    Claimed,
+    Reclaimed,
+}
+
 #[derive(uniffi::Record)]
 pub struct Entry {
     kind: Kind,
@@ -199,6 +206,10 @@ pub struct Incoming {
     time_ms: u64,
     /// The payment's id, as in a checked receipt.
     note: String,
+    /// The id of the one-time request that it pays.
+    request: Option<String>,
+    /// The payment that had paid that request already.
+    duplicate_of: Option<String>,
 }
 
 impl From<wallet::Incoming> for Incoming {
@@ -211,6 +222,8 @@ impl From<wallet::Incoming> for Incoming {
             height: incoming.height,
             time_ms: incoming.time_ms,
             note: incoming.note.to_string(),
+            request: incoming.request,
+            duplicate_of: incoming.duplicate_of.map(|it| it.to_string()),
         }
     }
 }
@@ -222,6 +235,8 @@ pub struct PaymentRequest {
     memo: String,
     /// The idempotency key to pay it under, if it asks for a single payment.
     key: Option<String>,
+    /// In seconds since 1970.
+    expires: Option<u64>,
 }
 
 impl From<wallet::PaymentRequest> for PaymentRequest {
@@ -230,6 +245,7 @@ impl From<wallet::PaymentRequest> for PaymentRequest {
             to: request.to.to_string(),
             key: request.key().map(|key| key.to_string()),
             amount: request.amount,
+            expires: request.expires,
             memo: request.memo,
         }
     }
@@ -259,7 +275,9 @@ impl From<wallet::ProvedPayment> for ProvedPayment {
             payer: paid.payer.to_string(),
             recipient: paid.note.recipient.to_string(),
             reclaim_height: paid.note.reclaim.map(|reclaim| reclaim.height),
-            memo: paid.note.memo,
+            memo: wallet::PaymentRequest::split_memo(&paid.note.memo)
+                .0
+                .to_owned(),
             transaction: paid.transaction.to_string(),
             height: paid.height,
             time_ms: paid.time_ms,

@@ -3,7 +3,10 @@ use std::{
     sync::Arc,
 };
 
-use tally_wallet::{Balance, Book, Event, Key, OpenWallet, PaymentProof, Seed};
+use tally_wallet::{
+    Action, Balance, Book, Event, Key, OpenWallet, PaymentProof, PaymentRequest, Seed, Standing,
+    Terms, look_up,
+};
 use tokio::sync::broadcast::error::RecvError;
 
 use crate::{
@@ -101,16 +104,24 @@ impl Wallet {
     }
 
     /// A `tally:` URI to show as a QR code. One account pays a request with an `id` at most once.
-    #[uniffi::method(default(amount = None, memo = "", id = None))]
-    fn request(&self, amount: Option<u64>, memo: String, id: Option<String>) -> Result<String> {
-        let to = wait(self.0.get()?.address())?;
-        let uri = tally_wallet::PaymentRequest {
-            to,
+    /// Such a request asks for the payer's address, for a refund. `expires` is in seconds since 1970.
+    #[uniffi::method(default(amount = None, memo = "", id = None, expires = None))]
+    fn request(
+        &self,
+        amount: Option<u64>,
+        memo: String,
+        id: Option<String>,
+        expires: Option<u64>,
+    ) -> Result<String> {
+        let request = PaymentRequest {
+            to: wait(self.0.get()?.address())?,
             amount,
             memo,
+            refundable: id.is_some(),
             id,
-        }
-        .to_string();
+            expires,
+        };
+        let uri = request.to_string();
         crate::parse_request(&uri)?;
         Ok(uri)
     }
@@ -135,7 +146,41 @@ impl Wallet {
     /// Like `pay`, but a key that has failed is tried again. It is for a payment request's key.
     fn retry(&self, payment: Payment) -> Result<Commit> {
         let (key, action) = payment.into_order()?;
-        Ok(wait(self.0.get()?.retry(key, action))?.into())
+        Ok(wait(self.0.get()?.order_on(Terms::RETRY, key, action))?.into())
+    }
+
+    /// Pays a `tally:` URI on its terms. `amount` and `key` are for a request that has none.
+    #[uniffi::method(default(amount = None, key = None))]
+    fn pay_request(&self, uri: &str, amount: Option<u64>, key: Option<String>) -> Result<Commit> {
+        let request: PaymentRequest = uri.parse().map_err(invalid)?;
+        let action = Action::Pay(request.payment(amount).map_err(invalid)?);
+        let terms = Terms {
+            retry_failed: request.id.is_some(),
+            expires: request.expires,
+        };
+        let key = match (request.key(), key) {
+            (Some(key), _) => key,
+            (None, Some(key)) => Key::new(&key).map_err(invalid)?,
+            (None, None) => return Err(invalid("give a key: the request has no id")),
+        };
+        Ok(wait(self.0.get()?.order_on(terms, key, action))?.into())
+    }
+
+    /// Gives back `amount` of the claimed payment `note`, or all that is left. Each `part` of a
+    /// payment is refunded at most once.
+    #[uniffi::method(default(amount = None, part = 1))]
+    fn refund(&self, note: &str, amount: Option<u64>, part: u32) -> Result<Commit> {
+        let note = note.parse().map_err(invalid)?;
+        let (_, _, commit) = wait(self.0.get()?.refund(note, amount, part))?;
+        Ok(commit.into())
+    }
+
+    /// What has become of a receipt's payment. It raises if the ledger no longer holds it.
+    fn look_up_receipt(&self, receipt: &str) -> Result<Standing> {
+        let ledger = self.0.get()?.ledger();
+        let proof = PaymentProof::from_json(receipt).map_err(invalid)?;
+        let paid = proof.verify(ledger.headers()).map_err(invalid)?;
+        wait(look_up(&ledger, &paid))
     }
 
     /// Pays all of them, or none if one is not valid or the money is short. Only a race, such as

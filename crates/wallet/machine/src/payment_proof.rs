@@ -52,6 +52,8 @@ pub struct ProvedPayment {
     pub payer: AccountId,
     pub nonce: u64,
     pub height: u64,
+    /// The hash of that block's header.
+    pub block: Hash,
     pub time_ms: u64,
     pub note: Note,
     /// Among the transaction's outputs.
@@ -97,6 +99,7 @@ impl PaymentProof {
             payer: intent.account(),
             nonce: intent.nonce(),
             height: receipt.header().height,
+            block: receipt.header().hash(),
             time_ms: receipt.header().time_ms,
             index,
             first_output: outputs[0],

@@ -8,9 +8,11 @@ use std::{fmt, str::FromStr};
 use tally_kernel::{Address, AddressError, MAX_MEMO_BYTES};
 use tally_protocol::Namespace;
 
-use crate::Key;
+use crate::{Key, Payment};
 
 const SCHEME: &str = "tally";
+/// In a note's memo, this stands before the id of the request that the note pays.
+const ID_MARK: char = '\u{1f}';
 /// What a sentence puts after a link.
 const PUNCTUATION: [char; 12] = ['.', ',', ';', ':', '!', '?', ')', ']', '>', '\'', '"', '*'];
 
@@ -22,6 +24,10 @@ pub struct PaymentRequest {
     pub memo: String,
     /// Makes it a request for one payment: a wallet that scans it twice pays once.
     pub id: Option<String>,
+    /// In seconds since 1970. A wallet does not pay it from then on.
+    pub expires: Option<u64>,
+    /// Asks for the payer's address, so that the payment can be refunded.
+    pub refundable: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -32,6 +38,12 @@ pub enum RequestError {
     Amount,
     #[error("the request's memo is longer than {MAX_MEMO_BYTES} bytes")]
     Memo,
+    #[error("the request's expiry must be a whole number of seconds since 1970")]
+    Expiry,
+    #[error("give an amount: the request leaves it to the payer")]
+    NoAmount,
+    #[error("the request asks for {asked}, not {given}")]
+    OtherAmount { asked: u64, given: u64 },
     #[error("the request gives {0:?} twice")]
     Repeated(String),
     #[error("the request needs {0:?}, which this wallet does not know")]
@@ -41,6 +53,42 @@ pub enum RequestError {
 }
 
 impl PaymentRequest {
+    /// A bare address.
+    pub fn new(to: Address) -> Self {
+        Self {
+            to,
+            amount: None,
+            memo: String::new(),
+            id: None,
+            expires: None,
+            refundable: false,
+        }
+    }
+
+    /// The payment that answers it. Its memo carries the id too, where both fit.
+    pub fn payment(&self, amount: Option<u64>) -> Result<Payment, RequestError> {
+        let given = amount.or(self.amount).ok_or(RequestError::NoAmount)?;
+        if let Some(asked) = self.amount.filter(|asked| *asked != given) {
+            return Err(RequestError::OtherAmount { asked, given });
+        }
+        let with_id = self
+            .id
+            .as_ref()
+            .map(|id| format!("{}{ID_MARK}{id}", self.memo));
+        let with_id = with_id.filter(|memo| memo.len() <= MAX_MEMO_BYTES);
+        Ok(Payment {
+            memo: with_id.unwrap_or_else(|| self.memo.clone()),
+            return_address: self.refundable,
+            ..Payment::new(self.to, given)
+        })
+    }
+
+    /// A note's memo as people read it, and the id of the request that the note pays.
+    pub fn split_memo(memo: &str) -> (&str, Option<&str>) {
+        let parts = memo.rsplit_once(ID_MARK);
+        parts.map_or((memo, None), |(memo, id)| (memo, Some(id)))
+    }
+
     /// The idempotency key for paying it. A requester cannot choose one that the payer has used.
     pub fn key(&self) -> Option<Key> {
         let digest = Namespace::WalletKey.hash(&("request", self.to.account, self.id.as_ref()?));
@@ -49,7 +97,11 @@ impl PaymentRequest {
 
     fn check(&self) -> String {
         let fields = (self.to.account, self.amount, &self.memo, &self.id);
-        format!("{:.8}", Namespace::WalletKey.hash(&("check", fields)))
+        let terms = (self.expires, self.refundable);
+        format!(
+            "{:.8}",
+            Namespace::WalletKey.hash(&("check", fields, terms))
+        )
     }
 }
 
@@ -59,6 +111,8 @@ struct Fields {
     memo: Option<String>,
     id: Option<String>,
     check: Option<String>,
+    expires: Option<String>,
+    refundable: Option<String>,
     /// The name of the last one, whose value takes in whatever was put after the link.
     last: String,
 }
@@ -86,6 +140,8 @@ impl Fields {
                 "amount" => &mut fields.amount,
                 "memo" => &mut fields.memo,
                 "id" => &mut fields.id,
+                "req-expires" => &mut fields.expires,
+                "refundable" => &mut fields.refundable,
                 "check" => &mut fields.check,
                 _ if name.starts_with("req-") => {
                     return Err(RequestError::Unsupported(name.into()));
@@ -144,11 +200,16 @@ impl FromStr for PaymentRequest {
         let amount = fields
             .amount
             .map(|it| whole(it).ok_or(RequestError::Amount));
+        let expires = fields
+            .expires
+            .map(|it| it.parse().or(Err(RequestError::Expiry)));
         let request = Self {
             to,
             amount: amount.transpose()?,
             memo: fields.memo.unwrap_or_default(),
             id: fields.id,
+            expires: expires.transpose()?,
+            refundable: fields.refundable.is_some_and(|it| it == "1"),
         };
         match (fields.check, doubt) {
             _ if request.memo.len() > MAX_MEMO_BYTES => Err(RequestError::Memo),
@@ -166,6 +227,8 @@ impl fmt::Display for PaymentRequest {
         let mut query = form_urlencoded::Serializer::new(String::new());
         // First, so that a link that is cut short still has it.
         query.extend_pairs(self.id.is_some().then(|| ("check", self.check())));
+        query.extend_pairs(self.expires.map(|it| ("req-expires", it.to_string())));
+        query.extend_pairs(self.refundable.then_some(("refundable", "1")));
         query.extend_pairs(self.amount.map(|amount| ("amount", amount.to_string())));
         query.extend_pairs((!self.memo.is_empty()).then_some(("memo", &self.memo)));
         query.extend_pairs(self.id.as_ref().map(|id| ("id", id)));

@@ -32,6 +32,12 @@ pub enum Error {
     ClaimedBefore,
     #[error("nothing was claimed: the payer has taken that payment back")]
     PayerTookItBack,
+    #[error("nothing was paid: the request has expired")]
+    Expired,
+    #[error("nothing was refunded: {0}")]
+    NoRefund(String),
+    #[error("the ledger does not hold that payment: {0}")]
+    NotInChain(String),
     #[error("the network does not answer: {0}")]
     Unreachable(String),
     #[error(

@@ -9,7 +9,7 @@ mod shell;
 mod store;
 
 pub use error::Error;
-pub use shell::{Claimed, DeviceProver, OpenWallet, Options, Placed};
+pub use shell::{Claimed, DeviceProver, OpenWallet, Options, Placed, Standing, Terms, look_up};
 pub use store::{
     Balance, Book, Commit, Entry, Fate, Incoming, Kind, Status, Store, StoredOrder, Unpublished,
 };

@@ -184,6 +184,8 @@ fn a_request_survives_its_uri_and_a_doubtful_one_is_refused() {
         amount: Some(250),
         memo: "a&amount=1 + é?#".into(),
         id: Some("order 17".into()),
+        expires: Some(1_800_000_000),
+        refundable: true,
     };
     assert_eq!(request.to_string().parse(), Ok(request.clone()));
     let to_another = PaymentRequest {
@@ -229,6 +231,7 @@ fn a_link_that_was_passed_on_is_read_as_it_was_made_or_refused() {
         amount: Some(250),
         memo: "Table 4, café".into(),
         id: Some("Order-17".into()),
+        ..PaymentRequest::new(address(1))
     };
     let checked = request.to_string();
     let unchecked = fill("tally:@1?amount=250&memo=Table+4%2C+caf%C3%A9&id=Order-17");

@@ -29,7 +29,10 @@ fn a_wallet_of_version_3_opens_whole() {
     }
     let sums = book.balance().unwrap();
     assert_eq!([sums.balance, sums.unclaimed, sums.revocable], [967, 7, 7]);
-    assert_eq!([sums.reclaimable, sums.set_aside, sums.height], [20, 40, 23]);
+    assert_eq!(
+        [sums.reclaimable, sums.set_aside, sums.height],
+        [20, 40, 23]
+    );
 
     let taken_back = |key| match book.order(&Key::new(key).unwrap()).unwrap().unwrap().fate {
         Fate::Committed(commit) => book.was_taken_back(&commit.note.unwrap()).unwrap(),

@@ -16,7 +16,7 @@ pub use self::{
     amount::{AmountError, parse_amount},
     sheet::{Problems, Row, SheetError, read_sheet},
 };
-use crate::{Action, Error, Fate, Key, OpenWallet, OrderError, Placed};
+use crate::{Action, Error, Fate, Key, OpenWallet, OrderError, Placed, Terms};
 
 /// Payments in the wallet at once. It keeps transactions full, while a payout that is stopped
 /// leaves little behind to be resumed by the next command.
@@ -193,7 +193,7 @@ async fn finish_what_is_left(wallet: &OpenWallet) -> Result<Option<String>, Erro
     let (name, pending) = read.await?;
     let left = pending.into_iter().map(|order| (order.key, order.action));
     let left = left.filter(|(key, _)| name.is_some() && payout_of(key) == name.as_deref());
-    for placed in wallet.place(left.collect()).await? {
+    for placed in wallet.place(left.collect(), Terms::default()).await? {
         match placed.outcome().await {
             Ok(_) | Err(Error::Failed(..) | Error::Refused(_)) => {}
             Err(unknown) => return Err(unknown),

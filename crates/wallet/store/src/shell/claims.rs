@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use tally_api::{Call, TransactionsPage};
 use tally_protocol::Hash;
 use tokio::sync::oneshot;
 
-use super::{OpenWallet, driver::Driver};
+use super::{OpenWallet, driver::Driver, live::locate};
 use crate::{Error, Fate, HeldNote, Key, OrderError, PaymentProof};
 
 /// What one call did. No two calls count the same note as consumed, on any device.
@@ -50,16 +49,7 @@ impl OpenWallet {
         let paid = proof.verify(&self.headers)?;
         paid.check_account(&self.address().await?.account)?;
         self.sync().await?;
-        let call = Call::Transactions {
-            account: paid.payer,
-            block: paid.height,
-            from_nonce: paid.nonce,
-        };
-        let page = self.client.ask(call.at_least(paid.height)).await;
-        let page: TransactionsPage = page.map_err(|why| Error::Unreachable(why.to_string()))?;
-        let listed = page.transactions.first();
-        let held = listed.and_then(|it| paid.locate(&self.headers, it));
-        let held = held.ok_or_else(|| Error::Unreachable("no path to the note".to_owned()))?;
+        let held = locate(&self.ledger(), &paid).await?;
         let claimed = self.consume(move |driver| {
             if driver.store.book().has_consumed(held.position)? {
                 return Err(Error::ClaimedBefore);

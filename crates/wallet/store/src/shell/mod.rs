@@ -4,8 +4,10 @@ mod claims;
 mod clock;
 mod cores;
 mod driver;
+mod live;
 mod options;
 mod orders;
+mod refunds;
 mod unnamed;
 mod waiters;
 
@@ -23,8 +25,9 @@ use tokio::sync::{broadcast, oneshot};
 use self::driver::{Driver, Input};
 pub use self::{
     claims::Claimed,
+    live::{Standing, look_up},
     options::{DeviceProver, Options},
-    orders::Placed,
+    orders::{Placed, Terms},
 };
 pub(crate) use self::{
     clock::{Clock, Reading},

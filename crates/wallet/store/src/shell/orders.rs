@@ -1,6 +1,9 @@
 //! Payments and other orders, each under its idempotency key.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    time::{Duration, UNIX_EPOCH},
+};
 
 use tokio::sync::oneshot;
 
@@ -20,11 +23,26 @@ pub(super) async fn only_outcome(mut placed: Vec<Placed>) -> Result<Commit, Erro
     placed.pop().ok_or(Error::Closed)?.outcome().await
 }
 
-/// What a key that has failed before does.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum IfFailed {
-    Fail,
-    TryAgain,
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Terms {
+    /// Try a key again that has failed. This is for a key that the payer did not choose, such as a
+    /// payment request's. It still commits at most once.
+    pub retry_failed: bool,
+    /// When the request that it pays expires, in seconds since 1970.
+    pub expires: Option<u64>,
+}
+
+impl Terms {
+    pub const RETRY: Self = Self {
+        retry_failed: true,
+        expires: None,
+    };
+
+    fn time_left(&self) -> Duration {
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let end = self.expires.map_or(Duration::MAX, Duration::from_secs);
+        end.saturating_sub(now)
+    }
 }
 
 impl OpenWallet {
@@ -34,22 +52,22 @@ impl OpenWallet {
     }
 
     pub async fn order(&self, key: Key, action: Action) -> Result<Commit, Error> {
-        only_outcome(self.place(vec![(key, action)]).await?).await
+        self.order_on(Terms::default(), key, action).await
     }
 
-    /// Like [`order`](Self::order), but a key that has failed is tried again. It is for a key that
-    /// the payer did not choose, such as a payment request's. It still commits at most once.
-    pub async fn retry(&self, key: Key, action: Action) -> Result<Commit, Error> {
-        self.catch_up_on_repeats(vec![key.clone()]).await?;
-        let place = move |it: &mut Driver| it.place(vec![(key, action)], IfFailed::TryAgain);
-        only_outcome(self.with(place).await?).await
+    pub async fn order_on(&self, terms: Terms, key: Key, action: Action) -> Result<Commit, Error> {
+        only_outcome(self.place(vec![(key, action)], terms).await?).await
     }
 
     /// Takes all of the orders or, if one is not valid, none.
-    pub async fn place(&self, orders: Vec<(Key, Action)>) -> Result<Vec<Placed>, Error> {
+    pub async fn place(
+        &self,
+        orders: Vec<(Key, Action)>,
+        terms: Terms,
+    ) -> Result<Vec<Placed>, Error> {
         let keys = orders.iter().map(|(key, _)| key.clone()).collect();
         self.catch_up_on_repeats(keys).await?;
-        self.with(|it| it.place(orders, IfFailed::Fail)).await
+        self.with(move |it| it.place(orders, terms)).await
     }
 
     /// Carries out all of the orders, or none if one is not valid or the money is short. Only a
@@ -59,7 +77,7 @@ impl OpenWallet {
         self.sync().await?;
         let placed = self.with(|driver| {
             driver.check_funds(&orders)?;
-            driver.place(orders, IfFailed::Fail)
+            driver.place(orders, Terms::default())
         });
         let (mut commits, mut unpaid, mut cause) = (Vec::new(), Vec::new(), None);
         for (placed, key) in placed.await?.into_iter().zip(keys) {
@@ -90,7 +108,7 @@ impl OpenWallet {
         let seed = seed.clone();
         let placed = self.with(move |driver| {
             driver.wallet.lend_seed(&seed)?;
-            driver.place(vec![(Key::random(), Action::Rotate)], IfFailed::Fail)
+            driver.place(vec![(Key::random(), Action::Rotate)], Terms::default())
         });
         only_outcome(placed.await?).await
     }
@@ -101,7 +119,7 @@ impl OpenWallet {
     }
 
     pub(crate) async fn place_rows(&self, rows: Vec<(Key, Action)>) -> Result<Vec<Placed>, Error> {
-        self.with(|it| it.place(rows, IfFailed::TryAgain)).await
+        self.with(|it| it.place(rows, Terms::RETRY)).await
     }
 
     /// What the file says of a paid key may be out of date: another device may have taken the
@@ -122,11 +140,15 @@ impl Driver {
     pub(super) fn place(
         &mut self,
         orders: Vec<(Key, Action)>,
-        if_failed: IfFailed,
+        terms: Terms,
     ) -> Result<Vec<Placed>, Error> {
-        let fates = self.fates(&orders, if_failed)?;
+        let fates = self.fates(&orders, terms)?;
+        if terms.time_left().is_zero() && fates.contains(&None) {
+            return Err(Error::Expired);
+        }
         self.note_other_orders(&orders);
-        let give_up_at = self.now().saturating_add(self.give_up_after);
+        let allowed = self.give_up_after.min(terms.time_left());
+        let give_up_at = self.now().saturating_add(allowed);
         let mut outcomes = Vec::with_capacity(orders.len());
         for ((key, action), fate) in orders.into_iter().zip(fates) {
             let (answer, outcome) = oneshot::channel();
@@ -160,14 +182,10 @@ impl Driver {
     }
 
     /// What the file knows of each order.
-    fn fates(
-        &self,
-        orders: &[(Key, Action)],
-        if_failed: IfFailed,
-    ) -> Result<Vec<Option<Fate>>, Error> {
+    fn fates(&self, orders: &[(Key, Action)], terms: Terms) -> Result<Vec<Option<Fate>>, Error> {
         let _snapshot = self.store.book().snapshot()?;
         let (mut fates, mut seen) = (Vec::new(), HashMap::with_capacity(orders.len()));
-        let forgotten = |fate: &Fate| if_failed == IfFailed::TryAgain && fate.has_failed();
+        let forgotten = |fate: &Fate| terms.retry_failed && fate.has_failed();
         for (key, action) in orders {
             action.check(self.links.headers.genesis(), &self.wallet.account())?;
             let stored = self.store.book().order(key)?;
@@ -184,7 +202,7 @@ impl Driver {
     }
 
     fn check_funds(&self, orders: &[(Key, Action)]) -> Result<(), Error> {
-        let (fates, mut counted) = (self.fates(orders, IfFailed::Fail)?, HashSet::new());
+        let (fates, mut counted) = (self.fates(orders, Terms::default())?, HashSet::new());
         let is_new = |key| self.wallet.pending(key).is_none();
         let new = orders.iter().zip(fates);
         let new =

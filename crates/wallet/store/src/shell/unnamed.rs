@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::{
     OpenWallet,
     driver::Driver,
-    orders::{IfFailed, only_outcome},
+    orders::{Terms, only_outcome},
 };
 use crate::{Action, Commit, Error, Key};
 
@@ -30,16 +30,18 @@ impl OpenWallet {
     ///
     /// Until then the same order finishes this one, if it comes at once. If it comes later, or
     /// after other orders, it gives [`Error::Repeat`] unless `again` says that it is a new one.
-    pub async fn order_unnamed(&self, action: Action, again: bool) -> Result<(Key, Commit), Error> {
+    pub async fn order_unnamed(
+        &self,
+        terms: Terms,
+        action: Action,
+        again: bool,
+    ) -> Result<(Key, Commit), Error> {
         let wanted = action.clone();
         let earlier = self.with(move |it| it.find_cut_off(&wanted)).await?;
         if let Some((key, is_repeat)) = earlier {
             let outcome = match (again, is_repeat) {
                 (true, _) => None,
-                (_, true) => Some(
-                    self.order_until_answered(&key, &action, IfFailed::Fail)
-                        .await,
-                ),
+                (_, true) => Some(self.order_until_answered(&key, &action, terms).await),
                 (_, false) => Some(self.order(key.clone(), action.clone()).await),
             };
             match outcome {
@@ -52,17 +54,29 @@ impl OpenWallet {
             }
         }
         let key = Key::random();
-        let commit = self.order_until_answered(&key, &action, IfFailed::Fail);
+        let commit = self.order_until_answered(&key, &action, terms);
         commit.await.map(|commit| (key.clone(), commit))
     }
 
     /// Pays a one-time request under its key. Call [`answered`](Self::answered) afterwards: from
     /// then on, and if another device has paid it, the same request gives [`Error::Repeat`].
-    pub async fn order_requested(&self, key: Key, action: Action) -> Result<Commit, Error> {
+    pub async fn order_requested(
+        &self,
+        terms: Terms,
+        key: Key,
+        action: Action,
+    ) -> Result<Commit, Error> {
         let wanted = key.clone();
         let is_listed = move |it: &mut Driver| Ok(it.cut_off().iter().any(|it| it.key == wanted));
         let was_cut_off = self.with(is_listed).await?;
-        let commit = self.order_until_answered(&key, &action, IfFailed::TryAgain);
+        let commit = self.order_until_answered(
+            &key,
+            &action,
+            Terms {
+                retry_failed: true,
+                ..terms
+            },
+        );
         match commit.await? {
             commit if commit.repeat && !was_cut_off => {
                 self.answered(key.clone()).await?;
@@ -85,12 +99,12 @@ impl OpenWallet {
         &self,
         key: &Key,
         action: &Action,
-        if_failed: IfFailed,
+        terms: Terms,
     ) -> Result<Commit, Error> {
         self.catch_up_on_repeats(vec![key.clone()]).await?;
         let (key, action) = (key.clone(), action.clone());
         let placed = self.with(move |driver| {
-            let placed = driver.place(vec![(key.clone(), action)], if_failed)?;
+            let placed = driver.place(vec![(key.clone(), action)], terms)?;
             let until = driver.now() + REPEATED_WITHIN;
             let cut_off = driver.cut_off();
             cut_off.retain(|it| it.key != key);

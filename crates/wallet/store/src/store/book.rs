@@ -7,6 +7,7 @@ use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Row, Transaction};
 use tally_config::ClientFile;
 use tally_kernel::{Address, Note};
+use tally_protocol::Hash;
 
 use super::{
     APPLICATION_ID, Fate, StoredOrder, VERSION,
@@ -16,7 +17,7 @@ use super::{
     unpack,
     vault::Vault,
 };
-use crate::{Error, Key, Order, PaymentProof, Progress, Time};
+use crate::{Error, HeldNote, Key, Order, PaymentProof, Progress, Time};
 
 pub struct Book {
     pub(super) connection: Connection,
@@ -160,9 +161,30 @@ impl Book {
 
     /// Whether this account reclaimed a note that it had sent.
     pub fn was_taken_back(&self, note: &Note) -> Result<bool, Error> {
-        let sql = "SELECT 1 FROM sent_notes JOIN consumed USING (position) WHERE commitment = ?";
-        let mut query = self.connection.prepare_cached(sql)?;
-        Ok(note.reclaim.is_some() && query.exists([note.commitment().0])?)
+        Ok(note.reclaim.is_some()
+            && note.recipient != self.address()?.account
+            && self.consumed_note(&note.commitment())?.is_some())
+    }
+
+    /// A payment with a return address that this account has claimed.
+    pub(crate) fn refundable(&self, id: &Hash) -> Result<Option<HeldNote>, Error> {
+        let account = self.address()?.account;
+        Ok(self
+            .consumed_note(id)?
+            .filter(|it| it.note.recipient == account))
+    }
+
+    fn consumed_note(&self, id: &Hash) -> Result<Option<HeldNote>, Error> {
+        let sql = "SELECT body FROM note_ids JOIN consumed USING (position)
+            JOIN notes USING (position) WHERE commitment = ?";
+        Ok(self.bodies(sql, [id.0])?.pop())
+    }
+
+    /// The first claimed payment of the request `id`.
+    pub(super) fn first_payment_of(&self, id: &str) -> Result<Option<HeldNote>, Error> {
+        let sql = "SELECT body FROM requests JOIN consumed USING (position)
+            JOIN notes USING (position) WHERE id = ? ORDER BY cursor LIMIT 1";
+        Ok(self.bodies(sql, [id])?.pop())
     }
 
     /// What `pick` makes of the newest order that it takes.

@@ -7,7 +7,7 @@ use tally_kernel::Address;
 use tally_protocol::{AccountId, Hash, IntentId};
 
 use super::{Book, Fate, StoredOrder, unpack};
-use crate::{Action, Error, HeldNote, Order, Progress};
+use crate::{Action, Error, HeldNote, Order, PaymentRequest, Progress};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -53,6 +53,8 @@ pub struct Entry {
     pub transaction: Option<IntentId>,
     /// The note's commitment.
     pub note: Option<Hash>,
+    /// The id of the one-time request that it pays.
+    pub request: Option<String>,
 }
 
 /// A payment that the account has claimed, and that nobody can take back.
@@ -67,6 +69,10 @@ pub struct Incoming {
     pub time_ms: u64,
     pub position: u64,
     pub note: Hash,
+    /// The id of the one-time request that it pays.
+    pub request: Option<String>,
+    /// The note that had paid that request already.
+    pub duplicate_of: Option<Hash>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -191,16 +197,9 @@ impl Book {
         {
             let body: Option<Vec<u8>> = row.get(2)?;
             match body.map(|body| unpack::<HeldNote>(&body)).transpose()? {
-                Some(held) if held.note.recipient == account => found.push(Incoming {
-                    cursor: row.get(0)?,
-                    amount: held.note.amount,
-                    memo: held.note.memo,
-                    return_address: held.note.return_address,
-                    height: held.height,
-                    time_ms: held.time_ms,
-                    position: held.position,
-                    note: held.commitment,
-                }),
+                Some(held) if held.note.recipient == account => {
+                    found.push(self.claimed(row.get(0)?, held)?);
+                }
                 // Another device claimed it. To go on before it is read would skip it.
                 None if row.get::<_, u64>(1)? >= read_up_to => break,
                 _ => {}
@@ -208,14 +207,41 @@ impl Book {
         }
         Ok(found)
     }
+
+    fn claimed(&self, cursor: u64, held: HeldNote) -> Result<Incoming, Error> {
+        let (memo, request) = split(&held.note.memo);
+        let first = request.as_deref().map(|id| self.first_payment_of(id));
+        let first = first.transpose()?.flatten();
+        Ok(Incoming {
+            cursor,
+            amount: held.note.amount,
+            memo,
+            return_address: held.note.return_address,
+            height: held.height,
+            time_ms: held.time_ms,
+            position: held.position,
+            note: held.commitment,
+            request,
+            duplicate_of: first
+                .filter(|it| it.position != held.position)
+                .map(|it| it.commitment),
+        })
+    }
+}
+
+fn split(memo: &str) -> (String, Option<String>) {
+    let (memo, request) = PaymentRequest::split_memo(memo);
+    (memo.to_owned(), request.map(str::to_owned))
 }
 
 fn received(held: HeldNote, status: Status) -> Entry {
+    let (memo, request) = split(&held.note.memo);
     Entry {
         kind: Kind::Received,
         status,
         amount: held.note.amount,
-        memo: held.note.memo,
+        memo,
+        request,
         address: held.note.return_address,
         key: None,
         height: Some(held.height),
@@ -234,6 +260,7 @@ fn ordered(order: StoredOrder, sent: &HashMap<Hash, Status>) -> Entry {
         Action::Redeem(amount) => (Kind::Redeemed, amount, String::new(), None),
         Action::Rotate => (Kind::Rotated, 0, String::new(), None),
     };
+    let (memo, request) = split(&memo);
     let (status, commit) = match &order.fate {
         Fate::Pending { .. } => (Status::Pending, None),
         Fate::Failed(_) => (Status::Failed, None),
@@ -248,6 +275,7 @@ fn ordered(order: StoredOrder, sent: &HashMap<Hash, Status>) -> Entry {
         revocable: status == Status::Unclaimed,
         amount,
         memo,
+        request,
         address,
         key: Some(order.key.to_string()),
         height: commit.map(|commit| commit.height),

@@ -6,14 +6,15 @@ use super::{
     Book, VERSION,
     lock::{LONGEST_WAIT, Lock},
     rows::Memory,
-    write::{SAFE_WRITES, put, put_sent},
+    write::{SAFE_WRITES, index_note, put},
 };
 use crate::{Error, HeldNote, Key, shell::CutOff};
 
 pub(super) const OLDEST_VERSION: u32 = 3;
 
 pub(super) const ADDED_IN_4: &str = "
-    CREATE TABLE sent_notes (commitment BLOB PRIMARY KEY, position INTEGER NOT NULL) STRICT;
+    CREATE TABLE note_ids (commitment BLOB PRIMARY KEY, position INTEGER NOT NULL) STRICT;
+    CREATE TABLE requests (id TEXT, position INTEGER, PRIMARY KEY (id, position)) STRICT, WITHOUT ROWID;
 ";
 
 pub(super) fn migrate(book: &Book, path: &Path) -> Result<(), Error> {
@@ -29,7 +30,7 @@ pub(super) fn migrate(book: &Book, path: &Path) -> Result<(), Error> {
     db.execute_batch(ADDED_IN_4)?;
     let account = book.address()?.account;
     for held in book.bodies::<HeldNote>("SELECT body FROM notes", [])? {
-        put_sent(db, &account, &held)?;
+        index_note(db, &account, &held)?;
     }
     let unanswered: Vec<Key> = book.optional_setting("unanswered")?.unwrap_or_default();
     let cut_off = |key| CutOff {

@@ -9,7 +9,7 @@ use super::{
     rows::{StoredTransaction, pack},
     vault::{Cipher, Vault},
 };
-use crate::{Action, Error, HeldNote, Key, Keys, Settled};
+use crate::{Action, Error, HeldNote, Key, Keys, PaymentRequest, Settled};
 
 /// Not a write-ahead log, which outlives a crash and is then replayed into whatever backup has
 /// taken the file's place. On Apple's systems only `fullfsync` empties the drive's cache.
@@ -84,7 +84,7 @@ pub(super) fn put_settled(db: &Connection, settled: &Settled) -> Result<u64, Err
 }
 
 pub(super) fn put_note(db: &Connection, account: &AccountId, held: &HeldNote) -> Result<(), Error> {
-    put_sent(db, account, held)?;
+    index_note(db, account, held)?;
     let sql = "REPLACE INTO notes VALUES (?, ?)";
     run(db, sql, params![held.position, pack(held)])?;
     let sql = "REPLACE INTO open_notes SELECT ?1
@@ -96,10 +96,23 @@ pub(super) fn close_note(db: &Connection, position: u64) -> Result<(), Error> {
     run(db, "DELETE FROM open_notes WHERE position = ?", [position])
 }
 
-pub(super) fn put_sent(db: &Connection, account: &AccountId, held: &HeldNote) -> Result<(), Error> {
-    if held.note.recipient == *account {
-        return Ok(());
+/// Lets a note be found by its id if it can be taken back or refunded, and by the request that it
+/// pays. Most notes of a large payout need neither.
+pub(super) fn index_note(
+    db: &Connection,
+    account: &AccountId,
+    held: &HeldNote,
+) -> Result<(), Error> {
+    let is_sent = held.note.recipient != *account;
+    if is_sent || held.note.return_address.is_some() {
+        let sql = "REPLACE INTO note_ids VALUES (?, ?)";
+        run(db, sql, params![held.commitment.0, held.position])?;
     }
-    let sql = "REPLACE INTO sent_notes VALUES (?, ?)";
-    run(db, sql, params![held.commitment.0, held.position])
+    match PaymentRequest::split_memo(&held.note.memo) {
+        (_, Some(id)) if !is_sent => {
+            let sql = "REPLACE INTO requests VALUES (?, ?)";
+            run(db, sql, params![id, held.position])
+        }
+        _ => Ok(()),
+    }
 }

@@ -1,0 +1,85 @@
+//! Checks a receipt against the ledger as it is now.
+
+use serde::Serialize;
+use tally_api::{Call, TransactionsPage};
+use tally_client::CheckedReader;
+use tally_protocol::{AccountId, Nullifier};
+
+use crate::{Error, HeldNote, ProvedPayment};
+
+/// What has become of a payment that is in the chain.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    Unclaimed,
+    Claimed,
+    /// Its payer took it back.
+    Reclaimed,
+}
+
+pub async fn look_up(ledger: &CheckedReader, paid: &ProvedPayment) -> Result<Standing, Error> {
+    let held = locate(ledger, paid).await?;
+    let nullifier = held
+        .note
+        .nullifier(ledger.headers().genesis(), held.position);
+    let (_, spent_at) = ledger.nullifier(nullifier).await.map_err(unreachable)?;
+    Ok(match (spent_at, held.note.reclaim) {
+        (None, _) => Standing::Unclaimed,
+        (Some(height), Some(_))
+            if spender(ledger, height, nullifier).await? != held.note.recipient =>
+        {
+            Standing::Reclaimed
+        }
+        (Some(_), _) => Standing::Claimed,
+    })
+}
+
+/// The payment's note with its position, if the receipt's block is in the chain.
+pub(super) async fn locate(
+    ledger: &CheckedReader,
+    paid: &ProvedPayment,
+) -> Result<HeldNote, Error> {
+    let height = paid.height;
+    let block = match ledger.header(height).await {
+        Ok(block) => block,
+        Err(why) => {
+            let tip = ledger.tip().await.map_err(unreachable)?.height;
+            let short = format!("its block is {height}, and the chain ends at {tip}");
+            return Err(if tip < height {
+                Error::NotInChain(short)
+            } else {
+                unreachable(why)
+            });
+        }
+    };
+    if block.hash() != paid.block {
+        let why = format!("its block {height} was lost when the network was restored");
+        return Err(Error::NotInChain(why));
+    }
+    let call = Call::Transactions {
+        account: paid.payer,
+        block: height,
+        from_nonce: paid.nonce,
+    };
+    let page: TransactionsPage = ledger.ask(call).await.map_err(unreachable)?;
+    let mut listed = page.transactions.iter();
+    let held = listed.find_map(|it| paid.locate(ledger.headers(), it));
+    held.ok_or_else(|| unreachable("no path to the note"))
+}
+
+async fn spender(
+    ledger: &CheckedReader,
+    height: u64,
+    spent: Nullifier,
+) -> Result<AccountId, Error> {
+    let block = ledger.block(height).await.map_err(unreachable)?;
+    let mut accepted = block.transactions();
+    let found = accepted.find(|intent| intent.nullifiers().any(|it| it == spent));
+    found
+        .map(|intent| intent.account())
+        .ok_or_else(|| unreachable("the block does not spend the note"))
+}
+
+fn unreachable(why: impl ToString) -> Error {
+    Error::Unreachable(why.to_string())
+}
