@@ -71,6 +71,12 @@ pub fn print_balance(wallet: &Wallet, balance: Balance) -> Result<()> {
     if balance.reclaimable > 0 {
         text += &format!("\nSent and still reclaimable: {}", balance.reclaimable);
     }
+    if balance.lost_payments > 0 {
+        text += &format!(
+            "\nPayments that the network has lost: {}",
+            balance.lost_payments
+        );
+    }
     wallet.print(&balance, text)
 }
 
@@ -87,12 +93,12 @@ pub async fn run(wallet: &Wallet, args: Args) -> Result<()> {
     match (wallet.json, args.csv) {
         (true, _) => print_json(&entries),
         (_, true) => print_csv(&entries),
-        _ => print_table(&entries),
+        _ => write_table(io::stdout(), &entries),
     }
 }
 
-fn print_table(entries: &[Entry]) -> Result<()> {
-    let mut out = BufWriter::new(io::stdout());
+pub fn write_table(out: impl Write, entries: &[Entry]) -> Result<()> {
+    let mut out = BufWriter::new(out);
     let header =
         "TIME                  KIND      STATUS           AMOUNT  ADDRESS           KEY, MEMO";
     writeln!(out, "{header}")?;

@@ -30,6 +30,8 @@ const EXIT_UNKNOWN: i32 = 3;
 const EXIT_FAILED: i32 = 4;
 /// The same was paid before, and nothing says whether it is meant to be paid again.
 const EXIT_REPEAT: i32 = 5;
+/// The order that was to be cancelled has committed.
+const EXIT_TOO_LATE: i32 = 6;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -55,6 +57,11 @@ enum Command {
     },
     /// Pay an address or a payment request, and wait for the receipt.
     Pay(pay::PayArgs),
+    /// Stop an unfinished order, and say whether that was in time.
+    Cancel {
+        /// The order's idempotency key.
+        key: Key,
+    },
     /// Give a claimed payment back to its return address, whole or in part.
     Refund(pay::RefundArgs),
     /// Claim the notes that were paid to this account.
@@ -65,7 +72,7 @@ enum Command {
     },
     /// Take back reclaimable payments that were not claimed.
     Reclaim {
-        /// One payment's key. It waits for that payment's height. [default: all that are ready]
+        /// One payment's key. It waits for that payment's time. [default: all that are ready]
         key: Option<Key>,
     },
     /// List what was sent and received.
@@ -130,10 +137,16 @@ pub async fn run(Args { wallet, command }: Args) -> Result<()> {
 
 /// What an error means for the money, as JSON and as an exit code.
 fn describe(error: &anyhow::Error) -> (Value, i32) {
+    if let Some(pay::Accepted { key, expected }) = error.downcast_ref() {
+        let (key, wait_ms) = (key.as_str(), expected.as_millis() as u64);
+        let json = json!({"status": "accepted", "key": key, "expected_wait_ms": wait_ms});
+        return (json, EXIT_UNKNOWN);
+    }
     let (status, key, exit_code) = match (error.downcast_ref(), error.downcast_ref()) {
         (Some(Error::Failed(key, _)), _) => ("failed", Some(key.as_str()), EXIT_FAILED),
         (Some(Error::Unknown(key, _)), _) => ("unknown", Some(key.as_str()), EXIT_UNKNOWN),
         (Some(Error::TakenBack(key)), _) => ("reclaimed", Some(key.as_str()), EXIT_FAILED),
+        (Some(Error::TooLate(key, _)), _) => ("committed", Some(key.as_str()), EXIT_TOO_LATE),
         (Some(Error::Repeat(key, _)), _) => ("repeat", Some(key.as_str()), EXIT_REPEAT),
         (_, Some(PayoutError::AllPaidBefore(name) | PayoutError::PaidRecently { name, .. })) => {
             ("repeat", Some(name.as_str()), EXIT_REPEAT)
@@ -160,6 +173,7 @@ async fn execute(wallet: &Wallet, command: Command) -> Result<()> {
         }
         Command::Balance { offline } => history::balance(wallet, offline).await,
         Command::Pay(args) => pay::pay(wallet, args).await,
+        Command::Cancel { key } => pay::cancel(wallet, key).await,
         Command::Refund(args) => pay::refund(wallet, args).await,
         Command::Serve(args) => serve::run(wallet, args).await,
         Command::Claim { receipt } => pay::claim(wallet, receipt).await,
@@ -187,6 +201,8 @@ fn print_json(value: &impl Serialize) -> Result<()> {
 }
 
 fn format_time(time_ms: u64) -> String {
-    let time = std::time::UNIX_EPOCH + std::time::Duration::from_millis(time_ms);
+    // The end of the year 9999. A stranger chooses a note's reclaim time.
+    const LATEST_MS: u64 = 253_402_300_799_000;
+    let time = std::time::UNIX_EPOCH + std::time::Duration::from_millis(time_ms.min(LATEST_MS));
     humantime::format_rfc3339_seconds(time).to_string()
 }

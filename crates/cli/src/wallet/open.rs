@@ -14,6 +14,8 @@ use tally_wallet::{Book, DeviceProver, Error, Event, OpenWallet, Options};
 use tokio::sync::broadcast::{Receiver, error::RecvError};
 use zeroize::Zeroizing;
 
+use super::history::write_table;
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Wallet options")]
 pub struct Wallet {
@@ -65,6 +67,7 @@ impl Wallet {
     pub async fn with<T>(&self, work: impl AsyncFnOnce(&OpenWallet) -> Result<T>) -> Result<T> {
         let open = self.open(self.options(self.passphrase()?)?).await?;
         let result = work(&open).await;
+        report_loss(&open).await;
         open.close().await;
         result
     }
@@ -122,6 +125,25 @@ fn read_passphrase(file: &Path) -> Result<Zeroizing<String>> {
     Ok(Zeroizing::new(passphrase.to_owned()))
 }
 
+/// Says once that the network has lost blocks, and names what went with them.
+pub async fn report_loss(open: &OpenWallet) {
+    const NAMED: usize = 20;
+    let Ok(Some(lost)) = open.take_news_of_loss().await else {
+        return;
+    };
+    eprintln!(
+        "The network was restored from a backup, and has lost blocks that this wallet had seen."
+    );
+    eprintln!(
+        "This account's payments that were lost with them: {}",
+        lost.len()
+    );
+    if !lost.is_empty() {
+        _ = write_table(std::io::stderr(), &lost[..lost.len().min(NAMED)]);
+        eprintln!("They are in the history as \"lost\". None is paid again unless you repeat it.");
+    }
+}
+
 async fn report_delays(mut events: Receiver<Event>) {
     let mut last = String::new();
     loop {
@@ -132,6 +154,15 @@ async fn report_delays(mut events: Receiver<Event>) {
                     expected.as_secs()
                 )
             }
+            Ok(Event::Accepted { expected, .. }) => format!(
+                "accepted: about {} s to wait, and it goes on if this device leaves",
+                expected.as_secs()
+            ),
+            Ok(Event::TooSlow { needs, window }) => format!(
+                "this device needs {} s for a proof and has {} s, so the pool makes it",
+                needs.as_secs(),
+                window.as_secs()
+            ),
             Ok(Event::Setback(refusal)) => {
                 format!("trying again: {}", refusal.message.escape_debug())
             }

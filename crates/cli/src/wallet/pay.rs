@@ -1,13 +1,13 @@
 //! The commands that make one transaction.
 
-use std::path::PathBuf;
+use std::{fmt, path::PathBuf, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use serde_json::{Value, json};
 use tally_protocol::Hash;
 use tally_wallet::{
-    Action, Claimed, Commit, Error, Key, OpenWallet, Payment, PaymentRequest, Terms,
-    payout::parse_amount,
+    Action, Claimed, Commit, Error, Key, OpenWallet, Payment, PaymentRequest, Reclaimable,
+    Submitted, Terms, payout::parse_amount,
 };
 
 use super::{format_time, open::Wallet, receipt::read_proof};
@@ -29,9 +29,13 @@ pub struct PayArgs {
     /// Tell the recipient this wallet's address.
     #[arg(long)]
     return_address: bool,
-    /// Let this wallet take the payment back if it is unclaimed after this many blocks.
+    /// Let this wallet take the payment back if it is unclaimed after this many quarters of a second.
     #[arg(long, value_name = "BLOCKS")]
     reclaim_after: Option<u64>,
+    /// If the provers are busy, exit with code 3 once a gateway has queued the payment. The same
+    /// command tells later how it ended.
+    #[arg(long, requires = "key")]
+    no_wait: bool,
     /// Pay once more what the wallet has refused as a possible repeat.
     #[arg(long, conflicts_with = "key")]
     again: bool,
@@ -79,13 +83,51 @@ pub async fn pay(wallet: &Wallet, args: PayArgs) -> Result<()> {
         expires: request.expires,
         ..Terms::default()
     };
-    order(wallet, naming, terms, Action::Pay(payment)).await
+    match naming {
+        Naming::Given(key) if args.no_wait => {
+            submit(wallet, terms, key, Action::Pay(payment)).await
+        }
+        naming => order(wallet, naming, terms, Action::Pay(payment)).await,
+    }
+}
+
+/// The order is queued, and has no outcome yet.
+#[derive(Debug)]
+pub struct Accepted {
+    pub key: Key,
+    pub expected: Duration,
+}
+
+impl fmt::Display for Accepted {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (key, seconds) = (&self.key, self.expected.as_secs());
+        write!(
+            f,
+            "accepted, with about {seconds} s to wait. Repeat it with key {key:?} for the outcome"
+        )
+    }
+}
+
+async fn submit(wallet: &Wallet, terms: Terms, key: Key, action: Action) -> Result<()> {
+    let submit =
+        async |open: &OpenWallet| match open.submit(terms, key.clone(), action.clone()).await? {
+            Submitted::Committed(commit) => print_commit(wallet, open, &key, &action, &commit),
+            Submitted::Accepted { expected } => bail!(Accepted { key, expected }),
+        };
+    wallet.with(submit).await
+}
+
+pub async fn cancel(wallet: &Wallet, key: Key) -> Result<()> {
+    let cancel = async |open: &OpenWallet| Ok(open.cancel(key.clone()).await?);
+    wallet.with(cancel).await?;
+    let text = format!("Cancelled: the order under key {key} will never commit.");
+    wallet.print(&json!({"status": "cancelled", "key": key.as_str()}), text)
 }
 
 pub async fn refund(wallet: &Wallet, args: RefundArgs) -> Result<()> {
     let refund = async |open: &OpenWallet| {
         let (key, action, commit) = open.refund(args.note, args.amount, args.part).await?;
-        print_commit(wallet, &key, &action, &commit)
+        print_commit(wallet, open, &key, &action, &commit)
     };
     wallet.with(refund).await
 }
@@ -105,7 +147,7 @@ pub async fn order(wallet: &Wallet, naming: Naming, terms: Terms, action: Action
             Naming::Automatic { again } => open.order_unnamed(terms, ordered, again).await,
         };
         let (key, commit) = outcome.map_err(ask_if_repeat)?;
-        print_commit(wallet, &key, &action, &commit)?;
+        print_commit(wallet, open, &key, &action, &commit)?;
         Ok(open.answered(key).await?)
     };
     wallet.with(order).await
@@ -130,8 +172,9 @@ fn verb_and_amount(action: &Action) -> (&'static str, u64) {
     }
 }
 
-pub fn commit_json(key: &Key, action: &Action, commit: &Commit) -> Value {
+pub fn commit_json(open: &OpenWallet, key: &Key, action: &Action, commit: &Commit) -> Value {
     let note = commit.note.as_ref();
+    let reclaimable = Reclaimable::of_commit(open.genesis(), commit);
     json!({
         "status": "committed",
         "repeat": commit.repeat,
@@ -140,12 +183,22 @@ pub fn commit_json(key: &Key, action: &Action, commit: &Commit) -> Value {
         "transaction": commit.transaction,
         "height": commit.height,
         "note": note.map(|note| note.commitment()),
-        "reclaim_height": note.and_then(|note| Some(note.reclaim?.height)),
+        "reclaim_height": reclaimable.reclaim_height,
+        "reclaim_time_ms": reclaimable.reclaim_time_ms,
     })
 }
 
-fn print_commit(wallet: &Wallet, key: &Key, action: &Action, commit: &Commit) -> Result<()> {
-    let (json, (verb, amount)) = (commit_json(key, action, commit), verb_and_amount(action));
+fn print_commit(
+    wallet: &Wallet,
+    open: &OpenWallet,
+    key: &Key,
+    action: &Action,
+    commit: &Commit,
+) -> Result<()> {
+    let (json, (verb, amount)) = (
+        commit_json(open, key, action, commit),
+        verb_and_amount(action),
+    );
     let (height, id) = (commit.height, commit.transaction);
     let done = match commit.repeat {
         true => format!(

@@ -8,7 +8,9 @@ use tally_client::{CheckedReader, Client};
 use tally_kernel::Address;
 use tally_node::files;
 use tally_protocol::HeaderChecker;
-use tally_wallet::{Book, Fate, Key, PaymentProof, PaymentRequest, Standing, look_up};
+use tally_wallet::{
+    Book, Delivery, Fate, Key, PaymentProof, PaymentRequest, Reclaimable, Standing, look_up,
+};
 
 use super::{format_time, print, print_json};
 use crate::network::NetworkArg;
@@ -62,8 +64,7 @@ pub async fn run(
     let network = network.read()?;
     let headers = HeaderChecker::new(network.genesis.clone());
     let paid = read_proof(&file)?.verify(&headers)?;
-    to.map(|address| paid.check_recipient(&address))
-        .transpose()?;
+    let delivery = to.map(|it| paid.check_recipient(&it)).transpose()?;
     let mut standing = None;
     if live {
         let client = Client::to_gateways(&network.authority_pem, &network.gateways)?;
@@ -75,7 +76,7 @@ pub async fn run(
     }
     let (memo, request) = PaymentRequest::split_memo(&paid.note.memo);
     let (note, time) = (&paid.note, format_time(paid.time_ms));
-    let reclaim_height = note.reclaim.map(|reclaim| reclaim.height);
+    let reclaimable = Reclaimable::of_receipt(headers.genesis(), &paid);
     if json {
         return print_json(&json!({
             "amount": note.amount,
@@ -84,20 +85,26 @@ pub async fn run(
             "memo": memo,
             "request": request,
             "standing": standing,
-            "reclaim_height": reclaim_height,
+            "reclaim_height": reclaimable.reclaim_height,
+            "reclaim_time_ms": reclaimable.reclaim_time_ms,
+            "readable": delivery == Some(Delivery::Readable),
             "transaction": paid.transaction,
             "note": note.commitment(),
             "height": paid.height,
             "time_ms": paid.time_ms,
         }));
     }
-    let finality = match reclaim_height {
+    let mut finality = match reclaimable.reclaim_time_ms {
         _ if standing == Some(Standing::Claimed) => "Its recipient has claimed it.".to_owned(),
         None => "The payer cannot take it back.".to_owned(),
-        Some(height) => {
-            format!("If it is unclaimed, the payer can take it back from block {height}.")
-        }
+        Some(from) => format!(
+            "If it is unclaimed, the payer can take it back from {}.",
+            format_time(from)
+        ),
     };
+    if delivery == Some(Delivery::SealNotShown) {
+        finality += "\nA version 1 receipt cannot show that the wallet can read the note. If it is not in the history, use `tally wallet claim --receipt`.";
+    }
     print(format_args!(
         "Valid: {} was paid in block {} at {time}\nPayment id: {}\nFrom account: {}\nTo account: {}\nMemo: {:?}\n{finality}",
         note.amount,

@@ -7,9 +7,12 @@ use std::{
 
 use anyhow::{Result, ensure};
 use tally_wallet::{Error, Event, OpenWallet};
-use tokio::time::{Instant, interval};
+use tokio::{
+    sync::broadcast::Receiver,
+    time::{Instant, interval},
+};
 
-use super::open::Wallet;
+use super::open::{Wallet, report_loss};
 use crate::process::shutdown_token;
 
 const PAGE: usize = 4096;
@@ -30,10 +33,11 @@ pub struct Args {
 pub async fn run(wallet: &Wallet, Args { mut cursor, once }: Args) -> Result<()> {
     if once {
         let once = async |open: &OpenWallet| {
-            check_cursor(open, cursor).await?;
-            let claim = async { tokio::try_join!(open.sync(), open.claim()) };
+            // What the file holds may be from blocks that the network has lost since.
+            open.sync().await?;
+            print_new(open, &mut cursor).await?;
             tokio::select! {
-                claimed = claim => drop(claimed?),
+                claimed = open.claim() => drop(claimed?),
                 printing = keep_printing(open, &mut cursor, async || Ok(false)) => printing?,
             }
             print_new(open, &mut cursor).await
@@ -53,6 +57,7 @@ pub async fn run(wallet: &Wallet, Args { mut cursor, once }: Args) -> Result<()>
         let turn = shutdown
             .run_until_cancelled(take_turn(&open, &mut cursor))
             .await;
+        report_loss(&open).await;
         open.close().await;
         turn.transpose()?;
     }
@@ -61,7 +66,9 @@ pub async fn run(wallet: &Wallet, Args { mut cursor, once }: Args) -> Result<()>
 
 /// Returns when another command wants the wallet, such as a refund.
 async fn take_turn(open: &OpenWallet, cursor: &mut u64) -> Result<()> {
-    check_cursor(open, *cursor).await?;
+    while let Err(error) = open.sync().await {
+        ensure!(matches!(error, Error::Unreachable(_)), error);
+    }
     let started = Instant::now();
     open.set_watching(true).await?;
     let is_over = async || Ok(started.elapsed() >= SHORTEST_TURN && open.is_wanted().await?);
@@ -75,34 +82,33 @@ async fn keep_printing(
 ) -> Result<()> {
     let (mut events, mut ticks) = (open.events(), interval(LOOK_EVERY));
     while !is_over().await? {
+        report_loss(open).await;
         print_new(open, cursor).await?;
-        let settled =
-            async { while !matches!(events.recv().await, Ok(Event::Settled(_)) | Err(_)) {} };
-        tokio::select! {
-            _ = settled => {}
-            _ = ticks.tick() => {}
+        let change = next_change(&mut events);
+        tokio::pin!(change);
+        while !is_over().await? {
+            tokio::select! {
+                () = &mut change => break,
+                _ = ticks.tick() => {}
+            }
         }
     }
     Ok(())
 }
 
-/// A mistyped cursor, or another account's, would silently skip every payment below it.
-pub async fn check_cursor(open: &OpenWallet, cursor: u64) -> Result<()> {
-    let is_known = || open.read(move |book| book.has_cursor(cursor));
-    if cursor > 0 && !is_known().await? {
-        open.sync().await?;
-        ensure!(
-            is_known().await?,
-            "no payment to this account has the cursor {cursor}"
-        );
-    }
-    Ok(())
+/// Returns when there may be new payments to read, or the wallet has stopped.
+pub async fn next_change(events: &mut Receiver<Event>) {
+    use Event::{LockedOut, NoteFound, Reread, Settled};
+    while !matches!(
+        events.recv().await,
+        Ok(Settled(_) | NoteFound(_) | Reread | LockedOut) | Err(_)
+    ) {}
+    *events = events.resubscribe();
 }
 
 async fn print_new(open: &OpenWallet, cursor: &mut u64) -> Result<()> {
     loop {
-        let after = *cursor;
-        let page = open.read(move |book| book.incoming(after, PAGE)).await?;
+        let page = open.incoming(*cursor, PAGE).await?;
         let mut out = BufWriter::new(io::stdout());
         for payment in &page {
             writeln!(out, "{}", serde_json::to_string(payment)?)?;

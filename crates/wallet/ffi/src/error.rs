@@ -18,6 +18,9 @@ pub enum WalletError {
     Partial(String),
     #[error("{0}")]
     Unreachable(String),
+    /// The ledger does not hold what the call names, as after a restore that lost blocks.
+    #[error("{0}")]
+    Lost(String),
     /// The key was rotated on another device. Restore from the phrase.
     #[error("{0}")]
     LockedOut(String),
@@ -42,14 +45,16 @@ impl From<Error> for WalletError {
             | Error::Setup(_)
             | Error::Repeat(..)
             | Error::Expired
+            | Error::NoSuchOrder(_)
+            | Error::TooLate(..)
             | Error::NoRefund(_)
-            | Error::NotInChain(_)
             | Error::Short { .. }
             | Error::ClaimedBefore => Self::Invalid,
             Error::Failed(..) | Error::TakenBack(_) | Error::PayerTookItBack => Self::Failed,
             Error::Partly { .. } => Self::Partial,
             Error::Unknown(..) => Self::Unknown,
             Error::Unreachable(_) => Self::Unreachable,
+            Error::NotInChain(_) | Error::UnknownCursor { .. } | Error::Rereading => Self::Lost,
             Error::LockedOut => Self::LockedOut,
             Error::NeedsPassphrase | Error::WrongPassphrase => Self::Passphrase,
             Error::Missing(_)

@@ -9,7 +9,7 @@ mod wallet;
 
 use tally_config::ClientFile;
 use tally_protocol::HeaderChecker;
-use tally_wallet::PaymentProof;
+use tally_wallet::{Delivery, PaymentProof};
 
 use crate::{
     error::{WalletError, invalid},
@@ -36,11 +36,10 @@ fn verify_receipt(
     let headers = HeaderChecker::new(client_file(network)?.genesis);
     let proof = PaymentProof::from_json(receipt).map_err(invalid)?;
     let paid = proof.verify(&headers).map_err(invalid)?;
-    if let Some(to) = to {
-        let to = to.parse().map_err(invalid)?;
-        paid.check_recipient(&to).map_err(invalid)?;
-    }
-    Ok(paid.into())
+    let to = to.map(|to| to.parse()).transpose().map_err(invalid)?;
+    let delivery = to.map(|to| paid.check_recipient(&to)).transpose();
+    let readable = delivery.map_err(invalid)? == Some(Delivery::Readable);
+    Ok(ProvedPayment::new(headers.genesis(), paid, readable))
 }
 
 /// The account that an address pays, to compare with a receipt's recipient.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tally_protocol::Genesis;
 use tally_wallet::{self as wallet, Balance, DeviceProver, Kind, Standing, Status};
 
 use crate::error::{WalletError, invalid};
@@ -56,7 +57,7 @@ pub struct Payment {
     /// Tell the recipient this wallet's address.
     #[uniffi(default = false)]
     return_address: bool,
-    /// Lets the payer take it back if it is unclaimed after this many blocks.
+    /// Lets the payer take it back if it is unclaimed after this many quarters of a second.
     #[uniffi(default = None)]
     reclaim_after: Option<u64>,
 }
@@ -98,6 +99,27 @@ impl From<wallet::Commit> for Commit {
     }
 }
 
+/// Exactly one of these is set.
+#[derive(uniffi::Record)]
+pub struct Submitted {
+    commit: Option<Commit>,
+    /// A gateway has queued the payment, and expects this wait. That is no promise.
+    expected_wait_ms: Option<u64>,
+}
+
+impl From<wallet::Submitted> for Submitted {
+    fn from(submitted: wallet::Submitted) -> Self {
+        let (commit, wait) = match submitted {
+            wallet::Submitted::Committed(commit) => (Some((*commit).into()), None),
+            wallet::Submitted::Accepted { expected } => (None, Some(expected.as_millis() as u64)),
+        };
+        Self {
+            commit,
+            expected_wait_ms: wait,
+        }
+    }
+}
+
 #[uniffi::remote(Record)]
 pub struct Balance {
     /// In the account.
@@ -112,6 +134,8 @@ pub struct Balance {
     /// In reclaimable notes that it sent and that nobody has claimed.
     pub reclaimable: u64,
     pub height: u64,
+    /// Sent or received in blocks that the network has lost. The history names them.
+    pub lost_payments: u64,
 }
 
 #[derive(uniffi::Record)]
@@ -152,6 +176,7 @@ pub enum Status {
     Unclaimed,
     Claimed,
     Reclaimed,
+    Lost,
 }
 
 #[uniffi::remote(Enum)]
@@ -260,21 +285,27 @@ pub struct ProvedPayment {
     payer: String,
     recipient: String,
     memo: String,
-    /// The height from which the payer may take it back, if it is unclaimed.
+    /// If it is unclaimed, the payer may take it back from this time, and by this block.
+    reclaim_time_ms: Option<u64>,
     reclaim_height: Option<u64>,
+    /// It is shown to be readable at the address `to`. A version 1 receipt cannot show that.
+    readable: bool,
     transaction: String,
     height: u64,
     time_ms: u64,
 }
 
-impl From<wallet::ProvedPayment> for ProvedPayment {
-    fn from(paid: wallet::ProvedPayment) -> Self {
+impl ProvedPayment {
+    pub fn new(genesis: &Genesis, paid: wallet::ProvedPayment, readable: bool) -> Self {
+        let reclaimable = wallet::Reclaimable::of_receipt(genesis, &paid);
         Self {
             note: paid.note.commitment().to_string(),
             amount: paid.note.amount,
             payer: paid.payer.to_string(),
             recipient: paid.note.recipient.to_string(),
-            reclaim_height: paid.note.reclaim.map(|reclaim| reclaim.height),
+            reclaim_time_ms: reclaimable.reclaim_time_ms,
+            reclaim_height: reclaimable.reclaim_height,
+            readable,
             memo: wallet::PaymentRequest::split_memo(&paid.note.memo)
                 .0
                 .to_owned(),

@@ -13,7 +13,7 @@ use crate::{
     client_file,
     error::{WalletError, invalid},
     process::{Unforked, reseed, runtime},
-    types::{self, Claimed, Commit, Entry, Incoming, Options, Payment},
+    types::{self, Claimed, Commit, Entry, Incoming, Options, Payment, Submitted},
 };
 
 type Result<T> = std::result::Result<T, WalletError>;
@@ -21,9 +21,9 @@ type Result<T> = std::result::Result<T, WalletError>;
 /// Called on a thread of the library's. An exception is printed, and later events still come.
 #[uniffi::export(with_foreign)]
 pub trait Listener: Send + Sync {
-    /// The proving pool is full. The wallet holds a place in line, and expects this wait.
+    /// A payment waits for its proof, for about this long.
     fn waiting(&self, expected_ms: u64);
-    /// The account has a new transaction, so its balance and history have changed.
+    /// The balance or the history has changed.
     fn changed(&self);
 }
 
@@ -81,18 +81,22 @@ impl Wallet {
 
     fn listen(&self, listener: Arc<dyn Listener>) -> Result<()> {
         let mut events = self.0.get()?.events();
-        let tell = move |event| match event {
-            Ok(Event::Waiting { expected }) => listener.waiting(expected.as_millis() as u64),
-            Ok(Event::Settled(_)) | Err(_) => listener.changed(),
-            Ok(_) => {}
-        };
         // Its own thread, so that a listener may call the wallet.
         std::thread::spawn(move || {
+            let mut has_changed = false;
             loop {
                 match events.blocking_recv() {
                     Err(RecvError::Closed) => return,
-                    // UniFFI turns the listener's exception into a panic.
-                    event => _ = catch_unwind(AssertUnwindSafe(|| tell(event))),
+                    Ok(Event::Waiting { expected }) => {
+                        tell(|| listener.waiting(expected.as_millis() as u64));
+                    }
+                    Ok(Event::Settled(_) | Event::NoteFound(_) | Event::Reread) | Err(_) => {
+                        has_changed = true
+                    }
+                    Ok(_) => {}
+                }
+                if events.is_empty() && std::mem::take(&mut has_changed) {
+                    tell(|| listener.changed());
                 }
             }
         });
@@ -141,6 +145,23 @@ impl Wallet {
     fn pay(&self, payment: Payment) -> Result<Commit> {
         let (key, action) = payment.into_order()?;
         Ok(wait(self.0.get()?.order(key, action))?.into())
+    }
+
+    /// Like `pay`, but it also returns once a gateway has queued the payment. The app may then go
+    /// offline, and `pay` with the same key tells how it ended.
+    fn submit(&self, payment: Payment) -> Result<Submitted> {
+        let (key, action) = payment.into_order()?;
+        Ok(wait(self.0.get()?.submit(Terms::default(), key, action))?.into())
+    }
+
+    /// Races an unfinished payment. It gives nothing if that will never commit, or else its commit.
+    fn cancel(&self, key: &str) -> Result<Option<Commit>> {
+        let key = Key::new(key).map_err(invalid)?;
+        match runtime().block_on(self.0.get()?.cancel(key)) {
+            Ok(()) => Ok(None),
+            Err(tally_wallet::Error::TooLate(_, commit)) => Ok(Some((*commit).into())),
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// Like `pay`, but a key that has failed is tried again. It is for a payment request's key.
@@ -213,14 +234,15 @@ impl Wallet {
         wait(self.0.get()?.set_watching(on))
     }
 
+    /// While this is on, listeners are told of each note as it arrives, and none is claimed.
+    fn set_listening(&self, on: bool) -> Result<()> {
+        wait(self.0.get()?.set_listening(on))
+    }
+
     /// Claimed payments after `cursor`. Start at 0, then pass the last one's cursor.
     #[uniffi::method(default(cursor = 0, limit = 1000))]
     fn incoming(&self, cursor: u64, limit: u32) -> Result<Vec<Incoming>> {
-        let page = wait(
-            self.0
-                .get()?
-                .read(move |book| book.incoming(cursor, limit as usize)),
-        )?;
+        let page = wait(self.0.get()?.incoming(cursor, limit as usize))?;
         Ok(page.into_iter().map(Into::into).collect())
     }
 
@@ -239,6 +261,11 @@ impl Wallet {
     fn rotate(&self, phrase: &str) -> Result<Commit> {
         Ok(wait(self.0.get()?.rotate(&seed(phrase)?))?.into())
     }
+}
+
+/// UniFFI turns a listener's exception into a panic, which has been printed by now.
+fn tell(call: impl FnOnce()) {
+    _ = catch_unwind(AssertUnwindSafe(call));
 }
 
 fn seed(phrase: &str) -> Result<Seed> {

@@ -15,6 +15,6 @@ pub use machine::{
 pub use order::{
     Action, Failure, Key, MAX_KEY_BYTES, MAX_ORDERS, Order, OrderError, Payment, Time,
 };
-pub use payment_proof::{PaymentProof, ProofError, ProvedPayment};
+pub use payment_proof::{Delivery, PaymentProof, ProofError, ProvedPayment};
 pub use record::TYPICAL_RECORD_BYTES;
 pub use request::{PaymentRequest, RequestError};

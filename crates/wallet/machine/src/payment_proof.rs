@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use tally_api::CommittedTransaction;
 use tally_kernel::{Address, Note};
 use tally_protocol::{
-    AccountId, DecodeError, Hash, HeaderChecker, Intent, IntentId, Receipt, ReceiptError, Tag,
-    decode, encode,
+    AccountId, DecodeError, FIRST_VERSION, Hash, HeaderChecker, Intent, IntentId, Output, Receipt,
+    ReceiptError, decode, encode,
 };
 
 use crate::HeldNote;
@@ -55,11 +55,13 @@ pub struct ProvedPayment {
     /// The hash of that block's header.
     pub block: Hash,
     pub time_ms: u64,
+    pub clock_ms: u64,
     pub note: Note,
     /// Among the transaction's outputs.
     index: usize,
     first_output: Hash,
-    tag: Tag,
+    output: Output,
+    is_version_1: bool,
 }
 
 impl PaymentProof {
@@ -91,9 +93,10 @@ impl PaymentProof {
         let receipt = receipt.check(headers, intent.id())?;
         let note: Note = decode("note", &self.note)?;
         let commitment = note.commitment();
-        let outputs: Vec<_> = intent.outputs().map(|it| it.commitment).collect();
-        let index = outputs.iter().position(|output| *output == commitment);
-        let index = index.ok_or(ProofError::OtherNote)?;
+        let mut outputs = intent.outputs().enumerate().peekable();
+        let first_output = outputs.peek().ok_or(ProofError::OtherNote)?.1.commitment;
+        let found = outputs.find(|(_, output)| output.commitment == commitment);
+        let (index, output) = found.ok_or(ProofError::OtherNote)?;
         Ok(ProvedPayment {
             transaction: intent.id(),
             payer: intent.account(),
@@ -102,12 +105,10 @@ impl PaymentProof {
             block: receipt.header().hash(),
             time_ms: receipt.header().time_ms,
             index,
-            first_output: outputs[0],
-            tag: intent
-                .outputs()
-                .nth(index)
-                .ok_or(ProofError::OtherNote)?
-                .tag,
+            clock_ms: headers.genesis().clock_at(receipt.header()),
+            first_output,
+            output: output.to_owned(),
+            is_version_1: intent.version() == FIRST_VERSION,
             note,
         })
     }
@@ -131,6 +132,7 @@ impl ProvedPayment {
             position: first + self.index as u64,
             height: self.height,
             time_ms: self.time_ms,
+            clock_ms: self.clock_ms,
             commitment: self.note.commitment(),
             note: self.note.clone(),
         })
@@ -142,10 +144,23 @@ impl ProvedPayment {
         same.then_some(()).ok_or(ProofError::OtherRecipient)
     }
 
-    /// Whether the note went to the mailbox of `address`.
-    pub fn check_recipient(&self, address: &Address) -> Result<(), ProofError> {
+    /// Whether the note went to the mailbox of `address`, sealed so that its wallet can read it.
+    pub fn check_recipient(&self, address: &Address) -> Result<Delivery, ProofError> {
         self.check_account(&address.account)?;
-        let same = self.tag == address.tag;
-        same.then_some(()).ok_or(ProofError::NotDelivered)
+        let is_as_sealed = || self.note.seal(address).is_ok_and(|it| it == self.output);
+        match self.is_version_1 {
+            true if self.output.tag == address.tag => Ok(Delivery::SealNotShown),
+            false if is_as_sealed() => Ok(Delivery::Readable),
+            _ => Err(ProofError::NotDelivered),
+        }
     }
+}
+
+/// What a receipt shows of its note's way to an address.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Delivery {
+    Readable,
+    /// The mailbox is right. Version 1 sealed with a random key, so only the recipient can tell
+    /// whether the note can be read.
+    SealNotShown,
 }

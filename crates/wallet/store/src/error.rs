@@ -38,6 +38,16 @@ pub enum Error {
     NoRefund(String),
     #[error("the ledger does not hold that payment: {0}")]
     NotInChain(String),
+    #[error("it is too late to cancel: the order under key {:?} committed in block {}", .0, .1.height)]
+    TooLate(Key, Box<Commit>),
+    #[error("this wallet file has no order under key {0:?}")]
+    NoSuchOrder(Key),
+    #[error("the network has lost blocks, and the wallet must go online to read the chain again")]
+    Rereading,
+    #[error(
+        "no payment to this account has the cursor {cursor}: it is mistyped, or its block was lost when the network was restored. The last one before it is {before}. Check what you have stored since then against the history, where payments are named by their \"note\""
+    )]
+    UnknownCursor { cursor: u64, before: u64 },
     #[error("the network does not answer: {0}")]
     Unreachable(String),
     #[error(

@@ -9,8 +9,11 @@ mod shell;
 mod store;
 
 pub use error::Error;
-pub use shell::{Claimed, DeviceProver, OpenWallet, Options, Placed, Standing, Terms, look_up};
+pub use shell::{
+    Claimed, DeviceProver, OpenWallet, Options, Placed, Standing, Submitted, Terms, look_up,
+};
 pub use store::{
-    Balance, Book, Commit, Entry, Fate, Incoming, Kind, Status, Store, StoredOrder, Unpublished,
+    Balance, Book, Commit, Entry, Fate, Incoming, Kind, Reclaimable, Status, Store, StoredOrder,
+    Unpublished,
 };
 pub use tally_wallet_machine::*;

@@ -4,7 +4,9 @@ use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf, sync::mpsc, thread, t
 
 use tally_config::ClientFile;
 use tally_protocol::testing::TestNetwork;
-use tally_wallet::{Action, Book, Change, Error, Key, Keys, Order, Payment, Progress, Seed, Store};
+use tally_wallet::{
+    Action, Book, Change, Error, Key, Keys, Limit, OpenOrder, Order, Payment, Progress, Seed, Store,
+};
 use tempfile::TempDir;
 
 struct Fixture {
@@ -34,16 +36,18 @@ fn wallet(passphrase: Option<&str>) -> Fixture {
 }
 
 impl Fixture {
-    fn order(&self) -> Order {
+    fn order(&self) -> OpenOrder {
         let payment = Payment {
             memo: "a memo to look for".into(),
             ..Payment::new(self.keys.address(), 5)
         };
-        Order {
+        let order = Order {
             key: Key::from(1),
             action: Action::Pay(payment),
             give_up_at: Duration::from_secs(9),
-        }
+        };
+        let limit = Limit::Deadline(7);
+        OpenOrder { order, limit }
     }
 
     fn files(&self) -> impl Iterator<Item = PathBuf> {

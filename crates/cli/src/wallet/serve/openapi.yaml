@@ -80,6 +80,22 @@ paths:
                     - $ref: "#/components/schemas/Commit"
                     - $ref: "#/components/schemas/Refusal"
         default: {$ref: "#/components/responses/Refusal"}
+  /v1/cancellations:
+    post:
+      operationId: cancel
+      summary: Stop an unfinished payment. If it has committed, the answer is 409
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [key], properties: {key: {type: string}}}
+      responses:
+        "200":
+          description: It will never commit
+          content:
+            application/json:
+              schema: {type: object, required: [status, key], properties: {status: {const: cancelled}, key: {type: string}}}
+        default: {$ref: "#/components/responses/Refusal"}
   /v1/refunds:
     post:
       operationId: refund
@@ -166,11 +182,13 @@ components:
         transaction: {type: string}
         height: {type: integer}
         note: {type: string, description: The payment's id}
+        reclaim_time_ms: {type: [integer, "null"]}
+        reclaim_height: {type: [integer, "null"]}
     Refusal:
       type: object
       required: [status, key, error]
       properties:
-        status: {enum: [failed, reclaimed, lost, unknown, error]}
+        status: {enum: [failed, reclaimed, committed, unknown, error]}
         key: {type: [string, "null"]}
         error: {type: string}
     Balance:
@@ -185,6 +203,7 @@ components:
         set_aside: {type: integer, description: For payments with no outcome yet}
         reclaimable: {type: integer, description: "Sent, unclaimed, and this wallet's to take back"}
         height: {type: integer}
+        lost_payments: {type: integer, description: In blocks that the network has lost}
     Incoming:
       type: object
       required: [cursor, amount, memo, return_address, height, time_ms, position, note, request, duplicate_of]

@@ -14,17 +14,18 @@ use axum::{
 use futures::future::join_all;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
-use tally_wallet::{Action, Error, Event, Key, OpenWallet, Payment, PaymentRequest, Terms};
+use tally_wallet::{Action, Error, Key, OpenWallet, Payment, PaymentRequest, Terms};
 use tokio::{
     sync::Semaphore,
     time::{Instant, timeout_at},
 };
 
 use crate::wallet::{
-    EXIT_FAILED, EXIT_UNKNOWN, describe,
+    EXIT_FAILED, EXIT_TOO_LATE, EXIT_UNKNOWN, describe,
+    open::report_loss,
     pay::commit_json,
     request::{self, request_json},
-    watch::check_cursor,
+    watch::next_change,
 };
 
 const MAX_BATCH: usize = 10_000;
@@ -47,6 +48,7 @@ pub fn routes(api: Arc<Api>) -> Router {
         .route("/requests", post(request))
         .route("/payments", post(pay))
         .route("/batches", post(pay_each))
+        .route("/cancellations", post(cancel))
         .route("/refunds", post(refund))
         .route("/receipt", get(receipt))
         .route("/incoming", get(incoming))
@@ -65,7 +67,7 @@ impl IntoResponse for Refused {
     fn into_response(self) -> Response {
         let (json, exit_code) = describe(&self.0);
         let status = match (exit_code, self.0.downcast_ref()) {
-            (EXIT_FAILED, _) => StatusCode::CONFLICT,
+            (EXIT_FAILED | EXIT_TOO_LATE, _) => StatusCode::CONFLICT,
             (EXIT_UNKNOWN, _) | (_, Some(Error::Unreachable(_) | Error::Closed)) => {
                 StatusCode::SERVICE_UNAVAILABLE
             }
@@ -118,7 +120,7 @@ impl Api {
         };
         let _place = self.places.acquire().await?;
         let commit = self.wallet.order_on(terms, key.clone(), action.clone());
-        Ok(commit_json(&key, &action, &commit.await?))
+        Ok(commit_json(&self.wallet, &key, &action, &commit.await?))
     }
 }
 
@@ -159,13 +161,19 @@ async fn refund(State(api): Shared, body: Bytes) -> Answer {
     let Refund { note, amount, part } = parse(&body)?;
     let refunded = api.wallet.refund(note.parse()?, amount, part.unwrap_or(1));
     let (key, action, commit) = refunded.await?;
-    Ok(Json(commit_json(&key, &action, &commit)))
+    Ok(Json(commit_json(&api.wallet, &key, &action, &commit)))
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Keyed {
     key: String,
+}
+
+async fn cancel(State(api): Shared, body: Bytes) -> Answer {
+    let Keyed { key } = parse(&body)?;
+    api.wallet.cancel(Key::new(&key)?).await?;
+    Ok(Json(json!({"status": "cancelled", "key": key})))
 }
 
 async fn receipt(State(api): Shared, query: Result<Query<Keyed>, QueryRejection>) -> Answer {
@@ -192,13 +200,9 @@ async fn incoming(State(api): Shared, query: Result<Query<Page>, QueryRejection>
     let until = Instant::now() + Duration::from_millis(wait_ms).min(LONGEST_WAIT);
     let mut events = api.wallet.events();
     loop {
-        check_cursor(&api.wallet, cursor).await?;
-        let page = api
-            .wallet
-            .read(move |book| book.incoming(cursor, limit))
-            .await?;
-        let changed =
-            async { while !matches!(events.recv().await, Ok(Event::Settled(_)) | Err(_)) {} };
+        let page = api.wallet.incoming(cursor, limit).await;
+        report_loss(&api.wallet).await;
+        let (page, changed) = (page?, next_change(&mut events));
         if !page.is_empty() || timeout_at(until, changed).await.is_err() {
             let next = page.last().map_or(cursor, |it| it.cursor);
             return Ok(Json(json!({"payments": page, "cursor": next})));

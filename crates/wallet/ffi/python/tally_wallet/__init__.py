@@ -16,6 +16,7 @@ from ._generated.tally_wallet import (
     ProvedPayment,
     Standing,
     Status,
+    Submitted,
     Wallet,
     account_of,
     new_phrase,
@@ -31,6 +32,7 @@ if TYPE_CHECKING:
         Unknown: type["WalletError"]
         Partial: type["WalletError"]
         Unreachable: type["WalletError"]
+        Lost: type["WalletError"]
         LockedOut: type["WalletError"]
         Passphrase: type["WalletError"]
         Storage: type["WalletError"]
@@ -52,6 +54,7 @@ __all__ = [
     "ProvedPayment",
     "Standing",
     "Status",
+    "Submitted",
     "Wallet",
     "WalletError",
     "account_of",

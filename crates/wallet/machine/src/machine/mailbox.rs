@@ -189,6 +189,7 @@ impl Step<'_> {
                     position,
                     height: listed.path.height,
                     time_ms: block_of(page, listed)?.time_ms,
+                    clock_ms: self.genesis().clock_at(block_of(page, listed)?),
                     commitment: listed.commitment,
                     note,
                 });

@@ -221,6 +221,7 @@ impl Step<'_> {
                 position: first_position + index,
                 height: header.height,
                 time_ms: header.time_ms,
+                clock_ms: self.genesis().clock_at(header),
                 commitment: note.commitment(),
                 note: note.clone(),
             });

@@ -131,6 +131,8 @@ pub struct HeldNote {
     pub time_ms: u64,
     pub commitment: Hash,
     pub note: Note,
+    /// Its block's chain clock, which dates its reclaim moment.
+    pub clock_ms: u64,
 }
 
 /// A committed transaction of this account, with what its record says.

@@ -11,16 +11,20 @@ use std::{collections::VecDeque, sync::Arc};
 
 use tally_protocol::{MAX_NOTES, Namespace, encode};
 
-use self::earlier::{find_earlier_form, find_recent_copy, payout_of};
+pub(crate) use self::earlier::payout_of;
+use self::earlier::{find_earlier_form, find_recent_copy};
 pub use self::{
     amount::{AmountError, parse_amount},
     sheet::{Problems, Row, SheetError, read_sheet},
 };
-use crate::{Action, Error, Fate, Key, OpenWallet, OrderError, Placed, Terms};
+use crate::{
+    Action, Error, Failure, Fate, Key, OpenWallet, OrderError, Placed, Terms, shell::Checked,
+};
 
-/// Payments in the wallet at once. It keeps transactions full, while a payout that is stopped
-/// leaves little behind to be resumed by the next command.
-const WINDOW: usize = 3 * MAX_NOTES;
+/// Payments that are given to the wallet, and saved, together.
+const BATCH: usize = 8 * MAX_NOTES;
+/// Payments in the wallet at once: as many as the longest chain of transactions holds.
+const WINDOW: usize = 64 * MAX_NOTES;
 
 #[derive(Debug, Clone, thiserror::Error)]
 pub enum PayoutError {
@@ -48,6 +52,10 @@ pub enum PayoutError {
         "stopped at row {row}, which has no receipt yet: {why}. Run the same payout again to finish it"
     )]
     Stopped { row: usize, why: String },
+    #[error(
+        "stopped after paying {paid} rows, because another device is paying another form of this payout. Of the rest, {why}"
+    )]
+    Rival { paid: usize, why: Box<Self> },
     #[error(transparent)]
     Wallet(#[from] Error),
 }
@@ -77,7 +85,10 @@ pub enum Name {
 /// A payroll that has passed every check.
 pub struct Payout<'a> {
     wallet: &'a OpenWallet,
+    naming: Name,
+    rows: Arc<[(Key, Row)]>,
     unpaid: Arc<[(Key, Row)]>,
+    checked: Checked,
     pub summary: Summary,
 }
 
@@ -97,8 +108,19 @@ impl<'a> Payout<'a> {
             .collect::<Result<_, OrderError>>()
             .map_err(Error::from)?;
 
+        Self::check_rows(wallet, naming, name, rows).await
+    }
+
+    async fn check_rows(
+        wallet: &'a OpenWallet,
+        naming: Name,
+        name: String,
+        rows: Arc<[(Key, Row)]>,
+    ) -> Result<Self, PayoutError> {
         let unfinished = finish_what_is_left(wallet).await?;
-        let funds = wallet.sync().await?;
+        wallet.sync().await?;
+        let checked = wallet.payout_history().await?;
+        let funds = wallet.balance().await?;
         let unpaid: Arc<[_]> = unpaid_of(wallet, rows.clone()).await?.into();
         let (own, left) = (name.clone(), unpaid.clone());
         let refusal = match naming {
@@ -111,10 +133,7 @@ impl<'a> Payout<'a> {
                     .await?
             }
             Name::Given(_) => {
-                let tip = wallet.ledger().tip().await;
-                let now_ms = tip
-                    .map_err(|why| Error::Unreachable(why.to_string()))?
-                    .time_ms;
+                let now_ms = wallet.newest_date_ms().await?;
                 wallet
                     .read(move |it| find_recent_copy(it, &own, &left, now_ms))
                     .await?
@@ -133,49 +152,87 @@ impl<'a> Payout<'a> {
         };
         Ok(Self {
             wallet,
+            naming,
+            rows,
             unpaid,
+            checked,
             summary,
         })
     }
 
     /// `progress` is called with the number of payments that have a receipt.
-    pub async fn pay(self, mut progress: impl FnMut(usize)) -> Result<Summary, PayoutError> {
-        let Self {
-            wallet,
-            unpaid,
-            mut summary,
-        } = self;
-        if unpaid.is_empty()
-            && wallet.read(|it| it.unfinished_payout()).await? != Some(summary.name.clone())
-        {
-            return Ok(summary);
+    pub async fn pay(mut self, mut progress: impl FnMut(usize)) -> Result<Summary, PayoutError> {
+        let (wallet, name) = (self.wallet, self.summary.name.clone());
+        let unfinished = wallet.read(|it| it.unfinished_payout()).await?;
+        if self.unpaid.is_empty() && unfinished.as_ref() != Some(&name) {
+            return Ok(self.summary);
         }
-        wallet
-            .set_unfinished_payout(Some(summary.name.clone()))
-            .await?;
-        let (mut batches, mut placed) = (unpaid.chunks(MAX_NOTES), VecDeque::<Placed>::new());
-        for (_, row) in unpaid.iter() {
-            while placed.len() + MAX_NOTES <= WINDOW
-                && let Some(batch) = batches.next()
-            {
-                placed.extend(wallet.place_rows(orders(batch)).await?);
-            }
-            let outcome = placed.pop_front().ok_or(Error::Closed)?.outcome().await;
-            let commit = outcome.map_err(|error| PayoutError::Stopped {
-                row: row.number,
-                why: match error {
-                    Error::Failed(_, why) => why.to_string(),
-                    Error::Unknown(_, why) => why,
-                    other => other.to_string(),
-                },
-            })?;
-            summary.paid_before += usize::from(commit.repeat);
-            summary.paid_now += usize::from(!commit.repeat);
-            progress(summary.paid_before + summary.paid_now);
+        wallet.set_unfinished_payout(Some(name.clone())).await?;
+        while !self.pay_checked_rows(&mut progress).await? {
+            let paid = self.summary.paid_now;
+            self = match Self::check_rows(wallet, self.naming, name.clone(), self.rows).await {
+                Ok(checked) => checked,
+                Err(unknown @ PayoutError::Wallet(Error::Unknown(..))) => return Err(unknown),
+                Err(why) => {
+                    if paid == 0 && unfinished.as_ref() != Some(&name) {
+                        wallet.set_unfinished_payout(unfinished).await?;
+                    }
+                    return Err(PayoutError::Rival {
+                        paid,
+                        why: why.into(),
+                    });
+                }
+            };
+            self.summary.paid_before -= paid;
+            self.summary.paid_now = paid;
         }
         wallet.set_unfinished_payout(None).await?;
-        summary.repeat = summary.paid_now == 0;
-        Ok(summary)
+        self.summary.repeat = self.summary.paid_now == 0;
+        Ok(self.summary)
+    }
+
+    /// False if another device has paid rows meanwhile, so that the rest must be checked again.
+    async fn pay_checked_rows(
+        &mut self,
+        mut progress: impl FnMut(usize),
+    ) -> Result<bool, PayoutError> {
+        let (wallet, summary, mut is_whole) = (self.wallet, &mut self.summary, true);
+        let (mut batches, mut placed) = (self.unpaid.chunks(BATCH), VecDeque::<Placed>::new());
+        for (_, row) in self.unpaid.iter() {
+            while is_whole
+                && placed.len() + BATCH <= WINDOW
+                && let Some(batch) = batches.next()
+            {
+                let taken = wallet.place_rows(orders(batch), self.checked).await?;
+                is_whole = taken.is_some();
+                placed.extend(taken.into_iter().flatten());
+            }
+            let Some(next) = placed.pop_front() else {
+                break;
+            };
+            match next.outcome().await {
+                Ok(commit) if commit.repeat => summary.paid_before += 1,
+                Ok(_) => summary.paid_now += 1,
+                Err(
+                    Error::Failed(_, Failure::Cancelled) | Error::Refused(OrderError::KeyReused(_)),
+                ) => {
+                    is_whole = false;
+                }
+                Err(error) => {
+                    let why = match error {
+                        Error::Failed(_, why) => why.to_string(),
+                        Error::Unknown(_, why) => why,
+                        other => other.to_string(),
+                    };
+                    return Err(PayoutError::Stopped {
+                        row: row.number,
+                        why,
+                    });
+                }
+            }
+            progress(summary.paid_before + summary.paid_now);
+        }
+        Ok(is_whole)
     }
 }
 
@@ -191,7 +248,9 @@ fn default_name(rows: &[Row]) -> String {
 async fn finish_what_is_left(wallet: &OpenWallet) -> Result<Option<String>, Error> {
     let read = wallet.read(|book| Ok((book.unfinished_payout()?, book.pending_orders()?)));
     let (name, pending) = read.await?;
-    let left = pending.into_iter().map(|order| (order.key, order.action));
+    let left = pending
+        .into_iter()
+        .map(|it| (it.order.key, it.order.action));
     let left = left.filter(|(key, _)| name.is_some() && payout_of(key) == name.as_deref());
     for placed in wallet.place(left.collect(), Terms::default()).await? {
         match placed.outcome().await {

@@ -19,13 +19,21 @@ fn an_unnamed_file_is_refused_if_any_payout_has_ever_paid_one_of_its_recipients(
         height: 1,
         time_ms: 0,
         note: None,
+        clock_ms: 0,
         repeat: false,
     }));
     for (key, person, fate) in [
         ("april:1", 1, paid_in_1970.clone()),
         ("may:1", 1, paid_in_1970.clone()),
         ("may:2", 2, Fate::Failed(Failure::GaveUp)),
-        ("may:3", 3, Fate::Pending { give_up_ms: 0 }),
+        (
+            "may:3",
+            3,
+            Fate::Pending {
+                give_up_ms: 0,
+                limit: crate::Limit::Unmeasured,
+            },
+        ),
         ("invoice", 4, paid_in_1970),
     ] {
         let action = Action::Pay(payment(person, 10));

@@ -55,7 +55,9 @@ impl OpenWallet {
                 return Err(Error::ClaimedBefore);
             }
             let wanted = Wanted::One(held.commitment);
-            driver.wallet.claim_opened(held);
+            driver
+                .wallet
+                .claim_opened(driver.links.headers.genesis(), held);
             Ok(wanted)
         });
         match claimed.await? {

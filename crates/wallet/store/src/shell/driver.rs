@@ -1,7 +1,7 @@
 //! The thread that owns a wallet and its file. It saves, then sends, then answers callers.
 
 use std::{
-    collections::BTreeSet,
+    collections::HashMap,
     path::Path,
     sync::{
         Arc,
@@ -12,20 +12,22 @@ use std::{
 
 use tally_api::{Cause, Refusal, Request, Response};
 use tally_client::Client;
-use tally_kernel::{Transaction, execute};
 use tally_proof::{Effort, Prover};
-use tally_protocol::{HeaderChecker, Intent, IntentId};
+use tally_protocol::HeaderChecker;
 use tokio::{
     runtime::Handle,
     sync::{broadcast, oneshot},
+    task::AbortHandle,
 };
 
 use super::{
     Cores, Options, Reading,
+    payouts::PayoutGuard,
     waiters::{Consumer, Waiters},
 };
 use crate::{
-    CallId, Change, Commit, Error, Event, Failure, OrderError, Output, Settled, Store, Time, Wallet,
+    Balance, CallId, Change, Commit, DeviceJob, Error, Event, Failure, OpenOrder, OrderError,
+    Output, Settled, Store, Time, Wallet,
 };
 
 pub(super) enum Input {
@@ -50,11 +52,12 @@ pub(super) struct Driver {
     pub store: Store,
     pub links: Links,
     pub waiters: Waiters,
+    pub payouts: PayoutGuard,
     pub give_up_after: Duration,
     patience: Duration,
     prover: Option<Arc<Prover>>,
-    /// The attempts that this process has built and that could still commit, by nonce.
-    attempts: BTreeSet<(u64, IntentId)>,
+    /// Those under way. Dropping one ends it at the gateway too.
+    calls: HashMap<CallId, AbortHandle>,
 }
 
 impl Driver {
@@ -63,7 +66,9 @@ impl Driver {
         if !store.memory.clock.resume(Reading::now()) {
             run_out_of_time(&mut store)?;
         }
-        let mut wallet = Wallet::load(store.load()?);
+        let saved = store.load()?;
+        let payouts = PayoutGuard::resume(store.book().unfinished_payout()?, &saved.orders);
+        let mut wallet = Wallet::load(links.headers.genesis(), saved);
         let device = options.device.as_ref();
         let device = device.map(|it| it.prepare(links.headers.genesis(), wallet.account()));
         let (prover, proving) = device.transpose()?.unzip();
@@ -76,12 +81,19 @@ impl Driver {
             give_up_after: options.give_up_after,
             patience: options.patience,
             prover: prover.map(Arc::new),
-            attempts: BTreeSet::new(),
+            payouts,
+            calls: HashMap::new(),
         })
     }
 
     pub fn now(&mut self) -> Time {
         self.store.memory.clock.read(Reading::now())
+    }
+
+    pub fn balance(&self) -> Result<Balance, Error> {
+        let (book, wallet) = (self.store.book(), &self.wallet);
+        let _snapshot = book.snapshot()?;
+        Balance::of(book, wallet.account(), wallet.progress(), wallet.notes())
     }
 
     pub fn run(mut self, inputs: Receiver<Input>) {
@@ -112,6 +124,7 @@ impl Driver {
             // If this fails, the next equal order is told that it may be a repeat.
             _ = self.store.apply(&[]);
         }
+        self.calls.values().for_each(AbortHandle::abort);
         drop(self);
         drop(closer);
     }
@@ -134,6 +147,9 @@ impl Driver {
         let (now, mut changes, mut rest) = (self.now(), Vec::new(), Vec::new());
         let rng = &mut rand::rng();
         while let Some(output) = self.wallet.poll_output(now, &self.links.headers, rng) {
+            if let Output::Event(Event::Settled(settled)) = &output {
+                self.payouts.inspect(settled, &mut self.wallet);
+            }
             match output {
                 Output::Save(change) => changes.push(change),
                 other => rest.push(other),
@@ -146,13 +162,15 @@ impl Driver {
             match output {
                 Output::Save(_) => {}
                 Output::Send { call, request } => self.send(call, request),
-                Output::Prove(transaction) => self.prove(transaction),
+                Output::Prove(job) => self.prove(job),
                 Output::Event(event) => {
                     _ = self.links.events.send(event.clone());
                     self.answer(now, event)?;
                 }
             }
         }
+        let unwanted = self.calls.extract_if(|call, _| !self.wallet.awaits(*call));
+        unwanted.for_each(|(_, task)| task.abort());
         if self.waiters.has_claims() && !self.wallet.is_claiming() {
             self.waiters.end_claims();
         }
@@ -163,10 +181,6 @@ impl Driver {
     fn answer(&mut self, now: Time, event: Event) -> Result<(), Error> {
         let account = self.wallet.account();
         match event {
-            Event::Submitted { transaction, .. } => {
-                let intent = &transaction.intent;
-                self.attempts.insert((intent.nonce(), intent.id()));
-            }
             Event::Settled(settled) => self.end_orders(&settled),
             Event::Failed { key, failure } => {
                 let error = match failure {
@@ -176,7 +190,7 @@ impl Driver {
                 self.waiters.end(&key, Err(error));
             }
             Event::NoteConsumed { note, transaction } => {
-                let by = match self.has_built(&transaction.intent) {
+                let by = match transaction.own {
                     true => Consumer::ThisProcess,
                     false => Consumer::ThisAccount,
                 };
@@ -191,41 +205,42 @@ impl Driver {
                 .drain(..)
                 .for_each(|it| _ = it.send(Ok(()))),
             Event::Setback(refusal) => self.waiters.setback(now, refusal),
-            Event::Waiting { .. } => self.waiters.progress(),
+            Event::Waiting { .. } | Event::Accepted { .. } => self.waiters.progress(),
             Event::LockedOut => return Err(Error::LockedOut),
-            Event::Committed { .. } | Event::NoteFound(_) => {}
+            Event::Submitted { .. }
+            | Event::TooSlow { .. }
+            | Event::Committed { .. }
+            | Event::NoteFound(_)
+            | Event::BlocksLost { .. }
+            | Event::Reread => {}
         }
         Ok(())
-    }
-
-    fn has_built(&self, intent: &Intent) -> bool {
-        self.attempts.contains(&(intent.nonce(), intent.id()))
     }
 
     /// An order whose key was used with other details has had its `Failed` already.
     fn end_orders(&mut self, settled: &Settled) {
         self.waiters.progress();
-        let is_ours = self.has_built(&settled.intent);
         for done in &settled.orders {
             if self.waiters.awaits(&done.key) {
-                let commit = Commit::new(settled, done);
-                let outcome = match is_ours {
+                let commit = Commit::new(self.links.headers.genesis(), settled, done);
+                let outcome = match settled.own {
                     true => Ok(commit),
                     false => self.repeat(&done.key, commit),
                 };
                 self.waiters.end(&done.key, outcome);
             }
         }
-        let spent = settled.intent.nonce();
-        self.attempts.retain(|(nonce, _)| *nonce > spent);
     }
 
-    fn send(&self, call: CallId, request: Request) {
+    fn send(&mut self, call: CallId, request: Request) {
         let (client, inputs) = (self.links.client.clone(), self.links.inputs.clone());
-        self.links.runtime.spawn(async move {
+        let task = self.links.runtime.spawn(async move {
             let reply = client.call(request).await;
             _ = inputs.send(Input::Reply(call, Box::new(reply)));
         });
+        if let Some(earlier) = self.calls.insert(call, task.abort_handle()) {
+            earlier.abort();
+        }
     }
 
     fn reply(&mut self, call: CallId, reply: Result<Response, Refusal>) {
@@ -237,21 +252,16 @@ impl Driver {
             .handle_reply(now, &self.links.headers, call, reply);
     }
 
-    fn prove(&self, transaction: Arc<Transaction>) {
+    fn prove(&self, job: Arc<DeviceJob>) {
         let (prover, headers) = (self.prover.clone(), self.links.headers.clone());
         let (inputs, events) = (self.links.inputs.clone(), self.links.events.clone());
         self.links.runtime.spawn_blocking(move || {
-            let Transaction { intent, witness } = &*transaction;
-            let executed = execute(headers.genesis(), intent, witness).inspect_err(|error| {
+            let executed = job.execute(headers.genesis()).inspect_err(|error| {
                 _ = events.send(Event::Setback(Refusal::new(Cause::BadWitness, error)));
             });
             let proof = executed.ok().zip(prover);
             let proof = proof.map(|(executed, prover)| executed.prove(&prover, Effort::Work));
-            let id = intent.id();
-            let handle = move |driver: &mut Driver| {
-                let now = driver.now();
-                driver.wallet.handle_proof(now, id, proof);
-            };
+            let handle = move |driver: &mut Driver| driver.wallet.handle_proof(job.id(), proof);
             _ = inputs.send(Input::Run(Box::new(handle)));
         });
     }
@@ -264,7 +274,7 @@ fn run_out_of_time(store: &mut Store) -> Result<(), Error> {
         cut_off.repeat_until_ms = 0;
     }
     let mut orders = store.book().pending_orders()?;
-    for order in &mut orders {
+    for OpenOrder { order, .. } in &mut orders {
         order.give_up_at = order.give_up_at.min(now);
     }
     store.apply(&orders.into_iter().map(Change::Ordered).collect::<Vec<_>>())

@@ -7,6 +7,7 @@ mod driver;
 mod live;
 mod options;
 mod orders;
+mod payouts;
 mod refunds;
 mod unnamed;
 mod waiters;
@@ -27,14 +28,15 @@ pub use self::{
     claims::Claimed,
     live::{Standing, look_up},
     options::{DeviceProver, Options},
-    orders::{Placed, Terms},
+    orders::{Placed, Submitted, Terms},
 };
 pub(crate) use self::{
     clock::{Clock, Reading},
     cores::Cores,
+    payouts::Checked,
     unnamed::CutOff,
 };
-use crate::{Balance, Book, Error, Event, Keys, Seed, Store, store::Unpublished};
+use crate::{Balance, Book, Entry, Error, Event, Incoming, Keys, Seed, Store, store::Unpublished};
 
 /// A subscriber that falls further behind misses events. No outcome depends on them.
 const EVENT_BACKLOG: usize = 4096;
@@ -177,15 +179,49 @@ impl OpenWallet {
 
     /// As far as the wallet has read. It does not use the network.
     pub async fn balance(&self) -> Result<Balance, Error> {
-        self.with(|Driver { wallet, store, .. }| {
-            let pending = store.book().pending_orders()?;
-            let (account, progress) = (wallet.account(), wallet.progress());
-            Ok(Balance::of(account, progress, wallet.notes(), &pending))
+        self.with(|driver| driver.balance()).await
+    }
+
+    /// The date of the newest block that the wallet has seen since it was opened.
+    pub(crate) async fn newest_date_ms(&self) -> Result<u64, Error> {
+        self.with(|it| Ok(it.wallet.tip().map_or(0, |tip| tip.time_ms)))
+            .await
+    }
+
+    /// [`Book::incoming`], after catching up if the file cannot answer.
+    pub async fn incoming(&self, cursor: u64, limit: usize) -> Result<Vec<Incoming>, Error> {
+        let read = || self.read(move |book| book.incoming(cursor, limit));
+        match read().await {
+            Err(Error::UnknownCursor { .. } | Error::Rereading) => {
+                self.sync().await.and(read().await)
+            }
+            page => page,
+        }
+    }
+
+    /// [`Book::lost`], once for each time that the wallet finds the network to have lost blocks.
+    pub async fn take_news_of_loss(&self) -> Result<Option<Vec<Entry>>, Error> {
+        self.with(|Driver { store, wallet, .. }| {
+            if !store.memory.has_news_of_loss || wallet.progress().rereading {
+                return Ok(None);
+            }
+            store.memory.has_news_of_loss = false;
+            store.apply(&[])?;
+            store.book().lost().map(Some)
         })
         .await
     }
 
-    /// While this is on, notes are claimed as they arrive. [`Book::incoming`] lists them.
+    /// While this is on, each note gives [`Event::NoteFound`] as it arrives, and is not claimed.
+    pub async fn set_listening(&self, on: bool) -> Result<(), Error> {
+        self.with(move |driver| {
+            driver.wallet.set_listening(on);
+            Ok(())
+        })
+        .await
+    }
+
+    /// While this is on, notes are claimed as they arrive. [`incoming`](Self::incoming) lists them.
     pub async fn set_watching(&self, on: bool) -> Result<(), Error> {
         self.with(move |driver| {
             driver.wallet.set_watching(on);

@@ -5,10 +5,10 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use tokio::sync::oneshot;
+use tokio::sync::{broadcast::error::RecvError, oneshot};
 
 use super::{OpenWallet, driver::Driver};
-use crate::{Action, Commit, Error, Fate, Key, Order, OrderError, Payment, Seed};
+use crate::{Action, Commit, Error, Event, Fate, Key, Order, OrderError, Payment, Seed};
 
 /// An order that the wallet has taken. Dropping this does not cancel it.
 pub struct Placed(oneshot::Receiver<Result<Commit, Error>>);
@@ -17,6 +17,15 @@ impl Placed {
     pub async fn outcome(self) -> Result<Commit, Error> {
         self.0.await.map_err(|_| Error::Closed)?
     }
+}
+
+#[derive(Debug, Clone)]
+pub enum Submitted {
+    Committed(Box<Commit>),
+    /// It waits for a prover. That is no promise: the gateway may lose it.
+    Accepted {
+        expected: Duration,
+    },
 }
 
 pub(super) async fn only_outcome(mut placed: Vec<Placed>) -> Result<Commit, Error> {
@@ -113,17 +122,59 @@ impl OpenWallet {
         only_outcome(placed.await?).await
     }
 
-    pub(crate) async fn set_unfinished_payout(&self, name: Option<String>) -> Result<(), Error> {
-        let set = move |driver: &mut Driver| driver.store.set_unfinished_payout(name.as_deref());
-        self.with(set).await
+    /// Like [`order_on`](Self::order_on), but it also returns once a gateway has queued the order.
+    /// The device may then go offline. The same order, given again, tells how it ended.
+    pub async fn submit(&self, terms: Terms, key: Key, action: Action) -> Result<Submitted, Error> {
+        let accepted = self.acceptance(key.clone());
+        tokio::select! {
+            commit = self.order_on(terms, key, action) => Ok(Submitted::Committed(commit?.into())),
+            expected = accepted => Ok(Submitted::Accepted { expected }),
+        }
     }
 
-    pub(crate) async fn place_rows(&self, rows: Vec<(Key, Action)>) -> Result<Vec<Placed>, Error> {
-        self.with(|it| it.place(rows, Terms::RETRY)).await
+    fn acceptance(&self, key: Key) -> impl Future<Output = Duration> + use<> {
+        let mut events = self.events();
+        async move {
+            loop {
+                match events.recv().await {
+                    Ok(Event::Accepted { keys, expected }) if keys.contains(&key) => {
+                        return expected;
+                    }
+                    Err(RecvError::Closed) => return std::future::pending().await,
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    /// Returns once the order under `key` can never commit, or gives [`Error::TooLate`].
+    pub async fn cancel(&self, key: Key) -> Result<(), Error> {
+        self.catch_up_on_repeats(vec![key.clone()]).await?;
+        let wanted = key.clone();
+        let placed = self.with(move |driver| {
+            let (answer, outcome) = oneshot::channel();
+            if driver.wallet.cancel(&wanted) {
+                driver.waiters.wait_for(wanted, answer);
+                return Ok(Placed(outcome));
+            }
+            _ = answer.send(
+                match driver.store.book().order(&wanted)?.map(|it| it.fate) {
+                    Some(Fate::Committed(commit)) => driver.repeat(&wanted, *commit),
+                    Some(Fate::Failed(why)) => Err(Error::Failed(wanted, why)),
+                    _ => Err(Error::NoSuchOrder(wanted)),
+                },
+            );
+            Ok(Placed(outcome))
+        });
+        match placed.await?.outcome().await {
+            Ok(commit) => Err(Error::TooLate(key, commit.into())),
+            Err(Error::Failed(..)) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     /// What the file says of a paid key may be out of date: another device may have taken the
-    /// payment back. With no network, the file's word stands.
+    /// payment back, or the network lost its block. With no network, the file's word stands.
     pub(super) async fn catch_up_on_repeats(&self, keys: Vec<Key>) -> Result<(), Error> {
         if !self.read(move |book| book.has_committed_any(&keys)).await? {
             return Ok(());
@@ -208,6 +259,6 @@ impl Driver {
         let new =
             new.filter(|((key, _), fate)| fate.is_none() && is_new(key) && counted.insert(key));
         let needed = new.map(|((_, action), _)| u128::from(action.cost())).sum();
-        self.store.book().balance()?.check_covers(needed)
+        self.balance()?.check_covers(needed)
     }
 }

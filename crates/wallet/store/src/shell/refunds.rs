@@ -19,7 +19,7 @@ impl OpenWallet {
         let plan = || self.read(move |book| plan_refund(book, &note, amount, part));
         let payment = match plan().await {
             // Another device may have claimed it, or made the parts before.
-            Err(Error::NoRefund(_)) => self.sync().await.and(plan().await)?,
+            Err(Error::NoRefund(_) | Error::Rereading) => self.sync().await.and(plan().await)?,
             payment => payment?,
         };
         let (key, action) = (refund_key(&note, part), Action::Pay(payment));
@@ -33,6 +33,7 @@ fn refund_key(note: &Hash, part: u32) -> Key {
 }
 
 fn plan_refund(book: &Book, note: &Hash, amount: Option<u64>, part: u32) -> Result<Payment, Error> {
+    book.check_whole()?;
     let refuse = |why: &str| Error::NoRefund(why.to_owned());
     // Until it is claimed, its sender might get the refund and then take the payment back too.
     let unknown =

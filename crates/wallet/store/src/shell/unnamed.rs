@@ -36,9 +36,19 @@ impl OpenWallet {
         action: Action,
         again: bool,
     ) -> Result<(Key, Commit), Error> {
-        let wanted = action.clone();
-        let earlier = self.with(move |it| it.find_cut_off(&wanted)).await?;
-        if let Some((key, is_repeat)) = earlier {
+        let find = async || {
+            let wanted = action.clone();
+            self.with(move |it| it.find_cut_off(&wanted)).await
+        };
+        let mut earlier = find().await;
+        if matches!(earlier, Err(Error::Rereading)) {
+            earlier = self.sync().await.and(find().await);
+        }
+        if let Ok(Some((key, _))) = earlier {
+            self.catch_up_on_repeats(vec![key]).await?;
+            earlier = find().await;
+        }
+        if let Some((key, is_repeat)) = earlier? {
             let outcome = match (again, is_repeat) {
                 (true, _) => None,
                 (_, true) => Some(self.order_until_answered(&key, &action, terms).await),
@@ -131,6 +141,7 @@ impl Driver {
 
     /// The key of an equal order that was cut off, and whether this is plainly its repeat.
     fn find_cut_off(&mut self, action: &Action) -> Result<Option<(Key, bool)>, Error> {
+        self.store.book().check_whole()?;
         let now = self.now().as_millis() as u64;
         let (mut found, mut alive) = (None, Vec::new());
         for cut_off in self.cut_off().clone() {

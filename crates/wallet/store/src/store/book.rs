@@ -13,11 +13,11 @@ use super::{
     APPLICATION_ID, Fate, StoredOrder, VERSION,
     lock::{LONGEST_WAIT, Lock, beside},
     migrate::{OLDEST_VERSION, migrate},
-    rows::{Mark, StoredTransaction},
+    rows::{Mark, StoredTransaction, checked},
     unpack,
     vault::Vault,
 };
-use crate::{Error, HeldNote, Key, Order, PaymentProof, Progress, Time};
+use crate::{Error, HeldNote, Key, OpenOrder, Order, PaymentProof, Progress, Time};
 
 pub struct Book {
     pub(super) connection: Connection,
@@ -70,12 +70,19 @@ impl Book {
         let name = percent_encode(path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
         let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
         let connection = Connection::open_with_flags(format!("file:{name}?immutable=1"), flags)?;
-        let mark = Self { connection }.setting::<Mark>("mark");
-        if mark.is_ok_and(|mark| mark.writes < lock.writes()) {
+        if (Self { connection }.writes()).is_ok_and(|writes| writes < lock.writes()) {
             let journal = File::options().write(true).truncate(true).open(journal)?;
             journal.sync_all()?;
         }
         Ok(())
+    }
+
+    /// [`Mark::writes`], in a file of any version.
+    fn writes(&self) -> Result<u64, Error> {
+        let sql = "SELECT body FROM settings WHERE name = 'mark'";
+        let body: Vec<u8> = self.connection.query_one(sql, [], |row| row.get(0))?;
+        let writes = checked(&body)?.last_chunk().ok_or(Error::Damaged)?;
+        Ok(u64::from_le_bytes(*writes))
     }
 
     /// While this lives, all reads see one moment and share one lock on the file.
@@ -110,6 +117,7 @@ impl Book {
 
     /// The receipt of the payment under `key`, with its note's opening.
     pub fn payment_proof(&self, key: &Key) -> Result<PaymentProof, Error> {
+        self.check_whole()?;
         let missing = || Error::NoSuchPayment(key.clone());
         let Some(Fate::Committed(commit)) = self.order(key)?.map(|order| order.fate) else {
             return Err(missing());
@@ -131,13 +139,16 @@ impl Book {
     }
 
     /// Oldest first.
-    pub(crate) fn pending_orders(&self) -> Result<Vec<Order>, Error> {
+    pub(crate) fn pending_orders(&self) -> Result<Vec<OpenOrder>, Error> {
         let open = "SELECT body FROM orders WHERE NOT committed ORDER BY place";
         let order = |stored: StoredOrder| match stored.fate {
-            Fate::Pending { give_up_ms } => Some(Order {
-                key: stored.key,
-                action: stored.action,
-                give_up_at: Time::from_millis(give_up_ms),
+            Fate::Pending { give_up_ms, limit } => Some(OpenOrder {
+                order: Order {
+                    key: stored.key,
+                    action: stored.action,
+                    give_up_at: Time::from_millis(give_up_ms),
+                },
+                limit,
             }),
             _ => None,
         };
@@ -197,14 +208,6 @@ impl Book {
         let mut orders = query.query_and_then([], body)?;
         let picked = orders.find_map(|order| order.map(|order| pick(&order)).transpose());
         picked.transpose()
-    }
-
-    /// Whether a note that the account claimed has this [`Incoming::cursor`](super::Incoming).
-    pub fn has_cursor(&self, cursor: u64) -> Result<bool, Error> {
-        let mut query = self
-            .connection
-            .prepare("SELECT 1 FROM consumed WHERE cursor = ?")?;
-        Ok(query.exists([i64::try_from(cursor).unwrap_or(i64::MAX)])?)
     }
 
     pub(super) fn progress(&self) -> Result<Progress, Error> {

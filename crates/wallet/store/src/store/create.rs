@@ -50,7 +50,7 @@ impl Unpublished {
         changes.pragma_update(None, "application_id", APPLICATION_ID)?;
         changes.pragma_update(None, "user_version", VERSION)?;
         changes.execute_batch(SCHEMA)?;
-        changes.execute_batch(ADDED_IN_4)?;
+        changes.execute_batch(&ADDED_IN_4.concat())?;
         put_network(&changes, network)?;
         put_keys(&changes, keys, passphrase.map(Cipher::new).as_ref())?;
         put(&changes, "address", &keys.address())?;

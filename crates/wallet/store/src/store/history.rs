@@ -3,11 +3,11 @@
 use std::{collections::HashMap, sync::Arc};
 
 use serde::Serialize;
-use tally_kernel::Address;
-use tally_protocol::{AccountId, Hash, IntentId};
+use tally_kernel::{Address, Moment, Note};
+use tally_protocol::{AccountId, Genesis, Hash, IntentId};
 
-use super::{Book, Fate, StoredOrder, unpack};
-use crate::{Action, Error, HeldNote, Order, PaymentRequest, Progress};
+use super::{Book, Commit, Fate, StoredOrder, unpack};
+use crate::{Action, Error, HeldNote, PaymentRequest, Progress, ProvedPayment};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -32,6 +32,46 @@ pub enum Status {
     Claimed,
     /// Its sender took it back.
     Reclaimed,
+    /// It was committed, but the network was restored from a backup that does not hold it.
+    Lost,
+}
+
+/// From when a note's sender may take it back. The rule is on the chain clock, and these are that
+/// moment as seen from the note's block.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+pub struct Reclaimable {
+    /// By this block at the latest: slower blocks bring it sooner.
+    pub reclaim_height: Option<u64>,
+    pub reclaim_time_ms: Option<u64>,
+}
+
+impl Reclaimable {
+    /// `block` is the height, the date and the chain clock of the note's block.
+    pub fn of(genesis: &Genesis, note: Option<&Note>, block: [u64; 3]) -> Self {
+        let ([height, time_ms, clock_ms], Some(reclaim)) = (block, note.and_then(|it| it.reclaim))
+        else {
+            return Self::default();
+        };
+        let wait_ms = reclaim.from.clock_ms(genesis).saturating_sub(clock_ms);
+        let blocks = wait_ms.div_ceil(genesis.shortest_interval().as_millis() as u64);
+        Self {
+            reclaim_height: Some(match reclaim.from {
+                Moment::Height(height) => height,
+                Moment::Clock(_) => height.saturating_add(blocks),
+            }),
+            reclaim_time_ms: Some(time_ms.saturating_add(wait_ms)),
+        }
+    }
+
+    pub fn of_commit(genesis: &Genesis, commit: &Commit) -> Self {
+        let block = [commit.height, commit.time_ms, commit.clock_ms];
+        Self::of(genesis, commit.note.as_ref(), block)
+    }
+
+    pub fn of_receipt(genesis: &Genesis, paid: &ProvedPayment) -> Self {
+        let block = [paid.height, paid.time_ms, paid.clock_ms];
+        Self::of(genesis, Some(&paid.note), block)
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -45,8 +85,8 @@ pub struct Entry {
     pub key: Option<String>,
     pub height: Option<u64>,
     pub time_ms: Option<u64>,
-    /// The height from which the sender may take it back.
-    pub reclaim_height: Option<u64>,
+    #[serde(flatten)]
+    pub reclaimable: Reclaimable,
     /// Nobody has claimed it, and its sender may take it back, now or later.
     pub revocable: bool,
     /// Of this account's orders only.
@@ -89,16 +129,20 @@ pub struct Balance {
     /// In reclaimable notes that it sent and that nobody has claimed.
     pub reclaimable: u64,
     pub height: u64,
+    /// Sent or received in blocks that the network has lost. The history names them.
+    pub lost_payments: u64,
 }
 
 impl Balance {
     pub(crate) fn of<'a>(
+        book: &Book,
         account: AccountId,
         progress: &Progress,
         open_notes: impl Iterator<Item = &'a Arc<HeldNote>>,
-        pending: &[Order],
-    ) -> Self {
-        let costs = pending.iter().map(|order| order.action.cost());
+    ) -> Result<Self, Error> {
+        book.check_whole()?;
+        let pending = book.pending_orders()?;
+        let costs = pending.iter().map(|it| it.order.action.cost());
         let mut sums = Self {
             balance: progress.state.map_or(0, |state| state.balance),
             unclaimed: 0,
@@ -106,7 +150,8 @@ impl Balance {
             revocable: 0,
             set_aside: costs.fold(0, u64::saturating_add),
             reclaimable: 0,
-            height: progress.seen_height,
+            height: progress.seen.height,
+            lost_payments: book.count_lost()?,
         };
         for note in open_notes.map(|held| &held.note) {
             if note.recipient == account {
@@ -119,7 +164,7 @@ impl Balance {
                 sums.reclaimable = sums.reclaimable.saturating_add(note.amount);
             }
         }
-        sums
+        Ok(sums)
     }
 
     /// What new payments can spend.
@@ -140,8 +185,7 @@ impl Book {
     pub fn balance(&self) -> Result<Balance, Error> {
         let _snapshot = self.snapshot()?;
         let (account, notes) = (self.address()?.account, self.open_notes()?);
-        let (progress, pending) = (self.progress()?, self.pending_orders()?);
-        Ok(Balance::of(account, &progress, notes.iter(), &pending))
+        Balance::of(self, account, &self.progress()?, notes.iter())
     }
 
     pub(super) fn open_notes(&self) -> Result<Vec<Arc<HeldNote>>, Error> {
@@ -154,8 +198,8 @@ impl Book {
     /// Oldest first, and then the orders that are in no block.
     pub fn history(&self) -> Result<Vec<Entry>, Error> {
         let _snapshot = self.snapshot()?;
-        let account = self.address()?.account;
-        let (mut entries, mut sent) = (Vec::new(), HashMap::new());
+        let (account, genesis) = (self.address()?.account, self.network()?.genesis);
+        let (mut entries, mut sent) = (self.lost()?, HashMap::new());
         let mut query = self.connection.prepare(
             "SELECT body, position IN (SELECT position FROM open_notes),
                 position IN (SELECT position FROM consumed) FROM notes ORDER BY position",
@@ -170,13 +214,14 @@ impl Book {
                 (false, _) => Status::Reclaimed,
             };
             if incoming {
-                entries.push(received(held, status));
+                entries.push(received(&genesis, held, status));
             } else {
                 sent.insert(held.commitment, status);
             }
         }
         let orders = self.bodies("SELECT body FROM orders ORDER BY place", [])?;
-        entries.extend(orders.into_iter().map(|order| ordered(order, &sent)));
+        let status = |note: Option<Hash>| sent.get(&note?).copied();
+        entries.extend(orders.into_iter().map(|it| ordered(&genesis, it, status)));
         entries.sort_by_key(|entry| entry.height.unwrap_or(u64::MAX));
         Ok(entries)
     }
@@ -185,7 +230,10 @@ impl Book {
     pub fn incoming(&self, cursor: u64, limit: usize) -> Result<Vec<Incoming>, Error> {
         let _snapshot = self.snapshot()?;
         let account = self.address()?.account;
-        let read_up_to = self.progress()?.cursor;
+        self.check_whole()?;
+        self.check_cursor(cursor)?;
+        let progress = self.progress()?;
+        let read_up_to = progress.cursor.min(progress.old_cursor);
         let mut query = self.connection.prepare_cached(
             "SELECT cursor, position, body FROM consumed LEFT JOIN notes USING (position)
                 WHERE cursor > ? ORDER BY cursor",
@@ -234,8 +282,10 @@ fn split(memo: &str) -> (String, Option<String>) {
     (memo.to_owned(), request.map(str::to_owned))
 }
 
-fn received(held: HeldNote, status: Status) -> Entry {
+pub(super) fn received(genesis: &Genesis, held: HeldNote, status: Status) -> Entry {
     let (memo, request) = split(&held.note.memo);
+    let block = [held.height, held.time_ms, held.clock_ms];
+    let reclaimable = Reclaimable::of(genesis, Some(&held.note), block);
     Entry {
         kind: Kind::Received,
         status,
@@ -246,14 +296,19 @@ fn received(held: HeldNote, status: Status) -> Entry {
         key: None,
         height: Some(held.height),
         time_ms: Some(held.time_ms),
-        reclaim_height: held.note.reclaim.map(|reclaim| reclaim.height),
+        reclaimable,
         revocable: status == Status::Unclaimed && held.note.reclaim.is_some(),
         transaction: None,
         note: Some(held.commitment),
     }
 }
 
-fn ordered(order: StoredOrder, sent: &HashMap<Hash, Status>) -> Entry {
+/// `since` says what has become of it since it committed, given its note.
+pub(super) fn ordered(
+    genesis: &Genesis,
+    order: StoredOrder,
+    since: impl Fn(Option<Hash>) -> Option<Status>,
+) -> Entry {
     let (kind, amount, memo, address) = match order.action {
         Action::Pay(payment) => (Kind::Sent, payment.amount, payment.memo, Some(payment.to)),
         Action::Mint(amount) => (Kind::Minted, amount, String::new(), None),
@@ -268,7 +323,7 @@ fn ordered(order: StoredOrder, sent: &HashMap<Hash, Status>) -> Entry {
     };
     let note = commit.and_then(|commit| commit.note.as_ref());
     let commitment = note.map(|note| note.commitment());
-    let status = *commitment.and_then(|it| sent.get(&it)).unwrap_or(&status);
+    let status = since(commitment).unwrap_or(status);
     Entry {
         kind,
         status,
@@ -280,7 +335,9 @@ fn ordered(order: StoredOrder, sent: &HashMap<Hash, Status>) -> Entry {
         key: Some(order.key.to_string()),
         height: commit.map(|commit| commit.height),
         time_ms: commit.map(|commit| commit.time_ms),
-        reclaim_height: note.and_then(|note| Some(note.reclaim?.height)),
+        reclaimable: commit
+            .map(|it| Reclaimable::of_commit(genesis, it))
+            .unwrap_or_default(),
         transaction: commit.map(|commit| commit.transaction),
         note: commitment,
     }

@@ -2,20 +2,43 @@
 
 use std::path::Path;
 
+use borsh::BorshDeserialize;
+use rusqlite::params;
+use tally_kernel::Note;
+use tally_protocol::{Genesis, Hash, IntentId};
+
 use super::{
-    Book, VERSION,
+    Book, Commit, Fate, VERSION,
     lock::{LONGEST_WAIT, Lock},
-    rows::Memory,
-    write::{SAFE_WRITES, index_note, put},
+    lost,
+    rows::{Mark, Memory, pack},
+    write::{SAFE_WRITES, index_note, put, run},
 };
-use crate::{Error, HeldNote, Key, shell::CutOff};
+use crate::{Action, Error, Failure, HeldNote, Key, ProgressV1, shell::CutOff};
 
 pub(super) const OLDEST_VERSION: u32 = 3;
 
-pub(super) const ADDED_IN_4: &str = "
-    CREATE TABLE note_ids (commitment BLOB PRIMARY KEY, position INTEGER NOT NULL) STRICT;
-    CREATE TABLE requests (id TEXT, position INTEGER, PRIMARY KEY (id, position)) STRICT, WITHOUT ROWID;
-";
+pub(super) const ADDED_IN_4: [&str; 2] = [
+    "CREATE TABLE note_ids (commitment BLOB PRIMARY KEY, position INTEGER NOT NULL) STRICT;
+    CREATE TABLE requests (id TEXT, position INTEGER, PRIMARY KEY (id, position))
+        STRICT, WITHOUT ROWID;",
+    lost::TABLES,
+];
+
+#[derive(BorshDeserialize)]
+enum OldFate {
+    Pending {
+        give_up_ms: u64,
+    },
+    Committed {
+        transaction: IntentId,
+        nonce: u64,
+        height: u64,
+        time_ms: u64,
+        note: Option<Box<Note>>,
+    },
+    Failed(Failure),
+}
 
 pub(super) fn migrate(book: &Book, path: &Path) -> Result<(), Error> {
     let _lock = Lock::take(path, LONGEST_WAIT)?;
@@ -27,11 +50,18 @@ pub(super) fn migrate(book: &Book, path: &Path) -> Result<(), Error> {
     // Version 3 could leave keys in a free page that a passphrase was meant to hide.
     db.execute_batch("VACUUM")?;
     let changes = db.unchecked_transaction()?;
-    db.execute_batch(ADDED_IN_4)?;
-    let account = book.address()?.account;
-    for held in book.bodies::<HeldNote>("SELECT body FROM notes", [])? {
-        index_note(db, &account, &held)?;
-    }
+    db.execute_batch(&ADDED_IN_4.concat())?;
+    let genesis = book.network()?.genesis;
+    let (old, committed_keys, writes): (ProgressV1, u64, u64) = book.setting("mark")?;
+    let mark = Mark {
+        progress: old.upgrade(&genesis),
+        committed_keys,
+        writes,
+    };
+    put(db, "mark", &mark)?;
+    migrate_notes(book, &genesis)?;
+    migrate_orders(book, &genesis, &old)?;
+
     let unanswered: Vec<Key> = book.optional_setting("unanswered")?.unwrap_or_default();
     let cut_off = |key| CutOff {
         key,
@@ -45,4 +75,53 @@ pub(super) fn migrate(book: &Book, path: &Path) -> Result<(), Error> {
     db.execute("DELETE FROM settings WHERE name = 'unanswered'", [])?;
     db.pragma_update(None, "user_version", VERSION)?;
     Ok(changes.commit()?)
+}
+
+fn migrate_notes(book: &Book, genesis: &Genesis) -> Result<(), Error> {
+    let (db, account) = (&book.connection, book.address()?.account);
+    let notes = book.bodies::<(u64, u64, u64, Hash, Note)>("SELECT body FROM notes", [])?;
+    for (position, height, time_ms, commitment, note) in notes {
+        let held = HeldNote {
+            position,
+            height,
+            time_ms,
+            commitment,
+            note,
+            clock_ms: genesis.clock_of_blocks(height),
+        };
+        let sql = "UPDATE notes SET body = ? WHERE position = ?";
+        run(db, sql, params![pack(&held), position])?;
+        index_note(db, &account, &held)?;
+    }
+    Ok(())
+}
+
+fn migrate_orders(book: &Book, genesis: &Genesis, progress: &ProgressV1) -> Result<(), Error> {
+    let limit = progress.limit(genesis);
+    let orders = book.bodies::<(Key, Action, OldFate)>("SELECT body FROM orders", [])?;
+    for (key, action, fate) in orders {
+        let fate = match fate {
+            OldFate::Pending { give_up_ms } => Fate::Pending { give_up_ms, limit },
+            OldFate::Failed(why) => Fate::Failed(why),
+            OldFate::Committed {
+                transaction,
+                nonce,
+                height,
+                time_ms,
+                note,
+            } => Fate::Committed(Box::new(Commit {
+                transaction,
+                nonce,
+                height,
+                time_ms,
+                note: note.map(|note| *note),
+                clock_ms: genesis.clock_of_blocks(height),
+                repeat: false,
+            })),
+        };
+        let sql = "UPDATE orders SET body = ? WHERE key = ?";
+        let body = pack(&(&key, action, fate));
+        run(&book.connection, sql, params![body, key.as_str()])?;
+    }
+    Ok(())
 }

@@ -4,6 +4,7 @@ mod book;
 mod create;
 mod history;
 mod lock;
+mod lost;
 mod migrate;
 mod rows;
 mod vault;
@@ -13,11 +14,12 @@ use std::path::Path;
 
 use rusqlite::{Transaction, TransactionBehavior};
 use tally_config::ClientFile;
+use tally_protocol::Genesis;
 
 pub use self::{
     book::Book,
     create::Unpublished,
-    history::{Balance, Entry, Incoming, Kind, Status},
+    history::{Balance, Entry, Incoming, Kind, Reclaimable, Status},
     rows::{Commit, Fate, StoredOrder},
 };
 use self::{
@@ -25,10 +27,10 @@ use self::{
     rows::{Mark, Memory, unpack},
     vault::{Cipher, Vault},
     write::{
-        SAFE_WRITES, close_note, put, put_keys, put_network, put_note, put_order, put_settled,
+        SAFE_WRITES, close_note, put, put_keys, put_network, put_note, put_open_order, put_settled,
     },
 };
-use crate::{Change, Error, Keys, Saved, shell::CutOff};
+use crate::{Change, Error, Keys, OpenOrder, Saved, shell::CutOff};
 
 const VERSION: u32 = 4;
 /// "TLYW", which marks the database as a wallet.
@@ -50,6 +52,7 @@ const SCHEMA: &str = "
 /// The right to change a wallet's file, and to use its keys.
 pub struct Store {
     book: Book,
+    genesis: Genesis,
     keys: Keys,
     cipher: Option<Cipher>,
     mark: Mark,
@@ -84,6 +87,7 @@ impl Store {
         let (keys, cipher) = book.setting::<Vault>("keys")?.open(passphrase)?;
         let memory: Memory = book.setting("memory")?;
         Ok(Self {
+            genesis: book.network()?.genesis,
             saved_cut_off: memory.cut_off.clone(),
             memory,
             book,
@@ -115,7 +119,7 @@ impl Store {
 
     /// Takes another list of gateways for the same network.
     pub fn set_network(&mut self, network: &ClientFile) -> Result<(), Error> {
-        if network.genesis != self.book.network()?.genesis {
+        if network.genesis != self.genesis {
             let why = "that file describes another network than this wallet's";
             return Err(Error::Setup(why.to_owned()));
         }
@@ -133,14 +137,29 @@ impl Store {
     /// Stands in for a transaction and its receipt.
     #[cfg(test)]
     pub(crate) fn put_ended(&self, key: &crate::Key, action: &crate::Action, fate: Fate) {
-        put_order(&self.book.connection, key, action, fate).unwrap();
+        let (db, key, action) = (&self.book.connection, key.clone(), action.clone());
+        let give_up_at = crate::Time::ZERO;
+        match fate {
+            Fate::Committed(commit) => write::put_committed(db, &key, &action, *commit).map(drop),
+            _ => put_open_order(
+                db,
+                &crate::Order {
+                    key,
+                    action,
+                    give_up_at,
+                },
+                fate,
+            ),
+        }
+        .unwrap();
     }
 
     pub fn load(&self) -> Result<Saved, Error> {
         let progress = self.mark.progress.clone();
         let ahead = "SELECT position FROM consumed WHERE position >= ?";
         let mut ahead = self.book.connection.prepare(ahead)?;
-        let ahead = ahead.query_map([progress.cursor], |row| row.get(0))?;
+        let ahead =
+            ahead.query_map([progress.cursor.min(progress.old_cursor)], |row| row.get(0))?;
         Ok(Saved {
             keys: self.keys.clone(),
             orders: self.book.pending_orders()?,
@@ -165,14 +184,21 @@ impl Store {
                     keys = new;
                 }
                 Change::Progress(progress) => mark.progress.clone_from(progress),
-                Change::Ordered(order) => {
+                Change::Ordered(OpenOrder { order, limit }) => {
                     let give_up_ms = order.give_up_at.as_millis().try_into().unwrap_or(u64::MAX);
-                    put_order(&db, &order.key, &order.action, Fate::Pending { give_up_ms })?;
+                    let limit = *limit;
+                    put_open_order(&db, order, Fate::Pending { give_up_ms, limit })?;
                 }
-                Change::Failed(order, why) => {
-                    put_order(&db, &order.key, &order.action, Fate::Failed(*why))?;
+                Change::Failed(order, why) => put_open_order(&db, order, Fate::Failed(*why))?,
+                Change::Settled(settled) => {
+                    mark.committed_keys += put_settled(&db, &self.genesis, settled)?;
                 }
-                Change::Settled(settled) => mark.committed_keys += put_settled(&db, settled)?,
+                Change::StartOver => {
+                    lost::set_aside(&self.book)?;
+                    mark.committed_keys = 0;
+                    self.memory.has_news_of_loss = true;
+                }
+                Change::Reread => lost::take_back_survivors(&self.book)?,
                 Change::Note(held) => put_note(&db, &keys.account(), held)?,
                 Change::NoteLost(position) => close_note(&db, *position)?,
             }

@@ -2,10 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_kernel::Note;
-use tally_protocol::{IntentId, Receipt, encode};
+use tally_protocol::{Genesis, IntentId, Receipt, encode};
 
 use crate::{
-    Action, Done, Error, Failure, Key, Progress, Settled,
+    Action, Done, Error, Failure, Key, Limit, Progress, Settled,
     shell::{Clock, CutOff},
 };
 
@@ -15,6 +15,7 @@ use crate::{
 pub(super) struct Mark {
     pub progress: Progress,
     pub committed_keys: u64,
+    /// Last in every version of the file.
     pub writes: u64,
 }
 
@@ -23,6 +24,8 @@ pub(super) struct Mark {
 pub(crate) struct Memory {
     pub clock: Clock,
     pub cut_off: Vec<CutOff>,
+    /// The chain has lost blocks, and the user has not been told.
+    pub has_news_of_loss: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,7 +37,7 @@ pub struct StoredOrder {
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Fate {
-    Pending { give_up_ms: u64 },
+    Pending { give_up_ms: u64, limit: Limit },
     Committed(Box<Commit>),
     Failed(Failure),
 }
@@ -54,13 +57,15 @@ pub struct Commit {
     pub time_ms: u64,
     /// What a payment made.
     pub note: Option<Note>,
+    /// Its block's chain clock.
+    pub clock_ms: u64,
     /// An earlier call or another device carried it out, so this call moved nothing.
     #[borsh(skip)]
     pub repeat: bool,
 }
 
 impl Commit {
-    pub(crate) fn new(settled: &Settled, done: &Done) -> Self {
+    pub(crate) fn new(genesis: &Genesis, settled: &Settled, done: &Done) -> Self {
         let header = settled.receipt.header();
         Self {
             transaction: settled.intent.id(),
@@ -68,6 +73,7 @@ impl Commit {
             height: header.height,
             time_ms: header.time_ms,
             note: done.note.clone(),
+            clock_ms: genesis.clock_at(header),
             repeat: false,
         }
     }
@@ -94,8 +100,11 @@ pub(super) fn pack(value: &impl BorshSerialize) -> Vec<u8> {
 }
 
 pub(super) fn unpack<T: BorshDeserialize>(body: &[u8]) -> Result<T, Error> {
-    body.split_last_chunk()
-        .filter(|(bytes, sum)| crc32fast::hash(bytes).to_le_bytes() == **sum)
-        .and_then(|(bytes, _)| borsh::from_slice(bytes).ok())
-        .ok_or(Error::Damaged)
+    borsh::from_slice(checked(body)?).map_err(|_| Error::Damaged)
+}
+
+pub(super) fn checked(body: &[u8]) -> Result<&[u8], Error> {
+    let (bytes, sum) = body.split_last_chunk().ok_or(Error::Damaged)?;
+    let is_whole = crc32fast::hash(bytes).to_le_bytes() == *sum;
+    is_whole.then_some(bytes).ok_or(Error::Damaged)
 }

@@ -2,14 +2,14 @@
 
 use rusqlite::{Connection, params};
 use tally_config::ClientFile;
-use tally_protocol::{AccountId, MAX_NOTES};
+use tally_protocol::{AccountId, Genesis, Header, MAX_NOTES};
 
 use super::{
     Commit, Fate,
     rows::{StoredTransaction, pack},
     vault::{Cipher, Vault},
 };
-use crate::{Action, Error, HeldNote, Key, Keys, PaymentRequest, Settled};
+use crate::{Action, Error, HeldNote, Key, Keys, Order, PaymentRequest, Settled};
 
 /// Not a write-ahead log, which outlives a crash and is then replayed into whatever backup has
 /// taken the file's place. On Apple's systems only `fullfsync` empties the drive's cache.
@@ -18,7 +18,7 @@ pub(super) const SAFE_WRITES: &str = "
     PRAGMA secure_delete = ON;
 ";
 
-fn run(db: &Connection, sql: &str, values: impl rusqlite::Params) -> Result<(), Error> {
+pub(super) fn run(db: &Connection, sql: &str, values: impl rusqlite::Params) -> Result<(), Error> {
     db.prepare_cached(sql)?.execute(values)?;
     Ok(())
 }
@@ -41,25 +41,43 @@ pub(super) fn put_keys(db: &Connection, keys: &Keys, cipher: Option<&Cipher>) ->
     put(db, "keys", &Vault::new(keys, cipher))
 }
 
-/// Whether it was stored. A key that has committed keeps its row for ever.
-pub(super) fn put_order(
+/// An order that has not committed. It keeps its place if it has one.
+pub(super) fn put_open_order(db: &Connection, order: &Order, fate: Fate) -> Result<(), Error> {
+    // The same bytes as a `StoredOrder`, without copying its parts.
+    let body = pack(&(&order.key, &order.action, fate));
+    let sql = "INSERT INTO orders (key, committed, body) VALUES (?, 0, ?)
+        ON CONFLICT (key) DO UPDATE SET body = excluded.body WHERE NOT committed";
+    run(db, sql, params![order.key.as_str(), body])
+}
+
+/// Whether the key had not committed before. Committed orders stand in the ledger's order.
+pub(super) fn put_committed(
     db: &Connection,
     key: &Key,
     action: &Action,
-    fate: Fate,
+    commit: Commit,
 ) -> Result<bool, Error> {
-    let committed = matches!(fate, Fate::Committed(_));
-    // The same bytes as a `StoredOrder`, without copying its parts.
-    let body = pack(&(key, action, fate));
-    let sql = "DELETE FROM orders WHERE key = ? AND NOT committed";
-    run(db, sql, [key.as_str()])?;
-    let sql = "INSERT OR IGNORE INTO orders (key, committed, body) VALUES (?, ?, ?)";
-    run(db, sql, params![key.as_str(), committed, body])?;
+    let body = pack(&(key, action, Fate::Committed(commit.into())));
+    let sql = "INSERT INTO orders (key, committed, body) VALUES (?, 1, ?)
+        ON CONFLICT (key) DO UPDATE
+        SET place = (SELECT max(place) + 1 FROM orders), committed = 1, body = excluded.body
+        WHERE NOT committed";
+    run(db, sql, params![key.as_str(), body])?;
     Ok(db.changes() > 0)
 }
 
+/// The cursor of the first note that a transaction consumes. A restore that lost blocks moves all
+/// later ones up, so that no cursor ever names two payments. They stay below 2^53, for JavaScript.
+fn first_cursor(nonce: u64, block: &Header) -> u64 {
+    ((block.restored_ms / 1000) << 21) + nonce * MAX_NOTES as u64
+}
+
 /// Returns the number of keys that it adds to the committed ones.
-pub(super) fn put_settled(db: &Connection, settled: &Settled) -> Result<u64, Error> {
+pub(super) fn put_settled(
+    db: &Connection,
+    genesis: &Genesis,
+    settled: &Settled,
+) -> Result<u64, Error> {
     let nonce = settled.intent.nonce();
     let transaction = StoredTransaction {
         intent: settled.intent.bytes().to_vec(),
@@ -69,10 +87,11 @@ pub(super) fn put_settled(db: &Connection, settled: &Settled) -> Result<u64, Err
     run(db, sql, params![nonce, pack(&transaction)])?;
     let mut keys = 0;
     for done in &settled.orders {
-        let fate = Fate::Committed(Commit::new(settled, done).into());
-        keys += u64::from(put_order(db, &done.key, &done.action, fate)?);
+        let commit = Commit::new(genesis, settled, done);
+        keys += u64::from(put_committed(db, &done.key, &done.action, commit)?);
     }
-    for (&position, cursor) in settled.consumed.iter().zip(nonce * MAX_NOTES as u64..) {
+    let first = first_cursor(nonce, settled.receipt.header());
+    for (&position, cursor) in settled.consumed.iter().zip(first..) {
         run(
             db,
             "REPLACE INTO consumed VALUES (?, ?)",

@@ -1,0 +1,74 @@
+//! Keeps two devices that run different forms of one payroll from both paying a row.
+//!
+//! A payout checks its rows against the account's history, and they may only be built on the state
+//! that it checked. Whoever wins the next nonce makes the other device read that transaction first.
+//! If it holds payout rows, that device's own rows are stopped until it has checked them again.
+
+use super::{OpenWallet, Placed, Terms};
+use crate::{Action, Error, Key, OpenOrder, Settled, Wallet, payout::payout_of};
+
+#[derive(Default)]
+pub(super) struct PayoutGuard {
+    /// Every row that may be unfinished.
+    rows: Vec<Key>,
+    /// How many transactions with payout rows have come from elsewhere.
+    rivals: u64,
+}
+
+/// The history that a payout's rows were checked against.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Checked(u64);
+
+impl PayoutGuard {
+    pub fn resume(unfinished: Option<String>, orders: &[OpenOrder]) -> Self {
+        let keys = orders.iter().map(|it| &it.order.key);
+        let rows =
+            keys.filter(|key| unfinished.is_some() && payout_of(key) == unfinished.as_deref());
+        Self {
+            rows: rows.cloned().collect(),
+            rivals: 0,
+        }
+    }
+
+    /// Call this before the wallet can build on `settled`.
+    pub fn inspect(&mut self, settled: &Settled, wallet: &mut Wallet) {
+        if !settled.own && settled.orders.iter().any(|it| payout_of(&it.key).is_some()) {
+            self.rivals += 1;
+            self.rows.drain(..).for_each(|key| _ = wallet.cancel(&key));
+        }
+    }
+}
+
+impl OpenWallet {
+    /// Take this before the rows are checked.
+    pub(crate) async fn payout_history(&self) -> Result<Checked, Error> {
+        self.with(|driver| Ok(Checked(driver.payouts.rivals))).await
+    }
+
+    /// `None` if the rows must be checked again.
+    pub(crate) async fn place_rows(
+        &self,
+        rows: Vec<(Key, Action)>,
+        checked: Checked,
+    ) -> Result<Option<Vec<Placed>>, Error> {
+        self.with(move |driver| {
+            if checked != Checked(driver.payouts.rivals) {
+                return Ok(None);
+            }
+            let keys = rows.iter().map(|(key, _)| key.clone());
+            driver.payouts.rows.extend(keys);
+            driver.place(rows, Terms::RETRY).map(Some)
+        })
+        .await
+    }
+
+    pub(crate) async fn set_unfinished_payout(&self, name: Option<String>) -> Result<(), Error> {
+        self.with(move |driver| {
+            if name.is_none() {
+                driver.payouts.rows = Vec::new();
+            }
+            driver.store.set_unfinished_payout(name.as_deref())
+        })
+        .await
+    }
+}

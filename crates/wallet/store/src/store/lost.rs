@@ -1,0 +1,102 @@
+//! What the wallet had read from blocks that the chain no longer holds.
+//!
+//! When the wallet starts over, all that it has read is set aside. Whatever has not come back once
+//! it has read the chain again was lost, and stays in the history as that.
+
+use rusqlite::params;
+
+use super::{
+    Book, Entry, Status,
+    history::{ordered, received},
+    write::{put_note, run},
+};
+use crate::{Error, HeldNote};
+
+pub(super) const TABLES: &str = "
+    CREATE TABLE lost_orders (key TEXT PRIMARY KEY, body BLOB NOT NULL) STRICT;
+    CREATE TABLE lost_notes (commitment BLOB PRIMARY KEY, cursor INTEGER, body BLOB NOT NULL) STRICT;
+";
+
+pub(super) fn set_aside(book: &Book) -> Result<(), Error> {
+    let (db, account) = (&book.connection, book.address()?.account);
+    for held in book.bodies::<HeldNote>("SELECT body FROM notes", [])? {
+        if held.note.recipient == account {
+            let sql = "REPLACE INTO lost_notes SELECT ?, cursor, body
+                FROM notes LEFT JOIN consumed USING (position) WHERE position = ?";
+            run(db, sql, params![held.commitment.0, held.position])?;
+        }
+    }
+    Ok(db.execute_batch(
+        "REPLACE INTO lost_orders SELECT key, body FROM orders WHERE committed;
+        DELETE FROM orders WHERE committed;
+        DELETE FROM transactions; DELETE FROM notes; DELETE FROM open_notes;
+        DELETE FROM consumed; DELETE FROM note_ids; DELETE FROM requests;",
+    )?)
+}
+
+pub(super) fn take_back_survivors(book: &Book) -> Result<(), Error> {
+    let (db, account) = (&book.connection, book.address()?.account);
+    // One that was claimed from a receipt is in no mailbox, but its claim has come back.
+    let claimed = "SELECT body FROM lost_notes JOIN consumed USING (cursor)
+        WHERE position NOT IN (SELECT position FROM notes)";
+    for held in book.bodies::<HeldNote>(claimed, [])? {
+        put_note(db, &account, &held)?;
+    }
+    for held in book.bodies::<HeldNote>("SELECT body FROM notes", [])? {
+        let sql = "DELETE FROM lost_notes WHERE commitment = ?";
+        run(db, sql, [held.commitment.0])?;
+    }
+    run(
+        db,
+        &format!("DELETE FROM lost_orders WHERE {PAID_SINCE}"),
+        [],
+    )
+}
+
+const PAID_SINCE: &str =
+    "EXISTS (SELECT 1 FROM orders WHERE orders.key = lost_orders.key AND committed)";
+
+impl Book {
+    /// The payments, sent and received, that were committed and then lost with their blocks.
+    pub fn lost(&self) -> Result<Vec<Entry>, Error> {
+        let _snapshot = self.snapshot()?;
+        self.check_whole()?;
+        let genesis = self.network()?.genesis;
+        let orders = format!("SELECT body FROM lost_orders WHERE NOT {PAID_SINCE}");
+        let orders = self.bodies(&orders, [])?.into_iter();
+        let orders = orders.map(|order| ordered(&genesis, order, |_| Some(Status::Lost)));
+        let notes = self.bodies("SELECT body FROM lost_notes", [])?.into_iter();
+        let notes = notes.map(|held| received(&genesis, held, Status::Lost));
+        let mut entries: Vec<_> = orders.chain(notes).collect();
+        entries.sort_by_key(|entry| entry.height);
+        Ok(entries)
+    }
+
+    pub(crate) fn count_lost(&self) -> Result<u64, Error> {
+        let sql = format!(
+            "SELECT (SELECT count(*) FROM lost_orders WHERE NOT {PAID_SINCE})
+                + (SELECT count(*) FROM lost_notes)"
+        );
+        let mut query = self.connection.prepare_cached(&sql)?;
+        Ok(query.query_one([], |row| row.get(0))?)
+    }
+
+    /// Until the wallet has read the chain again, the file holds only a part of the account.
+    pub(crate) fn check_whole(&self) -> Result<(), Error> {
+        match self.progress()?.rereading {
+            true => Err(Error::Rereading),
+            false => Ok(()),
+        }
+    }
+
+    /// A cursor that the account does not have would silently skip payments, or hide lost ones.
+    pub(super) fn check_cursor(&self, cursor: u64) -> Result<(), Error> {
+        let sql = "SELECT coalesce(max(cursor), 0) FROM consumed WHERE cursor <= ?";
+        let mut query = self.connection.prepare_cached(sql)?;
+        let at_most = i64::try_from(cursor).unwrap_or(i64::MAX);
+        match query.query_one([at_most], |row| row.get(0))? {
+            before if before == cursor => Ok(()),
+            before => Err(Error::UnknownCursor { cursor, before }),
+        }
+    }
+}
