@@ -22,6 +22,7 @@ fn wallet(passphrase: Option<&str>) -> Fixture {
         genesis: TestNetwork::default().genesis,
         authority_pem: String::new(),
         gateways: Vec::new(),
+        gateway_keys: Vec::new(),
     };
     let keys = Keys::new(&Seed::from_bytes([1; 32]), &network.genesis.network());
     let dir = tempfile::tempdir().unwrap();

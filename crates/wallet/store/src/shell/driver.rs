@@ -120,13 +120,23 @@ impl Driver {
                 }
             }
         };
-        if self.waiters.stopped.is_none() && self.store.has_unsaved_memory() {
+        let is_unsaved = self.note_what_was_learned() || self.store.has_unsaved_memory();
+        if is_unsaved && self.waiters.stopped.is_none() {
             // If this fails, the next equal order is told that it may be a repeat.
             _ = self.store.apply(&[]);
         }
         self.calls.values().for_each(AbortHandle::abort);
         drop(self);
         drop(closer);
+    }
+
+    /// Whether there was anything new. It is saved with the next write.
+    fn note_what_was_learned(&mut self) -> bool {
+        let Some(learned) = self.links.client.take_learned() else {
+            return false;
+        };
+        self.store.memory.learned = serde_json::to_string(&learned).expect("it is plain data");
+        true
     }
 
     fn turn_or_stop(&mut self) {
@@ -156,6 +166,7 @@ impl Driver {
             }
         }
         if !changes.is_empty() || self.store.has_unsaved_memory() {
+            self.note_what_was_learned();
             self.store.apply(&changes)?;
         }
         for output in rest {

@@ -17,7 +17,7 @@ use std::{
     sync::{Arc, mpsc},
 };
 
-use tally_client::{CheckedReader, Client};
+use tally_client::{CheckedReader, Client, Gateways};
 use tally_config::ClientFile;
 use tally_kernel::Address;
 use tally_protocol::{Genesis, HeaderChecker};
@@ -82,8 +82,15 @@ impl OpenWallet {
     }
 
     pub async fn open(path: &Path, options: Options) -> Result<Self, Error> {
-        let network = Book::open(path)?.network()?;
-        let client = Client::to_gateways(&network.authority_pem, &network.gateways);
+        let book = Book::open(path)?;
+        let (network, learned) = (book.network()?, book.learned()?);
+        drop(book);
+        let gateways = Gateways::new(
+            &network.authority_pem,
+            &network.gateways,
+            &network.gateway_keys,
+        );
+        let client = gateways.map(|gateways| Client::phone(&gateways, learned));
         let (inputs, receiver) = mpsc::channel();
         let wallet = Self {
             inputs,

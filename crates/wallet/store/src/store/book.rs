@@ -5,6 +5,7 @@ use std::{fs::File, path::Path, time::Duration};
 use borsh::BorshDeserialize;
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Row, Transaction};
+use tally_client::Learned;
 use tally_config::ClientFile;
 use tally_kernel::{Address, Note};
 use tally_protocol::Hash;
@@ -13,7 +14,7 @@ use super::{
     APPLICATION_ID, Fate, StoredOrder, VERSION,
     lock::{LONGEST_WAIT, Lock, beside},
     migrate::{OLDEST_VERSION, migrate},
-    rows::{Mark, StoredTransaction, checked},
+    rows::{Mark, Memory, StoredTransaction, checked},
     unpack,
     vault::Vault,
 };
@@ -103,6 +104,12 @@ impl Book {
     pub fn is_unused(&self) -> Result<bool, Error> {
         let used = "SELECT 1 FROM notes UNION ALL SELECT 1 FROM transactions";
         Ok(!self.connection.prepare(used)?.exists([])? && self.balance()?.balance == 0)
+    }
+
+    /// It only saves time, so what cannot be read counts as nothing.
+    pub(crate) fn learned(&self) -> Result<Learned, Error> {
+        let Memory { learned, .. } = self.setting("memory")?;
+        Ok(serde_json::from_str(&learned).unwrap_or_default())
     }
 
     pub fn has_passphrase(&self) -> Result<bool, Error> {

@@ -26,6 +26,8 @@ pub(crate) struct Memory {
     pub cut_off: Vec<CutOff>,
     /// The chain has lost blocks, and the user has not been told.
     pub has_news_of_loss: bool,
+    /// What the client has learned of the gateways, as JSON.
+    pub learned: String,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -9,6 +9,7 @@ pub(crate) fn network() -> ClientFile {
         genesis: TestNetwork::default().genesis,
         authority_pem: String::new(),
         gateways: Vec::new(),
+        gateway_keys: Vec::new(),
     }
 }
 
