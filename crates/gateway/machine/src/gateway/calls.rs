@@ -1,0 +1,118 @@
+//! Wallets' calls: which are refused at the door, and which part of the gateway takes the rest.
+
+use std::time::{Duration, Instant};
+
+use tally_api::{Call, Cause, Refusal, ReplyBody, Request, pb};
+use tally_protocol::VERSION;
+
+use super::Gateway;
+use crate::{Caller, Client, Decoded, limits::BLOCKS_AHEAD, listeners::Listener, outbox::Asker};
+
+impl<C: Caller> Gateway<C> {
+    pub fn handle_call(&mut self, now: Instant, client: Client, call: Decoded, caller: C) {
+        self.out.now = now;
+        match call.request.call {
+            Call::Prove { .. } => self.fitness.payment_came(now, true),
+            Call::Submit { .. } => self.fitness.payment_came(now, false),
+            _ => {}
+        }
+        if let Some(refusal) = self.refusal_at_door(&call) {
+            return self.out.refuse(caller, client, refusal);
+        }
+        let Decoded {
+            request, intent, ..
+        } = call;
+        let (min_height, out) = (request.min_height, &mut self.out);
+        let asker = Asker {
+            caller,
+            client,
+            min_height,
+        };
+        let wait = |wait_ms: u32| Duration::from_millis(wait_ms.into());
+        match (request.call, intent, &self.chain) {
+            (call @ (Call::Prove { .. } | Call::Submit { .. }), Some(intent), Some(chain)) => {
+                self.jobs.take(chain, out, asker, intent, call);
+                self.jobs.advance(chain, out);
+            }
+            (Call::Outcome { wait_ms, .. }, Some(intent), Some(chain)) => {
+                self.jobs
+                    .await_outcome(chain, out, asker, &intent, wait(wait_ms));
+            }
+            (
+                Call::Notes {
+                    tag,
+                    from_position: from,
+                    limit,
+                    wait_ms,
+                },
+                _,
+                chain,
+            ) => {
+                let listener = Listener {
+                    asker,
+                    tag,
+                    from,
+                    limit,
+                    until: now + wait(wait_ms),
+                };
+                let had_notes = self.listeners.need_notes(now);
+                self.listeners.serve(chain.as_ref(), out, listener);
+                if !had_notes && wait_ms > 0 {
+                    self.steer();
+                }
+            }
+            (Call::TIP, _, Some(chain)) if chain.can_answer(now, min_height) => {
+                let (height, header) = (chain.height(), chain.signed.clone());
+                out.reply(
+                    asker.caller,
+                    ReplyBody::Header(pb::GetHeaderResponse { height, header }),
+                );
+            }
+            (Call::Genesis, _, Some(chain)) if chain.can_answer(now, min_height) => {
+                let mut reply = self.genesis_reply.clone();
+                if let ReplyBody::Genesis(response) = &mut reply {
+                    response.height = chain.height();
+                }
+                out.reply(asker.caller, reply);
+            }
+            (call, ..) => out.forward(asker.caller, client, Request { min_height, call }),
+        }
+    }
+
+    fn refusal_at_door(&self, call: &Decoded) -> Option<Refusal> {
+        const UPGRADE: &str = "this wallet speaks version 1 of the protocol: upgrade it";
+        let is_upgraded = (self.chain.as_ref()).is_some_and(|it| it.tip().version == VERSION);
+        let (is_transaction, block) = match &call.request.call {
+            Call::Prove { anchor_height, .. } => (true, *anchor_height),
+            Call::Submit { reference, .. } => (true, Some(reference.height)),
+            _ => (false, None),
+        };
+        let is_old = call.version < VERSION.into()
+            || (is_transaction && (call.intent.as_ref()).is_some_and(|it| it.version() != VERSION));
+        if is_old && is_upgraded {
+            return Some(Refusal::new(Cause::Malformed, UPGRADE));
+        }
+        if let Some(unfit) =
+            (self.fitness.unfit()).filter(|it| is_transaction || it.affects_reads())
+        {
+            return Some(unfit.refusal());
+        }
+        let chain = self.chain.as_ref().filter(|_| is_transaction)?;
+        let highest = chain.height().max(self.replicas.highest().unwrap_or(0));
+        let needed = call.request.min_height.max(block.unwrap_or(0));
+        let (cause, why) = match (is_upgraded, is_old) {
+            // Until the upgrade, a gateway that has not been restarted still takes it.
+            (false, true) => (Cause::Unavailable, UPGRADE.to_owned()),
+            (false, false) => (
+                Cause::Unavailable,
+                "the network has not been upgraded to version 2 yet".to_owned(),
+            ),
+            _ if needed > highest + BLOCKS_AHEAD => (
+                Cause::Behind,
+                format!("the chain is at block {highest}, and the call needs {needed}"),
+            ),
+            _ => return None,
+        };
+        Some(Refusal::new(cause, why))
+    }
+}
