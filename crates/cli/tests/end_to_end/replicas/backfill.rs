@@ -57,8 +57,7 @@ async fn bad_link(server: String, most_bytes: usize, carried: Arc<AtomicUsize>) 
 /// that crossed its link for each byte of theirs.
 async fn fetch_over_a_bad_link(batches: usize, notes: usize, most_bytes: usize) -> f64 {
     let replicas = Replicas::start().await;
-    let tip = replicas.tip().await;
-    let intents = (0..batches).map(|_| replicas.encode(&replicas.draft(&tip, notes)));
+    let intents = (0..batches).map(|_| replicas.encode(&replicas.draft(notes)));
     let intents: Vec<_> = intents.collect();
     futures::future::join_all(intents.chunks(1).map(|one| replicas.order(one))).await;
     replicas.pass_blocks(60).await;

@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tally_api::{Call, Cause};
 use tally_ledger::{Checkpoints, Ledger};
 use tally_node::Peer;
-use tally_protocol::{Attestation, Hash, Nullifier, SignedHeader, encode};
+use tally_protocol::{Attestation, Close, Hash, Nullifier, SignedHeader, encode};
 use tokio::{
     process::Command,
     time::{sleep, timeout},
@@ -163,12 +163,9 @@ async fn a_damaged_era_on_disk_stops_the_replica_and_its_next_start_repairs_it()
         era: 0,
         digest: Hash(rand::random()),
     });
-    let spend = |tip: &_| {
-        let mut draft = replicas.draft(tip, 300);
-        draft.nullifiers = spent.to_vec();
-        vec![draft]
-    };
-    let paid = replicas.commit(spend).await;
+    let mut draft = replicas.draft(300);
+    draft.nullifiers = spent.to_vec();
+    let paid = replicas.commit(vec![draft]).await;
     replicas.pass_blocks(30).await;
     let [_, victim, _] = replicas.roles().await;
     let is_era = |path: &PathBuf| path.to_string_lossy().contains("/era0-");
@@ -227,7 +224,11 @@ async fn a_replica_that_disagrees_with_the_majority_stops_serving_and_raises_an_
     let dir = replicas.data(victim).join("ledger");
     let real = Checkpoints::open(&dir).unwrap().latest().unwrap().clone();
     let mut ledger = Ledger::from_genesis(replicas.genesis().clone(), Vec::new()).unwrap();
-    (0..real.height()).for_each(|_| drop(ledger.apply(&[], 0).unwrap()));
+    let close = Close {
+        time_ms: 0,
+        pace: None,
+    };
+    (0..real.height()).for_each(|_| drop(ledger.apply(&[], &close).unwrap()));
     let attest = |replica: Peer| {
         let key = replicas.folder(replica).unwrap().signing_key().unwrap();
         Attestation::new(replica.index as u8, &key, &ledger.view().header_hash())

@@ -3,6 +3,9 @@
 
 mod backfill;
 mod disks;
+mod limping;
+mod links;
+mod offers;
 mod promises;
 mod reads;
 
@@ -11,19 +14,19 @@ use std::{ops::Deref, path::PathBuf};
 use bytes::Bytes;
 use tally_api::{Answer, Call, NotesPage, Refusal, pb::replica_client::ReplicaClient};
 use tally_client::{CheckedReader, Client};
-use tally_cluster::{LocalCluster, NetworkSpec, Shape};
-use tally_gateway::Orderer;
+use tally_cluster::{LocalCluster, NetworkSpec, Orderer, Shape};
 use tally_node::{Peer, Role};
 use tally_proof::{Batcher, Effort, Prover, Verifier};
 use tally_protocol::{
-    AccountId, CheckedHeader, Grant, Hash, Intent, IntentFields, Outcome, Output, Receipt, Tag,
-    testing::opening_fields,
+    AccountId, CheckedHeader, Grant, Hash, Intent, IntentFields, LIFETIME_BLOCKS, Outcome, Output,
+    Receipt, Tag,
+    testing::{opening_fields, transaction},
 };
 use tempfile::TempDir;
 use tokio::sync::SemaphorePermit;
 use tonic::transport::Channel;
 
-use crate::harness::{self, PATIENCE, TALLY, eventually};
+use crate::harness::{self, PATIENCE, TALLY, eventually, outcome_of};
 
 pub const INTERVAL_MS: u32 = 50;
 pub const MERCHANT: Tag = Tag([7; 8]);
@@ -121,7 +124,7 @@ impl Replicas {
     }
 
     /// Opens a new account, which pays the merchant `notes` times.
-    pub fn draft(&self, reference: &CheckedHeader, notes: usize) -> IntentFields {
+    pub fn draft(&self, notes: usize) -> IntentFields {
         let account = AccountId(rand::random());
         let note = |_| Output {
             commitment: Hash(rand::random()),
@@ -130,7 +133,7 @@ impl Replicas {
         };
         IntentFields {
             outputs: (0..notes).map(note).collect(),
-            ..opening_fields(account, reference)
+            ..opening_fields(account)
         }
     }
 
@@ -138,44 +141,49 @@ impl Replicas {
         fields.encode(&self.genesis().network()).unwrap()
     }
 
-    pub fn batch(&self, intents: &[Intent]) -> Bytes {
+    pub fn batch(&self, reference: &CheckedHeader, intents: &[Intent]) -> Bytes {
         let prove = |intent: &Intent| {
-            let proof = self.prover.prove(intent.id(), Effort::Work);
-            self.verifier.verify(intent.clone(), &proof).unwrap()
+            let transaction = transaction(intent.clone(), reference);
+            let proof = self.prover.prove(transaction.id(), Effort::Work);
+            self.verifier.verify(transaction, &proof).unwrap()
         };
         let proved: Vec<_> = intents.iter().map(prove).collect();
         self.folder.fold(&proved).unwrap()
     }
 
-    pub async fn order(&self, intents: &[Intent]) {
-        let ordered = self.orderer.order(self.batch(intents), PATIENCE).await;
+    /// Orders them in one batch that refers to the tip, which it returns.
+    pub async fn order(&self, intents: &[Intent]) -> CheckedHeader {
+        let tip = self.tip().await;
+        let ordered = self
+            .orderer
+            .order(self.batch(&tip, intents), PATIENCE)
+            .await;
         ordered.unwrap();
+        tip
     }
 
-    /// Builds the transactions on the tip, orders them in one batch, and waits for the receipts.
-    pub async fn commit(&self, build: impl Fn(&CheckedHeader) -> Vec<IntentFields>) -> Vec<Paid> {
-        'expired: loop {
-            let drafts = build(&self.tip().await);
-            let intents: Vec<_> = drafts.iter().map(|draft| self.encode(draft)).collect();
-            self.order(&intents).await;
-            let mut paid = Vec::new();
-            for intent in intents {
-                match final_outcome(&self.reader, &intent).await {
-                    Outcome::Committed(receipt) => paid.push((intent, *receipt)),
-                    outcome => {
-                        let expired = Some(tally_protocol::NeverReason::Expired);
-                        assert_eq!(harness::never(&outcome), expired);
-                        continue 'expired;
-                    }
+    /// Orders them in one batch, again if its reference expires, and waits for the receipts.
+    pub async fn commit(&self, drafts: Vec<IntentFields>) -> Vec<Paid> {
+        let intents: Vec<_> = drafts.iter().map(|draft| self.encode(draft)).collect();
+        let mut expiry = self.order(&intents).await.height + LIFETIME_BLOCKS;
+        let mut paid = Vec::new();
+        for intent in &intents {
+            let receipt = async || match self.reader.ask(outcome_of(intent)).await {
+                Ok(Outcome::Committed(receipt)) => Some(*receipt),
+                Ok(Outcome::Never { reason, .. }) => panic!("{reason:?}"),
+                Ok(Outcome::Pending { tip }) if tip.header.height >= expiry => {
+                    expiry = self.order(&intents).await.height + LIFETIME_BLOCKS;
+                    None
                 }
-            }
-            return paid;
+                _ => None,
+            };
+            paid.push((intent.clone(), eventually("it commits", receipt).await));
         }
+        paid
     }
 
     pub async fn pay(&self, notes: usize) -> Paid {
-        let mut paid = self.commit(|tip| vec![self.draft(tip, notes)]).await;
-        paid.remove(0)
+        self.commit(vec![self.draft(notes)]).await.remove(0)
     }
 
     /// The replica gives each receipt again, and the merchant's mailbox holds each note once.
@@ -215,11 +223,6 @@ impl Replicas {
 }
 
 pub type Paid = (Intent, Receipt);
-
-pub fn outcome_of(intent: &Intent) -> Call {
-    let intent = intent.bytes().clone();
-    Call::Outcome { intent }
-}
 
 pub async fn final_outcome(reader: &CheckedReader, intent: &Intent) -> Outcome {
     let settled = harness::settle(reader.client(), outcome_of(intent)).await;

@@ -4,8 +4,8 @@ use tally_api::{BlockSummary, Call, Cause, pb};
 use tally_protocol::{Hash, IntentFields, Outcome, Rejection, SignedHeader};
 use tokio::time::{sleep, timeout};
 
-use super::{ALL, INTERVAL_MS, Replicas, final_outcome, notes_call, outcome_of};
-use crate::harness::{PATIENCE, eventually};
+use super::{ALL, INTERVAL_MS, Replicas, final_outcome, notes_call};
+use crate::harness::{PATIENCE, eventually, outcome_of};
 
 #[tokio::test]
 async fn nothing_is_answered_before_a_majority_has_it_and_a_late_majority_reverts_nothing() {
@@ -13,10 +13,10 @@ async fn nothing_is_answered_before_a_majority_has_it_and_a_late_majority_revert
     let mut paid = vec![replicas.pay(1).await];
     let [leader, followers @ ..] = replicas.roles().await;
     let (mut service, alone) = (replicas.service(leader), replicas.only(leader));
-    let feed = service.follow(pb::FollowRequest {}).await;
+    let feed = service.follow(pb::FollowRequest::default()).await;
     let mut feed = feed.unwrap().into_inner();
-    let intent = replicas.encode(&replicas.draft(&replicas.tip().await, 1));
-    let entry = replicas.batch(std::slice::from_ref(&intent));
+    let intent = replicas.encode(&replicas.draft(1));
+    let entry = replicas.batch(&replicas.tip().await, std::slice::from_ref(&intent));
 
     followers.iter().for_each(|f| replicas.pause(*f).unwrap());
     let ordering = service.order(pb::OrderRequest { entry });
@@ -80,16 +80,16 @@ async fn two_replicas_that_lack_a_commit_wait_for_the_one_that_holds_it() {
 
 /// Both have the next nonce, a reference block within the 60 and a proof that holds.
 #[tokio::test]
-async fn a_made_up_old_state_and_a_passed_early_expiry_commit_nothing() {
+async fn a_made_up_old_state_and_a_passed_deadline_commit_nothing() {
     let replicas = Replicas::start().await;
     let tip = replicas.tip().await;
     let made_up = replicas.encode(&IntentFields {
         old_commitment: Hash([9; 32]),
-        ..replicas.draft(&tip, 1)
+        ..replicas.draft(1)
     });
     let late = replicas.encode(&IntentFields {
-        expiry: tip.height + 1,
-        ..replicas.draft(&tip, 1)
+        deadline: tip.clock_ms,
+        ..replicas.draft(1)
     });
     replicas.pass_blocks(1).await;
     let refused = [made_up, late];
@@ -164,7 +164,7 @@ async fn the_feed_gives_every_block_in_order_with_what_it_accepted_and_rejected(
     let [_, follower, _] = replicas.roles().await;
     let feed = replicas
         .service(follower)
-        .follow(pb::FollowRequest {})
+        .follow(pb::FollowRequest::default())
         .await;
     let mut feed = feed.unwrap().into_inner();
     let mut next = async || {
@@ -172,7 +172,7 @@ async fn the_feed_gives_every_block_in_order_with_what_it_accepted_and_rejected(
         BlockSummary::try_from(summary.unwrap()).unwrap()
     };
     let mut parent = next().await.header.header.hash();
-    let intent = replicas.encode(&replicas.draft(&replicas.tip().await, 1));
+    let intent = replicas.encode(&replicas.draft(1));
     replicas.order(&[intent.clone(), intent.clone()]).await;
     let summary = loop {
         let summary = next().await;

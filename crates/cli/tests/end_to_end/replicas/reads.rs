@@ -1,6 +1,6 @@
 use tally_api::{BlockPage, Call, Cause, NotesPage, TransactionsPage, pb};
 use tally_protocol::{
-    CheckedHeader, Entry, Hash, IntentFields, LIFETIME_BLOCKS, NeverReason, Outcome, Tag,
+    Close, Entry, Hash, IntentFields, LIFETIME_BLOCKS, NeverReason, Outcome, Tag,
 };
 
 use super::{ALL, Replicas, ask, check_page, final_outcome, mailbox, notes_call};
@@ -21,15 +21,11 @@ fn chained(first: IntentFields, count: u8) -> Vec<IntentFields> {
 #[tokio::test]
 async fn each_note_of_a_large_block_arrives_exactly_once_at_any_page_size() {
     let replicas = Replicas::start().await;
-    let mixed = |tip: &CheckedHeader| {
-        let mut draft = replicas.draft(tip, 1024);
+    let mixed = {
+        let mut draft = replicas.draft(1024);
         let others = draft.outputs.iter_mut().step_by(3);
         others.for_each(|note| note.tag = Tag(rand::random()));
-        vec![
-            draft.clone(),
-            replicas.draft(tip, 0),
-            replicas.draft(tip, 500),
-        ]
+        vec![draft.clone(), replicas.draft(0), replicas.draft(500)]
     };
     let mut paid = vec![replicas.pay(3).await];
     paid.extend(replicas.commit(mixed).await);
@@ -59,32 +55,17 @@ async fn each_note_of_a_large_block_arrives_exactly_once_at_any_page_size() {
 }
 
 #[tokio::test]
-async fn a_long_poll_ends_with_the_note_or_empty_at_its_deadline() {
-    let replicas = Replicas::start().await;
-    let empty: NotesPage = ask(&replicas.reader, notes_call(0, 10, 200)).await;
-    assert_eq!((empty.notes.len(), empty.more), (0, false));
-
-    let poll = ask::<NotesPage>(&replicas.reader, notes_call(0, 10, 10_000));
-    let pay_later = async {
-        replicas.pass_blocks(3).await;
-        replicas.pay(1).await
-    };
-    let (page, (intent, _)) = tokio::join!(poll, pay_later);
-    assert_eq!(check_page(&replicas.reader, &page), [0]);
-    let note = intent.outputs().next().unwrap();
-    assert_eq!(page.notes[0].sealed, note.sealed);
-    replicas.finish().await;
-}
-
-#[tokio::test]
 async fn an_outcome_stays_the_same_however_old_it_is() {
     let replicas = Replicas::start().await;
-    let paid = (replicas.commit(|tip| chained(replicas.draft(tip, 1), 3))).await;
+    let paid = (replicas.commit(chained(replicas.draft(1), 3))).await;
     let rival = replicas.encode(&IntentFields {
         record: vec![1],
         ..paid[0].0.to_fields()
     });
-    let unsent = replicas.encode(&replicas.draft(&replicas.tip().await, 1));
+    let unsent = replicas.encode(&IntentFields {
+        deadline: replicas.tip().await.clock_ms + 1000,
+        ..replicas.draft(1)
+    });
     replicas.order(std::slice::from_ref(&rival)).await;
     replicas.pass_blocks(LIFETIME_BLOCKS + 1).await;
 
@@ -107,11 +88,11 @@ async fn an_outcome_stays_the_same_however_old_it_is() {
 #[tokio::test]
 async fn an_accounts_transactions_in_one_block_come_in_pages() {
     let replicas = Replicas::start().await;
-    let large = |tip: &CheckedHeader| IntentFields {
-        record: vec![9; 9500],
-        ..replicas.draft(tip, 2)
+    let large = IntentFields {
+        record: vec![9; 1500],
+        ..replicas.draft(55)
     };
-    let paid = replicas.commit(|tip| chained(large(tip), 200)).await;
+    let paid = replicas.commit(chained(large, 200)).await;
     let (account, header) = (paid[0].0.account(), &paid[0].1.block.header);
     let call = |from_nonce| Call::Transactions {
         account,
@@ -129,7 +110,7 @@ async fn an_accounts_transactions_in_one_block_come_in_pages() {
         (found.receipt.check(replicas.reader.headers(), intent.id())).unwrap();
         let first = intent.outputs().next().unwrap().commitment;
         let position = found.first_note.unwrap().check(header, &first).unwrap();
-        assert_eq!(position, 2 * (intent.nonce() - 1));
+        assert_eq!(position, 55 * (intent.nonce() - 1));
     }
 
     let past_the_end = Call::Block {
@@ -144,19 +125,10 @@ async fn an_accounts_transactions_in_one_block_come_in_pages() {
 #[tokio::test]
 async fn one_page_reaches_back_over_the_blocks_of_a_busy_account() {
     let replicas = Replicas::start().await;
-    let drafts = chained(replicas.draft(&replicas.tip().await, 1), 7);
+    let drafts = chained(replicas.draft(1), 7);
     let mut paid = Vec::new();
     for together in drafts.chunks(2) {
-        let renewed = |tip: &CheckedHeader| {
-            let renew = |draft: &IntentFields| IntentFields {
-                reference_height: tip.height,
-                reference_hash: tip.hash(),
-                expiry: tip.height + LIFETIME_BLOCKS,
-                ..draft.clone()
-            };
-            together.iter().map(renew).collect()
-        };
-        paid.extend(replicas.commit(renewed).await);
+        paid.extend(replicas.commit(together.to_vec()).await);
     }
     for (last, from_nonce) in [(7, 0), (7, 4), (7, 7), (4, 2)] {
         let call = Call::Transactions {
@@ -177,10 +149,10 @@ async fn one_page_reaches_back_over_the_blocks_of_a_busy_account() {
 async fn only_the_leader_orders_and_only_entries_that_hold() {
     let replicas = Replicas::start().await;
     let [leader, follower, _] = replicas.roles().await;
-    let intent = replicas.encode(&replicas.draft(&replicas.tip().await, 1));
-    let batch = replicas.batch(&[intent]);
+    let intent = replicas.encode(&replicas.draft(1));
+    let batch = replicas.batch(&replicas.tip().await, &[intent]);
     let mut forged = batch.to_vec();
-    forged[150] ^= 1;
+    forged[200] ^= 1;
     let refusal = async |replica, entry: &[u8]| {
         let entry = entry.to_vec().into();
         let ordered = (replicas.service(replica).order(pb::OrderRequest { entry })).await;
@@ -191,8 +163,9 @@ async fn only_the_leader_orders_and_only_entries_that_hold() {
     assert_eq!(misdirected.cause(), Cause::NotLeader);
     assert_eq!(misdirected.leader, Some(leader.index));
     assert_eq!(refusal(leader, &forged).await.cause(), Cause::BadProof);
-    let seal = Entry::Seal { time_ms: 1 }.to_bytes();
-    for entry in [&seal[..], &[], &batch[..100]] {
+    let (time_ms, pace) = (1, None);
+    let close = Entry::Close(Close { time_ms, pace }).to_bytes();
+    for entry in [&close[..], &[], &batch[..100]] {
         assert_eq!(refusal(leader, entry).await.cause(), Cause::Malformed);
     }
     replicas.finish().await;
