@@ -81,6 +81,7 @@ const SLOW_ANSWERS: Scenario = Scenario {
 };
 const EVERYTHING: Scenario = Scenario {
     keys: [2, 1],
+    attempts: 2,
     rotation: true,
     ..NOTE
 };
