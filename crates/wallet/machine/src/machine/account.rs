@@ -91,7 +91,7 @@ impl Step<'_> {
         let read_at = self.work.account.read_at;
         // Positions come first, since a later record may name one.
         let call = if let Some(&(block, nonce)) = self.core.progress.unlocated.first() {
-            transactions(block, nonce)
+            transactions(block.height, nonce)
         } else if let Some(walk) = &self.work.account.walk {
             let read = walk.in_block.last().map(|it| it.intent.nonce());
             transactions(walk.block, read.unwrap_or(self.core.nonce()) + 1)
@@ -123,7 +123,8 @@ impl Step<'_> {
                 None => return Ok(()),
             }
         }
-        if self.core.progress.unlocated.first() == Some(&(block, from_nonce)) {
+        let unlocated = self.core.progress.unlocated.first();
+        if unlocated.is_some_and(|(mark, nonce)| (mark.height, *nonce) == (block, from_nonce)) {
             self.locate(&opened)
         } else {
             self.walk_back(opened, page.more, page.earlier_block);
@@ -172,7 +173,7 @@ impl Step<'_> {
             && state.nonce > 0
             && (commitment, height) != (state.commitment(&account), last_height)
         {
-            return Err(self.start_over(&reading.tip));
+            return Err(self.start_over());
         }
         self.core.progress.state = Some(state);
         self.caught_up(&reading);

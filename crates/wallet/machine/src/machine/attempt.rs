@@ -10,7 +10,7 @@ use tally_timing::{HICCUP, STALL};
 use super::{
     Event, Exposure,
     calls::{Lane, Question, millis},
-    chain::{Device, Goal, Serial},
+    chain::{Attempt, Device, Goal, Serial},
     verdicts::DEADLINE_SLACK,
     work::{Step, unsound},
 };
@@ -34,12 +34,15 @@ impl Step<'_> {
                 return None;
             }
         };
+        let in_time = |own: &Duration| attempt.give_up_at.is_none_or(|at| self.now + *own < at);
         let may_prove = attempt.device == Device::Nothing && !attempt.too_slow;
         let call = Call::Prove {
             intent: attempt.signed.intent.bytes().clone(),
             sealed_witness,
             ticket: attempt.ticket.clone(),
-            own_proof_ms: own_time.filter(|_| may_prove).map_or(0, millis),
+            own_proof_ms: own_time
+                .filter(|own| may_prove && in_time(own))
+                .map_or(0, millis),
             anchor_height: attempt.signed.witness.anchor_height(),
             // It is set each time that the call goes out.
             patience_ms: 0,
@@ -130,6 +133,7 @@ impl Step<'_> {
         self.work.end_calls(serial);
         if let Some(attempt) = self.work.chain.get_mut(serial) {
             (attempt.receipt, attempt.device) = (Some(receipt), Device::Nothing);
+            attempt.turned_away = false;
         }
         Ok(())
     }
@@ -147,7 +151,7 @@ impl Step<'_> {
             return;
         };
         let first = !matches!(asked.call, Call::Outcome { .. });
-        attempt.expected_at = Some(self.now + expected);
+        (attempt.expected_at, attempt.turned_away) = (Some(self.now + expected), false);
         let waited = self.now.saturating_sub(attempt.built_at);
         // A device that could prove comes back in time to hear that the pool has slowed down.
         let wait = (2 * expected)
@@ -211,6 +215,8 @@ impl Step<'_> {
                 let can_switch = !self.work.chain.pool_refused && self.own_proof_time().is_some();
                 self.work.chain.pool_refused = true;
                 self.abandon(serial, if can_switch { Duration::ZERO } else { STALL });
+                // Its anchor may be a block that the chain has lost.
+                self.work.paths = Default::default();
             }
         }
     }
@@ -223,21 +229,19 @@ impl Step<'_> {
         let Some(attempt) = self.work.chain.get_mut(serial) else {
             return;
         };
-        attempt.expected_at = Some(self.now + expected);
+        (attempt.expected_at, attempt.turned_away) = (Some(self.now + expected), true);
+        let was_on_device = attempt.is_on_device();
         if !refusal.ticket.is_empty() {
             attempt.ticket = refusal.ticket.clone();
         }
+        self.drop_attempts(serial + 1);
         self.consider_device(serial, expected, tip.as_ref());
-        // A device that has found itself too slow has gone back to the pool already.
-        if self
-            .work
-            .chain
-            .get(serial)
-            .is_none_or(|it| it.is_on_device())
-        {
-            return;
+        match self.work.chain.get(serial).map(Attempt::is_on_device) {
+            Some(false) => self.tell(Event::Waiting { expected }),
+            Some(true) if was_on_device => {}
+            _ => return,
         }
-        self.tell(Event::Waiting { expected });
+        // A device that has found itself too slow has gone back to the pool already.
         if !self.is_asking(Lane::Attempt(serial))
             && let Some(again) = self.prove_question(serial)
         {

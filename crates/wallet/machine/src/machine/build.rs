@@ -160,6 +160,7 @@ impl Step<'_> {
             sealed_witness: None,
             ticket: Bytes::new(),
             expected_at: None,
+            turned_away: false,
             device: if on_device {
                 Device::Wanted(self.now)
             } else {

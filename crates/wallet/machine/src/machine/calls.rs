@@ -73,7 +73,8 @@ impl Question {
         }
     }
 
-    fn wait(&self) -> Duration {
+    /// How long it lets the server hold it.
+    pub fn wait(&self) -> Duration {
         match self.call {
             Call::Notes { wait_ms, .. } | Call::Outcome { wait_ms, .. } => {
                 Duration::from_millis(wait_ms.into())

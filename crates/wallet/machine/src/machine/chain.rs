@@ -83,6 +83,8 @@ pub(super) struct Attempt {
     pub ticket: Bytes,
     /// When the pool expects to prove it, if it has had to wait.
     pub expected_at: Option<Time>,
+    /// The pool has refused it, and has not taken it since.
+    pub turned_away: bool,
     pub device: Device,
     pub too_slow: bool,
     /// It has committed, and the receipt of an ancestor is still on its way.

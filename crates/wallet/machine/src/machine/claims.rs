@@ -133,7 +133,7 @@ impl Step<'_> {
     }
 
     /// The pool serves claims last, and small ones last of all. A queued claim is therefore
-    /// replaced by an order, or by a bulk claim, that can take its notes along.
+    /// replaced by a cancel, or by an order or a bulk claim that can take its notes along.
     pub fn overtake_queued_claims(&mut self) {
         let attempts = &self.work.chain.attempts;
         let Some(place) = attempts
@@ -173,7 +173,7 @@ impl Step<'_> {
                 && claim.positions().len() < BULK_CLAIM_NOTES
                 && taken + due >= BULK_CLAIM_NOTES
         };
-        if held_up {
+        if held_up || self.race_deadline().is_some() {
             self.drop_attempts(claim.serial);
             self.work.chain.order_is_next = true;
         } else if outgrown() {

@@ -82,7 +82,10 @@ impl Step<'_> {
             let why = "the server answered from an older block";
             return Err(Refusal::new(Cause::Behind, why));
         }
-        self.saw(&tip, self.now);
+        // An answer may be long on its way, but one to a call that waits can be of any time.
+        let sent_at = question.sent_at.filter(|_| question.wait().is_zero());
+        let age = Duration::from_millis(tip.interval_ms.into());
+        self.saw(&tip, sent_at.map_or(self.now, |at| at.saturating_sub(age)));
         Ok(tip)
     }
 

@@ -21,6 +21,8 @@ pub(super) struct Checks {
     open: Vec<BlockMark>,
     /// The restore that the wallet has come through unharmed, if they all are.
     restored_ms: u64,
+    /// The first call that was made after the last checks had passed.
+    passed: CallId,
     /// Earlier calls were about a chain that is gone.
     first_call: CallId,
 }
@@ -58,6 +60,13 @@ impl Step<'_> {
         }
     }
 
+    /// Checks the block that the notes rest on, unless that was done after the call `since`.
+    pub fn check_notes_block(&mut self, since: CallId) {
+        if self.work.checks.passed <= since && !self.is_asking(Lane::Page) {
+            self.work.checks.add(self.core.progress.notes_block);
+        }
+    }
+
     pub fn check_answer(&mut self, height: u64, header: SignedHeader) -> Result<(), Refusal> {
         let header = self.headers.check(header).map_err(unsound)?;
         if header.height != height {
@@ -66,9 +75,13 @@ impl Step<'_> {
         let checks = &mut self.work.checks;
         checks.open.retain(|mark| *mark != BlockMark::of(&header));
         if checks.open.iter().any(|mark| mark.height == height) {
-            return Err(self.start_over(&header));
+            return Err(self.start_over());
         }
-        if !checks.are_open() && checks.restored_ms > self.core.progress.restored_ms {
+        if checks.are_open() {
+            return Ok(());
+        }
+        checks.passed = self.core.next_call;
+        if checks.restored_ms > self.core.progress.restored_ms {
             self.core.progress.restored_ms = checks.restored_ms;
             self.save_progress();
         }
@@ -99,7 +112,7 @@ impl Step<'_> {
         let forked = replaced || by_height != by_clock;
         match by_restore {
             Ordering::Greater if forked || by_height.is_le() || !seen.is_known() => {
-                Err(self.start_over(header))
+                Err(self.start_over())
             }
             Ordering::Greater => {
                 self.work.checks.restored_ms = header.restored_ms;
@@ -108,7 +121,7 @@ impl Step<'_> {
                 let why = "the network was restored, and the wallet is checking what it holds";
                 Err(Refusal::new(Cause::Unavailable, why))
             }
-            Ordering::Equal if forked && by_clock.is_ge() => Err(self.start_over(header)),
+            Ordering::Equal if forked && by_clock.is_ge() => Err(self.start_over()),
             _ if forked || (by_restore.is_lt() && by_height.is_ge()) => {
                 Err(unsound("it follows a chain that has been replaced"))
             }
@@ -116,10 +129,10 @@ impl Step<'_> {
         }
     }
 
-    /// Forgets all that it has read. `header` is of the chain as it now is.
+    /// Forgets all that it has read. Unfinished orders go on.
     ///
-    /// Unfinished orders go on. The refusal is for the answer that showed the loss.
-    pub fn start_over(&mut self, header: &CheckedHeader) -> Refusal {
+    /// The refusal is for the answer that showed the loss.
+    pub fn start_over(&mut self) -> Refusal {
         self.drop_attempts(0);
         let lost_generation = self.core.kept_generation();
         let old = mem::take(&mut self.core.progress);
@@ -142,12 +155,12 @@ impl Step<'_> {
             first_call: self.core.next_call,
             ..Checks::default()
         };
+        work.mailbox.read = 0;
         work.read_everything(self.core);
         self.save(Change::StartOver);
         self.save_progress();
         self.tell(Event::BlocksLost {
             seen_height: old.seen.height,
-            tip_height: header.height,
         });
         Refusal::new(Cause::Unavailable, "the chain has lost blocks")
     }

@@ -119,7 +119,7 @@ impl Step<'_> {
             return Ok(());
         };
         if tip.next_position() < from {
-            return Err(self.start_over(&tip));
+            return Err(self.start_over());
         }
         let is_old = self.reads_old_mailbox();
         if self.work.checks.are_open() || is_old != (tag == self.core.keys.tag()) {

@@ -289,6 +289,10 @@ impl Wallet {
     pub fn claim_note(&mut self, commitment: Hash) {
         let work = self.work.get_or_insert_default();
         if !self.core.notes.make_one_due(&commitment) {
+            // It is most likely there, and a plain read needs no lasting connection.
+            if !work.mailbox.is_subscribed() {
+                work.mailbox.read_after = self.core.next_call;
+            }
             work.mailbox.expected.insert(commitment);
         }
     }

@@ -119,7 +119,7 @@ impl Step<'_> {
             held.is_some_and(|it| it.held.commitment != listed.commitment)
         };
         if positions.iter().zip(&page.notes).any(is_other) {
-            return Err(self.start_over(&tip));
+            return Err(self.start_over());
         }
         let paths = Arc::new(Paths::new(tip, positions, page, true));
         self.work.paths.add(paths, &self.core.notes);

@@ -48,8 +48,9 @@ impl Step<'_> {
 
     fn state_to_build_on(&mut self) -> Option<AccountState> {
         let attempts = &self.work.chain.attempts;
-        // The device proves one at a time, so what comes meanwhile may as well travel together.
-        let is_end = |it: &Attempt| it.goal == Goal::Rotation || it.is_on_device();
+        // A gateway keeps no child of an attempt that it does not hold.
+        let is_end =
+            |it: &Attempt| it.goal == Goal::Rotation || it.turned_away || it.is_on_device();
         if attempts.len() >= MAX_CHAIN || attempts.iter().any(is_end) {
             return None;
         }
@@ -147,7 +148,9 @@ impl Step<'_> {
     /// Why the first waiting order cannot be carried out, if that is sure.
     fn hopeless(&self, first: &Pending, state: AccountState) -> Option<Failure> {
         let (work, core) = (&self.work, &self.core);
-        let has_looked = work.account.checked.min(work.mailbox.read) >= first.since;
+        // A note that is known to be spent may have gone to another device of this account.
+        let has_looked = work.account.checked.min(work.mailbox.read) >= first.since
+            && core.notes.spent().next().is_none();
         // An order of the chain that fails leaves its money for this one.
         let is_next = || work.chain.attempts.iter().all(|it| it.keys.is_empty());
         let supply = core.tip.as_ref().filter(|_| self.has_recent_tip());
@@ -173,9 +176,10 @@ impl Step<'_> {
         let since = self.work.orders.waiting().next()?.since;
         if self.work.account.checked < since {
             self.work.mark_stale(self.core);
-            self.work.checks.add(self.core.progress.notes_block);
+            self.check_notes_block(since);
         } else if self.work.mailbox.read < since {
             self.work.mailbox.wants_page = true;
+            self.check_notes_block(since);
         } else if short > self.core.notes.free_worth() {
             // It waits for the orders before it.
         } else if largest.len() == MAX_NOTES {

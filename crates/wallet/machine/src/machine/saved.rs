@@ -38,7 +38,7 @@ pub struct Progress {
     /// The newest block on which the cursors, or what is known of a note, rest.
     pub notes_block: BlockMark,
     /// The block and nonce of each transaction whose reclaimable notes have no position yet.
-    pub unlocated: Vec<(u64, u64)>,
+    pub unlocated: Vec<(BlockMark, u64)>,
     /// Between [`Change::StartOver`] and [`Change::Reread`].
     pub rereading: bool,
 }
@@ -134,15 +134,15 @@ pub struct ProgressV1 {
 
 impl ProgressV1 {
     pub fn upgrade(&self, genesis: &Genesis) -> Progress {
+        let mark = |height| BlockMark {
+            height,
+            ..BlockMark::default()
+        };
         Progress {
             state: self.state,
             generation: self.generation,
             last_height: self.last_height,
-            seen: BlockMark {
-                height: self.seen_height,
-                ..BlockMark::default()
-            },
-            // If an old program saw version 2 blocks at all, it could not read them.
+            seen: mark(self.seen_height),
             seen_clock_ms: genesis.clock_of_blocks(self.seen_height),
             exposure: Exposure {
                 nonce: self.state.map_or(0, |state| state.nonce) + 1,
@@ -150,7 +150,11 @@ impl ProgressV1 {
             },
             cursor: self.cursor,
             old_cursor: self.cursor,
-            unlocated: self.unlocated.clone(),
+            unlocated: self
+                .unlocated
+                .iter()
+                .map(|(height, nonce)| (mark(*height), *nonce))
+                .collect(),
             ..Progress::default()
         }
     }

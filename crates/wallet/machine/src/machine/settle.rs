@@ -7,7 +7,7 @@ use tally_kernel::AccountState;
 use tally_protocol::{CheckedReceipt, Intent};
 
 use super::{
-    Change, Done, Event, HeldNote, Settled,
+    BlockMark, Change, Done, Event, HeldNote, Settled,
     work::{Step, unsound},
 };
 use crate::{
@@ -84,7 +84,7 @@ impl Step<'_> {
         let (keys, progress) = (&self.core.keys, &mut self.core.progress);
         let old = progress.state.filter(|state| state.nonce > 0);
         if old.is_some_and(|it| it.commitment(&keys.account()) != opened.intent.old_commitment()) {
-            self.start_over(opened.receipt.header());
+            self.start_over();
             return false;
         }
         let generation = opened.envelope.generation;
@@ -189,14 +189,17 @@ impl Step<'_> {
         for opened in page {
             let transaction = (opened.receipt.header().height, opened.intent.nonce());
             let unlocated = &mut self.core.progress.unlocated;
-            if let Some(index) = unlocated.iter().position(|it| *it == transaction) {
+            if let Some(index) = unlocated
+                .iter()
+                .position(|(mark, nonce)| (mark.height, *nonce) == transaction)
+            {
                 unlocated.remove(index);
                 self.hold_reclaimable(opened, &self.orders_of(opened));
             }
         }
         if self.core.progress.unlocated.len() == before {
             // Either the server lies, or the block is another than it was.
-            self.work.checks.add(self.core.progress.seen);
+            self.work.checks.add(self.core.progress.unlocated[0].0);
             return Err(unsound("it leaves out a transaction"));
         }
         if self.core.progress.unlocated.is_empty() {
@@ -214,7 +217,7 @@ impl Step<'_> {
         for (note, index) in notes {
             let Some(first_position) = opened.first_position else {
                 // A receipt does not say where its notes are.
-                let transaction = (header.height, opened.intent.nonce());
+                let transaction = (BlockMark::of(header), opened.intent.nonce());
                 return self.core.progress.unlocated.push(transaction);
             };
             let held = Arc::new(HeldNote {

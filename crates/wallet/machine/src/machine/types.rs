@@ -114,7 +114,6 @@ pub enum Event {
     /// wallet reads everything again, with all the events of a restore, and then gives `Reread`.
     BlocksLost {
         seen_height: u64,
-        tip_height: u64,
     },
     Reread,
     /// The account has a record that these keys cannot read: its key was rotated elsewhere.

@@ -110,10 +110,12 @@ impl Step<'_> {
         }
     }
 
-    /// If a doomed order could commit for long yet, and no attempt of the chain would rule that
+    /// If a doomed order could commit for long yet, and no attempt of the chain will soon rule that
     /// out, until when a new one would be of use.
     pub fn race_deadline(&self) -> Option<u64> {
-        let newest = self.work.chain.attempts.back().map_or(0, |it| it.serial);
+        let attempts = self.work.chain.attempts.iter();
+        let prompt = attempts.take_while(|it| !(it.goal.is_claim() && it.is_queued()));
+        let newest = prompt.last().map_or(0, |it| it.serial);
         let is_open = |it: &&Pending| {
             it.since <= self.work.account.checked
                 && it.sent_in > newest

@@ -175,6 +175,10 @@ impl<'a> Step<'a> {
         match question.lane {
             Lane::Attempt(serial) => self.attempt_refused(serial, question, &refusal),
             Lane::Probe => {}
+            Lane::Paths if refusal.cause() == Cause::NotFound => {
+                self.work.checks.add(self.core.progress.notes_block);
+                self.retry(question, &refusal);
+            }
             _ => self.retry(question, &refusal),
         }
         if refusal.cause() != Cause::PoolFull {

@@ -162,3 +162,16 @@ fn retries_back_off_and_no_two_wallets_keep_step() {
     assert!((15..30).contains(&times[0].len()), "{}", times[0].len());
     assert!(times[0].iter().filter(|at| times[1].contains(at)).count() < 4);
 }
+
+#[test]
+fn a_page_that_is_long_on_its_way_does_not_set_the_clock_back() {
+    let mut world = World::new();
+    let (mut friend, mut payer) = (world.device(0), world.device(50));
+    world.pay(&mut friend, "gift", payer.address(), 5);
+    payer.network = Box::new(|call| match call {
+        Call::Notes { .. } => Fate::Late(100 * SECOND),
+        _ => Fate::Late(SECOND),
+    });
+    world.pay(&mut payer, "k", friend.address(), 5);
+    assert!(payer.attempts()[0].intent.deadline() > 118_000);
+}

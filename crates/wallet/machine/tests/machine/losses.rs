@@ -181,3 +181,45 @@ fn the_address_of_a_lost_rotation_still_delivers() {
     world.finish(&mut [&mut owner]);
     assert_eq!(owner.balance(), OPENING_BALANCE + 5);
 }
+
+#[test]
+fn a_note_in_the_restored_chain_pays_for_an_order_whose_own_note_was_lost() {
+    for (case, amount) in RESTORES.into_iter().flat_map(|it| [(it, 700), (it, 800)]) {
+        let mut world = World::new();
+        let mut shop = world.device(50);
+        world.close(10);
+        world.pay(&mut world.device(0), "lost", shop.address(), 700);
+        shop.sync();
+        world.finish(&mut [&mut shop]);
+        restore(&mut world, 5, case);
+        world.pay(&mut world.device(2), "new", shop.address(), 800);
+        world.pay(&mut shop, "k", world.keys(3).address(), amount);
+        assert_eq!(
+            (losses(&shop), shop.balance()),
+            ([1, 1], 800 - amount),
+            "{case:?}"
+        );
+    }
+}
+
+#[test]
+fn a_lost_transaction_whose_notes_were_never_located_holds_up_nothing() {
+    for case in RESTORES {
+        let mut world = World::new();
+        let (mut payer, to) = (world.device(0), world.keys(1).address());
+        world.close(10);
+        payer.network = Box::new(|call| match call {
+            Call::Transactions { .. } => Fate::Swallow,
+            _ => Fate::Deliver,
+        });
+        world.tap_reclaimable(&mut payer, "lost", to, 10);
+        world.run(2, &mut [&mut payer]);
+        restore(&mut world, 5, case);
+        let mut payer = payer.restarted();
+        world.pay(&mut payer, "k", to, 1);
+        assert_eq!(
+            (losses(&payer), payer.balance()),
+            ([1, 1], OPENING_BALANCE - 1)
+        );
+    }
+}

@@ -5,7 +5,7 @@ use tally_api::{Call, Cause, Refusal};
 use tally_protocol::BULK_CLAIM_NOTES;
 use tally_wallet_machine::{Action, Event, Failure, Payment, Proving};
 
-use crate::world::{Device, Fate, SECOND, World, is_attempt};
+use crate::world::{Device, Fate, SECOND, World, is_attempt, key};
 
 fn full(come_back_s: u32, expected_s: u32) -> Fate {
     Fate::refuse(Refusal {
@@ -268,4 +268,69 @@ fn a_proof_that_took_longer_than_its_window_goes_to_the_pool_and_is_not_tried_ag
     world.chain.pool_wait = None;
     world.run(1, &mut [&mut payer]);
     assert_eq!(world.notes_made(), 1);
+}
+
+#[test]
+fn nothing_is_sent_behind_an_attempt_that_waits_with_a_ticket() {
+    let mut world = World::new();
+    let mut payer = world.device(0);
+    payer.spoil_attempts(1, || full(20, 30));
+    for n in 0..10 {
+        world.tap(&mut payer, &n.to_string(), world.keys(1).address(), 1);
+        world.run(8, &mut [&mut payer]);
+    }
+    assert_eq!(route(&payer), "P");
+    world.finish(&mut [&mut payer]);
+    assert_eq!((route(&payer), world.notes_made()), ("PPP".into(), 10));
+}
+
+#[test]
+fn a_phone_that_could_not_prove_before_it_gives_up_does_not_offer_to() {
+    let mut world = World::new();
+    let mut payer = world.device(0);
+    payer.set_proving(Proving::Either(6 * SECOND));
+    let action = Action::Pay(Payment::new(world.keys(1).address(), 5));
+    world.order_until(&mut payer, "k", action, 5 * SECOND);
+    world.exchange(&mut payer);
+    assert!(matches!(
+        payer.calls()[1],
+        Call::Prove {
+            own_proof_ms: 0,
+            ..
+        }
+    ));
+}
+
+#[test]
+fn a_proof_that_overruns_beside_a_full_pool_keeps_to_the_pools_hint() {
+    let mut world = World::new();
+    let mut payer = world.device(0);
+    payer.set_proving(Proving::Device(SECOND));
+    payer.proof_time = 60 * SECOND;
+    payer.spoil_attempts(usize::MAX, || full(20, 30));
+    world.tap(&mut payer, "k", world.keys(1).address(), 5);
+    world.run(30 * 8, &mut [&mut payer]);
+    assert_eq!(route(&payer), "PP");
+}
+
+#[test]
+fn a_cancel_does_not_wait_behind_a_queued_claim() {
+    let mut world = World::new();
+    let (mut friend, mut payer) = (world.device(1), world.device(0));
+    world.pay(&mut friend, "gift", payer.address(), 5);
+    payer.spoil_attempts(1, || Fate::Swallow);
+    world.tap(&mut payer, "k", friend.address(), 5);
+    world.exchange(&mut payer);
+    let mut payer = payer.restarted();
+    payer.network = Box::new(|call| match call {
+        Call::Prove {
+            anchor_height: Some(_),
+            ..
+        } => full(60, 200),
+        _ => Fate::Deliver,
+    });
+    payer.cancel(&key("k"));
+    payer.claim();
+    world.run(2, &mut [&mut payer]);
+    assert_eq!(payer.outcome("k"), Some(Err(Failure::Cancelled)));
 }
