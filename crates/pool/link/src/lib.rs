@@ -1,6 +1,16 @@
-//! The proving pool as a gateway sees it: [`Command`]s go in and [`Event`]s come out. Nothing here
-//! does I/O or reads a clock.
+//! The proving pool as a gateway sees it: [`Command`]s go into a [`Router`] and [`Event`]s come
+//! out. Nothing here does I/O or reads a clock.
 
+mod health;
+mod route;
+mod router;
 mod types;
+pub mod wire;
 
+pub use health::TICK;
+pub use route::account_digest;
+pub use router::{Lane, Output, Router};
 pub use types::*;
+
+/// Time since any fixed moment. It never moves backward.
+pub type Time = std::time::Duration;

@@ -3,15 +3,15 @@
 use tally_protocol::AccountId;
 
 /// The 64 bits that stand for an account in the pool. Account ids are hashes, so any will do.
-pub(crate) fn account_digest(account: &AccountId) -> u64 {
+pub fn account_digest(account: &AccountId) -> u64 {
     u64::from_le_bytes(*account.0.first_chunk().expect("an id has 32 bytes"))
 }
 
 /// Weighted rendezvous hashing over `(index, weight)`: every gateway makes the same choice, each
 /// dispatcher gets accounts in proportion to its weight, and a small change moves few of them.
-pub(super) fn choose(account: u64, weights: impl Iterator<Item = (usize, u32)>) -> Option<usize> {
-    let score = |(index, weight): (usize, u32)| {
-        let draw = mix(account ^ mix(index as u64 + 1));
+pub(crate) fn choose(account: u64, weights: impl Iterator<Item = (u32, u32)>) -> Option<u32> {
+    let score = |(index, weight): (u32, u32)| {
+        let draw = mix(account ^ mix(u64::from(index) + 1));
         let uniform = ((draw >> 12) as f64 + 0.5) / (1u64 << 52) as f64;
         (index, f64::from(weight) / -uniform.ln())
     };
@@ -32,8 +32,8 @@ fn mix(mut value: u64) -> u64 {
 mod tests {
     use super::*;
 
-    fn routes(weights: &[u32]) -> Vec<usize> {
-        let route = |account| choose(account, weights.iter().copied().enumerate()).unwrap();
+    fn routes(weights: &[u32]) -> Vec<u32> {
+        let route = |account| choose(account, (0..).zip(weights.iter().copied())).unwrap();
         (0..100_000).map(route).collect()
     }
 
