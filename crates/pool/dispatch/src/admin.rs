@@ -1,19 +1,27 @@
 //! Figures and draining, for the scaler and the operator.
 
+use std::collections::{BTreeMap, btree_map::Entry};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use tally_node::NodeFolder;
+use parking_lot::Mutex;
+use tally_node::{NodeFolder, Peer, Role, Tls};
+use tally_timing::STALL;
 use tokio::time::timeout;
 use tonic::transport::Channel;
 
 use crate::machine::{ByClass, Class, Counters, Figures, Time};
-use crate::wire::{self, admin_client::AdminClient};
+use self::pb::admin_client::AdminClient;
 
-const FIGURES_TIMEOUT: Duration = Duration::from_secs(1);
+pub mod pb {
+    tonic::include_proto!("tally.pool.v1");
+}
+
+const FIGURES_TIMEOUT: Duration = STALL.checked_div(2).unwrap();
 /// Longer than a dispatcher waits for a prover that hangs.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
+const DRAIN_TIMEOUT: Duration = STALL.saturating_mul(10);
 
 /// One dispatcher's view of its part of the pool.
 #[derive(Clone, Debug, PartialEq)]
@@ -21,56 +29,71 @@ pub struct Report {
     /// Since 1970. A new value means that the counters began again.
     pub started_at: Time,
     pub figures: Figures,
-    pub provers: Vec<wire::ProverFigures>,
+    pub provers: Vec<pb::ProverFigures>,
+    /// The address of each dispatcher that has announced itself to this one.
+    pub dispatchers: BTreeMap<u32, String>,
 }
 
+/// It also reaches the dispatchers that were added after its folder was made.
 #[derive(Clone)]
 pub struct PoolAdmin {
-    dispatchers: Vec<AdminClient<Channel>>,
+    tls: Tls,
+    dispatchers: Arc<Mutex<BTreeMap<u32, AdminClient<Channel>>>>,
 }
 
 impl PoolAdmin {
     /// Needs the folder of a scaler or an operator. Links are made on first use.
     pub fn connect(folder: &NodeFolder) -> Result<Self> {
-        Ok(Self::new(folder.dispatcher_channels()?))
+        Self::new(&folder.tls, &folder.config.dispatchers)
     }
 
-    pub fn new(dispatchers: Vec<Channel>) -> Self {
-        Self {
-            dispatchers: dispatchers.into_iter().map(AdminClient::new).collect(),
-        }
+    pub fn new(tls: &Tls, addresses: &[String]) -> Result<Self> {
+        let channels = tls.channels(Role::Dispatcher, addresses)?;
+        let clients = (0..).zip(channels.into_iter().map(AdminClient::new));
+        Ok(Self {
+            tls: tls.clone(),
+            dispatchers: Arc::new(Mutex::new(clients.collect())),
+        })
     }
 
-    /// Each dispatcher's report by index, or `None` for one that did not answer within a second.
+    /// Each dispatcher's report in order of index, or `None` for one that did not answer in time.
     pub async fn figures(&self) -> Vec<Option<Report>> {
         let ask = |mut dispatcher: AdminClient<Channel>| async move {
-            let call = dispatcher.get_figures(wire::GetFiguresRequest {});
-            Some(
-                timeout(FIGURES_TIMEOUT, call)
-                    .await
-                    .ok()?
-                    .ok()?
-                    .into_inner()
-                    .into(),
-            )
+            let call = timeout(FIGURES_TIMEOUT, dispatcher.get_figures(pb::GetFiguresRequest {}));
+            Some(Report::from(call.await.ok()?.ok()?.into_inner()))
         };
-        join_all(self.dispatchers.iter().cloned().map(ask)).await
+        let mut reports = join_all(self.clients().into_iter().map(ask)).await;
+        let mut known = self.dispatchers.lock();
+        for (&index, address) in reports.iter().flatten().flat_map(|it| &it.dispatchers) {
+            if let Entry::Vacant(new) = known.entry(index)
+                && let Ok(channel) = self.tls.channel(Peer::dispatcher(index), address)
+            {
+                new.insert(AdminClient::new(channel));
+            }
+        }
+        // One that has only now been heard of has not answered yet.
+        reports.resize(known.len(), None);
+        reports
+    }
+
+    fn clients(&self) -> Vec<AdminClient<Channel>> {
+        self.dispatchers.lock().values().cloned().collect()
     }
 
     /// Returns once the named prover holds no job at any dispatcher that can be reached. It gets
     /// none for the next 60 s, and serves again after that unless it has been stopped.
     pub async fn drain(&self, name: &str) -> Result<()> {
-        wire::check_name(name)?;
+        crate::check_name(name)?;
         let ask = |mut dispatcher: AdminClient<Channel>| async move {
             dispatcher
-                .drain(wire::DrainRequest {
+                .drain(pb::DrainRequest {
                     name: name.to_owned(),
                 })
                 .await
         };
         let replies = timeout(
             DRAIN_TIMEOUT,
-            join_all(self.dispatchers.iter().cloned().map(ask)),
+            join_all(self.clients().into_iter().map(ask)),
         )
         .await
         .with_context(|| format!("{name} still holds a job after {DRAIN_TIMEOUT:?}"))?;
@@ -86,16 +109,17 @@ impl PoolAdmin {
     }
 }
 
-impl From<Report> for wire::Figures {
+impl From<Report> for pb::Figures {
     fn from(
         Report {
             started_at,
             figures,
             provers,
+            dispatchers,
         }: Report,
     ) -> Self {
         let counters = figures.counters;
-        let class = |class| wire::ClassFigures {
+        let class = |class| pb::ClassFigures {
             offered: counters.offered[class],
             queued: figures.queued[class],
             in_line: figures.in_line[class],
@@ -118,12 +142,14 @@ impl From<Report> for wire::Figures {
             slots_busy: figures.slots_busy,
             proof_time_us: figures.proof_time.as_micros() as u64,
             provers,
+            dispatchers,
+            out_of_time: counters.out_of_time,
         }
     }
 }
 
-impl From<wire::Figures> for Report {
-    fn from(wire: wire::Figures) -> Self {
+impl From<pb::Figures> for Report {
+    fn from(wire: pb::Figures) -> Self {
         let classes = ByClass {
             payments: wire.payments.unwrap_or_default(),
             claims: wire.claims.unwrap_or_default(),
@@ -138,6 +164,7 @@ impl From<wire::Figures> for Report {
             bad_witnesses: wire.bad_witnesses,
             bad_proofs: wire.bad_proofs,
             given_up: wire.given_up,
+            out_of_time: wire.out_of_time,
         };
         let figures = Figures {
             counters,
@@ -155,6 +182,7 @@ impl From<wire::Figures> for Report {
             started_at: Time::from_millis(wire.started_at_ms),
             figures,
             provers: wire.provers,
+            dispatchers: wire.dispatchers,
         }
     }
 }

@@ -1,12 +1,31 @@
-//! The proving pool's dispatcher ([`machine`] is its logic and [`run`] its process), with the
-//! clients that gateways ([`PoolClient`]) and the scaler ([`PoolAdmin`]) reach it by.
+//! The proving pool's dispatcher, and the links that gateways ([`PoolLink`]) and the scaler
+//! ([`PoolAdmin`]) reach it by.
+//!
+//! [`machine`] decides which job gets which slot, [`hub`] joins that to the links' messages and to
+//! the chain, and neither does I/O. [`run`] is the process around them.
 
-mod admin;
-mod client;
+pub mod admin;
+pub mod frames;
+pub mod hub;
+mod link;
 pub mod machine;
 mod server;
-pub mod wire;
 
 pub use admin::{PoolAdmin, Report};
-pub use client::PoolClient;
-pub use server::{Server, refusal::to_wire as refusal_to_wire, run};
+pub use link::PoolLink;
+pub use server::{Server, run};
+
+pub const MAX_SLOTS: u32 = 1024;
+const MAX_NAME_BYTES: usize = 128;
+
+/// Prover names go into logs, metrics and the operator's commands, so they are kept plain.
+pub fn check_name(name: &str) -> anyhow::Result<()> {
+    let plain = name
+        .bytes()
+        .all(|byte| byte.is_ascii_alphanumeric() || b"-_.:".contains(&byte));
+    anyhow::ensure!(
+        plain && (1..=MAX_NAME_BYTES).contains(&name.len()),
+        "a prover's name is 1 to {MAX_NAME_BYTES} letters, digits and -_.:"
+    );
+    Ok(())
+}

@@ -276,6 +276,7 @@ impl Router {
             });
             let ping = wire::Ping {
                 round,
+                sent_us: now.as_micros() as u64,
                 share: match self.health.is_in_use(dispatcher) {
                     true => WHOLE_SHARE / count as u32,
                     false => 0,

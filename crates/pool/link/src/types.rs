@@ -7,7 +7,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tally_protocol::{Hash, Intent};
+use tally_protocol::Intent;
+pub use tally_protocol::Reference;
 
 /// The gateway chooses it, and never uses it again.
 pub type JobId = u64;
@@ -68,7 +69,7 @@ pub enum Event {
     Checked {
         job: JobId,
     },
-    /// Nobody has verified the proof yet.
+    /// Nobody has verified the proof yet. A held job gets one too if a copy of it was proved.
     Proved {
         job: JobId,
         reference: Reference,
@@ -81,13 +82,6 @@ pub enum Event {
     },
     /// Comes several times a second.
     Outlook(Outlook),
-}
-
-/// The block that a proof is bound to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Reference {
-    pub height: u64,
-    pub hash: Hash,
 }
 
 /// The prover that made a proof.

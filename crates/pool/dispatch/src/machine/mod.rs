@@ -1,49 +1,45 @@
-//! The dispatcher's logic, with no I/O and no clock.
+//! Which job gets which slot, with no I/O and no clock.
 //!
 //! Feed it with the `handle_*` methods, call [`Dispatcher::handle_tick`] every [`TICK`], and drain
 //! [`Dispatcher::poll_output`] after either.
 
 mod admission;
 mod attempts;
+mod callers;
 mod census;
+mod checks;
 mod config;
 mod line;
 mod provers;
 mod queue;
+mod shares;
 mod types;
 
-use std::collections::VecDeque;
-use std::collections::hash_map::Entry as MapEntry;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
 
 use self::attempts::Strikes;
+use self::checks::Check;
 pub use self::config::Config;
 use self::line::Line;
-use self::provers::{Lease, Provers};
+use self::provers::Provers;
 use self::queue::{Queue, Rank};
+use self::shares::Shares;
 pub use self::types::*;
 
 /// How often to call [`Dispatcher::handle_tick`]. Calling it less often only makes leases longer.
-pub const TICK: Duration = Duration::from_millis(50);
-/// How often the whole queue is searched for jobs that have waited too long.
-const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
-/// The proof time is a moving average over about this many proofs.
-const PROOF_TIME_SAMPLES: u32 = 16;
+pub const TICK: Duration = tally_timing::PROOF.checked_div(4).unwrap();
+/// Rates are sampled this often, and smoothed over a few samples.
+const SAMPLE_INTERVAL: Duration = TICK.saturating_mul(10);
 /// Keeps rates finite when proofs take no time, as in tests.
 const MIN_PROOF_TIME: Duration = Duration::from_millis(1);
 
-/// One request that waits for a job. Each keeps its own witness, so that a bad one sent under an
-/// honest intent costs only its sender.
-struct Waiter<J: Job> {
-    job: J,
-    caller: J::Caller,
-}
-
 #[derive(Clone, Copy, PartialEq)]
 enum Waiting {
+    ForRelease,
     InQueue,
     ForRetry,
     ForLiveProver,
@@ -51,15 +47,22 @@ enum Waiting {
 }
 
 struct Entry<J: Job> {
+    job: J,
     applicant: Applicant,
+    /// The queue that it waits in: the applicant's, unless a payment depends on it.
+    class: Class,
+    /// When the applicant first asked.
+    asked: Time,
     rank: Rank,
     admitted: Time,
-    /// A proof started later than this could expire before it commits.
-    start_by: Time,
+    /// A commit after this is too late.
+    deadline: Time,
     first_started: Option<Time>,
-    /// Never empty. The first one's witness is the one that is proved.
-    waiters: SmallVec<[Waiter<J>; 1]>,
+    /// Never empty.
+    callers: SmallVec<[J::Caller; 1]>,
     waiting: Waiting,
+    check: Check,
+    checks_sent: u8,
     attempts: u8,
     /// Attempts that may still bring a proof.
     unanswered: u8,
@@ -68,30 +71,51 @@ struct Entry<J: Job> {
 /// Invariant: while any slot is free, `queue` and `retries` hold no job.
 pub struct Dispatcher<J: Job> {
     config: Config,
-    jobs: HashMap<J::Id, Entry<J>>,
-    jobs_of: HashMap<u64, SmallVec<[J::Id; 1]>>,
+    /// Boxed, so that a table of a million jobs grows without a long pause.
+    jobs: HashMap<J::Id, Box<Entry<J>>>,
     bytes: usize,
+    held_bytes: usize,
     arrivals: u64,
     queue: Queue<J::Id>,
+    shares: Shares<J::Id>,
+    /// The held and queued jobs, by deadline and arrival.
+    deadlines: BTreeMap<(Time, u64), J::Id>,
     /// Jobs whose attempt was lost or is slow. They go before the queue.
     retries: VecDeque<J::Id>,
     /// Jobs with one attempt left, and when the one before failed.
     suspects: VecDeque<(Time, J::Id)>,
+    unchecked: VecDeque<J::Id>,
     line: Line,
-    provers: Provers<J>,
+    provers: Provers<J::Id>,
     /// Recent proofs, and when to forget each.
     proofs: HashMap<J::Id, J::Proof>,
     proof_expiries: VecDeque<(Time, J::Id)>,
-    strikes: HashMap<Applicant, Strikes>,
+    strikes: HashMap<J::Id, Strikes>,
     proof_time: Duration,
+    block_interval: Duration,
     /// When a slot was last left without a job.
     last_idle: Time,
-    /// New payments a second, smoothed over a few sweeps.
-    payment_rate: f64,
-    last_sweep: Time,
-    payments_at_last_sweep: u64,
+    /// When there last was a slot at all.
+    last_staffed: Option<Time>,
+    new_payments: Rate,
+    /// Payments that leave the queue because their time ran out.
+    lapsing_payments: Rate,
+    last_sample: Time,
     counters: Counters,
     outputs: VecDeque<Output<J>>,
+}
+
+#[derive(Default)]
+struct Rate {
+    per_second: f64,
+    since_sample: u64,
+}
+
+impl Rate {
+    fn sample(&mut self, after: Duration) {
+        let latest = std::mem::take(&mut self.since_sample) as f64 / after.as_secs_f64();
+        self.per_second += (latest - self.per_second) / 4.0;
+    }
 }
 
 impl<J: Job> Dispatcher<J> {
@@ -100,21 +124,26 @@ impl<J: Job> Dispatcher<J> {
             proof_time: config.proof_time.max(MIN_PROOF_TIME),
             config,
             jobs: HashMap::default(),
-            jobs_of: HashMap::default(),
             bytes: 0,
+            held_bytes: 0,
             arrivals: 0,
             queue: Queue::new(),
+            shares: Shares::new(),
+            deadlines: BTreeMap::new(),
             retries: VecDeque::new(),
             suspects: VecDeque::new(),
+            unchecked: VecDeque::new(),
             line: Line::default(),
             provers: Provers::new(),
             proofs: HashMap::default(),
             proof_expiries: VecDeque::new(),
             strikes: HashMap::default(),
+            block_interval: Duration::ZERO,
             last_idle: Time::ZERO,
-            payment_rate: 0.0,
-            last_sweep: Time::ZERO,
-            payments_at_last_sweep: 0,
+            last_staffed: None,
+            new_payments: Rate::default(),
+            lapsing_payments: Rate::default(),
+            last_sample: Time::ZERO,
             counters: Counters::default(),
             outputs: VecDeque::new(),
         }
@@ -131,17 +160,27 @@ impl<J: Job> Dispatcher<J> {
             provers_serving: totals.serving,
             slots_serving: totals.slots_serving,
             slots_busy: totals.slots_busy,
-            queued: ByClass::from_fn(|class| self.queue.census(class).total()),
-            in_line: ByClass::from_fn(|class| self.line.expected(class).total()),
-            expected_wait: ByClass::from_fn(|class| self.expected_wait(class, now)),
+            queued: self.queue.counts(),
+            in_line: ByClass::from_fn(|class| self.line.expected(class)),
+            expected_wait: ByClass::from_fn(|class| self.expected_wait(now, class, now)),
             proof_time: self.proof_time,
         }
     }
 
-    /// The share of the jobs that this dispatcher should get. Zero only if it has no prover.
-    pub fn weight(&self) -> u32 {
-        let totals = self.provers.totals();
-        totals.slots_serving.max(totals.staying.min(1))
+    pub fn slots(&self) -> u32 {
+        self.provers.totals().slots_serving
+    }
+
+    pub fn free_slots(&self) -> u32 {
+        self.provers.totals().slots_free
+    }
+
+    /// The jobs that another dispatcher might start sooner. Without a prover, that is all of them.
+    pub fn backlog(&self) -> u64 {
+        match self.slots() {
+            0 => self.jobs.len() as u64,
+            _ => self.queue.counts().total(),
+        }
     }
 
     /// Whether every request has been answered.
@@ -149,133 +188,14 @@ impl<J: Job> Dispatcher<J> {
         self.jobs.is_empty()
     }
 
-    /// How many of a prover's slots are in use, if it is connected.
+    /// How many of a prover's slots are in use, if it serves or is still draining.
     pub fn busy_slots(&self, prover: ProverId) -> Option<u32> {
         self.provers.busy_slots(prover)
     }
 
-    /// A prover offers its slots. Each answer that it gives offers that slot again.
-    pub fn handle_prover_joined(&mut self, now: Time, prover: ProverId, slots: u32) {
-        self.provers.add(prover, slots);
-        self.fill_slots(now);
-    }
-
-    /// Gives a prover no more jobs, and dismisses it once it has answered those it holds.
-    pub fn handle_prover_draining(&mut self, now: Time, prover: ProverId) {
-        self.provers.drain(prover);
-        self.after_answer(now, prover);
-    }
-
-    pub fn handle_prover_lost(&mut self, now: Time, prover: ProverId) {
-        for lease in self.provers.remove(prover).unwrap_or_default() {
-            self.attempt_failed(now, lease.job.id());
-        }
-        self.fill_slots(now);
-    }
-
-    /// A prover returned a proof that is known to be good: both steps below at once.
-    pub fn handle_proof(&mut self, now: Time, prover: ProverId, id: J::Id, proof: J::Proof) {
-        if self.handle_returned(now, prover, id).is_some() {
-            self.handle_checked(now, prover, id, Some(proof));
-        }
-    }
-
-    /// A prover returned a proof. Its slot is refilled at once, without waiting for the check.
-    /// Returns the job if the prover did hold it, and then `handle_checked` must follow.
-    #[must_use]
-    pub fn handle_returned(&mut self, now: Time, prover: ProverId, id: J::Id) -> Option<J> {
-        let Lease {
-            job,
-            started,
-            in_slot_since,
-            ..
-        } = self.provers.end_lease(now, prover, id)?;
-        // A prover that was frozen says little about how long proofs take.
-        let took = (now - in_slot_since).clamp(MIN_PROOF_TIME, self.lease_time() * 2);
-        self.proof_time = (self.proof_time * (PROOF_TIME_SAMPLES - 1) + took) / PROOF_TIME_SAMPLES;
-        if let Some(entry) = self
-            .jobs
-            .get_mut(&id)
-            .filter(|e| e.waiting != Waiting::InQueue)
-        {
-            entry.waiting = Waiting::ForProver;
-        }
-        self.try_suspect(now, prover, started);
-        self.after_answer(now, prover);
-        Some(job)
-    }
-
-    /// The proof if it verifies for this very job, or `None`.
-    pub fn handle_checked(
-        &mut self,
-        now: Time,
-        prover: ProverId,
-        id: J::Id,
-        proof: Option<J::Proof>,
-    ) {
-        let Some(proof) = proof else {
-            self.counters.bad_proofs += 1;
-            self.dismiss(now, prover, Dismissal::BadProof);
-            self.excuse_attempt(id);
-            self.attempt_failed(now, id);
-            return self.fill_slots(now);
-        };
-        self.counters.proofs_made += 1;
-        if self.proofs.insert(id, proof.clone()).is_none() {
-            self.proof_expiries
-                .push_back((now + self.config.proof_memory, id));
-        }
-        let Some(entry) = self.remove_job(id) else {
-            self.counters.proofs_wasted += 1;
-            return;
-        };
-        let expired = now > entry.start_by + self.proof_time + self.config.commit_margin;
-        self.counters.proofs_wasted += u64::from(expired);
-        let started = entry.first_started.unwrap_or(now);
-        let mut stages = Some(Stages {
-            admission: entry.admitted - entry.rank.place,
-            queue: started - entry.admitted,
-            proof: now - started,
-        });
-        for Waiter { caller, .. } in entry.waiters {
-            let (proof, stages) = (proof.clone(), stages.take());
-            self.outputs.push_back(Output::Proved {
-                caller,
-                proof,
-                stages,
-            });
-        }
-    }
-
-    /// A prover refused a witness. Callers who sent another one for this job still get their turn.
-    pub fn handle_bad_witness(&mut self, now: Time, prover: ProverId, id: J::Id, fault: J::Fault) {
-        let Some(lease) = self.provers.end_lease(now, prover, id) else {
-            return;
-        };
-        self.counters.bad_witnesses += 1;
-        self.excuse_attempt(id);
-        for caller in self.remove_waiters(id, |waiter| waiter.job.same_witness(&lease.job)) {
-            self.outputs.push_back(Output::BadWitness {
-                caller,
-                fault: fault.clone(),
-            });
-        }
-        self.attempt_failed(now, id);
-        self.after_answer(now, prover);
-    }
-
-    /// Forgets callers who can no longer be answered, and the jobs that only they waited for.
-    pub fn handle_callers_gone(&mut self, is_gone: impl Fn(&J::Caller) -> bool) {
-        let affected = |entry: &Entry<J>| entry.waiters.iter().any(|w| is_gone(&w.caller));
-        let ids: Vec<_> = self
-            .jobs
-            .iter()
-            .filter(|(_, e)| affected(e))
-            .map(|(id, _)| *id)
-            .collect();
-        for id in ids {
-            self.remove_waiters(id, |waiter| is_gone(&waiter.caller));
-        }
+    /// The proofs that late copies would get, in no order.
+    pub fn recent_proofs(&self) -> impl Iterator<Item = &J::Proof> {
+        self.proofs.values()
     }
 
     /// Stops handing out a proof, such as one whose key has been revoked since.
@@ -283,70 +203,78 @@ impl<J: Job> Dispatcher<J> {
         self.proofs.retain(|_, proof| !is_void(proof));
     }
 
+    /// A proof waits up to this long for its block.
+    pub fn handle_block_interval(&mut self, interval: Duration) {
+        self.block_interval = interval;
+    }
+
     pub fn handle_tick(&mut self, now: Time) {
-        while let Some(id) = self.provers.pop_overdue(now, self.lease_time()) {
-            self.retry(now, id);
+        while let Some((task, id)) = self.provers.pop_overdue(now, self.lease_time()) {
+            match task {
+                Task::Prove => self.retry(now, id),
+                Task::Check => self.check_again(id),
+            }
         }
         while let Some(prover) = self.provers.pop_hung(now, self.config.max_overdue) {
             self.dismiss(now, prover, Dismissal::Hung);
+        }
+        while let Some((&(deadline, _), &id)) = self.deadlines.first_key_value()
+            && !self.is_in_time(now, deadline)
+        {
+            self.drop_late(now, id);
         }
         self.release_suspects(now);
         self.fill_slots(now);
         while let Some((_, id)) = self.proof_expiries.pop_front_if(|(until, _)| *until <= now) {
             self.proofs.remove(&id);
         }
-        if now >= self.last_sweep + SWEEP_INTERVAL {
-            self.sweep(now);
+        if self.slots() > 0 || self.last_staffed.is_none() {
+            self.last_staffed = Some(now);
+        }
+        if now >= self.last_sample + SAMPLE_INTERVAL {
+            let after = now - std::mem::replace(&mut self.last_sample, now);
+            self.new_payments.sample(after);
+            self.lapsing_payments.sample(after);
+            self.line.forget_absent(now);
+            self.strikes.retain(|_, strikes| strikes.until > now);
         }
     }
 
-    fn sweep(&mut self, now: Time) {
-        let payments = self.counters.offered.payments;
-        let rate =
-            (payments - self.payments_at_last_sweep) as f64 / (now - self.last_sweep).as_secs_f64();
-        self.payment_rate += (rate - self.payment_rate) / 4.0;
-        (self.last_sweep, self.payments_at_last_sweep) = (now, payments);
-
-        for id in self.queue.due_before(now) {
-            self.evict(now, id, Cause::Busy);
-        }
-        self.line.forget_absent(now, self.config.holder_grace);
-        self.strikes.retain(|_, strikes| strikes.until > now);
+    fn is_in_time(&self, start: Time, deadline: Time) -> bool {
+        start + self.proof_time + self.config.commit_margin + self.block_interval <= deadline
     }
 
-    /// Removes some of a job's waiters, and the job with the last of them.
-    fn remove_waiters(&mut self, id: J::Id, select: impl Fn(&Waiter<J>) -> bool) -> Vec<J::Caller> {
-        let Some(entry) = self.jobs.get_mut(&id) else {
-            return Vec::new();
-        };
-        let (removed, kept): (SmallVec<_>, _) = entry.waiters.drain(..).partition(select);
-        entry.waiters = kept;
-        self.bytes -= removed
-            .iter()
-            .map(|waiter| waiter.job.bytes())
-            .sum::<usize>();
-        if entry.waiters.is_empty() {
-            self.remove_job(id);
-        }
-        removed.into_iter().map(|waiter| waiter.caller).collect()
-    }
-
-    fn remove_job(&mut self, id: J::Id) -> Option<Entry<J>> {
-        let entry = self.jobs.remove(&id)?;
-        if entry.waiting == Waiting::InQueue {
-            self.queue.remove(entry.applicant.class, entry.rank);
-        }
-        self.bytes -= entry
-            .waiters
-            .iter()
-            .map(|waiter| waiter.job.bytes())
-            .sum::<usize>();
-        if let MapEntry::Occupied(mut ids) = self.jobs_of.entry(entry.applicant.account) {
-            ids.get_mut().retain(|other| *other != id);
-            if ids.get().is_empty() {
-                ids.remove();
+    /// Every change of a job's state goes through here, which keeps the queue and its indexes true.
+    fn set_waiting(&mut self, id: J::Id, waiting: Waiting) {
+        let entry = self.jobs.get_mut(&id).expect("the job is admitted");
+        let (bytes, due) = (entry.job.bytes(), (entry.deadline, entry.rank.arrival));
+        match std::mem::replace(&mut entry.waiting, waiting) {
+            Waiting::ForRelease => {
+                self.held_bytes -= bytes;
+                self.deadlines.remove(&due);
             }
+            Waiting::InQueue => {
+                self.queue.remove(entry.class, entry.rank);
+                self.shares.remove(entry.applicant.account, id);
+                self.deadlines.remove(&due);
+            }
+            _ => {}
         }
+        match waiting {
+            Waiting::ForRelease => self.held_bytes += bytes,
+            Waiting::InQueue => self.queue.push(entry.class, entry.rank, id, bytes),
+            _ => return,
+        }
+        self.deadlines.insert(due, id);
+    }
+
+    fn remove_job(&mut self, now: Time, id: J::Id) -> Option<Box<Entry<J>>> {
+        if self.jobs.get(&id)?.waiting != Waiting::ForProver {
+            self.set_waiting(id, Waiting::ForProver);
+        }
+        let entry = self.jobs.remove(&id)?;
+        self.bytes -= entry.job.bytes();
+        self.remember_strikes(now, id, entry.attempts.saturating_sub(entry.unanswered));
         Some(entry)
     }
 

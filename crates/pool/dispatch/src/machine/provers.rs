@@ -1,93 +1,103 @@
+//! The provers that serve this dispatcher, their slots and their leases.
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use foldhash::HashMap;
 
-use super::{Job, ProverId, Time};
+use super::{ProverId, Task, Time};
 
-pub(super) struct Lease<J> {
-    pub job: J,
+/// Enough to keep a prover checking for a round trip, and few enough not to delay its proofs.
+const MAX_CHECKS: usize = 16;
+const TASKS: [Task; 2] = [Task::Prove, Task::Check];
+
+pub(super) struct Lease<Id> {
+    pub job: Id,
     pub started: Time,
     /// When it got a slot, which for a spare job is later.
     pub in_slot_since: Time,
-    pub overdue: bool,
+    overdue: bool,
 }
 
-struct Prover<J> {
+struct Prover<Id> {
     slots: u32,
-    /// One beyond `slots` is the spare.
-    leases: Vec<Lease<J>>,
+    /// By task. A proof beyond `slots` is the spare.
+    leases: [Vec<Lease<Id>>; 2],
+    overdue: u32,
     draining: bool,
-    /// Whether it is in `Provers::rotation`.
-    in_rotation: bool,
+    /// By task: whether it is in that rotation.
+    in_rotation: [bool; 2],
 }
 
-impl<J> Prover<J> {
+impl<Id> Prover<Id> {
     /// A prover that is past a lease may be frozen, so it gets nothing more until it answers.
     fn is_serving(&self) -> bool {
-        !self.draining && self.leases.iter().all(|lease| !lease.overdue)
+        !self.draining && self.overdue == 0
     }
 
-    fn has_free_slot(&self) -> bool {
-        self.leases.len() < self.slots as usize && self.is_serving()
+    fn proofs(&self) -> u32 {
+        self.leases[Task::Prove as usize].len() as u32
     }
 
-    fn busy_slots(&self) -> u32 {
-        self.slots.min(self.leases.len() as u32)
+    fn has_room(&self, task: Task) -> bool {
+        self.is_serving()
+            && match task {
+                Task::Prove => self.proofs() < self.slots,
+                Task::Check => self.leases[task as usize].len() < MAX_CHECKS,
+            }
     }
 
     fn totals(&self) -> Totals {
         let serving = u32::from(self.is_serving());
         Totals {
-            staying: u32::from(!self.draining),
             serving,
             slots_serving: serving * self.slots,
-            slots_busy: self.busy_slots(),
+            slots_busy: self.slots.min(self.proofs()),
+            slots_free: serving * self.slots.saturating_sub(self.proofs()),
         }
     }
 }
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Totals {
-    /// Provers that are not draining.
-    pub staying: u32,
     pub serving: u32,
     pub slots_serving: u32,
     pub slots_busy: u32,
+    pub slots_free: u32,
 }
 
 impl Totals {
     fn replace(&mut self, old: Self, new: Self) {
-        self.staying = self.staying + new.staying - old.staying;
         self.serving = self.serving + new.serving - old.serving;
         self.slots_serving = self.slots_serving + new.slots_serving - old.slots_serving;
         self.slots_busy = self.slots_busy + new.slots_busy - old.slots_busy;
+        self.slots_free = self.slots_free + new.slots_free - old.slots_free;
     }
 }
 
 struct Timer<Id> {
     started: Time,
     prover: ProverId,
+    task: Task,
     job: Id,
 }
 
-/// The connected provers, their slots and their leases.
-pub(super) struct Provers<J: Job> {
-    provers: HashMap<ProverId, Prover<J>>,
-    /// Every prover with a free slot, and some that no longer have one. Taking turns spreads the
-    /// jobs, so that one prover's death takes few of them.
-    rotation: VecDeque<ProverId>,
+pub(super) struct Provers<Id> {
+    provers: HashMap<ProverId, Prover<Id>>,
+    /// By task: every prover with room for one, and some that no longer have it. Taking turns
+    /// spreads the jobs, so that one prover's death takes few of them.
+    rotations: [VecDeque<ProverId>; 2],
     /// Leases in the order granted, which is the order they run out in. Ended ones are skipped.
-    running: VecDeque<Timer<J::Id>>,
-    overdue: VecDeque<Timer<J::Id>>,
+    running: VecDeque<Timer<Id>>,
+    overdue: VecDeque<Timer<Id>>,
     totals: Totals,
 }
 
-impl<J: Job> Provers<J> {
+impl<Id: Copy + PartialEq> Provers<Id> {
     pub fn new() -> Self {
         Self {
             provers: HashMap::default(),
-            rotation: VecDeque::new(),
+            rotations: Default::default(),
             running: VecDeque::new(),
             overdue: VecDeque::new(),
             totals: Totals::default(),
@@ -99,80 +109,76 @@ impl<J: Job> Provers<J> {
     }
 
     pub fn busy_slots(&self, id: ProverId) -> Option<u32> {
-        self.provers.get(&id).map(Prover::busy_slots)
+        Some(self.provers.get(&id)?.totals().slots_busy)
     }
 
     pub fn is_drained(&self, id: ProverId) -> bool {
-        self.provers
-            .get(&id)
-            .is_some_and(|prover| prover.draining && prover.leases.is_empty())
+        let is_drained = |it: &Prover<Id>| it.draining && it.leases.iter().all(Vec::is_empty);
+        self.provers.get(&id).is_some_and(is_drained)
     }
 
-    pub fn add(&mut self, id: ProverId, slots: u32) {
-        if self.provers.contains_key(&id) {
-            return;
-        }
-        let prover = Prover {
-            slots,
-            leases: Vec::new(),
-            draining: false,
-            in_rotation: true,
-        };
-        self.totals.replace(Totals::default(), prover.totals());
-        self.provers.insert(id, prover);
-        self.rotation.push_back(id);
+    pub fn offer(&mut self, id: ProverId, slots: u32) {
+        self.provers.entry(id).or_insert_with(|| Prover {
+            slots: 0,
+            leases: Default::default(),
+            overdue: 0,
+            draining: true,
+            in_rotation: [false; 2],
+        });
+        self.update(id, |prover| (prover.slots, prover.draining) = (slots, false));
     }
 
-    /// Returns the leases that it held, or `None` if it was not here.
-    pub fn remove(&mut self, id: ProverId) -> Option<Vec<Lease<J>>> {
+    /// Returns the jobs that it held, or `None` if it was not here.
+    pub fn remove(&mut self, id: ProverId) -> Option<Vec<(Task, Id)>> {
         let prover = self.provers.remove(&id)?;
         self.totals.replace(prover.totals(), Totals::default());
-        if prover.in_rotation {
-            self.rotation.retain(|other| *other != id);
+        for rotation in &mut self.rotations {
+            rotation.retain(|other| *other != id);
         }
-        Some(prover.leases)
+        let held = TASKS.into_iter().zip(prover.leases);
+        let jobs = |(task, leases): (_, Vec<Lease<Id>>)| leases.into_iter().map(move |it| (task, it.job));
+        Some(held.flat_map(jobs).collect())
     }
 
     pub fn drain(&mut self, id: ProverId) {
         self.update(id, |prover| prover.draining = true);
     }
 
-    /// The prover whose turn it is, if any has a free slot.
-    pub fn next_free(&mut self) -> Option<ProverId> {
+    /// The prover whose turn it is, if any has room.
+    pub fn next_with_room(&mut self, task: Task) -> Option<ProverId> {
+        let rotation = &mut self.rotations[task as usize];
         loop {
-            let id = *self.rotation.front()?;
-            let prover = self
-                .provers
-                .get_mut(&id)
-                .expect("the rotation holds connected provers");
-            if prover.has_free_slot() {
+            let id = *rotation.front()?;
+            let prover = (self.provers.get_mut(&id)).expect("a rotation holds connected provers");
+            if prover.has_room(task) {
                 return Some(id);
             }
-            prover.in_rotation = false;
-            self.rotation.pop_front();
+            prover.in_rotation[task as usize] = false;
+            rotation.pop_front();
         }
     }
 
     pub fn has_free_slot(&self, id: ProverId) -> bool {
-        self.provers.get(&id).is_some_and(Prover::has_free_slot)
+        (self.provers.get(&id)).is_some_and(|it| it.has_room(Task::Prove))
     }
 
     pub fn has_room_for_spare(&self, id: ProverId) -> bool {
-        let has_room = |it: &Prover<J>| it.leases.len() == it.slots as usize && it.is_serving();
-        self.provers.get(&id).is_some_and(has_room)
+        (self.provers.get(&id)).is_some_and(|it| it.proofs() == it.slots && it.is_serving())
     }
 
-    /// Leases a free slot, or the next one. If it was this prover's turn, the turn passes on.
-    pub fn grant(&mut self, now: Time, id: ProverId, job: J) {
-        let had_turn = self.rotation.pop_front_if(|next| *next == id).is_some();
+    /// If it was this prover's turn, the turn passes on.
+    pub fn grant(&mut self, now: Time, id: ProverId, task: Task, job: Id) {
+        let rotation = &mut self.rotations[task as usize];
+        let had_turn = rotation.pop_front_if(|next| *next == id).is_some();
         self.running.push_back(Timer {
             started: now,
             prover: id,
-            job: job.id(),
+            task,
+            job,
         });
         self.update(id, |prover| {
-            prover.in_rotation &= !had_turn;
-            prover.leases.push(Lease {
+            prover.in_rotation[task as usize] &= !had_turn;
+            prover.leases[task as usize].push(Lease {
                 job,
                 started: now,
                 in_slot_since: now,
@@ -181,30 +187,31 @@ impl<J: Job> Provers<J> {
         });
     }
 
-    pub fn end_lease(&mut self, now: Time, id: ProverId, job: J::Id) -> Option<Lease<J>> {
+    pub fn end_lease(&mut self, now: Time, id: ProverId, task: Task, job: Id) -> Option<Lease<Id>> {
         self.update(id, |prover| {
-            let index = prover
-                .leases
-                .iter()
-                .position(|lease| lease.job.id() == job)?;
-            if let Some(spare) = prover.leases.get_mut(prover.slots as usize) {
+            let leases = &mut prover.leases[task as usize];
+            let index = leases.iter().position(|lease| lease.job == job)?;
+            if let Some(spare) = leases.get_mut(prover.slots as usize) {
                 spare.in_slot_since = now;
             }
-            Some(prover.leases.swap_remove(index))
+            let lease = leases.swap_remove(index);
+            prover.overdue -= u32::from(lease.overdue);
+            Some(lease)
         })?
     }
 
     /// Marks the next lease that is older than `lease_time` as overdue, and returns its job.
-    pub fn pop_overdue(&mut self, now: Time, lease_time: Duration) -> Option<J::Id> {
+    pub fn pop_overdue(&mut self, now: Time, lease_time: Duration) -> Option<(Task, Id)> {
         loop {
-            let timer = self
-                .running
-                .pop_front_if(|timer| timer.started + lease_time <= now)?;
-            if let Some(index) = self.find(&timer) {
-                let job = timer.job;
-                self.update(timer.prover, |prover| prover.leases[index].overdue = true);
+            let timer = (self.running).pop_front_if(|timer| timer.started + lease_time <= now)?;
+            if let Some(index) = self.find(&timer, false) {
+                let (task, job) = (timer.task, timer.job);
+                self.update(timer.prover, |prover| {
+                    prover.leases[task as usize][index].overdue = true;
+                    prover.overdue += 1;
+                });
                 self.overdue.push_back(timer);
-                return Some(job);
+                return Some((task, job));
             }
         }
     }
@@ -212,29 +219,29 @@ impl<J: Job> Provers<J> {
     /// The next prover with a lease older than `limit`.
     pub fn pop_hung(&mut self, now: Time, limit: Duration) -> Option<ProverId> {
         loop {
-            let timer = self
-                .overdue
-                .pop_front_if(|timer| timer.started + limit <= now)?;
-            if self.find(&timer).is_some() {
+            let timer = (self.overdue).pop_front_if(|timer| timer.started + limit <= now)?;
+            if self.find(&timer, true).is_some() {
                 return Some(timer.prover);
             }
         }
     }
 
-    fn find(&self, timer: &Timer<J::Id>) -> Option<usize> {
-        let mut leases = self.provers.get(&timer.prover)?.leases.iter();
-        leases.position(|lease| lease.started == timer.started && lease.job.id() == timer.job)
+    fn find(&self, timer: &Timer<Id>, overdue: bool) -> Option<usize> {
+        let mut leases = self.provers.get(&timer.prover)?.leases[timer.task as usize].iter();
+        leases.position(|it| (it.started, it.overdue) == (timer.started, overdue) && it.job == timer.job)
     }
 
-    /// Every change to a prover goes through here, which keeps the totals and the rotation true.
-    fn update<T>(&mut self, id: ProverId, change: impl FnOnce(&mut Prover<J>) -> T) -> Option<T> {
+    /// Every change to a prover goes through here, which keeps the totals and the rotations true.
+    fn update<T>(&mut self, id: ProverId, change: impl FnOnce(&mut Prover<Id>) -> T) -> Option<T> {
         let prover = self.provers.get_mut(&id)?;
         let before = prover.totals();
         let result = change(prover);
         self.totals.replace(before, prover.totals());
-        if !prover.in_rotation && prover.has_free_slot() {
-            prover.in_rotation = true;
-            self.rotation.push_back(id);
+        for task in TASKS {
+            if !prover.in_rotation[task as usize] && prover.has_room(task) {
+                prover.in_rotation[task as usize] = true;
+                self.rotations[task as usize].push_back(id);
+            }
         }
         Some(result)
     }

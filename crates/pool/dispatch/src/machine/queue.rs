@@ -12,9 +12,10 @@ pub(super) struct Rank {
 
 /// Admitted jobs that wait for their first slot.
 pub(super) struct Queue<Id> {
-    /// Each job with the last moment at which it may start.
-    jobs: ByClass<BTreeMap<Rank, (Id, Time)>>,
+    /// Each job with its size.
+    jobs: ByClass<BTreeMap<Rank, (Id, usize)>>,
     census: ByClass<Census>,
+    bytes: ByClass<u64>,
     payments_since_claim: u32,
     last_claim_was_bulk: bool,
 }
@@ -24,6 +25,7 @@ impl<Id: Copy> Queue<Id> {
         Self {
             jobs: ByClass::default(),
             census: ByClass::default(),
+            bytes: ByClass::default(),
             payments_since_claim: 0,
             last_claim_was_bulk: false,
         }
@@ -33,20 +35,30 @@ impl<Id: Copy> Queue<Id> {
         &self.census[class]
     }
 
-    pub fn push(&mut self, class: Class, rank: Rank, id: Id, start_by: Time) {
-        self.jobs[class].insert(rank, (id, start_by));
+    pub fn counts(&self) -> ByClass<u64> {
+        ByClass::from_fn(|class| self.census[class].total())
+    }
+
+    pub fn bytes(&self) -> ByClass<u64> {
+        self.bytes
+    }
+
+    pub fn push(&mut self, class: Class, rank: Rank, id: Id, bytes: usize) {
+        self.jobs[class].insert(rank, (id, bytes));
         self.census[class].add(rank.place);
+        self.bytes[class] += bytes as u64;
     }
 
     pub fn remove(&mut self, class: Class, rank: Rank) {
-        if self.jobs[class].remove(&rank).is_some() {
+        if let Some((_, bytes)) = self.jobs[class].remove(&rank) {
             self.census[class].remove(rank.place);
+            self.bytes[class] -= bytes as u64;
         }
     }
 
     /// Payments, unless none waits or it is a waiting claim's turn.
     pub fn next_class(&self, claim_every: u32) -> Class {
-        let claims_turn = self.payments_since_claim + 1 >= claim_every;
+        let claims_turn = self.payments_since_claim >= claim_every - 1;
         let claims = self.next_claims();
         let claims = claims.filter(|_| claims_turn || self.jobs.payments.is_empty());
         claims.unwrap_or(Class::Payment)
@@ -62,30 +74,29 @@ impl<Id: Copy> Queue<Id> {
         order.into_iter().find(|&it| !self.jobs[it].is_empty())
     }
 
-    pub fn pop(&mut self, claim_every: u32) -> Option<Id> {
-        let class = self.next_class(claim_every);
-        let (rank, (id, _)) = self.jobs[class].pop_first()?;
-        self.census[class].remove(rank.place);
+    /// The job whose turn it is.
+    pub fn next(&self, claim_every: u32) -> Option<Id> {
+        self.in_order(self.next_class(claim_every)).next()
+    }
+
+    /// A job of this class got a slot.
+    pub fn count_turn(&mut self, class: Class) {
         if class == Class::Payment {
-            self.payments_since_claim = claim_every.min(self.payments_since_claim + 1);
+            self.payments_since_claim = self.payments_since_claim.saturating_add(1);
         } else {
             self.payments_since_claim = 0;
             self.last_claim_was_bulk = class == Class::BulkClaim;
         }
-        Some(id)
     }
 
-    pub fn last(&self, class: Class) -> Option<(Rank, Id)> {
-        self.jobs[class]
-            .last_key_value()
-            .map(|(rank, (id, _))| (*rank, *id))
+    pub fn in_order(&self, class: Class) -> impl Iterator<Item = Id> {
+        self.jobs[class].values().map(|(id, _)| *id)
     }
 
-    /// The jobs that had to start before `time`.
-    pub fn due_before(&self, time: Time) -> Vec<Id> {
-        let jobs = Class::ALL.iter().flat_map(|&it| self.jobs[it].values());
-        jobs.filter(|(_, start_by)| *start_by < time)
-            .map(|(id, _)| *id)
-            .collect()
+    /// The job with the latest place in any of these classes.
+    pub fn last(&self, classes: &[Class]) -> Option<(Rank, Id)> {
+        let lasts = classes.iter().filter_map(|it| self.jobs[*it].last_key_value());
+        let (rank, (id, _)) = lasts.max_by_key(|(rank, _)| **rank)?;
+        Some((*rank, *id))
     }
 }

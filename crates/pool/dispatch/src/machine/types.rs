@@ -14,25 +14,27 @@ pub type ProverId = u64;
 
 /// An intent with one witness for it. The dispatcher never looks inside; clones must be cheap.
 pub trait Job: Clone {
-    /// Equal for all copies of a job.
+    /// Equal only for the same intent with the same witness, so that a stranger's witness under an
+    /// honest intent is another job.
     type Id: Copy + Eq + Hash;
     /// Whoever waits for the answer to one request.
-    type Caller;
+    type Caller: Copy + PartialEq;
     type Proof: Clone;
     /// Why a prover refused a witness.
     type Fault: Clone;
 
     fn id(&self) -> Self::Id;
 
-    /// Whether a copy of this job also carries the same witness.
-    fn same_witness(&self, _copy: &Self) -> bool {
-        true
-    }
-
     /// The memory that the job takes.
-    fn bytes(&self) -> usize {
-        0
-    }
+    fn bytes(&self) -> usize;
+}
+
+/// What a prover is asked to do with a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Task {
+    Prove,
+    /// Run the kernel and make no proof. It takes no slot.
+    Check,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -40,8 +42,7 @@ pub enum Class {
     Payment,
     /// Consumes notes and makes none.
     Claim,
-    /// A claim of many notes. An account has one transaction out at a time, so a merchant who
-    /// stood in line with each of these could never keep up.
+    /// A claim of many notes, as a merchant's are. It serves many payments with one proof.
     BulkClaim,
 }
 
@@ -55,15 +56,6 @@ impl Class {
             Self::Claim
         } else {
             Self::Payment
-        }
-    }
-
-    /// The classes whose waiting job a wallet folds into one of this class.
-    pub(super) fn supersedes(self) -> &'static [Self] {
-        match self {
-            Self::Payment => &[Self::Claim, Self::BulkClaim],
-            Self::BulkClaim => &[Self::Claim],
-            Self::Claim => &[],
         }
     }
 }
@@ -117,8 +109,7 @@ impl<T> IndexMut<Class> for ByClass<T> {
     }
 }
 
-/// Who stands in line. Rebuilding a witness changes none of this, and a commit changes the nonce,
-/// so a place outlives any number of witnesses but buys only one transaction.
+/// Whose job it says it is. A commit changes the nonce, so a place buys only one transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Applicant {
     /// A 64-bit digest of the account id.
@@ -133,7 +124,7 @@ pub struct Ticket {
     pub applicant: Applicant,
     /// When the applicant first asked. Earlier places are served first.
     pub place: Time,
-    /// Before this, the ticket is good only for a slot that would otherwise idle.
+    /// When the holder was told to return. The ticket lapses some time after.
     pub come_back: Time,
 }
 
@@ -141,8 +132,16 @@ pub struct Request<J: Job> {
     pub job: J,
     pub caller: J::Caller,
     pub applicant: Applicant,
-    /// How long until the transaction expires.
+    /// Check it now, and prove it only once it is released.
+    pub held: bool,
+    /// Check it even if it finds a free slot.
+    pub check: bool,
+    /// How long until a commit would be too late.
     pub time_left: Duration,
+    /// How long it has waited elsewhere.
+    pub waited: Duration,
+    /// Another dispatcher has counted it as offered.
+    pub moved: bool,
     /// How long the phone would take to prove it, if it can.
     pub own_proof: Option<Duration>,
     pub ticket: Option<Ticket>,
@@ -150,16 +149,12 @@ pub struct Request<J: Job> {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Cause {
-    /// Others are ahead. Come back with the ticket and a fresh witness.
-    Busy,
+    /// The queue is full. Come back with the ticket.
+    Full,
     /// The phone's own proof would be ready before the pool's.
     FasterOnDevice,
-    /// No prover is connected to this dispatcher.
-    NoProvers,
-    /// The transaction would expire before a proof could commit. Rebuild it.
-    TooLate,
-    /// The account has too many jobs here, or the job too many callers.
-    AccountLimit,
+    /// A proof started now could not commit in the time that is left.
+    OutOfTime,
     /// Several provers died or hung on this witness.
     GivenUp,
 }
@@ -180,7 +175,7 @@ pub struct Stages {
     pub admission: Duration,
     /// From admission to the first slot.
     pub queue: Duration,
-    /// From the first slot to a checked proof, second attempts included.
+    /// From the first slot to the proof, second attempts included.
     pub proof: Duration,
 }
 
@@ -194,11 +189,25 @@ pub enum Dismissal {
     Hung,
 }
 
-/// Each request gets exactly one of `Proved`, `Refused` and `BadWitness`, unless its caller left.
+/// Each request ends in exactly one of `Proved`, `Refused`, `BadWitness` and `Returned`, unless its
+/// caller left.
 pub enum Output<J: Job> {
     Assign {
         prover: ProverId,
         job: J,
+        task: Task,
+    },
+    /// `wait` runs to the proof.
+    Queued {
+        caller: J::Caller,
+        wait: Duration,
+    },
+    Checked {
+        caller: J::Caller,
+    },
+    /// The job is the caller's again, to send elsewhere.
+    Returned {
+        caller: J::Caller,
     },
     /// `stages` is set for one caller of each proof, so that copies are measured once.
     Proved {
@@ -214,7 +223,7 @@ pub enum Output<J: Job> {
         caller: J::Caller,
         fault: J::Fault,
     },
-    /// The dispatcher has forgotten this prover: close its stream.
+    /// The dispatcher has forgotten this prover.
     Dismiss {
         prover: ProverId,
         why: Dismissal,
@@ -236,6 +245,8 @@ pub struct Counters {
     pub bad_witnesses: u64,
     pub bad_proofs: u64,
     pub given_up: u64,
+    /// Jobs that were dropped because their time ran out.
+    pub out_of_time: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

@@ -1,125 +1,159 @@
-//! The dispatcher process: three gRPC services, a clock and a proof checker around one [`Hub`].
+//! The dispatcher process: sockets, a clock and the replicas' headers around one [`Hub`].
+//!
+//! All of it runs on one thread, so a job crosses the dispatcher without waking another.
 
-mod checker;
-mod hub;
-mod job;
+mod admin;
+mod follow;
+mod links;
 mod monitor;
-pub(crate) mod refusal;
-mod revocations;
-mod services;
-mod ticket;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Instant, SystemTime};
 
 use anyhow::Result;
+use foldhash::HashMap;
 use parking_lot::Mutex;
+use tally_node::metrics::Stage;
 use tally_node::{InternalServer, NodeFolder, Role, Tls};
-use tally_proof::PROOF_TIME;
+use tally_pool_link::wire;
 use tally_protocol::Genesis;
+use tally_timing::STALL;
 use tokio::net::TcpListener;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use tonic::transport::Channel;
 
-use self::hub::Hub;
-use self::services::Services;
-use self::ticket::TicketKey;
-use crate::machine::{Config, TICK};
-use crate::wire::{
-    MAX_MESSAGE_BYTES, admin_server::AdminServer, jobs_server::JobsServer, work_server::WorkServer,
-};
-
-/// A proof waits for a batch and a seal, and the gateway's idea of the tip may be a block old.
-const COMMIT_MARGIN_BLOCKS: u32 = 4;
-/// How long a stopping dispatcher waits for the proofs in progress.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+use crate::admin::pb::admin_server::AdminServer;
+use crate::hub::{Hub, LinkId, Output};
+use crate::machine::{Config, TICK, Time};
 
 /// Serves until `shutdown`, then finishes the proofs in progress and sends the rest elsewhere.
 pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
-    let server = Server::new(folder.genesis(), &folder.ticket_key()?[..]);
-    let listener = folder.bind()?;
-    monitor::publish_status(server.hub.clone());
-    server
-        .serve(&folder.tls, listener, &folder.replica_channels()?, shutdown)
-        .await
+    let server = Server::new(&folder.tls, folder.genesis(), &folder.ticket_key()?[..]);
+    monitor::publish_status(server.shared.clone());
+    let thread = move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(async {
+            let (replicas, dispatchers) = (&folder.config.replicas, &folder.config.dispatchers);
+            server.serve(folder.bind()?, replicas, dispatchers, shutdown).await
+        })
+    };
+    tokio::task::spawn_blocking(thread).await?
 }
 
 pub struct Server {
+    tls: Tls,
     genesis: Genesis,
-    hub: Arc<Mutex<Hub>>,
+    shared: Shared,
+    wanted_paths: UnboundedReceiver<u64>,
+}
+
+#[derive(Clone)]
+struct Shared(Arc<Mutex<State>>);
+
+struct State {
+    hub: Hub,
+    /// The wall clock is read once, so that a jump in it cannot disturb leases or the queue.
+    started: (Instant, Time),
+    last_link: LinkId,
+    gateways: HashMap<LinkId, UnboundedSender<wire::ToGateway>>,
+    provers: HashMap<LinkId, UnboundedSender<wire::ToProver>>,
+    wanted_paths: UnboundedSender<u64>,
+}
+
+impl Shared {
+    /// Gives the hub some inputs, and carries out whatever comes of them.
+    fn with<T>(&self, input: impl FnOnce(&mut Hub, Time) -> T) -> T {
+        let state = &mut *self.0.lock();
+        let now = state.started.1 + state.started.0.elapsed();
+        let result = input(&mut state.hub, now);
+        // A send fails only on a link that is ending, which the hub then hears of.
+        for output in state.hub.drain(now) {
+            match output {
+                Output::ToGateway(link, message) => _ = state.gateways.get(&link).map(|it| it.send(message)),
+                Output::ToProver(link, message) => _ = state.provers.get(&link).map(|it| it.send(message)),
+                Output::Close(link) => _ = state.provers.remove(&link),
+                Output::FetchPath { block } => _ = state.wanted_paths.send(block),
+                Output::Measured(stages) => {
+                    Stage::Admission.observe(stages.admission);
+                    Stage::Queue.observe(stages.queue);
+                    Stage::Proof.observe(stages.proof);
+                }
+            }
+        }
+        result
+    }
 }
 
 impl Server {
     /// Dispatchers with the same `ticket_key` honour each other's tickets.
-    pub fn new(genesis: &Genesis, ticket_key: &[u8]) -> Self {
-        let config = Config {
-            proof_time: PROOF_TIME,
-            commit_margin: genesis.block_interval() * COMMIT_MARGIN_BLOCKS,
-            ..Config::default()
+    pub fn new(tls: &Tls, genesis: &Genesis, ticket_key: &[u8]) -> Self {
+        let started_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let (wanted, wanted_paths) = unbounded_channel();
+        let state = State {
+            hub: Hub::new(tls.peer().index, genesis, Config::default(), ticket_key),
+            started: (Instant::now(), started_at),
+            last_link: started_at.as_micros() as u64,
+            gateways: HashMap::default(),
+            provers: HashMap::default(),
+            wanted_paths: wanted,
         };
-        let hub = Hub::new(config, TicketKey::new(ticket_key));
         Self {
+            tls: tls.clone(),
             genesis: genesis.clone(),
-            hub: Arc::new(Mutex::new(hub)),
+            shared: Shared(Arc::new(Mutex::new(state))),
+            wanted_paths,
         }
     }
 
-    /// `replicas` are asked only for revoked keys, and jobs never wait for them.
+    /// Jobs go on while no replica answers. If `dispatchers` lists this one, it tells the others
+    /// its address.
     pub async fn serve(
         self,
-        tls: &Tls,
         listener: TcpListener,
-        replicas: &[Channel],
+        replicas: &[String],
+        dispatchers: &[String],
         shutdown: CancellationToken,
     ) -> Result<()> {
-        let Self { genesis, hub } = self;
-        let checker = checker::spawn(genesis.clone(), hub.clone())?;
-        let services = Services {
-            genesis: Arc::new(genesis),
-            hub: hub.clone(),
-            checker,
-        };
-        let jobs = JobsServer::new(services.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
+        let Self { tls, genesis, shared, wanted_paths } = self;
+        let admin = AdminServer::new(shared.clone());
+        let mut server = InternalServer::new(&tls).service(admin, &[Role::Scaler, Role::Operator]);
+        let links = server.divert(&[Role::Gateway, Role::Prover, Role::Dispatcher]);
         let handed_over = CancellationToken::new();
-        let serving = InternalServer::new(tls)
-            .service(jobs, &[Role::Gateway])
-            .service(WorkServer::new(services.clone()), &[Role::Prover])
-            .service(AdminServer::new(services), &[Role::Scaler, Role::Operator])
-            .serve(listener, handed_over.clone());
         let stopping = async {
             shutdown.cancelled().await;
-            hub.lock().begin_stopping();
-            let _ = timeout(HANDOVER_TIMEOUT, async {
-                while !hub.lock().is_idle() {
+            shared.with(Hub::handle_stop);
+            let finishing = async {
+                // The last answers are written meanwhile.
+                while !shared.with(|hub, _| hub.is_idle()) {
                     sleep(TICK).await;
                 }
-            })
-            .await;
-            hub.lock().close_streams();
+                sleep(TICK).await;
+            };
+            _ = timeout(STALL, finishing).await;
             handed_over.cancel();
             std::future::pending().await
         };
         tokio::select! {
-            served = serving => served,
-            () = keep_time(&hub) => Ok(()),
-            () = revocations::follow(replicas, tls, &hub) => Ok(()),
+            served = server.serve(listener, handed_over.clone()) => served,
+            () = links::serve(&shared, links) => Ok(()),
+            failed = links::announce(&tls, dispatchers) => failed,
+            failed = follow::run(&shared, &tls, &genesis, replicas, wanted_paths) => failed,
+            () = keep_time(&shared) => Ok(()),
             () = stopping => Ok(()),
         }
     }
 }
 
-async fn keep_time(hub: &Mutex<Hub>) {
+async fn keep_time(shared: &Shared) {
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut metrics = monitor::Metrics::new();
     loop {
         ticks.tick().await;
-        let figures = {
-            let mut hub = hub.lock();
-            hub.tick();
-            hub.figures()
-        };
-        metrics.update(&figures);
+        metrics.update(&shared.with(|hub, now| {
+            hub.handle_tick(now);
+            hub.figures(now)
+        }));
     }
 }

@@ -1,12 +1,9 @@
 //! The dispatcher's metrics and status.
 
-use std::sync::Arc;
-
-use parking_lot::Mutex;
 use tally_node::metrics::{Counter, Gauge, counter, counter_with, gauge, gauge_with};
 use tally_node::{NodeStatus, status};
 
-use super::hub::Hub;
+use super::Shared;
 use crate::machine::{Class, Figures};
 
 type Reading = Box<dyn Fn(&Figures) -> u64 + Send + Sync>;
@@ -46,6 +43,9 @@ impl Metrics {
         });
         count("pool_given_up", "Witnesses that killed provers", |f| {
             f.counters.given_up
+        });
+        count("pool_out_of_time", "Jobs dropped when their time ran out", |f| {
+            f.counters.out_of_time
         });
 
         let mut show = |name, help, read: fn(&Figures) -> u64| {
@@ -103,10 +103,15 @@ impl Metrics {
     }
 }
 
-pub(super) fn publish_status(hub: Arc<Mutex<Hub>>) {
+pub(super) fn publish_status(shared: Shared) {
     status::publish(move || {
-        let hub = hub.lock();
-        let (figures, stopping) = (hub.figures(), hub.is_stopping());
+        let (figures, stopping, height) =
+            shared.with(|hub, now| (hub.figures(now), hub.is_stopping(), hub.height()));
+        let state = match (stopping, height) {
+            (true, _) => "draining",
+            (false, None) => "waiting for a block",
+            (false, Some(_)) => "serving",
+        };
         let Figures {
             counters,
             queued,
@@ -114,9 +119,10 @@ pub(super) fn publish_status(hub: Arc<Mutex<Hub>>) {
             ..
         } = figures;
         NodeStatus {
-            ready: !stopping,
-            state: if stopping { "draining" } else { "serving" }.to_owned(),
+            ready: !stopping && height.is_some(),
+            state: state.to_owned(),
             details: serde_json::json!({
+                "reference_height": height,
                 "provers_serving": figures.provers_serving,
                 "slots_serving": figures.slots_serving,
                 "slots_busy": figures.slots_busy,

@@ -1,0 +1,74 @@
+//! Having a witness checked ahead of its proof. Only a prover can see the owner's signature, so
+//! until then a job has no bearing on the account that it names.
+
+use super::{Dispatcher, Job, Output, ProverId, Task, Time, Waiting};
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Check {
+    NotWanted,
+    /// It waits in `unchecked`.
+    Wanted,
+    Sent,
+    Passed,
+}
+
+impl<J: Job> Dispatcher<J> {
+    /// A caller wants to hear when this job has passed.
+    pub fn handle_check_wanted(&mut self, now: Time, id: J::Id, caller: J::Caller) {
+        match self.jobs.get(&id).map(|entry| entry.check) {
+            Some(Check::Passed) => self.outputs.push_back(Output::Checked { caller }),
+            _ => self.want_check(now, id),
+        }
+    }
+
+    pub fn handle_check_passed(&mut self, now: Time, prover: ProverId, id: J::Id) {
+        if self.provers.end_lease(now, prover, Task::Check, id).is_none() {
+            return;
+        }
+        if let Some(entry) = self.jobs.get_mut(&id).filter(|it| it.check != Check::Passed) {
+            entry.check = Check::Passed;
+            let told = entry.callers.iter().map(|&caller| Output::Checked { caller });
+            self.outputs.extend(told);
+            let (applicant, asked, waiting) = (entry.applicant, entry.asked, entry.waiting);
+            self.lift_claims(now, applicant, asked);
+            if waiting == Waiting::InQueue {
+                self.charge_account(now, id);
+            }
+        }
+        self.after_answer(now, prover);
+    }
+
+    pub(super) fn want_check(&mut self, now: Time, id: J::Id) {
+        if let Some(entry) = self.jobs.get_mut(&id).filter(|it| it.check == Check::NotWanted) {
+            entry.check = Check::Wanted;
+            self.unchecked.push_back(id);
+            self.send_checks(now);
+        }
+    }
+
+    /// A witness that provers keep dying on is left to its proof's attempts, which are counted.
+    pub(super) fn check_again(&mut self, id: J::Id) {
+        if let Some(entry) = self.jobs.get_mut(&id)
+            && entry.check == Check::Sent
+            && entry.checks_sent < self.config.max_attempts
+        {
+            entry.check = Check::Wanted;
+            self.unchecked.push_front(id);
+        }
+    }
+
+    pub(super) fn send_checks(&mut self, now: Time) {
+        while let Some(&id) = self.unchecked.front() {
+            if let Some(entry) = self.jobs.get_mut(&id).filter(|it| it.check == Check::Wanted) {
+                let Some(prover) = self.provers.next_with_room(Task::Check) else {
+                    return;
+                };
+                (entry.check, entry.checks_sent) = (Check::Sent, entry.checks_sent + 1);
+                let (job, task) = (entry.job.clone(), Task::Check);
+                self.provers.grant(now, prover, task, id);
+                self.outputs.push_back(Output::Assign { prover, job, task });
+            }
+            self.unchecked.pop_front();
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Headers, revoked keys and old blocks' paths, from the replicas.
+//!
+//! Every replica is followed at once and the first to send a header wins, so a slow or silent one
+//! costs nothing and none has to be chosen.
+
+use anyhow::{Context, Result};
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use tally_api::pb::{FollowRequest, replica_client::ReplicaClient};
+use tally_api::{BlockPathAnswer, BlockSummary, Call};
+use tally_client::Client;
+use tally_node::{Role, Tls};
+use tally_protocol::{BlockPath, CheckedHeader, Genesis, HeaderChecker};
+use tally_timing::STALL;
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::timeout;
+use tonic::transport::Channel;
+
+use super::Shared;
+use crate::frames::Redial;
+
+struct Follower<'a> {
+    shared: &'a Shared,
+    tls: &'a Tls,
+    headers: HeaderChecker,
+    reads: Client,
+}
+
+/// Returns only if the replicas' addresses cannot be used.
+pub(super) async fn run(
+    shared: &Shared,
+    tls: &Tls,
+    genesis: &Genesis,
+    replicas: &[String],
+    wanted_paths: UnboundedReceiver<u64>,
+) -> Result<()> {
+    let follower = Follower {
+        shared,
+        tls,
+        headers: HeaderChecker::new(genesis.clone()),
+        reads: tls.replica_client(replicas)?,
+    };
+    let channels = tls.channels(Role::Replica, replicas)?;
+    let streams: Vec<_> = channels.into_iter().map(|it| follower.keep_following(it)).collect();
+    tokio::join!(join_all(streams), follower.fetch_paths(wanted_paths));
+    Ok(())
+}
+
+impl Follower<'_> {
+    async fn keep_following(&self, replica: Channel) {
+        let mut redial = Redial::default();
+        loop {
+            if let Err(error) = self.follow(replica.clone()).await {
+                tracing::debug!(error = format!("{error:#}"), "lost a replica's headers");
+            }
+            redial.pause().await;
+        }
+    }
+
+    async fn follow(&self, replica: Channel) -> Result<()> {
+        let request = FollowRequest {
+            from_height: self.shared.with(|hub, _| hub.height()),
+            headers_only: true,
+            ..Default::default()
+        };
+        let mut summaries = ReplicaClient::new(replica).follow(request).await?.into_inner();
+        while let Some(summary) = summaries.message().await? {
+            let BlockSummary { header, revoked, .. } = summary.try_into()?;
+            for key in revoked {
+                self.tls.refuse_key(key);
+                self.shared.with(|hub, now| hub.handle_revoked(now, key));
+            }
+            let header = self.headers.check(header)?;
+            if !self.shared.with(|hub, now| hub.handle_header(now, &header)) {
+                let before = self.path(header.height.saturating_sub(1), header.height).await?;
+                let (before, under) = &before;
+                self.shared.with(|hub, now| hub.handle_start(now, &header, before, under))?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn fetch_paths(&self, mut wanted: UnboundedReceiver<u64>) {
+        let mut fetches = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                Some(block) = wanted.recv() => fetches.push(self.fetch_path(block)),
+                Some(()) = fetches.next() => {}
+                else => return,
+            }
+        }
+    }
+
+    async fn fetch_path(&self, block: u64) {
+        let height = self.shared.with(|hub, _| hub.height()).unwrap_or(block);
+        let found = self.path(block, height).await.ok();
+        self.shared.with(|hub, now| hub.handle_path(now, block, found));
+    }
+
+    async fn path(&self, block: u64, min_height: u64) -> Result<(BlockPath, CheckedHeader)> {
+        let asked = self.reads.ask(Call::BlockPath { block }.at_least(min_height));
+        let answer = timeout(STALL, asked).await.context("no replica gave a block's path")?;
+        let BlockPathAnswer { tip, path } = answer?;
+        Ok((path, self.headers.check(tip)?))
+    }
+}

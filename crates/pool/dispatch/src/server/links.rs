@@ -1,0 +1,98 @@
+//! A task for each connection of a gateway, a prover or another dispatcher.
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use tally_node::{Connection, Peer, Role, Tls};
+use tally_pool_link::wire::Address;
+use tokio::sync::mpsc::{Receiver, unbounded_channel};
+use tokio::task::JoinSet;
+
+use super::Shared;
+use crate::frames::{Dialer, Redial, exchange};
+
+/// The longest host name, and a port.
+const MAX_ADDRESS_BYTES: usize = 260;
+
+/// Dropping this closes every link.
+pub(super) async fn serve(shared: &Shared, mut connections: Receiver<Connection>) {
+    let mut links = JoinSet::new();
+    while let Some(connection) = connections.recv().await {
+        while links.try_join_next().is_some() {}
+        if let Some(peer) = connection.caller().peer {
+            links.spawn(serve_link(shared.clone(), peer, connection));
+        }
+    }
+}
+
+async fn serve_link(shared: Shared, peer: Peer, connection: Connection) {
+    let link = {
+        let mut state = shared.0.lock();
+        state.last_link += 1;
+        state.last_link
+    };
+    let ended = match peer.role {
+        Role::Gateway => {
+            let (sender, mut outbox) = unbounded_channel();
+            shared.0.lock().gateways.insert(link, sender);
+            shared.with(|hub, _| hub.handle_gateway_joined(link));
+            exchange(connection, &mut outbox, |messages| {
+                shared.with(|hub, now| {
+                    messages.drain(..).for_each(|it| hub.handle_gateway_message(now, link, it));
+                });
+                Ok(())
+            })
+            .await
+        }
+        Role::Prover => {
+            let (sender, mut outbox) = unbounded_channel();
+            shared.0.lock().provers.insert(link, sender);
+            exchange(connection, &mut outbox, |messages| {
+                shared.with(|hub, now| {
+                    messages.drain(..).for_each(|it| hub.handle_prover_message(now, link, it));
+                });
+                Ok(())
+            })
+            .await
+        }
+        _ => {
+            let (_open, mut nothing) = unbounded_channel::<Address>();
+            exchange(connection, &mut nothing, |messages: &mut Vec<Address>| {
+                for address in messages.drain(..) {
+                    let is_own = address.dispatcher == peer.index;
+                    ensure!(is_own && address.address.len() <= MAX_ADDRESS_BYTES, "it gave a bad address");
+                    shared.with(|hub, _| hub.handle_announcement(address));
+                }
+                Ok(())
+            })
+            .await
+        }
+    };
+    if let Err(error) = ended {
+        tracing::debug!(%peer, error = format!("{error:#}"), "a link ended");
+    }
+    shared.with(|hub, now| hub.handle_closed(now, link));
+    let mut state = shared.0.lock();
+    state.gateways.remove(&link);
+    state.provers.remove(&link);
+}
+
+/// Keeps the other dispatchers told of this one's address, as they keep nothing over a restart.
+pub(super) async fn announce(tls: &Tls, dispatchers: &[String]) -> Result<()> {
+    let (dialer, dispatcher) = (Dialer::new(tls)?, tls.peer().index);
+    if let Some(address) = dispatchers.get(dispatcher as usize) {
+        let tell = async |(other, at): (u32, &String)| {
+            let mut redial = Redial::default();
+            loop {
+                if let Ok(stream) = dialer.dial(other, at).await {
+                    let ((sender, mut outbox), address) = (unbounded_channel(), address.clone());
+                    _ = sender.send(Address { dispatcher, address });
+                    _ = exchange(stream, &mut outbox, |_: &mut Vec<Address>| Ok(())).await;
+                }
+                redial.pause().await;
+            }
+        };
+        let others = (0..).zip(dispatchers).filter(|(other, _)| *other != dispatcher);
+        join_all(others.map(tell).collect::<Vec<_>>()).await;
+    }
+    std::future::pending().await
+}
