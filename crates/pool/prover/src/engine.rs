@@ -1,20 +1,17 @@
-//! One job: open the witness, run the kernel, prove.
+//! One task: open the witness, run the kernel, prove.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
-use tally_dispatch::wire::{Answer, Job, answer};
-use tally_kernel::{KernelError, SealingSecret, Witness, execute};
+use tally_kernel::{Executed, KernelError, SealingSecret, Witness, execute};
 use tally_node::{NodeFolder, ProveMode, metrics};
-use tally_proof::{Effort, PROOF_TIME, Prover};
-use tally_protocol::{Credential, Genesis, Intent, SigningKey, encode};
-use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep_until};
+use tally_pool_link::wire::{Answer, Sealed, Task, answer};
+use tally_proof::{Effort, Prover};
+use tally_protocol::{Credential, Genesis, Hash, Header, Intent, SigningKey, decode, encode};
 
-/// The kernel takes under a millisecond on a witness this small, so it needs no thread of its own.
-const SMALL_WITNESS_BYTES: usize = 32 << 10;
+/// The kernel takes under a millisecond on a job this small, so it needs no thread of its own.
+const SMALL_JOB_BYTES: usize = 32 << 10;
 
 pub struct Engine {
     genesis: Genesis,
@@ -73,44 +70,51 @@ impl Engine {
         self.credential.clone()
     }
 
-    /// A bad witness is answered at once, and a good one after a proof's time.
-    pub(crate) async fn answer(self: &Arc<Self>, job: Job) -> Result<Answer> {
-        let started = Instant::now();
-        let Job {
-            intent,
-            sealed_witness,
-        } = job;
-        let intent = Intent::decode(&self.genesis.network(), intent)
-            .context("the dispatcher sent a bad intent")?;
-        let id = intent.id();
-        let proof = if self.effort == Effort::Timer && sealed_witness.len() <= SMALL_WITNESS_BYTES {
-            self.prove(&intent, &sealed_witness)
-        } else {
-            let engine = self.clone();
-            spawn_blocking(move || engine.prove(&intent, &sealed_witness)).await?
+    /// Whether a proof's slot is held on a timer after [`answer`](Self::answer) has returned.
+    pub(crate) fn uses_timer(&self) -> bool {
+        self.effort == Effort::Timer
+    }
+
+    pub(crate) fn is_quick(&self, task: &Task) -> bool {
+        let bytes = task.sealed.as_ref().map_or(0, Sealed::bytes);
+        (task.check || self.uses_timer()) && bytes <= SMALL_JOB_BYTES
+    }
+
+    pub(crate) fn count_proof(&self) {
+        self.proofs_made.fetch_add(1, Relaxed);
+        self.proofs_metric.inc();
+    }
+
+    /// Blocks for as long as the work takes.
+    pub(crate) fn answer(&self, mut task: Task) -> Answer {
+        let executed = self.execute(&mut task);
+        let mut answer = Answer {
+            job: task.job,
+            check: task.check,
+            ..Answer::default()
         };
-        let result = match proof {
-            Ok(proof) => {
-                if self.effort == Effort::Timer {
-                    sleep_until(started + PROOF_TIME).await;
-                }
-                self.proofs_made.fetch_add(1, Relaxed);
-                self.proofs_metric.inc();
-                answer::Result::Proof(proof)
+        answer.result = Some(match executed {
+            Ok(_) if task.check => answer::Result::Proof(Bytes::new()),
+            Ok(executed) => {
+                let reference = executed.transaction().reference;
+                answer.reference_height = reference.height;
+                answer.reference_hash = Bytes::copy_from_slice(&reference.hash.0);
+                answer::Result::Proof(executed.prove(&self.prover, self.effort))
             }
             Err(fault) => {
                 self.refusals_metric.inc();
                 answer::Result::BadWitness(fault.to_string())
             }
-        };
-        Ok(Answer {
-            job: Bytes::copy_from_slice(&id.0),
-            result: Some(result),
-        })
+        });
+        answer
     }
 
-    fn prove(&self, intent: &Intent, sealed_witness: &[u8]) -> Result<Bytes, KernelError> {
-        let witness = Witness::open(&self.pool_secret, intent.id(), sealed_witness)?;
-        Ok(execute(&self.genesis, intent, &witness)?.prove(&self.prover, self.effort))
+    fn execute(&self, task: &mut Task) -> Result<Executed, KernelError> {
+        let Sealed { intent, witness } = task.sealed.take().unwrap_or_default();
+        let intent = Intent::decode(&self.genesis.network(), intent)?;
+        let reference: Header = decode("reference", &task.reference)?;
+        let path: Vec<_> = task.anchor_path.as_chunks().0.iter().copied().map(Hash).collect();
+        let witness = Witness::open(&self.pool_secret, intent.id(), &witness)?;
+        execute(&self.genesis, &intent, &witness, &reference, &path)
     }
 }

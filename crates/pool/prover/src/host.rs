@@ -10,15 +10,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use tally_dispatch::wire;
+use tally_dispatch::check_name;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
 use tokio_util::sync::CancellationToken;
 
 use crate::Nodes;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(50);
-/// Enough for 30,000 timer proofs a second. More threads only spend CPU on waking each other.
-const MAX_THREADS: usize = 8;
 
 /// A process that hosts prover nodes. Dropping this, or this process's death, ends it.
 pub struct Host {
@@ -30,9 +28,7 @@ pub struct Host {
 impl Host {
     /// Runs `program` (the `tally` binary) on a prover's folder, with no nodes yet.
     pub fn spawn(program: &Path, folder: &Path, log: Stdio) -> Result<Self> {
-        let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
         let mut process = Command::new(program)
-            .env("TOKIO_WORKER_THREADS", threads.to_string())
             .args(["prover", "--host", "--no-metrics", "--dir"])
             .arg(folder)
             .stdin(Stdio::piped())
@@ -95,7 +91,7 @@ impl Host {
     }
 
     fn send(&self, verb: &str, name: &str) -> Result<()> {
-        wire::check_name(name)?;
+        check_name(name)?;
         // One short write to a pipe is atomic, so threads need no lock.
         let line = format!("{verb} {name}\n");
         (&self.commands)

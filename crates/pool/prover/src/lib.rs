@@ -1,10 +1,11 @@
-//! A prover node: it pulls jobs from a dispatcher, runs the kernel on each witness, and proves it.
+//! A prover node: it takes jobs from a dispatcher, runs the kernel on each witness, and proves it.
 
 mod engine;
 mod host;
 mod node;
 mod nodes;
-mod session;
+pub mod slots;
+mod timer;
 
 use anyhow::Result;
 use tally_node::{NodeFolder, NodeStatus, status};
@@ -39,7 +40,7 @@ pub async fn run_with(
     let mut nodes = Nodes::new(Setup::from_folder(&folder)?);
     let (setup, stopping) = (nodes.setup(), shutdown.clone());
     status::publish(move || {
-        let connected = setup.connections() > 0;
+        let connected = setup.serving() > 0;
         let state = match (stopping.is_cancelled(), connected) {
             (true, _) => "draining",
             (false, true) => "serving",

@@ -1,40 +1,46 @@
-//! One prover node's life: which dispatcher it serves, and when it moves.
-//!
-//! Each node has a home dispatcher, by its name, and returns there when it can. That keeps the
-//! dispatchers evenly supplied with no coordination. It joins the next dispatcher before it leaves
-//! the last, so a false alarm loses no work.
+//! One prover node: its connections and its work, around [`Slots`].
 
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::time::Duration;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tally_dispatch::wire::{Hello, MAX_SLOTS};
-use tally_node::{NodeFolder, Peer, Tls};
-use tokio::sync::Semaphore;
+use parking_lot::Mutex;
+use tally_dispatch::MAX_SLOTS;
+use tally_dispatch::frames::{Dialer, Redial, SILENCE, exchange};
+use tally_node::{NodeFolder, Tls};
+use tally_pool_link::Time;
+use tally_pool_link::wire::{
+    Address, Answer, FromProver, Hello, MAX_DISPATCHERS, Task, ToProver, answer, from_prover,
+    to_prover::Message,
+};
+use tally_timing::{HICCUP, PROOF};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use tonic::transport::Endpoint;
 
 use crate::Engine;
-use crate::session::{Session, Signals};
+use crate::slots::{Link, Output, Slots};
+use crate::timer::Timer;
 
-/// How often, on average, a node that is away or gets no work looks for a better dispatcher.
-const REVIEW_INTERVAL: Duration = Duration::from_millis(1500);
-const FIRST_RECONNECT_DELAY: Duration = Duration::from_millis(50);
-const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
-/// No witness lives longer than this.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(15);
+/// Enough for the slowest proof that a dispatcher still waits for.
+const DRAIN_TIMEOUT: Duration = SILENCE.saturating_mul(4);
+/// A dispatcher that cannot be joined is logged once, after about a second.
+const FAILURES_TO_LOG: u32 = 5;
 
 /// What all the nodes of one process share.
 pub struct Setup {
-    engine: Arc<Engine>,
-    dispatchers: Vec<Endpoint>,
-    slots: u32,
-    pub(crate) connections: AtomicU32,
+    engine: Engine,
+    dialer: Dialer,
+    dispatchers: Vec<String>,
+    pub(crate) slots: u32,
+    serving: AtomicU32,
+    links_opened: AtomicU64,
 }
 
 impl Setup {
@@ -44,184 +50,211 @@ impl Setup {
     }
 
     pub fn new(engine: Engine, slots: u32, tls: &Tls, dispatchers: &[String]) -> Result<Self> {
-        ensure!(
-            (1..=MAX_SLOTS).contains(&slots),
-            "a prover has 1 to {MAX_SLOTS} slots"
-        );
+        ensure!((1..=MAX_SLOTS).contains(&slots), "a prover has 1 to {MAX_SLOTS} slots");
         ensure!(!dispatchers.is_empty(), "node.toml lists no dispatchers");
-        let endpoint =
-            |(index, address): (_, &String)| tls.endpoint(Peer::dispatcher(index), address);
-        let dispatchers = (0..)
-            .zip(dispatchers)
-            .map(endpoint)
-            .collect::<Result<_>>()?;
         Ok(Self {
-            engine: Arc::new(engine),
-            dispatchers,
+            engine,
+            dialer: Dialer::new(tls)?,
+            dispatchers: dispatchers.to_vec(),
             slots,
-            connections: AtomicU32::new(0),
+            serving: AtomicU32::new(0),
+            links_opened: AtomicU64::new(0),
         })
     }
 
-    pub fn engine(&self) -> &Arc<Engine> {
+    pub fn engine(&self) -> &Engine {
         &self.engine
     }
 
-    /// Open streams to dispatchers.
-    pub fn connections(&self) -> u32 {
-        self.connections.load(Relaxed)
+    /// Nodes that serve a dispatcher.
+    pub fn serving(&self) -> u32 {
+        self.serving.load(Relaxed)
     }
 }
 
-struct Current {
-    dispatcher: usize,
-    signals: Arc<Signals>,
+struct Node {
+    name: String,
+    setup: Arc<Setup>,
+    timer: Arc<Timer>,
+    started: Instant,
+    to_dial: UnboundedSender<Address>,
+    drain: CancellationToken,
+    state: Mutex<State>,
 }
 
-pub(crate) async fn run(setup: Arc<Setup>, name: String, drain: CancellationToken) {
-    let node = Node {
-        preference: preference(&name, setup.dispatchers.len()),
-        name,
-        setup: &setup,
+struct State {
+    slots: Slots,
+    outboxes: BTreeMap<Link, UnboundedSender<FromProver>>,
+}
+
+/// Dropping this drops the node's connections and its jobs.
+pub(crate) async fn run(setup: Arc<Setup>, timer: Arc<Timer>, name: String, drain: CancellationToken) {
+    let (number, count) = (number_of(&name), setup.dispatchers.len() as u64);
+    let (to_dial, mut addresses) = unbounded_channel();
+    for (dispatcher, address) in (0..).zip(setup.dispatchers.iter().cloned()) {
+        _ = to_dial.send(Address { dispatcher, address });
+    }
+    let state = State {
+        slots: Slots::new(setup.slots, number / count),
+        outboxes: BTreeMap::new(),
     };
-    // Shared by the streams, which overlap while the node moves.
-    let slots = Semaphore::new(setup.slots as usize);
-    let mut sessions = FuturesUnordered::new();
-    let mut current: Option<Arc<Current>> = None;
-    let mut moving = Box::pin(node.next_session(None));
+    let node = Arc::new(Node {
+        name,
+        setup,
+        timer,
+        started: Instant::now(),
+        to_dial,
+        drain,
+        state: Mutex::new(state),
+    });
+    let (mut links, mut dialled) = (FuturesUnordered::new(), [false; MAX_DISPATCHERS as usize]);
+    let mut draining = std::pin::pin!(node.drain.cancelled());
     loop {
         tokio::select! {
             biased;
-            Some(()) = sessions.next() => {}
-            () = drain.cancelled() => break,
-            (dispatcher, session) = &mut moving => {
-                let session: Session = session;
-                let joined = Arc::new(Current { dispatcher, signals: session.signals() });
-                sessions.push(session.serve(&setup, &slots));
-                moving.set(node.next_session(Some(joined.clone())));
-                if let Some(left) = current.replace(joined) {
-                    left.signals.leave.notify_one();
+            () = &mut draining => break,
+            Some(to) = addresses.recv() => {
+                if let Some(known @ false) = dialled.get_mut(to.dispatcher as usize) {
+                    *known = true;
+                    // A head start for one spreads a new fleet evenly before any is called over.
+                    let is_home = u64::from(to.dispatcher) == number % count;
+                    links.push(node.keep_connected(to, HICCUP * u32::from(!is_home)));
                 }
             }
+            Some(()) = links.next() => {}
         }
     }
-    drop(moving);
-    if let Some(current) = current {
-        current.signals.leave.notify_one();
-    }
-    let _ = timeout(DRAIN_TIMEOUT, sessions.count()).await;
+    node.with(|slots, _| slots.handle_stop());
+    _ = timeout(DRAIN_TIMEOUT, links.count()).await;
 }
 
-struct Node<'a> {
-    name: String,
-    /// The dispatchers by index, home first.
-    preference: Vec<usize>,
-    setup: &'a Setup,
-}
-
-impl Node<'_> {
-    /// Waits until there is a reason to move, and a dispatcher to move to.
-    async fn next_session(&self, current: Option<Arc<Current>>) -> (usize, Session) {
-        let mut order = self.preference.clone();
-        if let Some(current) = current {
-            tokio::select! {
-                better = self.find_better(&current) => return better,
-                () = current.signals.failed.notified() => {}
-            }
-            order.sort_by_key(|dispatcher| *dispatcher == current.dispatcher);
-        }
-        let mut delay = FIRST_RECONNECT_DELAY;
-        loop {
-            match self.join_first(&order, false).await {
-                Ok(joined) => return joined,
-                // Logged once in an outage, when it has lasted about a second.
-                Err(errors) if delay < MAX_RECONNECT_DELAY && delay * 2 >= MAX_RECONNECT_DELAY => {
-                    tracing::warn!(
-                        prover = self.name,
-                        ?errors,
-                        "no dispatcher takes this prover"
-                    );
-                }
-                Err(_) => {}
-            }
-            sleep(jittered(delay)).await;
-            delay = MAX_RECONNECT_DELAY.min(delay * 2);
-        }
-    }
-
-    async fn find_better(&self, current: &Current) -> (usize, Session) {
-        loop {
-            sleep(jittered(REVIEW_INTERVAL)).await;
-            let candidates = self.preference.iter().copied();
-            let is_other = |dispatcher: &usize| *dispatcher != current.dispatcher;
-            let better: Vec<_> = if current.signals.has_gateways.load(Relaxed) {
-                candidates.take_while(is_other).collect()
-            } else {
-                candidates.filter(is_other).collect()
+impl Node {
+    async fn keep_connected(self: &Arc<Self>, to: Address, delay: Duration) {
+        let mut redial = Redial::default();
+        sleep(delay).await;
+        while let Some(dialled) = (self.drain)
+            .run_until_cancelled(self.setup.dialer.dial(to.dispatcher, &to.address))
+            .await
+        {
+            let ended = match dialled {
+                Ok(stream) => self.serve_link(to.dispatcher, stream).await,
+                Err(error) => Err(error),
             };
-            if let Ok(joined) = self.join_first(&better, true).await {
-                return joined;
+            if redial.failures() == FAILURES_TO_LOG && !self.state.lock().slots.is_serving() {
+                let (prover, dispatcher) = (&self.name, to.dispatcher);
+                let error = ended.err().map(|error| format!("{error:#}"));
+                tracing::warn!(prover, dispatcher, error, "no dispatcher takes this prover");
             }
+            self.drain.run_until_cancelled(redial.pause()).await;
         }
     }
 
-    async fn join_first(
-        &self,
-        dispatchers: &[usize],
-        only_with_gateways: bool,
-    ) -> Result<(usize, Session), Vec<String>> {
-        let mut errors = Vec::new();
-        for &dispatcher in dispatchers {
-            let hello = Hello {
-                name: self.name.clone(),
-                slots: self.setup.slots,
-                credential: self.setup.engine.credential(),
-                only_with_gateways,
-            };
-            match Session::open(&self.setup.dispatchers[dispatcher], hello).await {
-                Ok(session) => {
-                    tracing::debug!(prover = self.name, dispatcher, "joined a dispatcher");
-                    return Ok((dispatcher, session));
+    async fn serve_link(
+        self: &Arc<Self>,
+        dispatcher: u32,
+        stream: impl tokio::io::AsyncRead + tokio::io::AsyncWrite,
+    ) -> Result<()> {
+        let number = self.setup.links_opened.fetch_add(1, Relaxed);
+        let (link, (sender, mut outbox)) = (Link { dispatcher, number }, unbounded_channel());
+        let hello = Hello {
+            name: self.name.clone(),
+            slots: self.setup.slots,
+            credential: self.setup.engine.credential(),
+        };
+        sender.send(from_prover::Message::Hello(hello).into())?;
+        self.state.lock().outboxes.insert(link, sender);
+        let ended = exchange(stream, &mut outbox, |messages: &mut Vec<ToProver>| {
+            for message in messages.drain(..).filter_map(|it| it.message) {
+                match message {
+                    Message::Task(task) => self.with(|slots, _| slots.handle_task(link, task)),
+                    Message::ComeFrom(from) => self.with(|slots, now| slots.handle_call(now, link, from)),
+                    Message::Echo(echo) => self.with(|slots, _| slots.handle_echo(link, echo)),
+                    Message::Dispatcher(address) => _ = self.to_dial.send(address),
+                    Message::Refused(why) => bail!(why),
                 }
-                Err(error) => errors.push(format!("dispatcher-{dispatcher}: {error:#}")),
+            }
+            Ok(())
+        })
+        .await;
+        self.state.lock().outboxes.remove(&link);
+        self.with(|slots, _| slots.handle_closed(link));
+        ended
+    }
+
+    /// Gives the slots one input, and carries out whatever comes of it.
+    fn with(self: &Arc<Self>, input: impl FnOnce(&mut Slots, Time)) {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        let was_serving = state.slots.is_serving();
+        input(&mut state.slots, now - self.started);
+        match (was_serving, state.slots.is_serving()) {
+            (false, true) => _ = self.setup.serving.fetch_add(1, Relaxed),
+            (true, false) => _ = self.setup.serving.fetch_sub(1, Relaxed),
+            _ => {}
+        }
+        while let Some(output) = state.slots.poll_output() {
+            match output {
+                Output::Send(link, message) => {
+                    // A link that has ended takes no answers.
+                    _ = state.outboxes.get(&link).map(|it| it.send(message.into()));
+                }
+                Output::Work(link, task) => {
+                    if let Some(answer) = self.work(link, task, Instant::now() + PROOF) {
+                        state.slots.handle_done(link, answer);
+                    }
+                }
             }
         }
-        Err(errors)
+    }
+
+    /// Returns the answer if it is ready at once, as that to a bad witness or a check is.
+    fn work(self: &Arc<Self>, link: Link, task: Task, due: Instant) -> Option<Answer> {
+        if self.setup.engine.is_quick(&task) {
+            return self.hold(link, self.setup.engine.answer(task), due);
+        }
+        let (node, setup) = (Arc::downgrade(self), self.setup.clone());
+        spawn_blocking(move || {
+            let answer = setup.engine.answer(task);
+            if let Some(node) = node.upgrade()
+                && let Some(answer) = node.hold(link, answer, due)
+            {
+                node.finish(link, answer);
+            }
+        });
+        None
+    }
+
+    /// Keeps a timer proof until it is due, and returns any other answer.
+    fn hold(self: &Arc<Self>, link: Link, answer: Answer, due: Instant) -> Option<Answer> {
+        if !(is_proof(&answer) && self.setup.engine.uses_timer()) {
+            return Some(answer);
+        }
+        let node = Arc::downgrade(self);
+        self.timer.at(due, move || _ = node.upgrade().map(|node| node.finish(link, answer)));
+        None
+    }
+
+    fn finish(self: &Arc<Self>, link: Link, answer: Answer) {
+        if is_proof(&answer) {
+            self.setup.engine.count_proof();
+        }
+        self.with(|slots, _| slots.handle_done(link, answer));
     }
 }
 
-fn jittered(delay: Duration) -> Duration {
-    delay.mul_f64(rand::random_range(0.5..1.5))
+impl Drop for Node {
+    fn drop(&mut self) {
+        let was_serving = self.state.get_mut().slots.is_serving();
+        self.setup.serving.fetch_sub(was_serving.into(), Relaxed);
+    }
 }
 
-/// Consecutive numbers take turns for a home, and those who share one take turns for a second
-/// choice. A name with no number at its end gets one by hashing.
-fn preference(name: &str, dispatchers: usize) -> Vec<usize> {
+fn is_proof(answer: &Answer) -> bool {
+    !answer.check && matches!(answer.result, Some(answer::Result::Proof(_)))
+}
+
+/// The number at the end of a name. A name with none gets one by hashing.
+fn number_of(name: &str) -> u64 {
     let digits = &name[name.trim_end_matches(|c: char| c.is_ascii_digit()).len()..];
-    let hashed = |_| BuildHasherDefault::<DefaultHasher>::default().hash_one(name) as usize;
-    let number: usize = digits.parse().unwrap_or_else(hashed);
-    let mut order: Vec<_> = (0..dispatchers).collect();
-    order.rotate_left(number % dispatchers);
-    order[1..].rotate_left(number / dispatchers % (dispatchers - 1).max(1));
-    order
-}
-
-#[cfg(test)]
-mod tests {
-    use super::preference;
-
-    #[test]
-    fn homes_and_second_choices_are_spread_evenly() {
-        let mut orders: Vec<_> = (0..6)
-            .map(|n| preference(&format!("node-{n}"), 3))
-            .collect();
-        orders.sort();
-        orders.dedup();
-        assert_eq!(
-            orders.len(),
-            6,
-            "each order of three dispatchers is used once"
-        );
-        assert_eq!(preference("no-number", 1), [0]);
-    }
+    let hashed = |_| BuildHasherDefault::<DefaultHasher>::default().hash_one(name);
+    digits.parse().unwrap_or_else(hashed)
 }

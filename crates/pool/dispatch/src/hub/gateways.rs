@@ -115,7 +115,7 @@ impl Hub {
             Some(Message::Recall(wire::Recall { limit: None })) => {
                 for (_, whereabouts) in gateway.jobs_in_order() {
                     if let Whereabouts::Admitted(key) = whereabouts {
-                        self.machine.give_back(now, key);
+                        self.machine.handle_recall_of(now, key);
                     }
                 }
             }

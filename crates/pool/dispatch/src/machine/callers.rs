@@ -35,13 +35,15 @@ impl<J: Job> Dispatcher<J> {
     }
 
     /// Gives the job back to its callers, unless a prover holds it.
-    pub fn give_back(&mut self, now: Time, id: J::Id) {
-        if self.jobs.get(&id).is_some_and(|entry| entry.unanswered == 0)
-            && let Some(entry) = self.remove_job(now, id)
-        {
-            let returned = entry.callers.iter().map(|&caller| Output::Returned { caller });
-            self.outputs.extend(returned);
+    pub fn handle_recall_of(&mut self, now: Time, id: J::Id) {
+        if self.jobs.get(&id).is_some_and(|entry| entry.unanswered == 0) {
+            self.give_back(now, id);
         }
+    }
+
+    pub(super) fn give_back(&mut self, now: Time, id: J::Id) {
+        let callers = self.remove_job(now, id).into_iter().flat_map(|it| it.callers);
+        self.outputs.extend(callers.map(|caller| Output::Returned { caller }));
     }
 
     pub(super) fn add_copy(&mut self, now: Time, request: Request<J>) {

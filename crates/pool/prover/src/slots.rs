@@ -1,0 +1,170 @@
+//! One prover's slots, and the dispatcher that it offers them to. No I/O and no clock.
+//!
+//! A prover is connected to every dispatcher. It serves the first that welcomes it, until that link
+//! ends or another dispatcher calls it over.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tally_pool_link::Time;
+use tally_pool_link::wire::{Answer, Offer, Task, answer, from_prover::Message};
+use tally_timing::STALL;
+
+/// A dispatcher behind a clogged link may go on calling for a while, on news that is out of date.
+/// Gateways take longer than this to use one again.
+const NO_RETURN: Duration = STALL;
+
+/// One connection to one dispatcher.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Link {
+    pub dispatcher: u32,
+    /// Tells it from earlier connections to the same one.
+    pub number: u64,
+}
+
+#[derive(Debug)]
+pub enum Output {
+    Send(Link, Message),
+    /// Answer with [`Slots::handle_done`].
+    Work(Link, Task),
+}
+
+pub struct Slots {
+    slots: u32,
+    /// Spreads the provers of a lost dispatcher over the others.
+    seed: u64,
+    /// The links that have welcomed this prover, each with the proofs in progress for it.
+    links: BTreeMap<Link, u32>,
+    serving: Option<Link>,
+    /// The dispatcher that it was last called away from, and when.
+    left: Option<(u32, Time)>,
+    busy: u32,
+    /// Tasks of the link that is served, which wait for a slot.
+    spares: VecDeque<Task>,
+    stopping: bool,
+    outputs: VecDeque<Output>,
+}
+
+impl Slots {
+    pub fn new(slots: u32, seed: u64) -> Self {
+        Self {
+            slots,
+            seed,
+            links: BTreeMap::new(),
+            serving: None,
+            left: None,
+            busy: 0,
+            spares: VecDeque::new(),
+            stopping: false,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.serving.is_some()
+    }
+
+    pub fn handle_echo(&mut self, link: Link, echo: u64) {
+        self.outputs.push_back(Output::Send(link, Message::Echo(echo)));
+        if !self.links.contains_key(&link) {
+            self.links.insert(link, 0);
+            match self.serving.is_some() || self.stopping {
+                true => self.offer(link),
+                false => self.serve(Some(link)),
+            }
+        }
+    }
+
+    pub fn handle_closed(&mut self, link: Link) {
+        self.links.remove(&link);
+        if self.serving == Some(link) {
+            self.spares.clear();
+            let turn = self.seed as usize % self.links.len().max(1);
+            self.serve(self.links.keys().nth(turn).copied());
+        }
+    }
+
+    pub fn handle_call(&mut self, now: Time, link: Link, from: u32) {
+        let has_just_left = |(left, at)| left == link.dispatcher && now < at + NO_RETURN;
+        if self.serving.is_some_and(|it| it.dispatcher == from)
+            && self.links.contains_key(&link)
+            && !self.left.is_some_and(has_just_left)
+        {
+            self.left = Some((from, now));
+            self.serve(Some(link));
+        }
+    }
+
+    /// Takes no more tasks. Each dispatcher closes its link once it has all its answers.
+    pub fn handle_stop(&mut self) {
+        self.stopping = true;
+        self.serve(None);
+    }
+
+    pub fn handle_task(&mut self, link: Link, task: Task) {
+        if self.serving != Some(link) {
+            self.decline(link, task);
+        } else if task.check {
+            self.outputs.push_back(Output::Work(link, task));
+        } else {
+            self.spares.push_back(task);
+            self.fill();
+        }
+    }
+
+    pub fn handle_done(&mut self, link: Link, answer: Answer) {
+        let took_slot = !answer.check;
+        self.outputs.push_back(Output::Send(link, Message::Answer(answer)));
+        if took_slot {
+            self.busy -= 1;
+            self.links.entry(link).and_modify(|proofs| *proofs -= 1);
+            if let Some(serving) = self.serving.filter(|serving| *serving != link) {
+                self.offer(serving);
+            }
+            self.fill();
+        }
+    }
+
+    fn fill(&mut self) {
+        while let Some(link) = self.serving.filter(|_| self.busy < self.slots)
+            && let Some(task) = self.spares.pop_front()
+        {
+            self.busy += 1;
+            self.links.entry(link).and_modify(|proofs| *proofs += 1);
+            self.outputs.push_back(Output::Work(link, task));
+        }
+    }
+
+    fn serve(&mut self, link: Option<Link>) {
+        let before = std::mem::replace(&mut self.serving, link);
+        for link in self.links.keys().copied().collect::<Vec<_>>() {
+            self.offer(link);
+        }
+        while let Some((before, task)) = before.zip(self.spares.pop_front()) {
+            self.decline(before, task);
+        }
+    }
+
+    /// Slots that still work for another link are offered as they come free.
+    fn offer(&mut self, to: Link) {
+        let offer = Offer {
+            serving: self.serving.map(|link| link.dispatcher),
+            slots: self.slots - (self.busy - self.links[&to]),
+        };
+        self.outputs.push_back(Output::Send(to, Message::Offer(offer)));
+    }
+
+    fn decline(&mut self, link: Link, task: Task) {
+        let answer = Answer {
+            job: task.job,
+            check: task.check,
+            result: Some(answer::Result::Declined(true)),
+            ..Answer::default()
+        };
+        self.outputs.push_back(Output::Send(link, Message::Answer(answer)));
+    }
+}
