@@ -4,7 +4,7 @@ use crate::pool::*;
 
 /// One slot, busy, with a full queue of 8 s: jobs 0 to 40.
 fn full_pool() -> Pool {
-    let mut pool = Pool::new(1, 1);
+    let mut pool = Pool::holding(41, 1);
     (0..=40).for_each(|number| pool.ask(payment(number)));
     assert_eq!(pool.answers, []);
     pool
@@ -22,65 +22,47 @@ fn keep_full(pool: &mut Pool, time: std::time::Duration) {
 }
 
 #[test]
-fn a_refusal_quotes_the_wait_behind_the_queue_and_the_line() {
+fn a_ticket_is_given_only_beyond_the_queue_with_the_wait_behind_it() {
     let mut pool = full_pool();
-    let first = pool.refusal_of(payment(100));
-    assert_eq!(
-        (first.cause, first.expected_wait),
-        (Cause::Busy, PROOF * 41)
-    );
-    assert_eq!(pool.refusal_of(payment(101)).expected_wait, PROOF * 42);
-    assert!(first.retry_after > secs(1) && first.retry_after < first.expected_wait);
-    assert_eq!(pool.figures().in_line.payments, 2);
+    let refusal = pool.refusal_of(payment(100));
+    assert_eq!((refusal.cause, refusal.expected_wait), (Cause::Full, PROOF * 41));
+    assert!(refusal.ticket.is_some() && refusal.retry_after < refusal.expected_wait);
+    assert_eq!(pool.figures().in_line.payments, 1);
 }
 
 #[test]
-fn a_job_that_would_expire_in_the_queue_is_not_admitted() {
+fn a_job_with_too_little_time_left_takes_no_slot() {
+    let mut pool = Pool::new(1, 1);
+    pool.machine.handle_block_interval(secs(1));
+    let refusal = pool.refusal_of(Request { time_left: secs(1) + PROOF, ..payment(1) });
+    assert_eq!((refusal.cause, pool.assigned.len()), (Cause::OutOfTime, 0));
+}
+
+#[test]
+fn a_job_whose_turn_does_not_come_in_time_is_dropped_and_wastes_no_proof() {
+    let mut pool = Pool::new(1, 1);
+    (0..400).for_each(|number| pool.ask(Request { time_left: secs(15), ..payment(number) }));
+    pool.run(secs(15));
+    let counters = pool.figures().counters;
+    assert_eq!(pool.answers.len(), 400);
+    assert_eq!((counters.out_of_time + counters.proofs_made, counters.proofs_wasted), (400, 0));
+    assert!((70..=73).contains(&counters.proofs_made), "14.7 s hold 73 proofs");
+}
+
+#[test]
+fn an_impatient_copy_does_not_cut_short_the_owners_time() {
     let mut pool = Pool::new(1, 1);
     (0..20).for_each(|number| pool.ask(payment(number)));
-    assert_eq!(
-        pool.refusal_of(Request {
-            time_left: secs(4),
-            ..payment(50)
-        })
-        .cause,
-        Cause::Busy
-    );
+    pool.ask(Request { caller: 51, time_left: secs(1), ..payment(50) });
+    pool.ask(payment(50));
     pool.run(secs(5));
-    assert_eq!(
-        pool.refusal_of(Request {
-            time_left: secs(1),
-            ..payment(51)
-        })
-        .cause,
-        Cause::TooLate
-    );
-}
-
-#[test]
-fn a_job_whose_turn_does_not_come_in_time_gets_a_ticket_not_a_proof() {
-    let mut pool = Pool::new(10, 1);
-    (0..400).for_each(|number| pool.ask(payment(number)));
-    (1..10).for_each(|prover| pool.kill(prover));
-    pool.run(LIFE);
-    let has_ticket = |answer: &Answer| matches!(answer, Answer::Refused(r) if r.ticket.is_some());
-    let tickets = pool
-        .answers
-        .iter()
-        .filter(|(_, answer)| has_ticket(answer))
-        .count() as u64;
-    let counters = pool.figures().counters;
-    assert_eq!(
-        (tickets + counters.proofs_made, counters.proofs_wasted),
-        (400, 0)
-    );
-    assert!(counters.proofs_made <= 70, "14 s hold 70 proofs");
+    assert_eq!(pool.answer(50), Some(Answer::Proved(50)));
 }
 
 #[test]
 fn a_ticket_keeps_its_place_with_a_rebuilt_witness_at_another_dispatcher() {
     let ticket = full_pool().refusal_of(payment(100)).ticket.unwrap();
-    let mut other = Pool::new(1, 1);
+    let mut other = Pool::holding(41, 1);
     other.run(secs(1));
     keep_full(&mut other, secs(5));
     let (started, offered) = (other.assigned.len(), other.figures().counters.offered);
@@ -90,43 +72,13 @@ fn a_ticket_keeps_its_place_with_a_rebuilt_witness_at_another_dispatcher() {
         ticket: Some(ticket),
         ..payment(100)
     });
+    assert_eq!(other.figures().in_line.payments, 1, "the last in the queue gave way");
     other.run(PROOF);
     assert_eq!(other.assigned[started], (0, 101));
     assert_eq!(
         other.figures().counters.offered,
         offered,
         "it was counted where it first asked"
-    );
-    assert_eq!(
-        other.figures().in_line.payments,
-        1,
-        "the last in the queue gave way"
-    );
-}
-
-#[test]
-fn hammering_with_or_without_the_ticket_changes_nothing() {
-    let mut pool = full_pool();
-    let Refusal {
-        ticket,
-        retry_after,
-        ..
-    } = pool.refusal_of(payment(100));
-    for shown in [ticket, None, ticket, None] {
-        pool.run(retry_after.mul_f64(0.24));
-        assert_eq!(
-            pool.refusal_of(Request {
-                ticket: shown,
-                ..payment(100)
-            })
-            .ticket,
-            ticket
-        );
-    }
-    let figures = pool.figures();
-    assert_eq!(
-        (figures.counters.offered.payments, figures.in_line.payments),
-        (42, 1)
     );
 }
 
@@ -158,7 +110,7 @@ fn a_stale_or_borrowed_ticket_is_worth_nothing() {
         ..payment(101)
     });
     assert_eq!(borrowed.ticket.unwrap().place, pool.now);
-    keep_full(&mut pool, Config::default().ticket_life);
+    keep_full(&mut pool, Config::default().ticket_life + secs(25));
     let stale = pool.refusal_of(Request {
         ticket,
         ..payment(100)
@@ -217,9 +169,8 @@ fn payments_go_before_claims_but_claims_keep_their_share() {
 
 #[test]
 fn a_bulk_claim_does_not_stand_behind_the_line_of_claims() {
-    let mut pool = full_pool();
-    pool.ask(claim(100));
-    (101..200).for_each(|number| _ = pool.refusal_of(claim(number)));
+    let mut pool = Pool::new(1, 1);
+    (100..200).for_each(|number| pool.ask(claim(number)));
     pool.ask(bulk_claim(200));
     keep_full(&mut pool, secs(12));
     assert_eq!(pool.answer(200), Some(Answer::Proved(200)));
@@ -243,77 +194,34 @@ fn a_flood_of_bulk_claims_takes_no_turn_from_payments_and_half_from_claims() {
 }
 
 #[test]
-fn a_bulk_claim_displaces_its_own_claim_and_is_displaced_by_its_own_payment() {
-    let mut pool = full_pool();
-    let of_account = |request: Request<TestJob>| Request {
-        applicant: Applicant {
-            account: 100,
-            ..request.applicant
-        },
-        ..request
-    };
-    pool.ask(claim(100));
-    pool.ask(of_account(bulk_claim(101)));
-    let queued = pool.figures().queued;
-    assert_eq!((queued.claims, queued.bulk_claims), (0, 1));
-    pool.ask(of_account(payment(102)));
-    let figures = pool.figures();
-    assert_eq!(
-        figures.queued.all_claims() + figures.in_line.all_claims(),
-        0
-    );
-}
-
-#[test]
-fn a_payment_displaces_its_own_waiting_claim_and_no_other() {
-    let mut pool = full_pool();
-    pool.ask(claim(100));
-    pool.refusal_of(claim(101));
-    pool.refusal_of(claim(102));
-    for account in [100, 101] {
-        let applicant = payment(account).applicant;
-        pool.ask(Request {
-            applicant,
-            ..payment(account + 100)
-        });
+fn a_payment_waits_for_one_free_slot_however_many_claims_are_queued() {
+    let mut pool = Pool::new(10, 4);
+    (0..5000).for_each(|number| pool.ask(claim(number)));
+    pool.run(secs(2) + STEP);
+    for number in 10_000..10_020 {
+        pool.ask(payment(number));
     }
-    assert!(matches!(pool.answer(100), Some(Answer::Refused(told)) if told.ticket.is_some()));
-    let figures = pool.figures();
-    assert_eq!((figures.queued.claims, figures.in_line.claims), (0, 1));
+    pool.run(2 * PROOF);
+    assert!((10_000..10_020).all(|number| pool.answer(number).is_some()));
 }
 
 #[test]
-fn one_account_cannot_fill_the_pool() {
-    let mut pool = Pool::new(100, 4);
-    let greedy = |number| Request {
-        applicant: payment(0).applicant,
-        ..payment(number)
-    };
-    (0..8).for_each(|number| pool.ask(greedy(number)));
-    assert_eq!(pool.refusal_of(greedy(8)).cause, Cause::AccountLimit);
-    pool.run(PROOF);
-    pool.ask(greedy(8));
-    assert_eq!(pool.assigned.len(), 9);
+fn payments_push_claims_out_of_a_full_queue_but_never_all_of_them() {
+    let mut pool = Pool::holding(160, 1);
+    (0..160).for_each(|number| pool.ask(claim(number)));
+    (1000..1400).for_each(|number| pool.ask(payment(number)));
+    let queued = pool.figures().queued;
+    assert_eq!((queued.payments, queued.claims), (149, 10));
+    assert_eq!(pool.answer(1), None, "the earliest claims stay");
 }
 
 #[test]
-fn the_queue_the_copies_and_the_line_are_bounded() {
-    let config = Config {
-        max_bytes: 5000,
-        max_copies: 2,
-        max_holders: 3,
-        ..Config::default()
-    };
+fn copies_and_held_jobs_are_bounded() {
+    let config = Config { max_bytes: 8 * BYTES, max_copies: 2, ..Config::default() };
     let mut pool = Pool::with(config, 1, 1);
     (0..2).for_each(|_| pool.ask(payment(0)));
-    assert_eq!(pool.refusal_of(payment(0)).cause, Cause::AccountLimit);
-    (1..4).for_each(|number| pool.ask(payment(number)));
-    assert!((4..20).all(|number| pool.refusal_of(payment(number)).ticket.is_some()));
-    assert_eq!(
-        (
-            pool.figures().queued.payments,
-            pool.figures().in_line.payments
-        ),
-        (3, 3)
-    );
+    assert_eq!(pool.refusal_of(payment(0)).cause, Cause::Full);
+    let held = |number| Request { held: true, ..payment(number) };
+    (1..=2).for_each(|number| pool.ask(held(number)));
+    assert_eq!(pool.refusal_of(held(3)).cause, Cause::Full);
 }

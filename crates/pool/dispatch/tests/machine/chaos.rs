@@ -11,7 +11,8 @@ use crate::pool::*;
 fn every_request_gets_exactly_one_answer_and_only_its_own_proof() {
     for seed in 0..200 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let mut pool = Pool::new(3, 2);
+        let max_bytes = [30 * BYTES, 1 << 30][seed as usize % 2];
+        let mut pool = Pool::with(Config { max_bytes, ..Config::default() }, 3, 2);
         let (mut provers, mut job_of) = (3, BTreeMap::new());
         for caller in 0..2000 {
             let prover = rng.random_range(provers - 3..provers);
@@ -24,8 +25,13 @@ fn every_request_gets_exactly_one_answer_and_only_its_own_proof() {
                 4 => pool.input(|machine, now| machine.handle_prover_draining(now, prover)),
                 5 => drop(pool.frozen.insert(prover)),
                 6 => drop(pool.frozen.pop_first()),
-                7 => drop(pool.liars.insert(prover)),
-                8..30 => pool.run(ms(rng.random_range(0..200))),
+                7 => pool.input(|machine, now| machine.handle_bad_proof(now, prover)),
+                8 => pool.input(|machine, now| machine.handle_recall(now, 3, |_| true)),
+                9..15 => {
+                    let id = caller / 2 + rng.random_range(0..40);
+                    pool.input(|machine, now| machine.handle_release(now, id));
+                }
+                15..35 => pool.run(ms(rng.random_range(0..200))),
                 _ => {
                     let id = caller / 2 + rng.random_range(0..40);
                     let mut request = match id % 6 {
@@ -34,10 +40,11 @@ fn every_request_gets_exactly_one_answer_and_only_its_own_proof() {
                         _ => payment(id),
                     };
                     request.caller = caller;
-                    request.applicant.account = id % 50;
+                    request = link(request, id % 7, id / 7 % 5);
+                    (request.held, request.check) = (rng.random_bool(0.2), rng.random_bool(0.2));
                     request.time_left = ms(rng.random_range(500..15_000));
                     request.own_proof = rng.random_bool(0.1).then_some(secs(1));
-                    if rng.random_bool(0.1) {
+                    if id % 11 == 0 {
                         request.job.witness = Witness::Bad;
                     }
                     job_of.insert(caller, id);

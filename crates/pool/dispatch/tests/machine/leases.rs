@@ -24,27 +24,6 @@ fn copies_of_a_job_share_one_proof_even_when_they_come_late() {
 }
 
 #[test]
-fn a_bad_witness_under_an_honest_intent_costs_only_its_sender() {
-    let mut pool = Pool::new(1, 1);
-    pool.ask(payment(9));
-    let job = TestJob {
-        id: 1,
-        witness: Witness::Bad,
-    };
-    (10..20).for_each(|caller| {
-        pool.ask(Request {
-            caller,
-            job,
-            ..payment(1)
-        })
-    });
-    pool.ask(payment(1));
-    pool.run(secs(1));
-    assert_eq!(pool.answer(1), Some(Answer::Proved(1)));
-    assert!((10..20).all(|caller| pool.answer(caller) == Some(Answer::BadWitness)));
-}
-
-#[test]
 fn a_dead_provers_job_restarts_at_once_and_ahead_of_the_queue() {
     let mut pool = Pool::new(2, 1);
     (1..=4).for_each(|number| pool.ask(payment(number)));
@@ -98,7 +77,7 @@ fn a_prover_past_its_lease_gets_no_more_jobs_and_is_dropped_in_the_end() {
     pool.ask(payment(1));
     pool.run(secs(1));
     (2..10).for_each(|number| pool.ask(payment(number)));
-    pool.run(LIFE);
+    pool.run(Config::default().max_overdue);
     assert_eq!(
         pool.assigned
             .iter()
@@ -123,7 +102,7 @@ fn leases_grow_when_every_proof_is_slow() {
 }
 
 #[test]
-fn a_witness_that_kills_provers_is_given_up_and_stays_refused_when_rebuilt() {
+fn a_witness_that_kills_provers_is_given_up_and_stays_refused() {
     let mut pool = Pool::new(5, 1);
     pool.ask(payment(1));
     for prover in 0..3 {
@@ -134,37 +113,47 @@ fn a_witness_that_kills_provers_is_given_up_and_stays_refused_when_rebuilt() {
     }
     assert!(matches!(pool.answer(1), Some(Answer::Refused(r)) if r.cause == Cause::GivenUp));
 
-    let rebuilt = || Request {
-        job: payment(2).job,
-        ..payment(1)
-    };
-    assert_eq!(pool.refusal_of(rebuilt()).cause, Cause::GivenUp);
+    assert_eq!(pool.refusal_of(payment(1)).cause, Cause::GivenUp);
     assert_eq!(pool.assigned.len(), 3);
 
+    pool.ask(link(payment(2), 1, 1));
+    assert_eq!(pool.assigned.len(), 4, "the account that it names is not to blame");
     pool.run(Config::default().poison_memory + secs(1));
-    pool.ask(rebuilt());
-    assert_eq!(pool.assigned.len(), 4);
+    pool.ask(payment(1));
+    assert_eq!(pool.assigned.len(), 5);
 }
 
 #[test]
-fn provers_that_return_bad_proofs_are_dropped_and_the_job_is_not_blamed() {
-    let mut pool = Pool::new(5, 1);
-    pool.liars.extend(0..4);
+fn a_prover_with_a_bad_proof_is_dropped_and_its_other_jobs_run_elsewhere() {
+    let mut pool = Pool::new(2, 2);
+    (1..=2).for_each(|number| pool.ask(payment(number)));
+    pool.input(|machine, now| machine.handle_bad_proof(now, 0));
+    pool.run(PROOF);
+    assert_eq!(pool.dismissed, [(0, Dismissal::BadProof)]);
+    assert_eq!(pool.assigned, [(0, 1), (1, 2), (1, 1)]);
+    assert_eq!(pool.figures().counters.proofs_made, 2);
+}
+
+#[test]
+fn a_job_that_provers_decline_is_not_taken_for_poison() {
+    let mut pool = Pool::new(6, 1);
     pool.ask(payment(1));
-    pool.run(secs(2));
+    for prover in 0..5 {
+        pool.input(|machine, now| {
+            machine.handle_prover_draining(now, prover);
+            machine.handle_declined(now, prover, Task::Prove, 1);
+        });
+    }
+    pool.run(PROOF);
     assert_eq!(pool.answers, [(1, Answer::Proved(1))]);
-    assert_eq!(
-        pool.dismissed,
-        [0, 1, 2, 3].map(|prover| (prover, Dismissal::BadProof))
-    );
 }
 
 #[test]
 fn a_result_for_a_job_that_the_prover_does_not_hold_is_ignored() {
     let mut pool = Pool::new(2, 1);
     pool.ask(payment(1));
-    pool.input(|machine, now| machine.handle_proof(now, 1, 1, 1));
-    pool.input(|machine, now| machine.handle_bad_witness(now, 1, 1, ()));
+    pool.input(|machine, now| machine.handle_proof(now, 1, 1, |_| 1));
+    pool.input(|machine, now| machine.handle_bad_witness(now, 1, Task::Prove, 1, ()));
     assert_eq!(pool.answers, []);
 }
 
@@ -182,22 +171,30 @@ fn a_draining_prover_finishes_its_jobs_and_takes_no_more() {
 }
 
 #[test]
-fn waiting_jobs_are_sent_elsewhere_with_their_places_when_the_last_prover_leaves() {
-    let mut pool = Pool::new(1, 1);
-    let asked = pool.now;
+fn jobs_outlast_the_last_prover_in_their_order_or_until_their_time_runs_out() {
+    let mut pool = Pool::new(2, 1);
+    pool.ask(Request { time_left: secs(5), ..payment(0) });
     (1..=3).for_each(|number| pool.ask(payment(number)));
-    pool.run(ms(100));
-    pool.kill(0);
-    assert_eq!((pool.answers.len(), pool.machine.weight()), (3, 0));
-    for (_, answer) in pool.answers {
-        let Answer::Refused(refusal) = answer else {
-            panic!("{answer:?}")
-        };
-        assert_eq!(
-            (refusal.cause, refusal.ticket.unwrap().place),
-            (Cause::NoProvers, asked)
-        );
-    }
+    (0..2).for_each(|prover| pool.kill(prover));
+    pool.run(secs(10));
+    assert!(matches!(pool.answers[..], [(0, Answer::Refused(r))] if r.cause == Cause::OutOfTime));
+    pool.ask(payment(4));
+    assert!(pool.quotes.last().unwrap().1 > secs(10), "nobody knows when a prover will come");
+    pool.join(2, 1);
+    pool.run(secs(1));
+    assert_eq!(pool.started()[2..], [1, 2, 3, 4]);
+}
+
+#[test]
+fn a_recall_returns_only_its_own_jobs_from_the_front_of_the_queue() {
+    let mut pool = Pool::new(1, 1);
+    (0..8).for_each(|number| pool.ask(payment(number)));
+    pool.input(|machine, now| machine.handle_recall(now, 2, |caller| caller % 2 == 0));
+    assert_eq!(pool.answers, [(2, Answer::Returned), (4, Answer::Returned)]);
+    pool.ask(Request { waited: secs(1), moved: true, ..payment(20) });
+    pool.run(PROOF);
+    assert_eq!(pool.started()[1], 20, "a job that has moved keeps its place");
+    assert_eq!(pool.figures().counters.offered.payments, 8);
 }
 
 #[test]
@@ -208,8 +205,7 @@ fn a_queued_job_is_dropped_only_when_all_its_callers_are_gone() {
         caller: 4,
         ..payment(3)
     });
-    pool.machine
-        .handle_callers_gone(|caller| [2, 3].contains(caller));
+    (2..=3).for_each(|job| pool.machine.handle_withdrawal(pool.now, job, job));
     pool.run(secs(1));
     assert_eq!(
         pool.answers,
@@ -220,9 +216,12 @@ fn a_queued_job_is_dropped_only_when_all_its_callers_are_gone() {
 #[test]
 fn a_witness_that_kills_the_only_prover_is_given_up_too() {
     let mut pool = Pool::new(0, 1);
+    pool.ask(payment(1));
     for prover in 0..3 {
         pool.join(prover, 1);
-        pool.ask(payment(1));
+        while pool.assigned.last() != Some(&(prover, 1)) {
+            pool.run(STEP);
+        }
         pool.kill(prover);
     }
     pool.join(3, 1);

@@ -1,5 +1,6 @@
 //! The dispatcher's rules, in virtual time.
 
+mod accounts;
 mod admission;
 mod chaos;
 mod leases;

@@ -1,4 +1,4 @@
-//! A crowd that offers twice what the pool can prove for a minute.
+//! A crowd that offers twice what the pool can prove for a minute, to a queue that holds 8 s of it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,7 +27,7 @@ struct Outcome {
 
 /// `next_try` says when a refused person, by number, tries again, if ever.
 fn rush(next_try: impl Fn(u64, &Refusal) -> Option<Duration>) -> Outcome {
-    let mut pool = Pool::new(SLOTS.into(), 1);
+    let mut pool = Pool::holding(800, SLOTS.into());
     let (start, mut people, mut idle_steps_in_rush) = (pool.now, Vec::<Person>::new(), 0);
     let mut returns = BTreeMap::<Time, Vec<u64>>::new();
     let mut witnesses = 0;
@@ -138,7 +138,7 @@ fn impatient_people_wait_as_long_as_patient_ones() {
 
 #[test]
 fn those_turned_away_in_a_hiccup_are_back_soon_after_it() {
-    let mut pool = Pool::new(SLOTS.into(), 1);
+    let mut pool = Pool::holding(40, SLOTS.into());
     pool.run(secs(60));
     (0..SLOTS).for_each(|number| pool.ask(payment(number.into())));
     pool.frozen.extend(0..u64::from(SLOTS));
@@ -156,4 +156,23 @@ fn those_turned_away_in_a_hiccup_are_back_soon_after_it() {
         latest.expect("some are turned away") <= secs(2),
         "{latest:?}"
     );
+}
+
+#[test]
+fn a_queue_of_the_shipped_size_refuses_nobody_and_quotes_true_waits() {
+    let mut pool = Pool::new(SLOTS.into(), 1);
+    let (start, mut asked, mut errors) = (pool.now, Vec::new(), Vec::new());
+    while pool.now < start + RUSH * 3 {
+        for _ in (0..ARRIVALS_PER_STEP).filter(|_| asked.len() < 12_000).collect::<Vec<_>>() {
+            pool.ask(payment(asked.len() as u64));
+            asked.push(pool.now + pool.quotes.pop().map_or(PROOF, |(_, wait)| wait));
+        }
+        pool.run(STEP);
+        for (caller, answer) in pool.answers.drain(..) {
+            assert_eq!(answer, Answer::Proved(caller));
+            errors.push(pool.now.abs_diff(asked[caller as usize]));
+        }
+    }
+    assert_eq!(errors.len(), 12_000);
+    assert!(errors.iter().all(|error| *error < 3 * PROOF), "{:?}", errors.iter().max());
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use tally_dispatch::machine::*;
 
 pub const PROOF: Duration = ms(200);
-pub const LIFE: Duration = secs(15);
+pub const LIFE: Duration = secs(600);
+pub const BYTES: usize = 1000;
 pub const STEP: Duration = ms(10);
 
 pub const fn ms(count: u64) -> Duration {
@@ -27,6 +28,7 @@ pub enum Witness {
 pub struct TestJob {
     pub id: u64,
     pub witness: Witness,
+    pub bytes: usize,
 }
 
 impl Job for TestJob {
@@ -40,12 +42,8 @@ impl Job for TestJob {
         self.id
     }
 
-    fn same_witness(&self, copy: &Self) -> bool {
-        self.witness == copy.witness
-    }
-
     fn bytes(&self) -> usize {
-        1000
+        self.bytes
     }
 }
 
@@ -54,6 +52,7 @@ pub enum Answer {
     Proved(u64),
     Refused(Refusal),
     BadWitness,
+    Returned,
 }
 
 pub struct Pool {
@@ -61,12 +60,15 @@ pub struct Pool {
     pub now: Time,
     /// By caller, in the order given.
     pub answers: Vec<(u64, Answer)>,
+    /// The waits quoted to callers, and those told of a check.
+    pub quotes: Vec<(u64, Duration)>,
+    pub checked: Vec<u64>,
+    /// Proofs only.
     pub assigned: Vec<(ProverId, u64)>,
     pub dismissed: Vec<(ProverId, Dismissal)>,
     /// These provers keep their jobs and say nothing.
     pub frozen: BTreeSet<ProverId>,
-    /// These provers return proofs that do not verify.
-    pub liars: BTreeSet<ProverId>,
+    checks: VecDeque<(ProverId, TestJob)>,
     slots: BTreeMap<ProverId, u32>,
     running: VecDeque<(Time, ProverId, u64)>,
     /// Jobs that wait at a prover for a slot.
@@ -80,6 +82,7 @@ pub fn payment(number: u64) -> Request<TestJob> {
         job: TestJob {
             id: number,
             witness: Witness::Good,
+            bytes: BYTES,
         },
         caller: number,
         applicant: Applicant {
@@ -87,7 +90,11 @@ pub fn payment(number: u64) -> Request<TestJob> {
             nonce: 1,
             class: Class::Payment,
         },
+        held: false,
+        check: false,
         time_left: LIFE,
+        waited: Duration::ZERO,
+        moved: false,
         own_proof: None,
         ticket: None,
     }
@@ -105,9 +112,26 @@ pub fn bulk_claim(number: u64) -> Request<TestJob> {
     request
 }
 
+/// The request as one of this account's chain.
+pub fn link(mut request: Request<TestJob>, account: u64, nonce: u64) -> Request<TestJob> {
+    (request.applicant.account, request.applicant.nonce) = (account, nonce);
+    request
+}
+
+pub fn forged(mut request: Request<TestJob>) -> Request<TestJob> {
+    request.job.witness = Witness::Bad;
+    request
+}
+
 impl Pool {
     pub fn new(provers: u64, slots: u32) -> Self {
         Self::with(Config::default(), provers, slots)
+    }
+
+    /// Provers of one slot, and room for this many jobs.
+    pub fn holding(jobs: usize, provers: u64) -> Self {
+        let max_bytes = jobs * BYTES;
+        Self::with(Config { max_bytes, ..Config::default() }, provers, 1)
     }
 
     pub fn with(config: Config, provers: u64, slots: u32) -> Self {
@@ -115,10 +139,12 @@ impl Pool {
             machine: Dispatcher::new(config),
             now: secs(1_800_000_000),
             answers: Vec::new(),
+            quotes: Vec::new(),
+            checked: Vec::new(),
+            checks: VecDeque::new(),
             assigned: Vec::new(),
             dismissed: Vec::new(),
             frozen: BTreeSet::new(),
-            liars: BTreeSet::new(),
             slots: BTreeMap::new(),
             running: VecDeque::new(),
             spares: BTreeMap::new(),
@@ -130,12 +156,13 @@ impl Pool {
 
     pub fn join(&mut self, prover: ProverId, slots: u32) {
         self.slots.insert(prover, slots);
-        self.input(|machine, now| machine.handle_prover_joined(now, prover, slots));
+        self.input(|machine, now| machine.handle_offer(now, prover, slots));
     }
 
     pub fn kill(&mut self, prover: ProverId) {
         self.running.retain(|(_, holder, _)| *holder != prover);
         self.spares.remove(&prover);
+        self.checks.retain(|(holder, _)| *holder != prover);
         self.input(|machine, now| machine.handle_prover_lost(now, prover));
     }
 
@@ -169,22 +196,37 @@ impl Pool {
         let end = self.now + time;
         while self.now < end {
             self.now += STEP;
+            self.answer_checks();
             while let Some(index) = self.next_finished() {
                 let (_, prover, id) = self.running.remove(index).unwrap();
                 if let Some(spare) = self.spares.remove(&prover) {
                     self.running.push_back((self.now + PROOF, prover, spare));
                 }
-                let proof = Some(id).filter(|_| !self.liars.contains(&prover));
-                self.input(|machine, now| {
-                    if machine.handle_returned(now, prover, id).is_some() {
-                        machine.handle_checked(now, prover, id, proof);
-                    }
-                });
+                self.input(|machine, now| machine.handle_proof(now, prover, id, |job| job.id));
             }
             if self.now >= self.next_tick {
                 self.next_tick = self.now + TICK;
                 self.input(Dispatcher::handle_tick);
             }
+        }
+    }
+
+    /// The jobs that got a slot, in order.
+    pub fn started(&self) -> Vec<u64> {
+        self.assigned.iter().map(|(_, job)| *job).collect()
+    }
+
+    pub fn turn_of(&self, job: u64) -> Option<usize> {
+        self.assigned.iter().position(|(_, other)| *other == job)
+    }
+
+    fn answer_checks(&mut self) {
+        while let Some(index) = (self.checks.iter()).position(|(it, _)| !self.frozen.contains(it)) {
+            let (prover, job) = self.checks.remove(index).unwrap();
+            self.input(|machine, now| match job.witness {
+                Witness::Good => machine.handle_check_passed(now, prover, job.id),
+                Witness::Bad => machine.handle_bad_witness(now, prover, Task::Check, job.id, ()),
+            });
         }
     }
 
@@ -197,7 +239,11 @@ impl Pool {
         input(&mut self.machine, self.now);
         while let Some(output) = self.machine.poll_output() {
             match output {
-                Output::Assign { prover, job } => {
+                Output::Queued { caller, wait } => self.quotes.push((caller, wait)),
+                Output::Checked { caller } => self.checked.push(caller),
+                Output::Returned { caller } => self.answers.push((caller, Answer::Returned)),
+                Output::Assign { prover, job, task: Task::Check } => self.checks.push_back((prover, job)),
+                Output::Assign { prover, job, .. } => {
                     self.assigned.push((prover, job.id));
                     let held = self
                         .running
@@ -211,7 +257,7 @@ impl Pool {
                         Witness::Good => self.running.push_back((self.now + PROOF, prover, job.id)),
                         Witness::Bad => {
                             self.machine
-                                .handle_bad_witness(self.now, prover, job.id, ())
+                                .handle_bad_witness(self.now, prover, Task::Prove, job.id, ())
                         }
                     }
                 }

@@ -1,0 +1,164 @@
+//! Checks, chains, rivals and each account's share.
+
+use tally_dispatch::machine::*;
+
+use crate::pool::*;
+
+const PAYER: u64 = 77_777;
+
+fn held(request: Request<TestJob>) -> Request<TestJob> {
+    Request { held: true, ..request }
+}
+
+/// As a gateway sends a chain: all checked at once, and then released in order.
+fn send_chain(pool: &mut Pool, account: u64, first: u64, length: u64, bytes: usize) {
+    for nonce in 0..length {
+        let mut request = held(link(payment(first + nonce), account, nonce));
+        request.job.bytes = bytes;
+        pool.ask(request);
+    }
+    pool.run(STEP);
+    for id in first..first + length {
+        pool.input(|machine, now| machine.handle_release(now, id));
+    }
+}
+
+#[test]
+fn a_held_job_is_checked_past_the_queue_and_takes_no_slot_until_it_is_released() {
+    let mut pool = Pool::new(1, 1);
+    (0..10).for_each(|number| pool.ask(payment(number)));
+    pool.ask(held(payment(50)));
+    pool.ask(held(forged(payment(51))));
+    pool.run(STEP);
+    assert!(pool.checked.contains(&50) && !pool.checked.contains(&51));
+    assert_eq!(pool.answers, [(51, Answer::BadWitness)]);
+    pool.run(secs(5));
+    assert_eq!(pool.turn_of(50), None);
+    pool.input(|machine, now| machine.handle_release(now, 50));
+    pool.run(PROOF);
+    assert_eq!(pool.answer(50), Some(Answer::Proved(50)));
+}
+
+#[test]
+fn a_job_that_finds_a_slot_is_checked_only_if_asked() {
+    let mut pool = Pool::new(1, 2);
+    (1..=2).for_each(|number| pool.ask(payment(number)));
+    pool.input(|machine, now| machine.handle_check_wanted(now, 2, 2));
+    pool.run(STEP);
+    assert_eq!(pool.checked, [2]);
+}
+
+#[test]
+fn a_dead_or_frozen_provers_check_is_done_elsewhere() {
+    for dies in [true, false] {
+        let mut pool = Pool::new(2, 1);
+        pool.frozen.insert(0);
+        pool.ask(held(payment(1)));
+        if dies {
+            pool.kill(0);
+        }
+        pool.run(secs(1));
+        assert_eq!(pool.checked, [1]);
+    }
+}
+
+#[test]
+fn a_chain_is_proved_side_by_side_and_in_order() {
+    for (slots, rounds) in [(100, 1), (25, 4)] {
+        let mut pool = Pool::new(1, slots);
+        send_chain(&mut pool, PAYER, 1000, 100, 600_000);
+        pool.run(PROOF * rounds);
+        assert_eq!(pool.started(), Vec::from_iter(1000..1100));
+        assert_eq!(pool.answers.len(), 100);
+    }
+}
+
+#[test]
+fn long_chains_do_not_keep_others_waiting() {
+    for chains in [1, 40] {
+        let mut pool = Pool::new(5, 4);
+        (0..chains).for_each(|n| send_chain(&mut pool, PAYER + n, 1000 * (n + 1), 500, BYTES));
+        pool.run(secs(1));
+        // Two fifths of what the pool can prove.
+        for number in 0..120 {
+            pool.ask(payment(number));
+            pool.run(ms(20 + number % 2 * 10));
+        }
+        pool.run(secs(1));
+        assert!((0..120).all(|number| pool.answer(number).is_some()), "{chains} chains");
+        assert_eq!(pool.figures().slots_busy, 20);
+    }
+}
+
+#[test]
+fn large_jobs_use_up_a_share_sooner() {
+    let mut pool = Pool::new(1, 1);
+    send_chain(&mut pool, PAYER, 1000, 50, 640_000);
+    send_chain(&mut pool, PAYER + 1, 2000, 50, BYTES);
+    pool.run(PROOF * 40);
+    let large = pool.started().iter().filter(|job| **job < 2000).count();
+    assert!((3..=6).contains(&large), "{large}");
+}
+
+#[test]
+fn a_full_queue_drops_first_what_is_beyond_an_accounts_share() {
+    let mut pool = Pool::holding(200, 1);
+    (0..200).for_each(|nonce| pool.ask(link(payment(1000 + nonce), PAYER, nonce)));
+    pool.run(STEP);
+    (0..100).for_each(|number| pool.ask(claim(number)));
+    let refused: Vec<_> = pool.answers.iter().map(|(caller, _)| *caller).collect();
+    assert_eq!(refused, Vec::from_iter((1100..1200).rev()));
+}
+
+#[test]
+fn a_strangers_jobs_do_not_count_against_the_account_that_they_name() {
+    let mut pool = Pool::new(1, 1);
+    (0..10).for_each(|number| pool.ask(payment(number)));
+    let flood = |pool: &mut Pool, numbers: std::ops::Range<u64>| {
+        numbers.for_each(|number| pool.ask(forged(link(payment(number), PAYER, 1))));
+    };
+    flood(&mut pool, 1000..6000);
+    pool.ask(link(payment(10), PAYER, 1));
+    flood(&mut pool, 6000..7000);
+    (11..20).for_each(|number| pool.ask(payment(number)));
+    pool.run(secs(5));
+    assert_eq!(pool.started(), Vec::from_iter(0..20));
+}
+
+#[test]
+fn a_cancel_takes_its_originals_place_once_it_is_checked() {
+    let mut pool = Pool::new(1, 1);
+    for number in 0..30 {
+        pool.ask(payment(number));
+        pool.run(STEP);
+    }
+    pool.ask(forged(link(payment(98), 6, 1)));
+    pool.ask(link(payment(99), 5, 1));
+    pool.run(secs(10));
+    assert_eq!([99, 6, 5].map(|job| pool.turn_of(job)), [5, 6, 30].map(Some));
+}
+
+#[test]
+fn a_payment_that_takes_a_claim_along_goes_before_it_but_not_before_other_payers() {
+    let mut pool = Pool::new(1, 1);
+    (100..200).for_each(|number| pool.ask(claim(number)));
+    pool.run(STEP);
+    (0..60).for_each(|number| pool.ask(payment(number)));
+    pool.run(STEP);
+    pool.ask(link(payment(60), 101, 1));
+    pool.run(secs(40));
+    assert!(pool.turn_of(59) < pool.turn_of(60));
+    assert_eq!(pool.started().last(), Some(&101));
+}
+
+#[test]
+fn a_payment_does_not_wait_behind_all_claims_for_the_one_below_it() {
+    let mut pool = Pool::new(1, 2);
+    (100..1000).for_each(|number| pool.ask(claim(number)));
+    pool.run(STEP);
+    pool.ask(forged(link(payment(1), 998, 2)));
+    pool.ask(link(payment(2), 999, 2));
+    pool.run(PROOF * 3);
+    assert!(pool.answer(2).is_some() && pool.answer(999).is_some());
+    assert_eq!(pool.turn_of(998), None);
+}
