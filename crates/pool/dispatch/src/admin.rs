@@ -12,8 +12,8 @@ use tally_timing::STALL;
 use tokio::time::timeout;
 use tonic::transport::Channel;
 
-use crate::machine::{ByClass, Class, Counters, Figures, Time};
 use self::pb::admin_client::AdminClient;
+use crate::machine::{ByClass, Class, Counters, Figures, Time};
 
 pub mod pb {
     tonic::include_proto!("tally.pool.v1");
@@ -59,7 +59,10 @@ impl PoolAdmin {
     /// Each dispatcher's report in order of index, or `None` for one that did not answer in time.
     pub async fn figures(&self) -> Vec<Option<Report>> {
         let ask = |mut dispatcher: AdminClient<Channel>| async move {
-            let call = timeout(FIGURES_TIMEOUT, dispatcher.get_figures(pb::GetFiguresRequest {}));
+            let call = timeout(
+                FIGURES_TIMEOUT,
+                dispatcher.get_figures(pb::GetFiguresRequest {}),
+            );
             Some(Report::from(call.await.ok()?.ok()?.into_inner()))
         };
         let mut reports = join_all(self.clients().into_iter().map(ask)).await;
@@ -91,12 +94,9 @@ impl PoolAdmin {
                 })
                 .await
         };
-        let replies = timeout(
-            DRAIN_TIMEOUT,
-            join_all(self.clients().into_iter().map(ask)),
-        )
-        .await
-        .with_context(|| format!("{name} still holds a job after {DRAIN_TIMEOUT:?}"))?;
+        let replies = timeout(DRAIN_TIMEOUT, join_all(self.clients().into_iter().map(ask)))
+            .await
+            .with_context(|| format!("{name} still holds a job after {DRAIN_TIMEOUT:?}"))?;
         let errors: Vec<_> = replies
             .iter()
             .filter_map(|reply| reply.as_ref().err())

@@ -79,18 +79,26 @@ struct Link<'a, S> {
 }
 
 impl<S: AsyncRead + AsyncWrite> Link<'_, S> {
-    fn read<In: Message + Default>(&mut self, cx: &mut Context, arrived: &mut Vec<In>) -> Result<()> {
+    fn read<In: Message + Default>(
+        &mut self,
+        cx: &mut Context,
+        arrived: &mut Vec<In>,
+    ) -> Result<()> {
         let mut budget = TURN_BYTES;
         while budget > 0 {
             self.read.reserve(LEAST_READ_BYTES);
-            let Poll::Ready(count) = poll_read_buf(self.stream.as_mut(), cx, &mut self.read)? else {
+            let Poll::Ready(count) = poll_read_buf(self.stream.as_mut(), cx, &mut self.read)?
+            else {
                 return Ok(());
             };
             ensure!(count > 0, "it closed the connection");
             (self.silent_beats, budget) = (0, budget.saturating_sub(count));
             while let Some((length, rest)) = self.read.split_first_chunk() {
                 let length = u32::from_le_bytes(*length) as usize;
-                ensure!(length <= MAX_FRAME_BYTES, "it does not speak this version's protocol");
+                ensure!(
+                    length <= MAX_FRAME_BYTES,
+                    "it does not speak this version's protocol"
+                );
                 // Decoding from a slice copies, so a queued job keeps no larger buffer alive.
                 match rest.get(..length) {
                     None => break,
@@ -114,7 +122,10 @@ impl<S: AsyncRead + AsyncWrite> Link<'_, S> {
             bail!("it has gone silent");
         }
         // A full socket's buffer takes long to drain far enough for another write.
-        ensure!(self.blocked_beats < 8 * SILENT_BEATS, "it has stopped reading");
+        ensure!(
+            self.blocked_beats < 8 * SILENT_BEATS,
+            "it has stopped reading"
+        );
         if !std::mem::take(&mut self.wrote) {
             self.unwritten.put_u32_le(0);
         }
@@ -204,7 +215,13 @@ impl Redial {
             true => 1,
             false => self.failures.saturating_add(1),
         };
-        sleep(backoff(HICCUP / 2, STALL / 2, self.failures, rand::random())).await;
+        sleep(backoff(
+            HICCUP / 2,
+            STALL / 2,
+            self.failures,
+            rand::random(),
+        ))
+        .await;
         self.since = Instant::now();
     }
 }

@@ -44,7 +44,10 @@ struct Open {
 impl PoolLink {
     /// Returns at once, and connects on the current Tokio runtime. `deliver` must neither block nor
     /// call [`send`](Self::send).
-    pub fn spawn(folder: &NodeFolder, deliver: impl FnMut(Vec<Event>) + Send + 'static) -> Result<Self> {
+    pub fn spawn(
+        folder: &NodeFolder,
+        deliver: impl FnMut(Vec<Event>) + Send + 'static,
+    ) -> Result<Self> {
         Self::new(&folder.tls, &folder.config.dispatchers, deliver)
     }
 
@@ -56,7 +59,10 @@ impl PoolLink {
         ensure!(!dispatchers.is_empty(), "node.toml lists no dispatchers");
         let (to_dial, addresses) = unbounded_channel();
         for (dispatcher, address) in (0..).zip(dispatchers.iter().cloned()) {
-            to_dial.send(Address { dispatcher, address })?;
+            to_dial.send(Address {
+                dispatcher,
+                address,
+            })?;
         }
         let shared = Arc::new(Shared {
             started: Instant::now(),
@@ -93,15 +99,25 @@ impl Shared {
         while let Some(output) = state.router.poll_output() {
             match output {
                 Output::Event(event) => events.push(event),
-                Output::Send { dispatcher, lane, message } => {
+                Output::Send {
+                    dispatcher,
+                    lane,
+                    message,
+                } => {
                     if let Some(open) = state.open.get(&dispatcher) {
                         // It fails only if the link is ending, and then its jobs move.
                         _ = open.outboxes[lane as usize].send(message);
                     }
                 }
                 Output::Reset { dispatcher } => {
-                    tracing::warn!(dispatcher, "left a dispatcher that is slow or behind the chain");
-                    state.open.remove(&dispatcher).inspect(|open| open.reset.cancel());
+                    tracing::warn!(
+                        dispatcher,
+                        "left a dispatcher that is slow or behind the chain"
+                    );
+                    state
+                        .open
+                        .remove(&dispatcher)
+                        .inspect(|open| open.reset.cancel());
                 }
                 Output::Dial(address) => _ = state.to_dial.send(address),
             }

@@ -33,8 +33,12 @@ const LONGEST_REST: Duration = STALL.saturating_mul(32);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Standing {
-    InUse { since: Time },
-    Resting { until: Time },
+    InUse {
+        since: Time,
+    },
+    Resting {
+        until: Time,
+    },
     /// Its pings carry as many bytes as its jobs would.
     OnTrial,
 }
@@ -102,7 +106,8 @@ pub(crate) struct Health {
 impl Health {
     pub fn connected(&self) -> impl Iterator<Item = (u32, &Dispatcher)> {
         let all = self.dispatchers.iter();
-        all.filter(|(_, it)| it.is_connected).map(|(i, it)| (*i, it))
+        all.filter(|(_, it)| it.is_connected)
+            .map(|(i, it)| (*i, it))
     }
 
     pub fn in_use(&self) -> impl Iterator<Item = (u32, &Status)> + Clone {
@@ -127,7 +132,10 @@ impl Health {
             rest: Duration::ZERO,
             rounds: VecDeque::new(),
         };
-        self.dispatchers.entry(index).or_insert_with(new).is_connected = true;
+        self.dispatchers
+            .entry(index)
+            .or_insert_with(new)
+            .is_connected = true;
     }
 
     pub fn handle_lost(&mut self, now: Time, index: u32) {
@@ -142,7 +150,11 @@ impl Health {
     }
 
     pub fn handle_status(&mut self, now: Time, index: u32, status: Status) {
-        let Some(it) = self.dispatchers.get_mut(&index).filter(|it| it.is_connected) else {
+        let Some(it) = self
+            .dispatchers
+            .get_mut(&index)
+            .filter(|it| it.is_connected)
+        else {
             return;
         };
         it.status = Some(status);
@@ -205,9 +217,10 @@ impl Health {
     /// An idle dispatcher answers sooner than a loaded one, so one at rest is no standard.
     fn late_rounds(&self, now: Time, index: u32) -> usize {
         let own = &self.dispatchers[&index];
-        let peers = self.dispatchers.iter().filter(|(other, it)| {
-            **other != index && (it.is_in_use(self.tip) || it.is_on_trial())
-        });
+        let peers = self
+            .dispatchers
+            .iter()
+            .filter(|(other, it)| **other != index && (it.is_in_use(self.tip) || it.is_on_trial()));
         let peers = peers.map(|(_, it)| it);
         let newest = peers.clone().filter_map(Dispatcher::height).max();
         if (own.height().zip(newest)).is_some_and(|(own, newest)| own + LAGGING_BLOCKS < newest) {
@@ -226,7 +239,10 @@ impl Health {
         if self.in_use().next().is_some() {
             return;
         }
-        let able = self.dispatchers.values_mut().filter(|it| it.can_prove(self.tip));
+        let able = self
+            .dispatchers
+            .values_mut()
+            .filter(|it| it.can_prove(self.tip));
         if let Some(it) = able.min_by_key(|it| (!it.is_on_trial(), it.rest)) {
             it.standing = Standing::InUse { since: now };
         }

@@ -10,7 +10,9 @@ use tally_protocol::Hash;
 
 use crate::health::Health;
 use crate::wire::{self, WHOLE_SHARE, from_gateway::Message as Sent, to_gateway::Message as Heard};
-use crate::{Cause, Command, Event, Job, JobId, Maker, Outlook, Reference, Refusal, Start, Time, route};
+use crate::{
+    Cause, Command, Event, Job, JobId, Maker, Outlook, Reference, Refusal, Start, Time, route,
+};
 
 /// A job of more bytes would hold up those behind it for a noticeable time.
 const LARGE_JOB_BYTES: usize = 32 << 10;
@@ -34,7 +36,9 @@ pub enum Output {
     },
     /// Close both connections, with whatever they hold, and dial again. The router already counts
     /// them as lost.
-    Reset { dispatcher: u32 },
+    Reset {
+        dispatcher: u32,
+    },
     /// A dispatcher that may be new.
     Dial(wire::Address),
 }
@@ -80,7 +84,9 @@ impl Router {
                 self.jobs.insert(id, tracked);
                 self.place(now, id);
             }
-            Command::Release(id) => self.amend(id, Sent::Release(id), |it| it.job.start = Start::Now),
+            Command::Release(id) => {
+                self.amend(id, Sent::Release(id), |it| it.job.start = Start::Now)
+            }
             Command::Check(id) => self.amend(id, Sent::Check(id), |it| it.wants_check = true),
             Command::Withdraw(id) => {
                 self.amend(id, Sent::Withdraw(id), |_| {});
@@ -171,7 +177,10 @@ impl Router {
 
     pub fn outlook(&self) -> Outlook {
         let serving = self.health.in_use().filter(|(_, it)| it.slots > 0);
-        let heights = self.health.connected().filter_map(|(_, it)| it.status?.height);
+        let heights = self
+            .health
+            .connected()
+            .filter_map(|(_, it)| it.status?.height);
         Outlook {
             wait: (serving.clone().map(|(_, it)| it.wait_us).max()).map(Duration::from_micros),
             slots: serving.map(|(_, it)| u64::from(it.slots)).sum(),
@@ -254,7 +263,10 @@ impl Router {
             };
             free -= limit.unwrap_or(0);
             // One recall for each report of a queue.
-            self.health.status_mut(dispatcher).into_iter().for_each(|it| it.queued = 0);
+            self.health
+                .status_mut(dispatcher)
+                .into_iter()
+                .for_each(|it| it.queued = 0);
             for lane in [Lane::Main, Lane::Bulk] {
                 self.send(dispatcher, lane, Sent::Recall(wire::Recall { limit }));
             }
@@ -336,7 +348,8 @@ impl Tracked {
             anchor_height: job.anchor_height,
             held: job.start == Start::Held,
             check: self.wants_check,
-            time_left_ms: (job.time_left.saturating_sub(here).as_millis().try_into()).unwrap_or(u64::MAX),
+            time_left_ms: (job.time_left.saturating_sub(here).as_millis().try_into())
+                .unwrap_or(u64::MAX),
             waited_us: (job.waited + here).as_micros() as u64,
             own_proof_ms: own_proof.map_or(0, |it| it.as_millis().try_into().unwrap_or(0)),
             ticket: job.ticket.clone(),

@@ -113,7 +113,14 @@ impl Engine {
         let Sealed { intent, witness } = task.sealed.take().unwrap_or_default();
         let intent = Intent::decode(&self.genesis.network(), intent)?;
         let reference: Header = decode("reference", &task.reference)?;
-        let path: Vec<_> = task.anchor_path.as_chunks().0.iter().copied().map(Hash).collect();
+        let path: Vec<_> = task
+            .anchor_path
+            .as_chunks()
+            .0
+            .iter()
+            .copied()
+            .map(Hash)
+            .collect();
         let witness = Witness::open(&self.pool_secret, intent.id(), &witness)?;
         execute(&self.genesis, &intent, &witness, &reference, &path)
     }

@@ -50,7 +50,10 @@ impl Setup {
     }
 
     pub fn new(engine: Engine, slots: u32, tls: &Tls, dispatchers: &[String]) -> Result<Self> {
-        ensure!((1..=MAX_SLOTS).contains(&slots), "a prover has 1 to {MAX_SLOTS} slots");
+        ensure!(
+            (1..=MAX_SLOTS).contains(&slots),
+            "a prover has 1 to {MAX_SLOTS} slots"
+        );
         ensure!(!dispatchers.is_empty(), "node.toml lists no dispatchers");
         Ok(Self {
             engine,
@@ -88,11 +91,19 @@ struct State {
 }
 
 /// Dropping this drops the node's connections and its jobs.
-pub(crate) async fn run(setup: Arc<Setup>, timer: Arc<Timer>, name: String, drain: CancellationToken) {
+pub(crate) async fn run(
+    setup: Arc<Setup>,
+    timer: Arc<Timer>,
+    name: String,
+    drain: CancellationToken,
+) {
     let (number, count) = (number_of(&name), setup.dispatchers.len() as u64);
     let (to_dial, mut addresses) = unbounded_channel();
     for (dispatcher, address) in (0..).zip(setup.dispatchers.iter().cloned()) {
-        _ = to_dial.send(Address { dispatcher, address });
+        _ = to_dial.send(Address {
+            dispatcher,
+            address,
+        });
     }
     let state = State {
         slots: Slots::new(setup.slots, number / count),
@@ -167,7 +178,9 @@ impl Node {
             for message in messages.drain(..).filter_map(|it| it.message) {
                 match message {
                     Message::Task(task) => self.with(|slots, _| slots.handle_task(link, task)),
-                    Message::ComeFrom(from) => self.with(|slots, now| slots.handle_call(now, link, from)),
+                    Message::ComeFrom(from) => {
+                        self.with(|slots, now| slots.handle_call(now, link, from))
+                    }
                     Message::Echo(echo) => self.with(|slots, _| slots.handle_echo(link, echo)),
                     Message::Dispatcher(address) => _ = self.to_dial.send(address),
                     Message::Refused(why) => bail!(why),
@@ -229,7 +242,9 @@ impl Node {
             return Some(answer);
         }
         let node = Arc::downgrade(self);
-        self.timer.at(due, move || _ = node.upgrade().map(|node| node.finish(link, answer)));
+        self.timer.at(due, move || {
+            _ = node.upgrade().map(|node| node.finish(link, answer))
+        });
         None
     }
 

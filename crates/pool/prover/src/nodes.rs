@@ -33,7 +33,10 @@ struct Thread {
 
 impl Thread {
     fn start() -> Result<Self> {
-        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(1)
+            .enable_all()
+            .build()?;
         let timer = Arc::<Timer>::default();
         runtime.spawn(timer.clone().run());
         Ok(Self {
@@ -45,7 +48,10 @@ impl Thread {
 
 impl Drop for Thread {
     fn drop(&mut self) {
-        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+        self.runtime
+            .take()
+            .into_iter()
+            .for_each(Runtime::shutdown_background);
     }
 }
 
@@ -79,7 +85,12 @@ impl Nodes {
         let (drain, (paused, pauses)) = (CancellationToken::new(), watch::channel(false));
         let thread = self.thread_with_room()?;
         let Thread { runtime, timer } = &self.threads[thread];
-        let life = node::run(self.setup.clone(), timer.clone(), name.to_owned(), drain.clone());
+        let life = node::run(
+            self.setup.clone(),
+            timer.clone(),
+            name.to_owned(),
+            drain.clone(),
+        );
         let runtime = runtime.as_ref().expect("it is taken only when dropped");
         let task = AbortOnDropHandle::new(runtime.spawn(pausable(life, pauses)));
         self.nodes.insert(
@@ -101,7 +112,8 @@ impl Nodes {
         }
         let is_last = self.threads.len() >= std::thread::available_parallelism()?.get();
         let emptiest = (0..slots.len()).min_by_key(|thread| slots[*thread]);
-        if let Some(thread) = emptiest.filter(|thread| is_last || slots[*thread] < SLOTS_PER_THREAD) {
+        if let Some(thread) = emptiest.filter(|thread| is_last || slots[*thread] < SLOTS_PER_THREAD)
+        {
             return Ok(thread);
         }
         self.threads.push(Thread::start()?);

@@ -69,7 +69,8 @@ impl Slots {
     }
 
     pub fn handle_echo(&mut self, link: Link, echo: u64) {
-        self.outputs.push_back(Output::Send(link, Message::Echo(echo)));
+        self.outputs
+            .push_back(Output::Send(link, Message::Echo(echo)));
         if !self.links.contains_key(&link) {
             self.links.insert(link, 0);
             match self.serving.is_some() || self.stopping {
@@ -118,7 +119,8 @@ impl Slots {
 
     pub fn handle_done(&mut self, link: Link, answer: Answer) {
         let took_slot = !answer.check;
-        self.outputs.push_back(Output::Send(link, Message::Answer(answer)));
+        self.outputs
+            .push_back(Output::Send(link, Message::Answer(answer)));
         if took_slot {
             self.busy -= 1;
             self.links.entry(link).and_modify(|proofs| *proofs -= 1);
@@ -155,7 +157,8 @@ impl Slots {
             serving: self.serving.map(|link| link.dispatcher),
             slots: self.slots - (self.busy - self.links[&to]),
         };
-        self.outputs.push_back(Output::Send(to, Message::Offer(offer)));
+        self.outputs
+            .push_back(Output::Send(to, Message::Offer(offer)));
     }
 
     fn decline(&mut self, link: Link, task: Task) {
@@ -165,6 +168,7 @@ impl Slots {
             result: Some(answer::Result::Declined(true)),
             ..Answer::default()
         };
-        self.outputs.push_back(Output::Send(link, Message::Answer(answer)));
+        self.outputs
+            .push_back(Output::Send(link, Message::Answer(answer)));
     }
 }

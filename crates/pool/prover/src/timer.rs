@@ -30,7 +30,10 @@ pub(crate) struct Timer {
 impl Timer {
     pub fn at(&self, due: Instant, action: impl FnOnce() + Send + 'static) {
         let (pending, number) = &mut *self.pending.lock();
-        if pending.first_key_value().is_none_or(|((first, _), _)| due < *first) {
+        if pending
+            .first_key_value()
+            .is_none_or(|((first, _), _)| due < *first)
+        {
             self.has_new_first.notify_one();
         }
         *number += 1;
@@ -39,7 +42,12 @@ impl Timer {
 
     pub async fn run(self: Arc<Self>) {
         loop {
-            let first = self.pending.lock().0.first_key_value().map(|(key, _)| key.0);
+            let first = self
+                .pending
+                .lock()
+                .0
+                .first_key_value()
+                .map(|(key, _)| key.0);
             let Some(first) = first else {
                 self.has_new_first.notified().await;
                 continue;

@@ -209,6 +209,7 @@ fn reading(
         started_at,
         figures,
         provers,
+        ..
     }: Report,
 ) -> Reading {
     let mut reading = Reading {

@@ -45,7 +45,11 @@ impl Hub {
         for (&link, prover) in later.chain(self.provers.range(..=self.last_called)) {
             let Some(from) = prover.serving else { continue };
             let is_unused = demand.get(&from).is_none_or(|demand| *demand == 0);
-            let least = if is_unused { 0.0 } else { WORTH_MOVING * f64::from(prover.slots) };
+            let least = if is_unused {
+                0.0
+            } else {
+                WORTH_MOVING * f64::from(prover.slots)
+            };
             if let Some(left) = wanted.get_mut(&from).filter(|left| **left > least) {
                 *left -= f64::from(prover.slots);
                 calls.push((link, from));
@@ -59,7 +63,11 @@ impl Hub {
 }
 
 /// How many slots `me` should take from each dispatcher that has more than its share.
-fn slots_to_take(me: u32, demand: &BTreeMap<u32, u64>, slots: &BTreeMap<u32, u64>) -> BTreeMap<u32, f64> {
+fn slots_to_take(
+    me: u32,
+    demand: &BTreeMap<u32, u64>,
+    slots: &BTreeMap<u32, u64>,
+) -> BTreeMap<u32, f64> {
     let of = |map: &BTreeMap<u32, u64>, index| map.get(&index).copied().unwrap_or(0) as f64;
     let total = |map: &BTreeMap<u32, u64>| map.values().map(|it| *it as f64).sum::<f64>();
     if of(demand, me) == 0.0 {
@@ -71,7 +79,9 @@ fn slots_to_take(me: u32, demand: &BTreeMap<u32, u64>, slots: &BTreeMap<u32, u64
     let all_surplus: f64 = givers.clone().map(surplus).sum();
     let shortfall = -surplus(me);
     givers
-        .filter(|giver| shortfall > TOLERANCE * share(me) || (shortfall > 0.0 && of(demand, *giver) == 0.0))
+        .filter(|giver| {
+            shortfall > TOLERANCE * share(me) || (shortfall > 0.0 && of(demand, *giver) == 0.0)
+        })
         .map(|giver| (giver, surplus(giver) * shortfall / all_surplus))
         .collect()
 }
@@ -82,7 +92,9 @@ mod tests {
 
     fn taken(demand: &[u64], slots: &[u64]) -> Vec<(u32, f64)> {
         let map = |list: &[u64]| (0..).zip(list.iter().copied()).collect();
-        slots_to_take(0, &map(demand), &map(slots)).into_iter().collect()
+        slots_to_take(0, &map(demand), &map(slots))
+            .into_iter()
+            .collect()
     }
 
     #[test]

@@ -27,7 +27,11 @@ struct Known {
 }
 
 impl Chain {
-    pub fn starting_at(header: &CheckedHeader, before: &BlockPath, under: &CheckedHeader) -> Result<Self, ProofError> {
+    pub fn starting_at(
+        header: &CheckedHeader,
+        before: &BlockPath,
+        under: &CheckedHeader,
+    ) -> Result<Self, ProofError> {
         let mut recent = RecentChain::new(WINDOW_BLOCKS, before, under)?;
         if before.header != **header {
             recent.push(header)?;
@@ -64,7 +68,11 @@ impl Chain {
 
     /// The reference's bytes and the anchor's path to it, if both are at hand.
     pub fn bind(&self, anchor: Option<u64>) -> Option<(Bytes, Vec<Hash>)> {
-        let Known { tip, encoded, recent } = self.known.as_ref()?;
+        let Known {
+            tip,
+            encoded,
+            recent,
+        } = self.known.as_ref()?;
         let path = anchor.map_or(Some(Vec::new()), |anchor| {
             recent.path(anchor, tip.height).or_else(|| {
                 let (path, under) = self.old_paths.get(&anchor)?;

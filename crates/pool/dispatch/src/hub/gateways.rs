@@ -89,7 +89,9 @@ impl Hub {
                 None => {}
             },
             Some(Message::Check(job)) => match gateway.jobs.get(&job) {
-                Some(&Whereabouts::Admitted(key)) => self.machine.handle_check_wanted(now, key, call(job)),
+                Some(&Whereabouts::Admitted(key)) => {
+                    self.machine.handle_check_wanted(now, key, call(job))
+                }
                 Some(&Whereabouts::Parked { anchor }) => {
                     if let Some(request) = self.parked.get_mut(anchor, call(job)) {
                         request.check = true;
@@ -106,11 +108,15 @@ impl Hub {
             Some(Message::Ping(ping)) => {
                 let round = Some(ping.round);
                 gateway.note_ping(now, ping);
-                let status = wire::Status { round, ..self.status(now) };
+                let status = wire::Status {
+                    round,
+                    ..self.status(now)
+                };
                 self.tell_gateway(link, to_gateway::Message::Status(status));
             }
             Some(Message::Recall(wire::Recall { limit: Some(limit) })) => {
-                self.machine.handle_recall(now, limit as usize, |call| call.link == link);
+                self.machine
+                    .handle_recall(now, limit as usize, |call| call.link == link);
             }
             Some(Message::Recall(wire::Recall { limit: None })) => {
                 for (_, whereabouts) in gateway.jobs_in_order() {
@@ -146,7 +152,11 @@ impl Hub {
 
     fn prove(&mut self, now: Time, caller: Call, prove: wire::Prove) {
         let wire::Sealed { intent, witness } = prove.sealed.unwrap_or_default();
-        let fits = DecodeError::check_limit("the witness's size", witness.len(), MAX_SEALED_WITNESS_BYTES);
+        let fits = DecodeError::check_limit(
+            "the witness's size",
+            witness.len(),
+            MAX_SEALED_WITNESS_BYTES,
+        );
         let intent = match fits.and_then(|()| Intent::decode(&self.genesis.network(), intent)) {
             Ok(intent) => intent,
             Err(error) => return self.refuse_witness(caller, &error.to_string()),
@@ -177,7 +187,11 @@ impl Hub {
         }
         let anchor = prove.anchor_height.unwrap_or(0);
         self.parked.bytes += request.job.bytes();
-        self.parked.jobs.entry(anchor).or_default().insert(caller, (now, request));
+        self.parked
+            .jobs
+            .entry(anchor)
+            .or_default()
+            .insert(caller, (now, request));
         self.note(caller, Whereabouts::Parked { anchor });
         self.fetch_path(anchor);
     }
@@ -228,8 +242,14 @@ impl Hub {
             slots: self.machine.slots(),
             free_slots: self.machine.free_slots(),
             queued: self.machine.backlog(),
-            wait_us: self.machine.queueing_time(now, Class::Payment, now).as_micros() as u64,
-            demand: self.fresh_pings(now).map(|ping| u64::from(ping.share)).sum(),
+            wait_us: self
+                .machine
+                .queueing_time(now, Class::Payment, now)
+                .as_micros() as u64,
+            demand: self
+                .fresh_pings(now)
+                .map(|ping| u64::from(ping.share))
+                .sum(),
             prover_delay_us: self.echoes.usual().as_micros() as u64,
         }
     }
@@ -238,14 +258,19 @@ impl Hub {
     pub(super) fn report_changes(&mut self, now: Time) {
         let (since, last) = self.last_status;
         let was = [last.slots.into(), last.free_slots.into(), last.queued];
-        let is = [self.machine.slots().into(), self.machine.free_slots().into(), self.machine.backlog()];
+        let is = [
+            self.machine.slots().into(),
+            self.machine.free_slots().into(),
+            self.machine.backlog(),
+        ];
         let is_zero = |count: u64| count == 0;
         if was != is && (now >= since + REPORT_GAP || was.map(is_zero) != is.map(is_zero)) {
             let status = self.status(now);
             self.last_status = (now, status);
             for (link, _) in self.gateways.iter().filter(|(_, it)| it.ping.is_some()) {
                 let message = to_gateway::Message::Status(status);
-                self.outputs.push_back(Output::ToGateway(*link, message.into()));
+                self.outputs
+                    .push_back(Output::ToGateway(*link, message.into()));
             }
         }
     }
@@ -260,9 +285,18 @@ impl Hub {
     pub(super) fn refuse(&mut self, call: Call, refusal: &Refusal) {
         let (cause, message) = match refusal.cause {
             Cause::Full => (refused::Cause::Full, "the proving pool is full"),
-            Cause::FasterOnDevice => (refused::Cause::Full, "this device can prove sooner than the pool"),
-            Cause::OutOfTime => (refused::Cause::OutOfTime, "its time ran out before the pool could prove it"),
-            Cause::GivenUp => (refused::Cause::BadWitness, "several provers failed on this witness"),
+            Cause::FasterOnDevice => (
+                refused::Cause::Full,
+                "this device can prove sooner than the pool",
+            ),
+            Cause::OutOfTime => (
+                refused::Cause::OutOfTime,
+                "its time ran out before the pool could prove it",
+            ),
+            Cause::GivenUp => (
+                refused::Cause::BadWitness,
+                "several provers failed on this witness",
+            ),
         };
         let refused = wire::Refused {
             job: call.job,
@@ -270,7 +304,10 @@ impl Hub {
             message: message.to_owned(),
             retry_after_us: refusal.retry_after.as_micros() as u64,
             expected_wait_us: refusal.expected_wait.as_micros() as u64,
-            ticket: refusal.ticket.map(|it| self.tickets.sign(&it)).unwrap_or_default(),
+            ticket: refusal
+                .ticket
+                .map(|it| self.tickets.sign(&it))
+                .unwrap_or_default(),
         };
         self.end_call(call, to_gateway::Message::Refused(refused));
     }

@@ -33,7 +33,11 @@ impl SharedJob {
         hasher.update(&anchor_height.unwrap_or(0).to_le_bytes());
         hasher.update(&witness);
         Self(Arc::new(SealedJob {
-            key: *hasher.finish().as_ref().first_chunk().expect("a digest has 32 bytes"),
+            key: *hasher
+                .finish()
+                .as_ref()
+                .first_chunk()
+                .expect("a digest has 32 bytes"),
             intent,
             witness,
             anchor_height,

@@ -37,7 +37,9 @@ pub enum Output {
     /// The hub has forgotten this link: close it after what was sent on it.
     Close(LinkId),
     /// Ask a replica for this block's path, and answer with [`Hub::handle_path`] either way.
-    FetchPath { block: u64 },
+    FetchPath {
+        block: u64,
+    },
     /// Where a proved job's time went.
     Measured(Stages),
 }
@@ -149,7 +151,9 @@ impl Hub {
     /// Another dispatcher has said where it is, which gateways and provers may not know.
     pub fn handle_announcement(&mut self, address: wire::Address) {
         let (index, text) = (address.dispatcher, address.address.clone());
-        if index < MAX_DISPATCHERS && self.others.insert(index, text).as_ref() != Some(&address.address) {
+        if index < MAX_DISPATCHERS
+            && self.others.insert(index, text).as_ref() != Some(&address.address)
+        {
             for link in self.gateways.keys().copied().collect::<Vec<_>>() {
                 self.tell_gateway(link, to_gateway::Message::Dispatcher(address.clone()));
             }
@@ -186,7 +190,12 @@ impl Hub {
     }
 
     /// What came of [`Output::FetchPath`]: the path and the block that it is under, or nothing.
-    pub fn handle_path(&mut self, now: Time, block: u64, found: Option<(BlockPath, CheckedHeader)>) {
+    pub fn handle_path(
+        &mut self,
+        now: Time,
+        block: u64,
+        found: Option<(BlockPath, CheckedHeader)>,
+    ) {
         // After a failure, the next tick asks again.
         if self.chain.learn_path(block, found) {
             self.unpark(now, block..=block);
@@ -223,10 +232,19 @@ impl Hub {
                 Checked { caller } => {
                     self.tell_gateway(caller.link, to_gateway::Message::Checked(caller.job));
                 }
-                Returned { caller } => self.end_call(caller, to_gateway::Message::Returned(caller.job)),
-                Proved { caller, proof, stages } => {
+                Returned { caller } => {
+                    self.end_call(caller, to_gateway::Message::Returned(caller.job))
+                }
+                Proved {
+                    caller,
+                    proof,
+                    stages,
+                } => {
                     self.outputs.extend(stages.map(Output::Measured));
-                    self.end_call(caller, to_gateway::Message::Proved(proof.for_job(caller.job)));
+                    self.end_call(
+                        caller,
+                        to_gateway::Message::Proved(proof.for_job(caller.job)),
+                    );
                 }
                 Refused { caller, refusal } => self.refuse(caller, &refusal),
                 BadWitness { caller, fault } => self.refuse_witness(caller, &fault),
@@ -235,10 +253,12 @@ impl Hub {
     }
 
     fn tell_gateway(&mut self, link: LinkId, message: to_gateway::Message) {
-        self.outputs.push_back(Output::ToGateway(link, message.into()));
+        self.outputs
+            .push_back(Output::ToGateway(link, message.into()));
     }
 
     fn tell_prover(&mut self, link: LinkId, message: to_prover::Message) {
-        self.outputs.push_back(Output::ToProver(link, message.into()));
+        self.outputs
+            .push_back(Output::ToProver(link, message.into()));
     }
 }

@@ -73,7 +73,8 @@ impl Hub {
             (true, Some(Message::Offer(offer))) => self.take_offer(now, link, offer),
             (true, Some(Message::Answer(answer))) => self.take_answer(now, link, answer),
             (true, Some(Message::Echo(sent_us))) => {
-                self.echoes.add(now.saturating_sub(Duration::from_micros(sent_us)));
+                self.echoes
+                    .add(now.saturating_sub(Duration::from_micros(sent_us)));
             }
             (true, Some(Message::Hello(_)) | None) => {}
         }
@@ -131,7 +132,8 @@ impl Hub {
     /// A gateway's word alone would not do: a stolen one could then shut out every prover.
     pub(super) fn examine_proofs_of(&mut self, now: Time, link: LinkId) {
         let made = self.machine.recent_proofs().filter(|it| it.prover == link);
-        let verdicts = (self.verifier).verify_all(made.map(|it| (it.transaction.clone(), &it.proof[..])));
+        let verdicts =
+            (self.verifier).verify_all(made.map(|it| (it.transaction.clone(), &it.proof[..])));
         if verdicts.iter().any(Result::is_err) {
             self.punish(now, link);
         }
@@ -149,7 +151,11 @@ impl Hub {
             }),
             check: task == Task::Check,
             reference,
-            anchor_path: path.iter().flat_map(|hash| hash.0).collect::<Vec<_>>().into(),
+            anchor_path: path
+                .iter()
+                .flat_map(|hash| hash.0)
+                .collect::<Vec<_>>()
+                .into(),
         };
         self.tell_prover(link, to_prover::Message::Task(task));
     }
@@ -177,9 +183,14 @@ impl Hub {
     }
 
     fn check_hello(&self, hello: wire::Hello) -> Result<Prover, String> {
-        let wire::Hello { name, slots, credential } = hello;
+        let wire::Hello {
+            name,
+            slots,
+            credential,
+        } = hello;
         check_name(&name).map_err(|error| error.to_string())?;
-        let credential: Credential = decode("credential", &credential).map_err(|error| error.to_string())?;
+        let credential: Credential =
+            decode("credential", &credential).map_err(|error| error.to_string())?;
         let why = if !(1..=MAX_SLOTS).contains(&slots) {
             &format!("a prover has 1 to {MAX_SLOTS} slots")
         } else if credential.grant != Grant::Prover || !credential.is_issued_by(&self.genesis) {
@@ -210,7 +221,8 @@ impl Hub {
         match offer.serving {
             None => self.release_prover(now, link),
             Some(index) if index == self.index && !prover.is_leaving => {
-                self.machine.handle_offer(now, link, offer.slots.min(prover.slots));
+                self.machine
+                    .handle_offer(now, link, offer.slots.min(prover.slots));
             }
             Some(_) => self.machine.handle_prover_draining(now, link),
         }
@@ -218,12 +230,18 @@ impl Hub {
 
     fn take_answer(&mut self, now: Time, link: LinkId, answer: wire::Answer) {
         let id = JobKey::try_from(&answer.job[..]).unwrap_or_default();
-        let task = if answer.check { Task::Check } else { Task::Prove };
+        let task = if answer.check {
+            Task::Check
+        } else {
+            Task::Prove
+        };
         match (answer.result, task) {
             (Some(answer::Result::BadWitness(fault)), _) => {
                 self.machine.handle_bad_witness(now, link, task, id, fault);
             }
-            (Some(answer::Result::Proof(_)), Task::Check) => self.machine.handle_check_passed(now, link, id),
+            (Some(answer::Result::Proof(_)), Task::Check) => {
+                self.machine.handle_check_passed(now, link, id)
+            }
             (Some(answer::Result::Proof(proof)), Task::Prove) => {
                 let hash = answer.reference_hash[..].try_into().map(Hash);
                 let (Ok(hash), ..=MAX_PROOF_BYTES) = (hash, proof.len()) else {
@@ -240,7 +258,9 @@ impl Hub {
                     })
                 });
             }
-            (Some(answer::Result::Declined(_)) | None, _) => self.machine.handle_declined(now, link, task, id),
+            (Some(answer::Result::Declined(_)) | None, _) => {
+                self.machine.handle_declined(now, link, task, id)
+            }
         }
     }
 
@@ -256,7 +276,9 @@ impl Hub {
     }
 
     fn release_prover(&mut self, now: Time, link: LinkId) {
-        self.provers.entry(link).and_modify(|it| it.is_leaving = true);
+        self.provers
+            .entry(link)
+            .and_modify(|it| it.is_leaving = true);
         self.set_serving(link, None);
         match self.machine.busy_slots(link) {
             Some(_) => self.machine.handle_prover_draining(now, link),

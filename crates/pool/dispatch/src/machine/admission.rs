@@ -41,7 +41,10 @@ impl<J: Job> Dispatcher<J> {
         if let Some(&Strikes { count, until }) = self.strikes.get(&id)
             && count >= self.config.max_attempts
         {
-            return self.refuse(caller, Refusal::plain(Cause::GivenUp, until.saturating_sub(now)));
+            return self.refuse(
+                caller,
+                Refusal::plain(Cause::GivenUp, until.saturating_sub(now)),
+            );
         }
         let ticket = request.ticket.filter(|shown| {
             shown.applicant == applicant && now <= shown.come_back + self.config.ticket_life
@@ -111,11 +114,18 @@ impl<J: Job> Dispatcher<J> {
 
     /// Tells a queued job's callers how long it will wait.
     pub(super) fn quote(&mut self, now: Time, id: J::Id) {
-        let Some(entry) = self.jobs.get(&id).filter(|it| it.waiting == Waiting::InQueue) else {
+        let Some(entry) = self
+            .jobs
+            .get(&id)
+            .filter(|it| it.waiting == Waiting::InQueue)
+        else {
             return;
         };
         let wait = self.expected_wait(now, entry.class, entry.rank.place);
-        let told = entry.callers.iter().map(|&caller| Output::Queued { caller, wait });
+        let told = entry
+            .callers
+            .iter()
+            .map(|&caller| Output::Queued { caller, wait });
         self.outputs.extend(told);
     }
 
@@ -177,13 +187,22 @@ impl<J: Job> Dispatcher<J> {
         }
     }
 
-    fn give_ticket(&mut self, now: Time, applicant: Applicant, place: Time, cause: Cause) -> Refusal {
+    fn give_ticket(
+        &mut self,
+        now: Time,
+        applicant: Applicant,
+        place: Time,
+        cause: Cause,
+    ) -> Refusal {
         let expected_wait = self.expected_wait(now, applicant.class, place);
         // A hiccup looks just like the start of a surge, and nobody can be called back early. So an
         // overload is trusted to last only as long again as it has.
-        let latest = now.saturating_sub(self.last_idle).min(self.config.max_come_back);
+        let latest = now
+            .saturating_sub(self.last_idle)
+            .min(self.config.max_come_back);
         let spread = 1.0 - COME_BACK_SPREAD * f64::from(applicant.account as u8) / 256.0;
-        let retry_after = ((expected_wait / 2).min(latest).mul_f64(spread)).max(self.config.min_come_back);
+        let retry_after =
+            ((expected_wait / 2).min(latest).mul_f64(spread)).max(self.config.min_come_back);
         let ticket = Ticket {
             applicant,
             place,

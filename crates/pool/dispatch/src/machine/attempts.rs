@@ -44,7 +44,13 @@ impl<J: Job> Dispatcher<J> {
     }
 
     /// A prover returned a proof. `proof` is called only if somebody still waits for it.
-    pub fn handle_proof(&mut self, now: Time, prover: ProverId, id: J::Id, proof: impl FnOnce(&J) -> J::Proof) {
+    pub fn handle_proof(
+        &mut self,
+        now: Time,
+        prover: ProverId,
+        id: J::Id,
+        proof: impl FnOnce(&J) -> J::Proof,
+    ) {
         let Some(lease) = self.provers.end_lease(now, prover, Task::Prove, id) else {
             return;
         };
@@ -58,7 +64,8 @@ impl<J: Job> Dispatcher<J> {
                 self.counters.proofs_wasted += u64::from(now > entry.deadline);
                 let proof = proof(&entry.job);
                 self.proofs.insert(id, proof.clone());
-                self.proof_expiries.push_back((now + self.config.proof_memory, id));
+                self.proof_expiries
+                    .push_back((now + self.config.proof_memory, id));
                 self.lift_claims(now, entry.applicant, entry.asked);
                 let started = entry.first_started.unwrap_or(now);
                 let mut stages = Some(Stages {
@@ -66,27 +73,36 @@ impl<J: Job> Dispatcher<J> {
                     queue: started - entry.admitted,
                     proof: now - started,
                 });
-                self.outputs.extend(entry.callers.iter().map(|&caller| Output::Proved {
-                    caller,
-                    proof: proof.clone(),
-                    stages: stages.take(),
-                }));
+                self.outputs
+                    .extend(entry.callers.iter().map(|&caller| Output::Proved {
+                        caller,
+                        proof: proof.clone(),
+                        stages: stages.take(),
+                    }));
             }
         }
         self.try_suspect(now, prover, lease.started);
         self.after_answer(now, prover);
     }
 
-    pub fn handle_bad_witness(&mut self, now: Time, prover: ProverId, task: Task, id: J::Id, fault: J::Fault) {
+    pub fn handle_bad_witness(
+        &mut self,
+        now: Time,
+        prover: ProverId,
+        task: Task,
+        id: J::Id,
+        fault: J::Fault,
+    ) {
         if self.provers.end_lease(now, prover, task, id).is_none() {
             return;
         }
         if let Some(entry) = self.remove_job(now, id) {
             self.counters.bad_witnesses += 1;
-            self.outputs.extend(entry.callers.iter().map(|&caller| Output::BadWitness {
-                caller,
-                fault: fault.clone(),
-            }));
+            self.outputs
+                .extend(entry.callers.iter().map(|&caller| Output::BadWitness {
+                    caller,
+                    fault: fault.clone(),
+                }));
         }
         self.after_answer(now, prover);
     }
@@ -142,7 +158,9 @@ impl<J: Job> Dispatcher<J> {
     }
 
     fn is(&self, id: J::Id, waiting: Waiting) -> bool {
-        self.jobs.get(&id).is_some_and(|entry| entry.waiting == waiting)
+        self.jobs
+            .get(&id)
+            .is_some_and(|entry| entry.waiting == waiting)
     }
 
     pub(super) fn start_if_in_time(&mut self, now: Time, prover: ProverId, id: J::Id) {
@@ -215,7 +233,11 @@ impl<J: Job> Dispatcher<J> {
         if !self.is(id, Waiting::ForProver) {
             return;
         }
-        match self.config.max_attempts.saturating_sub(self.jobs[&id].attempts) {
+        match self
+            .config
+            .max_attempts
+            .saturating_sub(self.jobs[&id].attempts)
+        {
             0 => {}
             1 => {
                 self.set_waiting(id, Waiting::ForLiveProver);
@@ -246,7 +268,10 @@ impl<J: Job> Dispatcher<J> {
         }
         // With no prover left, nothing else would ever look at these again.
         while let Some(&id) = self.retries.front().filter(|_| self.slots() == 0) {
-            let entry = self.jobs.get(&id).filter(|it| it.waiting == Waiting::ForRetry);
+            let entry = self
+                .jobs
+                .get(&id)
+                .filter(|it| it.waiting == Waiting::ForRetry);
             match entry.map(|it| it.unanswered > 0 || self.is_in_time(now, it.deadline)) {
                 Some(true) => break,
                 Some(false) => self.drop_late(now, id),
@@ -278,7 +303,11 @@ impl<J: Job> Dispatcher<J> {
         }
         self.counters.given_up += 1;
         let refusal = Refusal::plain(Cause::GivenUp, self.config.poison_memory);
-        for caller in self.remove_job(now, id).into_iter().flat_map(|it| it.callers) {
+        for caller in self
+            .remove_job(now, id)
+            .into_iter()
+            .flat_map(|it| it.callers)
+        {
             self.refuse(caller, refusal);
         }
     }

@@ -27,7 +27,8 @@ impl<J: Job> Dispatcher<J> {
     /// Gives back up to `limit` jobs from the front of the queue that only these callers wait for.
     pub fn handle_recall(&mut self, now: Time, limit: usize, is_mine: impl Fn(&J::Caller) -> bool) {
         let reach = limit.saturating_mul(RECALL_REACH);
-        let front = (Class::ALL.into_iter()).flat_map(|class| self.queue.in_order(class).take(reach));
+        let front =
+            (Class::ALL.into_iter()).flat_map(|class| self.queue.in_order(class).take(reach));
         let mine = front.filter(|id| self.jobs[id].callers.iter().all(&is_mine));
         for id in mine.take(limit).collect::<Vec<_>>() {
             self.give_back(now, id);
@@ -36,21 +37,32 @@ impl<J: Job> Dispatcher<J> {
 
     /// Gives the job back to its callers, unless a prover holds it.
     pub fn handle_recall_of(&mut self, now: Time, id: J::Id) {
-        if self.jobs.get(&id).is_some_and(|entry| entry.unanswered == 0) {
+        if self
+            .jobs
+            .get(&id)
+            .is_some_and(|entry| entry.unanswered == 0)
+        {
             self.give_back(now, id);
         }
     }
 
     pub(super) fn give_back(&mut self, now: Time, id: J::Id) {
-        let callers = self.remove_job(now, id).into_iter().flat_map(|it| it.callers);
-        self.outputs.extend(callers.map(|caller| Output::Returned { caller }));
+        let callers = self
+            .remove_job(now, id)
+            .into_iter()
+            .flat_map(|it| it.callers);
+        self.outputs
+            .extend(callers.map(|caller| Output::Returned { caller }));
     }
 
     pub(super) fn add_copy(&mut self, now: Time, request: Request<J>) {
         let (id, caller) = (request.job.id(), request.caller);
         let entry = self.jobs.get_mut(&id).expect("the caller found the job");
         if entry.callers.len() >= self.config.max_copies {
-            return self.refuse(caller, Refusal::plain(Cause::Full, self.config.min_come_back));
+            return self.refuse(
+                caller,
+                Refusal::plain(Cause::Full, self.config.min_come_back),
+            );
         }
         entry.callers.push(caller);
         // Whoever sent it first must not be able to cut short the patience of its owner.

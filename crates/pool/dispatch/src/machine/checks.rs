@@ -22,12 +22,23 @@ impl<J: Job> Dispatcher<J> {
     }
 
     pub fn handle_check_passed(&mut self, now: Time, prover: ProverId, id: J::Id) {
-        if self.provers.end_lease(now, prover, Task::Check, id).is_none() {
+        if self
+            .provers
+            .end_lease(now, prover, Task::Check, id)
+            .is_none()
+        {
             return;
         }
-        if let Some(entry) = self.jobs.get_mut(&id).filter(|it| it.check != Check::Passed) {
+        if let Some(entry) = self
+            .jobs
+            .get_mut(&id)
+            .filter(|it| it.check != Check::Passed)
+        {
             entry.check = Check::Passed;
-            let told = entry.callers.iter().map(|&caller| Output::Checked { caller });
+            let told = entry
+                .callers
+                .iter()
+                .map(|&caller| Output::Checked { caller });
             self.outputs.extend(told);
             let (applicant, asked, waiting) = (entry.applicant, entry.asked, entry.waiting);
             self.lift_claims(now, applicant, asked);
@@ -39,7 +50,11 @@ impl<J: Job> Dispatcher<J> {
     }
 
     pub(super) fn want_check(&mut self, now: Time, id: J::Id) {
-        if let Some(entry) = self.jobs.get_mut(&id).filter(|it| it.check == Check::NotWanted) {
+        if let Some(entry) = self
+            .jobs
+            .get_mut(&id)
+            .filter(|it| it.check == Check::NotWanted)
+        {
             entry.check = Check::Wanted;
             self.unchecked.push_back(id);
             self.send_checks(now);
@@ -59,7 +74,11 @@ impl<J: Job> Dispatcher<J> {
 
     pub(super) fn send_checks(&mut self, now: Time) {
         while let Some(&id) = self.unchecked.front() {
-            if let Some(entry) = self.jobs.get_mut(&id).filter(|it| it.check == Check::Wanted) {
+            if let Some(entry) = self
+                .jobs
+                .get_mut(&id)
+                .filter(|it| it.check == Check::Wanted)
+            {
                 let Some(prover) = self.provers.next_with_room(Task::Check) else {
                     return;
                 };

@@ -125,7 +125,9 @@ impl<Id: Copy + PartialEq> Provers<Id> {
             draining: true,
             in_rotation: [false; 2],
         });
-        self.update(id, |prover| (prover.slots, prover.draining) = (slots, false));
+        self.update(id, |prover| {
+            (prover.slots, prover.draining) = (slots, false)
+        });
     }
 
     /// Returns the jobs that it held, or `None` if it was not here.
@@ -136,7 +138,8 @@ impl<Id: Copy + PartialEq> Provers<Id> {
             rotation.retain(|other| *other != id);
         }
         let held = TASKS.into_iter().zip(prover.leases);
-        let jobs = |(task, leases): (_, Vec<Lease<Id>>)| leases.into_iter().map(move |it| (task, it.job));
+        let jobs =
+            |(task, leases): (_, Vec<Lease<Id>>)| leases.into_iter().map(move |it| (task, it.job));
         Some(held.flat_map(jobs).collect())
     }
 
@@ -228,7 +231,9 @@ impl<Id: Copy + PartialEq> Provers<Id> {
 
     fn find(&self, timer: &Timer<Id>, overdue: bool) -> Option<usize> {
         let mut leases = self.provers.get(&timer.prover)?.leases[timer.task as usize].iter();
-        leases.position(|it| (it.started, it.overdue) == (timer.started, overdue) && it.job == timer.job)
+        leases.position(|it| {
+            (it.started, it.overdue) == (timer.started, overdue) && it.job == timer.job
+        })
     }
 
     /// Every change to a prover goes through here, which keeps the totals and the rotations true.

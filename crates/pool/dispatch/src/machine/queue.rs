@@ -95,7 +95,9 @@ impl<Id: Copy> Queue<Id> {
 
     /// The job with the latest place in any of these classes.
     pub fn last(&self, classes: &[Class]) -> Option<(Rank, Id)> {
-        let lasts = classes.iter().filter_map(|it| self.jobs[*it].last_key_value());
+        let lasts = classes
+            .iter()
+            .filter_map(|it| self.jobs[*it].last_key_value());
         let (rank, (id, _)) = lasts.max_by_key(|(rank, _)| **rank)?;
         Some((*rank, *id))
     }

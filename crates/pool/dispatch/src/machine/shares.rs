@@ -90,7 +90,9 @@ impl<J: Job> Dispatcher<J> {
             return self.evict(now, id);
         }
         let rivals = others.iter().filter(|other| other.nonce == nonce);
-        let rival = rivals.map(|other| other.id).max_by_key(|id| self.recency(*id));
+        let rival = rivals
+            .map(|other| other.id)
+            .max_by_key(|id| self.recency(*id));
         self.take_place(now, id, class, asked);
         if let Some(rival) = rival {
             self.settle_rivals(id, rival);
@@ -126,7 +128,9 @@ impl<J: Job> Dispatcher<J> {
         let Applicant { account, nonce, .. } = entry.applicant;
         let proofs = 1.0 + entry.job.bytes() as f64 / BYTES_PER_PROOF;
         let cost = Duration::from_secs_f64(proofs / self.service_rate(class));
-        let place = self.shares.add(account, Queued { id, nonce, class }, earliest, cost);
+        let place = self
+            .shares
+            .add(account, Queued { id, nonce, class }, earliest, cost);
         self.move_in_queue(id, class, place.min(now + MAX_SENIORITY));
     }
 

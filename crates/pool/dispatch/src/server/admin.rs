@@ -10,12 +10,20 @@ use crate::machine::TICK;
 
 #[tonic::async_trait]
 impl Admin for Shared {
-    async fn get_figures(&self, _: Request<pb::GetFiguresRequest>) -> Result<Response<pb::Figures>, Status> {
+    async fn get_figures(
+        &self,
+        _: Request<pb::GetFiguresRequest>,
+    ) -> Result<Response<pb::Figures>, Status> {
         let started_at = self.0.lock().started.1;
-        Ok(Response::new(self.with(|hub, now| hub.report(now, started_at)).into()))
+        Ok(Response::new(
+            self.with(|hub, now| hub.report(now, started_at)).into(),
+        ))
     }
 
-    async fn drain(&self, request: Request<pb::DrainRequest>) -> Result<Response<pb::DrainReply>, Status> {
+    async fn drain(
+        &self,
+        request: Request<pb::DrainRequest>,
+    ) -> Result<Response<pb::DrainReply>, Status> {
         let name = &request.get_ref().name;
         check_name(name).map_err(|error| Status::invalid_argument(error.to_string()))?;
         self.with(|hub, now| hub.handle_drain(now, name));

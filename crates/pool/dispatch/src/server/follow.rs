@@ -42,7 +42,10 @@ pub(super) async fn run(
         reads: tls.replica_client(replicas)?,
     };
     let channels = tls.channels(Role::Replica, replicas)?;
-    let streams: Vec<_> = channels.into_iter().map(|it| follower.keep_following(it)).collect();
+    let streams: Vec<_> = channels
+        .into_iter()
+        .map(|it| follower.keep_following(it))
+        .collect();
     tokio::join!(join_all(streams), follower.fetch_paths(wanted_paths));
     Ok(())
 }
@@ -64,18 +67,26 @@ impl Follower<'_> {
             headers_only: true,
             ..Default::default()
         };
-        let mut summaries = ReplicaClient::new(replica).follow(request).await?.into_inner();
+        let mut summaries = ReplicaClient::new(replica)
+            .follow(request)
+            .await?
+            .into_inner();
         while let Some(summary) = summaries.message().await? {
-            let BlockSummary { header, revoked, .. } = summary.try_into()?;
+            let BlockSummary {
+                header, revoked, ..
+            } = summary.try_into()?;
             for key in revoked {
                 self.tls.refuse_key(key);
                 self.shared.with(|hub, now| hub.handle_revoked(now, key));
             }
             let header = self.headers.check(header)?;
             if !self.shared.with(|hub, now| hub.handle_header(now, &header)) {
-                let before = self.path(header.height.saturating_sub(1), header.height).await?;
+                let before = self
+                    .path(header.height.saturating_sub(1), header.height)
+                    .await?;
                 let (before, under) = &before;
-                self.shared.with(|hub, now| hub.handle_start(now, &header, before, under))?;
+                self.shared
+                    .with(|hub, now| hub.handle_start(now, &header, before, under))?;
             }
         }
         Ok(())
@@ -95,12 +106,17 @@ impl Follower<'_> {
     async fn fetch_path(&self, block: u64) {
         let height = self.shared.with(|hub, _| hub.height()).unwrap_or(block);
         let found = self.path(block, height).await.ok();
-        self.shared.with(|hub, now| hub.handle_path(now, block, found));
+        self.shared
+            .with(|hub, now| hub.handle_path(now, block, found));
     }
 
     async fn path(&self, block: u64, min_height: u64) -> Result<(BlockPath, CheckedHeader)> {
-        let asked = self.reads.ask(Call::BlockPath { block }.at_least(min_height));
-        let answer = timeout(STALL, asked).await.context("no replica gave a block's path")?;
+        let asked = self
+            .reads
+            .ask(Call::BlockPath { block }.at_least(min_height));
+        let answer = timeout(STALL, asked)
+            .await
+            .context("no replica gave a block's path")?;
         let BlockPathAnswer { tip, path } = answer?;
         Ok((path, self.headers.check(tip)?))
     }

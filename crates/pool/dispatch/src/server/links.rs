@@ -37,7 +37,9 @@ async fn serve_link(shared: Shared, peer: Peer, connection: Connection) {
             shared.with(|hub, _| hub.handle_gateway_joined(link));
             exchange(connection, &mut outbox, |messages| {
                 shared.with(|hub, now| {
-                    messages.drain(..).for_each(|it| hub.handle_gateway_message(now, link, it));
+                    messages
+                        .drain(..)
+                        .for_each(|it| hub.handle_gateway_message(now, link, it));
                 });
                 Ok(())
             })
@@ -48,7 +50,9 @@ async fn serve_link(shared: Shared, peer: Peer, connection: Connection) {
             shared.0.lock().provers.insert(link, sender);
             exchange(connection, &mut outbox, |messages| {
                 shared.with(|hub, now| {
-                    messages.drain(..).for_each(|it| hub.handle_prover_message(now, link, it));
+                    messages
+                        .drain(..)
+                        .for_each(|it| hub.handle_prover_message(now, link, it));
                 });
                 Ok(())
             })
@@ -59,7 +63,10 @@ async fn serve_link(shared: Shared, peer: Peer, connection: Connection) {
             exchange(connection, &mut nothing, |messages: &mut Vec<Address>| {
                 for address in messages.drain(..) {
                     let is_own = address.dispatcher == peer.index;
-                    ensure!(is_own && address.address.len() <= MAX_ADDRESS_BYTES, "it gave a bad address");
+                    ensure!(
+                        is_own && address.address.len() <= MAX_ADDRESS_BYTES,
+                        "it gave a bad address"
+                    );
                     shared.with(|hub, _| hub.handle_announcement(address));
                 }
                 Ok(())
@@ -85,13 +92,18 @@ pub(super) async fn announce(tls: &Tls, dispatchers: &[String]) -> Result<()> {
             loop {
                 if let Ok(stream) = dialer.dial(other, at).await {
                     let ((sender, mut outbox), address) = (unbounded_channel(), address.clone());
-                    _ = sender.send(Address { dispatcher, address });
+                    _ = sender.send(Address {
+                        dispatcher,
+                        address,
+                    });
                     _ = exchange(stream, &mut outbox, |_: &mut Vec<Address>| Ok(())).await;
                 }
                 redial.pause().await;
             }
         };
-        let others = (0..).zip(dispatchers).filter(|(other, _)| *other != dispatcher);
+        let others = (0..)
+            .zip(dispatchers)
+            .filter(|(other, _)| *other != dispatcher);
         join_all(others.map(tell).collect::<Vec<_>>()).await;
     }
     std::future::pending().await

@@ -32,10 +32,14 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     let server = Server::new(&folder.tls, folder.genesis(), &folder.ticket_key()?[..]);
     monitor::publish_status(server.shared.clone());
     let thread = move || {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
         runtime.block_on(async {
             let (replicas, dispatchers) = (&folder.config.replicas, &folder.config.dispatchers);
-            server.serve(folder.bind()?, replicas, dispatchers, shutdown).await
+            server
+                .serve(folder.bind()?, replicas, dispatchers, shutdown)
+                .await
         })
     };
     tokio::task::spawn_blocking(thread).await?
@@ -70,8 +74,12 @@ impl Shared {
         // A send fails only on a link that is ending, which the hub then hears of.
         for output in state.hub.drain(now) {
             match output {
-                Output::ToGateway(link, message) => _ = state.gateways.get(&link).map(|it| it.send(message)),
-                Output::ToProver(link, message) => _ = state.provers.get(&link).map(|it| it.send(message)),
+                Output::ToGateway(link, message) => {
+                    _ = state.gateways.get(&link).map(|it| it.send(message))
+                }
+                Output::ToProver(link, message) => {
+                    _ = state.provers.get(&link).map(|it| it.send(message))
+                }
                 Output::Close(link) => _ = state.provers.remove(&link),
                 Output::FetchPath { block } => _ = state.wanted_paths.send(block),
                 Output::Measured(stages) => {
@@ -115,7 +123,12 @@ impl Server {
         dispatchers: &[String],
         shutdown: CancellationToken,
     ) -> Result<()> {
-        let Self { tls, genesis, shared, wanted_paths } = self;
+        let Self {
+            tls,
+            genesis,
+            shared,
+            wanted_paths,
+        } = self;
         let admin = AdminServer::new(shared.clone());
         let mut server = InternalServer::new(&tls).service(admin, &[Role::Scaler, Role::Operator]);
         let links = server.divert(&[Role::Gateway, Role::Prover, Role::Dispatcher]);

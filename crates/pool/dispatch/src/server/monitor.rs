@@ -44,9 +44,11 @@ impl Metrics {
         count("pool_given_up", "Witnesses that killed provers", |f| {
             f.counters.given_up
         });
-        count("pool_out_of_time", "Jobs dropped when their time ran out", |f| {
-            f.counters.out_of_time
-        });
+        count(
+            "pool_out_of_time",
+            "Jobs dropped when their time ran out",
+            |f| f.counters.out_of_time,
+        );
 
         let mut show = |name, help, read: fn(&Figures) -> u64| {
             metrics.gauges.push((gauge(name, help), Box::new(read)));

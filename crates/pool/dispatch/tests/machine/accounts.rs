@@ -7,7 +7,10 @@ use crate::pool::*;
 const PAYER: u64 = 77_777;
 
 fn held(request: Request<TestJob>) -> Request<TestJob> {
-    Request { held: true, ..request }
+    Request {
+        held: true,
+        ..request
+    }
 }
 
 /// As a gateway sends a chain: all checked at once, and then released in order.
@@ -85,7 +88,10 @@ fn long_chains_do_not_keep_others_waiting() {
             pool.run(ms(20 + number % 2 * 10));
         }
         pool.run(secs(1));
-        assert!((0..120).all(|number| pool.answer(number).is_some()), "{chains} chains");
+        assert!(
+            (0..120).all(|number| pool.answer(number).is_some()),
+            "{chains} chains"
+        );
         assert_eq!(pool.figures().slots_busy, 20);
     }
 }
@@ -135,7 +141,10 @@ fn a_cancel_takes_its_originals_place_once_it_is_checked() {
     pool.ask(forged(link(payment(98), 6, 1)));
     pool.ask(link(payment(99), 5, 1));
     pool.run(secs(10));
-    assert_eq!([99, 6, 5].map(|job| pool.turn_of(job)), [5, 6, 30].map(Some));
+    assert_eq!(
+        [99, 6, 5].map(|job| pool.turn_of(job)),
+        [5, 6, 30].map(Some)
+    );
 }
 
 #[test]

@@ -15,7 +15,9 @@ fn keep_full(pool: &mut Pool, time: std::time::Duration) {
     let end = pool.now + time;
     while pool.now < end {
         pool.run(STEP);
-        while pool.figures().queued.payments < 40 {
+        let figures = pool.figures();
+        // One job is in the slot, and there may be a spare.
+        for _ in figures.queued.payments..39 {
             pool.ask(payment(1000 + pool.figures().counters.offered.payments));
         }
     }
@@ -25,7 +27,10 @@ fn keep_full(pool: &mut Pool, time: std::time::Duration) {
 fn a_ticket_is_given_only_beyond_the_queue_with_the_wait_behind_it() {
     let mut pool = full_pool();
     let refusal = pool.refusal_of(payment(100));
-    assert_eq!((refusal.cause, refusal.expected_wait), (Cause::Full, PROOF * 41));
+    assert_eq!(
+        (refusal.cause, refusal.expected_wait),
+        (Cause::Full, PROOF * 41)
+    );
     assert!(refusal.ticket.is_some() && refusal.retry_after < refusal.expected_wait);
     assert_eq!(pool.figures().in_line.payments, 1);
 }
@@ -34,26 +39,47 @@ fn a_ticket_is_given_only_beyond_the_queue_with_the_wait_behind_it() {
 fn a_job_with_too_little_time_left_takes_no_slot() {
     let mut pool = Pool::new(1, 1);
     pool.machine.handle_block_interval(secs(1));
-    let refusal = pool.refusal_of(Request { time_left: secs(1) + PROOF, ..payment(1) });
+    let refusal = pool.refusal_of(Request {
+        time_left: secs(1) + PROOF,
+        ..payment(1)
+    });
     assert_eq!((refusal.cause, pool.assigned.len()), (Cause::OutOfTime, 0));
 }
 
 #[test]
 fn a_job_whose_turn_does_not_come_in_time_is_dropped_and_wastes_no_proof() {
     let mut pool = Pool::new(1, 1);
-    (0..400).for_each(|number| pool.ask(Request { time_left: secs(15), ..payment(number) }));
+    (0..400).for_each(|number| {
+        pool.ask(Request {
+            time_left: secs(15),
+            ..payment(number)
+        })
+    });
     pool.run(secs(15));
     let counters = pool.figures().counters;
     assert_eq!(pool.answers.len(), 400);
-    assert_eq!((counters.out_of_time + counters.proofs_made, counters.proofs_wasted), (400, 0));
-    assert!((70..=73).contains(&counters.proofs_made), "14.7 s hold 73 proofs");
+    assert_eq!(
+        (
+            counters.out_of_time + counters.proofs_made,
+            counters.proofs_wasted
+        ),
+        (400, 0)
+    );
+    assert!(
+        (70..=73).contains(&counters.proofs_made),
+        "14.7 s hold 73 proofs"
+    );
 }
 
 #[test]
 fn an_impatient_copy_does_not_cut_short_the_owners_time() {
     let mut pool = Pool::new(1, 1);
     (0..20).for_each(|number| pool.ask(payment(number)));
-    pool.ask(Request { caller: 51, time_left: secs(1), ..payment(50) });
+    pool.ask(Request {
+        caller: 51,
+        time_left: secs(1),
+        ..payment(50)
+    });
     pool.ask(payment(50));
     pool.run(secs(5));
     assert_eq!(pool.answer(50), Some(Answer::Proved(50)));
@@ -72,7 +98,11 @@ fn a_ticket_keeps_its_place_with_a_rebuilt_witness_at_another_dispatcher() {
         ticket: Some(ticket),
         ..payment(100)
     });
-    assert_eq!(other.figures().in_line.payments, 1, "the last in the queue gave way");
+    assert_eq!(
+        other.figures().in_line.payments,
+        1,
+        "the last in the queue gave way"
+    );
     other.run(PROOF);
     assert_eq!(other.assigned[started], (0, 101));
     assert_eq!(
@@ -217,11 +247,18 @@ fn payments_push_claims_out_of_a_full_queue_but_never_all_of_them() {
 
 #[test]
 fn copies_and_held_jobs_are_bounded() {
-    let config = Config { max_bytes: 8 * BYTES, max_copies: 2, ..Config::default() };
+    let config = Config {
+        max_bytes: 8 * BYTES,
+        max_copies: 2,
+        ..Config::default()
+    };
     let mut pool = Pool::with(config, 1, 1);
     (0..2).for_each(|_| pool.ask(payment(0)));
     assert_eq!(pool.refusal_of(payment(0)).cause, Cause::Full);
-    let held = |number| Request { held: true, ..payment(number) };
+    let held = |number| Request {
+        held: true,
+        ..payment(number)
+    };
     (1..=2).for_each(|number| pool.ask(held(number)));
     assert_eq!(pool.refusal_of(held(3)).cause, Cause::Full);
 }

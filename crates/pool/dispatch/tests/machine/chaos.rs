@@ -12,7 +12,14 @@ fn every_request_gets_exactly_one_answer_and_only_its_own_proof() {
     for seed in 0..200 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let max_bytes = [30 * BYTES, 1 << 30][seed as usize % 2];
-        let mut pool = Pool::with(Config { max_bytes, ..Config::default() }, 3, 2);
+        let mut pool = Pool::with(
+            Config {
+                max_bytes,
+                ..Config::default()
+            },
+            3,
+            2,
+        );
         let (mut provers, mut job_of) = (3, BTreeMap::new());
         for caller in 0..2000 {
             let prover = rng.random_range(provers - 3..provers);

@@ -117,7 +117,11 @@ fn a_witness_that_kills_provers_is_given_up_and_stays_refused() {
     assert_eq!(pool.assigned.len(), 3);
 
     pool.ask(link(payment(2), 1, 1));
-    assert_eq!(pool.assigned.len(), 4, "the account that it names is not to blame");
+    assert_eq!(
+        pool.assigned.len(),
+        4,
+        "the account that it names is not to blame"
+    );
     pool.run(Config::default().poison_memory + secs(1));
     pool.ask(payment(1));
     assert_eq!(pool.assigned.len(), 5);
@@ -173,13 +177,19 @@ fn a_draining_prover_finishes_its_jobs_and_takes_no_more() {
 #[test]
 fn jobs_outlast_the_last_prover_in_their_order_or_until_their_time_runs_out() {
     let mut pool = Pool::new(2, 1);
-    pool.ask(Request { time_left: secs(5), ..payment(0) });
+    pool.ask(Request {
+        time_left: secs(5),
+        ..payment(0)
+    });
     (1..=3).for_each(|number| pool.ask(payment(number)));
     (0..2).for_each(|prover| pool.kill(prover));
     pool.run(secs(10));
     assert!(matches!(pool.answers[..], [(0, Answer::Refused(r))] if r.cause == Cause::OutOfTime));
     pool.ask(payment(4));
-    assert!(pool.quotes.last().unwrap().1 > secs(10), "nobody knows when a prover will come");
+    assert!(
+        pool.quotes.last().unwrap().1 > secs(10),
+        "nobody knows when a prover will come"
+    );
     pool.join(2, 1);
     pool.run(secs(1));
     assert_eq!(pool.started()[2..], [1, 2, 3, 4]);
@@ -191,9 +201,17 @@ fn a_recall_returns_only_its_own_jobs_from_the_front_of_the_queue() {
     (0..8).for_each(|number| pool.ask(payment(number)));
     pool.input(|machine, now| machine.handle_recall(now, 2, |caller| caller % 2 == 0));
     assert_eq!(pool.answers, [(2, Answer::Returned), (4, Answer::Returned)]);
-    pool.ask(Request { waited: secs(1), moved: true, ..payment(20) });
+    pool.ask(Request {
+        waited: secs(1),
+        moved: true,
+        ..payment(20)
+    });
     pool.run(PROOF);
-    assert_eq!(pool.started()[1], 20, "a job that has moved keeps its place");
+    assert_eq!(
+        pool.started()[1],
+        20,
+        "a job that has moved keeps its place"
+    );
     assert_eq!(pool.figures().counters.offered.payments, 8);
 }
 

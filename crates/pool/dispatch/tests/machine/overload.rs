@@ -163,7 +163,10 @@ fn a_queue_of_the_shipped_size_refuses_nobody_and_quotes_true_waits() {
     let mut pool = Pool::new(SLOTS.into(), 1);
     let (start, mut asked, mut errors) = (pool.now, Vec::new(), Vec::new());
     while pool.now < start + RUSH * 3 {
-        for _ in (0..ARRIVALS_PER_STEP).filter(|_| asked.len() < 12_000).collect::<Vec<_>>() {
+        for _ in (0..ARRIVALS_PER_STEP)
+            .filter(|_| asked.len() < 12_000)
+            .collect::<Vec<_>>()
+        {
             pool.ask(payment(asked.len() as u64));
             asked.push(pool.now + pool.quotes.pop().map_or(PROOF, |(_, wait)| wait));
         }
@@ -174,5 +177,9 @@ fn a_queue_of_the_shipped_size_refuses_nobody_and_quotes_true_waits() {
         }
     }
     assert_eq!(errors.len(), 12_000);
-    assert!(errors.iter().all(|error| *error < 3 * PROOF), "{:?}", errors.iter().max());
+    assert!(
+        errors.iter().all(|error| *error < 3 * PROOF),
+        "{:?}",
+        errors.iter().max()
+    );
 }

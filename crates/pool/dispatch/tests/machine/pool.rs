@@ -131,7 +131,14 @@ impl Pool {
     /// Provers of one slot, and room for this many jobs.
     pub fn holding(jobs: usize, provers: u64) -> Self {
         let max_bytes = jobs * BYTES;
-        Self::with(Config { max_bytes, ..Config::default() }, provers, 1)
+        Self::with(
+            Config {
+                max_bytes,
+                ..Config::default()
+            },
+            provers,
+            1,
+        )
     }
 
     pub fn with(config: Config, provers: u64, slots: u32) -> Self {
@@ -242,7 +249,11 @@ impl Pool {
                 Output::Queued { caller, wait } => self.quotes.push((caller, wait)),
                 Output::Checked { caller } => self.checked.push(caller),
                 Output::Returned { caller } => self.answers.push((caller, Answer::Returned)),
-                Output::Assign { prover, job, task: Task::Check } => self.checks.push_back((prover, job)),
+                Output::Assign {
+                    prover,
+                    job,
+                    task: Task::Check,
+                } => self.checks.push_back((prover, job)),
                 Output::Assign { prover, job, .. } => {
                     self.assigned.push((prover, job.id));
                     let held = self
@@ -255,10 +266,13 @@ impl Pool {
                             assert_eq!(self.spares.insert(prover, job.id), None)
                         }
                         Witness::Good => self.running.push_back((self.now + PROOF, prover, job.id)),
-                        Witness::Bad => {
-                            self.machine
-                                .handle_bad_witness(self.now, prover, Task::Prove, job.id, ())
-                        }
+                        Witness::Bad => self.machine.handle_bad_witness(
+                            self.now,
+                            prover,
+                            Task::Prove,
+                            job.id,
+                            (),
+                        ),
                     }
                 }
                 Output::Proved { caller, proof, .. } => {
