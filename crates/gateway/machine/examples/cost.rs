@@ -13,6 +13,9 @@ use tally_protocol::{
     testing::{TestNetwork, key, opening_fields, transaction},
 };
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const ACCOUNTS: u32 = 3_000_000;
 const LISTENERS: u64 = 500_000;
 /// This gateway's part of a block at 256,000 a second. Another gateway sends as many.
@@ -123,12 +126,9 @@ impl Bench {
 
     fn send(&mut self, client: u64, calls: impl Iterator<Item = Call>) {
         let decode = |call: Call| Decoded::new(&self.tip.network, call.at_least(0), 2).unwrap();
-        let calls: Vec<_> = calls.map(decode).collect();
-        self.step(|gateway, now| {
-            for call in calls {
-                gateway.handle_call(now, Client::Connection(client), call, Phone([0; 6]));
-            }
-        });
+        let calls = calls.map(|call| (Client::Connection(client), decode(call), Phone([0; 6])));
+        let calls = calls.collect();
+        self.step(|gateway, now| gateway.handle_calls(now, calls));
     }
 }
 

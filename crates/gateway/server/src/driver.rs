@@ -119,9 +119,7 @@ impl Driver {
                 && let Some(batch) = first_calls.take().or_else(|| calls.try_recv().ok())
             {
                 taken += batch.calls.len();
-                for (client, call, wallet) in batch.calls {
-                    self.machine.handle_call(now, client, call, wallet);
-                }
+                self.machine.handle_calls(now, batch.calls);
             }
             self.machine.handle_timeout(now);
             if now >= next_report {

@@ -6,9 +6,21 @@ use tally_api::{Call, Cause, Refusal, ReplyBody, Request, pb};
 use tally_protocol::VERSION;
 
 use super::Gateway;
-use crate::{Caller, Client, Decoded, limits::BLOCKS_AHEAD, listeners::Listener, outbox::Asker};
+use crate::{Caller, Client, Decoded, accounts::key_of, limits::BLOCKS_AHEAD, listeners::Listener, outbox::Asker};
 
 impl<C: Caller> Gateway<C> {
+    /// Cheaper than one at a time: their accounts are fetched from memory side by side.
+    pub fn handle_calls(&mut self, now: Instant, calls: Vec<(Client, Decoded, C)>) {
+        if let Some(chain) = &self.chain {
+            for intent in calls.iter().filter_map(|(_, call, _)| call.intent.as_ref()) {
+                std::hint::black_box(chain.accounts.get(&key_of(&intent.account())));
+            }
+        }
+        for (client, call, caller) in calls {
+            self.handle_call(now, client, call, caller);
+        }
+    }
+
     pub fn handle_call(&mut self, now: Instant, client: Client, call: Decoded, caller: C) {
         self.out.now = now;
         match call.request.call {
