@@ -31,9 +31,12 @@ impl Batcher {
 
     /// Returns the batch's bytes, which are also a log entry. Fails only if they would pass
     /// `MAX_BATCH_BYTES`.
-    pub fn fold(&self, proved: &[Proved]) -> Result<Bytes, DecodeError> {
+    pub fn fold<'a>(
+        &self,
+        proved: impl IntoIterator<Item = &'a Proved, IntoIter: ExactSizeIterator + Clone>,
+    ) -> Result<Bytes, DecodeError> {
         let pairs = proved
-            .iter()
+            .into_iter()
             .map(|proved| (proved.transaction(), proved.prover()));
         Batch::encode(&self.network, &self.key.public(), pairs, |digest| {
             encode(&BatchProof {

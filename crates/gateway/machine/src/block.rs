@@ -12,6 +12,8 @@ use tally_protocol::{
     Receipt, Rejection, Tag, encode,
 };
 
+use crate::jobs::Job;
+
 pub struct Block {
     pub(crate) header: CheckedHeader,
     /// The signed header's bytes, which every answer at this height shares.
@@ -125,6 +127,8 @@ pub struct Receipts<C> {
     pub(crate) callers: Vec<(u32, C)>,
     /// For each transaction, whether or not its caller stayed.
     pub waits: Vec<Waits>,
+    /// Freed wherever the receipts are built.
+    pub(crate) finished: Vec<Job<C>>,
 }
 
 pub struct Waits {
@@ -141,6 +145,7 @@ impl<C> Receipts<C> {
             transactions: block.transactions.clone(),
             callers: Vec::new(),
             waits: Vec::new(),
+            finished: Vec::new(),
         }
     }
 

@@ -6,7 +6,10 @@ use tally_api::{Call, Cause, Refusal, ReplyBody, Request, pb};
 use tally_protocol::VERSION;
 
 use super::Gateway;
-use crate::{Caller, Client, Decoded, accounts::key_of, limits::BLOCKS_AHEAD, listeners::Listener, outbox::Asker};
+use crate::{
+    Caller, Client, Decoded, accounts::key_of, limits::BLOCKS_AHEAD, listeners::Listener,
+    outbox::Asker,
+};
 
 impl<C: Caller> Gateway<C> {
     /// Cheaper than one at a time: their accounts are fetched from memory side by side.

@@ -308,12 +308,10 @@ impl<C: Caller> Gateway<C> {
         if let Some(output) = self.out.outputs.pop_front() {
             return Some(output);
         }
-        if let (Some(chain), room @ 1..) = (&self.chain, self.offers.room()) {
-            let batch = self.jobs.next_batch(chain, &mut self.out, room);
-            if !batch.is_empty() {
-                let entry = self.batcher.fold(&batch).expect("it was gathered to fit");
-                self.offers.push(now, entry);
-            }
+        if let (Some(chain), room @ 1..) = (&self.chain, self.offers.room())
+            && let Some(batch) = (self.jobs).next_batch(chain, &mut self.out, room, &self.batcher)
+        {
+            self.offers.push(now, batch);
         }
         let delay = (self.fitness.unfit().is_none()).then(|| self.replicas.own_delay());
         if let Some(offered) = self.offers.poll(now, self.fitness.pool_wait(), delay) {

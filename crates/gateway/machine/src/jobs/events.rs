@@ -154,12 +154,13 @@ impl<C: Caller> Jobs<C> {
             let mut is_first = true;
             for id in Rivals::from_slice(self.table.rivals(&(row.account, row.nonce()))) {
                 if self.table[id].intent.id().0 != accepted.0 {
+                    self.table[id].is_next = false;
                     self.marked.push_back(id);
                     continue;
                 }
                 // Its children are marked below, with every other job of the next nonce.
                 self.table[id].gives = Footing::None;
-                let job = self.remove(out, id).expect("it was just read");
+                let mut job = self.remove(out, id).expect("it was just read");
                 foreign -= usize::from(job.stage == Stage::Sent);
                 if std::mem::take(&mut is_first) {
                     self.suspects.committed(&row.account);
@@ -171,12 +172,13 @@ impl<C: Caller> Jobs<C> {
                         stages: job.sent.map(|at| [at - job.proof_came, out.now - at]),
                     });
                 }
-                for waiter in job.waiters {
+                for waiter in job.waiters.drain(..) {
                     match waiter.asker.min_height <= block.header.height {
                         true => receipts.callers.push((index, waiter.asker.caller)),
                         false => look_up(chain, out, waiter.asker, &job.intent),
                     }
                 }
+                receipts.finished.push(job);
             }
             (self.marked).extend(
                 self.table

@@ -75,6 +75,8 @@ pub(crate) struct Job<C> {
     pub proved: Option<Proved>,
     pub stage: Stage,
     pub gives: Footing,
+    /// It extends the account's state itself, and no block has changed that since it was looked up.
+    pub is_next: bool,
     /// A kernel or a proof has shown that the owner signed it.
     pub is_owners: bool,
     /// A replica has been asked about it, and has not answered.
@@ -114,6 +116,7 @@ impl<C> Job<C> {
             proved: None,
             stage: Stage::Waiting,
             gives: Footing::None,
+            is_next: false,
             is_owners: false,
             is_asking: false,
             is_unopened: false,

@@ -22,9 +22,9 @@ use tally_pool_link::Command;
 use tally_protocol::{Intent, PublicKey};
 
 pub use self::verifying::{Verdicts, Verification};
-pub(crate) use self::{events::Weather, table::JobId};
+pub(crate) use self::{events::Weather, job::Job, table::JobId};
 use self::{
-    job::{Footing, Job, Stage},
+    job::{Footing, Stage},
     suspects::Suspects,
     table::Table,
     verifying::Verifying,
@@ -115,7 +115,8 @@ impl<C: Caller> Jobs<C> {
     /// After a gap in the feed, anything may have happened to any job.
     pub fn doubt_all(&mut self) {
         for id in self.table.ids() {
-            self.table[id].is_unopened = false;
+            let job = &mut self.table[id];
+            (job.is_next, job.is_unopened) = (false, false);
             self.marked.push_back(id);
         }
     }

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use tally_api::{Call, Cause, Refusal};
 use tally_pool_link::{self as pool, Command, Start};
-use tally_proof::Proved;
+use tally_proof::Batcher;
 use tally_protocol::{Batch, LIFETIME_BLOCKS, MAX_BATCH_BYTES, Rejection};
 
 use super::{
@@ -24,6 +25,8 @@ use crate::{
 };
 
 enum Ground {
+    /// The account's state itself.
+    Next,
     On(Footing),
     /// The account has passed its nonce, or reached it in another state.
     Gone,
@@ -52,13 +55,16 @@ impl<C: Caller> Jobs<C> {
     }
 
     fn ground(&self, chain: &Chain, job: &Job<C>) -> Ground {
+        if job.is_next {
+            return Ground::Next;
+        }
         let (account, nonce) = job.slot();
         let state = (chain.accounts.get(&account)).or(job.is_unopened.then_some(State::UNOPENED));
         match state {
             Some(state) if nonce <= state.nonce => Ground::Gone,
             Some(state) if nonce - 1 == state.nonce => {
                 match state.has(&job.intent.old_commitment()) {
-                    true => Ground::On(Footing::Sent),
+                    true => Ground::Next,
                     false => Ground::Gone,
                 }
             }
@@ -79,7 +85,11 @@ impl<C: Caller> Jobs<C> {
         if job.intent.deadline() <= chain.tip().clock_ms {
             return Err(Ending::LookUp);
         }
-        let footing = match self.ground(chain, job) {
+        let ground = self.ground(chain, job);
+        self.table[id].is_next = matches!(ground, Ground::Next);
+        let job = &self.table[id];
+        let footing = match ground {
+            Ground::Next => Footing::Sent,
             Ground::Unknown => {
                 return self.ask(chain, out, id, Call::Account(job.intent.account()));
             }
@@ -247,8 +257,14 @@ impl<C: Caller> Jobs<C> {
         Ok(())
     }
 
-    /// The transactions of the next batch, parents before their children.
-    pub fn next_batch(&mut self, chain: &Chain, out: &mut Outbox<C>, room: usize) -> Vec<Proved> {
+    /// The next batch, with parents before their children.
+    pub fn next_batch(
+        &mut self,
+        chain: &Chain,
+        out: &mut Outbox<C>,
+        room: usize,
+        batcher: &Batcher,
+    ) -> Option<Bytes> {
         let most = MAX_BATCH_BYTES - Batch::FIXED_BYTES;
         let (room, mut bytes, mut batch) =
             (room.clamp(SMALLEST_FULL_BATCH_BYTES, most), 0, Vec::new());
@@ -273,15 +289,20 @@ impl<C: Caller> Jobs<C> {
                         .saturating_sub(proved.transaction().reference.height);
                     self.is_backlogged = age > LIFETIME_BLOCKS / 2;
                 }
-                batch.push(proved.clone());
+                batch.push(id);
                 self.table.set_sent(id, out.now);
                 self.set_gives(id, Footing::Sent);
             }
             self.advance(chain, out);
         }
         self.is_backlogged &= !self.to_send.is_empty();
-        self.totals.folded += batch.len() as u64;
-        batch
+        // A job that was sent may still end or start again, if its parent does.
+        let sent = batch
+            .iter()
+            .filter_map(|id| self.table.get(*id)?.proved.as_ref());
+        let proved: Vec<_> = sent.collect();
+        self.totals.folded += proved.len() as u64;
+        (!proved.is_empty()).then(|| batcher.fold(proved).expect("it was gathered to fit"))
     }
 }
 
