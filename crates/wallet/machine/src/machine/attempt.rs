@@ -214,9 +214,8 @@ impl Step<'_> {
             _ => {
                 let can_switch = !self.work.chain.pool_refused && self.own_proof_time().is_some();
                 self.work.chain.pool_refused = true;
+                self.check_anchor(serial);
                 self.abandon(serial, if can_switch { Duration::ZERO } else { STALL });
-                // Its anchor may be a block that the chain has lost.
-                self.work.paths = Default::default();
             }
         }
     }

@@ -12,6 +12,7 @@ use tally_timing::STALL;
 use super::{
     Change, Event,
     chain::{Attempt, Device, Goal},
+    clock::to_ms,
     orders::Stage,
     paths::Inputs,
     work::Step,
@@ -110,7 +111,7 @@ impl Step<'_> {
     }
 
     fn reclaim_ms(&self, blocks: u64) -> u64 {
-        blocks.saturating_mul(super::clock::to_ms(self.genesis().reclaim_block()))
+        blocks.saturating_mul(to_ms(self.genesis().reclaim_block()))
     }
 
     /// Whether there was one.

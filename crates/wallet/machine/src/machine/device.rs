@@ -10,7 +10,7 @@ use tally_timing::STALL;
 use super::{
     DeviceJob, Event, Output, Proving,
     calls::{Lane, Question},
-    chain::{Chain, Device, Serial},
+    chain::{Attempt, Chain, Device, Serial},
     work::{Step, unsound},
 };
 
@@ -92,7 +92,11 @@ impl Step<'_> {
             };
             let serial = attempt.serial;
             match attempt.device.clone() {
-                Device::Nothing | Device::Submitted { .. } => {}
+                Device::Nothing | Device::Submitted { .. } => {
+                    debug_assert!(
+                        attempt.receipt.is_some() || self.is_asking(Lane::Attempt(serial))
+                    );
+                }
                 Device::Wanted(at) => {
                     let anchor = attempt.signed.witness.anchor_height();
                     if is_free && self.has_reached(at) {
@@ -145,7 +149,10 @@ impl Step<'_> {
             Some(anchor) => {
                 let BlockPathAnswer { tip, path } = answer.try_into()?;
                 let tip = self.check_tip(question, tip)?;
-                tip.check_ancestor(anchor, &path.path).map_err(unsound)?;
+                if let Err(error) = tip.check_ancestor(anchor, &path.path) {
+                    self.check_anchor(serial);
+                    return Err(unsound(error));
+                }
                 (tip, path.path)
             }
         };
@@ -159,7 +166,7 @@ impl Step<'_> {
         let interval = Duration::from_millis(tip.interval_ms.into());
         let fits = needs.is_some_and(|it| self.fits(it, interval));
         let could_fit = self.own_proof_time().is_some();
-        let is_wanted = |it: &&mut super::chain::Attempt| matches!(it.device, Device::Wanted(_));
+        let is_wanted = |it: &&mut Attempt| matches!(it.device, Device::Wanted(_));
         let Some(attempt) = self.work.chain.get_mut(serial).filter(is_wanted) else {
             return;
         };

@@ -8,6 +8,7 @@ use tally_protocol::{CheckedHeader, SignedHeader};
 use super::{
     BlockMark, CallId, Change, Core, Event, Progress,
     calls::{Lane, Question},
+    chain::Serial,
     work::{Step, Work, unsound},
 };
 use crate::Time;
@@ -64,6 +65,18 @@ impl Step<'_> {
     pub fn check_notes_block(&mut self, since: CallId) {
         if self.work.checks.passed <= since && !self.is_asking(Lane::Page) {
             self.work.checks.add(self.core.progress.notes_block);
+        }
+    }
+
+    /// The attempt's anchor could not be shown in the chain.
+    pub fn check_anchor(&mut self, serial: Serial) {
+        if let Some(inputs) = self
+            .work
+            .chain
+            .get(serial)
+            .and_then(|it| it.inputs.as_ref())
+        {
+            self.work.checks.add(BlockMark::of(&inputs.paths.anchor));
         }
     }
 

@@ -1,28 +1,15 @@
 //! Every replica is restored from a backup that lacks committed blocks.
 
-use std::time::Duration;
-
 use tally_api::Call;
-use tally_protocol::Directive;
 use tally_wallet_machine::{Action, Event};
 
 use crate::{
     chain::{OPENING_BALANCE, seed},
-    world::{Device, Fate, SECOND, World, key},
+    world::{Device, Fate, World, key},
 };
 
 /// Whether the restore is announced, and how many blocks follow before a wallet looks.
 const RESTORES: [(bool, usize); 4] = [(true, 0), (true, 50), (false, 0), (false, 50)];
-
-fn restore(world: &mut World, height: u64, (announced, blocks): (bool, usize)) {
-    let clock_ms = world.chain.tip().clock_ms;
-    world.chain.lose_blocks_after(height);
-    let lost = Duration::from_millis(clock_ms - world.chain.tip().clock_ms);
-    let directive = announced.then_some(Directive::Restored { time_ms: clock_ms });
-    world.chain.close(lost + 10 * SECOND, directive);
-    world.now += 10 * SECOND;
-    world.close(blocks);
-}
 
 fn losses(device: &Device) -> [usize; 2] {
     let said = device.count(|it| matches!(it, Event::BlocksLost { .. }));
@@ -37,7 +24,7 @@ fn a_payer_names_its_lost_payment_and_can_make_it_again() {
         world.pay(&mut payer, "kept", to, 1);
         world.close(10);
         world.pay(&mut payer, "lost", to, 700);
-        restore(&mut world, 5, case);
+        world.lose_blocks(5, case);
         let mut payer = payer.restarted();
         payer.sync();
         world.finish(&mut [&mut payer]);
@@ -65,7 +52,7 @@ fn a_payment_on_a_lost_state_notices_and_is_made_once_on_the_true_one() {
         world.close(10);
         world.pay(&mut phone, "lost", to, 700);
         world.pay(&mut phone, "lost too", to, 70);
-        restore(&mut world, 5, case);
+        world.lose_blocks(5, case);
         (0..rivals).for_each(|n| _ = world.pay(&mut tablet, &n.to_string(), to, 1));
         world.pay(&mut phone, "k", to, 10);
         assert_eq!(losses(&phone), [1, 1], "{case:?} {rivals}");
@@ -86,7 +73,7 @@ fn a_shop_forgets_a_lost_note_and_finds_the_one_that_took_its_position() {
         world.pay(&mut world.device(0), "lost", shop.address(), 700);
         shop.sync();
         world.finish(&mut [&mut shop]);
-        restore(&mut world, 5, case);
+        world.lose_blocks(5, case);
         world.pay(&mut world.device(2), "new", shop.address(), 3);
         // A receipt from the new chain must not hide that the cursor is from the old one.
         world.pay(&mut shop, "own", world.keys(3).address(), 1);
@@ -113,7 +100,7 @@ fn a_watcher_that_stays_open_through_a_restore_misses_no_new_payment() {
         shop.network = Box::new(|_| Fate::LoseReply);
         shop.break_connection(world.now);
         world.run(8, &mut [&mut shop]);
-        restore(&mut world, 5, case);
+        world.lose_blocks(5, case);
         shop.network = Box::new(|_| Fate::Deliver);
         world.pay(&mut world.device(2), "new", shop.address(), 3);
         world.run(60, &mut [&mut shop]);
@@ -132,7 +119,7 @@ fn a_wallet_that_saw_no_lost_block_goes_on_as_it_was() {
         let (mut payer, to) = (world.device(0), world.keys(1).address());
         world.pay(&mut payer, "before", to, 1);
         world.close(10);
-        restore(&mut world, 5, case);
+        world.lose_blocks(5, case);
         world.pay(&mut payer, "after", to, 1);
         payer.sync();
         world.finish(&mut [&mut payer]);
@@ -147,7 +134,7 @@ fn a_crash_in_the_middle_of_reading_again_loses_nothing() {
     let (mut payer, to) = (world.device(0), world.keys(1).address());
     world.pay(&mut payer, "kept", to, 1);
     world.pay(&mut payer, "lost", to, 700);
-    restore(&mut world, 1, (true, 50));
+    world.lose_blocks(1, (true, 50));
     payer.network = Box::new(|call| match call {
         Call::Transactions { .. } => Fate::Swallow,
         _ => Fate::Deliver,
@@ -171,7 +158,7 @@ fn the_address_of_a_lost_rotation_still_delivers() {
     world.order(&mut owner, "rotate", Action::Rotate);
     world.finish(&mut [&mut owner]);
     let new_address = owner.address();
-    restore(&mut world, 5, (true, 50));
+    world.lose_blocks(5, (true, 50));
     owner.sync();
     world.finish(&mut [&mut owner]);
     assert_ne!(owner.address(), new_address);
@@ -191,7 +178,7 @@ fn a_note_in_the_restored_chain_pays_for_an_order_whose_own_note_was_lost() {
         world.pay(&mut world.device(0), "lost", shop.address(), 700);
         shop.sync();
         world.finish(&mut [&mut shop]);
-        restore(&mut world, 5, case);
+        world.lose_blocks(5, case);
         world.pay(&mut world.device(2), "new", shop.address(), 800);
         world.pay(&mut shop, "k", world.keys(3).address(), amount);
         assert_eq!(
@@ -214,7 +201,7 @@ fn a_lost_transaction_whose_notes_were_never_located_holds_up_nothing() {
         });
         world.tap_reclaimable(&mut payer, "lost", to, 10);
         world.run(2, &mut [&mut payer]);
-        restore(&mut world, 5, case);
+        world.lose_blocks(5, case);
         let mut payer = payer.restarted();
         world.pay(&mut payer, "k", to, 1);
         assert_eq!(

@@ -9,6 +9,7 @@ mod notes;
 mod payments;
 mod pool;
 mod random;
+mod server;
 mod store;
 mod upgrade;
 mod verdicts;

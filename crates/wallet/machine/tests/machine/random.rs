@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 use tally_api::{Call, Cause, Refusal};
 use tally_protocol::{Intent, NeverReason};
 use tally_wallet_machine::{Action, Event, Key, Payment, Proving, Time};
@@ -36,6 +37,7 @@ struct Run {
     locked_out: [bool; 3],
     taps: BTreeMap<(Key, usize), Tap>,
     kept: Vec<Intent>,
+    lost_blocks: bool,
 }
 
 fn bad_network(mut luck: ChaCha8Rng) -> Box<dyn FnMut(&Call) -> Fate> {
@@ -66,6 +68,7 @@ impl Run {
             locked_out: [false; 3],
             taps: BTreeMap::new(),
             kept: Vec::new(),
+            lost_blocks: false,
             world,
         }
     }
@@ -191,7 +194,7 @@ impl Run {
             Event::Committed { key, .. } => (key, true),
             Event::Failed { key, .. } => (key, false),
             Event::LockedOut => return self.locked_out[d] = true,
-            Event::BlocksLost { .. } => panic!("run {}: no block was lost", self.number),
+            Event::BlocksLost { .. } => return assert!(self.lost_blocks, "run {}", self.number),
             _ => return,
         };
         let told = self.taps.get_mut(&(key, d)).unwrap().paid.replace(paid);
@@ -217,6 +220,34 @@ impl Run {
             .iter()
             .for_each(|it| self.world.chain.order(it.clone()));
         self.world.close(1);
+    }
+
+    fn lose_blocks(&mut self) {
+        let height = self.world.chain.tip().height - self.rng.random_range(1..40);
+        let how = (self.rng.random(), self.rng.random_range(..60usize));
+        self.world.lose_blocks(height, how);
+        // No prover could show their notes in the new chain.
+        self.kept.retain(|it| it.nullifiers().len() == 0);
+        self.lost_blocks = true;
+    }
+
+    fn check_that_devices_agree(mut self) {
+        self.devices.iter_mut().for_each(|it| it.sync());
+        self.friend.sync();
+        self.finish();
+        self.kept.clear();
+        for _ in 0..2 {
+            self.devices.iter_mut().for_each(|it| it.sync());
+            self.finish();
+        }
+        let view = |it: &Device| {
+            let notes: Vec<_> = it.notes().map(|it| it.position).collect();
+            (it.balance(), it.store.paid.clone(), notes)
+        };
+        let truth = view(&self.world.restore(self.account()));
+        for d in (0..3).filter(|d| !self.locked_out[*d]) {
+            assert_eq!(view(&self.devices[d]), truth, "run {}", self.number);
+        }
     }
 
     fn check(mut self) {
@@ -270,6 +301,19 @@ fn run(number: u64) {
     run.check();
 }
 
+fn run_with_a_restore(number: u64) {
+    let mut run = Run::new(number);
+    (0..STEPS / 2).for_each(|step| run.step(step));
+    run.lose_blocks();
+    (STEPS / 2..STEPS * 3 / 4).for_each(|step| run.step(step));
+    run.check_that_devices_agree();
+}
+
+#[test]
+fn whatever_a_restore_loses_every_device_comes_to_agree_with_the_chain() {
+    (0..20).for_each(run_with_a_restore);
+}
+
 #[test]
 fn whatever_happens_each_key_is_paid_at_most_once_in_time_and_answered_truly() {
     (0..40).for_each(run);
@@ -278,5 +322,6 @@ fn whatever_happens_each_key_is_paid_at_most_once_in_time_and_answered_truly() {
 #[test]
 #[ignore = "it takes minutes"]
 fn the_same_holds_in_thousands_of_runs() {
-    (40..4000).for_each(run);
+    (40..4000).into_par_iter().for_each(run);
+    (20..2000).into_par_iter().for_each(run_with_a_restore);
 }

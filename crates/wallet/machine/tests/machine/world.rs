@@ -11,7 +11,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tally_api::{Answer, Call, Refusal, Request, Response};
 use tally_kernel::{Address, SignedIntent};
-use tally_protocol::{Genesis, Hash, HeaderChecker, NeverReason, Outcome, VERSION};
+use tally_protocol::{Directive, Genesis, Hash, HeaderChecker, NeverReason, Outcome, VERSION};
 use tally_wallet_machine::{
     Action, CallId, DeviceJob, Event, Failure, Key, Keys, Order, Output, Payment, Time, Wallet,
 };
@@ -288,6 +288,17 @@ impl World {
         for _ in 0..blocks {
             self.pass(self.chain.interval);
         }
+    }
+
+    /// Every replica is restored to `height`, and the chain goes on for some blocks.
+    pub fn lose_blocks(&mut self, height: u64, (announced, blocks): (bool, usize)) {
+        let clock_ms = self.chain.tip().clock_ms;
+        self.chain.lose_blocks_after(height);
+        let lost = Duration::from_millis(clock_ms - self.chain.tip().clock_ms);
+        let directive = announced.then_some(Directive::Restored { time_ms: clock_ms });
+        self.chain.close(lost + 10 * SECOND, directive);
+        self.now += 10 * SECOND;
+        self.close(blocks);
     }
 
     /// One block that takes this long.
