@@ -13,6 +13,7 @@ from tally_wallet import (
     Listener,
     Options,
     Payment,
+    Standing,
     Status,
     Wallet,
     WalletError,
@@ -138,3 +139,33 @@ def test_a_forked_child_has_its_own_threads_and_secrets(tmp_path: Path) -> None:
     process.join(60)
     assert process.exitcode == 0
     assert (tmp_path / "phrase").read_text() != new_phrase()
+
+
+def test_a_listener_hears_of_a_request_that_is_paid_and_it_can_be_refunded(tmp_path: Path) -> None:
+    payer = funded(tmp_path / "payer", new_phrase())
+    shop = Wallet.create(str(tmp_path / "shop"), NETWORK, new_phrase())
+    arrived = threading.Event()
+
+    class Bell(Listener):
+        def waiting(self, expected_ms: int) -> None:
+            pass
+
+        def changed(self) -> None:
+            arrived.set()
+
+    shop.listen(Bell())
+    shop.set_listening(True)
+    uri = shop.request(250, "table 4", "order-17")
+    commit, key = payer.pay_request(uri), parse_request(uri).key
+    assert arrived.wait(60) and shop.balance().unclaimed == 250
+    assert key is not None and shop.look_up_receipt(payer.receipt(key)) == Standing.UNCLAIMED
+    too_late = payer.cancel(key)
+    assert too_late is not None and too_late.transaction == commit.transaction
+
+    shop.claim()
+    [paid] = shop.incoming()
+    assert (paid.memo, paid.request) == ("table 4", "order-17")
+    with pytest.raises(WalletError.Lost):
+        shop.incoming(paid.cursor + 1)
+    assert [shop.refund(paid.note).repeat for _ in range(2)] == [False, True]
+    assert payer.sync().unclaimed == 250

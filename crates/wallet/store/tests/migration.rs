@@ -5,7 +5,7 @@ use std::{fs, path::Path};
 
 use serde_json::Value;
 use tally_protocol::HeaderChecker;
-use tally_wallet::{Book, Fate, Key, PaymentProof, Store};
+use tally_wallet::{Book, Delivery, Fate, Key, PaymentProof, ProofError, Store};
 
 fn released(name: &str) -> Vec<u8> {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/release-1");
@@ -45,7 +45,12 @@ fn a_wallet_of_version_3_opens_whole() {
     assert_eq!(proof.to_json(), printed.trim_end());
     let headers = HeaderChecker::new(book.network().unwrap().genesis);
     let paid = PaymentProof::from_json(&printed).unwrap().verify(&headers);
-    assert_eq!(paid.unwrap().note.memo, "May");
+    let (paid, to) = (paid.unwrap(), old[1]["address"].as_str().unwrap());
+    let mut to: tally_kernel::Address = to.parse().unwrap();
+    assert_eq!(paid.note.memo, "May");
+    assert_eq!(paid.check_recipient(&to), Ok(Delivery::SealNotShown));
+    to.tag.0[0] ^= 1;
+    assert_eq!(paid.check_recipient(&to), Err(ProofError::NotDelivered));
 
     let saved = Store::open(&path, Some("sesame")).unwrap().load().unwrap();
     assert_eq!(saved.keys.address(), book.address().unwrap());

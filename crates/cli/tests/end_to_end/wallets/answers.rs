@@ -58,6 +58,11 @@ async fn money_that_can_be_taken_back_is_marked_and_is_not_paid_once_it_has_been
     }
     let late = shop.run(&["claim", "--receipt", &receipt]).await;
     late.fails_with("the payer has taken that payment back");
+    let live = town
+        .network
+        .tally(&["receipt", "verify", &receipt, "--live"])
+        .await;
+    live.fails_with("the payer has taken that payment back");
     town.network.finish().await;
 }
 
@@ -92,7 +97,9 @@ async fn a_receipt_convinces_only_of_a_payment_that_the_shop_will_find() {
     assert!(verified.success().contains(paid["note"].as_str().unwrap()));
     let mut other_tag = real;
     other_tag.tag.0[0] ^= 1;
-    for address in [other_tag] {
+    let mut other_key = real;
+    other_key.sealing_key = tally_protocol::SealingKey::from_secret(&[1; 32]);
+    for address in [other_tag, other_key] {
         verify(address).await.1.fails_with("will not find it");
     }
     town.network.finish().await;

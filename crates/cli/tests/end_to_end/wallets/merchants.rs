@@ -22,6 +22,10 @@ impl Watch {
         Self { child, lines }
     }
 
+    pub async fn exit(&mut self) -> std::process::ExitStatus {
+        timeout(PATIENCE, self.child.wait()).await.unwrap().unwrap()
+    }
+
     pub async fn next(&mut self) -> Value {
         let line = timeout(PATIENCE, self.lines.next_line()).await.unwrap();
         serde_json::from_str(&line.unwrap().expect("watch goes on")).unwrap()

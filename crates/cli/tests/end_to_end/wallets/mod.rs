@@ -2,10 +2,13 @@
 
 mod answers;
 mod devices;
+mod losses;
 mod merchants;
 mod payments;
 mod payouts;
 mod phrases;
+mod serving;
+mod waits;
 
 use std::{fs, path::PathBuf, process::Stdio};
 

@@ -1,5 +1,6 @@
 //! `tally wallet payout`.
 
+use tally_node::Role;
 use tally_wallet::Status;
 
 use super::Town;
@@ -115,5 +116,42 @@ async fn a_payout_that_is_sorted_mended_or_run_on_another_device_pays_no_row_twi
     let to_another = town.write("another", to_another);
     assert_eq!(laptop.json(&["payout", &to_another]).await["paid_now"], 1);
     assert_eq!(ann.money().await, [0, 20, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn two_devices_that_start_different_forms_of_a_payroll_pay_no_row_twice() {
+    let (town, issuer) = Town::start().await;
+    let (phone, ann) = (town.person("phone").await, town.person("ann").await);
+    issuer.pay(&phone, 1000, &[]).await;
+    phone.json(&["claim"]).await;
+    let tablet = town.restore("tablet", &phone).await;
+    let to = &ann.address;
+    let first = town.write("first", format!("address,amount\n{to},1\n{to},10\n"));
+    let longer = town.write(
+        "longer",
+        format!("address,amount\n{to},100\n{to},10\n{to},1\n"),
+    );
+
+    // With no prover, both pass their checks before either has paid a row.
+    let provers = town.network.nodes_of(Role::Prover);
+    provers.iter().for_each(|node| town.network.kill(*node));
+    let start_the_pool = async {
+        let are_waiting = || {
+            [&phone, &tablet]
+                .iter()
+                .all(|it| it.count_sent(Status::Pending) > 0)
+        };
+        eventually("both have begun", async || are_waiting().then_some(())).await;
+        town.network.start(provers[0]).unwrap();
+    };
+    let forms = (["payout", &first], ["payout", &longer, "--key", "may"]);
+    let (one, other, ()) = tokio::join!(phone.run(&forms.0), tablet.run(&forms.1), start_the_pool);
+    let (loser, paid) = match one.0.status.success() {
+        true => (other, 11),
+        false => (one, 111),
+    };
+    loser.fails_with("another device is paying another form");
+    assert_eq!(ann.money().await, [0, paid, 0]);
     town.network.finish().await;
 }

@@ -1,0 +1,92 @@
+//! A network that is restored from a backup, and so loses blocks that wallets have seen.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use tally_node::Role;
+
+use super::{Town, merchants::Watch};
+use crate::harness::{run, text};
+
+impl Town {
+    async fn on_backup(&self, command: &str, replica: tally_node::Peer) {
+        let (folder, store) = (self.network.folder_path(replica), self.path("backups"));
+        let places = ["--dir", text(&folder), "--store", text(&store)];
+        run([&["backup", command][..], &places].concat())
+            .await
+            .success();
+    }
+
+    async fn back_up(&self) {
+        let source = self.network.wait_for_leader().await.unwrap();
+        self.network.stop_all().await.unwrap();
+        self.on_backup("save", source).await;
+        self.network.start_all().await.unwrap();
+    }
+
+    /// Returns once the chain has passed its old height.
+    async fn lose_every_disk(&self) {
+        let network = &self.network;
+        let old_height = network.tip().await.height;
+        network.stop_all().await.unwrap();
+        for replica in network.nodes_of(Role::Replica) {
+            fs::remove_dir_all(network.folder(replica).unwrap().data_dir()).unwrap();
+            self.on_backup("restore", replica).await;
+        }
+        network
+            .nodes()
+            .into_iter()
+            .for_each(|it| network.start(it).unwrap());
+        network.tally(&["backup", "resume"]).await.success();
+        network.wait_for_height(old_height + 1).await;
+    }
+}
+
+#[tokio::test]
+async fn every_command_answers_by_the_restored_chain_and_names_what_was_lost() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.person("shop").await;
+    let mut watch = Watch::start(&shop, &json!(0));
+    issuer.pay(&shop, 100, &[]).await;
+    let kept = watch.next().await;
+    town.back_up().await;
+    let order = ["--key", "order", "--memo", "sofa"];
+    issuer.pay(&shop, 700, &order).await;
+    let lost = watch.next().await;
+    let receipt = town.write("receipt", issuer.run(&["receipt", "order"]).await.success());
+    let verify = ["receipt", "verify", &receipt, "--live", "--json"];
+    assert_eq!(
+        town.network.tally(&verify).await.json()["standing"],
+        "claimed"
+    );
+    watch.child.kill().await.unwrap();
+    let till = town.restore("till", &shop).await;
+    let mut running = Watch::start(&town.restore("running", &shop).await, &kept["cursor"]);
+    assert_eq!(running.next().await, lost);
+    town.lose_every_disk().await;
+
+    town.network.tally(&verify).await.fails_with("was lost");
+    let balance = shop.run(&["balance", "--json"]).await;
+    assert!(String::from_utf8_lossy(&balance.0.stderr).contains("sofa"));
+    let balance = balance.json();
+    assert!(balance["balance"] == 100 && balance["lost_payments"] == 1);
+    let history = shop.json(&["history"]).await;
+    assert!(history[1]["status"] == "lost" && history[1]["note"] == lost["note"]);
+    assert!(!running.exit().await.success());
+
+    // The ledger does not hold the key, so the repeat pays, and says that it did.
+    assert_eq!(issuer.pay(&shop, 700, &order).await["repeat"], false);
+    assert_eq!(issuer.json(&["balance"]).await["lost_payments"], 0);
+    let watch_from = async |device: &super::Person, line: &Value| {
+        let cursor = line["cursor"].to_string();
+        device.run(&["watch", "--once", "--cursor", &cursor]).await
+    };
+    let line = watch_from(&shop, &kept).await.json();
+    assert!(line["amount"] == 700 && line["note"] != lost["note"]);
+    // The new claim has the lost one's nonce, and a device that never saw the loss is not fooled.
+    for device in [&shop, &till, &town.restore("later", &shop).await] {
+        let before = format!("The last one before it is {}", kept["cursor"]);
+        watch_from(device, &lost).await.fails_with(&before);
+    }
+    assert_eq!(shop.money().await, [800, 0, 0]);
+}

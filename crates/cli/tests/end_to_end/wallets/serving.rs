@@ -1,0 +1,158 @@
+//! `tally wallet serve`, refunds, and requests that expire or are paid twice.
+
+use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+    net::TcpStream,
+    process::Child,
+};
+
+use super::{Person, Town};
+
+struct Server {
+    _process: Child,
+    address: String,
+    token: String,
+}
+
+impl Server {
+    async fn start(merchant: &Person) -> Self {
+        let mut process = merchant.spawn(&["serve", "--listen", "127.0.0.1:0", "--json"]);
+        let mut lines = BufReader::new(process.stdout.take().unwrap()).lines();
+        let said: Value = serde_json::from_str(&lines.next_line().await.unwrap().unwrap()).unwrap();
+        Self {
+            _process: process,
+            address: said["url"].as_str().unwrap().replace("http://", ""),
+            token: std::fs::read_to_string(said["token_file"].as_str().unwrap()).unwrap(),
+        }
+    }
+
+    async fn ask(&self, call: &str, body: Value) -> (u16, Value) {
+        let (Self { address, token, .. }, body) = (self, body.to_string());
+        let length = body.len();
+        let request = format!(
+            "{call} HTTP/1.1\r\nHost: {address}\r\nAuthorization: Bearer {token}\r\n\
+             Connection: close\r\nContent-Length: {length}\r\n\r\n{body}"
+        );
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        socket.write_all(request.as_bytes()).await.unwrap();
+        let mut answer = String::new();
+        socket.read_to_string(&mut answer).await.unwrap();
+        let (head, body) = answer.split_once("\r\n\r\n").unwrap();
+        (
+            head[9..12].parse().unwrap(),
+            serde_json::from_str(body).unwrap(),
+        )
+    }
+
+    async fn ok(&self, call: &str, body: Value) -> Value {
+        let (status, answer) = self.ask(call, body).await;
+        assert_eq!(status, 200, "{answer}");
+        answer
+    }
+}
+
+#[tokio::test]
+async fn workers_pay_through_one_server_and_only_with_its_token() {
+    let (town, issuer) = Town::start().await;
+    let ann = town.person("ann").await;
+    let mut server = Server::start(&issuer).await;
+    let payment = |key: usize, amount: u64| json!({"to": ann.address, "amount": amount, "key": key.to_string()});
+    let workers = (0..40).map(|it| server.ok("POST /v1/payments", payment(it / 2, 1)));
+    let answers = futures::future::join_all(workers).await;
+    assert_eq!(
+        answers.iter().filter(|it| it["repeat"] == false).count(),
+        20
+    );
+
+    let batch = json!([payment(20, 5), payment(0, 2), payment(21, 2_000_000)]);
+    let answers = server.ok("POST /v1/batches", batch).await;
+    let statuses = [0, 1, 2].map(|it| answers[it]["status"].clone());
+    assert_eq!(statuses, ["committed", "error", "failed"]);
+    assert_eq!(
+        server
+            .ask("POST /v1/payments", payment(21, 2_000_000))
+            .await
+            .0,
+        409
+    );
+    let keyless = json!({"to": ann.address, "amount": 1});
+    assert_eq!(server.ask("POST /v1/payments", keyless).await.0, 400);
+    assert_eq!(
+        server
+            .ask("POST /v1/cancellations", json!({"key": "20"}))
+            .await
+            .0,
+        409
+    );
+    assert_eq!(
+        server.ok("GET /v1/receipt?key=20", json!({})).await["version"],
+        1
+    );
+    assert_eq!(
+        server.ok("GET /v1/balance", json!({})).await["balance"],
+        999_975
+    );
+
+    server.token.pop();
+    assert_eq!(server.ask("POST /v1/payments", payment(22, 1)).await.0, 401);
+    assert_eq!(ann.money().await, [0, 25, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_second_payment_of_a_request_is_flagged_and_refunded_once() {
+    let (town, issuer) = Town::start().await;
+    let (shop, ann) = (town.person("shop").await, town.person("ann").await);
+    issuer.pay(&ann, 250, &[]).await;
+    let server = Server::start(&shop).await;
+    let expired = server
+        .ok("POST /v1/requests", json!({"amount": 1, "expires_in": 0}))
+        .await;
+    let late = ann.run(&["pay", expired["uri"].as_str().unwrap()]).await;
+    late.fails_with("the request has expired");
+
+    let terms = json!({"amount": 250, "memo": "table 4", "id": "order-17", "expires_in": 600});
+    let request = server.ok("POST /v1/requests", terms).await;
+    let (mut cursor, mut paid) = (json!(0), Vec::new());
+    for payer in [&issuer, &ann] {
+        payer.json(&["pay", request["uri"].as_str().unwrap()]).await;
+        let call = format!("GET /v1/incoming?cursor={cursor}&wait_ms=60000");
+        let page = server.ok(&call, json!({})).await;
+        cursor = page["cursor"].clone();
+        paid.push(page["payments"][0].clone());
+    }
+    assert!(
+        paid.iter()
+            .all(|it| it["request"] == "order-17" && it["memo"] == "table 4")
+    );
+    assert!(paid[0]["duplicate_of"].is_null() && paid[1]["duplicate_of"] == paid[0]["note"]);
+
+    let note = paid[1]["note"].as_str().unwrap();
+    let refund = |amount: u64, part: u32| json!({"note": note, "amount": amount, "part": part});
+    assert_eq!(
+        server.ok("POST /v1/refunds", refund(100, 1)).await["repeat"],
+        false
+    );
+    for too_much in [refund(151, 2), refund(1, 3), refund(101, 1)] {
+        assert_eq!(server.ask("POST /v1/refunds", too_much).await.0, 400);
+    }
+    let office = town.restore("office", &shop).await;
+    assert_eq!(office.json(&["refund", note, "100"]).await["repeat"], true);
+    assert_eq!(
+        office.json(&["refund", note, "--part", "2"]).await["amount"],
+        150
+    );
+    assert_eq!(ann.money().await, [0, 250, 0]);
+
+    let csv = office
+        .run(&["history", "--csv", "--from", "2020-01-01"])
+        .await
+        .success();
+    assert_eq!(csv.matches(",order-17,").count(), 2);
+    assert_eq!(
+        office.json(&["history", "--to", "2020-01-01"]).await,
+        json!([])
+    );
+    town.network.finish().await;
+}
