@@ -31,6 +31,30 @@ alike, and they are not: a refusal costs `--key june`, and a payroll paid twice 
 person. It also leaned on two clocks, the device's and the headers'. A payroll now needs a name from its second
 month on. The check reads the wallet's orders from the newest, and all of them if the recipients are new.
 
+## New names, and two devices
+
+`payout may.csv`, then the same with `--key may`, then with `--key May`, paid everyone three times. A new name is now refused
+if another payout paid any row's recipient the same amount in the last three days, by the headers' dates, unless `--again` is given.
+
+That check reads the history, so two devices could both pass it before either had paid a row.
+
+| Option | Fault |
+|---|---|
+| Key a row by its contents and how often they were paid before | A mended amount is another row. The name is in no key, so no other device can finish or recognize the payout |
+| Key it by its recipient and a count | With two rows for one person, an added row shifts the count and one is paid twice |
+| Give each key a second, hidden part | Changes the record and every wallet's rule for keys |
+| Build rows only on the state that was checked (chosen) | The loser's cancelled rows stay in its history as failed |
+
+Both devices race for one nonce, and the loser must read the winner's transaction before it can build again. If that holds
+payout rows, the loser cancels its own and checks again. Keys stay `NAME:n`, so older payouts are recognized.
+
+## Reading the file
+
+Ditto marks dropped a row because cells were trimmed before we looked for a line break in them. Each quoted cell is now compared
+with the bytes it came from. `1,250` under `amount,memo` is refused unless one of the two is quoted, or the next column holds a
+number in every row, some of a length that cannot end an amount. A later run over 121 forms of two payrolls, and 106 of a receipt,
+`client.json` and a phrase, found no misreading.
+
 **Amounts** are whole minor units. `1,250` may be 1250, or 1.25 of a major unit, and `12.00` may be 12 or 1200,
 so both are refused with their row. `1.25E+06` is refused because the spreadsheet has already rounded it.
 This turns away a column that is only formatted with thousands separators. We prefer that to one wrong payroll.

@@ -2,10 +2,13 @@
 
     python3 crates/wallet/store/timings.py target/release/tally
 
-With the `tally_wallet` wheel installed, it also times a payment from Python.
+Provers have 64 slots and wait on a timer, unless it is given --real-proofs. With the `tally_wallet`
+wheel installed, it also times Python.
 """
 
 import argparse
+import asyncio
+import http.client
 import importlib.util
 import json
 import os
@@ -13,12 +16,15 @@ import shutil
 import statistics
 import subprocess
 import tempfile
+import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
-BLOCK_SECONDS = 0.25
+BLOCK_SECONDS = 0.125
+ROUND_TRIP_SECONDS = 0.2
 REPEATS = 7
 
 
@@ -37,6 +43,11 @@ class Stopwatch:
     def wallet(self, file: str, *args: str, name: str | None = None, stdin: str = "") -> Any:
         return json.loads(self.run("wallet", "-w", file, *args, "--json", name=name, stdin=stdin))
 
+    def time(self, name: str, work: Callable[[], object]) -> None:
+        started = time.monotonic()
+        work()
+        self.seconds[name] = round(time.monotonic() - started, 3)
+
     def median(self, name: str, pay: Callable[[], object]) -> None:
         """A payment's wait depends on where in the block interval it starts, so these spread."""
         seconds = []
@@ -46,6 +57,104 @@ class Stopwatch:
             pay()
             seconds.append(time.monotonic() - started)
         self.seconds[f"{name}, median of {REPEATS}"] = round(statistics.median(seconds), 3)
+
+
+class SlowDatagrams(asyncio.DatagramProtocol):
+    def __init__(self, forward: Callable[[bytes, Any], object]) -> None:
+        self.forward = forward
+
+    def datagram_received(self, data: bytes, addr: Any) -> None:
+        asyncio.get_running_loop().call_later(ROUND_TRIP_SECONDS / 2, self.forward, data, addr)
+
+
+async def slow_link(gateway: str) -> str:
+    """An address that leads to the gateway, by TCP and UDP, over a phone's round trip."""
+    loop, (host, port) = asyncio.get_running_loop(), gateway.rsplit(":", 1)
+
+    async def copy(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
+        try:
+            while data := await source.read(1 << 20):
+                loop.call_later(ROUND_TRIP_SECONDS / 2, sink.write, data)
+        except ConnectionError:
+            pass
+        loop.call_later(ROUND_TRIP_SECONDS, sink.close)
+
+    async def relay(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        await asyncio.sleep(ROUND_TRIP_SECONDS)  # TCP's own handshake
+        back, onward = await asyncio.open_connection(host, port)
+        await asyncio.gather(copy(reader, onward), copy(back, writer))
+
+    onward: dict[Any, Any] = {}
+
+    async def send_on(data: bytes, phone: Any) -> None:
+        if phone not in onward:
+            answers = SlowDatagrams(lambda answer, _: near.sendto(answer, phone))
+            made = loop.create_datagram_endpoint(lambda: answers, remote_addr=(host, int(port)))
+            onward[phone] = loop.create_task(made)
+        (await onward[phone])[0].sendto(data)
+
+    place = (await asyncio.start_server(relay, host)).sockets[0].getsockname()
+    calls = SlowDatagrams(lambda data, phone: loop.create_task(send_on(data, phone)))
+    near, _ = await loop.create_datagram_endpoint(lambda: calls, local_addr=place)
+    return f"{host}:{place[1]}"
+
+
+def time_a_phone(watch: Stopwatch, transactions: int) -> None:
+    loop = asyncio.new_event_loop()
+    threading.Thread(target=loop.run_forever, daemon=True).start()
+    network = json.loads(Path("net/client.json").read_text())
+    links = (asyncio.run_coroutine_threadsafe(slow_link(it), loop) for it in network["gateways"])
+    Path("slow.json").write_text(json.dumps(network | {"gateways": [it.result() for it in links]}))
+
+    made, to = watch.wallet("phone", "new"), watch.wallet("issuer", "address")["address"]
+    watch.wallet("issuer", "pay", made["address"], "1000000")
+    with Server(watch, "phone") as server, ThreadPoolExecutor(64) as threads:
+        # Payments that wait together would share a transaction.
+        made_in: set[str] = set()
+        while len(made_in) < transactions:
+            payment = {"to": to, "amount": 1, "key": str(time.monotonic())}
+            paid = threads.submit(server.post, "payments", payment)
+            paid.add_done_callback(lambda it: made_in.add(it.result()["transaction"]))
+            time.sleep(BLOCK_SECONDS * 0.8)
+    name = f"restore {transactions} transactions over a slow link"
+    watch.wallet(name, "restore", "--network", "slow.json", name=name, stdin=made["phrase"])
+    watch.median("pay over a slow link", lambda: watch.wallet(name, "pay", to, "1"))
+
+
+class Server:
+    def __init__(self, watch: Stopwatch, file: str) -> None:
+        command = [watch.tally, "wallet", "-w", file, "serve", "--listen", "127.0.0.1:0", "--json"]
+        self.process = subprocess.Popen(command, stdout=subprocess.PIPE)
+        assert self.process.stdout
+        said = json.loads(self.process.stdout.readline())
+        self.host = cast(str, said["url"]).removeprefix("http://")
+        self.headers = {"Authorization": "Bearer " + Path(said["token_file"]).read_text()}
+
+    def __enter__(self) -> "Server":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.process.terminate()
+        self.process.wait()
+
+    def post(self, path: str, body: object) -> Any:
+        connection = http.client.HTTPConnection(self.host)
+        connection.request("POST", f"/v1/{path}", json.dumps(body), self.headers)
+        return json.load(connection.getresponse())
+
+
+def time_workers(watch: Stopwatch) -> None:
+    to = watch.wallet("paid by workers", "new")["address"]
+
+    def work(worker: int) -> None:
+        for batch in range(10):
+            keys = (f"{worker} {batch} {n}" for n in range(250))
+            answers = server.post("batches", [{"to": to, "amount": 1, "key": it} for it in keys])
+            assert all(it["status"] == "committed" for it in answers)
+
+    with Server(watch, "issuer") as server, ThreadPoolExecutor(8) as workers:
+        name = "serve 20000 payments to 8 workers, in batches of 250"
+        watch.time(name, lambda: list(workers.map(work, range(8))))
 
 
 def time_commands(watch: Stopwatch, notes: int) -> None:
@@ -84,34 +193,46 @@ def time_commands(watch: Stopwatch, notes: int) -> None:
     watch.run("receipt", "verify", "receipt", name=named("receipt verify"))
 
 
-def time_python(watch: Stopwatch) -> None:
-    from tally_wallet import Payment, Wallet
+def time_python(watch: Stopwatch, notes: int) -> None:
+    from tally_wallet import Payment, Wallet, new_phrase
 
     wallet = Wallet.load("issuer")
     payments = (Payment(key=f"python {n}", to=wallet.address(), amount=1) for n in range(REPEATS))
     watch.median("pay from Python", lambda: wallet.pay(next(payments)))
+    shop = Wallet.create("python shop", Path("net/client.json").read_text(), new_phrase())
+    to = shop.address()
+    rows = [Payment(key=f"row {n}", to=to, amount=1) for n in range(notes)]
+    watch.time(f"pay_many from Python, {notes}", lambda: wallet.pay_many(rows))
+    watch.time(f"claim from Python, {notes}", shop.claim)
+    assert shop.balance().balance == notes
     wallet.release()
+    shop.release()
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("tally", type=os.path.abspath)
     parser.add_argument("--notes", type=int, nargs="+", default=[10, 100_000])
+    parser.add_argument("--transactions", type=int, default=1000)
+    parser.add_argument("--real-proofs", action="store_true")
     args = parser.parse_args()
     watch = Stopwatch(args.tally)
     with tempfile.TemporaryDirectory() as scratch:
         os.chdir(scratch)
         os.environ["TALLY_NETWORK"] = "net"
         command = [args.tally, "up", "--dir", "net"]
+        command += [] if args.real_proofs else ["--timer-proofs", "--slots", "64"]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as network:
             try:
                 assert network.stdout and "Tally is up" in network.stdout.readline()
                 watch.wallet("issuer", "new", "--issuer-key", "net/operator/secrets/issuer.key")
                 watch.wallet("issuer", "mint", "1000000000")
                 if importlib.util.find_spec("tally_wallet"):
-                    time_python(watch)
+                    time_python(watch, max(args.notes))
                 for notes in args.notes:
                     time_commands(watch, notes)
+                time_workers(watch)
+                time_a_phone(watch, args.transactions)
             finally:
                 network.terminate()
                 network.wait()

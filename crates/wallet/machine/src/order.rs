@@ -3,7 +3,8 @@
 use std::{fmt, io, str::FromStr, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_kernel::{Address, AddressError, MAX_MEMO_BYTES, Note, Salt};
+use curve25519_dalek::MontgomeryPoint;
+use tally_kernel::{Address, AddressError, MAX_MEMO_BYTES};
 use tally_protocol::{AccountId, Genesis};
 
 /// The device's clock. It never falls while a wallet is loaded, and it runs on while the device
@@ -112,18 +113,13 @@ impl Payment {
         }
     }
 
-    /// Refuses an address whose key is a weak point of the curve. It costs as much as a seal.
+    /// Refuses an address whose key has small order, so that its cofactor takes it to zero.
     pub fn check_sealable(&self) -> Result<(), Failure> {
-        let note = Note {
-            recipient: self.to.account,
-            amount: 0,
-            serial: Salt::default(),
-            memo: String::new(),
-            return_address: None,
-            reclaim: None,
-        };
-        let sealed = note.seal(&self.to);
-        sealed.map(drop).map_err(|_| Failure::UnusableAddress)
+        let eight = [true, false, false, false].into_iter();
+        let cleared = MontgomeryPoint(self.to.sealing_key.0).mul_bits_be(eight);
+        (cleared.0 != [0; 32])
+            .then_some(())
+            .ok_or(Failure::UnusableAddress)
     }
 }
 

@@ -1,7 +1,7 @@
 //! The text that people give a wallet: phrases, amounts, payment requests and payrolls.
 
 use tally_kernel::Address;
-use tally_protocol::{NetworkId, SealingKey};
+use tally_protocol::{NetworkId, SealingKey, hpke};
 use tally_wallet::{
     Keys, Payment, PaymentRequest, PhraseError, RequestError, Seed,
     payout::{AmountError, SheetError, parse_amount, read_sheet},
@@ -269,4 +269,29 @@ fn a_link_that_was_passed_on_is_read_as_it_was_made_or_refused() {
     for altered in cut_short.chain([checked.to_lowercase(), checked.replace('%', "%25")]) {
         assert!(altered.parse::<PaymentRequest>().is_err(), "{altered}");
     }
+}
+
+#[test]
+fn a_payroll_refuses_just_the_keys_that_nothing_can_be_sealed_to() {
+    let of_small_order = [
+        "0100000000000000000000000000000000000000000000000000000000000000",
+        "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800",
+        "5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f11d7",
+        "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff",
+    ];
+    let weak = of_small_order.map(|it| hex::decode(it).unwrap().try_into().unwrap());
+    let mut refused = 0;
+    for key in weak.into_iter().chain((2..20).map(|it| [it; 32])) {
+        let sealing_key = SealingKey(key);
+        let to = Address {
+            sealing_key,
+            ..address(1)
+        };
+        let is_refused = sheet(&format!("address,amount\n{to},5")).is_err();
+        assert_eq!(is_refused, hpke::seal(&sealing_key, b"", b"", b"").is_err());
+        refused += usize::from(is_refused);
+    }
+    assert_eq!(refused, weak.len());
 }

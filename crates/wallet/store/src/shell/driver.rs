@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashMap,
+    mem,
     path::Path,
     sync::{
         Arc,
@@ -10,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use tally_api::{Cause, Refusal, Request, Response};
+use tally_api::{Call, Cause, Refusal, Request, Response};
 use tally_client::Client;
 use tally_proof::{Effort, Prover};
 use tally_protocol::HeaderChecker;
@@ -26,8 +27,8 @@ use super::{
     waiters::{Consumer, Waiters},
 };
 use crate::{
-    Balance, CallId, Change, Commit, DeviceJob, Error, Event, Failure, OpenOrder, OrderError,
-    Output, Settled, Store, Time, Wallet,
+    Action, Balance, CallId, Change, Commit, DeviceJob, Error, Event, Failure, OpenOrder,
+    OrderError, Output, Settled, Store, Time, Wallet,
 };
 
 pub(super) enum Input {
@@ -58,6 +59,9 @@ pub(super) struct Driver {
     prover: Option<Arc<Prover>>,
     /// Those under way. Dropping one ends it at the gateway too.
     calls: HashMap<CallId, AbortHandle>,
+    unsaved: Vec<Change>,
+    /// What waits for `unsaved`.
+    held: Vec<Output>,
 }
 
 impl Driver {
@@ -83,6 +87,8 @@ impl Driver {
             prover: prover.map(Arc::new),
             payouts,
             calls: HashMap::new(),
+            unsaved: Vec::new(),
+            held: Vec::new(),
         })
     }
 
@@ -108,14 +114,24 @@ impl Driver {
                 Err(RecvTimeoutError::Timeout) => continue,
                 Err(RecvTimeoutError::Disconnected) => break None,
             };
-            for input in [first].into_iter().chain(inputs.try_iter()) {
+            // One write serves all the replies that have come, and one turn all the jobs.
+            let mut has_replies = false;
+            for input in [first]
+                .into_iter()
+                .chain(inputs.try_iter())
+                .collect::<Vec<_>>()
+            {
+                // A reply may end an order, whose key only the file remembers from then on.
+                if !matches!(input, Input::Reply(..)) && mem::take(&mut has_replies) {
+                    cores.run(|| self.turn_or_stop());
+                }
                 match input {
                     Input::Run(job) => job(&mut self),
-                    // It may end an order, whose key only the file remembers from then on.
-                    Input::Reply(call, reply) => {
+                    Input::Reply(call, reply) if self.waiters.stopped.is_none() => {
                         cores.run(|| self.reply(call, *reply));
-                        break;
+                        has_replies = true;
                     }
+                    Input::Reply(..) => {}
                     Input::Close(closer) => break 'open closer,
                 }
             }
@@ -152,24 +168,38 @@ impl Driver {
         }
     }
 
-    /// Takes all that the wallet has to say. Nothing leaves the process until it is saved.
-    fn turn(&mut self) -> Result<(), Error> {
-        let (now, mut changes, mut rest) = (self.now(), Vec::new(), Vec::new());
+    /// Takes all that the wallet has to say, and acts on what need not wait for the disk: reads,
+    /// and receipts, which a wallet that crashes finds again in the ledger.
+    fn poll(&mut self, now: Time) {
         let rng = &mut rand::rng();
         while let Some(output) = self.wallet.poll_output(now, &self.links.headers, rng) {
-            if let Output::Event(Event::Settled(settled)) = &output {
-                self.payouts.inspect(settled, &mut self.wallet);
-            }
             match output {
-                Output::Save(change) => changes.push(change),
-                other => rest.push(other),
+                Output::Save(change) => self.unsaved.push(change),
+                Output::Send { call, request } if !is_submission(&request) => {
+                    self.send(call, request)
+                }
+                Output::Event(Event::Settled(settled)) => {
+                    self.payouts.inspect(&settled, &mut self.wallet);
+                    // A new address is shown only once the file has it.
+                    if settled.own && settled.orders.iter().all(|it| it.action != Action::Rotate) {
+                        self.end_orders(&settled);
+                    }
+                    self.held.push(Output::Event(Event::Settled(settled)));
+                }
+                other => self.held.push(other),
             }
         }
-        if !changes.is_empty() || self.store.has_unsaved_memory() {
+    }
+
+    /// No attempt leaves the process, and no order is called failed, until all is saved.
+    fn turn(&mut self) -> Result<(), Error> {
+        let now = self.now();
+        self.poll(now);
+        if !self.unsaved.is_empty() || self.store.has_unsaved_memory() {
             self.note_what_was_learned();
-            self.store.apply(&changes)?;
+            self.store.apply(&mem::take(&mut self.unsaved))?;
         }
-        for output in rest {
+        for output in mem::take(&mut self.held) {
             match output {
                 Output::Save(_) => {}
                 Output::Send { call, request } => self.send(call, request),
@@ -261,6 +291,7 @@ impl Driver {
         let now = self.now();
         self.wallet
             .handle_reply(now, &self.links.headers, call, reply);
+        self.poll(now);
     }
 
     fn prove(&self, job: Arc<DeviceJob>) {
@@ -276,6 +307,10 @@ impl Driver {
             _ = inputs.send(Input::Run(Box::new(handle)));
         });
     }
+}
+
+fn is_submission(request: &Request) -> bool {
+    matches!(request.call, Call::Prove { .. } | Call::Submit { .. })
 }
 
 /// Nothing says how long the wallet was closed, so it counts as longer than any limit.
