@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use tally_cluster::{Funded, Operator};
 use tally_node::Secret;
 use tally_protocol::{Namespace, PublicKey, SigningKey};
-use tally_wallet::{Keys, Seed};
+use tally_wallet_machine::{Keys, Seed};
 
 use crate::workload::WalletId;
 

@@ -8,7 +8,7 @@ use crate::workload::Ms;
 
 #[derive(Debug, Clone, Copy)]
 pub struct Clock {
-    start: Instant,
+    pub start: Instant,
     pub wall_start: SystemTime,
 }
 

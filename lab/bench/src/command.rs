@@ -9,7 +9,6 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use tally_cluster::Operator;
-use tally_protocol::Parameters;
 use tokio::task::block_in_place;
 use tokio_util::sync::CancellationToken;
 
@@ -17,13 +16,13 @@ use crate::{
     Accounts,
     audit::{Findings, read_back},
     clock::Clock,
-    generator::Generator,
+    generator::{Generator, Options},
     history::{Growth, History},
     output::Run,
     parts::{self, RunName},
     plan::{Part, Plan},
     record::Record,
-    servers::{Servers, inflict, watch},
+    servers::{Servers, Settings, inflict, watch},
     workload::{Count, Workload},
 };
 
@@ -40,11 +39,10 @@ pub struct Args {
     /// Make the cluster here, and keep it [default: a scratch folder in --out]
     #[arg(long, value_name = "DIR", conflicts_with = "cluster")]
     data: Option<PathBuf>,
-    #[arg(long, default_value_t = Parameters::DEFAULT_BLOCK_INTERVAL_MS, conflicts_with = "cluster")]
-    block_interval_ms: u32,
-    /// Threads for phones [default: by the load, up to half the cores]
-    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1024))]
-    shards: Option<u32>,
+    #[command(flatten)]
+    settings: Settings,
+    #[command(flatten)]
+    generator: Options,
     #[command(flatten)]
     changes: Changes,
     #[command(flatten)]
@@ -151,8 +149,7 @@ impl Args {
             accounts.funded_with_idle(plan.accounts(&workload), self.growth.idle_accounts.into());
         let run = async {
             let servers = Arc::new(
-                Servers::start(&workload, dir, funded, self.block_interval_ms, &self.growth)
-                    .await?,
+                Servers::start(&workload, dir, funded, &self.settings, &self.growth).await?,
             );
             accounts.first_note = servers.history.next_position();
             let operator = servers.cluster.operator();
@@ -162,7 +159,7 @@ impl Args {
                 &workload,
                 &plan,
                 Part::WHOLE,
-                self.shards,
+                self.generator,
             )
             .await?;
             let (end, clock) = (
@@ -255,7 +252,7 @@ impl Args {
         let wallets = wallets.filter(|&wallet| part.holds(wallet));
         accounts.ensure_unused(operator, wallets).await?;
         let generator =
-            Generator::prepare(operator, accounts, workload, plan, part, self.shards).await?;
+            Generator::prepare(operator, accounts, workload, plan, part, self.generator).await?;
         let start = self
             .existing
             .start_at

@@ -45,8 +45,6 @@ pub struct Traits {
     /// The time of a proof on the device, if it can make one.
     pub proof_ms: Option<Ms>,
     pub impatient: bool,
-    /// The gateway that it tries first, modulo their number.
-    pub gateway: u16,
     pub presence: Presence,
     /// How far its clock has run ahead since it last saw a header.
     pub drift_ms: i16,
@@ -55,20 +53,17 @@ pub struct Traits {
 impl Traits {
     pub fn of(workload: &Workload, wallet: WalletId) -> Self {
         let rng = &mut stream(workload.seed, Purpose::Phone, wallet.into());
-        let gateway = rng.random();
         if wallet < FIRST_PHONE {
             return Self {
                 rtt_ms: SERVER_RTT_MS,
                 proof_ms: None,
                 impatient: false,
-                gateway,
                 presence: Presence::Shared,
                 drift_ms: 0,
             };
         }
         let whole = |ms: f64| ms.min(LONGEST_MS).round() as Ms;
         Self {
-            gateway,
             rtt_ms: whole(workload.rtt_ms.draw(rng)),
             impatient: rng.random_bool(workload.impatient.share),
             proof_ms: rng

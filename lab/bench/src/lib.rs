@@ -16,6 +16,7 @@ pub mod draws;
 mod generator;
 mod history;
 pub mod ledger;
+mod meter;
 mod output;
 mod parts;
 pub mod phones;

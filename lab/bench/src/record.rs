@@ -35,9 +35,8 @@ pub struct Row {
     pub receipt: Option<Ms>,
     pub failed: Option<Ms>,
     pub attempts: u32,
-    pub last_attempt: Ms,
-    /// The last attempt was refused, so the wallet may be waiting its turn and not in doubt.
-    pub told_to_wait: bool,
+    /// The latest of its attempts' deadlines, on the chain clock.
+    pub deadline: u64,
     /// When the payer came back from the last drop that hit this payment.
     pub dropped_until: Option<Ms>,
     pub claim_due: Option<Ms>,
@@ -149,8 +148,8 @@ pub struct ServerSecond {
     pub provers_joining: u32,
     pub slots_serving: u32,
     pub pool_proofs: u64,
-    /// Wallets that the pool has turned away and expects back.
-    pub in_line: u64,
+    /// Jobs that wait for a slot.
+    pub queued: u64,
     pub heights: Vec<u64>,
     /// `None` for servers on other machines.
     pub memory_mb: Option<u64>,
@@ -183,6 +182,9 @@ pub struct Struck {
     pub action: Action,
     /// What it hit, for people.
     pub hit: String,
+    /// How many servers that is.
+    #[serde(skip)]
+    pub nodes: u32,
     pub replica: Option<u32>,
     pub undone_ms: Option<Ms>,
 }
@@ -191,6 +193,7 @@ pub struct Struck {
 pub struct Record {
     /// Second 0, in ms since 1970.
     pub start_unix_ms: u64,
+    pub gateways: u32,
     /// By `PaymentId`.
     pub rows: Vec<Row>,
     pub evidence: Evidence,

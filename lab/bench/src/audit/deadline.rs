@@ -1,59 +1,93 @@
 //! By when a wallet must know what became of a payment.
 
-use std::time::Duration;
+use std::ops::Range;
 
-use tally_protocol::LIFETIME_BLOCKS;
+use tally_node::Role;
 
 use super::{BlockFacts, Fate};
 use crate::{
-    record::Row,
+    record::{Record, Row},
     workload::{Ms, Workload, ms},
 };
 
-/// How long a wallet has to learn an outcome once its last attempt has expired.
+/// How long a wallet has to learn an outcome once the ledger could tell it.
 const GRACE_MS: i64 = 5000;
-/// A ledger that has missed this many blocks is down, and no wallet can learn anything from it.
-const OUTAGE_BLOCKS: i64 = 4;
+/// A ledger whose next block is this late is down, and no wallet can learn anything from it.
+const OUTAGE_MS: i64 = 750;
 
 pub(super) struct Deadline {
-    /// With a grace that runs whatever the ledger does.
+    /// With a grace that runs whatever the servers do.
     pub by_the_clock: i64,
     pub outages_excused: i64,
 }
 
-/// `None` if the payment was never sent, or the chain ends before its last attempt expires.
-pub(super) fn of(
-    workload: &Workload,
-    blocks: &[BlockFacts],
-    block_interval: Duration,
-    row: &Row,
-    fate: &Fate,
-) -> Option<Deadline> {
-    let tap = row.tap.filter(|_| row.attempts > 0)?;
-    let next_block = blocks.partition_point(|block| block.at_ms <= row.last_attempt.into());
-    let expired = blocks.get(next_block + LIFETIME_BLOCKS as usize - 1)?;
-    // One who was told to wait knows where it stands, and may try again until it gives up.
-    let waits_until =
-        (row.told_to_wait && fate.commits == 0).then(|| tap + ms(workload.give_up_s.0));
-    let excused: Ms = row.dropped_until.max(waits_until).unwrap_or(0);
-    let start = expired.at_ms.max(excused.into());
-    Some(Deadline {
-        by_the_clock: start + GRACE_MS,
-        outages_excused: end_of_grace(blocks, block_interval, start),
-    })
+pub(super) struct Deadlines<'a> {
+    give_up_ms: Ms,
+    blocks: &'a [BlockFacts],
+    /// In order of their starts. They may overlap.
+    outages: Vec<Range<i64>>,
 }
 
-/// The grace does not run during an outage. One that never ends excuses nothing.
-fn end_of_grace(blocks: &[BlockFacts], block_interval: Duration, start: i64) -> i64 {
-    let longest_gap = OUTAGE_BLOCKS * block_interval.as_millis() as i64;
-    let sealed = blocks.partition_point(|block| block.at_ms <= start);
-    let mut end = start + GRACE_MS;
-    for pair in blocks[sealed.saturating_sub(1)..].windows(2) {
-        let down_from = start.max(pair[0].at_ms + longest_gap);
-        if down_from >= end {
-            break;
+impl<'a> Deadlines<'a> {
+    pub fn new(workload: &Workload, record: &Record, blocks: &'a [BlockFacts]) -> Self {
+        // An outage that never ends excuses nothing.
+        let gaps = blocks.array_windows().map(|[before, after]| {
+            before.at_ms + i64::from(before.interval_ms) + OUTAGE_MS..after.at_ms
+        });
+        let outages = gaps.chain(times_without_a_gateway(record));
+        let mut outages: Vec<_> = outages.filter(|outage| !outage.is_empty()).collect();
+        outages.sort_by_key(|outage| outage.start);
+        Self {
+            give_up_ms: ms(workload.give_up_s.0),
+            blocks,
+            outages,
         }
-        end += (pair[1].at_ms - down_from).max(0);
     }
-    end
+
+    /// `None` if the payment was never sent, or the chain ends before it can tell.
+    pub fn of(&self, row: &Row, fate: &Fate, round_trip_ms: Ms) -> Option<Deadline> {
+        let tap = row.tap.filter(|_| row.attempts > 0)?;
+        let decided = if fate.commits > 0 {
+            self.blocks.get(fate.height as usize)?.at_ms
+        } else {
+            let past = (self.blocks).partition_point(|block| block.clock_ms <= row.deadline);
+            // Until it gives up, the wallet may make another attempt.
+            (self.blocks.get(past)?.at_ms).max((tap + self.give_up_ms).into())
+        };
+        let start = decided.max(row.dropped_until.unwrap_or(0).into()) + i64::from(round_trip_ms);
+        Some(Deadline {
+            by_the_clock: start + GRACE_MS,
+            outages_excused: self.end_of_grace(start),
+        })
+    }
+
+    /// The grace does not run during an outage.
+    fn end_of_grace(&self, start: i64) -> i64 {
+        let (mut counted, mut end) = (start, start + GRACE_MS);
+        for outage in &self.outages {
+            if outage.start >= end {
+                break;
+            }
+            end += (outage.end - outage.start.max(counted)).max(0);
+            counted = counted.max(outage.end);
+        }
+        end
+    }
+}
+
+/// When the workload's faults held every gateway at once.
+fn times_without_a_gateway(record: &Record) -> Vec<Range<i64>> {
+    let faults = record.faults.iter();
+    let faults: Vec<_> = faults
+        .filter(|fault| fault.role.server_role() == Some(Role::Gateway) && fault.nodes > 0)
+        .map(|fault| fault.at_ms..fault.undone_ms.unwrap_or(Ms::MAX))
+        .collect();
+    let outage_from = |start: Ms| {
+        let ends = faults.iter().filter(|fault| fault.contains(&start));
+        let ends: Vec<_> = ends.map(|fault| fault.end).collect();
+        let end = *ends.iter().min()?;
+        (ends.len() >= record.gateways as usize).then_some(start.into()..end.into())
+    };
+    let starts = faults.iter().map(|fault| fault.start);
+    starts.filter_map(outage_from).collect()
 }

@@ -14,7 +14,10 @@ use tally_protocol::{
 
 pub use read_back::read_back;
 
+use deadline::Deadlines;
+
 use crate::{
+    draws::Traits,
     plan::Plan,
     record::{Belief, Built, Fingerprint, Record},
     workload::{WalletId, Workload},
@@ -67,6 +70,8 @@ impl Violations {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Fate {
     pub commits: u32,
+    /// Of its first commit.
+    pub height: u64,
     pub consumer: Option<WalletId>,
 }
 
@@ -75,6 +80,8 @@ pub struct BlockFacts {
     pub hash: Hash,
     /// From the start of the schedule, by the leader's clock.
     pub at_ms: i64,
+    pub clock_ms: u64,
+    pub interval_ms: u32,
     pub committed: u32,
     pub pool_committed: u32,
 }
@@ -124,6 +131,8 @@ impl<'a> Audit<'a> {
         let block_0 = BlockFacts {
             hash: first.hash(),
             at_ms: first.time_ms as i64 - record.start_unix_ms as i64,
+            clock_ms: first.clock_ms,
+            interval_ms: first.interval_ms,
             committed: 0,
             pool_committed: 0,
         };
@@ -190,6 +199,10 @@ impl<'a> Audit<'a> {
                 if judged.is_accepted(index) {
                     let prover = batch.prover_of(index);
                     pool_committed += u32::from(!self.record.evidence.own_keys.contains(prover));
+                    let (reference, expiry) = batch.window_of(index);
+                    let in_time = (reference.height + 1..=expiry).contains(&header.height)
+                        && header.clock_ms <= intent.deadline();
+                    self.found.violations.stale_committed += u64::from(!in_time);
                     self.add_transaction(header.height, intent, prover);
                 }
             }
@@ -206,6 +219,8 @@ impl<'a> Audit<'a> {
         self.found.blocks.push(BlockFacts {
             hash: header.hash(),
             at_ms,
+            clock_ms: header.clock_ms,
+            interval_ms: header.interval_ms,
             committed: header.transaction_count,
             pool_committed,
         });
@@ -236,8 +251,6 @@ impl<'a> Audit<'a> {
 
         let forged = self.forged.contains(&id) || self.record.evidence.forger_keys.contains(prover);
         violations.forged_committed += u64::from(forged);
-        let in_time = (intent.reference_height() + 1..=intent.expiry()).contains(&height);
-        violations.stale_committed += u64::from(!in_time);
 
         let next = (intent.nonce(), intent.new_commitment().into());
         let (nonce, commitment) = self.accounts.insert(account, next).unwrap_or_else(|| {
@@ -261,12 +274,12 @@ impl<'a> Audit<'a> {
             .built
             .get(&id)
             .copied()
-            .map_or(0, |built| self.settle(built, intent.nonce()));
+            .map_or(0, |built| self.settle(built, intent.nonce(), height));
         self.found.violations.notes_spent_twice += repeated_nullifiers.max(repeated_notes) as u64;
     }
 
     /// Moves the money by the plan's amounts. Returns how many of the notes were already consumed.
-    fn settle(&mut self, built: &Built, nonce: u64) -> usize {
+    fn settle(&mut self, built: &Built, nonce: u64, height: u64) -> usize {
         let gain = self.gains.entry(built.wallet).or_default();
         let mut repeats = 0;
         for &payment in &built.consumes {
@@ -282,7 +295,11 @@ impl<'a> Audit<'a> {
             *gain += i64::from(amount);
         }
         for &payment in &built.pays {
-            self.found.fates[payment as usize].commits += 1;
+            let fate = &mut self.found.fates[payment as usize];
+            fate.commits += 1;
+            if fate.commits == 1 {
+                fate.height = height;
+            }
             *gain -= i64::from(self.plan.payment(payment).amount);
         }
         if let Some(believed) = self.believed_gains.get_mut(&(built.wallet, nonce)) {
@@ -335,10 +352,10 @@ impl<'a> Audit<'a> {
                 .value_drift
                 .saturating_add(drift.try_into().unwrap_or(u64::MAX));
         }
-        let interval = self.genesis.block_interval();
-        for (row, fate) in payments() {
-            let Some(deadline) = deadline::of(self.workload, &found.blocks, interval, row, fate)
-            else {
+        let deadlines = Deadlines::new(self.workload, self.record, &found.blocks);
+        for ((row, fate), payment) in payments().zip(&self.plan.payments) {
+            let round_trip = Traits::of(self.workload, payment.payer).rtt_ms;
+            let Some(deadline) = deadlines.of(row, fate, round_trip) else {
                 continue;
             };
             let learned = row.receipt.or(row.failed);

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result};
 use futures::{StreamExt, future::join_all, stream};
 use tally_audit::Auditor;
-use tally_client::{CheckedReader, Client, Patience, ReadError};
+use tally_client::{CheckedReader, Client, ReadError};
 use tally_node::NodeFolder;
 use tally_protocol::Block;
 use tokio::task::block_in_place;
@@ -65,11 +65,8 @@ pub async fn read_back(
 ) -> Result<Findings> {
     let (genesis, mut funded) = (operator.genesis(), operator.funded_accounts()?);
     funded.sort_unstable_by_key(|row| row.account);
-    let connect = |(index, channel)| {
-        let reader = CheckedReader::new(
-            Client::new(vec![channel], Patience::WALLET)?,
-            genesis.clone(),
-        );
+    let connect = |(index, link)| {
+        let reader = CheckedReader::new(Client::over(vec![link])?, genesis.clone());
         Ok(Arc::new(Replica {
             index,
             reader,
@@ -77,7 +74,8 @@ pub async fn read_back(
         }))
     };
     let replicas: Vec<_> = operator
-        .replica_channels()?
+        .tls
+        .replica_links(&operator.config.replicas)?
         .into_iter()
         .enumerate()
         .map(connect)

@@ -2,13 +2,14 @@
 
 use tally_protocol::{
     Header, IntentFields, JudgedEntry, Nullifier,
-    testing::{TestNetwork, key, opening_fields},
+    testing::{TestNetwork, key, opening_fields, transaction},
 };
 
 use super::*;
 use crate::{
     plan::{Kind, Payment},
-    record::{Evidence, Row},
+    record::{Evidence, Row, Struck},
+    workload::{Action, Target},
 };
 
 const PAYER: WalletId = 1000;
@@ -41,6 +42,7 @@ impl Case {
         let row = Row {
             tap: Some(0),
             attempts: 1,
+            deadline: 16_000,
             receipt: Some(300),
             claim_receipt: Some(600),
             ..Row::default()
@@ -55,6 +57,7 @@ impl Case {
             .into();
         let record = Record {
             start_unix_ms: network.genesis.header().time_ms,
+            gateways: 2,
             rows: vec![row],
             evidence: Evidence {
                 beliefs,
@@ -88,7 +91,7 @@ impl Case {
         alter: impl FnOnce(&mut IntentFields),
     ) -> Fingerprint {
         let genesis = &self.network.genesis;
-        let mut fields = opening_fields(AccountId([wallet as u8; 32]), &genesis.header());
+        let mut fields = opening_fields(AccountId([wallet as u8; 32]));
         alter(&mut fields);
         let intent = fields.encode(&genesis.network()).unwrap();
         let id = intent.id().into();
@@ -127,6 +130,8 @@ impl Case {
             header = Header {
                 parent: header.hash(),
                 height,
+                clock_ms: time_ms - genesis.header().time_ms,
+                interval_ms: 250,
                 time_ms: time_ms.strict_add_signed((self.clock_error)(height)),
                 ..header
             };
@@ -135,7 +140,7 @@ impl Case {
                 let bytes = tally_protocol::Batch::encode(
                     &network,
                     &prover,
-                    [(intent, &prover)].into_iter(),
+                    [(&transaction(intent.clone(), &genesis.header()), &prover)].into_iter(),
                     |_| vec![],
                 );
                 JudgedEntry::new(Entry::decode(&network, bytes.unwrap()).unwrap(), [true])
@@ -209,6 +214,7 @@ fn an_honest_run_is_clean() {
         findings.fates,
         [Fate {
             commits: 1,
+            height: 1,
             consumer: Some(PAYEE)
         }]
     );
@@ -318,6 +324,15 @@ fn a_transaction_is_stale_from_the_block_after_its_expiry() {
 }
 
 #[test]
+fn a_transaction_is_stale_from_a_millisecond_after_its_deadline() {
+    for (deadline, stale) in [(1000, 0), (999, 1)] {
+        assert_fires("stale_committed", stale, |case| {
+            _ = case.commit(4, 5, |fields| fields.deadline = deadline)
+        });
+    }
+}
+
+#[test]
 fn a_header_that_is_not_in_the_final_chain_is_a_forked_read() {
     for height in [3, BLOCKS + 1] {
         assert_fires("backward_or_forked_reads", 1, |case| {
@@ -358,31 +373,46 @@ fn balances_that_are_off_drift_even_if_they_cancel_out() {
     });
 }
 
+/// The payment must be known to have failed at `due`, and no later.
+#[track_caller]
+fn assert_failure_due_at(due: u32, doctor: impl Fn(&mut Case)) {
+    for late in [0_u32, 1] {
+        assert_fires("unresolved_payments", late.into(), |case| {
+            lose_everything(case);
+            doctor(case);
+            case.record.rows[0].failed = Some(due + late);
+        });
+    }
+}
+
 #[test]
-fn a_wallet_has_sixty_blocks_and_five_seconds_to_learn_an_outcome() {
-    assert_fires("unresolved_payments", 0, |case| {
-        case.record.rows[0].receipt = Some(20_000)
-    });
-    assert_fires("unresolved_payments", 1, |case| {
-        case.record.rows[0].receipt = Some(20_001)
+fn a_wallet_has_five_seconds_to_learn_of_a_commit() {
+    for (receipt, late) in [(5250, 0), (5251, 1)] {
+        assert_fires("unresolved_payments", late, |case| {
+            case.record.rows[0].receipt = Some(receipt)
+        });
+    }
+}
+
+#[test]
+fn a_wallet_has_five_seconds_from_the_first_block_past_its_deadline() {
+    assert_failure_due_at(21_250, |_| {});
+    // It gives up only at 15 s, and may try again until then.
+    assert_failure_due_at(20_000, |case| case.record.rows[0].deadline = 13_000);
+    assert_failure_due_at(27_000, |case| {
+        case.record.rows[0].dropped_until = Some(22_000)
     });
     assert_fires("unresolved_payments", 1, lose_everything);
-    assert_fires("unresolved_payments", 0, |case| {
-        lose_everything(case);
-        case.record.rows[0].dropped_until = Some(22_000);
-    });
 }
 
 #[test]
 fn the_five_seconds_stop_while_the_ledger_is_down_and_at_no_other_time() {
     let is_due_at = |gap_before: fn(u64) -> u64, dropped_until, due| {
-        for late in [0_u32, 1] {
-            assert_fires("unresolved_payments", late.into(), |case| {
-                case.gap_before = gap_before;
-                case.record.rows[0].dropped_until = dropped_until;
-                case.record.rows[0].receipt = Some(due + late);
-            });
-        }
+        assert_failure_due_at(due, |case| {
+            case.gap_before = gap_before;
+            case.record.rows[0].deadline = 14_999;
+            case.record.rows[0].dropped_until = dropped_until;
+        });
     };
     // Down from 17 s, a second after block 64, until 26 s.
     let outage = |height| if height == 65 { 10_000 } else { 250 };
@@ -396,22 +426,38 @@ fn the_five_seconds_stop_while_the_ledger_is_down_and_at_no_other_time() {
 }
 
 #[test]
+fn the_five_seconds_stop_while_faults_hold_every_gateway() {
+    let pause = |at_ms, until| Struck {
+        at_ms,
+        role: Target::FrontDoor,
+        action: Action::Pause,
+        hit: String::new(),
+        nodes: 1,
+        replica: None,
+        undone_ms: Some(until),
+    };
+    assert_failure_due_at(21_250, |case| {
+        case.record.faults = vec![pause(16_000, 18_000), pause(18_000, 22_000)]
+    });
+    assert_failure_due_at(22_250, |case| {
+        case.record.faults = vec![pause(16_000, 19_000), pause(18_000, 22_000)]
+    });
+}
+
+#[test]
 fn deadlines_hold_again_once_the_clocks_are_put_right() {
     let ahead: fn(u64) -> i64 = |height| 3_600_000 * i64::from((10..30).contains(&height));
     let behind: fn(u64) -> i64 = |height| -3_600_000 * i64::from((10..30).contains(&height));
-    for (clock_error, late) in [(ahead, 0_u32), (ahead, 1), (behind, 0), (behind, 1)] {
-        assert_fires("unresolved_payments", late.into(), |case| {
-            case.clock_error = clock_error;
-            case.record.rows[0].receipt = Some(20_000 + late);
-        });
+    for clock_error in [ahead, behind] {
+        assert_failure_due_at(21_250, |case| case.clock_error = clock_error);
     }
 }
 
 #[test]
 fn an_answer_that_an_outage_excuses_is_still_late_by_the_clock() {
-    for (receipt, late) in [(20_000, 0), (20_001, 1)] {
+    for (receipt, late) in [(5250, 0), (5251, 1)] {
         let mut case = Case::new();
-        case.gap_before = |height| if height == 65 { 10_000 } else { 250 };
+        case.gap_before = |height| if height == 5 { 10_000 } else { 250 };
         case.record.rows[0].receipt = Some(receipt);
         let found = case.audit();
         assert!(found.violations.is_clean());

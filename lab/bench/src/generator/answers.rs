@@ -1,11 +1,15 @@
 //! Checks every answer, keeps what the audit needs of it, and hands it to its asker.
 
-use tally_api::{AccountAnswer, Answer, NotesPage, NullifiersAnswer, Refusal, ReplyBody, Response};
+use tally_api::{
+    AccountAnswer, Answer, BlockPathAnswer, NotesPage, NullifiersAnswer, Refusal, ReplyBody,
+    Response,
+};
 use tally_protocol::{NeverReason, Outcome, SignedHeader};
 
 use super::{
     device::Device,
-    network::{Asker, Line, Purpose},
+    impatience::is_final,
+    network::{Asked, Asker, Purpose},
     shard::Shard,
 };
 use crate::workload::WalletId;
@@ -18,8 +22,10 @@ fn header_of(answer: &Answer) -> Option<&SignedHeader> {
         Answer::Header(tip)
         | Answer::Account(AccountAnswer { tip, .. })
         | Answer::Nullifiers(NullifiersAnswer { tip, .. })
+        | Answer::BlockPath(BlockPathAnswer { tip, .. })
         | Answer::Notes(NotesPage { tip, .. }) => Some(tip),
         Answer::Outcome(Outcome::Committed(receipt)) => Some(&receipt.block),
+        Answer::Outcome(outcome) => outcome.tip(),
         _ => None,
     }
 }
@@ -34,17 +40,12 @@ impl Shard<'_> {
             self.count_bad_answer(&format_args!("{asker:?} got {response:?}"));
         }
         match (asker.purpose, reply) {
-            (
-                Purpose::Status(_),
-                Err(_)
-                | Ok(Response {
-                    answer: Answer::Outcome(Outcome::Pending { .. }),
-                    ..
-                }),
-            ) => {}
-            (Purpose::Wallet(line) | Purpose::Status(line), reply) => {
-                self.with_device(line.device, |shard, device| {
-                    shard.tell_wallet(device, line, &asker, reply, sound)
+            (Purpose::Extra(_), reply) if !is_final(&reply) => {
+                self.evidence.second(self.now).refusals += u32::from(reply.is_err());
+            }
+            (Purpose::Wallet(asked) | Purpose::Extra(asked), reply) => {
+                self.with_device(asked.device, |shard, device| {
+                    shard.tell_wallet(device, asked, &asker, reply, sound)
                 });
             }
             (Purpose::Read(phone), Ok(response)) if sound => {
@@ -52,7 +53,6 @@ impl Shard<'_> {
                 self.remember_read(phone, &response);
             }
             (Purpose::Read(_), _) => self.evidence.second(self.now).reads_failed += 1,
-            (Purpose::Stale(spare), reply) => self.build_stale(spare, reply.ok()),
             (Purpose::Dial(phone), reply) => self.dialled(phone, reply.is_ok()),
             (Purpose::Unheeded, _) => {}
         }
@@ -81,11 +81,11 @@ impl Shard<'_> {
                 }
                 receipt.clone().check(&self.headers, id).is_ok()
             }
-            (Answer::Outcome(Outcome::Never(_)), Some(id), _) => {
+            (Answer::Outcome(Outcome::Never { .. }), Some(id), _) => {
                 self.evidence.nevers.push(id.into());
                 true
             }
-            (Answer::Outcome(_), ..) => true,
+            (Answer::Outcome(Outcome::Committed(_)), ..) => true,
             (answer, _, Purpose::Read(phone)) => {
                 matches!(answer, Answer::Account(AccountAnswer { tip, proof })
                 if tip.header.height >= asker.seen_height
@@ -106,7 +106,10 @@ impl Shard<'_> {
         };
         self.evidence.headers.insert((height, checked.hash()));
         self.known_headers.insert(height, signed.header.clone());
-        self.release_stale(height);
+        if height > self.tip.height {
+            self.tip = signed.header.clone();
+            self.release_stale();
+        }
         true
     }
 
@@ -120,47 +123,53 @@ impl Shard<'_> {
     fn tell_wallet(
         &mut self,
         device: &mut Device,
-        line: Line,
+        asked: Asked,
         asker: &Asker,
         reply: Reply,
         sound: bool,
     ) {
-        if line.connection != device.connection {
+        if asked.connection != device.connection {
             return;
         }
         device.used_at = device.used_at.map(|_| self.now);
         self.evidence.second(self.now).refusals += u32::from(reply.is_err());
-        if !device.wallet.awaits(line.call) {
+        if !device.wallet.awaits(asked.call) {
             return;
         }
-        let mut should_satisfy = sound;
         match &reply {
-            Err(refusal) if asker.about.is_some() => {
-                for &payment in &self.evidence.built[device.built].pays {
-                    self.world.row(payment).told_to_wait = refusal.retry_after_ms > 0;
-                }
-                if device.ignores(line.call, refusal) {
+            Err(refusal) => {
+                let attempt = asker.about.and_then(|id| device.attempt_mut(id));
+                let attempt = attempt.map(|attempt| attempt.built);
+                if attempt.is_some_and(|attempt| device.ignores(asked.call, attempt, refusal)) {
                     return;
                 }
             }
-            Err(_) => {}
-            Ok(response) => match &response.answer {
-                Answer::Outcome(Outcome::Pending { .. }) => should_satisfy = false,
-                Answer::Outcome(Outcome::Never(never)) => {
-                    self.evidence.second(self.now).expiries +=
-                        u32::from(never.reason == NeverReason::Expired);
-                }
-                answer => {
-                    let height = header_of(answer)
-                        .filter(|_| sound)
-                        .map_or(0, |tip| tip.header.height);
-                    device.seen_height = device.seen_height.max(height);
-                }
-            },
+            Ok(Response { answer, .. }) => {
+                let expired = matches!(
+                    answer,
+                    Answer::Outcome(Outcome::Never {
+                        reason: NeverReason::Expired,
+                        ..
+                    })
+                );
+                self.evidence.second(self.now).expiries += u32::from(expired);
+                let tip = header_of(answer).filter(|_| sound);
+                device.seen_height = tip
+                    .map_or(0, |tip| tip.header.height)
+                    .max(device.seen_height);
+            }
         }
+        let should_satisfy = sound
+            && !matches!(
+                &reply,
+                Ok(Response {
+                    answer: Answer::Outcome(Outcome::Pending { .. }),
+                    ..
+                })
+            );
         device
             .wallet
-            .handle_reply(device.time(self.now), &self.headers, line.call, reply);
+            .handle_reply(self.time(device), &self.headers, asked.call, reply);
         // The wallet checks the paths of notes, nullifiers and records, and says when one fails.
         if let Some(setback) = self.drive(device).filter(|_| should_satisfy) {
             self.count_bad_answer(&setback);

@@ -1,14 +1,16 @@
 //! Transactions that must never commit: forged copies, and valid ones that come too late.
 
-use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::Result;
 use rand::RngExt;
-use tally_api::{Call, Response};
+use tally_api::Call;
 use tally_cluster::Operator;
 use tally_proof::{Effort, Prover};
-use tally_protocol::{Grant, Hash, Intent, IntentFields, Nullifier, PublicKey};
-use tally_wallet::{Action, Order, Output, Payment, Proving, Time};
+use tally_protocol::{
+    Grant, Hash, Header, Intent, IntentFields, Nullifier, PublicKey, Reference, Transaction,
+};
+use tally_wallet_machine::{Action, Event, Order, Output, Payment, Time};
 
 use super::{
     network::{Outgoing, Purpose},
@@ -18,6 +20,9 @@ use crate::workload::{Ms, WalletId};
 
 /// A fraction of a block, so that a held transaction is sent just after it expires.
 const TIP_POLL_MS: Ms = 25;
+/// In turn: one that a reference block's 60 blocks outlast, and one that outlasts them.
+const STALE_GIVE_UPS: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(120)];
+const THINGS_TO_FORGE: u64 = 7;
 
 /// Certified provers. Each has one use, so that the audit knows its work by its key.
 pub(super) struct Cheats {
@@ -46,22 +51,16 @@ impl Cheats {
     }
 }
 
-/// Proved payments that wait for their expiry.
-#[derive(Default)]
-pub(super) struct Held {
-    by_expiry: BTreeMap<u64, Vec<Intent>>,
-    polling: bool,
-}
-
-/// A copy of `honest` with a valid proof, and then one thing altered. `turn` picks which.
+/// A copy of `honest` as it was proved on `tip`, with one thing altered. `turn` picks which.
 fn forgery(
     honest: &Intent,
+    tip: &Header,
     mut proof: Vec<u8>,
     turn: u64,
     noise: [u8; 32],
-) -> (IntentFields, Vec<u8>) {
-    let (mut fields, other) = (honest.to_fields(), Hash(noise));
-    match turn % 6 {
+) -> (IntentFields, Reference, Vec<u8>) {
+    let (mut fields, mut reference, other) = (honest.to_fields(), Reference::of(tip), Hash(noise));
+    match turn % THINGS_TO_FORGE {
         0 => fields.old_commitment = other,
         1 => fields.new_commitment = other,
         // A payment that consumes no note is given one.
@@ -73,25 +72,32 @@ fn forgery(
             }),
         },
         3 => fields.outputs[0].commitment = other,
-        4 => fields.reference_hash = other,
+        // A real block, so that only the proof stands in its way.
+        4 => (reference.height, reference.hash) = (tip.height.saturating_sub(1), tip.parent),
+        5 => fields.deadline ^= 1,
         _ => {
             let at = usize::from(noise[0]) % proof.len();
             proof[at] ^= 1 << (noise[1] % 8);
         }
     }
-    (fields, proof)
+    (fields, reference, proof)
+}
+
+/// Whether the block after `tip` is too late for it.
+fn has_expired(transaction: &Transaction, tip: &Header) -> bool {
+    tip.height >= transaction.reference.expiry() || tip.clock_ms >= transaction.intent.deadline()
 }
 
 impl Shard<'_> {
     /// `honest` makes at least one note.
     pub fn forge(&mut self, honest: &Intent) -> Call {
-        let proof = self.world.cheats.forger.prove(honest.id(), Effort::Timer);
-        let (fields, proof) = forgery(
-            honest,
-            proof.into(),
-            self.evidence.forged_sent,
-            self.rng.random(),
-        );
+        let proved = Transaction {
+            intent: honest.clone(),
+            reference: Reference::of(&self.tip),
+        };
+        let proof = self.world.cheats.forger.prove(proved.id(), Effort::Timer);
+        let (turn, noise) = (self.evidence.forged_sent, self.rng.random());
+        let (fields, reference, proof) = forgery(honest, &self.tip, proof.into(), turn, noise);
         let forged = fields
             .encode(&self.headers.genesis().network())
             .expect("it is as well-formed as the honest one");
@@ -101,84 +107,48 @@ impl Shard<'_> {
         }
         Call::Submit {
             intent: forged.bytes().clone(),
+            reference,
             proof: proof.into(),
         }
     }
 
+    /// Has a real wallet build a payment, and takes it from the wallet.
     pub fn start_stale(&mut self, spare: WalletId) {
-        self.hand_to_gateway(Outgoing::direct(
-            Call::TIP,
-            Purpose::Stale(spare),
-            spare as usize,
-        ));
-    }
-
-    /// Has a real wallet build a payment on `tip`, and takes it from the wallet.
-    pub fn build_stale(&mut self, spare: WalletId, tip: Option<Response>) {
-        let Some(tip) = tip else {
-            return self.schedule(self.now + TIP_POLL_MS, Task::StartStale(spare));
+        let mut wallet = self.world.funded_wallet(spare);
+        wallet.remember_clock(Time::ZERO, self.tip.clock_ms);
+        let order = Order {
+            key: 0.into(),
+            action: Action::Pay(Payment::new(self.world.keys(0).address(), 1)),
+            give_up_at: STALE_GIVE_UPS[spare as usize % STALE_GIVE_UPS.len()],
         };
-        let (now, genesis) = (Time::ZERO, self.headers.genesis());
-        let mut wallet = self.world.new_wallet(spare);
-        wallet.set_proving(Proving::Device(Time::ZERO));
-        let action = Action::Pay(Payment::new(self.world.keys(0).address(), 1));
-        wallet
-            .order(
-                genesis,
-                Order {
-                    key: 0.into(),
-                    action,
-                    give_up_at: Time::MAX,
-                },
-            )
-            .expect("the order is sound");
-        while let Some(output) = wallet.poll_output(now, &self.headers, &mut self.secret_rng) {
-            match output {
-                Output::Send { call, .. } => {
-                    wallet.handle_reply(now, &self.headers, call, Ok(tip.clone()))
-                }
-                Output::Prove(transaction) => {
-                    let intent = transaction.intent.clone();
-                    self.held
-                        .by_expiry
-                        .entry(intent.expiry())
-                        .or_default()
-                        .push(intent);
-                }
-                _ => {}
+        (wallet.order(self.headers.genesis(), order)).expect("the order is sound");
+        while let Some(output) = wallet.poll_output(Time::ZERO, &self.headers, &mut self.secret_rng)
+        {
+            if let Output::Event(Event::Submitted { transaction, .. }) = output {
+                self.held.push(Transaction {
+                    intent: transaction.intent.clone(),
+                    reference: Reference::of(&self.tip),
+                });
             }
         }
-        if !std::mem::replace(&mut self.held.polling, true) {
-            self.poll_tip();
-        }
     }
 
+    /// Keeps `tip` fresh for the whole run.
     pub fn poll_tip(&mut self) {
-        self.held.polling = !self.held.by_expiry.is_empty();
-        if self.held.polling {
-            self.hand_to_gateway(Outgoing::direct(
-                Call::TIP,
-                Purpose::Unheeded,
-                self.now as usize,
-            ));
-            self.schedule(self.now + TIP_POLL_MS, Task::PollTip);
-        }
+        self.hand_to_gateway(Outgoing::direct(Call::TIP, Purpose::Unheeded, self.now));
+        self.schedule(self.now + TIP_POLL_MS, Task::PollTip);
     }
 
-    /// Block `height` is sealed, so the next one is the first that cannot hold these.
-    pub fn release_stale(&mut self, height: u64) {
-        let later = self.held.by_expiry.split_off(&(height + 1));
-        for intent in std::mem::replace(&mut self.held.by_expiry, later)
-            .into_values()
-            .flatten()
-        {
-            let proof = self.world.cheats.laggard.prove(intent.id(), Effort::Timer);
+    pub fn release_stale(&mut self) {
+        let expired = self.held.extract_if(.., |it| has_expired(it, &self.tip));
+        for stale in expired.collect::<Vec<_>>() {
             let call = Call::Submit {
-                intent: intent.bytes().clone(),
-                proof,
+                intent: stale.intent.bytes().clone(),
+                reference: stale.reference,
+                proof: self.world.cheats.laggard.prove(stale.id(), Effort::Timer),
             };
-            let gateway = self.evidence.stale.len();
-            self.evidence.stale.push(intent.id().into());
+            let gateway = self.rng.random();
+            self.evidence.stale.push(stale.intent.id().into());
             self.hand_to_gateway(Outgoing::direct(call, Purpose::Unheeded, gateway));
         }
     }
@@ -188,7 +158,7 @@ impl Shard<'_> {
 mod tests {
     use tally_protocol::{
         AccountId, Output, Tag,
-        testing::{TestNetwork, opening_fields},
+        testing::{TestNetwork, opening_fields, transaction},
     };
 
     use super::*;
@@ -196,27 +166,51 @@ mod tests {
     #[test]
     fn forgeries_alter_one_thing_each_in_rotation() {
         let genesis = TestNetwork::default().genesis;
-        let mut fields = opening_fields(AccountId([1; 32]), &genesis.header());
+        let (mut fields, tip) = (opening_fields(AccountId([1; 32])), genesis.header());
         fields.outputs.push(Output {
             commitment: Hash([2; 32]),
             tag: Tag([3; 8]),
             sealed: Vec::new(),
         });
         let honest = fields.encode(&genesis.network()).unwrap();
-        for turn in 0..12 {
-            let (forged, proof) = forgery(&honest, vec![0; 100], turn, [9; 32]);
+        for turn in 0..14 {
+            let (forged, reference, proof) = forgery(&honest, &tip, vec![0; 100], turn, [9; 32]);
             let altered = [
                 forged.old_commitment != fields.old_commitment,
                 forged.new_commitment != fields.new_commitment,
                 forged.nullifiers != fields.nullifiers,
                 forged.outputs != fields.outputs,
-                forged.reference_hash != fields.reference_hash,
+                reference != Reference::of(&tip),
+                forged.deadline != fields.deadline,
                 proof != [0; 100],
             ];
             assert_eq!(
                 altered,
-                std::array::from_fn(|thing| thing as u64 == turn % 6)
+                std::array::from_fn(|thing| thing as u64 == turn % 7)
             );
         }
+    }
+
+    #[test]
+    fn a_held_transaction_is_released_as_soon_as_no_block_can_hold_it() {
+        let genesis = TestNetwork::default().genesis;
+        let fields = IntentFields {
+            deadline: 9000,
+            ..opening_fields(AccountId([1; 32]))
+        };
+        let held = transaction(
+            fields.encode(&genesis.network()).unwrap(),
+            &genesis.header(),
+        );
+        let expired = |(height, clock_ms)| {
+            let tip = Header {
+                height,
+                clock_ms,
+                ..genesis.header()
+            };
+            has_expired(&held, &tip)
+        };
+        let tips = [(59, 8999), (60, 8999), (59, 9000)];
+        assert_eq!(tips.map(expired), [false, true, true]);
     }
 }

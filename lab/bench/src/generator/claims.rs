@@ -25,6 +25,8 @@ pub(super) struct Claims {
     awaited: HashMap<PaymentId, Hash>,
     /// Due, and neither consumed nor lost yet.
     begun: HashSet<PaymentId>,
+    /// Found earlier, and in no attempt yet. Each one's respend must follow its claim.
+    unclaimed: HashSet<PaymentId>,
     watchers: Vec<WalletId>,
 }
 
@@ -102,15 +104,32 @@ impl Shard<'_> {
             }
             if let Some(respend) = payment.respend {
                 shard.world.row(respend).tap = Some(due);
-                // The wallet is given the payment once it holds the note, which then rides in it.
-                if ahead || device.wallet.notes().any(|held| held.commitment == note) {
+                // The payment rides with a note that has yet to be found, and else follows its claim.
+                let mut built = device
+                    .attempts
+                    .iter()
+                    .map(|it| &shard.evidence.built[it.built]);
+                if ahead || built.any(|built| built.consumes.contains(&id)) {
                     shard.order(device, respend);
+                } else if device.wallet.notes().any(|held| held.commitment == note) {
+                    shard.claims.unclaimed.insert(id);
                 } else {
                     shard.claims.awaited.insert(id, note);
                 }
             }
             shard.drive(device);
         });
+    }
+
+    /// The device has just built a transaction.
+    pub fn respend_after_claims(&mut self, device: &mut Device) {
+        let built = self.evidence.built.last().into_iter();
+        let notes = built.flat_map(|built| &built.consumes);
+        let respends: Vec<_> = notes
+            .filter(|&id| self.claims.unclaimed.remove(id))
+            .filter_map(|&id| self.world.plan.payment(id).respend)
+            .collect();
+        respends.into_iter().for_each(|it| self.order(device, it));
     }
 
     pub fn reclaim(&mut self, id: PaymentId, note: Hash) {

@@ -1,15 +1,17 @@
 //! One phone or server: the product's wallet, and what the generator keeps beside it.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tally_api::Refusal;
-use tally_kernel::{Note, Transaction, execute};
+use tally_kernel::Note;
 use tally_proof::{Effort, Prover};
-use tally_protocol::{Credential, Grant, Hash};
-use tally_wallet::{Action, CallId, Event, Key, Order, Output, Payment, Proving, Wallet};
+use tally_protocol::{Credential, Grant, Hash, Intent, IntentId};
+use tally_wallet_machine::{
+    Action, CallId, DeviceJob, Event, Key, Order, Output, Payment, Proving, Wallet,
+};
 
 use super::{
-    impatience::Pestering,
+    impatience::Pestered,
     shard::{Shard, Task},
 };
 use crate::{
@@ -19,8 +21,8 @@ use crate::{
     workload::{FIRST_PHONE, Ms, WalletId, ms},
 };
 
-/// From a wallet's last visit, at which its clock read 0, to the start of the schedule.
-const IDLE_MS: u64 = 600_000;
+/// How long each wallet has been idle when the set-up starts.
+const IDLE: Duration = Duration::from_secs(600);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum DeviceId {
@@ -47,8 +49,8 @@ pub(super) struct Device {
     pub alarm: Option<Ms>,
     /// The highest header that it has been sent.
     pub seen_height: u64,
-    /// Its latest transaction, as an index into `Evidence::built`.
-    pub built: usize,
+    /// Those above the last nonce that it has seen committed.
+    pub attempts: Vec<Attempt>,
     pub submissions: u32,
     pub offline_until: Option<Ms>,
     /// Counts its broken connections. A reply reaches only the connection that asked.
@@ -58,17 +60,25 @@ pub(super) struct Device {
     /// A phone's unanswered calls and unresolved payments.
     pub calls: Vec<CallId>,
     pub open: Vec<PaymentId>,
-    pub pestering: Option<Box<Pestering>>,
+    /// A `Task::Pester` is scheduled.
+    pub is_pestering: bool,
+}
+
+/// A transaction that the wallet has built.
+pub(super) struct Attempt {
+    pub intent: Intent,
+    /// An index into `Evidence::built`.
+    pub built: usize,
+    /// The wallet's latest call about it.
+    pub call: CallId,
+    pub pestered: Option<Box<Pestered>>,
 }
 
 impl Device {
-    /// What its own clock reads.
-    pub fn time(&self, at: Ms) -> Duration {
-        Duration::from_millis(self.clock_at_start_ms() + u64::from(at))
-    }
-
-    fn clock_at_start_ms(&self) -> u64 {
-        IDLE_MS.saturating_add_signed(self.traits.drift_ms.into())
+    pub fn attempt_mut(&mut self, id: IntentId) -> Option<&mut Attempt> {
+        self.attempts
+            .iter_mut()
+            .rfind(|attempt| attempt.intent.id() == id)
     }
 
     pub fn install(&mut self, wallet: Wallet) {
@@ -99,7 +109,7 @@ impl Shard<'_> {
                 let place = self.world.placement.of(owner).1;
                 let mut device = self.devices[place]
                     .take()
-                    .unwrap_or_else(|| self.new_device(id, owner, self.world.new_wallet(owner)));
+                    .unwrap_or_else(|| self.new_device(id, owner, self.idle_wallet(owner)));
                 act(self, &mut device);
                 self.devices[place] = Some(device);
             }
@@ -117,6 +127,24 @@ impl Shard<'_> {
         }
     }
 
+    /// What the device's own clock reads.
+    pub fn time(&self, device: &Device) -> Duration {
+        self.time_at(device, self.now)
+    }
+
+    fn time_at(&self, device: &Device, at: Ms) -> Duration {
+        let start = self.clock.map_or_else(Instant::now, |clock| clock.start);
+        let ms = (IDLE + (start - self.world.epoch)).as_millis() as u64 + u64::from(at);
+        Duration::from_millis(ms.saturating_add_signed(device.traits.drift_ms.into()))
+    }
+
+    /// It knows how its clock stood to the chain's before it drifted, and holds no header.
+    fn idle_wallet(&self, owner: WalletId) -> Wallet {
+        let mut wallet = self.world.funded_wallet(owner);
+        wallet.remember_clock(IDLE, self.world.visit.clock_ms);
+        wallet
+    }
+
     fn new_device(&self, id: DeviceId, owner: WalletId, mut wallet: Wallet) -> Box<Device> {
         let traits = Traits::of(&self.world.workload, owner);
         wallet.set_proving(proving(traits));
@@ -125,15 +153,15 @@ impl Shard<'_> {
             owner,
             traits,
             alarm: None,
-            seen_height: wallet.progress().seen_height,
-            built: 0,
+            seen_height: wallet.progress().seen.height,
+            attempts: Vec::new(),
             submissions: 0,
             offline_until: None,
             connection: 0,
             used_at: None,
             calls: Vec::new(),
             open: Vec::new(),
-            pestering: None,
+            is_pestering: false,
             wallet,
         })
     }
@@ -143,8 +171,12 @@ impl Shard<'_> {
         self.with_device(DeviceId::Own(owner), |shard, first| {
             let mut saved = first.wallet.saved();
             (saved.orders, saved.notes, saved.progress.unlocated) = Default::default();
-            saved.progress.open_until = 0;
-            let second = shard.new_device(DeviceId::Second(payment), owner, Wallet::load(saved));
+            saved.progress.exposure = Default::default();
+            let second = shard.new_device(
+                DeviceId::Second(payment),
+                owner,
+                Wallet::load(shard.headers.genesis(), saved),
+            );
             shard.second_devices.insert(payment, second);
         });
     }
@@ -165,7 +197,7 @@ impl Shard<'_> {
                     planned.amount.into(),
                 )
             }),
-            give_up_at: device.time(give_up_at),
+            give_up_at: self.time_at(device, give_up_at),
         };
         row.dropped_until = device.offline_until;
         match device.wallet.order(self.headers.genesis(), order) {
@@ -188,34 +220,38 @@ impl Shard<'_> {
         while let Some(output) =
             device
                 .wallet
-                .poll_output(device.time(self.now), &self.headers, &mut self.secret_rng)
+                .poll_output(self.time(device), &self.headers, &mut self.secret_rng)
         {
             match output {
                 // A wallet's state survives a drop, so memory is its disk.
                 Output::Save(_) => {}
                 Output::Send { call, request } => self.send(device, call, request),
-                Output::Prove(transaction) => {
+                Output::Prove(job) => {
                     let done = self.now + device.traits.proof_ms.unwrap_or(0);
-                    self.schedule(done, Task::Proved(device.id, transaction));
+                    self.schedule(done, Task::Proved(device.id, job));
                 }
                 Output::Event(Event::Setback(refusal)) => setback = Some(refusal),
                 Output::Event(event) => self.observe(device, event),
             }
         }
-        match device.wallet.wake_at() {
-            Some(at) => self.set_alarm(
-                device,
-                ((at.saturating_sub(device.time(0)))
-                    .as_micros()
-                    .div_ceil(1000) as Ms)
-                    .max(self.now + 1),
-            ),
-            None => device.calls = Vec::new(),
+        if let Some(at) = device.wallet.wake_at() {
+            let ms = at
+                .saturating_sub(self.time_at(device, 0))
+                .as_micros()
+                .div_ceil(1000);
+            if ms <= self.world.workload.run_end().into() {
+                self.set_alarm(device, (ms as Ms).max(self.now + 1));
+            }
+        }
+        if !device.wallet.is_busy() {
+            device.attempts = Vec::new();
+            device.calls.retain(|&call| device.wallet.awaits(call));
+            device.calls.shrink_to_fit();
         }
         setback
     }
 
-    pub fn finish_proof(&mut self, device: &mut Device, transaction: &Transaction) {
+    pub fn finish_proof(&mut self, device: &mut Device, job: &DeviceJob) {
         let (genesis, key) = (
             self.headers.genesis(),
             self.world.accounts.device_key(device.owner),
@@ -228,12 +264,10 @@ impl Shard<'_> {
             key.public(),
         );
         self.evidence.own_keys.insert(key.public());
-        let executed = execute(genesis, &transaction.intent, &transaction.witness).ok();
+        let executed = job.execute(genesis).ok();
         let proof = executed
             .map(|executed| executed.prove(&Prover::new(genesis, key, credential), Effort::Timer));
-        device
-            .wallet
-            .handle_proof(device.time(self.now), transaction.intent.id(), proof);
+        device.wallet.handle_proof(job.id(), proof);
         self.drive(device);
     }
 
@@ -243,13 +277,19 @@ impl Shard<'_> {
                 // Building it took the wallet time, which is no lateness of the generator's.
                 self.read_clock();
                 let inputs = transaction.witness.inputs.iter();
-                device.built = self.evidence.built.len();
+                device.attempts.push(Attempt {
+                    intent: transaction.intent.clone(),
+                    built: self.evidence.built.len(),
+                    call: 0,
+                    pestered: None,
+                });
                 self.evidence.built.push(Built {
                     id: transaction.intent.id().into(),
                     wallet: device.owner,
                     pays: keys.iter().map(payment_under).collect(),
                     consumes: inputs.filter_map(|input| payment_of(&input.note)).collect(),
                 });
+                self.respend_after_claims(device);
             }
             Event::Committed { key, note, .. } => self.resolve(device, payment_under(&key), note),
             Event::Failed { key, .. } => self.resolve(device, payment_under(&key), None),
@@ -257,9 +297,9 @@ impl Shard<'_> {
                 self.evidence
                     .receipts
                     .push((settled.intent.id().into(), settled.receipt.header().height));
-                if let Some(pestering) = &mut device.pestering {
-                    pestering.forget();
-                }
+                device
+                    .attempts
+                    .retain(|it| it.intent.nonce() > settled.intent.nonce());
             }
             Event::NoteFound(held) => self.note_found(device, &held.note),
             Event::NoteConsumed { note, .. } => self.note_ended(device, &note.note, true),

@@ -1,13 +1,12 @@
 //! A phone that ignores retry signals.
 //!
 //! The wallet is not shown a refusal that tells it to wait. The phone keeps the ticket, which is
-//! the best that it can do for itself, and at its own interval sends the payment again and asks
-//! for its status. The wallet rebuilds the payment only when it is told that it is too old.
+//! the best that it can do for itself, and at its own interval sends each unresolved payment again
+//! and asks for its status. The wallet's own calls go on beside those.
 
-use bytes::Bytes;
-use tally_api::{Call, Refusal, Request};
-use tally_protocol::Intent;
-use tally_wallet::CallId;
+use tally_api::{Answer, Call, Refusal, Request, Response};
+use tally_protocol::{Intent, Outcome};
+use tally_wallet_machine::CallId;
 
 use super::{
     device::Device,
@@ -16,109 +15,121 @@ use super::{
 };
 use crate::workload::ms;
 
-#[derive(Default)]
-pub(super) struct Pestering {
-    latest: Option<(CallId, Intent, Request)>,
-    ticket: Bytes,
-}
-
-impl Pestering {
-    /// The account has moved on, and its ticket is void.
-    pub fn forget(&mut self) {
-        *self = Self::default();
-    }
-
-    fn present_ticket(&self, request: &mut Request) {
-        if let Call::Prove { ticket, .. } = &mut request.call
-            && !self.ticket.is_empty()
-        {
-            ticket.clone_from(&self.ticket);
-        }
-    }
+/// An attempt that the phone keeps sending.
+#[derive(Clone)]
+pub(super) struct Pestered {
+    request: Request,
+    /// The wallet's call, if its refusal was kept from the wallet. The next copy stands in for it.
+    unanswered: Option<CallId>,
 }
 
 impl Device {
-    /// Whether to keep a refusal of `call` from the wallet.
-    pub fn ignores(&mut self, call: CallId, refusal: &Refusal) -> bool {
-        let Some(pestering) = &mut self.pestering else {
+    /// Whether to keep a refusal of `call`, which is about this attempt, from the wallet.
+    pub fn ignores(&mut self, call: CallId, attempt: usize, refusal: &Refusal) -> bool {
+        let attempt = self.attempts.iter_mut().find(|it| it.built == attempt);
+        let Some(pestered) = attempt.and_then(|attempt| attempt.pestered.as_mut()) else {
             return false;
         };
-        let Some((_, _, request)) = pestering.latest.as_ref().filter(|latest| latest.0 == call)
-        else {
-            return false;
-        };
-        if !refusal.ticket.is_empty() {
-            pestering.ticket = refusal.ticket.clone();
+        let mut proves_sooner = false;
+        if let Call::Prove {
+            ticket,
+            own_proof_ms,
+            ..
+        } = &mut pestered.request.call
+        {
+            proves_sooner = (1..refusal.expected_wait_ms).contains(own_proof_ms);
+            if !refusal.ticket.is_empty() {
+                ticket.clone_from(&refusal.ticket);
+            }
         }
-        let proves_sooner = matches!(request.call, Call::Prove { own_proof_ms: own @ 1.., .. } if own < refusal.expected_wait_ms);
         let says_wait = refusal.retry_after_ms > 0 && !refusal.cause().is_local_to_server();
-        says_wait && !proves_sooner
+        pestered.unanswered = (says_wait && !proves_sooner).then_some(call);
+        pestered.unanswered.is_some()
     }
 }
 
+/// Whether the answer to an extra call is one that the wallet should hear.
+pub(super) fn is_final(reply: &Result<Response, Refusal>) -> bool {
+    reply.as_ref().is_ok_and(|response| {
+        matches!(
+            response.answer,
+            Answer::Outcome(Outcome::Committed(_) | Outcome::Never { .. })
+        )
+    })
+}
+
 impl Shard<'_> {
-    /// The wallet is about to submit its latest transaction.
-    pub fn start_pestering(
-        &mut self,
-        device: &mut Device,
-        call: CallId,
-        intent: &Intent,
-        request: &mut Request,
-    ) {
-        if !device.traits.impatient || intent.is_claim() {
+    /// The wallet is about to submit an attempt.
+    pub fn start_pestering(&mut self, device: &mut Device, intent: &Intent, request: &Request) {
+        if !device.traits.impatient || intent.outputs().len() == 0 {
             return;
         }
-        if device.pestering.is_none() {
-            self.schedule(
-                self.now
-                    .saturating_add(self.world.workload.impatient.every_ms),
-                Task::Pester(device.id),
-            );
+        if !std::mem::replace(&mut device.is_pestering, true) {
+            let next = (self.now).saturating_add(self.world.workload.impatient.every_ms);
+            self.schedule(next, Task::Pester(device.id));
         }
-        let pestering = device.pestering.get_or_insert_default();
-        pestering.present_ticket(request);
-        pestering.latest = Some((call, intent.clone(), request.clone()));
+        if let Some(attempt) = device.attempt_mut(intent.id()) {
+            attempt.pestered = Some(Box::new(Pestered {
+                request: request.clone(),
+                unanswered: None,
+            }));
+        }
     }
 
     pub fn pester(&mut self, device: &mut Device) {
         let workload = &self.world.workload;
-        let Some(pestering) = device
-            .pestering
-            .as_ref()
-            .filter(|_| !device.open.is_empty())
-        else {
-            device.pestering = None;
-            return;
-        };
-        self.schedule(
-            self.now.saturating_add(workload.impatient.every_ms),
-            Task::Pester(device.id),
-        );
-        let Some((call, intent, mut request)) = pestering.latest.clone() else {
-            return;
-        };
-        if !device.wallet.awaits(call) {
+        device.is_pestering = !device.open.is_empty();
+        if !device.is_pestering {
             return;
         }
-        pestering.present_ticket(&mut request);
-        request.min_height = device.seen_height;
-        let status = Call::Outcome {
-            intent: intent.bytes().clone(),
-        }
-        .at_least(device.seen_height);
-        let purpose = Purpose::Status(device.line(call));
-        self.transmit(device, purpose, Some(intent.id()), status);
-        let given_up = |&payment| {
-            self.world
-                .row(payment)
-                .tap
-                .is_some_and(|tap| tap + ms(workload.give_up_s.0) <= self.now)
-        };
-        if self.evidence.built[device.built].pays.iter().any(given_up) {
-            device.wallet.handle_lost(device.time(self.now), call);
-            self.drive(device);
-        } else {
-            self.submit(device, call, &intent, request);
+        let next = self.now.saturating_add(workload.impatient.every_ms);
+        self.schedule(next, Task::Pester(device.id));
+        let due = device.attempts.iter_mut().filter_map(|attempt| {
+            let pestered = attempt.pestered.as_mut()?;
+            let copy = pestered.clone();
+            pestered.unanswered = None;
+            Some((attempt.built, attempt.call, attempt.intent.clone(), copy))
+        });
+        for (built, last_call, intent, pestered) in due.collect::<Vec<_>>() {
+            let Pestered {
+                mut request,
+                unanswered,
+            } = *pestered;
+            let give_up_at = |&payment| {
+                self.world
+                    .row(payment)
+                    .tap
+                    .map(|tap| tap + ms(workload.give_up_s.0))
+            };
+            let pays = self.evidence.built[built].pays.iter();
+            let patience = pays
+                .filter_map(give_up_at)
+                .min()
+                .unwrap_or(0)
+                .saturating_sub(self.now);
+            let status = Call::Outcome {
+                intent: intent.bytes().clone(),
+                wait_ms: 0,
+            };
+            let extra = Purpose::Extra(device.asked(last_call));
+            self.transmit(
+                device,
+                extra,
+                Some(intent.id()),
+                status.at_least(device.seen_height),
+            );
+            let stands_in = unanswered.filter(|&call| device.wallet.awaits(call));
+            if patience > 0 {
+                request.min_height = device.seen_height;
+                if let Call::Prove { patience_ms, .. } = &mut request.call {
+                    *patience_ms = patience;
+                }
+                let purpose = stands_in.map_or(extra, |call| Purpose::Wallet(device.asked(call)));
+                self.submit(device, purpose, &intent, request);
+            } else if let Some(call) = stands_in {
+                device.wallet.handle_lost(self.time(device), call);
+                self.drive(device);
+            }
         }
     }
 }

@@ -12,9 +12,8 @@ mod network;
 mod own_connections;
 mod placement;
 mod shard;
-mod trunk;
 
-use std::{sync::Arc, thread};
+use std::{sync::Arc, thread, time::Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::{Mutex, MutexGuard};
@@ -22,8 +21,8 @@ use rayon::prelude::*;
 use tally_cluster::Operator;
 use tally_kernel::Address;
 use tally_node::ClientFile;
-use tally_protocol::{AccountId, SigningKey};
-use tally_wallet::{Keys, Wallet};
+use tally_protocol::{AccountId, Header, SigningKey};
+use tally_wallet_machine::{Keys, Wallet};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
@@ -40,15 +39,29 @@ use shard::{Shard, Task};
 /// Takes tasks with when they are due. `None` is as they come.
 type Inbox = mpsc::UnboundedSender<(Option<Ms>, Task)>;
 
+#[derive(Clone, Copy, clap::Args)]
+pub struct Options {
+    /// Threads for phones [default: by the load, up to half the cores]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1024))]
+    shards: Option<u32>,
+    /// Lose every datagram of the cold and listening phones, as some networks do.
+    #[arg(long)]
+    block_udp: bool,
+}
+
 /// What all shards share.
 struct World {
     workload: Arc<Workload>,
     plan: Arc<Plan>,
     part: Part,
+    options: Options,
     accounts: Accounts,
     network: ClientFile,
     authority: SigningKey,
     cheats: Cheats,
+    /// Every device's clock counts from this moment, at which `visit` was the tip.
+    epoch: Instant,
+    visit: Header,
     /// By wallet, worked out ahead because it takes curve arithmetic. A payer knows its payee's
     /// address, and a phone its own account.
     addresses: Vec<Option<Box<Address>>>,
@@ -67,14 +80,14 @@ impl World {
         Keys::new(&self.accounts.seed(wallet), &self.network.genesis.network())
     }
 
-    fn new_wallet(&self, owner: WalletId) -> Wallet {
+    fn funded_wallet(&self, owner: WalletId) -> Wallet {
         let wallet = Wallet::funded(self.keys(owner), &self.network.genesis);
         if self.accounts.first_note == 0 {
             return wallet;
         }
         let mut saved = wallet.saved();
         saved.progress.cursor = self.accounts.first_note;
-        Wallet::load(saved)
+        Wallet::load(&self.network.genesis, saved)
     }
 
     fn fill_address_book(&mut self) {
@@ -120,16 +133,24 @@ impl Generator {
         workload: &Arc<Workload>,
         plan: &Arc<Plan>,
         part: Part,
-        phone_shards: Option<u32>,
+        options: Options,
     ) -> Result<Self> {
-        let placement = Placement::new(workload, part, phone_shards);
+        let placement = Placement::new(workload, part, options.shards);
         let (inboxes, mail): (Vec<_>, Vec<_>) = (0..placement.shards())
             .map(|_| mpsc::unbounded_channel())
             .unzip();
+        let visit = operator
+            .reader()?
+            .tip()
+            .await
+            .context("no server answers")?;
         let mut world = World {
+            epoch: Instant::now(),
+            visit: Header::clone(&visit),
             workload: workload.clone(),
             plan: plan.clone(),
             part,
+            options,
             accounts,
             network: operator.client_file(),
             authority: operator.authority()?,
@@ -191,6 +212,7 @@ impl Generator {
         let finished = futures::future::try_join_all(self.shards.into_iter().map(start));
         let mut record = Record {
             start_unix_ms: clock.start_unix_ms(),
+            gateways: self.world.network.gateways.len() as u32,
             ..Record::default()
         };
         for evidence in finished.await.context("a shard has crashed")? {

@@ -3,7 +3,7 @@
 use rand::RngExt;
 use tally_api::{Call, Request};
 use tally_protocol::{Intent, IntentId};
-use tally_wallet::CallId;
+use tally_wallet_machine::CallId;
 
 use super::{
     device::{Device, DeviceId},
@@ -20,10 +20,17 @@ const READER_DRAWS: usize = 10_000;
 
 pub(super) struct Outgoing {
     pub request: Request,
-    /// Where it goes first, modulo the number of gateways.
-    pub gateway: usize,
+    pub route: Route,
     pub asker: Asker,
     pub downlink_ms: Ms,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Route {
+    /// To the gateway that the client picks for this device.
+    Of(DeviceId),
+    /// To this one first, modulo their number.
+    Via(u32),
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -39,12 +46,10 @@ pub(super) struct Asker {
 
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Purpose {
-    Wallet(Line),
-    /// An impatient phone's question beside the wallet's call.
-    Status(Line),
+    Wallet(Asked),
+    /// An impatient phone's call beside the wallet's.
+    Extra(Asked),
     Read(WalletId),
-    /// The header on which a spare account builds.
-    Stale(WalletId),
     /// A listener's first call, during the set-up.
     Dial(WalletId),
     /// The answer is checked, and goes to nobody.
@@ -53,7 +58,7 @@ pub(super) enum Purpose {
 
 /// One call of one device, on one connection.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Line {
+pub(super) struct Asked {
     pub device: DeviceId,
     pub connection: u32,
     pub call: CallId,
@@ -61,7 +66,7 @@ pub(super) struct Line {
 
 impl Outgoing {
     /// A call of the generator's own, with no delay.
-    pub fn direct(call: Call, purpose: Purpose, gateway: usize) -> Self {
+    pub fn direct(call: Call, purpose: Purpose, gateway: u32) -> Self {
         let asker = Asker {
             purpose,
             seen_height: 0,
@@ -70,7 +75,7 @@ impl Outgoing {
         };
         Self {
             request: call.at_least(0),
-            gateway,
+            route: Route::Via(gateway),
             asker,
             downlink_ms: 0,
         }
@@ -79,43 +84,59 @@ impl Outgoing {
 
 impl Shard<'_> {
     /// Sends a call of the wallet's.
-    pub fn send(&mut self, device: &mut Device, call: CallId, mut request: Request) {
+    pub fn send(&mut self, device: &mut Device, call: CallId, request: Request) {
         if device.owner >= FIRST_PHONE {
             device
                 .calls
                 .retain(|&earlier| earlier != call && device.wallet.awaits(earlier));
             device.calls.push(call);
         }
-        let (Call::Prove { intent, .. } | Call::Submit { intent, .. }) = &request.call else {
-            let purpose = Purpose::Wallet(device.line(call));
+        let purpose = Purpose::Wallet(device.asked(call));
+        let about = device.wallet.attempt_of(call);
+        let Some(attempt) = about.and_then(|id| device.attempt_mut(id)) else {
             return self.transmit(device, purpose, None, request);
         };
-        let intent = Intent::decode(&self.headers.genesis().network(), intent.clone());
-        let intent = intent.expect("the wallet built it");
-        self.start_pestering(device, call, &intent, &mut request);
-        self.submit(device, call, &intent, request);
+        attempt.call = call;
+        let intent = attempt.intent.clone();
+        if !matches!(request.call, Call::Prove { .. } | Call::Submit { .. }) {
+            return self.transmit(device, purpose, Some(intent.id()), request);
+        }
+        self.start_pestering(device, &intent, &request);
+        self.submit(device, purpose, &intent, request);
     }
 
-    /// Sends the device's latest transaction, unless the connection breaks.
-    pub fn submit(&mut self, device: &mut Device, call: CallId, intent: &Intent, request: Request) {
+    /// Sends an attempt, unless the connection breaks.
+    pub fn submit(
+        &mut self,
+        device: &mut Device,
+        purpose: Purpose,
+        intent: &Intent,
+        request: Request,
+    ) {
         if device.offline_until.is_some() {
             return;
         }
         let (workload, mut forgeries) = (&self.world.workload, 0);
-        for &payment in &self.evidence.built[device.built].pays {
+        let built = device.attempt_mut(intent.id()).map(|attempt| attempt.built);
+        for &payment in built
+            .iter()
+            .flat_map(|&built| &self.evidence.built[built].pays)
+        {
             let mut row = self.world.row(payment);
             if row.attempts == 0 {
                 forgeries += self.world.plan.payment(payment).forgeries;
             }
-            (row.attempts, row.last_attempt, row.told_to_wait) =
-                (row.attempts + 1, self.now, false);
+            (row.attempts, row.deadline) = (row.attempts + 1, row.deadline.max(intent.deadline()));
         }
         device.submissions += 1;
         let subject = device.id.number() << 24 ^ u64::from(device.submissions);
         let mut rng = stream(workload.seed, draws::Purpose::Submission, subject);
         let (arrival, about) = (self.now + device.traits.uplink_ms(), Some(intent.id()));
         for _ in 0..forgeries {
-            let forgery = Outgoing::direct(self.forge(intent), Purpose::Unheeded, device.gateway());
+            let forgery = Outgoing {
+                route: Route::Of(device.id),
+                ..Outgoing::direct(self.forge(intent), Purpose::Unheeded, 0)
+            };
             self.schedule(arrival, Task::Arrive(forgery.into()));
         }
         if rng.random_bool(workload.duplicate_share.0) {
@@ -129,7 +150,7 @@ impl Shard<'_> {
                 };
                 let copy = Outgoing {
                     request: request.clone(),
-                    gateway: device.gateway() + 1,
+                    route: Route::Via(self.shared.first_choice(device.id.number()) as u32 + 1),
                     asker,
                     downlink_ms: 0,
                 };
@@ -146,7 +167,6 @@ impl Shard<'_> {
                 Task::GoOffline(device.id, arrival.saturating_add(length)),
             );
         }
-        let purpose = Purpose::Wallet(device.line(call));
         self.transmit(device, purpose, about, request);
     }
 
@@ -166,15 +186,15 @@ impl Shard<'_> {
             };
             match asker.alone {
                 true => self.call_on_own_connection(device, asker, request),
-                false => self.travel(device.traits, device.gateway(), asker, request),
+                false => self.travel(device.traits, Route::Of(device.id), asker, request),
             }
         }
     }
 
-    fn travel(&mut self, traits: Traits, gateway: usize, asker: Asker, request: Request) {
+    fn travel(&mut self, traits: Traits, route: Route, asker: Asker, request: Request) {
         let outgoing = Outgoing {
             request,
-            gateway,
+            route,
             asker,
             downlink_ms: traits.downlink_ms(),
         };
@@ -185,21 +205,24 @@ impl Shard<'_> {
         &mut self,
         Outgoing {
             request,
-            gateway,
+            route,
             asker,
             downlink_ms,
         }: Outgoing,
     ) {
         let (inbox, clock) = (self.world.inboxes[self.index as usize].clone(), self.clock);
-        self.trunk
-            .next_client(self.now)
-            .send_from(gateway, request.into(), move |reply| {
-                let now = clock.map_or(0, |clock| clock.now());
-                _ = inbox.send((
-                    Some(now + downlink_ms),
-                    Task::Deliver((asker, reply).into()),
-                ));
-            });
+        let done = move |reply| {
+            let now = clock.map_or(0, |clock| clock.now());
+            _ = inbox.send((
+                Some(now + downlink_ms),
+                Task::Deliver((asker, reply).into()),
+            ));
+        };
+        let client = &self.shared;
+        _ = match route {
+            Route::Of(device) => client.send_as(device.number(), request.into(), done),
+            Route::Via(gateway) => client.send_from(gateway as usize, request.into(), done),
+        };
     }
 
     /// An extra read: the chain's tip, and a phone's own account under it.
@@ -225,8 +248,8 @@ impl Shard<'_> {
             alone: false,
         };
         let request = Call::Account(world.readers[phone as usize]).at_least(seen_height);
-        let gateway = self.rng.random_range(..self.trunk.gateways());
-        self.travel(Traits::of(&world.workload, phone), gateway, asker, request);
+        let route = Route::Via(self.rng.random());
+        self.travel(Traits::of(&world.workload, phone), route, asker, request);
     }
 
     pub fn go_offline(&mut self, device: &mut Device, until: Ms) {
@@ -238,7 +261,8 @@ impl Shard<'_> {
         for &payment in &device.open {
             self.world.row(payment).dropped_until = Some(until);
         }
-        for &payment in &self.evidence.built[device.built].consumes {
+        let attempts = device.attempts.iter();
+        for &payment in attempts.flat_map(|it| &self.evidence.built[it.built].consumes) {
             self.world.row(payment).claim_dropped |=
                 self.world.plan.payment(payment).payee == device.owner;
         }
@@ -252,7 +276,7 @@ impl Shard<'_> {
             .is_some()
         {
             for call in std::mem::take(&mut device.calls) {
-                device.wallet.handle_lost(device.time(self.now), call);
+                device.wallet.handle_lost(self.time(device), call);
             }
             self.drive(device);
         }
@@ -260,16 +284,11 @@ impl Shard<'_> {
 }
 
 impl Device {
-    pub fn line(&self, call: CallId) -> Line {
-        Line {
+    pub fn asked(&self, call: CallId) -> Asked {
+        Asked {
             device: self.id,
             connection: self.connection,
             call,
         }
-    }
-
-    /// Each device keeps to one gateway while it answers, and two of one owner differ.
-    fn gateway(&self) -> usize {
-        self.traits.gateway as usize + usize::from(matches!(self.id, DeviceId::Second(_)))
     }
 }

@@ -7,8 +7,7 @@ use foldhash::HashMap;
 use prost::Message;
 use rustix::process::{Resource, getrlimit};
 use tally_api::{Call, Request, pb};
-use tally_protocol::Hash;
-use tally_wallet::Wallet;
+use tally_wallet_machine::Wallet;
 
 use super::{
     World,
@@ -57,7 +56,7 @@ impl OwnConnections {
         let inbox = world.inboxes[shard as usize].clone();
         let hear = move |news| _ = inbox.send((None, Task::Hear(news)));
         Ok(Self {
-            phones: Phones::start(&world.network, processes, hear)?,
+            phones: Phones::start(&world.network, world.options.block_udp, processes, hear)?,
             last_call: 0,
             askers: HashMap::default(),
         })
@@ -111,8 +110,7 @@ impl Shard<'_> {
                 return shard.transmit(device, Purpose::Dial(phone), None, tip);
             }
             shard.dialling -= 1;
-            // Waiting for a note that never comes, the wallet finds the others and claims none.
-            device.wallet.claim_note(Hash([0; 32]));
+            device.wallet.set_listening(true);
             shard.drive(device);
         });
     }
@@ -175,6 +173,6 @@ impl Shard<'_> {
         }
         self.close(device.owner, device.own_connection());
         (device.used_at, device.connection) = (None, device.connection + 1);
-        device.install(Wallet::load(device.wallet.saved()));
+        device.install(Wallet::load(self.headers.genesis(), device.wallet.saved()));
     }
 }

@@ -2,22 +2,22 @@
 
 use std::{collections::BTreeMap, iter::Peekable, sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use foldhash::HashMap;
+use futures::future::join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tally_api::ReplyBody;
-use tally_kernel::Transaction;
-use tally_protocol::{Hash, Header, HeaderChecker};
+use tally_client::{Client, Link};
+use tally_protocol::{Hash, Header, HeaderChecker, Transaction};
+use tally_wallet_machine::DeviceJob;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::{
     World,
-    cheats::Held,
     claims::Claims,
     device::{Device, DeviceId},
     network::{Asker, Outgoing},
     own_connections::OwnConnections,
-    trunk::Trunk,
 };
 use crate::{
     clock::Clock,
@@ -30,6 +30,7 @@ use crate::{
 
 /// The connections share the thread, so a shard that is behind stops this often to serve them.
 const LONGEST_TURN_MS: Ms = 3;
+const CONNECT_TIMEOUT: Duration = tally_timing::STALL.saturating_mul(5);
 
 pub(super) enum Task {
     Wake(DeviceId),
@@ -37,7 +38,7 @@ pub(super) enum Task {
     Arrive(Box<Outgoing>),
     /// A reply reaches its asker.
     Deliver(Box<(Asker, ReplyBody)>),
-    Proved(DeviceId, Arc<Transaction>),
+    Proved(DeviceId, Arc<DeviceJob>),
     GoOffline(DeviceId, Ms),
     Reconnect(DeviceId),
     Pester(DeviceId),
@@ -58,7 +59,8 @@ type Mail = UnboundedReceiver<(Option<Ms>, Task)>;
 pub(super) struct Shard<'a> {
     pub world: &'a World,
     pub index: u32,
-    pub trunk: Trunk,
+    /// For all its wallets that have no connection of their own.
+    pub shared: Client,
     pub own: OwnConnections,
     /// Listeners that have had no answer yet, during the set-up.
     pub dialling: usize,
@@ -78,7 +80,10 @@ pub(super) struct Shard<'a> {
     pub read_heights: Vec<u32>,
     pub known_headers: HashMap<u64, Header>,
     pub claims: Claims,
-    pub held: Held,
+    /// The newest header that any of its wallets was sent, for forgeries and stale payments.
+    pub tip: Header,
+    /// Proved payments that wait for their expiry.
+    pub held: Vec<Transaction>,
     pub rng: Stream,
     /// For the wallets' salts and nonces.
     pub secret_rng: StdRng,
@@ -88,7 +93,10 @@ pub(super) struct Shard<'a> {
 impl<'a> Shard<'a> {
     pub async fn connect(world: &'a World, index: u32, mail: Mail) -> Result<Self> {
         let (workload, network) = (&*world.workload, &world.network);
-        let trunk = Trunk::connect(network).await?;
+        let shared = Client::to_gateways(&network.authority_pem, &network.gateways)?;
+        let all_up = join_all(shared.links().iter().map(Link::wait_until_up));
+        _ = tokio::time::timeout(CONNECT_TIMEOUT, all_up).await;
+        ensure!(shared.is_up(), "no gateway answers");
 
         let is_here = |wallet| world.placement.holds(index, wallet);
         let taps = world
@@ -121,7 +129,7 @@ impl<'a> Shard<'a> {
         let mut shard = Self {
             world,
             index,
-            trunk,
+            shared,
             own: OwnConnections::start(world, index)?,
             dialling: 0,
             mail,
@@ -136,7 +144,8 @@ impl<'a> Shard<'a> {
             read_heights: vec![0; slots],
             known_headers: HashMap::default(),
             claims: Claims::default(),
-            held: Held::default(),
+            tip: world.visit.clone(),
+            held: Vec::new(),
             rng,
             secret_rng: rand::make_rng(),
             evidence,
@@ -145,6 +154,9 @@ impl<'a> Shard<'a> {
             if is_here(spare) {
                 shard.schedule(at, Task::StartStale(spare));
             }
+        }
+        if workload.forged_share.0 + workload.stale_share.0 > 0.0 {
+            shard.schedule(0, Task::PollTip);
         }
         shard.start_watching(
             (0..workload.wallets.0.min(FIRST_PHONE)).filter(|&server| is_here(server)),
@@ -277,8 +289,8 @@ impl<'a> Shard<'a> {
             }),
             Task::Arrive(outgoing) => self.hand_to_gateway(*outgoing),
             Task::Deliver(reply) => self.deliver(reply.0, reply.1),
-            Task::Proved(id, transaction) => {
-                self.with_device(id, |shard, device| shard.finish_proof(device, &transaction))
+            Task::Proved(id, job) => {
+                self.with_device(id, |shard, device| shard.finish_proof(device, &job))
             }
             Task::GoOffline(id, until) => {
                 self.with_device(id, |shard, device| shard.go_offline(device, until))

@@ -7,12 +7,20 @@ use rand::prelude::*;
 use rayon::prelude::*;
 use tally_ledger::Ledger;
 use tally_protocol::{
-    AccountId, Batch, EMPTY_COMMITMENT, Entry, Hash, Header, IntentFields, LIFETIME_BLOCKS,
-    MAX_NOTES, Nullifier, Output, PublicKey, Supply, Tag,
+    AccountId, Batch, Close, EMPTY_COMMITMENT, Entry, Hash, Header, IntentFields, MAX_NOTES,
+    Nullifier, Output, PublicKey, Reference, Supply, Tag, Transaction,
 };
 
 /// Few enough that all can refer to the block before the era.
 const BLOCKS_PER_ERA: u64 = 16;
+
+/// Made-up blocks all carry the date of genesis.
+pub fn close_after(parent: &Header) -> Close {
+    Close {
+        time_ms: parent.time_ms,
+        pace: None,
+    }
+}
 
 #[derive(Default)]
 pub struct Filler {
@@ -27,6 +35,7 @@ impl Filler {
     pub fn fill_era(&mut self, ledger: &mut Ledger, notes: u64) -> Result<Vec<Header>> {
         let reference = ledger.view().header().clone();
         let era = ledger.view().genesis().era_of(reference.next_position());
+        let close = close_after(&reference);
         thread::scope(|scope| {
             let (made, blocks) = mpsc::sync_channel(1);
             scope.spawn(move || {
@@ -38,7 +47,7 @@ impl Filler {
                 })
             });
             let apply = |entries: Result<Vec<Entry>>| {
-                let applied = ledger.apply(&entries?, 0)?;
+                let applied = ledger.apply(&entries?, &close)?;
                 let is_accepted = applied.verdicts.iter().flatten().all(Result::is_ok);
                 ensure!(is_accepted, "the ledger rejected a made-up transaction");
                 Ok(applied.header)
@@ -77,16 +86,18 @@ impl Filler {
                 nonce: first_nonce + index as u64,
                 old_commitment: EMPTY_COMMITMENT,
                 new_commitment: EMPTY_COMMITMENT,
-                reference_height: reference.height,
-                reference_hash: reference.hash(),
-                expiry: reference.height + LIFETIME_BLOCKS,
+                deadline: u64::MAX,
                 supply: Supply::Unchanged,
                 nullifiers: (0..count).map(nullifier).collect(),
                 outputs: vec![note; count],
                 record: Vec::new(),
             };
-            let (intent, nobody) = (fields.encode(network)?, PublicKey([0; 32]));
-            let unproved = [(&intent, &nobody)].into_iter();
+            let transaction = Transaction {
+                intent: fields.encode(network)?,
+                reference: Reference::of(reference),
+            };
+            let nobody = PublicKey([0; 32]);
+            let unproved = [(&transaction, &nobody)].into_iter();
             let batch = Batch::encode(network, &nobody, unproved, |_| Vec::new())?;
             Ok(Entry::decode(network, batch)?)
         };

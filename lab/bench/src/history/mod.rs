@@ -26,7 +26,7 @@ use tally_protocol::{
 };
 use tally_replica::{ARCHIVE, BODIES, Bookmark, LEDGER};
 
-use blocks::Filler;
+use blocks::{Filler, close_after};
 
 /// A little more than a page file takes.
 const DISK_BYTES_PER_NOTE: u64 = 48;
@@ -83,7 +83,8 @@ impl Growth {
 
         // The last block is empty, so that the archives can hold it without a body.
         let peaks = ledger.view().chain().peaks().to_vec();
-        let last = ledger.apply(&[], 0)?.header;
+        let close = close_after(ledger.view().header());
+        let last = ledger.apply(&[], &close)?.header;
         let replicas = cluster.nodes_of(Role::Replica).into_iter();
         let replicas: Vec<_> = replicas
             .map(|it| cluster.folder(it))
@@ -208,6 +209,7 @@ fn hand_over(
     archive.append(NewBlock {
         header: header.clone(),
         entries: Vec::new(),
+        links: Vec::new(),
         transactions: ListTree::new(Vec::new()),
         notes: ListTree::new(Vec::new()),
     })?;

@@ -5,6 +5,7 @@
 mod accounts;
 mod check;
 mod observed;
+mod pace;
 mod receipts;
 mod sender;
 mod signer;
@@ -12,6 +13,8 @@ mod summary;
 mod traffic;
 
 use std::{
+    collections::BTreeMap,
+    ops::Range,
     path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
@@ -20,21 +23,31 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use tally_cluster::{LocalCluster, NetworkSpec, Operator, Shape};
 use tally_node::files;
-use tally_protocol::{Grant, Parameters};
+use tally_protocol::Grant;
 use tokio_util::sync::CancellationToken;
 
+use crate::{
+    meter::{GENERATOR, Meter},
+    servers::Settings,
+};
+
 use self::{
-    accounts::Accounts, observed::Observed, sender::Plan, signer::Signer, summary::Summary,
+    accounts::Accounts, observed::Observed, pace::Load, sender::Plan, signer::Signer,
+    summary::Summary,
 };
 
 /// Sent before the measured seconds, so that they start with the pipeline full.
 const WARM_UP: Duration = Duration::from_secs(2);
+/// Long enough for the search to reach a million a second.
+const SEARCH: Duration = Duration::from_secs(8);
 /// Time for every sender to set up its accounts and connect.
 const SET_UP: Duration = Duration::from_secs(2);
 /// What one sender offers at most, which keeps each connection inside a gateway's rate limit.
 const RATE_PER_SENDER: u64 = 45_000;
+/// What the search makes ready for on each core of the machine.
+const EXPECTED_RATE_PER_CORE: u64 = 20_000;
 /// Signatures that are prepared before the run, at 64 bytes each.
-const MOST_PREPARED: u64 = 32 << 20;
+const MOST_PREPARED: u64 = 48 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -45,9 +58,12 @@ pub struct Args {
     /// Where to write summary.json.
     #[arg(long)]
     out: PathBuf,
-    /// Submissions a second, repeats of refused ones included.
-    #[arg(long, default_value_t = 420_000, value_parser = clap::value_parser!(u64).range(1..=10_000_000))]
-    rate: u64,
+    /// Submissions a second, repeats of refused ones included [default: find the limit]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=10_000_000))]
+    rate: Option<u64>,
+    /// To find the limit, keep as much under way as the ledger commits in this long.
+    #[arg(long, default_value_t = 500, conflicts_with = "rate", value_parser = clap::value_parser!(u64).range(100..=5000))]
+    wait_ms: u64,
     /// A new one is drawn for each run.
     #[arg(long)]
     seed: Option<u64>,
@@ -55,14 +71,14 @@ pub struct Args {
     replicas: u32,
     #[arg(long, default_value_t = 2)]
     gateways: u32,
-    #[arg(long, default_value_t = Parameters::DEFAULT_BLOCK_INTERVAL_MS)]
-    block_interval_ms: u32,
+    #[command(flatten)]
+    settings: Settings,
     /// Keep the cluster's data under this folder during the run, instead of under --out.
     #[arg(long)]
     data: Option<PathBuf>,
     /// Drive the running network whose operator folder this is, with newly opened accounts. It must
     /// allow timer proofs. Several machines can do so at once.
-    #[arg(long, conflicts_with_all = ["replicas", "gateways", "block_interval_ms", "data"])]
+    #[arg(long, conflicts_with_all = ["replicas", "gateways", "data"])]
     cluster: Option<PathBuf>,
 }
 
@@ -103,10 +119,9 @@ async fn start_and_measure(args: &Args) -> Result<Summary> {
         ..Shape::default()
     };
     let spec = NetworkSpec {
-        block_interval_ms: args.block_interval_ms,
         allow_timer_proofs: true,
         funded: Some(accounts.in_genesis()),
-        ..NetworkSpec::default()
+        ..args.settings.spec()
     };
     let cluster = LocalCluster::create(
         &std::env::current_exe()?,
@@ -132,8 +147,16 @@ async fn measure(
     local: Option<&LocalCluster>,
 ) -> Result<Summary> {
     let key = operator.certify(Grant::Prover)?;
-    let senders = args.rate.div_ceil(RATE_PER_SENDER).min(args.accounts);
-    let proofs = args.rate * (args.seconds + WARM_UP.as_secs());
+    let cores = std::thread::available_parallelism()?.get() as u64;
+    // An account has one transaction under way at a time.
+    let expected = (cores * EXPECTED_RATE_PER_CORE).min(args.accounts * 1000 / args.wait_ms);
+    let rate = args.rate.unwrap_or(expected);
+    let senders = rate.div_ceil(RATE_PER_SENDER).clamp(1, args.accounts);
+    let (load, warm_up) = match args.rate {
+        Some(rate) => (Load::Fixed(rate as f64 / senders as f64), WARM_UP),
+        None => (Load::Search(Duration::from_millis(args.wait_ms)), SEARCH),
+    };
+    let proofs = rate * (args.seconds + warm_up.as_secs());
     let signers: Vec<_> = (0..senders)
         .map(|_| Signer::new(&key, proofs.min(MOST_PREPARED) / senders))
         .collect();
@@ -142,12 +165,13 @@ async fn measure(
         network: operator.client_file(),
         accounts,
         senders,
-        rate_per_sender: args.rate as f64 / senders as f64,
+        load,
         start,
-        measured: start + WARM_UP..start + WARM_UP + Duration::from_secs(args.seconds),
+        measured: start + warm_up..start + warm_up + Duration::from_secs(args.seconds),
     });
     let start_sender = |(index, signer)| sender::spawn(plan.clone(), index, signer);
     let running: Vec<_> = (0..).zip(signers).map(start_sender).collect();
+    let cpu_ms = cpu_during(&plan.measured, local).await?;
     let mut observed = Observed::default();
     for sender in running {
         observed.merge(sender.await.context("a sender died")??);
@@ -159,5 +183,26 @@ async fn measure(
             .flat_map(|cluster| cluster.unordered_exits())
             .map(|exit| (1, exit.to_string())),
     );
-    Ok(Summary::new(&accounts, args.seconds, &observed, findings))
+    Ok(Summary::new(
+        &accounts,
+        args.seconds,
+        &observed,
+        cpu_ms,
+        findings,
+    ))
+}
+
+/// In ms, by role.
+async fn cpu_during(
+    time: &Range<Instant>,
+    local: Option<&LocalCluster>,
+) -> Result<BTreeMap<String, u64>> {
+    let (mut meter, mut used) = (Meter::new()?, BTreeMap::new());
+    for moment in [time.start, time.end] {
+        tokio::time::sleep_until(moment.into()).await;
+        let nodes = local.iter().flat_map(|cluster| cluster.pids());
+        let nodes = nodes.map(|(node, pid)| (node.role.name(), pid));
+        used = meter.look(nodes.chain([(GENERATOR, std::process::id())])).0;
+    }
+    Ok(used)
 }

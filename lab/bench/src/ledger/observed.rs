@@ -11,6 +11,8 @@ pub(crate) struct Observed {
     pub offered: u64,
     pub refused: u64,
     pub committed: u64,
+    /// Those that lost a conflict.
+    pub lost: u64,
     pub committed_bytes: u64,
     /// From first submission to receipt, for what was first sent in the measured seconds.
     pub waits_us: Histogram<u64>,
@@ -28,6 +30,7 @@ impl Default for Observed {
             offered: 0,
             refused: 0,
             committed: 0,
+            lost: 0,
             committed_bytes: 0,
             waits_us: Histogram::new_with_max(LONGEST_WAIT_US, 3).expect("the bounds are valid"),
             expired: 0,
@@ -48,6 +51,7 @@ impl Observed {
     pub fn merge(&mut self, other: Self) {
         self.offered += other.offered;
         self.refused += other.refused;
+        self.lost += other.lost;
         self.committed += other.committed;
         self.committed_bytes += other.committed_bytes;
         self.waits_us += other.waits_us;

@@ -1,4 +1,4 @@
-//! One thread that sends at a fixed pace, whatever the ledger does, and checks every answer.
+//! One thread that sends proved transactions, and checks every answer.
 
 use std::{
     collections::VecDeque,
@@ -9,42 +9,47 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
-use tally_api::{Answer, Call, ReplyBody, Response, pb};
+use foldhash::HashMap;
+use tally_api::{Answer, Call, Cause, ReplyBody, pb};
 use tally_client::{CheckedReader, Client};
 use tally_node::ClientFile;
-use tally_protocol::{CheckedHeader, Intent, Never, NeverReason, Outcome};
+use tally_protocol::{CheckedHeader, IntentFields, NeverReason, Outcome, Reference, Transaction};
 use tokio::sync::{mpsc, oneshot};
 
 use super::{
     accounts::Accounts,
     observed::Observed,
+    pace::{Load, Pace},
     receipts::KnownHeaders,
     signer::Signer,
-    traffic::{Account, Traffic},
+    traffic::{Account, Conflict, Traffic},
 };
 
 const TICK: Duration = Duration::from_millis(1);
 /// Replies are read between bursts, so a sender that has fallen behind still sees its receipts.
 const LONGEST_BURST: u64 = 256;
-/// A sender gives up on what it could not send within this, and the summary shows less offered.
-const LONGEST_CATCH_UP: Duration = Duration::from_millis(250);
-/// Two lifetimes: by then every transaction has committed or expired.
+/// After the last measured second, every transaction must have its outcome within this.
 const SETTLING: Duration = Duration::from_secs(30);
 
 pub(crate) struct Plan {
     pub network: ClientFile,
     pub accounts: Accounts,
     pub senders: u64,
-    pub rate_per_sender: f64,
+    /// For each sender.
+    pub load: Load,
     pub start: Instant,
     pub measured: Range<Instant>,
 }
 
-struct Transaction {
+struct Attempt {
     account: Account,
-    intent: Intent,
+    transaction: Transaction,
     proof: Bytes,
     first_sent: Instant,
+    /// The gateway has accepted it, so the next call only waits for its outcome.
+    is_accepted: bool,
+    /// Two attempts share this, and exactly one of them must commit.
+    conflict: Option<(u64, Conflict)>,
 }
 
 struct Sender {
@@ -52,13 +57,17 @@ struct Sender {
     client: Client,
     signer: Signer,
     traffic: Traffic,
-    reference: CheckedHeader,
+    pace: Pace,
+    tip: CheckedHeader,
     headers: KnownHeaders,
     idle: Vec<Account>,
-    refused: VecDeque<Box<Transaction>>,
+    /// Refused attempts and rivals, which go before new ones.
+    next: VecDeque<Box<Attempt>>,
+    /// For each conflict that is half decided, whether that half committed.
+    half_decided: HashMap<u64, bool>,
     unresolved: u64,
     sent: u64,
-    replies: mpsc::UnboundedSender<(Box<Transaction>, ReplyBody)>,
+    replies: mpsc::UnboundedSender<(Box<Attempt>, ReplyBody)>,
     observed: Observed,
 }
 
@@ -100,13 +109,15 @@ async fn run(plan: Arc<Plan>, index: u64, signer: Signer) -> Result<Observed> {
     let (replies, replied) = mpsc::unbounded_channel();
     let sender = Sender {
         traffic: Traffic::new(accounts, index)?,
-        reference: reader.tip().await?,
+        pace: Pace::new(plan.load),
+        tip: reader.tip().await?,
         headers: KnownHeaders::default(),
         plan,
         client,
         signer,
         idle,
-        refused: VecDeque::new(),
+        next: VecDeque::new(),
+        half_decided: HashMap::default(),
         unresolved: 0,
         sent: 0,
         replies,
@@ -118,36 +129,28 @@ async fn run(plan: Arc<Plan>, index: u64, signer: Signer) -> Result<Observed> {
 impl Sender {
     async fn run(
         mut self,
-        mut replied: mpsc::UnboundedReceiver<(Box<Transaction>, ReplyBody)>,
+        mut replied: mpsc::UnboundedReceiver<(Box<Attempt>, ReplyBody)>,
         reader: &CheckedReader,
     ) -> Result<Observed> {
-        let (start, end, rate) = (
-            self.plan.start,
-            self.plan.measured.end,
-            self.plan.rate_per_sender,
-        );
-        let mut turns = 0;
+        let (start, end) = (self.plan.start, self.plan.measured.end);
         loop {
             let now = Instant::now();
             if now >= end && (self.unresolved == 0 || now >= end + SETTLING) {
                 break;
             }
-            let due = ((now - start).as_secs_f64() * rate) as u64;
-            turns = due
-                .saturating_sub(1 + (LONGEST_CATCH_UP.as_secs_f64() * rate) as u64)
-                .max(turns);
-            let burst = (due - turns).min(LONGEST_BURST);
+            let under_way = self.unresolved - self.next.len() as u64;
+            let burst = self.pace.take(now - start, under_way, LONGEST_BURST);
             (0..burst).for_each(|_| self.send_one(now));
-            turns += burst;
 
-            let expired_before = self.observed.expired;
-            while let Ok((transaction, reply)) = replied.try_recv() {
-                self.take_reply(transaction, reply);
+            let mut stale = Vec::new();
+            while let Ok((attempt, reply)) = replied.try_recv() {
+                stale.extend(self.take_reply(attempt, reply, now));
             }
-            if self.observed.expired > expired_before {
-                self.reference = reader.tip().await?;
+            if !stale.is_empty() {
+                self.tip = reader.tip().await?;
+                stale.into_iter().for_each(|it| self.prove_again(it));
             }
-            if turns < due {
+            if burst == LONGEST_BURST {
                 tokio::task::yield_now().await
             } else {
                 tokio::time::sleep(TICK).await
@@ -160,101 +163,174 @@ impl Sender {
         Ok(self.observed)
     }
 
-    /// Refused transactions go before new ones.
     fn send_one(&mut self, now: Instant) {
-        let Some(transaction) = self
-            .refused
-            .pop_front()
-            .or_else(|| self.new_transaction(now))
-        else {
+        let Some(attempt) = self.next.pop_front().or_else(|| self.new_attempt(now)) else {
             return;
         };
-        let call = Call::Submit {
-            intent: transaction.intent.bytes().clone(),
-            proof: transaction.proof.clone(),
+        let intent = attempt.transaction.intent.bytes().clone();
+        let call = match attempt.is_accepted {
+            true => Call::Outcome {
+                intent,
+                wait_ms: SETTLING.as_millis() as u32,
+            },
+            false => Call::Submit {
+                intent,
+                reference: attempt.transaction.reference,
+                proof: attempt.proof.clone(),
+            },
         };
-        let replies = self.replies.clone();
         self.sent += 1;
         self.observed.offered += u64::from(self.plan.measured.contains(&now));
-        let request = call.at_least(self.reference.height);
-        self.client
-            .send_from(self.sent as usize, request.into(), move |reply| {
-                _ = replies.send((transaction, reply))
+        let (request, replies) = (call.at_least(self.tip.height), self.replies.clone());
+        // By its id, so that an attempt keeps to one gateway and rivals often meet only in the log.
+        let gateway = attempt.transaction.intent.id().0[0].into();
+        _ = self
+            .client
+            .send_from(gateway, request.into(), move |reply| {
+                _ = replies.send((attempt, reply))
             });
     }
 
-    fn new_transaction(&mut self, now: Instant) -> Option<Box<Transaction>> {
-        if self.idle.is_empty() || now >= self.plan.measured.end {
-            return None;
-        }
-        let account = self.idle.swap_remove(self.traffic.below(self.idle.len()));
-        let intent = self
-            .traffic
-            .next(&self.plan.network.genesis, &account, &self.reference);
-        let proof = self.signer.prove(intent.id());
-        self.unresolved += 1;
-        Some(Box::new(Transaction {
-            account,
-            intent,
-            proof,
-            first_sent: now,
-        }))
+    fn draw_account(&mut self) -> Option<Account> {
+        let count = self.idle.len();
+        (count > 0).then(|| self.idle.swap_remove(self.traffic.below(count)))
     }
 
-    fn take_reply(&mut self, transaction: Box<Transaction>, reply: ReplyBody) {
+    fn new_attempt(&mut self, now: Instant) -> Option<Box<Attempt>> {
+        if now >= self.plan.measured.end {
+            return None;
+        }
+        let (account, plan) = (self.draw_account()?, self.plan.clone());
+        let genesis = &plan.network.genesis;
+        let mut fields = self.traffic.next(genesis, &account, &self.tip);
+        let rival = self.traffic.conflict().and_then(|kind| match kind {
+            Conflict::Nonce => Some((kind, account)),
+            Conflict::Note => Some((kind, self.draw_account()?)),
+        });
+        let conflict = rival.map(|(kind, _)| (self.sent, kind));
+        if let Some((kind, owner)) = rival {
+            let mut theirs = self.traffic.next(genesis, &owner, &self.tip);
+            if kind == Conflict::Note {
+                let note = self.traffic.nullifier(genesis, &self.tip);
+                fields.nullifiers.push(note);
+                theirs.nullifiers.push(note);
+            }
+            let rival = self.prove(owner, &theirs, conflict, now);
+            self.next.push_back(rival);
+        }
+        Some(self.prove(account, &fields, conflict, now))
+    }
+
+    fn prove(
+        &mut self,
+        account: Account,
+        fields: &IntentFields,
+        conflict: Option<(u64, Conflict)>,
+        now: Instant,
+    ) -> Box<Attempt> {
+        let intent = fields.encode(&self.plan.network.genesis.network());
+        let transaction = Transaction {
+            intent: intent.expect("the fields are within every limit"),
+            reference: self.reference(),
+        };
+        self.unresolved += 1;
+        Box::new(Attempt {
+            account,
+            proof: self.signer.prove(transaction.id()),
+            transaction,
+            first_sent: now,
+            is_accepted: false,
+            conflict,
+        })
+    }
+
+    fn reference(&self) -> Reference {
+        Reference {
+            height: self.tip.height,
+            hash: self.tip.hash(),
+        }
+    }
+
+    fn prove_again(&mut self, mut attempt: Box<Attempt>) {
+        self.observed.expired += 1;
+        attempt.transaction.reference = self.reference();
+        attempt.proof = self.signer.prove(attempt.transaction.id());
+        self.next.push_back(attempt);
+    }
+
+    /// Returns an attempt whose reference block has become too old.
+    fn take_reply(
+        &mut self,
+        mut attempt: Box<Attempt>,
+        reply: ReplyBody,
+        now: Instant,
+    ) -> Option<Box<Attempt>> {
         if let ReplyBody::Outcome(pb::OutcomeResponse {
             outcome: Some(pb::outcome_response::Outcome::Committed(receipt)),
             ..
         }) = &reply
         {
-            self.unresolved -= 1;
-            return self.take_receipt(&transaction, receipt);
+            self.take_receipt(&attempt, receipt, now);
+            self.end(&attempt, true);
+            return None;
         }
-        match reply.into_response() {
-            Ok(Response {
-                answer: Answer::Outcome(outcome),
-                ..
-            }) => match outcome {
-                Outcome::Pending { .. } => return self.refused.push_back(transaction),
-                Outcome::Committed(_) => unreachable!("a receipt is taken undecoded"),
-                Outcome::Never(Never {
-                    reason: NeverReason::Expired,
-                    ..
-                }) => {
-                    self.observed.expired += 1;
-                    self.observed.waits_us.saturating_record(u64::MAX);
-                    self.idle.push(transaction.account);
+        attempt.is_accepted = false;
+        let mistake = match reply.into_response().map(|response| response.answer) {
+            Ok(Answer::Outcome(Outcome::Never { reason, .. })) => {
+                match (reason, attempt.conflict.map(|(_, kind)| kind)) {
+                    // The winner's receipt frees the account.
+                    (NeverReason::NonceTaken, Some(Conflict::Nonce)) => None,
+                    (NeverReason::NoteSpent(_), Some(Conflict::Note)) => {
+                        self.idle.push(attempt.account);
+                        None
+                    }
+                    _ => Some(format!("will never commit: {reason}")),
                 }
-                Outcome::Never(never) => self
-                    .observed
-                    .wrong_answer(format_args!("will never commit: {}", never.reason)),
-            },
-            Ok(_) => self
-                .observed
-                .wrong_answer("the answer was to another question"),
-            Err(refusal) if refusal.cause().is_temporary() && refusal.retry_after_ms > 0 => {
-                self.observed.refused += u64::from(self.plan.measured.contains(&Instant::now()));
-                return self.refused.push_back(transaction);
             }
-            Err(refusal) => self
-                .observed
-                .wrong_answer(format_args!("refused with no retry signal: {refusal}")),
+            Ok(Answer::Outcome(outcome)) => {
+                attempt.is_accepted = matches!(outcome, Outcome::Accepted { .. });
+                self.next.push_back(attempt);
+                return None;
+            }
+            Ok(_) => Some("the answer was to another question".to_owned()),
+            Err(refusal) if refusal.cause() == Cause::StaleReference => return Some(attempt),
+            Err(refusal) if refusal.cause().is_temporary() && refusal.retry_after_ms > 0 => {
+                self.observed.refused += u64::from(self.plan.measured.contains(&now));
+                self.next.push_back(attempt);
+                return None;
+            }
+            Err(refusal) => Some(format!("refused with no retry signal: {refusal}")),
+        };
+        match mistake {
+            Some(mistake) => self.observed.wrong_answer(mistake),
+            None => self.observed.lost += u64::from(self.plan.measured.contains(&now)),
         }
-        self.unresolved -= 1;
+        self.end(&attempt, false);
+        None
     }
 
-    fn take_receipt(&mut self, transaction: &Transaction, receipt: &[u8]) {
-        let Transaction {
-            account,
-            intent,
-            first_sent,
-            ..
-        } = transaction;
+    fn end(&mut self, attempt: &Attempt, committed: bool) {
+        self.unresolved -= 1;
+        let Some((conflict, _)) = attempt.conflict else {
+            return;
+        };
+        match self.half_decided.remove(&conflict) {
+            None => _ = self.half_decided.insert(conflict, committed),
+            Some(other) if other == committed => self
+                .observed
+                .wrong_answer("of two rivals, both committed or neither did"),
+            Some(_) => {}
+        }
+    }
+
+    fn take_receipt(&mut self, attempt: &Attempt, receipt: &[u8], now: Instant) {
+        let (intent, first_sent) = (&attempt.transaction.intent, attempt.first_sent);
         let (header, position) = match self.headers.split(&self.plan.network.genesis, receipt) {
             Ok(halves) => halves,
             Err(error) => return self.observed.wrong_answer(error),
         };
-        let (now, observed, measured) = (Instant::now(), &mut self.observed, &self.plan.measured);
+        self.pace.count_receipt();
+        let (observed, measured) = (&mut self.observed, &self.plan.measured);
         observed
             .receipts_by_height
             .entry(header.height)
@@ -264,16 +340,16 @@ impl Sender {
             observed.committed += 1;
             observed.committed_bytes += intent.bytes().len() as u64;
         }
-        if measured.contains(first_sent) {
+        if measured.contains(&first_sent) {
             observed
                 .waits_us
-                .saturating_record((now - *first_sent).as_micros() as u64);
+                .saturating_record(first_sent.elapsed().as_micros() as u64);
         }
-        if header.height > self.reference.height {
-            self.reference = header.clone();
+        if header.height > self.tip.height {
+            self.tip = header.clone();
         }
         self.idle.push(Account {
-            id: account.id,
+            id: attempt.account.id,
             commitment: intent.new_commitment(),
             nonce: intent.nonce(),
         });

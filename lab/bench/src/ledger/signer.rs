@@ -9,7 +9,7 @@ use curve25519_dalek::{EdwardsPoint, Scalar, scalar::clamp_integer};
 use rayon::prelude::*;
 use sha2::{Digest, Sha512};
 use tally_node::CertifiedKey;
-use tally_protocol::{Credential, IntentId, Signature};
+use tally_protocol::{Credential, Signature, TxId};
 
 /// Compressing points together shares one field inversion.
 const NONCES_AT_ONCE: usize = 128;
@@ -37,7 +37,7 @@ impl Signer {
         }
     }
 
-    pub fn prove(&mut self, id: IntentId) -> Bytes {
+    pub fn prove(&mut self, id: TxId) -> Bytes {
         if self.nonces.is_empty() {
             self.nonces.extend(make_nonces());
         }
@@ -71,7 +71,7 @@ mod tests {
     use tally_proof::Verifier;
     use tally_protocol::{
         AccountId, Grant,
-        testing::{TestNetwork, opening_fields},
+        testing::{TestNetwork, opening_fields, transaction},
     };
 
     use super::*;
@@ -81,15 +81,16 @@ mod tests {
         let (network, secret) = (TestNetwork::default(), Secret::generate());
         let credential = network.certify(Grant::Prover, &secret.signing_key());
         let mut signer = Signer::new(&CertifiedKey { secret, credential }, 100);
-        let fields = opening_fields(AccountId([1; 32]), &network.genesis.header());
+        let fields = opening_fields(AccountId([1; 32]));
         let intent = fields.encode(&network.genesis.network()).unwrap();
-        let proofs: HashSet<_> = (0..300).map(|_| signer.prove(intent.id())).collect();
+        let proved = transaction(intent, &network.genesis.header());
+        let proofs: HashSet<_> = (0..300).map(|_| signer.prove(proved.id())).collect();
         assert_eq!(proofs.len(), 300);
         let verifier = Verifier::new(network.genesis);
         assert!(
             proofs
                 .iter()
-                .all(|proof| verifier.verify(intent.clone(), proof).is_ok())
+                .all(|proof| verifier.verify(proved.clone(), proof).is_ok())
         );
     }
 }

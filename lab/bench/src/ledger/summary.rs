@@ -1,4 +1,4 @@
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
 use serde::Serialize;
 
@@ -13,13 +13,17 @@ pub(crate) struct Summary {
     offered_per_s: u64,
     refused_per_s: u64,
     committed_per_s: u64,
-    /// From a transaction's first submission to its receipt. An expired one counts as over an hour.
+    lost_conflicts_per_s: u64,
+    /// From a transaction's first submission to its receipt.
     p50_ms: f64,
     p99_ms: f64,
     max_ms: f64,
     /// Of an intent, as the ledger stores it.
     bytes_per_tx: u64,
+    /// Transactions that were proved again, as their reference block had become too old.
     expired: u64,
+    /// By role, for the processes of this machine.
+    cpu_us_per_tx: BTreeMap<String, f64>,
     pub violations: u64,
     findings: Vec<String>,
 }
@@ -29,6 +33,7 @@ impl Summary {
         accounts: &Accounts,
         seconds: u64,
         observed: &Observed,
+        cpu_ms: BTreeMap<String, u64>,
         findings: Vec<Finding>,
     ) -> Self {
         let wait_ms = |quantile| observed.waits_us.value_at_quantile(quantile) as f64 / 1000.0;
@@ -39,6 +44,10 @@ impl Summary {
             offered_per_s: observed.offered / seconds,
             refused_per_s: observed.refused / seconds,
             committed_per_s: observed.committed / seconds,
+            lost_conflicts_per_s: observed.lost / seconds,
+            cpu_us_per_tx: (cpu_ms.into_iter())
+                .map(|(role, ms)| (role, ms as f64 * 1000.0 / observed.committed.max(1) as f64))
+                .collect(),
             p50_ms: wait_ms(0.5),
             p99_ms: wait_ms(0.99),
             max_ms: wait_ms(1.0),
@@ -63,9 +72,14 @@ impl fmt::Display for Summary {
         self.findings
             .iter()
             .try_for_each(|finding| writeln!(f, "{finding}"))?;
+        write!(f, "CPU us/tx")?;
+        for (role, us) in &self.cpu_us_per_tx {
+            write!(f, " | {role} {us:.1}")?;
+        }
         write!(
             f,
-            "{committed_per_s} committed/s of {offered_per_s} offered, {refused_per_s} refused; "
+            "\n{committed_per_s} committed/s of {offered_per_s} offered, {refused_per_s} refused, {} lost a conflict; ",
+            self.lost_conflicts_per_s
         )?;
         write!(
             f,

@@ -4,10 +4,9 @@ use anyhow::Result;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use rand_distr::Zipf;
 use tally_protocol::{
-    AccountId, CheckedHeader, Genesis, Hash, Intent, IntentFields, LIFETIME_BLOCKS, Nullifier,
-    Output, Supply, Tag,
+    AccountId, CheckedHeader, Genesis, Hash, IntentFields, Nullifier, Output, Supply, Tag,
 };
-use tally_wallet::TYPICAL_RECORD_BYTES;
+use tally_wallet_machine::TYPICAL_RECORD_BYTES;
 
 use super::accounts::Accounts;
 
@@ -17,6 +16,18 @@ const SHAPES: [(usize, usize); 4] = [(0, 1), (1, 0), (1, 1), (2, 2)];
 pub(crate) const SEALED_NOTE_BYTES: usize = 32 + 30 + 16;
 /// A consumed note is one of this many newest, so that more than one era is busy at a boundary.
 const CLAIM_REACH: u64 = 1 << 20;
+
+/// A wallet's default patience.
+const DEADLINE_MS: u64 = 120_000;
+/// With its rival that makes 100 transactions, of which one must lose.
+const TRANSACTIONS_A_CONFLICT: usize = 99;
+
+/// What two transactions both want.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Conflict {
+    Nonce,
+    Note,
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct Account {
@@ -54,29 +65,33 @@ impl Traffic {
         genesis: &Genesis,
         account: &Account,
         reference: &CheckedHeader,
-    ) -> Intent {
+    ) -> IntentFields {
         let (inputs, outputs) = SHAPES[self.below(SHAPES.len())];
-        let fields = IntentFields {
+        IntentFields {
             account: account.id,
             nonce: account.nonce + 1,
             old_commitment: account.commitment,
             new_commitment: self.hash(),
-            reference_height: reference.height,
-            reference_hash: reference.hash(),
-            expiry: reference.height + LIFETIME_BLOCKS,
+            deadline: reference.clock_ms + DEADLINE_MS,
             supply: Supply::Unchanged,
             nullifiers: (0..inputs)
                 .map(|_| self.nullifier(genesis, reference))
                 .collect(),
             outputs: (0..outputs).map(|_| self.output()).collect(),
             record: self.bytes(TYPICAL_RECORD_BYTES),
-        };
-        fields
-            .encode(&genesis.network())
-            .expect("the fields are within every limit")
+        }
     }
 
-    fn nullifier(&mut self, genesis: &Genesis, reference: &CheckedHeader) -> Nullifier {
+    /// Whether the next transaction has a rival, and over what.
+    pub fn conflict(&mut self) -> Option<Conflict> {
+        match self.below(2 * TRANSACTIONS_A_CONFLICT) {
+            0 => Some(Conflict::Nonce),
+            1 => Some(Conflict::Note),
+            _ => None,
+        }
+    }
+
+    pub fn nullifier(&mut self, genesis: &Genesis, reference: &CheckedHeader) -> Nullifier {
         let position = reference
             .next_position()
             .saturating_sub(self.rng.random_range(..CLAIM_REACH));

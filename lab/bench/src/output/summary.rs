@@ -15,7 +15,7 @@ use super::{
 use crate::{
     audit::Violations,
     plan::Kind,
-    record::{Struck, Usage},
+    record::{ServerSecond, Struck, Usage},
     workload::{FIRST_PHONE, Ms, WalletId, ms},
 };
 
@@ -320,9 +320,9 @@ impl Pool {
         let overloaded = scheduled
             .chunks_exact(window)
             .zip(run.record.servers.chunks_exact(window));
-        let overloaded = overloaded.filter(|(seconds, servers)| {
-            servers.iter().all(|second| second.in_line > 0)
-                && seconds.iter().any(|second| second.refusals > 0)
+        let overloaded = overloaded.filter(|(_, servers)| {
+            let is_behind = |it: &ServerSecond| it.queued > it.slots_serving.into();
+            servers.iter().all(is_behind)
         });
         let slot_use = overloaded.filter_map(|(seconds, servers)| {
             let slots: f64 = servers

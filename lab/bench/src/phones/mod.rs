@@ -38,8 +38,8 @@ pub(crate) struct Connection {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Order {
-    /// The first order: `client.json`.
-    Join(String),
+    /// The first order. `network` is `client.json`.
+    Join { network: String, block_udp: bool },
     /// Makes the client if there is none. `call` is a protobuf `Call`.
     Call { on: Connection, call: Bytes },
     /// Drops the client and its calls.
@@ -63,6 +63,7 @@ impl Phones {
     /// `hear` gets `None` if a process ends.
     pub fn start(
         network: &ClientFile,
+        block_udp: bool,
         processes: usize,
         hear: impl Fn(Option<News>) + Send + Sync + 'static,
     ) -> Result<Self> {
@@ -85,7 +86,8 @@ impl Phones {
                 }
                 hear(None);
             });
-            _ = orders.send(Order::Join(serde_json::to_string(network)?));
+            let network = serde_json::to_string(network)?;
+            _ = orders.send(Order::Join { network, block_udp });
             Ok((child, orders))
         };
         let processes = (0..processes).map(start).collect::<Result<_>>()?;

@@ -1,13 +1,13 @@
 //! `tally bench-phones`: holds phones' clients, and makes the calls that its parent orders.
 
-use std::{collections::hash_map::Entry, io, os::fd::AsFd, time::Duration};
+use std::{collections::hash_map::Entry, io, os::fd::AsFd, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail};
 use foldhash::HashMap;
 use futures::StreamExt;
 use prost::Message;
 use tally_api::{ReplyBody, Request, pb};
-use tally_client::Client;
+use tally_client::{Client, Gateways, Learned};
 use tally_node::ClientFile;
 use tokio::{
     net::unix::pipe,
@@ -16,7 +16,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::{Connection, News, Order, network, read_from, write_to};
+use super::{Connection, News, Order, network::PhoneNetwork, read_from, write_to};
 use crate::workload::Ms;
 
 const LATENESS_PROBE: Duration = Duration::from_millis(10);
@@ -34,21 +34,35 @@ pub async fn run() -> Result<()> {
 
 async fn obey(orders: pipe::Receiver, news: UnboundedSender<News>) -> Result<()> {
     let mut orders = read_from(orders);
-    let Some(Order::Join(file)) = orders.next().await else {
+    let Some(Order::Join { network, block_udp }) = orders.next().await else {
         bail!("only `tally bench` starts this command");
     };
-    let file: ClientFile = serde_json::from_str(&file)?;
+    let file: ClientFile = serde_json::from_str(&network)?;
+    let gateways = Gateways::new(&file.authority_pem, &file.gateways, &file.gateway_keys)?;
+    // What each device's client has left in its storage.
+    let mut stored = HashMap::<u64, Learned>::default();
     let mut open = HashMap::<Connection, (Client, JoinSet<()>)>::default();
     while let Some(order) = orders.next().await {
         match order {
-            Order::Join(_) => bail!("the network was named twice"),
-            Order::Close(connection) => drop(open.remove(&connection)),
+            Order::Join { .. } => bail!("the network was named twice"),
+            Order::Close(connection) => {
+                let learned = open
+                    .remove(&connection)
+                    .and_then(|(client, _)| client.take_learned());
+                stored.extend(learned.map(|learned| (connection.device, learned)));
+            }
             Order::Call { on, call } => {
                 let (client, calls) = match open.entry(on) {
                     Entry::Occupied(it) => it.into_mut(),
                     Entry::Vacant(place) => {
-                        let one_way = Duration::from_millis(on.rtt_ms.into()) / 2;
-                        place.insert((network::client(&file, one_way)?, JoinSet::new()))
+                        let sockets = Arc::new(PhoneNetwork {
+                            one_way: Duration::from_millis(on.rtt_ms.into()) / 2,
+                            blocks_udp: block_udp,
+                        });
+                        let learned = stored.get(&on.device).cloned();
+                        let learned = learned.unwrap_or_else(|| Learned::with_seed(on.device));
+                        let client = Client::phone_over(&gateways, learned, sockets);
+                        place.insert((client, JoinSet::new()))
                     }
                 };
                 while calls.try_join_next().is_some() {}

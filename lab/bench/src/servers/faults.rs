@@ -152,6 +152,7 @@ impl Faults {
             role: fault.target,
             action,
             hit,
+            nodes: victims.nodes.len() as u32,
             replica,
             undone_ms: until,
         })

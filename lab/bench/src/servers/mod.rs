@@ -3,6 +3,7 @@
 mod disk;
 mod faults;
 mod proxy;
+mod settings;
 mod watch;
 
 use std::{
@@ -18,6 +19,7 @@ use tally_node::{Peer, ProveMode, ProverConfig, Role};
 use tally_scaler::{LocalPool, LocalPoolSpec, seed_history};
 
 pub use faults::inflict;
+pub use settings::Settings;
 pub use watch::watch;
 
 use crate::{
@@ -49,7 +51,7 @@ impl Servers {
         workload: &Workload,
         dir: &Path,
         funded: Funded,
-        block_interval_ms: u32,
+        settings: &Settings,
         growth: &Growth,
     ) -> Result<Self> {
         let program = std::env::current_exe()?;
@@ -66,8 +68,9 @@ impl Servers {
         };
         let links = Arc::new(Switchboard::default());
         let proxied = workload.faults.iter().filter_map(Fault::role_to_proxy);
+        let mut spec = settings.spec();
+        spec.settings.insert(0, growth.replica_settings());
         let spec = NetworkSpec {
-            block_interval_ms,
             allow_timer_proofs: workload.prove_mode == ProveMode::Hold
                 || workload.generator_proves(),
             prover: ProverConfig {
@@ -76,9 +79,8 @@ impl Servers {
             },
             era_size: growth.era_size,
             funded: Some(funded),
-            settings: vec![growth.replica_settings()],
             route: Some(links.route(proxied.collect())),
-            ..NetworkSpec::default()
+            ..spec
         };
         let cluster =
             tokio::task::block_in_place(|| LocalCluster::create(&program, dir, shape, spec))?;

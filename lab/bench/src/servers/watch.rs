@@ -4,7 +4,6 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Result;
 use futures::future::join_all;
-use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use tally_cluster::Operator;
 use tally_dispatch::{PoolAdmin, Report};
 use tally_node::Role;
@@ -13,6 +12,7 @@ use tally_scaler::LocalCounts;
 use super::Servers;
 use crate::{
     clock::Clock,
+    meter::{GENERATOR, Meter},
     record::{ServerSecond, Usage},
     workload::Ms,
 };
@@ -20,7 +20,6 @@ use crate::{
 /// A replica that has not answered by then counts as down.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(800);
 const PROGRESS_S: u32 = 60;
-const GENERATOR: &str = "generator";
 
 /// `servers` are those that this process runs, if it does. `helpers` are the generator's other
 /// processes.
@@ -32,12 +31,7 @@ pub async fn watch(
     run_end: Ms,
 ) -> Result<(Vec<ServerSecond>, BTreeMap<String, Usage>)> {
     let admin = PoolAdmin::connect(operator.folder())?;
-    let mut meter = Meter {
-        system: System::new()?,
-        cpu_ms: BTreeMap::new(),
-        proofs: 0,
-        usage: BTreeMap::new(),
-    };
+    let (mut meter, mut proofs) = (Meter::new()?, 0);
     let (mut own, mut asked) = (Vec::new(), Vec::new());
     // The first look only sets the counters' starting values.
     for second in 0..=run_end.div_ceil(1000).max(1) {
@@ -52,7 +46,7 @@ pub async fn watch(
         }
         // A silent server must not hold up the next look.
         asked.push(tokio::spawn(ask(operator.clone(), admin.clone())));
-        own.push(meter.read(servers, helpers, pool));
+        own.push(look(&mut meter, servers, helpers, pool, &mut proofs));
         if second == 0 {
             meter.usage.clear();
         }
@@ -62,9 +56,7 @@ pub async fn watch(
         let (heights, reports) = answer.await?;
         let figures = || reports.iter().flatten().map(|report| &report.figures);
         second.heights = heights;
-        second.in_line = figures()
-            .map(|figures| figures.in_line.payments + figures.in_line.claims)
-            .sum();
+        second.queued = figures().map(|figures| figures.queued.total()).sum();
         if servers.is_none() {
             second.provers_serving = figures().map(|figures| figures.provers_serving).sum();
             second.slots_serving = figures().map(|figures| figures.slots_serving).sum();
@@ -112,67 +104,27 @@ impl ProofCounters {
     }
 }
 
-/// Reads processes' CPU time and memory from the operating system.
-struct Meter {
-    system: System,
-    cpu_ms: BTreeMap<u32, u64>,
-    proofs: u64,
-    usage: BTreeMap<String, Usage>,
-}
-
-impl Meter {
-    fn read(
-        &mut self,
-        servers: Option<&Servers>,
-        helpers: &[u32],
-        counts: LocalCounts,
-    ) -> ServerSecond {
-        let own = helpers.iter().copied().chain([std::process::id()]);
-        let own = own.map(|pid| self.measure(GENERATOR, pid).0).sum();
-        let mut cpu_ms = BTreeMap::from([(GENERATOR.to_owned(), own)]);
-        let Some(servers) = servers else {
-            return ServerSecond {
-                cpu_ms,
-                ..ServerSecond::default()
-            };
-        };
-        let mut memory = 0;
-        for (role, pid) in servers.processes() {
-            let (used, bytes) = self.measure(role.name(), pid);
-            memory += bytes;
-            *cpu_ms.entry(role.name().to_owned()).or_default() += used;
-        }
-        let proofs = servers.pool.proofs_made();
-        ServerSecond {
-            provers_serving: counts.serving,
-            provers_joining: counts.joining,
-            slots_serving: counts.serving.saturating_mul(servers.slots_per_prover),
-            pool_proofs: proofs - std::mem::replace(&mut self.proofs, proofs),
-            memory_mb: Some(memory >> 20),
-            cpu_ms,
-            ..ServerSecond::default()
-        }
-    }
-
-    /// The process's CPU ms since the last look, and its resident bytes.
-    fn measure(&mut self, role: &str, id: u32) -> (u64, u64) {
-        let (pid, wanted) = (
-            Pid::from_u32(id),
-            ProcessRefreshKind::nothing()
-                .without_tasks()
-                .with_cpu()
-                .with_memory(),
-        );
-        self.system
-            .refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), true, wanted);
-        let Some(process) = self.system.process(pid) else {
-            return (0, 0);
-        };
-        let total = process.accumulated_cpu_time();
-        let cpu_ms = total.saturating_sub(self.cpu_ms.insert(id, total).unwrap_or(0));
-        let usage = self.usage.entry(role.to_owned()).or_default();
-        usage.cpu_s += cpu_ms as f64 / 1000.0;
-        usage.peak_memory_mb = usage.peak_memory_mb.max(process.memory() >> 20);
-        (cpu_ms, process.memory())
+/// What can be seen without asking a server. `proofs` is the pool's total at the last look.
+fn look(
+    meter: &mut Meter,
+    servers: Option<&Servers>,
+    helpers: &[u32],
+    counts: LocalCounts,
+    proofs: &mut u64,
+) -> ServerSecond {
+    let own = helpers.iter().copied().chain([std::process::id()]);
+    let theirs = servers.into_iter().flat_map(Servers::processes);
+    let theirs = theirs.map(|(role, pid)| (role.name(), pid));
+    let (cpu_ms, memory) = meter.look(own.map(|pid| (GENERATOR, pid)).chain(theirs));
+    let total = servers.map_or(0, |servers| servers.pool.proofs_made());
+    let slots = servers.map_or(0, |servers| servers.slots_per_prover);
+    ServerSecond {
+        provers_serving: counts.serving,
+        provers_joining: counts.joining,
+        slots_serving: counts.serving.saturating_mul(slots),
+        pool_proofs: total - std::mem::replace(proofs, total),
+        memory_mb: servers.map(|_| memory >> 20),
+        cpu_ms,
+        ..ServerSecond::default()
     }
 }
