@@ -163,8 +163,8 @@ async fn the_pool_names_the_rule_that_a_witness_breaks() {
 
     let payment = payer.payment(&network.tip().await, &payee, 1);
     let overdraft = payer.tamper(payment.clone(), |fields, witness| {
-        witness.outputs[0].amount = OPENING_BALANCE + 1;
-        fields.outputs[0].commitment = witness.outputs[0].commitment();
+        witness.outputs[0].note.amount = OPENING_BALANCE + 1;
+        fields.outputs[0].commitment = witness.outputs[0].note.commitment();
     });
     refused(overdraft, "overdraft").await;
     let counterfeit = payer.tamper(payment.clone(), |fields, _| fields.supply = Supply::Mint(5));

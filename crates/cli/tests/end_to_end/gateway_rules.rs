@@ -187,7 +187,7 @@ async fn a_gateway_cut_from_the_leader_pays_through_a_follower() {
 #[tokio::test]
 async fn a_gateway_on_a_slow_link_sends_wallets_away_only_while_there_is_another() {
     let network = Network::start().await;
-    let round_trip = tally_timing::STALL / 8;
+    let round_trip = std::time::Duration::from_millis(250);
     let _proxies = put_behind_proxies(
         &network,
         Conditions {
