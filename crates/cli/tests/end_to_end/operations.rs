@@ -3,7 +3,7 @@
 use std::{cell::Cell, fs, fs::File};
 
 use futures::future::join_all;
-use tally_client::{CheckedReader, Client, Patience};
+use tally_client::{CheckedReader, Client};
 use tally_node::{Peer, Role};
 
 use crate::harness::{Network, OPENING_BALANCE, Paid, Ran, TALLY, eventually, run, settle, text};
@@ -36,8 +36,8 @@ async fn while_paying(network: &Network, work: impl Future<Output = ()>) -> Vec<
 async fn assert_holds(network: &Network, replica: Peer, payments: &[Paid]) {
     let operator = network.operator().folder();
     let address = &operator.config.replicas[replica.index as usize];
-    let channel = operator.tls.channel(replica, address).unwrap();
-    let client = Client::new(vec![channel], Patience::SERVER).unwrap();
+    let link = operator.tls.replica_link(replica.index, address).unwrap();
+    let client = Client::over(vec![link]).unwrap();
     let reader = CheckedReader::new(client, network.genesis().clone());
     for paid in payments {
         let read = async || reader.block(paid.receipt.height()).await.ok();

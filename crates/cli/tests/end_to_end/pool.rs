@@ -102,8 +102,8 @@ async fn a_proof_goes_on_to_the_ledger_after_the_phone_has_gone() {
     drop(phone);
 
     host.resume("node").unwrap();
-    let intent = payment.intent.bytes().clone();
-    let outcome = settle(network.reader.client(), tally_api::Call::Outcome { intent }).await;
+    let call = crate::harness::outcome_of(&payment.intent);
+    let outcome = settle(network.reader.client(), call).await;
     network.receipt(&payment.intent, outcome.unwrap());
     network.finish().await;
 }
