@@ -132,8 +132,8 @@ impl Standing {
         if record.waits.len() < WINDOW_PAYMENTS >> u8::from(returning) || now - start < WINDOW {
             return;
         }
-        let middle = record.waits.len() / 2;
-        let median = *record.waits.select_nth_unstable(middle).1;
+        record.waits.sort_unstable();
+        let [quick, median] = [4, 2].map(|part| record.waits[record.waits.len() / part]);
         record.waits.clear();
         (record.window_start, record.usual) = (None, Some((now, median)));
 
@@ -143,7 +143,9 @@ impl Standing {
             .filter(|&(ended, _)| ended >= start)
             .map(|it| it.1)
             .min();
-        let is_slow = best.is_some_and(|best| median > best + best / 4 + HICCUP / 5);
+        // Even its quickest quarter must be slow. As a general delay ends, quick and slow payments
+        // finish together, and a median falls on either side by chance.
+        let is_slow = best.is_some_and(|best| quick > best + best / 8 + HICCUP / 5);
         let trusted = self
             .servers
             .iter()
@@ -165,3 +167,6 @@ fn mix(number: u64) -> u64 {
     let number = (number ^ (number >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     number ^ (number >> 31)
 }
+
+#[cfg(test)]
+mod tests;

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, future::poll_fn, io, mem, task::Poll, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::FutureExt;
 use tally_api::{
     CallBody, ReplyBody,
     datagram::{self, Kind, MAX_PACKET_BYTES, Packet, Parts, ReplyKey},
@@ -11,7 +11,7 @@ use tally_api::{
 use tally_timing::{HICCUP, SLOWEST_ROUND_TRIP};
 use tokio::{
     io::ReadBuf,
-    time::{Instant, timeout_at},
+    time::{Instant, sleep, sleep_until},
 };
 
 use super::{Shared, Wait, state::State};
@@ -24,19 +24,21 @@ const MAX_COPIES: usize = 5;
 /// Each repeat may be answered anew, and with its own nonce.
 const MAX_PARTIAL_REPLIES: usize = MAX_COPIES;
 
-/// Never returns.
+/// Never returns. The link has one waker, so every exchange is polled whenever it wakes.
 pub(super) async fn run_all(link: &Shared) {
-    let mut exchanges = FuturesUnordered::new();
+    let mut exchanges = Vec::new();
     poll_fn(|context| {
         let mut state = link.state.lock();
         state.waker = Some(context.waker().clone());
         let new = mem::take(&mut state.new_datagrams);
-        state.datagrams_under_way = exchanges.len() + new.len();
         drop(state);
-        exchanges.extend(new.into_iter().map(|(id, body)| run(link, id, body)));
-        while !exchanges.is_empty() && exchanges.poll_next_unpin(context).is_ready() {}
-        if exchanges.is_empty() {
-            link.state.lock().datagrams_under_way = 0;
+        if !(new.is_empty() && exchanges.is_empty()) {
+            exchanges.extend(
+                new.into_iter()
+                    .map(|(id, body)| run(link, id, body).boxed()),
+            );
+            exchanges.retain_mut(|exchange| exchange.poll_unpin(context).is_pending());
+            link.state.lock().has_datagrams = !exchanges.is_empty();
         }
         Poll::Pending
     })
@@ -111,14 +113,14 @@ impl Exchange<'_> {
             sent_at.push(Instant::now());
             unanswered += 1;
             let is_last = unanswered == MAX_UNANSWERED || sent_at.len() == MAX_COPIES;
-            let mut deadline = Instant::now() + self.time_to_acknowledge(is_last);
+            let mut overdue = self.unacknowledged(sent_at.len() == 1, is_last).boxed();
             loop {
                 let mut packet = ReadBuf::new(&mut space);
-                let receive = poll_fn(|context| socket.poll_recv(context, &mut packet));
-                let Ok(received) = timeout_at(deadline, receive).await else {
-                    break;
-                };
-                received?;
+                tokio::select! {
+                    biased;
+                    received = poll_fn(|context| socket.poll_recv(context, &mut packet)) => received?,
+                    () = &mut overdue => break,
+                }
                 let Some(packet) =
                     Packet::decode(packet.filled()).filter(|it| it.call == self.call)
                 else {
@@ -131,7 +133,7 @@ impl Exchange<'_> {
                     {
                         unanswered = 0;
                         self.acknowledge(sent.elapsed());
-                        deadline = Instant::now() + self.time_to_answer();
+                        overdue = sleep(self.time_to_answer()).boxed();
                     }
                     Kind::Reply
                         if replies.len() < MAX_PARTIAL_REPLIES
@@ -166,14 +168,25 @@ impl Exchange<'_> {
         self.link.hear(Vec::new());
     }
 
-    /// The last copy's answer is waited for as long as the slowest link would take.
-    fn time_to_acknowledge(&self, is_last: bool) -> Duration {
-        let memory = self.link.memory.lock();
-        match memory.known_round_trip() {
-            _ if is_last => 2 * SLOWEST_ROUND_TRIP,
-            Some(round_trip) => round_trip + round_trip / 4 + HICCUP / 10,
-            None => memory.round_trip().late_after(),
-        }
+    /// Returns when the copy just sent must have been lost.
+    ///
+    /// A cold phone's stored round trip may be from another network, so it goes by the TCP
+    /// connection that it opens beside its first copy. A slow link then costs no repeat.
+    async fn unacknowledged(&self, is_first: bool, is_last: bool) {
+        let (link, sent) = (self.link, Instant::now());
+        let is_settled = |state: &State| state.is_open || !state.unwritten.contains_key(&self.id);
+        let measured = || link.memory.lock().round_trip().smoothed();
+        let round_trip = if is_last {
+            2 * SLOWEST_ROUND_TRIP
+        } else if is_first {
+            let connected = link.until(|state| {
+                (is_settled(state) || state.connected_in.is_some()).then_some(state.connected_in)
+            });
+            connected.await.unwrap_or_else(measured)
+        } else {
+            measured()
+        };
+        sleep_until(sent + round_trip + round_trip / 8 + HICCUP / 10).await;
     }
 
     /// From the acknowledgement. A calm payment takes a proof and a block, which is within `quiet`.

@@ -14,7 +14,7 @@ use tally_api::{
     Refusal, ReplyBody,
     frames::{FILLER, Frame, Item, Items, PING, Reader, decode_reply},
 };
-use tally_timing::PHONE_ROUND_TRIP;
+use tally_timing::{PHONE_ROUND_TRIP, ZONE_ROUND_TRIP};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     time::{Instant, sleep_until},
@@ -52,21 +52,23 @@ pub(super) async fn run(link: &Shared) -> io::Error {
 async fn open(link: &Shared) -> io::Result<Wire> {
     let is_needed = |state: &mut State| !link.on_demand || !state.unwritten.is_empty();
     loop {
+        link.state.lock().connected_in = None;
         link.until(|state| is_needed(state).then_some(())).await;
         let start = Instant::now();
         let stream = link.dialer.connect().await?;
         let connecting = start.elapsed();
-        let known = {
+        let known = link.memory.lock().known_round_trip();
+        // A proxy may accept for the server, so a quick answer shows nothing.
+        if connecting >= known.unwrap_or_default().max(2 * ZONE_ROUND_TRIP) / 4 {
+            link.state.lock().connected_in = Some(connecting);
             let mut memory = link.memory.lock();
-            // A proxy may accept for the server, so a quick answer shows nothing.
             if connecting > memory.round_trip().smoothed() {
                 memory.observe(connecting);
             }
-            memory.known_round_trip().unwrap_or_default()
-        };
+        }
         link.progress();
-        if link.state.lock().datagrams_under_way > 0 {
-            let round_trip = connecting.max(known.min(PHONE_ROUND_TRIP));
+        if link.state.lock().has_datagrams {
+            let round_trip = connecting.max(known.unwrap_or_default().min(PHONE_ROUND_TRIP));
             tokio::select! {
                 biased;
                 () = link.until(|state| (!is_needed(state)).then_some(())) => continue,

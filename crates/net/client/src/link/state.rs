@@ -113,9 +113,11 @@ pub(super) struct State {
 
     pub key: Option<SealingKey>,
     pub new_datagrams: Vec<(u64, CallBody)>,
-    pub datagrams_under_way: usize,
+    pub has_datagrams: bool,
     datagrams_in_a_row: u32,
     pub datagram_heard_at: Option<Instant>,
+    /// How long the TCP connection that is being opened took, if that was a round trip to the server.
+    pub connected_in: Option<Duration>,
 }
 
 impl State {
@@ -140,9 +142,10 @@ impl State {
             idle_ping: patience.idle_ping,
             key,
             new_datagrams: Vec::new(),
-            datagrams_under_way: 0,
+            has_datagrams: false,
             datagrams_in_a_row: 0,
             datagram_heard_at: None,
+            connected_in: None,
         }
     }
 
@@ -176,7 +179,8 @@ impl State {
     pub fn add(&mut self, now: Instant, body: CallBody, caller: Caller) -> u64 {
         self.last_id += 1;
         let (id, wait) = (self.last_id, Wait::of(&body));
-        if matches!(caller, Caller::Errand(_, true)) {
+        let is_racing = matches!(caller, Caller::Errand(_, true));
+        if is_racing {
             self.racing.push(id);
         }
         self.waiting[wait as usize] += 1;
@@ -193,7 +197,10 @@ impl State {
         if !heard_within(STALL / 2) {
             self.datagrams_in_a_row = 0;
         }
+        // The silence that a racing call flees may be the phone's own slow link. By TCP, its bytes
+        // go out only if this server answers first.
         let by_datagram = !self.is_open
+            && !is_racing
             && self.key.is_some()
             && self.datagrams_in_a_row < MAX_DATAGRAMS_IN_A_ROW
             && self.flights.len() <= MAX_DATAGRAMS_AT_ONCE
@@ -347,7 +354,7 @@ impl State {
 
     /// Forgets the session. After a failure, it returns every caller.
     pub fn close(&mut self, failure: Option<&str>) -> Vec<Caller> {
-        (self.is_open, self.is_writing) = (false, false);
+        (self.is_open, self.is_writing, self.has_datagrams) = (false, false, false);
         self.liveness = Liveness::new(self.patience);
         self.cancels.clear();
         let Some(failure) = failure else {

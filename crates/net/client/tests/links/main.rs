@@ -1,4 +1,7 @@
 //! The client and the serving shell, over real sockets and TLS, against scripted servers.
 
+mod datagrams;
 mod failover;
+mod hang_ups;
 mod servers;
+mod slow;

@@ -41,6 +41,15 @@ pub struct Server {
 }
 
 impl Server {
+    pub fn new(script: Script) -> Arc<Self> {
+        Arc::new(Self {
+            script,
+            calls: Mutex::default(),
+            held: Mutex::default(),
+            gone: Mutex::default(),
+        })
+    }
+
     pub fn by_datagram(&self) -> Vec<bool> {
         self.calls.lock().iter().map(|call| call.1).collect()
     }
@@ -142,12 +151,7 @@ impl Network {
                 listener.into_std().unwrap(),
                 SealingSecret::new(&rand::random()),
             );
-            let server = Arc::new(Server {
-                script,
-                calls: Mutex::default(),
-                held: Mutex::default(),
-                gone: Mutex::default(),
-            });
+            let server = Server::new(script);
             network.addresses.push(address);
             network.keys.push(secret.public());
             network.servers.push(server.clone());

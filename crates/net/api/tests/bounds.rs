@@ -1,0 +1,329 @@
+//! What one caller can make a server hold or send.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use prost::Message;
+use tally_api::{
+    Call, CallBody, Cause, MAX_CALLS_PER_SECOND, MAX_MESSAGE_BYTES, ReplyBody,
+    datagram::{self, AMPLIFICATION, Kind, Packet},
+    frames::{self, Frame, Item, Items, Reader, Writer},
+    pb,
+    serve::{self, DatagramServer, Handler, Incoming, Port, Responder},
+};
+use tally_protocol::{SealingKey, hpke::SealingSecret};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, DuplexStream},
+    time::{Instant, sleep},
+};
+use tonic::{
+    body::Body,
+    codegen::{Service, http},
+};
+
+#[derive(Default)]
+struct Holder {
+    held: Mutex<Vec<Responder>>,
+    refused: AtomicUsize,
+}
+
+impl Handler for Holder {
+    fn handle(self: &Arc<Self>, calls: Vec<Incoming>) {
+        self.held
+            .lock()
+            .extend(calls.into_iter().map(|it| it.responder));
+    }
+
+    fn refused(&self, _: &tally_api::Refusal) {
+        self.refused.fetch_add(1, Relaxed);
+    }
+}
+
+impl Holder {
+    fn answer_all(&self, bytes: usize) {
+        let json = "x".repeat(bytes);
+        let reply = ReplyBody::Genesis(pb::GetGenesisResponse { height: 0, json });
+        self.held
+            .lock()
+            .drain(..)
+            .for_each(|it| it.reply(reply.clone()));
+    }
+}
+
+fn session() -> (Arc<Holder>, DuplexStream) {
+    let (holder, (client, server)) = (Arc::<Holder>::default(), tokio::io::duplex(64 << 10));
+    let connection = Port::for_strangers().connect();
+    tokio::spawn(serve::serve_session(
+        holder.clone(),
+        connection,
+        None,
+        server,
+    ));
+    (holder, client)
+}
+
+fn message(body: Option<CallBody>, calls: usize) -> Vec<u8> {
+    let (call, mut message) = (pb::Call { id: 0, body }, Writer::default());
+    (0..calls).for_each(|_| message.push(&call));
+    message.finish()
+}
+
+fn tip() -> CallBody {
+    Call::TIP.at_least(0).into()
+}
+
+/// With the clock paused, this returns once the server can do no more.
+async fn settle() {
+    sleep(Duration::from_secs(1000)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_message_of_empty_calls_is_read_only_as_fast_as_its_refusals_are() {
+    let (holder, mut client) = session();
+    client
+        .write_all(&message(None, MAX_MESSAGE_BYTES / 2))
+        .await
+        .unwrap();
+    settle().await;
+    // About 4 MiB of refusals, from 4 million calls.
+    assert!((1..150_000).contains(&holder.refused.load(Relaxed)));
+}
+
+#[test]
+fn a_list_of_millions_of_empty_items_is_refused_before_it_is_decoded() {
+    let nullifiers = vec![Bytes::new(); 1 << 20];
+    let body = CallBody::GetNullifiers(pb::GetNullifiersRequest {
+        min_height: 0,
+        nullifiers,
+    });
+    let call = pb::Call {
+        id: 9,
+        body: Some(body),
+    };
+    let (id, request) = frames::decode_call(call.encode_to_vec().into()).unwrap();
+    assert_eq!(
+        (id, &*request.unwrap_err().message),
+        (9, "the call lists more items than are allowed")
+    );
+
+    let longest = [
+        Call::Nullifiers(vec![
+            tally_protocol::Nullifier {
+                era: 0,
+                digest: tally_protocol::Hash::ZERO
+            };
+            tally_api::MAX_ITEMS
+        ]),
+        Call::NotePaths(vec![u64::MAX; tally_api::MAX_ITEMS]),
+    ];
+    for request in longest.map(|call| call.at_least(u64::MAX)) {
+        let call = pb::Call {
+            id: 9,
+            body: Some(request.clone().into()),
+        };
+        assert_eq!(
+            frames::decode_call(call.encode_to_vec().into()),
+            Ok((9, Ok(request)))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_is_read_at_its_rate_and_has_only_so_many_calls_under_way() {
+    const CALLS: usize = 3 * MAX_CALLS_PER_SECOND as usize;
+    let ((holder, client), start) = (session(), Instant::now());
+    let (mut input, mut output) = tokio::io::split(client);
+    tokio::spawn(async move { tokio::io::copy(&mut input, &mut tokio::io::sink()).await });
+    output
+        .write_all(&message(Some(tip()), CALLS))
+        .await
+        .unwrap();
+    while holder.held.lock().len() + holder.refused.load(Relaxed) < CALLS {
+        sleep(Duration::from_millis(10)).await;
+    }
+    assert_eq!(holder.held.lock().len(), 1 << 16);
+    assert!((1900..2100).contains(&start.elapsed().as_millis()));
+
+    holder.answer_all(0);
+    output.write_all(&message(Some(tip()), 1)).await.unwrap();
+    settle().await;
+    assert_eq!(holder.held.lock().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_replies_that_are_not_read_turn_into_refusals() {
+    let (holder, mut client) = session();
+    client.write_all(&message(Some(tip()), 100)).await.unwrap();
+    settle().await;
+    holder.answer_all(1 << 20);
+    let (mut reader, mut replies, mut chunk) = (Reader::default(), Vec::new(), vec![0; 1 << 16]);
+    while replies.len() < 100 {
+        let length = client.read(&mut chunk).await.unwrap();
+        reader.push(&chunk[..length]);
+        while let Some(Frame::Message(message)) = reader.next_frame().unwrap() {
+            let mut items = Items::of(message);
+            while let Some(Item::Encoded(reply)) = items.next_item().unwrap() {
+                replies.push(frames::decode_reply(reply).unwrap().1);
+            }
+        }
+    }
+    let is_refused =
+        |it: &&ReplyBody| matches!(it, ReplyBody::Refusal(it) if it.cause() == Cause::Overloaded);
+    assert_eq!(replies.iter().filter(is_refused).count(), 69);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_s_streams_cannot_each_hold_an_unfinished_message() {
+    use futures::{StreamExt, stream};
+    let mut service = serve::service(Arc::<Holder>::default(), |it| it.get().cloned());
+    let connection = Port::for_strangers().connect();
+    let most_of_one = Bytes::from(message(None, MAX_MESSAGE_BYTES / 2)).slice(..7 << 20);
+    let calls = [(); 10].map(|()| {
+        let frames = stream::iter([Ok::<_, tonic::Status>(http_body::Frame::data(
+            most_of_one.clone(),
+        ))]);
+        let body = Body::new(http_body_util::StreamBody::new(
+            frames.chain(stream::pending()),
+        ));
+        let request = http::Request::post("/tally.v1.Tally/Prove").extension(connection.clone());
+        tokio::spawn(service.call(request.body(body).unwrap()))
+    });
+    settle().await;
+    assert_eq!(calls.iter().filter(|call| !call.is_finished()).count(), 2);
+}
+
+struct Datagrams {
+    holder: Arc<Holder>,
+    server: DatagramServer<Holder, u8>,
+    key: SealingKey,
+}
+
+impl Datagrams {
+    fn new() -> Self {
+        let (holder, secret) = (Arc::<Holder>::default(), SealingSecret::new(&[1; 32]));
+        let (key, server) = (secret.public(), DatagramServer::new(holder.clone(), secret));
+        Self {
+            holder,
+            server,
+            key,
+        }
+    }
+
+    fn send(&mut self, sealed: &[u8]) -> usize {
+        let packets: Vec<_> = datagram::split(Kind::Request, 1, 0, sealed).collect();
+        packets
+            .iter()
+            .for_each(|packet| self.server.handle_packet(0, packet));
+        self.server.hand_over();
+        packets.iter().map(Vec::len).sum()
+    }
+
+    fn take(&mut self) -> Vec<Vec<u8>> {
+        match self
+            .server
+            .poll_packets(&mut Context::from_waker(Waker::noop()))
+        {
+            Poll::Ready(packets) => packets.into_iter().map(|it| it.1).collect(),
+            Poll::Pending => Vec::new(),
+        }
+    }
+}
+
+fn kinds(packets: &[Vec<u8>]) -> Vec<Kind> {
+    packets
+        .iter()
+        .map(|it| Packet::decode(it).unwrap().kind)
+        .collect()
+}
+
+#[test]
+fn an_address_is_never_sent_over_three_times_what_it_sent() {
+    let mut it = Datagrams::new();
+    for call in [tip(), CallBody::Prove(Default::default())] {
+        for packets in 1..=4 {
+            let (sealed, _) = datagram::seal_request(&it.key, call.clone(), packets).unwrap();
+            let mut largest_answered = 0;
+            for reply_bytes in (0..16_000).step_by(37) {
+                let sent = it.send(&sealed);
+                it.holder.answer_all(reply_bytes);
+                let answer = it.take();
+                let with_headers: usize = answer.iter().map(|packet| packet.len() + 48).sum();
+                assert!(with_headers <= AMPLIFICATION * sent);
+                if kinds(&answer).contains(&Kind::Reply) {
+                    largest_answered = reply_bytes;
+                }
+            }
+            assert!(largest_answered > 3300 * usize::from(packets));
+        }
+    }
+    let sent = it.send(&[0]);
+    assert!(it.take().concat().len() <= sent);
+}
+
+#[test]
+fn a_replayed_request_is_handed_over_once_while_under_way_and_never_reuses_a_key() {
+    let mut it = Datagrams::new();
+    let (sealed, key) = datagram::seal_request(&it.key, tip(), 1).unwrap();
+    let replies = [(); 2].map(|()| {
+        (0..5).for_each(|_| _ = it.send(&sealed));
+        assert_eq!(it.holder.held.lock().len(), 1);
+        it.holder.answer_all(10);
+        let packets = it.take();
+        assert_eq!(kinds(&packets)[4..], [Kind::Received, Kind::Reply]);
+        Packet::decode(&packets[5]).unwrap().part.to_vec()
+    });
+    assert!(replies[0][16..] != replies[1][16..]);
+    assert_eq!(
+        key.open(&replies[0]).unwrap(),
+        key.open(&replies[1]).unwrap()
+    );
+}
+
+#[test]
+fn an_altered_request_or_reply_does_not_open() {
+    let mut it = Datagrams::new();
+    let (sealed, key) = datagram::seal_request(&it.key, tip(), 1).unwrap();
+    let reply = key.seal(ReplyBody::Genesis(Default::default()));
+    let altered =
+        |bytes: &[u8], at: usize| [&bytes[..at], &[bytes[at] ^ 1], &bytes[at + 1..]].concat();
+    for at in (0..60).chain([sealed.len() - 1]) {
+        it.send(&altered(&sealed, at));
+        assert_eq!(kinds(&it.take()), [Kind::UseSession]);
+    }
+    assert!((0..reply.len()).all(|at| key.open(&altered(&reply, at)).is_none()));
+}
+
+#[test]
+fn nothing_costly_or_long_is_done_for_a_datagram() {
+    let mut it = Datagrams::new();
+    let tag = tally_protocol::Tag(Default::default());
+    for call in [
+        Call::Block {
+            block: 1,
+            from_entry: 0,
+        },
+        Call::Notes {
+            tag,
+            from_position: 0,
+            limit: 1,
+            wait_ms: 1,
+        },
+        Call::NotePaths(vec![0; 1000]),
+    ] {
+        it.send(
+            &datagram::seal_request(&it.key, call.at_least(0).into(), 1)
+                .unwrap()
+                .0,
+        );
+        assert_eq!(kinds(&it.take()), [Kind::UseSession]);
+    }
+    assert!(it.holder.held.lock().is_empty());
+}
