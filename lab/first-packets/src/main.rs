@@ -33,6 +33,9 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const TALLY_PORT: u16 = 7400;
 const QUIC_PORT: u16 = 7401;
 /// About the size of a payment with its witness, and of a receipt.
@@ -107,7 +110,7 @@ fn receipt() -> ReplyBody {
 struct Phone {
     gateways: Gateways,
     learned: Learned,
-    quic: Option<(quinn::ClientConfig, SocketAddr)>,
+    quic: Option<(quinn::Endpoint, quinn::ClientConfig, SocketAddr)>,
 }
 
 impl Phone {
@@ -121,7 +124,7 @@ impl Phone {
         };
         let reply = match self.quic {
             None => by_tally.await?,
-            Some((config, server)) => {
+            Some((socket, config, server)) => {
                 let (shaken, has_shaken) = tokio::sync::oneshot::channel();
                 let fallback = async {
                     if tokio::time::timeout(QUIC_HEAD_START, has_shaken)
@@ -133,7 +136,7 @@ impl Phone {
                     by_tally.await
                 };
                 tokio::select! {
-                    reply = quic::call(config, server, payment(), shaken) => reply?,
+                    reply = quic::call(socket, config, server, payment(), shaken) => reply?,
                     reply = fallback => reply?,
                 }
             }
@@ -202,6 +205,8 @@ async fn main() -> Result<()> {
         endpoint
     };
 
+    // Phones share it, since each takes 3 MB. The gateway still sees an address for each.
+    let socket = quinn::Endpoint::client((network::SERVER, 0).into())?;
     let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let phone = |index| {
         let ms = draw_round_trip_ms(&mut random);
@@ -215,7 +220,7 @@ async fn main() -> Result<()> {
                 &keys,
             )?,
             learned: serde_json::from_value(serde_json::json!({ "round_trip_ms": ms }))?,
-            quic: uses_quic.then_some((quic, (host, QUIC_PORT).into())),
+            quic: uses_quic.then_some((socket.clone(), quic, (host, QUIC_PORT).into())),
         })
     };
     let phones = (0..args.phones).map(phone).collect::<Result<Vec<_>>>()?;

@@ -94,12 +94,12 @@ async fn answer<H: Handler>(incoming: quinn::Incoming, handler: Arc<H>) -> Resul
 
 /// Sends on `shaken` when the handshake is done.
 pub async fn call(
+    endpoint: Endpoint,
     config: ClientConfig,
     server: SocketAddr,
     body: CallBody,
     shaken: oneshot::Sender<()>,
 ) -> Result<ReplyBody> {
-    let endpoint = Endpoint::client("0.0.0.0:0".parse()?)?;
     let call = pb::Call {
         id: 0,
         body: Some(body),

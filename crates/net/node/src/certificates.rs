@@ -34,7 +34,7 @@ impl CertificateAuthority {
             .push(DnType::CommonName, "Tally network authority");
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate_pem = params.self_signed(&key)?.pem();
         Ok(Self {
             certificate_pem,
@@ -89,7 +89,7 @@ impl CertificateAuthority {
             ExtendedKeyUsagePurpose::ServerAuth,
             ExtendedKeyUsagePurpose::ClientAuth,
         ];
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = params.signed_by(&key, &self.issuer)?;
         Tls::from_pem(
             &self.certificate_pem,
@@ -192,6 +192,11 @@ impl fmt::Debug for Tls {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Tls({})", self.0.peer)
     }
+}
+
+/// P-256, which every gRPC library takes. rcgen's default of P-384 doubles a handshake's cost.
+fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
 fn provider() -> Arc<CryptoProvider> {
