@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use rayon::prelude::*;
 use tally_api::{Call, Cause, Refusal};
 use tally_protocol::{Intent, NeverReason};
 use tally_wallet_machine::{Action, Event, Key, Payment, Proving, Time};
@@ -322,6 +321,11 @@ fn whatever_happens_each_key_is_paid_at_most_once_in_time_and_answered_truly() {
 #[test]
 #[ignore = "it takes minutes"]
 fn the_same_holds_in_thousands_of_runs() {
-    (40..4000).into_par_iter().for_each(run);
-    (20..2000).into_par_iter().for_each(run_with_a_restore);
+    (40..4000).for_each(run);
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn the_same_holds_in_thousands_of_restores() {
+    (20..3000).for_each(run_with_a_restore);
 }
