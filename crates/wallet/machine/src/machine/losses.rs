@@ -22,8 +22,8 @@ pub(super) struct Checks {
     open: Vec<BlockMark>,
     /// The restore that the wallet has come through unharmed, if they all are.
     restored_ms: u64,
-    /// The first call that was made after the last checks had passed.
-    passed: CallId,
+    /// Orders that came before this call have had the notes' block checked.
+    for_orders: CallId,
     /// Earlier calls were about a chain that is gone.
     first_call: CallId,
 }
@@ -61,9 +61,10 @@ impl Step<'_> {
         }
     }
 
-    /// Checks the block that the notes rest on, unless that was done after the call `since`.
+    /// Checks the block that the notes rest on, once for an order that came at `since`.
     pub fn check_notes_block(&mut self, since: CallId) {
-        if self.work.checks.passed <= since && !self.is_asking(Lane::Page) {
+        if self.work.checks.for_orders <= since {
+            self.work.checks.for_orders = self.core.next_call + 1;
             self.work.checks.add(self.core.progress.notes_block);
         }
     }
@@ -90,11 +91,7 @@ impl Step<'_> {
         if checks.open.iter().any(|mark| mark.height == height) {
             return Err(self.start_over());
         }
-        if checks.are_open() {
-            return Ok(());
-        }
-        checks.passed = self.core.next_call;
-        if checks.restored_ms > self.core.progress.restored_ms {
+        if !checks.are_open() && checks.restored_ms > self.core.progress.restored_ms {
             self.core.progress.restored_ms = checks.restored_ms;
             self.save_progress();
         }

@@ -55,6 +55,7 @@ fn bad_network(mut luck: ChaCha8Rng) -> Box<dyn FnMut(&Call) -> Fate> {
 
 impl Run {
     fn new(number: u64) -> Self {
+        println!("run {number}");
         let world = World::new();
         // In half of the runs the account lives on what it is sent.
         let account = if number.is_multiple_of(2) { 0 } else { 50 };

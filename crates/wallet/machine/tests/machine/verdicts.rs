@@ -164,3 +164,17 @@ fn an_order_that_is_cancelled_before_the_first_poll_never_leaves() {
     assert_eq!(payer.count(|it| matches!(it, Event::Submitted { .. })), 0);
     assert_eq!(payer.outcome("k"), Some(Err(Failure::Cancelled)));
 }
+
+#[test]
+fn a_proof_from_before_a_cancel_does_not_call_a_key_failed_that_another_device_has_paid() {
+    let mut world = World::new();
+    let (mut phone, mut tablet) = (world.device(0), world.device(0));
+    phone.network = Box::new(|_| Fate::Late(SECOND));
+    phone.sync();
+    order(&world, &mut phone, "k", 5, 120 * SECOND);
+    world.exchange(&mut phone);
+    world.pay(&mut tablet, "k", world.keys(1).address(), 5);
+    phone.cancel(&key("k"));
+    world.finish(&mut [&mut phone]);
+    assert_eq!(phone.outcome("k"), tablet.outcome("k"));
+}

@@ -339,7 +339,16 @@ impl World {
             }
             poll = true;
         }
-        panic!("the wallet asks without end");
+        let last = device
+            .sent
+            .iter()
+            .rev()
+            .take(4)
+            .map(|(_, call)| format!("{:.60}", format!("{call:?}")));
+        panic!(
+            "the wallet asks without end: {:?}",
+            last.collect::<Vec<_>>()
+        );
     }
 
     fn act(&mut self, device: &mut Device, output: Output) {
