@@ -103,6 +103,12 @@ impl Bodies {
             .map_err(|error| folders::naming(&self.path(location.segment), error))
     }
 
+    /// Makes a segment durable that an earlier process may have left unsynced.
+    pub fn sync(&self, segment: u64) -> io::Result<()> {
+        let synced = self.segment(segment).and_then(|file| file.sync_data());
+        synced.map_err(|error| folders::naming(&self.path(segment), error))
+    }
+
     fn read_pages(&self, location: Location, range: Range<usize>) -> io::Result<Bytes> {
         if range.start > range.end || range.end > location.length() {
             let message = format!("{range:?} is outside a body of {} bytes", location.length);
@@ -169,15 +175,35 @@ struct OpenSegment {
 impl BodyWriter {
     /// Appends the bodies, and returns their locations once all are durable.
     pub fn write<B: AsRef<[u8]>>(&mut self, bodies: &[B]) -> io::Result<Vec<Location>> {
-        let written = self.append_and_sync(bodies);
-        if written.is_err() {
-            // Neither its length nor its unsynced pages can be trusted now.
-            self.segment = None;
-        }
-        written.map_err(|error| folders::naming(&self.bodies.0.path, error))
+        let locations = self.append(bodies)?;
+        self.sync().map(|()| locations)
     }
 
-    fn append_and_sync<B: AsRef<[u8]>>(&mut self, bodies: &[B]) -> io::Result<Vec<Location>> {
+    /// Appends the bodies, which are durable only after [`sync`](Self::sync).
+    pub fn append<B: AsRef<[u8]>>(&mut self, bodies: &[B]) -> io::Result<Vec<Location>> {
+        let appended = self.try_append(bodies);
+        appended.map_err(|error| self.abandon_segment(error))
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        let Some(segment) = &self.segment else {
+            return Ok(());
+        };
+        let length = segment.length;
+        (segment.file.sync_data()).map_err(|error| self.abandon_segment(error))?;
+        self.uncache_flooded(length);
+        Ok(())
+    }
+
+    /// Neither its length nor its unsynced pages can be trusted after a failure.
+    fn abandon_segment(&mut self, error: io::Error) -> io::Error {
+        if let Some(segment) = self.segment.take() {
+            folders::uncache(&segment.file, u32::MAX.into());
+        }
+        folders::naming(&self.bodies.0.path, error)
+    }
+
+    fn try_append<B: AsRef<[u8]>>(&mut self, bodies: &[B]) -> io::Result<Vec<Location>> {
         let mut locations = Vec::with_capacity(bodies.len());
         for body in bodies {
             let segment = match self.segment.take() {
@@ -191,10 +217,6 @@ impl BodyWriter {
                 None => OpenSegment::create(&self.bodies)?,
             };
             locations.push(self.segment.insert(segment).append(body.as_ref())?);
-        }
-        if let Some(segment) = self.segment.as_ref().filter(|_| !bodies.is_empty()) {
-            segment.file.sync_data()?;
-            self.uncache_flooded(segment.length);
         }
         Ok(locations)
     }

@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -61,9 +62,8 @@ impl Index {
     /// Syncs first: what a killed process wrote may be readable without being durable.
     pub fn recover(&mut self) -> io::Result<Recovered> {
         let (done, synced) = std::sync::mpsc::channel();
-        self.sync(vec![Completion::new(Box::new(move |result| {
-            drop(done.send(result))
-        }))])?;
+        let completion = Completion::new(Box::new(move |result| drop(done.send(result))));
+        self.sync(vec![completion], None)?;
         synced.recv().map_err(io::Error::other)??;
 
         let state = self.0.log_state();
@@ -110,9 +110,9 @@ impl Index {
         self.0.purge(Borsh(through)).map(drop)
     }
 
-    /// Starts a sync, and leaves it to finish the completions.
-    pub fn sync(&mut self, completions: Vec<Completion>) -> io::Result<()> {
-        self.0.flush(true, Some(Group(completions)))
+    /// Starts a sync, and leaves it to finish the completions once `bodies` are synced too.
+    pub fn sync(&mut self, completions: Vec<Completion>, bodies: Option<Synced>) -> io::Result<()> {
+        self.0.flush(true, Some(Group(completions, bodies)))
     }
 }
 
@@ -149,10 +149,14 @@ impl Drop for Completion {
     }
 }
 
-pub struct Group(Vec<Completion>);
+pub type Synced = Receiver<io::Result<()>>;
+
+pub struct Group(Vec<Completion>, Option<Synced>);
 
 impl raft_log::Callback for Group {
     fn send(self, synced: io::Result<()>) {
+        let bodies = self.1.map_or(Ok(Ok(())), |bodies| bodies.recv());
+        let synced = synced.and(bodies.unwrap_or_else(|gone| Err(io::Error::other(gone))));
         for mut completion in self.0 {
             match &synced {
                 Ok(()) => completion.finish(Ok(())),

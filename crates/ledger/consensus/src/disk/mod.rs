@@ -1,12 +1,13 @@
 //! The log on real files: payloads in [`Bodies`], and their order in a raft-log index.
 //!
-//! One thread writes and syncs a group of payloads, then hands their locations to the index, whose
-//! own thread syncs them while the next group is written. So the index never names a payload that
-//! is not durable.
+//! One thread writes and syncs a group of payloads, while the index's own thread syncs their
+//! locations. A write is reported durable when both are. After a crash the index may thus name a
+//! payload that was never stored, and [`repair`] drops it as it would a damaged one.
 
 mod index;
 mod repair;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::mpsc;
@@ -50,6 +51,10 @@ impl FileDisk {
             alarms,
             ..index.recover()?
         };
+        let locations = recovered.entries.iter().filter_map(|(_, at)| *at);
+        for segment in BTreeSet::from_iter(locations.map(|at| at.segment)) {
+            bodies.sync(segment)?;
+        }
 
         let (queue, queued) = mpsc::channel();
         let body_writer = bodies.writer();
@@ -113,7 +118,13 @@ fn write_groups(queued: &mpsc::Receiver<Queued>, mut bodies: BodyWriter, mut ind
                 .for_each(|completion| completion.fail(&error));
             return;
         }
-        if index.sync(completions).is_err() {
+        let (bodies_synced, await_bodies) = mpsc::sync_channel(1);
+        if index.sync(completions, Some(await_bodies)).is_err() {
+            return;
+        }
+        let synced = bodies.sync();
+        let failed = synced.is_err();
+        if bodies_synced.send(synced).is_err() || failed {
             return;
         }
     }
@@ -126,7 +137,7 @@ fn write_group(
     index: &mut Index,
 ) -> io::Result<()> {
     let all_payloads: Vec<_> = writes.iter().flat_map(payloads).collect();
-    let mut locations = bodies.write(&all_payloads)?.into_iter();
+    let mut locations = bodies.append(&all_payloads)?.into_iter();
     for (write, completion) in writes.iter().zip(completions) {
         match write {
             Write::Vote(vote) => index.save_vote(*vote)?,

@@ -111,6 +111,7 @@ mod tests {
     use std::os::unix::fs::FileExt;
 
     use super::*;
+    use crate::disk::FileDisk;
 
     /// An index that has just rotated, with the paths of the full chunk and of its successor.
     fn rotated() -> (tempfile::TempDir, u64, [std::path::PathBuf; 2]) {
@@ -172,6 +173,35 @@ mod tests {
         let refusal = Index::open(folder.path(), 3, &mut Vec::new()).err();
         assert!(refusal.unwrap().to_string().contains("is damaged at byte"));
         assert_eq!(file.metadata().unwrap().len(), length);
+    }
+
+    #[test]
+    fn a_power_cut_that_spares_a_location_but_not_its_payload_drops_that_entry() {
+        let folder = tempfile::tempdir().unwrap();
+        let bodies = Bodies::open(&folder.path().join("bodies")).unwrap();
+        let locations = bodies.writer().write(&[[7; 100]; 3]).unwrap();
+        let mut index = Index::open(folder.path(), 3, &mut Vec::new()).unwrap();
+        for (index_in_log, location) in (0..).zip(&locations) {
+            let position = Position {
+                term: 1,
+                index: index_in_log,
+            };
+            index.append(position, Some(*location)).unwrap();
+        }
+        drop(index);
+        let mut segments = fs::read_dir(folder.path().join("bodies")).unwrap();
+        let segment = segments.next().unwrap().unwrap().path();
+        let segment = File::options().write(true).open(segment).unwrap();
+
+        for (length, kept) in [(locations[2].offset, 2), (0, 0)] {
+            segment.set_len(length.into()).unwrap();
+            let bodies = Bodies::open(&folder.path().join("bodies")).unwrap();
+            let (disk, recovered) = FileDisk::open(folder.path(), 3, bodies, None).unwrap();
+            assert_eq!(recovered.entries.len(), kept);
+            let (queue, thread) = disk.writer.lock().take().unwrap();
+            drop(queue);
+            thread.join().unwrap();
+        }
     }
 
     #[test]
