@@ -17,7 +17,7 @@ use crate::node::Node;
 use crate::raft::{self, Raft, convert};
 use crate::transport::AppendReplies;
 use crate::wire::{self, Report, Standing, reply, request};
-use crate::{Phase, Position};
+use crate::{Phase, Position, Status};
 
 pub async fn call(node: &Node, request: request::Kind) -> anyhow::Result<reply::Kind> {
     use {reply::Kind as Reply, request::Kind as Request};
@@ -55,6 +55,12 @@ pub fn append(
         if !matches!(result, Err(AppendError::HigherVote(_))) {
             let mut member = node.member.lock();
             member.leader_heard_at = member.leader_heard_at.max(came_at);
+            let term = node.log.state.get().vote.term;
+            let is_news = |known: &Status| known.leader.is_none() || known.term != term;
+            drop(member);
+            if is_news(&node.status.borrow()) {
+                node.refresh_status();
+            }
         }
         Ok(convert::append_reply_to_wire(result))
     });

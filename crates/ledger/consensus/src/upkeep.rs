@@ -14,13 +14,13 @@ use crate::raft::convert;
 use crate::wire::{Empty, reply, request};
 use crate::{Phase, Position, serve};
 
-const STATUS_INTERVAL: Duration = Duration::from_millis(20);
 const PURGE_INTERVAL: Duration = Duration::from_millis(250);
 
+/// Notices silence. What arrives is published where it arrives.
 pub async fn publish_status(node: Arc<Node>) -> anyhow::Result<()> {
     loop {
         node.refresh_status();
-        sleep(STATUS_INTERVAL).await;
+        sleep(HEARTBEAT).await;
     }
 }
 

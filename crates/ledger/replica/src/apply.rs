@@ -19,8 +19,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{attest::Attester, checkpoint::CheckpointStore, health::Health, rules::Timeline};
 
-/// Applied blocks that may wait for attestations or for the archive. Each holds its entries.
-const MAX_UNPUBLISHED_BLOCKS: u64 = 16;
+/// Applied blocks that may wait for attestations or for the archive. Each holds its entries, and
+/// the tip must stay fresh behind them.
+const MAX_UNPUBLISHED_BLOCKS: u64 = 8;
 
 pub enum Step {
     Apply(ClosedBlock),

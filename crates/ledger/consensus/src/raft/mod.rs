@@ -134,6 +134,8 @@ fn config() -> Config {
     Config {
         cluster_name: "tally".into(),
         heartbeat_interval: millis(HEARTBEAT),
+        // An answered append does as well.
+        heartbeat_min_interval: Some(millis(HEARTBEAT)),
         // `campaign` decides when to stand. Raft takes its lease from the longer time-out.
         enable_elect: false,
         election_timeout_min: millis(LEASE / 2),

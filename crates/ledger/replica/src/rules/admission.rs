@@ -65,9 +65,10 @@ impl Admission {
         }
     }
 
+    /// While closes wait, so does a new stream: else reconnecting would be a way to more credit.
     pub fn handle_opened(&mut self, id: StreamId) {
         let stream = Stream {
-            credit: self.allowance(),
+            credit: self.allowance() * u64::from(self.may_close()),
             ..Stream::default()
         };
         self.streams.insert(id, stream);
@@ -100,7 +101,7 @@ impl Admission {
         let (share, interval) = std::mem::replace(&mut self.open, (self.share, next_interval));
         let (mut is_full, mut busy_streams, allowance) = (false, 0, self.allowance());
         for stream in self.streams.values_mut() {
-            is_full |= stream.received >= stream.credit;
+            is_full |= stream.received >= stream.credit.max(1);
             busy_streams += u64::from(stream.received > stream.received_at_close);
             stream.received_at_close = stream.received;
             // What a long entry took beyond its credit comes out of the next.

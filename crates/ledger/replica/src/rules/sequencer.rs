@@ -15,9 +15,9 @@ use super::{Admission, Closer, NoCredit, PoolWait, StreamId, Timeline};
 
 /// Entries wait this long for others to share their syncs and messages with. That delays no
 /// payment, since a close takes along whatever waits.
-pub const GATHER_FOR: Duration = HICCUP.checked_div(4).unwrap();
+pub const GATHER_FOR: Duration = HICCUP.checked_div(2).unwrap();
 /// So much goes at once, which keeps the last write before a close short.
-const GATHER_BYTES: usize = 256 << 10;
+const GATHER_BYTES: usize = 512 << 10;
 /// What a gateway reported counts for this long.
 const HINT_LASTS: Duration = STALL.checked_div(2).unwrap();
 /// The leader keeps in memory what its own ledger has not applied. One that lags has long handed
@@ -184,6 +184,7 @@ impl Sequencer {
             stored: stream.stored,
             credit_bytes: self.admission.credit(id),
             leader: self.leader,
+            open_for_us: self.closer.due_at().saturating_sub(now).as_micros() as u32,
             others_delay_ms: others.filter_map(|(_, hint)| hint.delay_ms).min(),
         };
         Some((id, grant))

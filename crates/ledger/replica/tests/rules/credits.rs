@@ -145,6 +145,9 @@ fn a_stall_makes_no_run_of_blocks_and_admits_no_more_than_their_credit() {
     }
     assert_eq!(closes, MAX_UNPROVED_BLOCKS);
     assert!(entries * ENTRY_BYTES < 9 << 20, "{entries}");
+    leader.sequencer.handle_opened(1);
+    assert_eq!(leader.send(ms(60_000), 1), Err(NoCredit));
+    leader.sequencer.handle_ended(1);
     leader.prove(ms(60_000), true);
     assert!(leader.poll(ms(60_000)).1.is_some());
     assert!(leader.send(ms(60_000), 0).is_ok());
@@ -166,6 +169,7 @@ fn entries_share_a_write_and_a_close_takes_along_whatever_waits() {
     leader.send(ms(10), 0).unwrap();
     leader.send(ms(20), 1).unwrap();
     assert_eq!(leader.poll(ms(20)), (0, None));
+    assert_eq!(leader.grants[0].open_for_us, 105_000);
     assert_eq!(leader.poll(ms(10) + GATHER_FOR), (2, None));
     assert_eq!(leader.send(ms(124), 0), Ok(2));
     assert!(matches!(leader.poll(ms(125)), (1, Some(_))));

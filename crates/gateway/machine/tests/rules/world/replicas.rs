@@ -189,6 +189,7 @@ impl World {
             credit_bytes: offers.credit,
             leader: self.leader as u32,
             others_delay_ms: self.others_delay_ms,
+            ..pb::Grant::default()
         };
         let stream = offers.stream;
         self.answer_after(offers.replica, move |it, _| {
