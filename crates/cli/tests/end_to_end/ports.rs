@@ -20,13 +20,18 @@ const SERVICES: [(Role, &str, &[Role]); 7] = [
     (
         Role::Replica,
         "tally.v1.Replica",
-        &[Role::Gateway, Role::Dispatcher, Role::Operator],
+        &[
+            Role::Gateway,
+            Role::Dispatcher,
+            Role::Operator,
+            Role::Replica,
+        ],
     ),
     (Role::Replica, "tally.peer.v1.Blocks", &[Role::Replica]),
     (
         Role::Replica,
         "tally.v1.Tally",
-        &[Role::Gateway, Role::Operator],
+        &[Role::Gateway, Role::Dispatcher, Role::Operator],
     ),
     (Role::Dispatcher, "tally.pool.v1.Jobs", &[Role::Gateway]),
     (Role::Dispatcher, "tally.pool.v1.Work", &[Role::Prover]),

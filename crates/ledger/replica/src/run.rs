@@ -241,7 +241,7 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
         .service(consensus.service(), &[Role::Replica])
         .service(peers::server(attester, archive, health), &[Role::Replica])
         .service(service.into_server(), service::CALLERS)
-        .calls(reads, service::CLIENTS);
+        .calls(reads, service::READERS);
     (stages.running).spawn(server.serve(listener, stages.stop.clone()));
     Ok(consensus)
 }

@@ -24,8 +24,10 @@ use crate::{
     offers::{Grants, Offers},
 };
 
-/// Who may order entries and read.
-pub const CLIENTS: &[Role] = &[Role::Gateway, Role::Operator];
+/// A dispatcher reads the paths of old anchors.
+pub const READERS: &[Role] = &[Role::Gateway, Role::Operator, Role::Dispatcher];
+/// Who may order entries and list the accounts.
+const CLIENTS: &[Role] = &[Role::Gateway, Role::Operator];
 /// Followers relay the gateways' entries.
 const SENDERS: &[Role] = &[Role::Gateway, Role::Operator, Role::Replica];
 /// Dispatchers follow the feed too, for references and revoked keys.

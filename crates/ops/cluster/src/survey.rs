@@ -59,7 +59,7 @@ impl Survey {
             return Some("no gateway serves wallets".to_owned());
         }
         let slots = self
-            .of(Role::Dispatcher)
+            .ready(Role::Dispatcher)
             .map(|it| self.metric(it, "pool_slots"));
         if slots.sum::<f64>() == 0.0 {
             return Some("the pool has no provers".to_owned());
@@ -87,7 +87,23 @@ impl Survey {
             (wait > STALL.as_secs_f64()).then(|| format!("they wait {wait:.0} s for the pool"));
         let alarmed = self.reports.iter().filter(|it| it.status.alarm.is_some());
         let alarms = alarmed.map(|it| format!("{} has an alarm", it.node));
-        no_spare.into_iter().chain(queue).chain(alarms).collect()
+        // Each replica judges all of them, and one voice for each is enough.
+        let judged = self
+            .of(Role::Replica)
+            .filter_map(|it| it.status.details["slow"].as_array());
+        let slow = judged
+            .flatten()
+            .filter_map(|it| it.as_str()?.split_once(':'));
+        let slow: BTreeMap<_, _> = slow.collect();
+        let slow = slow
+            .into_iter()
+            .map(|(node, why)| format!("{node} is slow:{why}"));
+        no_spare
+            .into_iter()
+            .chain(queue)
+            .chain(slow)
+            .chain(alarms)
+            .collect()
     }
 
     fn of(&self, role: Role) -> impl Iterator<Item = &NodeReport> {
