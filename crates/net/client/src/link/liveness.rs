@@ -11,6 +11,8 @@ use tokio::time::Instant;
 
 /// What a proxy or a radio may pass on in one piece: two TLS records.
 const BURST_BYTES: usize = 32 << 10;
+/// A link is taken to keep up at least this part of its best recent rate, either way.
+const RATE_DROP: u32 = 8;
 /// A busy link measures its round trip this often.
 const MEASURE_EVERY: Duration = STALL;
 
@@ -61,6 +63,14 @@ pub(super) enum Verdict {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Heard {
+    Message,
+    PartOfAMessage,
+    /// The server says that our bytes are arriving.
+    Filler,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Ping {
     None,
     Wanted,
@@ -72,12 +82,16 @@ pub(super) struct Liveness {
     pub is_late: bool,
     /// The handshake is done, or a datagram acknowledged. Until then an answer is due at once.
     pub is_greeted: bool,
-    /// Part of a message has arrived, or the server has said that part of ours has.
-    pub is_in_transfer: bool,
+    last_heard: Heard,
     silence: Duration,
     stirred: bool,
-    /// Written since the server was last heard.
-    unheard_bytes: usize,
+    /// Something has been written since the server was last heard.
+    has_written: bool,
+    /// Of the calls written since the last whole message came.
+    largest_call: usize,
+    bytes_this_check: u64,
+    /// The most that came in one check period, fading.
+    most_bytes_in_a_check: u64,
     ping: Ping,
     measured_at: Option<Instant>,
 }
@@ -88,10 +102,13 @@ impl Liveness {
             patience,
             is_late: false,
             is_greeted: false,
-            is_in_transfer: false,
+            last_heard: Heard::Message,
             silence: Duration::ZERO,
             stirred: false,
-            unheard_bytes: 0,
+            has_written: false,
+            largest_call: 0,
+            bytes_this_check: 0,
+            most_bytes_in_a_check: 0,
             ping: Ping::None,
             measured_at: None,
         }
@@ -99,15 +116,28 @@ impl Liveness {
 
     /// Any sign of life.
     pub fn stir(&mut self) {
-        (self.stirred, self.is_late, self.unheard_bytes) = (true, false, 0);
+        (self.stirred, self.is_late, self.has_written) = (true, false, false);
     }
 
-    pub fn wrote(&mut self, bytes: usize) {
-        self.unheard_bytes += bytes;
+    pub fn wrote_call(&mut self, bytes: usize) {
+        (self.has_written, self.largest_call) = (true, self.largest_call.max(bytes));
+    }
+
+    pub fn read(&mut self, bytes: u64, last: Heard) {
+        self.bytes_this_check += bytes;
+        self.last_heard = last;
+        if last == Heard::Message {
+            self.largest_call = 0;
+        }
+    }
+
+    /// A message is on its way, in either direction.
+    pub fn is_in_transfer(&self) -> bool {
+        self.last_heard != Heard::Message
     }
 
     pub fn expects_a_sign(&self) -> bool {
-        self.unheard_bytes > 0 || self.ping != Ping::None
+        self.has_written || self.ping != Ping::None || self.is_in_transfer()
     }
 
     pub fn want_ping(&mut self) {
@@ -147,6 +177,10 @@ impl Liveness {
         } else {
             self.silence + patience.check_period()
         };
+        if stirred {
+            let faded = self.most_bytes_in_a_check * 7 / 8;
+            self.most_bytes_in_a_check = faded.max(mem::take(&mut self.bytes_this_check));
+        }
         if !is_owed {
             self.is_late = false;
             return Verdict::Idle;
@@ -159,17 +193,25 @@ impl Liveness {
         if (self.measured_at).is_some_and(|at| self.silence >= ping_after || is_stale(at)) {
             self.want_ping();
         }
-        let burst = match self.is_in_transfer {
-            true => BURST_BYTES,
-            false => self.unheard_bytes.min(BURST_BYTES),
-        };
-        let burst = Duration::from_secs(burst as u64) / patience.slowest_bytes_per_second as u32;
-        let late_after = ping_after + patience.quiet / 2 + round_trip.late_after() + burst;
+        let late_after =
+            ping_after + patience.quiet / 2 + round_trip.late_after() + self.burst_time();
         self.is_late = self.silence >= late_after;
         match self.is_late {
             true if self.silence >= late_after + patience.dead_after => Verdict::Dead,
             true => Verdict::Late,
             false => Verdict::Waiting,
         }
+    }
+
+    /// How long the next piece of a large message may take.
+    fn burst_time(&self) -> Duration {
+        let bytes = match self.last_heard {
+            Heard::PartOfAMessage => BURST_BYTES,
+            Heard::Message | Heard::Filler => self.largest_call.min(BURST_BYTES),
+        };
+        let period = self.patience.check_period() * RATE_DROP;
+        let measured = self.most_bytes_in_a_check as f64 / period.as_secs_f64();
+        let rate = measured.max(self.patience.slowest_bytes_per_second as f64);
+        Duration::from_secs_f64(bytes as f64 / rate)
     }
 }

@@ -20,7 +20,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::{Shared, state::State};
+use super::{Shared, liveness::Heard, state::State};
 use crate::wire::Wire;
 
 /// A TLS record.
@@ -145,22 +145,26 @@ impl Session<'_> {
         let before = std::mem::replace(&mut self.heard, self.wire.received());
         if read.is_ready() || self.heard > before {
             self.reader.push(chunk.filled());
-            let (replies, ended_whole) = self.take_frames().map_err(io::Error::other)?;
-            let in_transfer = !ended_whole || self.reader.held() > 0;
-            self.link.state.lock().liveness.is_in_transfer = in_transfer;
+            let (replies, last) = self.take_frames().map_err(io::Error::other)?;
+            self.link
+                .state
+                .lock()
+                .liveness
+                .read(self.heard - before, last);
             self.link.hear(replies);
         }
         read.map(Ok)
     }
 
-    /// Returns the replies, and whether the last frame was a message.
-    fn take_frames(&mut self) -> Result<(Vec<(u64, ReplyBody)>, bool), Refusal> {
-        let (link, mut replies, mut ended_whole) = (self.link, Vec::new(), false);
+    /// Returns the replies, and what came last.
+    fn take_frames(&mut self) -> Result<(Vec<(u64, ReplyBody)>, Heard), Refusal> {
+        let (link, mut replies, mut last) = (self.link, Vec::new(), Heard::PartOfAMessage);
         while let Some(frame) = self.reader.next_frame()? {
-            ended_whole = frame != Frame::Filler;
             let Frame::Message(message) = frame else {
+                last = Heard::Filler;
                 continue;
             };
+            last = Heard::Message;
             if message.is_empty() {
                 let round_trip = link.state.lock().liveness.handle_pong(Instant::now());
                 round_trip.inspect(|&sample| link.memory.lock().observe(sample));
@@ -178,6 +182,9 @@ impl Session<'_> {
                 }
             }
         }
-        Ok((replies, ended_whole))
+        if self.reader.held() > 0 {
+            last = Heard::PartOfAMessage;
+        }
+        Ok((replies, last))
     }
 }

@@ -237,13 +237,14 @@ impl State {
             && let Some((id, body)) = self.unwritten.pop_first()
         {
             self.flights.entry(id).and_modify(|it| it.is_written = true);
-            bytes += body.encoded_len();
+            let length = body.encoded_len();
+            self.liveness.wrote_call(length);
+            bytes += length;
             calls.push(pb::Call {
                 id,
                 body: Some(body),
             });
         }
-        self.liveness.wrote(bytes);
         let cancels = mem::take(&mut self.cancels);
         (!calls.is_empty() || !cancels.is_empty()).then_some(move || {
             let mut message = Writer::default();
@@ -299,7 +300,7 @@ impl State {
     /// Small payments that a live server has held for too long, each once. Time in which the link
     /// was busy with a large message does not count.
     pub fn overdue(&mut self, now: Instant, round_trip: RoundTrip) -> Vec<OnErrand> {
-        let excused = self.liveness.is_in_transfer || !self.liveness.is_greeted;
+        let excused = self.liveness.is_in_transfer() || !self.liveness.is_greeted;
         let mut overdue = Vec::new();
         for (&id, flight) in self.flights.range_mut(self.first_in_time..) {
             if excused {
@@ -323,7 +324,6 @@ impl State {
         self.waiting[Wait::Read as usize] + self.waiting[Wait::SmallPayment as usize] > 0
             || !self.is_open
             || self.liveness.expects_a_sign()
-            || self.liveness.is_in_transfer
     }
 
     /// No call is in flight, and the next would be better off on a new connection.
@@ -332,7 +332,7 @@ impl State {
             && (!self.is_open
                 || self.is_writing
                 || self.liveness.is_late
-                || self.liveness.is_in_transfer)
+                || self.liveness.is_in_transfer())
     }
 
     /// How long to sleep while nothing is owed.

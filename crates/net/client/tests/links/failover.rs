@@ -161,3 +161,26 @@ async fn a_unary_refusal_has_a_standard_code_and_a_retry_hint() {
     assert_eq!(short.code(), tonic::Code::InvalidArgument);
     assert!(short.message().contains("account id"));
 }
+
+/// Calls that pile up behind a frozen server are no sign of a slow upload.
+#[tokio::test]
+async fn a_busy_link_finds_a_frozen_server_as_soon_as_a_quiet_one() {
+    let (_thaw, frozen) = mpsc::channel();
+    let network = Network::serve([Script::Freezes(frozen.into())]).await;
+    let (quiet, busy) = (network.back_end().await, network.back_end().await);
+    quiet.send(payment(1000), drop);
+    eventually("it freezes", || network.servers[0].calls.lock().len() == 1).await;
+    // Nothing more will come over the network, so time can be exact.
+    tokio::time::pause();
+    let start = tokio::time::Instant::now();
+    let mut found = [None; 2];
+    while found.contains(&None) {
+        busy.send(payment(1000), drop);
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        for (found, client) in found.iter_mut().zip([&quiet, &busy]) {
+            *found = found.or((!client.is_up()).then(|| start.elapsed()));
+        }
+    }
+    let [quiet, busy] = found.map(Option::unwrap);
+    assert!(busy < quiet + Duration::from_secs(2), "{quiet:?}, {busy:?}");
+}
