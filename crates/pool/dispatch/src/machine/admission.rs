@@ -53,7 +53,7 @@ impl<J: Job> Dispatcher<J> {
             self.line.leave(ticket);
         } else if !request.moved {
             self.counters.offered[applicant.class] += 1;
-            self.new_payments.since_sample += u64::from(applicant.class == Class::Payment);
+            self.arrivals_of[applicant.class].since_sample += 1;
         }
         let deadline = now.saturating_add(request.time_left);
         if !self.is_in_time(now, deadline) {
@@ -78,6 +78,7 @@ impl<J: Job> Dispatcher<J> {
             rank: Rank {
                 place,
                 arrival: self.arrivals,
+is_heavy: false,
             },
             admitted: now,
             deadline,
@@ -194,7 +195,11 @@ impl<J: Job> Dispatcher<J> {
         place: Time,
         cause: Cause,
     ) -> Refusal {
-        let expected_wait = self.expected_wait(now, applicant.class, place);
+        let in_queue = self.expected_wait(now, applicant.class, place);
+        let in_line = match cause {
+            Cause::Full => self.time_in_line(applicant.class, place),
+            _ => Duration::ZERO,
+        };
         // A hiccup looks just like the start of a surge, and nobody can be called back early. So an
         // overload is trusted to last only as long again as it has.
         let latest = now
@@ -202,7 +207,7 @@ impl<J: Job> Dispatcher<J> {
             .min(self.config.max_come_back);
         let spread = 1.0 - COME_BACK_SPREAD * f64::from(applicant.account as u8) / 256.0;
         let retry_after =
-            ((expected_wait / 2).min(latest).mul_f64(spread)).max(self.config.min_come_back);
+            ((in_line + in_queue / 2).min(latest).mul_f64(spread)).max(self.config.min_come_back);
         let ticket = Ticket {
             applicant,
             place,
@@ -214,9 +219,17 @@ impl<J: Job> Dispatcher<J> {
         Refusal {
             cause,
             retry_after,
-            expected_wait,
-            ticket: Some(ticket),
+expected_wait: in_line + in_queue,
+ticket: Some(ticket),
         }
+    }
+
+    /// How long until a full queue has taken in the ticket holders before this place. They are
+    /// those who came since the last one in the queue did.
+    fn time_in_line(&self, class: Class, place: Time) -> Duration {
+        let last = self.queue.last(&[class]).map_or(place, |(rank, _)| rank.place);
+        let overload = self.arrivals_of[class].per_second / self.service_rate(class);
+        place.saturating_sub(last).mul_f64(overload.max(1.0))
     }
 
     /// The time to a proof for this place, if the pool stays as it is.
@@ -248,7 +261,7 @@ impl<J: Job> Dispatcher<J> {
             Class::BulkClaim => Class::Claim,
         };
         // A backlog counts as the rate that would clear it in a second.
-        let for_payments = self.new_payments.per_second + queued.payments as f64;
+        let for_payments = self.arrivals_of.payments.per_second + queued.payments as f64;
         let all_claims = guaranteed.max(capacity - for_payments);
         all_claims - (queued[rival] as f64).min(all_claims / 2.0)
     }

@@ -82,7 +82,8 @@ impl<J: Job> Dispatcher<J> {
             }
         }
         self.try_suspect(now, prover, lease.started);
-        self.after_answer(now, prover);
+self.after_answer(now, prover);
+self.send_spare(now, prover);
     }
 
     pub fn handle_bad_witness(
@@ -169,7 +170,7 @@ impl<J: Job> Dispatcher<J> {
             false => now + self.proof_time,
         };
         let entry = &self.jobs[&id];
-        let (class, was_queued) = (entry.class, entry.waiting == Waiting::InQueue);
+        let (class, rank, was_queued) = (entry.class, entry.rank, entry.waiting == Waiting::InQueue);
         let is_in_time = self.is_in_time(starts, entry.deadline);
         if !is_in_time && entry.unanswered == 0 {
             return self.drop_late(now, id);
@@ -179,7 +180,7 @@ impl<J: Job> Dispatcher<J> {
             return;
         }
         if was_queued {
-            self.queue.count_turn(class);
+            self.queue.count_turn(class, rank);
         }
         let entry = self.jobs.get_mut(&id).expect("it was just found");
         self.counters.second_attempts += u64::from(entry.attempts > 0);
@@ -210,7 +211,6 @@ impl<J: Job> Dispatcher<J> {
             self.dismiss(now, prover, Dismissal::Drained);
         }
         self.fill_slots(now);
-        self.send_spare(now, prover);
     }
 
     /// A slot would stand empty for a round trip between two jobs, so a full prover gets one more

@@ -97,7 +97,7 @@ pub struct Dispatcher<J: Job> {
     last_idle: Time,
     /// When there last was a slot at all.
     last_staffed: Option<Time>,
-    new_payments: Rate,
+    arrivals_of: ByClass<Rate>,
     /// Payments that leave the queue because their time ran out.
     lapsing_payments: Rate,
     last_sample: Time,
@@ -141,7 +141,7 @@ impl<J: Job> Dispatcher<J> {
             block_interval: Duration::ZERO,
             last_idle: Time::ZERO,
             last_staffed: None,
-            new_payments: Rate::default(),
+            arrivals_of: ByClass::default(),
             lapsing_payments: Rate::default(),
             last_sample: Time::ZERO,
             counters: Counters::default(),
@@ -233,7 +233,7 @@ impl<J: Job> Dispatcher<J> {
         }
         if now >= self.last_sample + SAMPLE_INTERVAL {
             let after = now - std::mem::replace(&mut self.last_sample, now);
-            self.new_payments.sample(after);
+            for class in Class::ALL { self.arrivals_of[class].sample(after); }
             self.lapsing_payments.sample(after);
             self.line.forget_absent(now);
             self.strikes.retain(|_, strikes| strikes.until > now);

@@ -8,12 +8,15 @@ use super::{ByClass, Class, Time};
 pub(super) struct Rank {
     pub place: Time,
     pub arrival: u64,
+/// Its account has many jobs here. Such jobs get every other turn at most, while others wait.
+pub is_heavy: bool,
 }
 
 /// Admitted jobs that wait for their first slot.
 pub(super) struct Queue<Id> {
-    /// Each job with its size.
-    jobs: ByClass<BTreeMap<Rank, (Id, usize)>>,
+    /// Each job with its size: the light ones, and the heavy ones.
+jobs: ByClass<[BTreeMap<Rank, (Id, usize)>; 2]>,
+last_was_heavy: ByClass<bool>,
     census: ByClass<Census>,
     bytes: ByClass<u64>,
     payments_since_claim: u32,
@@ -24,6 +27,7 @@ impl<Id: Copy> Queue<Id> {
     pub fn new() -> Self {
         Self {
             jobs: ByClass::default(),
+last_was_heavy: ByClass::default(),
             census: ByClass::default(),
             bytes: ByClass::default(),
             payments_since_claim: 0,
@@ -44,23 +48,23 @@ impl<Id: Copy> Queue<Id> {
     }
 
     pub fn push(&mut self, class: Class, rank: Rank, id: Id, bytes: usize) {
-        self.jobs[class].insert(rank, (id, bytes));
+        self.jobs[class][usize::from(rank.is_heavy)].insert(rank, (id, bytes));
         self.census[class].add(rank.place);
         self.bytes[class] += bytes as u64;
     }
 
     pub fn remove(&mut self, class: Class, rank: Rank) {
-        if let Some((_, bytes)) = self.jobs[class].remove(&rank) {
+        if let Some((_, bytes)) = self.jobs[class][usize::from(rank.is_heavy)].remove(&rank) {
             self.census[class].remove(rank.place);
             self.bytes[class] -= bytes as u64;
         }
     }
 
     /// Payments, unless none waits or it is a waiting claim's turn.
-    pub fn next_class(&self, claim_every: u32) -> Class {
+    fn next_class(&self, claim_every: u32) -> Class {
         let claims_turn = self.payments_since_claim >= claim_every - 1;
         let claims = self.next_claims();
-        let claims = claims.filter(|_| claims_turn || self.jobs.payments.is_empty());
+        let claims = claims.filter(|_| claims_turn || self.census.payments.total() == 0);
         claims.unwrap_or(Class::Payment)
     }
 
@@ -71,16 +75,21 @@ impl<Id: Copy> Queue<Id> {
         } else {
             [Class::BulkClaim, Class::Claim]
         };
-        order.into_iter().find(|&it| !self.jobs[it].is_empty())
+        order.into_iter().find(|&it| self.census[it].total() > 0)
     }
 
     /// The job whose turn it is.
     pub fn next(&self, claim_every: u32) -> Option<Id> {
-        self.in_order(self.next_class(claim_every)).next()
+        let class = self.next_class(claim_every);
+        let [light, heavy] = self.jobs[class].each_ref().map(BTreeMap::first_key_value);
+        let heavy = heavy.filter(|_| light.is_none() || !self.last_was_heavy[class]);
+        let (_, (id, _)) = light.into_iter().chain(heavy).min_by_key(|(rank, _)| **rank)?;
+        Some(*id)
     }
 
     /// A job of this class got a slot.
-    pub fn count_turn(&mut self, class: Class) {
+    pub fn count_turn(&mut self, class: Class, rank: Rank) {
+self.last_was_heavy[class] = rank.is_heavy;
         if class == Class::Payment {
             self.payments_since_claim = self.payments_since_claim.saturating_add(1);
         } else {
@@ -89,15 +98,15 @@ impl<Id: Copy> Queue<Id> {
         }
     }
 
-    pub fn in_order(&self, class: Class) -> impl Iterator<Item = Id> {
-        self.jobs[class].values().map(|(id, _)| *id)
+    /// The light jobs by place, and then the heavy ones.
+pub fn in_order(&self, class: Class) -> impl Iterator<Item = Id> { self.jobs[class].iter().flat_map(BTreeMap::values).map(|(id, _)| *id)
     }
 
     /// The job with the latest place in any of these classes.
     pub fn last(&self, classes: &[Class]) -> Option<(Rank, Id)> {
         let lasts = classes
             .iter()
-            .filter_map(|it| self.jobs[*it].last_key_value());
+            .flat_map(|it| &self.jobs[*it]).filter_map(BTreeMap::last_key_value);
         let (rank, (id, _)) = lasts.max_by_key(|(rank, _)| **rank)?;
         Some((*rank, *id))
     }

@@ -11,11 +11,12 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 
 use super::admission::MAX_SENIORITY;
+use super::queue::Rank;
 use super::{Applicant, ByClass, Class, Dispatcher, Job, Time};
 
 /// While others wait, one account gets at most one part in this many of its class's proofs.
-const PARTS: usize = 16;
-/// An account with more jobs in the queue is heavy. All heavy ones together get at most half.
+const PARTS: u32 = 16;
+/// An account with more jobs in the queue is heavy, until it has none there.
 const LIGHT_JOBS: usize = 4;
 /// This many bytes count as much as a proof.
 const BYTES_PER_PROOF: f64 = 65_536.0;
@@ -30,19 +31,20 @@ struct Queued<Id> {
 struct Account<Id> {
     jobs: SmallVec<[Queued<Id>; 1]>,
     next_place: ByClass<Time>,
+is_heavy: bool,
 }
 
 /// The accounts that have checked jobs in the queue. Proofs from a time of plenty leave no debt.
 pub(super) struct Shares<Id> {
     accounts: HashMap<u64, Box<Account<Id>>>,
-    heavy: usize,
+    
 }
 
 impl<Id: Copy + PartialEq> Shares<Id> {
     pub fn new() -> Self {
         Self {
             accounts: HashMap::default(),
-            heavy: 0,
+            
         }
     }
 
@@ -52,7 +54,7 @@ impl<Id: Copy + PartialEq> Shares<Id> {
         {
             let jobs = &mut account.get_mut().jobs;
             jobs.remove(index);
-            self.heavy -= usize::from(jobs.len() == LIGHT_JOBS);
+            
             if jobs.is_empty() {
                 account.remove();
             }
@@ -63,19 +65,20 @@ impl<Id: Copy + PartialEq> Shares<Id> {
         self.accounts.get(&account).map_or(&[], |it| &it.jobs)
     }
 
-    /// Returns the job's place. `cost` is the time that its class needs to serve it.
-    fn add(&mut self, account: u64, job: Queued<Id>, earliest: Time, cost: Duration) -> Time {
+    /// Returns the job's place, and whether it is heavy. `cost` is the time that its class needs to serve it.
+    fn add(&mut self, account: u64, job: Queued<Id>, earliest: Time, cost: Duration) -> (Time, bool) {
         let account = self.accounts.entry(account).or_insert_with(|| {
             Box::new(Account {
                 jobs: SmallVec::new(),
                 next_place: ByClass::default(),
+is_heavy: false,
             })
         });
         account.jobs.push(job);
-        self.heavy += usize::from(account.jobs.len() == LIGHT_JOBS + 1);
+        account.is_heavy |= account.jobs.len() > LIGHT_JOBS;
         let place = earliest.max(account.next_place[job.class]);
-        account.next_place[job.class] = place + cost * PARTS.max(2 * self.heavy) as u32;
-        place
+        account.next_place[job.class] = place + cost * PARTS;
+(place, account.is_heavy)
     }
 }
 
@@ -128,10 +131,9 @@ impl<J: Job> Dispatcher<J> {
         let Applicant { account, nonce, .. } = entry.applicant;
         let proofs = 1.0 + entry.job.bytes() as f64 / BYTES_PER_PROOF;
         let cost = Duration::from_secs_f64(proofs / self.service_rate(class));
-        let place = self
-            .shares
-            .add(account, Queued { id, nonce, class }, earliest, cost);
-        self.move_in_queue(id, class, place.min(now + MAX_SENIORITY));
+        let (place, is_heavy) = self.shares.add(account, Queued { id, nonce, class }, earliest, cost);
+        let (place, rank) = (place.min(now + MAX_SENIORITY), self.jobs[&id].rank);
+self.move_in_queue(id, class, Rank { place, is_heavy, ..rank });
     }
 
     /// Only one job of a nonce can commit, and its owner wants the newest: a cancel, or a payment
@@ -143,11 +145,12 @@ impl<J: Job> Dispatcher<J> {
             false => (other, one),
         };
         let [(newer_class, a), (older_class, b)] =
-            [newer, older].map(|id| (self.jobs[&id].class, self.jobs[&id].rank.place));
+            [newer, older].map(|id| (self.jobs[&id].class, self.jobs[&id].rank));
         if newer_class == older_class {
-            self.move_in_queue(newer, newer_class, a.min(b));
+            self.move_in_queue(newer, newer_class, Rank { arrival: a.arrival, ..a.min(b) });
         }
-        self.move_in_queue(older, older_class, a.max(b) + self.proof_time);
+        let place = a.max(b).place + self.proof_time;
+self.move_in_queue(older, older_class, Rank { place, arrival: b.arrival, ..a.max(b) });
     }
 
     fn recency(&self, id: J::Id) -> (Time, u64) {
@@ -155,11 +158,10 @@ impl<J: Job> Dispatcher<J> {
         (entry.asked, entry.rank.arrival)
     }
 
-    fn move_in_queue(&mut self, id: J::Id, class: Class, place: Time) {
-        let entry = self.jobs.get_mut(&id).expect("the job is queued");
-        if (entry.class, entry.rank.place) != (class, place) {
+    fn move_in_queue(&mut self, id: J::Id, class: Class, rank: Rank) { let entry = self.jobs.get_mut(&id).expect("the job is queued");
+        if (entry.class, entry.rank) != (class, rank) {
             self.queue.remove(entry.class, entry.rank);
-            (entry.class, entry.rank.place) = (class, place);
+            (entry.class, entry.rank) = (class, rank);
             self.queue.push(class, entry.rank, id, entry.job.bytes());
         }
     }

@@ -1,25 +1,29 @@
 //! Dispatchers and provers in this process, on real TLS sockets.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use tally_api::Refusal;
-use tally_dispatch::{PoolAdmin, PoolClient, Server};
-use tally_kernel::{AccountState, Draft, SealingSecret, Transaction};
+use tally_dispatch::{PoolAdmin, Server};
+use tally_kernel::{AccountState, Draft, InputNote, Note, SealingSecret, SignedIntent};
 use tally_node::testing::{TestAuthority, loopback_listener};
 use tally_node::{Peer, ProveMode, Role};
+use tally_pool_link::{Event, Job, Reference, Refusal, Start};
 use tally_proof::Verifier;
 use tally_protocol::testing::{TestNetwork, key};
-use tally_protocol::{AccountId, Grant};
+use tally_protocol::{AccountId, BlockPath, Genesis, Grant, Intent, NotePath, Transaction};
 use tally_prover::{Engine, Nodes, Setup};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::gateway::Gateway;
+use crate::ledger::Ledger;
+
 pub const PROVER_KEY: u8 = 200;
-pub const LIFE: Duration = Duration::from_secs(15);
+
 /// Only a hang takes this long.
 const PATIENCE: Duration = Duration::from_secs(40);
 
@@ -36,51 +40,69 @@ pub enum Wire {
 pub struct Network {
     pub chain: TestNetwork,
     pub authority: TestAuthority,
+    pub ledger: Arc<Ledger>,
     pub addresses: Vec<String>,
-    pub client: PoolClient,
+    pub gateway: Gateway,
     pub admin: PoolAdmin,
     pub wires: Vec<watch::Sender<Wire>>,
+    /// From each dispatcher to the replica.
+    pub ledger_wires: Vec<watch::Sender<Wire>>,
     pub stops: Vec<CancellationToken>,
-    _tasks: JoinSet<()>,
+    replica: String,
+    tasks: JoinSet<()>,
 }
 
 impl Network {
     pub fn new(dispatchers: u32) -> Self {
-        let (chain, authority) = (TestNetwork::default(), TestAuthority::new());
-        let (mut addresses, mut wires, mut stops) = (Vec::new(), Vec::new(), Vec::new());
+        Self::over(Ledger::new(), dispatchers)
+    }
+
+    pub fn over(ledger: Arc<Ledger>, dispatchers: u32) -> Self {
+        let (authority, (listener, replica)) = (TestAuthority::new(), loopback_listener());
         let mut tasks = JoinSet::new();
-        for index in 0..dispatchers {
-            let ((listener, behind), (front, address)) = (loopback_listener(), loopback_listener());
-            let server = Server::new(&chain.genesis, &[9; 32]);
-            let tls = authority.identity(Peer::dispatcher(index));
-            let (stop, wire) = (CancellationToken::new(), watch::Sender::new(Wire::Open));
-            let stopped = stop.clone();
-            tasks.spawn(async move { server.serve(&tls, listener, &[], stopped).await.unwrap() });
-            tasks.spawn(proxy(front, behind, wire.subscribe()));
-            addresses.push(address);
-            wires.push(wire);
-            stops.push(stop);
-        }
-        let client = PoolClient::new(&authority.identity(Peer::gateway(0)), &addresses).unwrap();
+        let tls = authority.identity(Peer::replica(0));
+        tasks.spawn(ledger.clone().serve(tls, listener, CancellationToken::new()));
+        let (fronts, addresses): (Vec<_>, Vec<_>) = (0..dispatchers).map(|_| loopback_listener()).unzip();
         let scaler = authority.identity(Peer::new(Role::Scaler, 0));
-        let admin = PoolAdmin::new(scaler.channels(Role::Dispatcher, &addresses).unwrap());
-        Self {
-            chain,
+        let mut network = Self {
+            chain: TestNetwork::default(),
+            gateway: Gateway::new(&authority.identity(Peer::gateway(0)), &addresses),
+            admin: PoolAdmin::new(&scaler, &addresses).unwrap(),
             authority,
+            ledger,
             addresses,
-            client,
-            admin,
-            wires,
-            stops,
-            _tasks: tasks,
+            wires: Vec::new(),
+            ledger_wires: Vec::new(),
+            stops: Vec::new(),
+            replica,
+            tasks,
+        };
+        (fronts.into_iter()).for_each(|front| network.start_dispatcher(front, Vec::new()));
+        network
+    }
+
+    /// `all` is the list of dispatchers in its node.toml.
+    pub fn start_dispatcher(&mut self, front: TcpListener, all: Vec<String>) {
+        let tls = self.authority.identity(Peer::dispatcher(self.stops.len() as u32));
+        let ((listener, behind), (to_ledger, replica)) = (loopback_listener(), loopback_listener());
+        for (wires, front, behind) in [
+            (&mut self.wires, front, behind),
+            (&mut self.ledger_wires, to_ledger, self.replica.clone()),
+        ] {
+            let (wire, changes) = watch::channel(Wire::Open);
+            self.tasks.spawn(proxy(front, behind, changes));
+            wires.push(wire);
         }
+        let (server, stop) = (Server::new(&tls, &self.chain.genesis, &[9; 32]), CancellationToken::new());
+        self.stops.push(stop.clone());
+        (self.tasks).spawn(async move { server.serve(listener, &[replica], &all, stop).await.unwrap() });
     }
 
     /// Starts nodes named `node-0` and up, and waits until the gateway knows of their slots.
     pub async fn provers(&self, count: u32, slots: u32) -> Nodes {
         let mut nodes = self.host(PROVER_KEY, slots);
         (0..count).for_each(|number| nodes.start(&format!("node-{number}")).unwrap());
-        until(async || self.client.slots() == u64::from(count * slots)).await;
+        until(async || self.gateway.outlook().slots == u64::from(count * slots)).await;
         nodes
     }
 
@@ -99,39 +121,81 @@ impl Network {
     }
 
     /// A valid transaction of the account with this number.
-    pub fn transaction(&self, number: u8) -> Transaction {
-        let (genesis, owner) = (&self.chain.genesis, key(number));
-        let account = AccountId::derive(&genesis.network(), &owner.public());
-        let state = AccountState::funded(owner.public(), 100);
-        let draft = Draft::new(account, state, [1; 16], genesis.header());
-        draft.sign(genesis, &owner, Vec::new()).unwrap()
+    pub fn transaction(&self, number: u8) -> SignedIntent {
+        let draft = draft(&self.chain.genesis, number);
+        draft.sign(&self.chain.genesis, &key(number), Vec::new()).unwrap()
     }
 
-    /// Asks once. A proof that comes back must verify.
-    pub async fn ask(&self, transaction: &Transaction, ticket: Bytes) -> Result<(), Refusal> {
-        let Transaction { intent, witness } = transaction;
-        let sealed = witness.seal(&self.chain.genesis, intent.id()).unwrap();
-        let proof = self.client.prove(intent, sealed, ticket, 0, LIFE).await?;
-        Verifier::new(self.chain.genesis.clone())
-            .verify(intent.clone(), &proof)
-            .unwrap();
-        Ok(())
-    }
-
-    /// Proves each account's transaction, coming back when told to as a wallet does.
-    pub async fn prove_all(&self, numbers: std::ops::Range<u8>) {
-        let prove = async |number| {
-            let (transaction, mut ticket) = (self.transaction(number), Bytes::new());
-            while let Err(refusal) = self.ask(&transaction, ticket).await {
-                assert!(refusal.cause().is_temporary(), "{refusal}");
-                tokio::time::sleep(refusal.retry_after()).await;
-                ticket = refusal.ticket;
-            }
+    /// Closes a block with a note for this account, and claims it with that block as the anchor.
+    pub fn claim(ledger: &Ledger, number: u8) -> SignedIntent {
+        let (genesis, owner) = (TestNetwork::default().genesis, key(number));
+        let draft = draft(&genesis, number);
+        let note = Note {
+            recipient: draft.account,
+            amount: 1,
+            serial: [number; 16],
+            memo: String::new(),
+            return_address: None,
+            reclaim: None,
         };
-        let all = futures::future::join_all(numbers.map(prove));
-        tokio::time::timeout(PATIENCE, all)
-            .await
-            .expect("every job is proved");
+        let header = ledger.close(&[note.commitment()]);
+        let path = NotePath { height: header.height, index: 0, path: Vec::new() };
+        let draft = Draft {
+            anchor: Some(header.clone()),
+            blocks: vec![BlockPath { header, path: Vec::new() }],
+            inputs: vec![InputNote { note, path }],
+            ..draft
+        };
+        draft.sign(&genesis, &owner, Vec::new()).unwrap()
+    }
+
+    pub fn job(&self, SignedIntent { intent, witness }: &SignedIntent) -> Job {
+        Job {
+            id: 0,
+            intent: intent.clone(),
+            sealed_witness: witness.seal(&self.chain.genesis, intent.id()).unwrap(),
+            anchor_height: witness.anchor_height(),
+            start: Start::Now,
+            time_left: PATIENCE,
+            waited: Duration::ZERO,
+            own_proof: None,
+            ticket: Default::default(),
+        }
+    }
+
+    /// A proof that comes back must verify.
+    pub async fn ask(&self, job: Job) -> Result<Reference, Refusal> {
+        let intent = job.intent.clone();
+        self.end_of(intent, &mut self.gateway.send(job).1).await
+    }
+
+    pub async fn end_of(&self, intent: Intent, events: &mut UnboundedReceiver<Event>) -> Result<Reference, Refusal> {
+        loop {
+            match next(events).await {
+                Event::Proved { reference, proof, .. } => {
+                    let verifier = Verifier::new(self.chain.genesis.clone());
+                    verifier.verify(Transaction { intent, reference }, &proof).unwrap();
+                    return Ok(reference);
+                }
+                Event::Refused { refusal, .. } => return Err(refusal),
+                _ => {}
+            }
+        }
+    }
+
+    /// Proves each account's transaction, and none may be refused.
+    pub async fn prove_all(&self, numbers: std::ops::Range<u8>) {
+        let prove = async |number| self.ask(self.job(&self.transaction(number))).await.unwrap();
+        futures::future::join_all(numbers.map(prove)).await;
+    }
+
+    /// How many provers each dispatcher has.
+    pub async fn split(&self) -> Vec<usize> {
+        self.names().await.iter().map(Vec::len).collect()
+    }
+
+    pub async fn until_height(&self, height: u64) {
+        until(async || self.gateway.outlook().height == Some(height)).await;
     }
 
     /// The names of each dispatcher's provers. One that does not answer has none.
@@ -159,6 +223,17 @@ impl Network {
         })
         .await;
     }
+}
+
+fn draft(genesis: &Genesis, number: u8) -> Draft {
+    let owner = key(number).public();
+    let account = AccountId::derive(&genesis.network(), &owner);
+    Draft::new(account, AccountState::funded(owner, 100), [1; 16], u64::MAX >> 20)
+}
+
+pub async fn next<T>(events: &mut UnboundedReceiver<T>) -> T {
+    let event = tokio::time::timeout(PATIENCE, events.recv()).await;
+    event.ok().flatten().expect("an event comes")
 }
 
 pub async fn until(mut holds: impl AsyncFnMut() -> bool) {
