@@ -78,7 +78,7 @@ impl<J: Job> Dispatcher<J> {
             rank: Rank {
                 place,
                 arrival: self.arrivals,
-is_heavy: false,
+                is_heavy: false,
             },
             admitted: now,
             deadline,
@@ -219,15 +219,18 @@ is_heavy: false,
         Refusal {
             cause,
             retry_after,
-expected_wait: in_line + in_queue,
-ticket: Some(ticket),
+            expected_wait: in_line + in_queue,
+            ticket: Some(ticket),
         }
     }
 
     /// How long until a full queue has taken in the ticket holders before this place. They are
     /// those who came since the last one in the queue did.
     fn time_in_line(&self, class: Class, place: Time) -> Duration {
-        let last = self.queue.last(&[class]).map_or(place, |(rank, _)| rank.place);
+        let last = self
+            .queue
+            .last(&[class])
+            .map_or(place, |(rank, _)| rank.place);
         let overload = self.arrivals_of[class].per_second / self.service_rate(class);
         place.saturating_sub(last).mul_f64(overload.max(1.0))
     }

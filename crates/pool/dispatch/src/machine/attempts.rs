@@ -82,8 +82,8 @@ impl<J: Job> Dispatcher<J> {
             }
         }
         self.try_suspect(now, prover, lease.started);
-self.after_answer(now, prover);
-self.send_spare(now, prover);
+        self.after_answer(now, prover);
+        self.send_spare(now, prover);
     }
 
     pub fn handle_bad_witness(
@@ -170,7 +170,8 @@ self.send_spare(now, prover);
             false => now + self.proof_time,
         };
         let entry = &self.jobs[&id];
-        let (class, rank, was_queued) = (entry.class, entry.rank, entry.waiting == Waiting::InQueue);
+        let (class, rank, was_queued) =
+            (entry.class, entry.rank, entry.waiting == Waiting::InQueue);
         let is_in_time = self.is_in_time(starts, entry.deadline);
         if !is_in_time && entry.unanswered == 0 {
             return self.drop_late(now, id);

@@ -233,7 +233,9 @@ impl<J: Job> Dispatcher<J> {
         }
         if now >= self.last_sample + SAMPLE_INTERVAL {
             let after = now - std::mem::replace(&mut self.last_sample, now);
-            for class in Class::ALL { self.arrivals_of[class].sample(after); }
+            for class in Class::ALL {
+                self.arrivals_of[class].sample(after);
+            }
             self.lapsing_payments.sample(after);
             self.line.forget_absent(now);
             self.strikes.retain(|_, strikes| strikes.until > now);

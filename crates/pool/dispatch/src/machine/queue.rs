@@ -8,15 +8,15 @@ use super::{ByClass, Class, Time};
 pub(super) struct Rank {
     pub place: Time,
     pub arrival: u64,
-/// Its account has many jobs here. Such jobs get every other turn at most, while others wait.
-pub is_heavy: bool,
+    /// Its account has many jobs here. Such jobs get every other turn at most, while others wait.
+    pub is_heavy: bool,
 }
 
 /// Admitted jobs that wait for their first slot.
 pub(super) struct Queue<Id> {
     /// Each job with its size: the light ones, and the heavy ones.
-jobs: ByClass<[BTreeMap<Rank, (Id, usize)>; 2]>,
-last_was_heavy: ByClass<bool>,
+    jobs: ByClass<[BTreeMap<Rank, (Id, usize)>; 2]>,
+    last_was_heavy: ByClass<bool>,
     census: ByClass<Census>,
     bytes: ByClass<u64>,
     payments_since_claim: u32,
@@ -27,7 +27,7 @@ impl<Id: Copy> Queue<Id> {
     pub fn new() -> Self {
         Self {
             jobs: ByClass::default(),
-last_was_heavy: ByClass::default(),
+            last_was_heavy: ByClass::default(),
             census: ByClass::default(),
             bytes: ByClass::default(),
             payments_since_claim: 0,
@@ -83,13 +83,16 @@ last_was_heavy: ByClass::default(),
         let class = self.next_class(claim_every);
         let [light, heavy] = self.jobs[class].each_ref().map(BTreeMap::first_key_value);
         let heavy = heavy.filter(|_| light.is_none() || !self.last_was_heavy[class]);
-        let (_, (id, _)) = light.into_iter().chain(heavy).min_by_key(|(rank, _)| **rank)?;
+        let (_, (id, _)) = light
+            .into_iter()
+            .chain(heavy)
+            .min_by_key(|(rank, _)| **rank)?;
         Some(*id)
     }
 
     /// A job of this class got a slot.
     pub fn count_turn(&mut self, class: Class, rank: Rank) {
-self.last_was_heavy[class] = rank.is_heavy;
+        self.last_was_heavy[class] = rank.is_heavy;
         if class == Class::Payment {
             self.payments_since_claim = self.payments_since_claim.saturating_add(1);
         } else {
@@ -99,14 +102,19 @@ self.last_was_heavy[class] = rank.is_heavy;
     }
 
     /// The light jobs by place, and then the heavy ones.
-pub fn in_order(&self, class: Class) -> impl Iterator<Item = Id> { self.jobs[class].iter().flat_map(BTreeMap::values).map(|(id, _)| *id)
+    pub fn in_order(&self, class: Class) -> impl Iterator<Item = Id> {
+        self.jobs[class]
+            .iter()
+            .flat_map(BTreeMap::values)
+            .map(|(id, _)| *id)
     }
 
     /// The job with the latest place in any of these classes.
     pub fn last(&self, classes: &[Class]) -> Option<(Rank, Id)> {
         let lasts = classes
             .iter()
-            .flat_map(|it| &self.jobs[*it]).filter_map(BTreeMap::last_key_value);
+            .flat_map(|it| &self.jobs[*it])
+            .filter_map(BTreeMap::last_key_value);
         let (rank, (id, _)) = lasts.max_by_key(|(rank, _)| **rank)?;
         Some((*rank, *id))
     }

@@ -31,20 +31,18 @@ struct Queued<Id> {
 struct Account<Id> {
     jobs: SmallVec<[Queued<Id>; 1]>,
     next_place: ByClass<Time>,
-is_heavy: bool,
+    is_heavy: bool,
 }
 
 /// The accounts that have checked jobs in the queue. Proofs from a time of plenty leave no debt.
 pub(super) struct Shares<Id> {
     accounts: HashMap<u64, Box<Account<Id>>>,
-    
 }
 
 impl<Id: Copy + PartialEq> Shares<Id> {
     pub fn new() -> Self {
         Self {
             accounts: HashMap::default(),
-            
         }
     }
 
@@ -54,7 +52,7 @@ impl<Id: Copy + PartialEq> Shares<Id> {
         {
             let jobs = &mut account.get_mut().jobs;
             jobs.remove(index);
-            
+
             if jobs.is_empty() {
                 account.remove();
             }
@@ -66,19 +64,25 @@ impl<Id: Copy + PartialEq> Shares<Id> {
     }
 
     /// Returns the job's place, and whether it is heavy. `cost` is the time that its class needs to serve it.
-    fn add(&mut self, account: u64, job: Queued<Id>, earliest: Time, cost: Duration) -> (Time, bool) {
+    fn add(
+        &mut self,
+        account: u64,
+        job: Queued<Id>,
+        earliest: Time,
+        cost: Duration,
+    ) -> (Time, bool) {
         let account = self.accounts.entry(account).or_insert_with(|| {
             Box::new(Account {
                 jobs: SmallVec::new(),
                 next_place: ByClass::default(),
-is_heavy: false,
+                is_heavy: false,
             })
         });
         account.jobs.push(job);
         account.is_heavy |= account.jobs.len() > LIGHT_JOBS;
         let place = earliest.max(account.next_place[job.class]);
         account.next_place[job.class] = place + cost * PARTS;
-(place, account.is_heavy)
+        (place, account.is_heavy)
     }
 }
 
@@ -131,9 +135,19 @@ impl<J: Job> Dispatcher<J> {
         let Applicant { account, nonce, .. } = entry.applicant;
         let proofs = 1.0 + entry.job.bytes() as f64 / BYTES_PER_PROOF;
         let cost = Duration::from_secs_f64(proofs / self.service_rate(class));
-        let (place, is_heavy) = self.shares.add(account, Queued { id, nonce, class }, earliest, cost);
+        let (place, is_heavy) =
+            self.shares
+                .add(account, Queued { id, nonce, class }, earliest, cost);
         let (place, rank) = (place.min(now + MAX_SENIORITY), self.jobs[&id].rank);
-self.move_in_queue(id, class, Rank { place, is_heavy, ..rank });
+        self.move_in_queue(
+            id,
+            class,
+            Rank {
+                place,
+                is_heavy,
+                ..rank
+            },
+        );
     }
 
     /// Only one job of a nonce can commit, and its owner wants the newest: a cancel, or a payment
@@ -147,10 +161,25 @@ self.move_in_queue(id, class, Rank { place, is_heavy, ..rank });
         let [(newer_class, a), (older_class, b)] =
             [newer, older].map(|id| (self.jobs[&id].class, self.jobs[&id].rank));
         if newer_class == older_class {
-            self.move_in_queue(newer, newer_class, Rank { arrival: a.arrival, ..a.min(b) });
+            self.move_in_queue(
+                newer,
+                newer_class,
+                Rank {
+                    arrival: a.arrival,
+                    ..a.min(b)
+                },
+            );
         }
         let place = a.max(b).place + self.proof_time;
-self.move_in_queue(older, older_class, Rank { place, arrival: b.arrival, ..a.max(b) });
+        self.move_in_queue(
+            older,
+            older_class,
+            Rank {
+                place,
+                arrival: b.arrival,
+                ..a.max(b)
+            },
+        );
     }
 
     fn recency(&self, id: J::Id) -> (Time, u64) {
@@ -158,7 +187,8 @@ self.move_in_queue(older, older_class, Rank { place, arrival: b.arrival, ..a.max
         (entry.asked, entry.rank.arrival)
     }
 
-    fn move_in_queue(&mut self, id: J::Id, class: Class, rank: Rank) { let entry = self.jobs.get_mut(&id).expect("the job is queued");
+    fn move_in_queue(&mut self, id: J::Id, class: Class, rank: Rank) {
+        let entry = self.jobs.get_mut(&id).expect("the job is queued");
         if (entry.class, entry.rank) != (class, rank) {
             self.queue.remove(entry.class, entry.rank);
             (entry.class, entry.rank) = (class, rank);

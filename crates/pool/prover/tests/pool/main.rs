@@ -31,8 +31,15 @@ async fn a_bad_witness_is_refused_with_its_cause_and_makes_no_proof() {
     assert_eq!(refusal.cause, Cause::BadWitness);
     assert!(refusal.message.contains("old commitment"), "{refusal:?}");
 
-    for (bytes, why) in [(100, "do not open"), (1 << 20, "do not open"), (4 << 20, "size")] {
-        let job = Job { sealed_witness: vec![7; bytes].into(), ..network.job(&transaction) };
+    for (bytes, why) in [
+        (100, "do not open"),
+        (1 << 20, "do not open"),
+        (4 << 20, "size"),
+    ] {
+        let job = Job {
+            sealed_witness: vec![7; bytes].into(),
+            ..network.job(&transaction)
+        };
         let refusal = network.ask(job).await.unwrap_err();
         assert!(refusal.message.contains(why), "{refusal:?}");
     }
@@ -42,12 +49,17 @@ async fn a_bad_witness_is_refused_with_its_cause_and_makes_no_proof() {
 #[tokio::test]
 async fn copies_through_two_gateways_get_one_proof() {
     let network = Network::new(1);
-    let other = Gateway::new(&network.authority.identity(Peer::gateway(1)), &network.addresses);
+    let other = Gateway::new(
+        &network.authority.identity(Peer::gateway(1)),
+        &network.addresses,
+    );
     let provers = network.provers(1, 4).await;
     until(async || other.outlook().slots == 4).await;
     let job = network.job(&network.transaction(1));
     let mut copies = [&network.gateway, &other].map(|gateway| gateway.send(job.clone()).1);
-    let ends = copies.each_mut().map(|events| network.end_of(job.intent.clone(), events));
+    let ends = copies
+        .each_mut()
+        .map(|events| network.end_of(job.intent.clone(), events));
     assert!(join_all(ends).await.iter().all(Result::is_ok));
     assert_eq!(provers.setup().engine().proofs_made(), 1);
 }
@@ -56,7 +68,10 @@ async fn copies_through_two_gateways_get_one_proof() {
 async fn a_held_job_is_checked_at_once_and_proved_only_when_released() {
     let network = Network::new(1);
     let provers = network.provers(1, 2).await;
-    let job = Job { start: Start::Held, ..network.job(&network.transaction(1)) };
+    let job = Job {
+        start: Start::Held,
+        ..network.job(&network.transaction(1))
+    };
     let (id, mut events) = network.gateway.send(job.clone());
     assert_eq!(next(&mut events).await, Event::Checked { job: id });
     network.prove_all(2..3).await;
@@ -68,8 +83,13 @@ async fn a_held_job_is_checked_at_once_and_proved_only_when_released() {
 #[tokio::test]
 async fn jobs_wait_in_an_empty_pool_for_a_prover_at_any_dispatcher() {
     let network = Network::new(2);
-    let jobs: Vec<_> = (0..12).map(|number| network.job(&network.transaction(number))).collect();
-    let mut sent: Vec<_> = jobs.iter().map(|job| network.gateway.send(job.clone())).collect();
+    let jobs: Vec<_> = (0..12)
+        .map(|number| network.job(&network.transaction(number)))
+        .collect();
+    let mut sent: Vec<_> = jobs
+        .iter()
+        .map(|job| network.gateway.send(job.clone()))
+        .collect();
     for (_, events) in &mut sent {
         assert!(matches!(next(events).await, Event::Queued { .. }));
     }
@@ -105,7 +125,12 @@ async fn jobs_and_provers_leave_a_failed_dispatcher_and_provers_return_to_it() {
 async fn a_stopping_dispatcher_hands_over_its_jobs_and_its_only_prover() {
     let network = Network::new(2);
     let _provers = network.provers(1, 2).await;
-    let home = network.split().await.iter().position(|count| *count == 1).unwrap_or(0);
+    let home = network
+        .split()
+        .await
+        .iter()
+        .position(|count| *count == 1)
+        .unwrap_or(0);
     tokio::join!(network.prove_all(0..12), async {
         network.until_started().await;
         network.stops[home].cancel();
@@ -178,4 +203,3 @@ async fn draining_from_either_end_loses_no_job() {
     assert_eq!((counters.proofs_made, counters.second_attempts), (16, 0));
     network.admin.drain("no-such-node").await.unwrap();
 }
-

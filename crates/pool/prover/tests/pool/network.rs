@@ -61,8 +61,13 @@ impl Network {
         let (authority, (listener, replica)) = (TestAuthority::new(), loopback_listener());
         let mut tasks = JoinSet::new();
         let tls = authority.identity(Peer::replica(0));
-        tasks.spawn(ledger.clone().serve(tls, listener, CancellationToken::new()));
-        let (fronts, addresses): (Vec<_>, Vec<_>) = (0..dispatchers).map(|_| loopback_listener()).unzip();
+        tasks.spawn(
+            ledger
+                .clone()
+                .serve(tls, listener, CancellationToken::new()),
+        );
+        let (fronts, addresses): (Vec<_>, Vec<_>) =
+            (0..dispatchers).map(|_| loopback_listener()).unzip();
         let scaler = authority.identity(Peer::new(Role::Scaler, 0));
         let mut network = Self {
             chain: TestNetwork::default(),
@@ -83,7 +88,9 @@ impl Network {
 
     /// `all` is the list of dispatchers in its node.toml.
     pub fn start_dispatcher(&mut self, front: TcpListener, all: Vec<String>) {
-        let tls = self.authority.identity(Peer::dispatcher(self.stops.len() as u32));
+        let tls = self
+            .authority
+            .identity(Peer::dispatcher(self.stops.len() as u32));
         let ((listener, behind), (to_ledger, replica)) = (loopback_listener(), loopback_listener());
         for (wires, front, behind) in [
             (&mut self.wires, front, behind),
@@ -93,9 +100,17 @@ impl Network {
             self.tasks.spawn(proxy(front, behind, changes));
             wires.push(wire);
         }
-        let (server, stop) = (Server::new(&tls, &self.chain.genesis, &[9; 32]), CancellationToken::new());
+        let (server, stop) = (
+            Server::new(&tls, &self.chain.genesis, &[9; 32]),
+            CancellationToken::new(),
+        );
         self.stops.push(stop.clone());
-        (self.tasks).spawn(async move { server.serve(listener, &[replica], &all, stop).await.unwrap() });
+        (self.tasks).spawn(async move {
+            server
+                .serve(listener, &[replica], &all, stop)
+                .await
+                .unwrap()
+        });
     }
 
     /// Starts nodes named `node-0` and up, and waits until the gateway knows of their slots.
@@ -123,7 +138,9 @@ impl Network {
     /// A valid transaction of the account with this number.
     pub fn transaction(&self, number: u8) -> SignedIntent {
         let draft = draft(&self.chain.genesis, number);
-        draft.sign(&self.chain.genesis, &key(number), Vec::new()).unwrap()
+        draft
+            .sign(&self.chain.genesis, &key(number), Vec::new())
+            .unwrap()
     }
 
     /// Closes a block with a note for this account, and claims it with that block as the anchor.
@@ -139,10 +156,17 @@ impl Network {
             reclaim: None,
         };
         let header = ledger.close(&[note.commitment()]);
-        let path = NotePath { height: header.height, index: 0, path: Vec::new() };
+        let path = NotePath {
+            height: header.height,
+            index: 0,
+            path: Vec::new(),
+        };
         let draft = Draft {
             anchor: Some(header.clone()),
-            blocks: vec![BlockPath { header, path: Vec::new() }],
+            blocks: vec![BlockPath {
+                header,
+                path: Vec::new(),
+            }],
             inputs: vec![InputNote { note, path }],
             ..draft
         };
@@ -169,12 +193,20 @@ impl Network {
         self.end_of(intent, &mut self.gateway.send(job).1).await
     }
 
-    pub async fn end_of(&self, intent: Intent, events: &mut UnboundedReceiver<Event>) -> Result<Reference, Refusal> {
+    pub async fn end_of(
+        &self,
+        intent: Intent,
+        events: &mut UnboundedReceiver<Event>,
+    ) -> Result<Reference, Refusal> {
         loop {
             match next(events).await {
-                Event::Proved { reference, proof, .. } => {
+                Event::Proved {
+                    reference, proof, ..
+                } => {
                     let verifier = Verifier::new(self.chain.genesis.clone());
-                    verifier.verify(Transaction { intent, reference }, &proof).unwrap();
+                    verifier
+                        .verify(Transaction { intent, reference }, &proof)
+                        .unwrap();
                     return Ok(reference);
                 }
                 Event::Refused { refusal, .. } => return Err(refusal),
@@ -228,7 +260,12 @@ impl Network {
 fn draft(genesis: &Genesis, number: u8) -> Draft {
     let owner = key(number).public();
     let account = AccountId::derive(&genesis.network(), &owner);
-    Draft::new(account, AccountState::funded(owner, 100), [1; 16], u64::MAX >> 20)
+    Draft::new(
+        account,
+        AccountState::funded(owner, 100),
+        [1; 16],
+        u64::MAX >> 20,
+    )
 }
 
 pub async fn next<T>(events: &mut UnboundedReceiver<T>) -> T {

@@ -28,7 +28,10 @@ async fn an_anchor_from_before_the_dispatcher_started_or_missed_blocks_gets_its_
     (0..100).for_each(|_| _ = ledger.close(&[]));
     let network = Network::over(ledger, 1);
     let mut provers = network.provers(1, 1).await;
-    assert_eq!(network.ask(network.job(&ancient)).await.unwrap().height, 101);
+    assert_eq!(
+        network.ask(network.job(&ancient)).await.unwrap().height,
+        101
+    );
 
     provers.kill("node-0");
     until(async || network.gateway.outlook().slots == 0).await;
@@ -38,7 +41,14 @@ async fn an_anchor_from_before_the_dispatcher_started_or_missed_blocks_gets_its_
     (0..100).for_each(|_| _ = network.ledger.close(&[]));
     network.until_height(202).await;
     provers.start("node-1").unwrap();
-    assert_eq!(network.end_of(job.intent, &mut events).await.unwrap().height, 202);
+    assert_eq!(
+        network
+            .end_of(job.intent, &mut events)
+            .await
+            .unwrap()
+            .height,
+        202
+    );
 }
 
 #[tokio::test]
@@ -57,7 +67,10 @@ async fn an_anchor_that_never_comes_holds_its_job_only_until_its_time_runs_out()
 async fn the_pool_goes_on_proving_while_no_replica_answers() {
     let network = Network::new(2);
     let _provers = network.provers(2, 4).await;
-    network.ledger_wires.iter().for_each(|it| _ = it.send_replace(Wire::Dead));
+    network
+        .ledger_wires
+        .iter()
+        .for_each(|it| _ = it.send_replace(Wire::Dead));
     network.prove_all(0..24).await;
 }
 
@@ -94,5 +107,8 @@ async fn after_a_restore_no_proof_is_bound_to_a_lost_block() {
     network.until_height(2).await;
     assert_eq!(network.ask(job).await.unwrap(), Reference::of(&restored));
     network.ledger.close(&[]);
-    assert_eq!(network.ask(network.job(&lost)).await.unwrap_err().cause, Cause::BadWitness);
+    assert_eq!(
+        network.ask(network.job(&lost)).await.unwrap_err().cause,
+        Cause::BadWitness
+    );
 }

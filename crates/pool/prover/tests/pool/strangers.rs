@@ -29,11 +29,16 @@ async fn a_prover_is_barred_for_a_bad_proof_but_not_on_a_gateways_word_alone() {
         reference_hash: vec![0; 32].into(),
         ..Default::default()
     };
-    liar.outgoing.send(from_prover::Message::Answer(answer).into()).unwrap();
+    liar.outgoing
+        .send(from_prover::Message::Answer(answer).into())
+        .unwrap();
     let maker = maker_of_next_proof(&mut events).await;
     network.gateway.link.send([Command::BadProof(maker)]);
     until(async || network.gateway.outlook().slots == 0).await;
-    let again = HandMadeProver::join(&network, Grant::Prover).await.refusal().await;
+    let again = HandMadeProver::join(&network, Grant::Prover)
+        .await
+        .refusal()
+        .await;
     assert!(again.contains("bad proof"), "{again}");
 
     let _honest = network.provers(1, 1).await;
@@ -48,7 +53,10 @@ async fn a_prover_is_barred_for_a_bad_proof_but_not_on_a_gateways_word_alone() {
 #[tokio::test]
 async fn only_a_certified_prover_takes_jobs_and_only_the_scaler_drains() {
     let network = Network::new(1);
-    let refused = HandMadeProver::join(&network, Grant::Gateway).await.refusal().await;
+    let refused = HandMadeProver::join(&network, Grant::Gateway)
+        .await
+        .refusal()
+        .await;
     assert!(refused.contains("did not certify"), "{refused}");
 
     let _provers = network.provers(1, 1).await;
@@ -69,14 +77,21 @@ impl HandMadeProver {
     async fn join(network: &Network, grant: Grant) -> Self {
         let dialer = Dialer::new(&network.authority.identity(Peer::prover(0))).unwrap();
         let stream = dialer.dial(0, &network.addresses[0]).await.unwrap();
-        let ((outgoing, mut outbox), (inbox, incoming)) = (unbounded_channel(), unbounded_channel());
+        let ((outgoing, mut outbox), (inbox, incoming)) =
+            (unbounded_channel(), unbounded_channel());
         let hello = wire::Hello {
             name: "hand-made".to_owned(),
             slots: 1,
             credential: encode(&network.chain.certify(grant, &key(PROVER_KEY))).into(),
         };
-        let offer = wire::Offer { serving: Some(0), slots: 1 };
-        for message in [from_prover::Message::Hello(hello), from_prover::Message::Offer(offer)] {
+        let offer = wire::Offer {
+            serving: Some(0),
+            slots: 1,
+        };
+        for message in [
+            from_prover::Message::Hello(hello),
+            from_prover::Message::Offer(offer),
+        ] {
             outgoing.send(message.into()).unwrap();
         }
         tokio::spawn(async move {

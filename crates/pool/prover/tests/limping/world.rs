@@ -1,0 +1,378 @@
+//! The real routers, hubs and provers' slots in virtual time, on links that can be slow.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use prost::Message;
+use tally_dispatch::hub::{self, Hub};
+use tally_dispatch::machine::{self, Config};
+use tally_pool_link::wire::{self, answer, from_prover, to_prover};
+use tally_pool_link::{self as link, Command, Event, Job, Lane, Router, Start, Time};
+use tally_protocol::testing::{TestNetwork, key, opening_fields};
+use tally_protocol::{AccountId, BlockPath, CheckedHeader, Grant, Namespace, encode};
+use tally_prover::slots::{self, Link, Slots};
+use tally_timing::PROOF;
+
+pub const GATEWAYS: usize = 3;
+const SLOTS: u32 = 4;
+const ONE_WAY: Duration = Duration::from_micros(500);
+const STEP: Duration = Duration::from_millis(1);
+/// With its intent, about as much as a payment.
+const WITNESS_BYTES: usize = 1000;
+/// Gateways' links are numbered from here, and provers' below.
+const FIRST_GATEWAY_LINK: u64 = 1 << 32;
+
+#[derive(Clone, Copy, PartialEq, Debug)]
+pub enum Fault {
+    None,
+    /// For 90 ms of every 100.
+    Stutters,
+    Frozen,
+    /// Each way, with one buffer of any size for all its connections.
+    SlowLink {
+        delay: Duration,
+        bytes_per_second: u32,
+    },
+    FarFromProvers,
+    CutFromTwoGateways,
+}
+
+enum ToHub {
+    Joined,
+    Closed,
+    Gateway(wire::FromGateway),
+    Prover(wire::FromProver),
+}
+
+enum Happening {
+    AtHub(usize, u64, ToHub),
+    AtGateway(usize, u64, wire::ToGateway),
+    AtProver(Link, wire::ToProver),
+    Connected(usize, usize),
+    Done(Link, wire::Answer),
+}
+
+struct Dispatcher {
+    hub: Hub,
+    fault: Fault,
+    /// What came while it stood still.
+    unread: VecDeque<(u64, ToHub)>,
+    /// In, then out: when the link is free, and when the last message arrives.
+    link: [(Time, Time); 2],
+}
+
+pub struct World {
+    pub now: Time,
+    /// Jobs a second.
+    pub rate: u32,
+    /// When each job was sent, and how long it took.
+    pub waits: Vec<(Time, Option<Duration>)>,
+    /// When a gateway left a dispatcher.
+    pub resets: Vec<Time>,
+    network: TestNetwork,
+    dispatchers: Vec<Dispatcher>,
+    routers: Vec<Router>,
+    /// The gateway and dispatcher of each open main lane. Its bulk lane has the next number.
+    links: BTreeMap<u64, (usize, usize)>,
+    last_link: u64,
+    provers: Vec<Slots>,
+    agenda: BTreeMap<(Time, u64), Happening>,
+    planned: u64,
+    /// Thousandths of a job.
+    owed: u32,
+}
+
+impl World {
+    /// Every prover starts at dispatcher 0.
+    pub fn new(dispatchers: u32, provers: u64) -> Self {
+        let network = TestNetwork::default();
+        let dispatcher = |index| {
+            let mut hub = Hub::new(index, &network.genesis, Config::default(), &[9; 32]);
+            let tip = CheckedHeader::genesis(&network.genesis);
+            let (header, path) = (network.genesis.header(), Vec::new());
+            (hub.handle_start(Time::ZERO, &tip, &BlockPath { header, path }, &tip)).unwrap();
+            Dispatcher {
+                hub,
+                fault: Fault::None,
+                unread: VecDeque::new(),
+                link: Default::default(),
+            }
+        };
+        let credential = encode(&network.certify(Grant::Prover, &key(1)));
+        let mut world = Self {
+            now: Time::ZERO,
+            rate: 0,
+            waits: Vec::new(),
+            resets: Vec::new(),
+            dispatchers: (0..dispatchers).map(dispatcher).collect(),
+            network,
+            routers: (0..GATEWAYS).map(|_| Router::default()).collect(),
+            links: BTreeMap::new(),
+            last_link: FIRST_GATEWAY_LINK,
+            provers: (0..provers).map(|seed| Slots::new(SLOTS, seed)).collect(),
+            agenda: BTreeMap::new(),
+            planned: 0,
+            owed: 0,
+        };
+        for at in 0..dispatchers as usize {
+            (0..GATEWAYS).for_each(|gateway| world.plan(STEP, Happening::Connected(gateway, at)));
+            for number in 0..provers {
+                let (name, credential) = (format!("node-{number}"), credential.clone().into());
+                let hello = from_prover::Message::Hello(wire::Hello {
+                    name,
+                    slots: SLOTS,
+                    credential,
+                });
+                world.send_to_hub(at, number, ToHub::Prover(hello.into()));
+            }
+        }
+        world
+    }
+
+    pub fn set_fault(&mut self, dispatcher: usize, fault: Fault) {
+        let before = std::mem::replace(&mut self.dispatchers[dispatcher].fault, fault);
+        if before == Fault::CutFromTwoGateways {
+            (0..2).for_each(|it| self.plan(self.now, Happening::Connected(it, dispatcher)));
+        }
+        if fault == Fault::CutFromTwoGateways {
+            for gateway in 0..2 {
+                self.close(gateway, dispatcher);
+                self.routers[gateway].handle_lost(self.now, dispatcher as u32);
+            }
+        }
+    }
+
+    pub fn slots(&self) -> Vec<u32> {
+        let slots = |it: &Dispatcher| it.hub.figures(self.now).slots_serving;
+        self.dispatchers.iter().map(slots).collect()
+    }
+
+    pub fn run(&mut self, time: Duration) {
+        let end = self.now + time;
+        while self.now < end {
+            let next = self.now + STEP;
+            while let Some(due) = self.agenda.first_entry().filter(|it| it.key().0 <= next) {
+                self.now = self.now.max(due.key().0);
+                let happening = due.remove();
+                self.handle(happening);
+            }
+            self.now = next;
+            self.owed += self.rate;
+            (0..self.owed / 1000).for_each(|_| self.send_job());
+            self.owed %= 1000;
+            for gateway in 0..GATEWAYS {
+                if self.is_due(link::TICK, 20 * gateway as u32) {
+                    self.routers[gateway].handle_tick(self.now);
+                }
+                self.drain_router(gateway);
+            }
+            for at in 0..self.dispatchers.len() {
+                self.run_hub(at, self.is_due(machine::TICK, 5));
+            }
+        }
+    }
+
+    fn is_due(&self, period: Duration, offset_ms: u32) -> bool {
+        (self.now + STEP * offset_ms).as_micros() % period.as_micros() < STEP.as_micros()
+    }
+
+    fn send_job(&mut self) {
+        let id = self.waits.len() as u64;
+        self.waits.push((self.now, None));
+        let account = AccountId(Namespace::Work.hash(&id).0);
+        let job = Job {
+            id,
+            intent: opening_fields(account)
+                .encode(&self.network.genesis.network())
+                .unwrap(),
+            sealed_witness: [0; WITNESS_BYTES][..].into(),
+            anchor_height: None,
+            start: Start::Now,
+            time_left: Duration::from_secs(600),
+            waited: Duration::ZERO,
+            own_proof: None,
+            ticket: Default::default(),
+        };
+        self.routers[id as usize % GATEWAYS].handle_command(self.now, Command::Prove(job));
+    }
+
+    fn handle(&mut self, happening: Happening) {
+        let now = self.now;
+        match happening {
+            Happening::AtHub(at, link, input) => {
+                self.dispatchers[at].unread.push_back((link, input));
+                self.run_hub(at, false);
+            }
+            Happening::AtGateway(at, link, message) => {
+                if let Some(&(gateway, _)) = self.links.get(&(link & !1)) {
+                    self.routers[gateway].handle_message(now, at as u32, message);
+                    self.drain_router(gateway);
+                }
+            }
+            Happening::AtProver(link, message) => {
+                let prover = &mut self.provers[link.number as usize];
+                match message.message.unwrap() {
+                    to_prover::Message::Task(task) => prover.handle_task(link, task),
+                    to_prover::Message::ComeFrom(from) => prover.handle_call(now, link, from),
+                    to_prover::Message::Echo(echo) => prover.handle_echo(link, echo),
+                    other => panic!("{other:?}"),
+                }
+                self.drain_prover(link.number);
+            }
+            Happening::Done(link, answer) => {
+                self.provers[link.number as usize].handle_done(link, answer);
+                self.drain_prover(link.number);
+            }
+            Happening::Connected(gateway, at) => {
+                self.last_link += 2;
+                self.links.insert(self.last_link, (gateway, at));
+                (0..2).for_each(|lane| self.send_to_hub(at, self.last_link + lane, ToHub::Joined));
+                self.routers[gateway].handle_connected(now, at as u32);
+            }
+        }
+    }
+
+    fn run_hub(&mut self, at: usize, is_tick: bool) {
+        let (
+            now,
+            Dispatcher {
+                hub, fault, unread, ..
+            },
+        ) = (self.now, &mut self.dispatchers[at]);
+        if *fault == Fault::Frozen || (*fault == Fault::Stutters && now.as_millis() % 100 < 90) {
+            return;
+        }
+        for (link, input) in unread.drain(..) {
+            match input {
+                ToHub::Joined => hub.handle_gateway_joined(link),
+                ToHub::Closed => hub.handle_closed(now, link),
+                ToHub::Gateway(message) => hub.handle_gateway_message(now, link, message),
+                ToHub::Prover(message) => hub.handle_prover_message(now, link, message),
+            }
+        }
+        if is_tick {
+            hub.handle_tick(now);
+        }
+        for output in hub.drain(now).collect::<Vec<_>>() {
+            match output {
+                hub::Output::ToGateway(link, message) => {
+                    let arrival = self.cross(at, 1, link, message.encoded_len());
+                    self.plan(arrival, Happening::AtGateway(at, link, message));
+                }
+                hub::Output::ToProver(number, message) => {
+                    let arrival = self.cross(at, 1, number, message.encoded_len());
+                    let link = Link {
+                        dispatcher: at as u32,
+                        number,
+                    };
+                    self.plan(arrival, Happening::AtProver(link, message));
+                }
+                hub::Output::Measured(_) => {}
+                other => panic!("{other:?}"),
+            }
+        }
+    }
+
+    fn drain_router(&mut self, gateway: usize) {
+        while let Some(output) = self.routers[gateway].poll_output() {
+            match output {
+                link::Output::Send {
+                    dispatcher,
+                    lane,
+                    message,
+                } => {
+                    if let Some(link) = self.main_lane(gateway, dispatcher as usize) {
+                        let link = link + u64::from(lane == Lane::Bulk);
+                        self.send_to_hub(dispatcher as usize, link, ToHub::Gateway(message));
+                    }
+                }
+                link::Output::Reset { dispatcher } => {
+                    self.resets.push(self.now);
+                    self.close(gateway, dispatcher as usize);
+                    self.plan(
+                        self.now + PROOF,
+                        Happening::Connected(gateway, dispatcher as usize),
+                    );
+                }
+                link::Output::Event(Event::Proved { job, .. }) => {
+                    let (sent, wait) = &mut self.waits[job as usize];
+                    assert_eq!(wait.replace(self.now - *sent), None, "a job ends once");
+                }
+                link::Output::Event(Event::Refused { refusal, .. }) => panic!("{refusal:?}"),
+                link::Output::Event(_) | link::Output::Dial(_) => {}
+            }
+        }
+    }
+
+    fn drain_prover(&mut self, number: u64) {
+        while let Some(output) = self.provers[number as usize].poll_output() {
+            match output {
+                slots::Output::Send(link, message) => {
+                    self.send_to_hub(
+                        link.dispatcher as usize,
+                        number,
+                        ToHub::Prover(message.into()),
+                    );
+                }
+                slots::Output::Work(link, wire::Task { job, check, .. }) => {
+                    let answer = wire::Answer {
+                        job,
+                        check,
+                        result: Some(answer::Result::Proof([0; 200][..].into())),
+                        reference_height: 0,
+                        reference_hash: [0; 32][..].into(),
+                    };
+                    let takes = if check { Duration::ZERO } else { PROOF };
+                    self.plan(self.now + takes, Happening::Done(link, answer));
+                }
+            }
+        }
+    }
+
+    fn main_lane(&self, gateway: usize, at: usize) -> Option<u64> {
+        let mut links = self.links.iter();
+        links.find_map(|(link, ends)| (*ends == (gateway, at)).then_some(*link))
+    }
+
+    fn close(&mut self, gateway: usize, at: usize) {
+        let link = self.main_lane(gateway, at).expect("it is open");
+        self.links.remove(&link);
+        (0..2).for_each(|lane| self.send_to_hub(at, link + lane, ToHub::Closed));
+    }
+
+    fn send_to_hub(&mut self, at: usize, link: u64, input: ToHub) {
+        let bytes = match &input {
+            ToHub::Gateway(message) => message.encoded_len(),
+            ToHub::Prover(message) => message.encoded_len(),
+            ToHub::Joined | ToHub::Closed => 0,
+        };
+        let arrival = self.cross(at, 0, link, bytes);
+        self.plan(arrival, Happening::AtHub(at, link, input));
+    }
+
+    /// When a message that enters a dispatcher's link now comes out of it.
+    fn cross(&mut self, at: usize, direction: usize, link: u64, bytes: usize) -> Time {
+        let dispatcher = &mut self.dispatchers[at];
+        let (free, last_arrival) = &mut dispatcher.link[direction];
+        *free = self.now.max(*free);
+        let arrival = match dispatcher.fault {
+            Fault::SlowLink {
+                delay,
+                bytes_per_second,
+            } => {
+                *free += Duration::from_secs(bytes as u64) / bytes_per_second;
+                *free + delay
+            }
+            Fault::FarFromProvers if link < FIRST_GATEWAY_LINK => self.now + PROOF / 2,
+            Fault::FarFromProvers => return self.now + ONE_WAY,
+            _ => self.now + ONE_WAY,
+        };
+        *last_arrival = arrival.max(*last_arrival);
+        *last_arrival
+    }
+
+    fn plan(&mut self, at: Time, happening: Happening) {
+        self.planned += 1;
+        self.agenda.insert((at, self.planned), happening);
+    }
+}
