@@ -18,16 +18,13 @@ pub fn time(now: Ms) -> Time {
 pub enum Event {
     Tap(WalletId),
     ClaimDue(WalletId),
-    /// The wallet's transaction reaches a gateway, unless the wallet has moved on from this turn.
-    Attempt {
-        wallet: WalletId,
-        turn: u64,
-    },
+    /// It reaches a gateway, unless the wallet has dropped it.
+    Arrives(Attempt),
     ProofDone {
         prover: ProverId,
         attempt: Attempt,
     },
-    Sealed {
+    Closed {
         attempt: Attempt,
         by_pool: bool,
     },

@@ -7,7 +7,8 @@ use tally_scaler::machine::Policy;
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum QueueKind {
     /// The shipped dispatcher.
-    Tickets,
+    #[value(alias = "tickets")]
+    Tally,
     /// A bounded first-come queue that drops expired jobs. Wallets back off exponentially.
     FirstCome,
     /// The same, but payments go before claims and the newest job goes first.
@@ -26,7 +27,7 @@ pub enum ScalerKind {
 #[derive(Clone, Debug, clap::Args)]
 pub struct Policies {
     /// What stands between requests and slots.
-    #[arg(long, value_enum, default_value = "tickets")]
+    #[arg(long, value_enum, default_value = "tally")]
     pub queue: QueueKind,
     /// What sizes the pool.
     #[arg(long, value_enum, default_value = "tally")]
@@ -51,7 +52,7 @@ pub struct Policies {
 impl Default for Policies {
     fn default() -> Self {
         Self {
-            queue: QueueKind::Tickets,
+            queue: QueueKind::Tally,
             scaler: ScalerKind::Tally,
             headroom: Policy::default().headroom,
             no_forecast: false,
@@ -82,7 +83,7 @@ impl Policies {
 
     pub fn name(&self) -> String {
         let queue = match self.queue {
-            QueueKind::Tickets => "tickets",
+            QueueKind::Tally => "tally",
             QueueKind::FirstCome => "first-come",
             QueueKind::NewestFirst => "newest-first",
         };
@@ -111,7 +112,7 @@ impl Policies {
         let mut all = vec![
             self.clone(),
             with(QueueKind::FirstCome, ScalerKind::Kubernetes),
-            with(QueueKind::Tickets, ScalerKind::Kubernetes),
+            with(QueueKind::Tally, ScalerKind::Kubernetes),
             with(QueueKind::FirstCome, ScalerKind::Tally),
             with(QueueKind::NewestFirst, ScalerKind::Tally),
             Self {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tally_dispatch::machine::{
     ByClass, Cause, Class, Counters, Dismissal, Dispatcher, Figures, Job, Output, ProverId,
-    Refusal, Request, Time,
+    Refusal, Request, Task, Time,
 };
 
 use crate::wallets::Attempt;
@@ -23,6 +23,10 @@ pub trait Queue {
     fn poll(&mut self) -> Option<Output<Attempt>>;
     fn figures(&self, now: Time) -> Figures;
     fn weight(&self) -> u32;
+    fn free_slots(&self) -> u32;
+    fn withdraw(&mut self, now: Time, attempt: Attempt);
+    fn checked(&mut self, _now: Time, _prover: ProverId, _attempt: Attempt) {}
+    fn block_interval(&mut self, _interval: Duration) {}
 }
 
 impl Queue for Dispatcher<Attempt> {
@@ -32,7 +36,7 @@ impl Queue for Dispatcher<Attempt> {
     }
 
     fn prover_joined(&mut self, now: Time, prover: ProverId, slots: u32) {
-        self.handle_prover_joined(now, prover, slots);
+        self.handle_offer(now, prover, slots);
     }
 
     fn prover_draining(&mut self, now: Time, prover: ProverId) {
@@ -44,7 +48,7 @@ impl Queue for Dispatcher<Attempt> {
     }
 
     fn proof(&mut self, now: Time, prover: ProverId, attempt: Attempt) {
-        self.handle_proof(now, prover, attempt.id(), ());
+        self.handle_proof(now, prover, attempt.id(), |_| ());
     }
 
     fn tick(&mut self, now: Time) {
@@ -60,7 +64,23 @@ impl Queue for Dispatcher<Attempt> {
     }
 
     fn weight(&self) -> u32 {
-        Dispatcher::weight(self)
+        self.slots()
+    }
+
+    fn free_slots(&self) -> u32 {
+        Dispatcher::free_slots(self)
+    }
+
+    fn withdraw(&mut self, now: Time, attempt: Attempt) {
+        self.handle_withdrawal(now, attempt.id(), attempt);
+    }
+
+    fn checked(&mut self, now: Time, prover: ProverId, attempt: Attempt) {
+        self.handle_check_passed(now, prover, attempt.id());
+    }
+
+    fn block_interval(&mut self, interval: Duration) {
+        self.handle_block_interval(interval);
     }
 }
 
@@ -84,7 +104,7 @@ struct Prover {
     draining: bool,
 }
 
-/// A bounded queue that drops expired jobs, and gives no tickets.
+/// A bounded queue that drops expired jobs. It quotes no wait, checks nothing and gives no tickets.
 pub struct PlainQueue {
     order: Order,
     /// The most work that waits in a class.
@@ -116,10 +136,10 @@ impl PlainQueue {
     }
 
     /// It quotes no wait, so any phone that can prove for itself does so once it is refused.
-    fn refuse(&mut self, caller: Attempt) {
+    fn refuse(&mut self, caller: Attempt, cause: Cause) {
         self.counters.refusals += 1;
         let refusal = Refusal {
-            cause: Cause::Busy,
+            cause,
             retry_after: Duration::ZERO,
             expected_wait: Duration::MAX,
             ticket: None,
@@ -138,7 +158,7 @@ impl PlainQueue {
             };
             let Some(job) = next else { return };
             if job.start_by < now {
-                self.refuse(job.attempt);
+                self.refuse(job.attempt, Cause::OutOfTime);
                 continue;
             }
             self.free_slots.pop_front();
@@ -148,6 +168,7 @@ impl PlainQueue {
             self.outputs.push_back(Output::Assign {
                 prover,
                 job: job.attempt,
+                task: Task::Prove,
             });
         }
     }
@@ -166,7 +187,7 @@ impl PlainQueue {
         }
     }
 
-    fn withdraw(&mut self, id: ProverId) {
+    fn retire(&mut self, id: ProverId) {
         if let Some(prover) = self.provers.get_mut(&id).filter(|prover| !prover.draining) {
             prover.draining = true;
             self.slots -= prover.slots;
@@ -193,7 +214,9 @@ impl Queue for PlainQueue {
             Order::FirstCome => waiting.pop_back(),
             Order::NewestFirst => waiting.pop_front(),
         };
-        dropped.into_iter().for_each(|job| self.refuse(job.attempt));
+        dropped
+            .into_iter()
+            .for_each(|job| self.refuse(job.attempt, Cause::Full));
         self.fill_slots(now);
     }
 
@@ -213,12 +236,12 @@ impl Queue for PlainQueue {
     }
 
     fn prover_draining(&mut self, _now: Time, prover: ProverId) {
-        self.withdraw(prover);
+        self.retire(prover);
         self.dismiss_if_drained(prover);
     }
 
     fn prover_lost(&mut self, now: Time, prover: ProverId) {
-        self.withdraw(prover);
+        self.retire(prover);
         for job in self
             .provers
             .remove(&prover)
@@ -253,7 +276,7 @@ impl Queue for PlainQueue {
     fn tick(&mut self, now: Time) {
         for class in Class::ALL {
             while let Some(job) = self.waiting[class].pop_front_if(|job| job.start_by < now) {
-                self.refuse(job.attempt);
+                self.refuse(job.attempt, Cause::OutOfTime);
             }
         }
     }
@@ -281,4 +304,10 @@ impl Queue for PlainQueue {
     fn weight(&self) -> u32 {
         self.slots
     }
+
+    fn free_slots(&self) -> u32 {
+        self.free_slots.len() as u32
+    }
+
+    fn withdraw(&mut self, _now: Time, _attempt: Attempt) {}
 }

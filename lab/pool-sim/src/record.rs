@@ -81,6 +81,8 @@ pub struct Record {
     /// Phones that are impatient and cannot prove.
     pub impatient: Waits,
     pub claims: Waits,
+    /// Of payments, repeats included.
+    pub submissions: u64,
 }
 
 impl Record {
@@ -99,6 +101,7 @@ impl Record {
             ordinary: Waits::new(3),
             impatient: Waits::new(3),
             claims: Waits::new(3),
+            submissions: 0,
         }
     }
 
@@ -149,6 +152,7 @@ impl Record {
         self.ordinary.merge(&next.ordinary);
         self.impatient.merge(&next.impatient);
         self.claims.merge(&next.claims);
+        self.submissions += next.submissions;
         self.windows.pop_if(|last| last.count() == 0);
         self.windows.extend(next.windows);
         self
@@ -206,12 +210,13 @@ impl Record {
             / sum(&self.seconds, |second| second.pool_proofs)
     }
 
-    /// Commits as a share of capacity, in the worst 10 s throughout which some were turned away.
+    /// Commits as a share of capacity, in the worst 10 s throughout which a second's work was waiting.
     pub fn least_use_in_overload(&self) -> Option<f64> {
-        let overloaded = self
-            .seconds()
-            .windows(WINDOW_S)
-            .filter(|window| window.iter().all(|s| s.refusals > 0));
+        let overloaded = self.seconds().windows(WINDOW_S).filter(|window| {
+            window
+                .iter()
+                .all(|s| s.waiting as f64 > self.capacity(s.provers_serving.into()))
+        });
         let used = |window: &[Second]| {
             sum(window, |second| second.pool_committed)
                 / self.capacity(sum(window, |second| second.provers_serving))

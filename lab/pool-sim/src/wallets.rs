@@ -1,7 +1,7 @@
-//! A model of wallets and the ledger, with only what bears on the pool.
+//! A model of wallets, gateways and the ledger, with only what bears on the pool.
 //!
-//! A wallet has one transaction at a time, which carries all its payments and due claims. A phone
-//! asks for a header before each attempt. The ledger seals on time and is never the bottleneck.
+//! A wallet chains its payments, and has one claim under way at a time. A payment takes the place
+//! of a claim that is queued. The ledger closes blocks on time and is never the bottleneck.
 
 use std::time::Duration;
 
@@ -9,33 +9,31 @@ use foldhash::HashMap;
 use rand::RngExt;
 use smallvec::SmallVec;
 use tally_bench::draws::{Purpose, Stream, Traits, stream};
-use tally_bench::workload::{FIRST_PHONE, Ms, WalletId, Workload, ms};
-use tally_dispatch::machine::{Applicant, Class, Job, Refusal, Request, Ticket};
+use tally_bench::workload::{Ms, WalletId, Workload, ms};
+use tally_dispatch::machine::{Applicant, Cause, Class, Job, Refusal, Request, Ticket};
 
 use crate::agenda::{Agenda, Event};
 use crate::record::Record;
 
-const BLOCK_MS: Ms = 250;
-const WITNESS_LIFE_MS: Ms = 60 * BLOCK_MS;
+const SHORTEST_BLOCK_MS: Ms = 125;
+const LONGEST_BLOCK_MS: Ms = 1000;
+const LIFETIME_BLOCKS: Ms = 60;
 /// From a finished proof into the log: checking it, and folding a batch.
 const ORDER_MS: Ms = 8;
-/// From a seal to the receipt at the gateway: replication, the roots and the attestations.
+/// From a block's close to the receipt at the gateway: replication, the roots and the attestations.
 const ATTEST_MS: Ms = 20;
-/// A phone does not start a proof that would leave less than this of its witness's life.
-const DEVICE_MARGIN_MS: Ms = 2000;
+const CLAIM_LIFE_MS: Ms = 3_600_000;
 const FIRST_BACK_OFF_MS: Ms = 500;
+const BULK_CLAIM_NOTES: usize = 32;
+/// What a payment or a claim takes at a dispatcher.
+const JOB_BYTES: usize = 2400;
 
-/// One build of a wallet's transaction.
-#[derive(Clone, Copy)]
+/// One intent.
+#[derive(Clone, Copy, PartialEq)]
 pub struct Attempt {
     /// Unique among all attempts.
-    turn: u64,
-    nonce: u64,
-    wallet: WalletId,
-    /// It carries this many of the wallet's oldest payments and claims.
-    payments: u32,
-    claims: u32,
-    expires: Ms,
+    pub turn: u64,
+    pub wallet: WalletId,
 }
 
 impl Job for Attempt {
@@ -47,38 +45,45 @@ impl Job for Attempt {
     fn id(&self) -> u64 {
         self.turn
     }
+
+    fn bytes(&self) -> usize {
+        JOB_BYTES
+    }
 }
 
-impl Attempt {
-    fn applicant(&self) -> Applicant {
-        let class = if self.payments > 0 {
-            Class::Payment
-        } else {
-            Class::Claim
-        };
-        let account = u64::from(self.wallet)
-            .wrapping_mul(0x9e37_79b9_7f4a_7c15)
-            .rotate_left(32);
-        Applicant {
-            account,
-            nonce: self.nonce,
-            class,
-        }
-    }
+/// When each payment was tapped, or each claim fell due.
+type Times = SmallVec<[Ms; 2]>;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Unsent,
+    Sent,
+    Queued,
+    /// It waits for its parent.
+    Proved {
+        by_pool: bool,
+    },
+}
+
+struct Step {
+    turn: u64,
+    payments: Times,
+    claims: Times,
+    stage: Stage,
+    ticket: Option<Box<Ticket>>,
+    refusals: u32,
 }
 
 /// Exists only while it has something to do.
 struct Wallet {
     traits: Traits,
+    /// That of the chain's first step.
     nonce: u64,
-    /// Events of an earlier turn are out of date.
-    turn: u64,
-    /// When each was tapped, or fell due.
-    payments: SmallVec<[Ms; 2]>,
-    claims: SmallVec<[Ms; 2]>,
-    ticket: Option<Box<Ticket>>,
-    refusals: u32,
-    on_device: bool,
+    chain: SmallVec<[Step; 1]>,
+    /// Claims that no step carries yet.
+    due: Times,
+    /// Queued claims that a payment has replaced. The gateway withdraws them when it commits.
+    rivals: Vec<u64>,
 }
 
 pub struct Wallets<'a> {
@@ -87,116 +92,159 @@ pub struct Wallets<'a> {
     max_back_off: Option<Ms>,
     active: HashMap<WalletId, Wallet>,
     turns: u64,
+    block_ms: Ms,
+    /// When blocks may shorten.
+    stretched_until: Ms,
+    /// Jobs whose proofs nobody wants any more.
+    pub withdrawn: Vec<Attempt>,
     rng: Stream,
 }
 
 impl<'a> Wallets<'a> {
     pub fn new(workload: &'a Workload, max_back_off: Option<Ms>) -> Self {
-        let rng = stream(workload.seed, Purpose::Taps, 0);
         Self {
             workload,
             max_back_off,
             active: HashMap::default(),
             turns: 0,
-            rng,
+            block_ms: SHORTEST_BLOCK_MS,
+            stretched_until: 0,
+            withdrawn: Vec::new(),
+            rng: stream(workload.seed, Purpose::Taps, 0),
         }
     }
 
     pub fn draw_payer(&mut self) -> WalletId {
-        self.workload
-            .draw_wallet(&self.workload.payer_skew, &mut self.rng)
+        (self.workload).draw_wallet(&self.workload.payer_skew, &mut self.rng)
     }
 
-    /// A payment does not wait behind a claim: it takes the claim's nonce, and the claim along.
+    /// Stretches blocks so that 60 outlast the pool's wait, and returns their length.
+    pub fn pace_blocks(&mut self, now: Ms, pool_wait: Duration) -> Duration {
+        let wanted = (pool_wait / LIFETIME_BLOCKS).as_millis();
+        let wanted = wanted.clamp(SHORTEST_BLOCK_MS.into(), LONGEST_BLOCK_MS.into()) as Ms;
+        if wanted >= self.block_ms || now >= self.stretched_until {
+            (self.block_ms, self.stretched_until) = (wanted, now + LIFETIME_BLOCKS * wanted);
+        }
+        Duration::from_millis(self.block_ms.into())
+    }
+
     pub fn tap(&mut self, id: WalletId, agenda: &mut Agenda) {
         let wallet = self.wake(id);
-        wallet.payments.push(agenda.now);
-        if wallet.payments.len() == 1 {
-            (wallet.refusals, wallet.on_device) = (0, false);
-            self.build_after(0, id, agenda);
+        if let Some(last) = wallet.chain.last_mut() {
+            if last.stage == Stage::Unsent {
+                return last.payments.push(agenda.now);
+            }
+            if last.payments.is_empty() && (last.stage == Stage::Queued || last.refusals > 0) {
+                wallet.due.append(&mut last.claims);
+                wallet.rivals.push(last.turn);
+                wallet.chain.pop();
+            }
         }
+        self.build(0, id, [agenda.now].into_iter().collect(), agenda);
     }
 
     pub fn claim_due(&mut self, id: WalletId, agenda: &mut Agenda) {
         let wallet = self.wake(id);
-        wallet.claims.push(agenda.now);
-        if wallet.payments.is_empty() && wallet.claims.len() == 1 {
-            self.build_after(0, id, agenda);
+        wallet.due.push(agenda.now);
+        // A small claim that is queued makes way for a bulk claim.
+        if let [only] = &mut wallet.chain[..]
+            && (only.stage, only.payments.len()) == (Stage::Queued, 0)
+            && only.claims.len() < BULK_CLAIM_NOTES
+            && wallet.due.len() >= BULK_CLAIM_NOTES
+        {
+            wallet.due.append(&mut only.claims);
+            wallet.rivals.push(only.turn);
+            wallet.chain.clear();
+        }
+        if wallet.chain.is_empty() {
+            self.build(0, id, Times::new(), agenda);
         }
     }
 
     /// The request that reaches the pool now, if any, and whether it is a repeat.
-    pub fn attempt(
+    pub fn arrive(
         &mut self,
-        id: WalletId,
-        turn: u64,
-        agenda: &mut Agenda,
+        attempt: Attempt,
+        now: Ms,
         record: &mut Record,
     ) -> Option<(Request<Attempt>, bool)> {
-        let wallet = self
-            .active
-            .get_mut(&id)
-            .filter(|wallet| wallet.turn == turn)?;
-        let (now, give_up) = (agenda.now, ms(self.workload.give_up_s.0));
-        let abandoned = wallet.payments.partition_point(|tap| tap + give_up < now);
-        for tap in wallet.payments.drain(..abandoned) {
-            record.payment(tap, id, wallet.traits, None);
-        }
-        if wallet.payments.is_empty() && wallet.claims.is_empty() {
-            self.active.remove(&id);
-            return None;
-        }
-        let reference = now.saturating_sub(wallet.traits.rtt_ms + ATTEST_MS) / BLOCK_MS * BLOCK_MS;
-        let attempt = Attempt {
-            turn,
-            nonce: wallet.nonce,
-            wallet: id,
-            payments: wallet.payments.len() as u32,
-            claims: wallet.claims.len() as u32,
-            expires: reference + WITNESS_LIFE_MS,
+        let give_up = ms(self.workload.give_up_s.0);
+        let (wallet, index) = self.find(attempt)?;
+        let step = &mut wallet.chain[index];
+        step.stage = Stage::Sent;
+        let (class, deadline) = match step.payments.first() {
+            Some(tap) => (Class::Payment, tap + give_up),
+            None if step.claims.len() >= BULK_CLAIM_NOTES => {
+                (Class::BulkClaim, now + CLAIM_LIFE_MS)
+            }
+            None => (Class::Claim, now + CLAIM_LIFE_MS),
         };
-        let own_proof = own_proof(wallet.traits);
-        if let Some(proof) = own_proof.filter(|_| wallet.on_device) {
-            seal_after(proof, attempt, false, agenda);
-            return None;
-        }
+        record.submissions += u64::from(class == Class::Payment);
         let request = Request {
             job: attempt,
             caller: attempt,
-            applicant: attempt.applicant(),
-            time_left: Duration::from_millis(attempt.expires.saturating_sub(now).into()),
-            own_proof: own_proof.map(|proof| Duration::from_millis(proof.into())),
-            ticket: wallet.ticket.as_deref().copied(),
+            applicant: Applicant {
+                account: account(attempt.wallet),
+                nonce: wallet.nonce + index as u64,
+                class,
+            },
+            held: false,
+            check: false,
+            time_left: Duration::from_millis(deadline.saturating_sub(now).into()),
+            waited: Duration::ZERO,
+            moved: false,
+            own_proof: (wallet.traits.proof_ms).map(|proof| Duration::from_millis(proof.into())),
+            ticket: step.ticket.as_deref().copied(),
         };
-        Some((request, wallet.refusals > 0))
+        Some((request, step.refusals > 0))
     }
 
-    pub fn refused(&mut self, attempt: Attempt, refusal: Refusal, agenda: &mut Agenda) {
-        let wallet = self.active.get_mut(&attempt.wallet);
-        let Some(wallet) = wallet.filter(|wallet| wallet.turn == attempt.turn) else {
+    pub fn queued(&mut self, attempt: Attempt) {
+        if let Some((wallet, index)) = self.find(attempt) {
+            wallet.chain[index].stage = Stage::Queued;
+        }
+    }
+
+    pub fn refused(
+        &mut self,
+        attempt: Attempt,
+        refusal: Refusal,
+        agenda: &mut Agenda,
+        record: &mut Record,
+    ) {
+        if refusal.cause == Cause::OutOfTime {
+            return self.give_up(attempt, agenda, record);
+        }
+        let (draw, most, workload) = (self.rng.random::<f64>(), self.max_back_off, self.workload);
+        let Some((wallet, index)) = self.find(attempt) else {
             return;
         };
-        wallet.ticket = refusal.ticket.map(Box::new).or(wallet.ticket.take());
-        wallet.refusals += 1;
-        let mut delay = refusal.retry_after.as_micros().div_ceil(1000) as Ms;
-        if let Some(most) = self.max_back_off {
-            let ceiling =
-                FIRST_BACK_OFF_MS.saturating_mul(2u32.saturating_pow(wallet.refusals - 1));
-            delay = self.rng.random_range(0..=ceiling.min(most));
-        }
-        if wallet.traits.impatient && attempt.payments > 0 {
-            delay = self.workload.impatient.every_ms;
-        }
-        if own_proof(wallet.traits)
-            .is_some_and(|own| u128::from(own) < refusal.expected_wait.as_millis())
+        let (traits, step) = (wallet.traits, &mut wallet.chain[index]);
+        step.ticket = refusal.ticket.map(Box::new).or(step.ticket.take());
+        (step.stage, step.refusals) = (Stage::Sent, step.refusals + 1);
+        if let Some(own) =
+            (traits.proof_ms).filter(|own| u128::from(*own) < refusal.expected_wait.as_millis())
         {
-            (wallet.on_device, delay) = (true, 0);
+            return self.prove(traits.rtt_ms + own, attempt, false, agenda);
         }
-        let downlink = wallet.traits.downlink_ms();
-        self.build_after(downlink + delay, attempt.wallet, agenda);
+        let mut delay = refusal.retry_after.as_micros().div_ceil(1000) as Ms;
+        if let Some(most) = most {
+            let ceiling = FIRST_BACK_OFF_MS.saturating_mul(2u32.saturating_pow(step.refusals - 1));
+            delay = (f64::from(ceiling.min(most)) * draw) as Ms;
+        }
+        if traits.impatient && !step.payments.is_empty() {
+            delay = workload.impatient.every_ms;
+        }
+        agenda.after(traits.rtt_ms + delay, Event::Arrives(attempt));
     }
 
-    pub fn sealed(
+    /// Schedules the close of the block that judges a proof which reaches a gateway after `delay`.
+    pub fn prove(&self, delay: Ms, attempt: Attempt, by_pool: bool, agenda: &mut Agenda) {
+        let close = (agenda.now + delay + ORDER_MS).next_multiple_of(self.block_ms);
+        agenda.after(close - agenda.now, Event::Closed { attempt, by_pool });
+    }
+
+    pub fn closed(
         &mut self,
         attempt: Attempt,
         by_pool: bool,
@@ -204,43 +252,26 @@ impl<'a> Wallets<'a> {
         record: &mut Record,
     ) {
         let (id, now) = (attempt.wallet, agenda.now);
-        let Some(wallet) = self
-            .active
-            .get_mut(&id)
-            .filter(|wallet| wallet.nonce == attempt.nonce)
-        else {
+        let Some((wallet, index)) = self.find(attempt) else {
             return;
         };
+        wallet.chain[index].stage = Stage::Proved { by_pool };
         let (traits, answer) = (wallet.traits, ATTEST_MS + wallet.traits.downlink_ms());
-        if now > attempt.expires {
-            if wallet.turn == attempt.turn {
-                self.build_after(answer, id, agenda);
-            }
-            return;
+        let (mut payments, mut rivals) = (0, Vec::new());
+        while let Some(Stage::Proved { by_pool }) = wallet.chain.first().map(|step| step.stage) {
+            let step = wallet.chain.remove(0);
+            wallet.nonce += 1;
+            rivals.append(&mut wallet.rivals);
+            record.second(now).pool_committed += u32::from(by_pool);
+            payments += step.payments.len();
+            (step.payments.iter())
+                .for_each(|&tap| record.payment(tap, id, traits, Some(now + answer)));
+            (step.claims.iter()).for_each(|&due| record.claim(due, Some(now + answer)));
         }
-        record.second(now).pool_committed += u32::from(by_pool);
-        for tap in wallet.payments.drain(..attempt.payments as usize) {
-            record.payment(tap, id, traits, Some(now + answer));
-        }
-        for due in wallet.claims.drain(..attempt.claims as usize) {
-            record.claim(due, Some(now + answer));
-        }
-        if wallet.payments.is_empty() && wallet.claims.is_empty() {
-            self.active.remove(&id);
-        } else {
-            self.turns += 1;
-            (
-                wallet.nonce,
-                wallet.ticket,
-                wallet.refusals,
-                wallet.on_device,
-            ) = (self.turns, None, 0, false);
-            self.build_after(answer, id, agenda);
-        }
-        for _ in 0..attempt.payments {
-            let payee = self
-                .workload
-                .draw_wallet(&self.workload.payee_skew, &mut self.rng);
+        self.withdraw(id, rivals);
+        self.go_on(answer, id, Times::new(), agenda);
+        for _ in 0..payments {
+            let payee = (self.workload).draw_wallet(&self.workload.payee_skew, &mut self.rng);
             let due = self
                 .workload
                 .draw_claim_delay(payee, &mut self.rng)
@@ -253,61 +284,83 @@ impl<'a> Wallets<'a> {
 
     pub fn record_unfinished(self, record: &mut Record) {
         for (id, wallet) in self.active {
-            wallet
-                .payments
-                .iter()
-                .for_each(|&tap| record.payment(tap, id, wallet.traits, None));
-            wallet
-                .claims
-                .iter()
+            let payments = wallet.chain.iter().flat_map(|step| &step.payments);
+            payments.for_each(|&tap| record.payment(tap, id, wallet.traits, None));
+            let claims = wallet.chain.iter().flat_map(|step| &step.claims);
+            claims
+                .chain(&wallet.due)
                 .for_each(|&due| record.claim(due, None));
         }
     }
 
+    /// The step's payments fail. What was built on it is built again.
+    fn give_up(&mut self, attempt: Attempt, agenda: &mut Agenda, record: &mut Record) {
+        let Some((wallet, index)) = self.find(attempt) else {
+            return;
+        };
+        let (id, traits, mut again) = (attempt.wallet, wallet.traits, Times::new());
+        let mut dead = std::mem::take(&mut wallet.rivals);
+        for mut step in wallet.chain.drain(index..) {
+            wallet.due.append(&mut step.claims);
+            if step.turn == attempt.turn {
+                (step.payments.iter()).for_each(|&tap| record.payment(tap, id, traits, None));
+            } else {
+                again.append(&mut step.payments);
+                dead.push(step.turn);
+            }
+        }
+        self.withdraw(id, dead);
+        self.go_on(traits.downlink_ms(), id, again, agenda);
+    }
+
+    fn withdraw(&mut self, wallet: WalletId, turns: Vec<u64>) {
+        (self.withdrawn).extend(turns.into_iter().map(|turn| Attempt { turn, wallet }));
+    }
+
+    fn go_on(&mut self, delay: Ms, id: WalletId, payments: Times, agenda: &mut Agenda) {
+        let wallet = &self.active[&id];
+        if !payments.is_empty() || (wallet.chain.is_empty() && !wallet.due.is_empty()) {
+            self.build(delay, id, payments, agenda);
+        } else if wallet.chain.is_empty() {
+            self.active.remove(&id);
+        }
+    }
+
+    fn find(&mut self, attempt: Attempt) -> Option<(&mut Wallet, usize)> {
+        let wallet = self.active.get_mut(&attempt.wallet)?;
+        let index = (wallet.chain.iter()).position(|step| step.turn == attempt.turn)?;
+        Some((wallet, index))
+    }
+
     fn wake(&mut self, id: WalletId) -> &mut Wallet {
-        self.turns += 1;
         self.active.entry(id).or_insert_with(|| Wallet {
             traits: Traits::of(self.workload, id),
             nonce: self.turns,
-            turn: self.turns,
-            payments: SmallVec::new(),
-            claims: SmallVec::new(),
-            ticket: None,
-            refusals: 0,
-            on_device: false,
+            chain: SmallVec::new(),
+            due: Times::new(),
+            rivals: Vec::new(),
         })
     }
 
-    /// Starts a new turn. A server follows the chain, and a phone first asks for a header.
-    fn build_after(&mut self, delay: Ms, id: WalletId, agenda: &mut Agenda) {
-        let Some(wallet) = self.active.get_mut(&id) else {
-            return;
-        };
+    /// Adds a step with these payments and every claim that is due, and sends it.
+    fn build(&mut self, delay: Ms, id: WalletId, payments: Times, agenda: &mut Agenda) {
         self.turns += 1;
-        wallet.turn = self.turns;
-        let header = if id < FIRST_PHONE {
-            0
-        } else {
-            wallet.traits.rtt_ms
-        };
-        agenda.after(
-            delay + header + wallet.traits.uplink_ms(),
-            Event::Attempt {
-                wallet: id,
-                turn: wallet.turn,
-            },
-        );
+        let (turn, wallet) = (self.turns, self.wake(id));
+        wallet.chain.push(Step {
+            turn,
+            payments,
+            claims: std::mem::take(&mut wallet.due),
+            stage: Stage::Unsent,
+            ticket: None,
+            refusals: 0,
+        });
+        let attempt = Attempt { turn, wallet: id };
+        agenda.after(delay + wallet.traits.uplink_ms(), Event::Arrives(attempt));
     }
 }
 
-fn own_proof(traits: Traits) -> Option<Ms> {
-    traits
-        .proof_ms
-        .filter(|proof| proof + traits.rtt_ms + DEVICE_MARGIN_MS < WITNESS_LIFE_MS)
-}
-
-/// Schedules the seal that judges a proof which reaches a gateway after `delay`.
-pub fn seal_after(delay: Ms, attempt: Attempt, by_pool: bool, agenda: &mut Agenda) {
-    let seal = (agenda.now + delay + ORDER_MS).next_multiple_of(BLOCK_MS);
-    agenda.after(seal - agenda.now, Event::Sealed { attempt, by_pool });
+pub fn account(wallet: WalletId) -> u64 {
+    u64::from(wallet)
+        .wrapping_mul(0x9e37_79b9_7f4a_7c15)
+        .rotate_left(32)
 }

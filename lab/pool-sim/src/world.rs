@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use rand::seq::SliceRandom;
 use tally_bench::draws::{Arrivals, Purpose, Stream, stream};
 use tally_bench::workload::{Action as FaultAction, Ms, Target, Workload, ms};
-use tally_dispatch::machine::{self as dispatch, Dispatcher, Figures, Output, ProverId};
+use tally_dispatch::machine::{self as dispatch, Dispatcher, Figures, Output, ProverId, Task};
 use tally_scaler::machine::{
     self as scaling, Action, History, NodeId, Policy, Reading, Roster, Scaler,
 };
@@ -17,7 +17,7 @@ use crate::kubernetes::{self, Kubernetes};
 use crate::policies::{Policies, QueueKind, ScalerKind};
 use crate::queues::{Order, PlainQueue, Queue};
 use crate::record::Record;
-use crate::wallets::{Attempt, Wallets, seal_after};
+use crate::wallets::{Attempt, Wallets};
 
 pub const PROOF_MS: Ms = 200;
 /// A slot also loses a little time between two jobs.
@@ -65,7 +65,7 @@ pub fn simulate(workload: &Workload, policies: &Policies, warm_up: Ms) -> Record
         World::new(workload, policies, warm_up, queue).run()
     };
     match policies.queue {
-        QueueKind::Tickets => World::new(workload, policies, warm_up, || {
+        QueueKind::Tally => World::new(workload, policies, warm_up, || {
             Dispatcher::new(dispatch::Config::default())
         })
         .run(),
@@ -118,7 +118,7 @@ impl<'a, Q: Queue> World<'a, Q> {
         queue: impl Fn() -> Q,
     ) -> Self {
         let max_back_off =
-            (policies.queue != QueueKind::Tickets).then(|| ms(policies.max_back_off_s));
+            (policies.queue != QueueKind::Tally).then(|| ms(policies.max_back_off_s));
         Self {
             workload,
             agenda: Agenda::new(workload.run_end()),
@@ -161,6 +161,9 @@ impl<'a, Q: Queue> World<'a, Q> {
                 events.push(Event::Tap(self.wallets.draw_payer()));
             }
             events.drain(..).for_each(|event| self.handle(event));
+            for attempt in self.wallets.withdrawn.drain(..) {
+                (self.queues.iter_mut()).for_each(|queue| queue.withdraw(time(now), attempt));
+            }
             if now.is_multiple_of(dispatch::TICK.as_millis() as Ms) {
                 self.queues
                     .iter_mut()
@@ -192,17 +195,20 @@ impl<'a, Q: Queue> World<'a, Q> {
         match event {
             Event::Tap(wallet) => wallets.tap(wallet, agenda),
             Event::ClaimDue(wallet) => wallets.claim_due(wallet, agenda),
-            Event::Sealed { attempt, by_pool } => wallets.sealed(attempt, by_pool, agenda, record),
-            Event::Attempt { wallet, turn } => {
-                if let Some((request, repeat)) = wallets.attempt(wallet, turn, agenda, record) {
-                    // By weight, and steadily, as a gateway does.
+            Event::Closed { attempt, by_pool } => wallets.closed(attempt, by_pool, agenda, record),
+            Event::Arrives(attempt) => {
+                if let Some((request, repeat)) = wallets.arrive(attempt, now, record) {
+                    // By weight, unless only the other has room, as a gateway does.
                     let [first, second] = self
                         .queues
                         .each_ref()
                         .map(|queue| u64::from(queue.weight()));
                     let point =
                         (((request.applicant.account >> 8) & 0xffff) * (first + second)) >> 16;
-                    self.queues[usize::from(point >= first)].request(time(now), request, repeat);
+                    let home = usize::from(point >= first);
+                    let spills = self.queues[home].free_slots() == 0
+                        && self.queues[1 - home].free_slots() > 0;
+                    self.queues[home ^ usize::from(spills)].request(time(now), request, repeat);
                 }
             }
             Event::ProofDone { prover, attempt } => {
@@ -226,18 +232,35 @@ impl<'a, Q: Queue> World<'a, Q> {
 
     fn carry_out(&mut self, output: Output<Attempt>) {
         match output {
-            Output::Assign { prover, job } => self.assign(prover, job),
-            Output::Proved { caller, .. } => seal_after(0, caller, true, &mut self.agenda),
+            Output::Assign {
+                prover,
+                job,
+                task: Task::Prove,
+            } => self.assign(prover, job),
+            Output::Assign {
+                prover,
+                job,
+                task: Task::Check,
+            } => {
+                let now = time(self.agenda.now);
+                self.queue_of(prover).checked(now, prover, job);
+            }
+            Output::Queued { caller, .. } => self.wallets.queued(caller),
+            Output::Checked { .. } => {}
+            Output::Proved { caller, .. } => self.wallets.prove(0, caller, true, &mut self.agenda),
             Output::Refused { caller, refusal } => {
                 self.record.second(self.agenda.now).refusals += 1;
-                self.wallets.refused(caller, refusal, &mut self.agenda);
+                self.wallets
+                    .refused(caller, refusal, &mut self.agenda, &mut self.record);
             }
             Output::Dismiss { prover, .. } => {
                 if let Some(Connection { node, .. }) = self.connections.remove(&prover) {
                     self.drained(node);
                 }
             }
-            Output::BadWitness { .. } => unreachable!("no simulated prover refuses a witness"),
+            Output::BadWitness { .. } | Output::Returned { .. } => {
+                unreachable!("no simulated witness is bad, and none is recalled")
+            }
         }
     }
 
@@ -271,6 +294,12 @@ impl<'a, Q: Queue> World<'a, Q> {
                 .map(|reading| count(&reading.figures))
                 .sum::<u64>()
         };
+        let longest = readings
+            .iter()
+            .map(|it| it.figures.expected_wait.payments)
+            .max();
+        let interval = self.wallets.pace_blocks(now, longest.unwrap_or_default());
+        (self.queues.iter_mut()).for_each(|queue| queue.block_interval(interval));
         let queued = total(|figures| figures.queued.total());
         let jobs = queued + total(|figures| figures.slots_busy.into());
         let second = self.record.second(now - 1);

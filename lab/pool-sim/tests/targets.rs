@@ -31,14 +31,16 @@ fn a_surge_is_ridden_out_with_every_tap_paid_and_the_slots_full() {
         record.all.quantile_s(0.99)
     );
     assert!(record.waste() < 0.005);
+    assert!(record.submissions as f64 <= 1.1 * record.all.count() as f64);
     assert!(record.least_use_in_overload().unwrap() > 0.95);
     assert!(record.calm_from_s().unwrap() <= record.first_join_s().unwrap() + 180);
 }
 
 #[test]
-fn the_slots_stay_full_when_most_ticket_holders_never_return() {
+fn the_slots_stay_full_when_many_payers_give_up() {
     let record = shipped("surge.toml", &["give_up_s = 15"]);
     assert!(record.all.unfinished > 10_000);
+    assert!(record.waste() < 0.005, "{}", record.waste());
     assert!(record.least_use_in_overload().unwrap() > 0.95);
 }
 

@@ -155,9 +155,7 @@ impl Router {
             Some(Heard::Status(status)) => {
                 self.health.handle_status(now, dispatcher, status);
                 self.place_the_waiting(now);
-                if status.round.is_some() || status.free_slots > 0 {
-                    self.recall();
-                }
+                self.recall();
             }
             Some(Heard::Dispatcher(address)) => self.outputs.push_back(Output::Dial(address)),
             None => {}
@@ -251,7 +249,7 @@ impl Router {
     /// Takes jobs back from a queue while slots stand idle elsewhere, or while it has no prover.
     fn recall(&mut self) {
         let in_use = self.health.in_use();
-        let mut free: u32 = in_use.clone().map(|(_, it)| it.free_slots).sum();
+        let free: u32 = in_use.clone().map(|(_, it)| it.free_slots).sum();
         let any_slots = in_use.clone().any(|(_, it)| it.slots > 0);
         let queues = in_use.filter(|(_, it)| it.queued > 0);
         let queues: Vec<_> = queues.map(|(at, it)| (at, *it)).collect();
@@ -259,9 +257,9 @@ impl Router {
             let limit = match status.slots {
                 0 if any_slots => None,
                 _ if free == 0 => continue,
-                _ => Some(status.queued.min(free.into()) as u32),
+                _ => Some(free),
             };
-            free -= limit.unwrap_or(0);
+
             // One recall for each report of a queue.
             self.health
                 .status_mut(dispatcher)

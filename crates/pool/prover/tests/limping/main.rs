@@ -113,9 +113,9 @@ fn a_frozen_dispatcher_needs_no_say_in_losing_its_provers() {
 #[test]
 fn when_all_are_slow_nobody_moves() {
     let (world, _) = suffer(2, &[0, 1], slow_link(10, 1_000_000_000));
-    assert_eq!(world.resets, []);
+    assert_eq!(world.resets.len(), 0);
     let (world, _) = suffer(2, &[0, 1], Fault::Stutters);
-    assert_eq!(world.resets, []);
+    assert_eq!(world.resets.len(), 0);
 }
 
 #[test]
