@@ -4,17 +4,21 @@ use std::{cmp::Ordering, mem, time::Duration};
 
 use tally_api::{Call, Cause, Refusal};
 use tally_protocol::{CheckedHeader, SignedHeader};
+use tally_timing::STALL;
 
 use super::{
     BlockMark, CallId, Change, Core, Event, Progress,
     calls::{Lane, Question},
     chain::Serial,
+    clock::to_ms,
     work::{Step, Work, unsound},
 };
 use crate::Time;
 
 /// A subscription that has failed this often in a row has met an outage, and not one dead gateway.
 const OUTAGE_FAILURES: u32 = 3;
+/// A calm chain's blocks are late by less than this part of their interval, on average.
+const LATE_PART: u64 = 16;
 
 #[derive(Clone, Default)]
 pub(super) struct Checks {
@@ -24,6 +28,10 @@ pub(super) struct Checks {
     restored_ms: u64,
     /// Orders that came before this call have had the notes' block checked.
     for_orders: CallId,
+    /// Gaps up to this lag have been checked for.
+    lag_s: u32,
+    /// When the notes' block was last found in the chain.
+    notes_found_at: Option<Time>,
     /// Earlier calls were about a chain that is gone.
     first_call: CallId,
 }
@@ -69,6 +77,43 @@ impl Step<'_> {
         }
     }
 
+    fn lag_s(&self, header: &CheckedHeader) -> u32 {
+        let steady_ms = header
+            .height
+            .saturating_mul(to_ms(self.genesis().shortest_interval()));
+        let lag_ms = self.genesis().clock_at(header).saturating_sub(steady_ms);
+        (lag_ms / 1000).try_into().unwrap_or(u32::MAX)
+    }
+
+    /// Even a restore that nobody announces shows as time in which the chain made no blocks. So
+    /// the notes' block is checked after any such gap, and a calm chain costs no call.
+    pub fn check_after_a_gap(&mut self, question: &Question, tip: &CheckedHeader) {
+        let read_at = question.sent_at.filter(|_| question.wait().is_zero());
+        let found_at = self.work.checks.notes_found_at;
+        if found_at.is_some_and(|at| read_at.unwrap_or(self.now) <= at + STALL) {
+            return;
+        }
+        let (progress, lag_s) = (&self.core.progress, self.lag_s(tip));
+        let shortest_ms = to_ms(self.genesis().shortest_interval());
+        let usual_ms =
+            u64::from(tip.interval_ms).saturating_sub(shortest_ms) + shortest_ms / LATE_PART;
+        let blocks = tip.height.saturating_sub(progress.notes_block.height);
+        let gap_s = lag_s.saturating_sub(progress.notes_lag_s.max(self.work.checks.lag_s));
+        if u64::from(gap_s) > STALL.as_secs() + blocks.saturating_mul(usual_ms) / 1000 {
+            self.work.checks.add(progress.notes_block);
+            self.work.checks.lag_s = lag_s;
+        }
+    }
+
+    /// What the wallet knows of its notes now rests on `tip`.
+    pub fn rest_on(&mut self, tip: &CheckedHeader) {
+        if tip.height > self.core.progress.notes_block.height {
+            self.core.progress.notes_block = BlockMark::of(tip);
+            self.core.progress.notes_lag_s = self.lag_s(tip);
+        }
+        self.save_progress();
+    }
+
     /// The attempt's anchor could not be shown in the chain.
     pub fn check_anchor(&mut self, serial: Serial) {
         if let Some(inputs) = self
@@ -87,6 +132,9 @@ impl Step<'_> {
             return Err(unsound("it gives another block than was asked for"));
         }
         let checks = &mut self.work.checks;
+        if BlockMark::of(&header) == self.core.progress.notes_block {
+            checks.notes_found_at = Some(self.now);
+        }
         checks.open.retain(|mark| *mark != BlockMark::of(&header));
         if checks.open.iter().any(|mark| mark.height == height) {
             return Err(self.start_over());

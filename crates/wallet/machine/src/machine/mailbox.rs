@@ -5,10 +5,10 @@ use std::{collections::BTreeSet, mem, sync::Arc};
 use rayon::prelude::*;
 use tally_api::{Call, LedgerNote, MAX_ITEMS, MAX_WAIT_MS, NotesPage, NullifiersAnswer, Refusal};
 use tally_kernel::Note;
-use tally_protocol::{CheckedHeader, FIRST_VERSION, Hash};
+use tally_protocol::{FIRST_VERSION, Hash};
 
 use super::{
-    BlockMark, CallId, Change, Event, HeldNote,
+    CallId, Change, Event, HeldNote,
     calls::{Lane, Question},
     paths::{Paths, block_of, positions},
     work::{Step, unsound},
@@ -122,6 +122,7 @@ impl Step<'_> {
             return Err(self.start_over());
         }
         let is_old = self.reads_old_mailbox();
+        self.check_after_a_gap(question, &tip);
         if self.work.checks.are_open() || is_old != (tag == self.core.keys.tag()) {
             return Ok(());
         }
@@ -165,14 +166,6 @@ impl Step<'_> {
         let paths = Arc::new(Paths::new(tip, positions, page, false));
         self.work.paths.add(paths, &self.core.notes);
         Ok(())
-    }
-
-    fn rest_on(&mut self, tip: &CheckedHeader) {
-        let mark = &mut self.core.progress.notes_block;
-        if tip.height > mark.height {
-            *mark = BlockMark::of(tip);
-        }
-        self.save_progress();
     }
 
     fn take_notes(
@@ -309,6 +302,7 @@ impl Step<'_> {
                 if let Some(reclaim) = held.note.reclaim {
                     self.work.contests.add_rival(reclaim.sender);
                 }
+                self.check_after_a_gap(question, &tip);
                 if !self.work.checks.are_open() {
                     self.rest_on(&tip);
                 }

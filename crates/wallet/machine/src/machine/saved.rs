@@ -37,6 +37,8 @@ pub struct Progress {
     pub old_cursor: u64,
     /// The newest block on which the cursors, or what is known of a note, rest.
     pub notes_block: BlockMark,
+    /// How far that block's clock was past what blocks of the shortest interval add up to.
+    pub notes_lag_s: u32,
     /// The block and nonce of each transaction whose reclaimable notes have no position yet.
     pub unlocated: Vec<(BlockMark, u64)>,
     /// Between [`Change::StartOver`] and [`Change::Reread`].

@@ -5,7 +5,7 @@ use tally_wallet_machine::{Action, Event};
 
 use crate::{
     chain::{OPENING_BALANCE, seed},
-    world::{Device, Fate, World, key},
+    world::{Device, Fate, SECOND, World, key},
 };
 
 /// Whether the restore is announced, and how many blocks follow before a wallet looks.
@@ -90,23 +90,30 @@ fn a_shop_forgets_a_lost_note_and_finds_the_one_that_took_its_position() {
 
 #[test]
 fn a_watcher_that_stays_open_through_a_restore_misses_no_new_payment() {
-    for case in RESTORES {
+    for (case, connection_breaks) in RESTORES
+        .into_iter()
+        .flat_map(|it| [(it, false), (it, true)])
+    {
         let mut world = World::new();
         let mut shop = world.device(1);
         shop.set_watching(true);
         world.close(10);
         world.pay(&mut world.device(0), "lost", shop.address(), 700);
         world.exchange(&mut shop);
-        shop.network = Box::new(|_| Fate::LoseReply);
-        shop.break_connection(world.now);
+        if connection_breaks {
+            shop.network = Box::new(|_| Fate::LoseReply);
+            shop.break_connection(world.now);
+        }
         world.run(8, &mut [&mut shop]);
         world.lose_blocks(5, case);
         shop.network = Box::new(|_| Fate::Deliver);
         world.pay(&mut world.device(2), "new", shop.address(), 3);
+        // Only this one is past the old cursor.
+        world.pay(&mut world.device(3), "newer", shop.address(), 4);
         world.run(60, &mut [&mut shop]);
         assert_eq!(
             (losses(&shop), shop.balance()),
-            ([1, 1], OPENING_BALANCE + 3),
+            ([1, 1], OPENING_BALANCE + 7),
             "{case:?}"
         );
     }
@@ -209,4 +216,20 @@ fn a_lost_transaction_whose_notes_were_never_located_holds_up_nothing() {
             ([1, 1], OPENING_BALANCE - 1)
         );
     }
+}
+
+#[test]
+fn a_sync_after_an_outage_reads_its_page_once() {
+    let mut world = World::new();
+    let mut shop = world.device(1);
+    for _ in 0..2 {
+        world.pass(60 * SECOND);
+        shop.sent.clear();
+        shop.sync();
+        world.finish(&mut [&mut shop]);
+    }
+    assert!(matches!(
+        shop.calls()[..],
+        [Call::Header { .. }, Call::Account(_), Call::Notes { .. }]
+    ));
 }

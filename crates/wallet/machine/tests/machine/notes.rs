@@ -232,9 +232,10 @@ fn an_idle_listener_asks_once_an_hour_and_claims_nothing() {
     let mut world = World::new();
     let (mut payer, mut listener) = (world.device(0), world.device(1));
     listener.set_listening(true);
+    world.chain.interval = SECOND;
     for _ in 0..180 {
         world.exchange(&mut listener);
-        world.pass(60 * SECOND);
+        world.close(60);
     }
     assert_eq!(listener.sent.len(), 3);
     world.pay(&mut payer, "k", listener.address(), 5);
