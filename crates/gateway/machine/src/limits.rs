@@ -48,16 +48,20 @@ pub const FREE_REJECTIONS: u32 = 2;
 
 // Verifying and ordering.
 
-/// A proof is verified at once unless a batch began less than this long ago. Each batch costs a
-/// signature and a log entry, and a proof alone costs four times what it does among sixteen.
+/// The time between batches when a block is about to close, and when it has just opened. Each batch
+/// costs a signature and a log entry, and a proof alone costs four times what it does among sixteen.
 pub const BATCH_SPACING: Duration = part(PROOF, 1, 100);
+pub const LONGEST_BATCH_SPACING: Duration = part(PROOF, 1, 5);
+/// What a batch needs beyond a round trip, from its first proof's check to the leader's.
+pub const CLOSING_MARGIN: Duration = part(BATCH_SPACING, 2, 1);
 /// So many proofs start a batch on another core without waiting.
 pub const VERIFY_BATCH: usize = 512;
 /// With little credit left a batch may still be this large, or a slow leader would get small ones.
 pub const SMALLEST_FULL_BATCH_BYTES: usize = 64 << 10;
 /// Receipts are handed out in groups of this many, which can go to different cores.
 pub const RECEIPT_GROUP: usize = 2048;
-/// With work waiting and nothing stored for this long, another replica is tried.
+/// With work waiting and no word for this long, another replica is tried. One that answers and
+/// stores nothing gets four times as long, since it is probably the log that is slow.
 pub const ROUTE_STALL: Duration = part(STALL, 1, 4);
 
 // Reads, whose work is counted as the bytes of their answers.

@@ -14,7 +14,7 @@ use tally_timing::{HICCUP, ZONE_ROUND_TRIP};
 
 use crate::{
     Caller, Output, StreamId,
-    limits::{PROBATION, ROUTE_STALL, TICK},
+    limits::{BATCH_SPACING, CLOSING_MARGIN, LONGEST_BATCH_SPACING, PROBATION, ROUTE_STALL, TICK},
     outbox::Outbox,
     replicas::Replicas,
 };
@@ -23,6 +23,7 @@ struct Stream {
     id: StreamId,
     replica: usize,
     opened: Instant,
+    heard: Instant,
     /// How many of the unstored batches it has carried.
     carried: usize,
     stored: u64,
@@ -42,6 +43,8 @@ pub(crate) struct Offers {
     /// Since when there has been no progress, while a batch is unstored or there is no credit.
     stuck_since: Option<Instant>,
     last_offer: Instant,
+    /// A batch that starts before then is in the open block.
+    last_call: Instant,
 }
 
 impl Offers {
@@ -55,6 +58,7 @@ impl Offers {
             open_at: now,
             stuck_since: Some(now),
             last_offer: now,
+            last_call: now,
         }
     }
 
@@ -78,10 +82,24 @@ impl Offers {
     }
 
     /// False if the stream has been abandoned.
-    pub fn granted(&mut self, now: Instant, id: StreamId, grant: &Grant) -> bool {
+    pub fn granted(
+        &mut self,
+        now: Instant,
+        id: StreamId,
+        grant: &Grant,
+        replicas: &Replicas,
+    ) -> bool {
         let Some(stream) = self.stream.as_mut().filter(|stream| stream.id == id) else {
             return false;
         };
+        let open_for = Duration::from_micros(grant.open_for_us.into());
+        let last_call =
+            now + open_for.saturating_sub(replicas.delay_to(stream.replica) + CLOSING_MARGIN);
+        // A grant that was held up overstates the time, so only word of a later block moves it on.
+        if last_call < self.last_call || now >= self.last_call {
+            self.last_call = last_call;
+        }
+        stream.heard = now;
         let stored = (grant.stored.saturating_sub(stream.stored) as usize).min(stream.carried);
         self.unstored.drain(..stored);
         stream.carried -= stored;
@@ -110,21 +128,26 @@ impl Offers {
         let (now, usable) = (out.now, replicas.usable());
         let direct =
             (self.leader).filter(|it| usable.contains(it) && now >= self.avoid_leader_until);
-        if let Some(stream) = &self.stream {
-            let stuck_for = (self.stuck_since).map(|since| now - since.max(stream.opened));
-            let is_better = direct.is_some_and(|leader| leader != stream.replica);
-            let is_unwell = !usable.is_empty() && !usable.contains(&stream.replica);
-            if stuck_for >= Some(ROUTE_STALL * (1 + self.failures.min(1))) {
+        match &self.stream {
+            None if now < self.open_at => return,
+            None => {}
+            Some(stream) if self.has_stalled(now, stream) => {
                 self.failures += 1;
                 if self.leader == Some(stream.replica) {
                     self.avoid_leader_until = now + PROBATION;
                 }
-            } else if is_better && self.failures == 0 {
-            } else if !is_unwell || stuck_for.is_some_and(|it| it < 2 * HICCUP) {
-                return;
             }
-        } else if now < self.open_at {
-            return;
+            Some(stream) => {
+                let is_better = self.failures == 0 && direct.is_some_and(|it| it != stream.replica);
+                let is_unwell = !usable.is_empty() && !usable.contains(&stream.replica);
+                // A move sends the unstored batches twice, so it waits for a moment with none.
+                let is_free = self
+                    .stuck_since
+                    .is_none_or(|since| now >= since.max(stream.opened) + 2 * HICCUP);
+                if !(is_free && (is_better || is_unwell)) {
+                    return;
+                }
+            }
         }
         let reachable = (0..replicas.count()).filter(|it| replicas.is_reachable(*it));
         let mut routes: Vec<_> = reachable.collect();
@@ -148,6 +171,7 @@ impl Offers {
             id,
             replica,
             opened: now,
+            heard: now,
             carried: 0,
             stored: 0,
             sent_bytes: 0,
@@ -158,6 +182,21 @@ impl Offers {
             replica,
         });
         self.last_offer = now.checked_sub(TICK).unwrap_or(now);
+    }
+
+    fn has_stalled(&self, now: Instant, stream: &Stream) -> bool {
+        let stalls = match now >= stream.heard + ROUTE_STALL {
+            true => 1 + self.failures.min(1),
+            false => 4 << self.failures.min(2),
+        };
+        (self.stuck_since)
+            .is_some_and(|since| now >= since.max(stream.opened) + ROUTE_STALL * stalls)
+    }
+
+    /// Until the next batch. Reaching the leader early in a block gains nothing, so each gap is
+    /// half of the time that is left, and a close that comes early finds little waiting.
+    pub fn batch_spacing(&self, now: Instant) -> Duration {
+        (self.last_call.duration_since(now) / 2).clamp(BATCH_SPACING, LONGEST_BATCH_SPACING)
     }
 
     /// The credit left for a new batch.

@@ -140,6 +140,11 @@ impl Replicas {
         delays.min().unwrap_or_default() + PASSES * self.lateness
     }
 
+    /// A round trip, as this gateway lives it.
+    pub fn delay_to(&self, replica: usize) -> Duration {
+        self.all[replica].delay + self.lateness
+    }
+
     /// The latest time at which a current replica was no further than `height`.
     pub fn confirmed(&self, height: u64) -> Option<Instant> {
         let confirms = |it: &&Replica| it.is_current() && it.height() <= Some(height);

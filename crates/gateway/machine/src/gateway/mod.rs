@@ -227,7 +227,7 @@ impl<C: Caller> Gateway<C> {
     }
 
     pub fn handle_grant(&mut self, now: Instant, stream: StreamId, grant: &pb::Grant) {
-        if self.offers.granted(now, stream, grant) {
+        if self.offers.granted(now, stream, grant, &self.replicas) {
             let others = grant
                 .others_delay_ms
                 .map(|ms| Duration::from_millis(ms.into()));
@@ -313,6 +313,7 @@ impl<C: Caller> Gateway<C> {
         {
             self.offers.push(now, batch);
         }
+        let spacing = self.offers.batch_spacing(now);
         let delay = (self.fitness.unfit().is_none()).then(|| self.replicas.own_delay());
         if let Some(offered) = self.offers.poll(now, self.fitness.pool_wait(), delay) {
             return Some(Output::Offer(offered));
@@ -325,7 +326,11 @@ impl<C: Caller> Gateway<C> {
             .reads
             .poll(&self.replicas, Purpose::is_wanted)
             .map(Output::Read))
-        .or_else(|| self.jobs.poll_verification(now).map(Output::Verify))
+        .or_else(|| {
+            self.jobs
+                .poll_verification(now, spacing)
+                .map(Output::Verify)
+        })
         .or_else(|| self.out.outputs.pop_front())
     }
 

@@ -14,7 +14,10 @@ mod suspects;
 mod table;
 mod verifying;
 
-use std::{collections::VecDeque, time::Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use slotmap::Key;
 use tally_api::{Call, Cause, Refusal};
@@ -104,8 +107,8 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
-    pub fn poll_verification(&mut self, now: Instant) -> Option<Verification> {
-        self.verifying.poll(now, &self.table)
+    pub fn poll_verification(&mut self, now: Instant, spacing: Duration) -> Option<Verification> {
+        self.verifying.poll(now, spacing, &self.table)
     }
 
     pub fn next_verification(&self) -> Option<Instant> {

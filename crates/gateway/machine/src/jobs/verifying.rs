@@ -1,6 +1,9 @@
 //! Proofs that wait to be verified, and the batches in which they go to other cores.
 
-use std::{collections::VecDeque, time::Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -10,7 +13,7 @@ use tally_protocol::Transaction;
 use super::{JobId, table::Table};
 use crate::{
     Client,
-    limits::{BATCH_SPACING, VERIFY_BATCH},
+    limits::VERIFY_BATCH,
     turns::{LastTurn, Turns},
 };
 
@@ -86,7 +89,12 @@ impl Verifying {
         ready.map(|(_, at)| at).min()
     }
 
-    pub fn poll<C>(&mut self, now: Instant, table: &Table<C>) -> Option<Verification> {
+    pub fn poll<C>(
+        &mut self,
+        now: Instant,
+        spacing: Duration,
+        table: &Table<C>,
+    ) -> Option<Verification> {
         let is_due = |(len, at): (usize, Instant)| len >= VERIFY_BATCH || (len > 0 && now >= at);
         let kind = (self.waiting().position(is_due)).filter(|_| self.free_cores > 0)?;
         let ids = std::iter::from_fn(|| match kind {
@@ -100,7 +108,7 @@ impl Verifying {
         };
         let batch = ids.filter_map(proof).take(VERIFY_BATCH).collect();
         self.free_cores -= 1;
-        self.next_batch[kind] = now + BATCH_SPACING;
+        self.next_batch[kind] = now + spacing;
         Some(Verification(batch))
     }
 }

@@ -30,6 +30,27 @@ fn a_calm_payment_takes_one_proof_one_block_and_no_replica_read() {
 }
 
 #[test]
+fn batches_are_few_and_no_proof_misses_its_block_for_that() {
+    let mut world = World::new();
+    let mut sent = Vec::new();
+    for account in 0..1000 {
+        let (intent, to_close) = (world.first(account), 125 - world.clock_ms() % 125);
+        sent.push((
+            world.submit(&intent),
+            intent,
+            world.ledger.height(),
+            to_close,
+        ));
+        world.run(1);
+    }
+    world.run(130);
+    for (phone, intent, height, to_close) in sent {
+        assert!(world.receipt(&phone, &intent) == height + 1 || to_close <= 3);
+    }
+    assert!(world.batches <= 8 * 12, "{} batches", world.batches);
+}
+
+#[test]
 fn copies_share_one_proof_and_one_place_in_the_log() {
     let mut world = World::new();
     let intent = world.first(1);

@@ -117,6 +117,7 @@ pub struct World {
     pub follows: usize,
     pub offer_streams: usize,
     pub verified: usize,
+    pub batches: usize,
     pub most_reads_in_flight: usize,
     reads_in_flight: usize,
     follower: Option<Follower>,
@@ -125,6 +126,7 @@ pub struct World {
     verifier: Verifier,
     prover: Prover,
     started: Instant,
+    closes: Instant,
     steps: BTreeMap<(Instant, u64), Step>,
     last_step: u64,
 }
@@ -163,6 +165,7 @@ impl World {
             follows: 0,
             offer_streams: 0,
             verified: 0,
+            batches: 0,
             most_reads_in_flight: 0,
             reads_in_flight: 0,
             follower: None,
@@ -176,6 +179,7 @@ impl World {
             verifier: Verifier::new(genesis),
             ledger: Ledger::new(network),
             started: now,
+            closes: now + BLOCK,
             steps: BTreeMap::new(),
             last_step: 0,
         };
@@ -184,6 +188,7 @@ impl World {
     }
 
     fn close_block(&mut self) {
+        self.closes = self.now + BLOCK;
         if self.makes_blocks {
             if self.others_are_busy {
                 self.commit_elsewhere(&self.first(1 << 30 | self.last_step as u32));

@@ -167,6 +167,7 @@ impl World {
             );
             offers.received += entry.len() as u64;
             offers.stored += 1;
+            self.batches += 1;
             let network = self.ledger.network.genesis.network();
             self.ledger.store(&Batch::decode(&network, entry).unwrap());
         }
@@ -189,6 +190,7 @@ impl World {
             credit_bytes: offers.credit,
             leader: self.leader as u32,
             others_delay_ms: self.others_delay_ms,
+            open_for_us: self.closes.duration_since(self.now).as_micros() as u32,
             ..pb::Grant::default()
         };
         let stream = offers.stream;
