@@ -238,7 +238,8 @@ async fn plain_grpc_clients_get_standard_codes_for_bad_requests() {
         })
         .await
         .unwrap_err();
-    assert!(status.message().contains("too large"), "{status}");
+    assert_eq!(status.code(), tonic::Code::InvalidArgument, "{status}");
+    assert!(status.message().contains("over 8 MiB"), "{status}");
 
     network
         .pay(&mut network.account(), &network.account(), 1)
