@@ -1,0 +1,36 @@
+# A wallet after a restore that lost blocks
+
+**Problem.** After a restore from a backup, release dcd3bff showed a balance of 800 where the ledger had
+100, and a watcher skipped a new payment. It took a lower nonce in an account proof for its own, and its
+mailbox cursor pointed past the new notes.
+
+## What to do about a loss
+
+| Option | Verdict |
+|---|---|
+| Find the fork's height by bisection, and undo what came after | Not built. The machine holds no history, so the file would have to undo transactions, consumed notes and lost notes, each rightly |
+| Forget everything and read it again, as a restore from the phrase does | Chosen. It is code that every restore already tests, and a history now takes a few calls. The file names what did not come back |
+
+## How to notice one
+
+`restored_ms` covers a restore that is announced. For one that is not, we wanted no extra call in a payment
+or a notice.
+
+- **A lower chain** made the old wallet ask for ever for a height that was gone. Heights and chain clocks rise
+  together, so one header that is lower and later proves a fork. After two refusals as "behind", the wallet asks for the tip at any height.
+- **The account** needs no mark: its proof shows a nonce, a commitment and a height.
+- **The mailbox cursor** has a mark of its own. With one mark for "the last header seen", a payment's receipt from the
+  new chain overwrote it, and the next sync passed with a stale cursor.
+
+We first checked that mark only on a sync, a claim, a new subscription and after three lost
+connections. A random run then kept a subscription open through a restore, and the next page moved the mark.
+
+| Option | Cost |
+|---|---|
+| Check before every page | A replica read and a round trip for each notice |
+| Check when the chain clock has run ahead of its blocks (chosen) | Nothing on a calm chain, and 4 bytes. One check after each outage or spell of long blocks |
+
+The allowance is 2 s and a sixteenth of the time since the mark, for blocks that are a little late. So
+one case is left: a restore that nobody announces, that takes under a sixteenth of the time that a
+listener has waited (at most 4 minutes), and during which that listener's connection fails fewer than
+three times. A plain `claim_note` after so short a restore is the same case.
