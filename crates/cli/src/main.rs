@@ -134,7 +134,7 @@ async fn run(command: Command) -> Result<()> {
         Command::Block(args) => look_up::block(args).await,
         Command::Account(args) => look_up::account(args).await,
         Command::Nullifier(args) => look_up::nullifier(args).await,
-        Command::Backup(args) => tally_backup::run(args),
+        Command::Backup(args) => tally_backup::run(args).await,
         Command::Credential(args) => credential::run(args).await,
     }
 }

@@ -14,6 +14,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         .compile_fds(compile(&[
             "tally/v1/public.proto",
             "tally/v1/replica.proto",
+            "tally/v1/restore.proto",
         ])?)?;
     Ok(())
 }

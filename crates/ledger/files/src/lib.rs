@@ -7,3 +7,8 @@ mod lazy_file;
 pub use bodies::{Bodies, BodyWriter, Location};
 pub use folders::{create_folder, damaged, is_damage, naming, sync_folder, uncache};
 pub use lazy_file::{LazyFile, MAX_OPEN_FILES};
+
+/// In a data folder that came from a backup, until its replica has joined the others.
+pub const RESTORED_MARK: &str = "restored";
+/// The last loss of blocks that was announced to a data folder. A restore leaves it out.
+pub const ANNOUNCED_LOSS: &str = "loss";

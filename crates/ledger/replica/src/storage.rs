@@ -1,7 +1,7 @@
 //! Opens a replica's data folder, and sets aside a damaged ledger.
 
 use std::{
-    fs,
+    fs, io,
     path::{Path, PathBuf},
 };
 
@@ -129,6 +129,16 @@ pub fn lost_its_ledger(data_dir: &Path) -> bool {
     let ledger = data_dir.join(LEDGER);
     ledger.with_extension(DAMAGED).exists()
         && fs::read_dir(ledger).is_ok_and(|mut files| files.next().is_none())
+}
+
+pub fn has_log(data_dir: &Path) -> io::Result<bool> {
+    data_dir.join(LOG).try_exists()
+}
+
+/// Whether the replica has ever stored an entry of its log.
+pub fn has_entries(data_dir: &Path) -> io::Result<bool> {
+    let bodies = data_dir.join(BODIES);
+    Ok(has_log(data_dir)? && bodies.try_exists()? && fs::read_dir(bodies)?.next().is_some())
 }
 
 /// The next start then rebuilds the state from the log or a peer. Returns where the files went.

@@ -7,6 +7,8 @@ use std::{
 };
 
 use anyhow::Result;
+use tally_cluster::Operator;
+use tally_protocol::PublicKey;
 
 use crate::{Saved, Store, check, manifest::Manifest, restore, save, warm_up};
 
@@ -48,9 +50,19 @@ enum Command {
         #[arg(long)]
         backup: Option<u64>,
     },
+    /// After most replicas lost their disks: record that blocks are lost, revoke every revoked key
+    /// again, and let the replicas go on. Run it on the operator's machine.
+    Resume {
+        /// The network's folder, or the operator's.
+        #[arg(long)]
+        dir: PathBuf,
+        /// A key that only another copy of the operator's folder knows to be revoked.
+        #[arg(long, value_name = "KEY")]
+        also_revoke: Vec<PublicKey>,
+    },
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub async fn run(args: Args) -> Result<()> {
     match args.command {
         Command::Save {
             dir,
@@ -85,7 +97,16 @@ pub fn run(args: Args) -> Result<()> {
             let number = backup.map_or_else(|| store.newest(), Ok)?;
             let size = megabytes(restore(&store, number, &dir)?);
             println!(
-                "Restored backup {number}: {size}. The replica gets later blocks from the others."
+                "Restored backup {number}: {size}. The replica gets later blocks from the others. \
+                 If most have lost their disks, they all wait for `tally backup resume`."
+            );
+        }
+        Command::Resume { dir, also_revoke } => {
+            let revoked = Operator::open(&dir)?.resume_after_loss(&also_revoke).await?;
+            println!(
+                "The replicas serve again. Payments that their disks lack are lost, and the chain \
+                 records that. Keys that stay revoked: {}.",
+                revoked.len()
             );
         }
     }

@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
+use tally_files::{ANNOUNCED_LOSS, RESTORED_MARK};
 use tally_node::{NodeFolder, Role, files};
 
 use crate::{
@@ -26,7 +27,8 @@ pub fn check(store: &Store, number: u64) -> Result<u64> {
     Ok(manifest.bytes())
 }
 
-/// Fills the empty data folder of any stopped replica of the network, wholly or not at all.
+/// Fills the empty data folder of any stopped replica of the network, wholly or not at all. The
+/// folder is marked, so that a majority of such cannot go on as if nothing were lost.
 pub fn restore(store: &Store, number: u64, replica: &Path) -> Result<u64> {
     let manifest = Manifest::read(&store.manifest_path(number))?;
     let folder = NodeFolder::open(replica)?;
@@ -54,10 +56,13 @@ pub fn restore(store: &Store, number: u64, replica: &Path) -> Result<u64> {
     folders
         .iter()
         .try_for_each(|folder| files::create_private_dir(folder))?;
-    manifest.files.par_iter().try_for_each(|(name, saved)| {
+    let files = manifest.files.par_iter();
+ let files = files.filter(|(name, _)| *name != ANNOUNCED_LOSS);
+ files.try_for_each(|(name, saved)| {
         write_file(store, saved, &staging.join(name))
             .with_context(|| format!("cannot restore {name}"))
     })?;
+    files::write_public(&staging.join(RESTORED_MARK), [])?;
     folders
         .iter()
         .try_for_each(|folder| File::open(folder)?.sync_all())?;

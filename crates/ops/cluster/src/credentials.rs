@@ -118,7 +118,7 @@ impl Operator {
     }
 
     /// Keeps two commands from losing each other's changes to the register and the list of nodes.
-    fn lock(&self) -> Result<File> {
+    pub(crate) fn lock(&self) -> Result<File> {
         let folder = File::open(self.folder().path())?;
         folder.lock()?;
         Ok(folder)

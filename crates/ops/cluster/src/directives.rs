@@ -34,6 +34,7 @@ struct Standing {
 impl Operator {
     /// Orders the revocation through the ledger. Returns a height from which it holds.
     pub async fn revoke(&self, key: PublicKey) -> Result<u64> {
+        self.record_revoked([key])?;
         let needed =
             |now: &Standing| (!now.revoked.contains(&key)).then_some(Directive::Revoke(key));
         self.direct("revocation", needed).await
@@ -123,6 +124,8 @@ impl Operator {
         let (standing, _) = answer
             .context("no replica answered")?
             .context("no replica answered")?;
+        // An earlier release, or another copy of this folder, may have revoked some.
+        self.record_revoked(standing.revoked.iter().copied())?;
         Ok(standing)
     }
 }

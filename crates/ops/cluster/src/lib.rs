@@ -7,6 +7,7 @@ mod funding;
 mod init;
 mod layout;
 mod local;
+mod loss;
 mod operator;
 mod orderer;
 mod ports;

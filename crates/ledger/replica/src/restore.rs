@@ -1,0 +1,229 @@
+//! Keeps a majority of restored or empty disks from going on as if nothing were lost.
+//!
+//! A replica with such a disk joins the others once a majority have their own. Otherwise it waits
+//! for the operator to announce the loss to every replica. Each is then held, taking no transaction
+//! and answering no read, until its chain has recorded the loss and revoked every key again.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result};
+use futures::future::join_all;
+use prost::Message;
+use tally_api::pb::{
+    Disk, GetDiskRequest, Loss,
+    restore_client::RestoreClient,
+    restore_server::{self, RestoreServer},
+};
+use tally_files::{ANNOUNCED_LOSS, RESTORED_MARK};
+use tally_ledger::View;
+use tally_node::{InternalServer, NodeFolder, NodeStatus, Peer, Role, files, status};
+use tally_protocol::{FIRST_VERSION, PublicKey};
+use tally_timing::{HICCUP, STALL};
+use tokio::{
+    sync::watch,
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
+use tokio_util::sync::CancellationToken;
+use tonic::{Code, Request, Response, Status, transport::Channel};
+
+use crate::{health::Health, peers, storage};
+
+pub const CALLERS: &[Role] = &[Role::Replica, Role::Operator];
+const WHAT_TO_DO: &str = "most replicas have restored or empty disks, so committed blocks may be \
+    lost: start every replica, and run `tally backup resume` on the operator's machine";
+
+pub struct Restore {
+    data_dir: PathBuf,
+    disk: watch::Sender<(Disk, Loss)>,
+}
+
+/// Whether a replica with a lost disk may join. `peers` has `None` for each that did not answer.
+fn may_join(own: &Disk, peers: &[Option<Disk>]) -> bool {
+    let all = |holds: &dyn Fn(&Disk) -> bool| {
+        holds(own) && peers.iter().all(|peer| peer.as_ref().is_some_and(holds))
+    };
+    let kept = peers.iter().flatten().filter(|peer| !peer.is_lost).count();
+    let is_new_network = all(&|disk| !disk.has_history);
+    let all_know = all(&|disk| disk.loss_ms > 0 && disk.loss_ms == own.loss_ms);
+    let none_held = peers.iter().flatten().all(|peer| !peer.is_held);
+    is_new_network || all_know || (2 * kept > peers.len() + 1 && none_held)
+}
+
+fn is_recorded(loss: &Loss, view: &View) -> bool {
+    let header = view.header();
+    let (keys, _) = loss.revoked.as_chunks();
+    (header.version == FIRST_VERSION || header.restored_ms >= loss.time_ms)
+        && keys.iter().all(|key| view.is_revoked(&PublicKey(*key)))
+}
+
+impl Restore {
+    /// Returns once this replica may join the others. Call it before its log is opened.
+    pub async fn wait_to_join(folder: &NodeFolder) -> Result<Arc<Self>> {
+        let restore = Arc::new(Self::open(folder.data_dir())?);
+        if restore.disk().is_lost {
+            let stop = CancellationToken::new();
+            let server = InternalServer::new(&folder.tls).service(restore.service(), CALLERS);
+            let wait = async {
+                let _stops_server = stop.drop_guard_ref();
+                restore.ask_until_allowed(&peers::channels(folder)?).await;
+                anyhow::Ok(())
+            };
+            tokio::try_join!(server.serve(folder.bind()?, stop.clone()), wait)?;
+            let mark = restore.data_dir.join(RESTORED_MARK);
+            if mark.try_exists()? {
+                fs::remove_file(mark)?;
+                tally_files::sync_folder(&restore.data_dir)?;
+            }
+            restore.disk.send_modify(|(disk, _)| disk.is_lost = false);
+        }
+        Ok(restore)
+    }
+
+    fn open(data_dir: PathBuf) -> Result<Self> {
+        let path = data_dir.join(ANNOUNCED_LOSS);
+        let loss = read_loss(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let is_restored = data_dir.join(RESTORED_MARK).try_exists()?;
+        let disk = Disk {
+            is_lost: is_restored || !storage::has_log(&data_dir)?,
+            has_history: is_restored || storage::has_entries(&data_dir)?,
+            loss_ms: loss.time_ms,
+            is_held: loss.time_ms > 0,
+        };
+        let disk = watch::Sender::new((disk, loss));
+        Ok(Self { data_dir, disk })
+    }
+
+    pub fn service(self: &Arc<Self>) -> RestoreServer<Self> {
+        RestoreServer::from_arc(self.clone())
+    }
+
+    /// Holds the replica while its tip does not show the last loss. It never ends by itself.
+    pub async fn hold(self: Arc<Self>, health: Arc<Health>) -> Result<()> {
+        let (mut tips, mut announced) = (health.tip.subscribe(), self.disk.subscribe());
+        loop {
+            announced.mark_unchanged();
+            let is_held = self.check(&health);
+            tokio::select! {
+                changed = announced.changed() => changed?,
+                changed = tips.changed(), if is_held => changed?,
+            }
+        }
+    }
+
+    /// Call it once before the replica serves. Returns whether it is held.
+    pub fn check(&self, health: &Health) -> bool {
+        let view = health.tip.borrow().view.clone();
+        self.disk.send_if_modified(|(disk, loss)| {
+            disk.is_held = !is_recorded(loss, &view);
+            health.set_hold(disk.is_held.then_some(WHAT_TO_DO));
+            false
+        });
+        self.disk().is_held
+    }
+
+    fn disk(&self) -> Disk {
+        self.disk.borrow().0
+    }
+
+    async fn ask_until_allowed(&self, peers: &[(usize, Channel)]) {
+        loop {
+            let answers = join_all(peers.iter().map(|(_, channel)| ask(channel))).await;
+            let own = self.disk();
+            if may_join(&own, &answers) {
+                return;
+            }
+            let silent = peers.iter().zip(&answers).filter(|(_, disk)| disk.is_none());
+            let known = || answers.iter().flatten().chain([&own]);
+            let is_loss = 2 * known().filter(|disk| disk.is_lost).count() > peers.len()
+                && known().any(|disk| disk.has_history);
+            let waiting = NodeStatus {
+                state: if is_loss { "restored" } else { "silent" }.to_owned(),
+                waiting_for: silent.map(|((index, _), _)| *index as u32).collect(),
+                alarm: is_loss.then(|| WHAT_TO_DO.to_owned()),
+                ..NodeStatus::default()
+            };
+            status::publish(move || waiting.clone());
+            sleep(HICCUP / 4).await;
+        }
+    }
+}
+
+async fn ask(peer: &Channel) -> Option<Disk> {
+    let mut client = RestoreClient::new(peer.clone());
+    match timeout(STALL, client.get_disk(GetDiskRequest {})).await.ok()? {
+        Ok(disk) => Some(disk.into_inner()),
+        // A replica of release 0.1.0, during a rolling restart.
+        Err(status) => (status.code() == Code::Unimplemented).then_some(Disk {
+            has_history: true,
+            ..Disk::default()
+        }),
+    }
+}
+
+fn read_loss(path: &Path) -> Result<Loss> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Loss::default()),
+        bytes => Ok(Loss::decode(&*bytes?)?),
+    }
+}
+
+#[tonic::async_trait]
+impl restore_server::Restore for Restore {
+    async fn get_disk(&self, _: Request<GetDiskRequest>) -> Result<Response<Disk>, Status> {
+        let mut disk = self.disk();
+        disk.has_history |= storage::has_entries(&self.data_dir)?;
+        Ok(disk.into())
+    }
+
+    async fn announce(&self, request: Request<Loss>) -> Result<Response<Disk>, Status> {
+        Peer::require(&request, &[Role::Operator])?;
+        let (loss, path) = (request.into_inner(), self.data_dir.join(ANNOUNCED_LOSS));
+        let bytes = loss.encode_to_vec();
+        let written = spawn_blocking(move || files::write_public(&path, bytes)).await;
+        (written.map_err(Into::into).flatten()).map_err(|error| Status::internal(format!("{error:#}")))?;
+        self.disk.send_modify(|(disk, last)| {
+            (disk.loss_ms, disk.is_held, *last) = (loss.time_ms, true, loss);
+        });
+        Ok(self.disk().into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EMPTY: Disk = Disk { is_lost: true, has_history: false, loss_ms: 0, is_held: false };
+    const RESTORED: Disk = Disk { has_history: true, ..EMPTY };
+    const KEPT: Disk = Disk { is_lost: false, ..RESTORED };
+
+    fn told(disk: Disk) -> Disk {
+        Disk { loss_ms: 7, is_held: true, ..disk }
+    }
+
+    #[test]
+    fn a_lost_disk_joins_a_new_network_or_a_majority_that_kept_theirs() {
+        assert!(may_join(&EMPTY, &[EMPTY, EMPTY].map(Some)));
+        assert!(!may_join(&EMPTY, &[Some(EMPTY), None]));
+        for own in [EMPTY, RESTORED] {
+            assert!(may_join(&own, &[KEPT, KEPT].map(Some)));
+            assert!(may_join(&own, &[Some(KEPT), Some(KEPT), Some(KEPT), None]));
+            assert!(!may_join(&own, &[Some(KEPT), None]));
+            assert!(!may_join(&own, &[KEPT, EMPTY].map(Some)));
+            assert!(!may_join(&own, &[RESTORED, EMPTY].map(Some)));
+            assert!(!may_join(&own, &[KEPT, KEPT, RESTORED, EMPTY].map(Some)));
+        }
+    }
+
+    #[test]
+    fn after_a_loss_none_joins_until_every_replica_is_held() {
+        assert!(may_join(&told(RESTORED), &[told(KEPT), told(EMPTY)].map(Some)));
+        assert!(!may_join(&told(RESTORED), &[KEPT, told(RESTORED)].map(Some)));
+        assert!(!may_join(&told(RESTORED), &[None, Some(told(RESTORED))]));
+        assert!(!may_join(&RESTORED, &[told(KEPT), told(KEPT)].map(Some)));
+    }
+}
