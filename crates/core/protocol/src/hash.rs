@@ -6,6 +6,8 @@ use borsh::BorshSerialize;
 use sha2::{Digest, Sha256};
 
 use crate::ids::byte_string;
+#[cfg(target_arch = "x86_64")]
+use crate::lanes::hash_most;
 
 byte_string!(Hash, 32);
 
@@ -82,6 +84,24 @@ impl Namespace {
         hasher.value(value);
         hasher.finish()
     }
+
+    /// The hash of this namespace's prefix and each value's bytes, at most 119 together.
+    pub fn hash_each<T, const N: usize>(
+        self,
+        values: &[T],
+        bytes: impl Fn(&T) -> [u8; N],
+        hashes: &mut [Hash],
+    ) {
+        let prefix = self.prefix();
+        let done = hash_most(prefix.len() + N, hashes, |index, message| {
+            let (start, rest) = message.split_at_mut(message.len() - N);
+            start.copy_from_slice(prefix);
+            rest.copy_from_slice(&bytes(&values[index]));
+        });
+        for (value, hash) in values.iter().zip(hashes).skip(done) {
+            *hash = self.hash(&bytes(value));
+        }
+    }
 }
 
 pub struct Hasher(Sha256);
@@ -127,6 +147,11 @@ pub fn hash_pairs(children: &[Hash], parents: &mut [Hash]) {
     CHOOSE_INSTRUCTIONS.call_once(|| _ = hashtree_rs::init());
     // The library checks no bounds.
     assert_eq!(children.len(), 2 * parents.len());
+    let pairs: &[[u8; 64]] = bytemuck::cast_slice(children);
+    let done = hash_most(64, parents, |index, pair| {
+        pair.copy_from_slice(&pairs[index])
+    });
+    let (children, parents) = (&children[2 * done..], &mut parents[done..]);
     let count = parents.len();
     if count > 0 {
         hashtree_rs::hash(
@@ -134,5 +159,43 @@ pub fn hash_pairs(children: &[Hash], parents: &mut [Hash]) {
             bytemuck::cast_slice(children),
             count,
         );
+    }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn hash_most(_: usize, _: &mut [Hash], _: impl Fn(usize, &mut [u8])) -> usize {
+    0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hashing_many_at_once_gives_what_the_library_gives_for_each() {
+        fn check<const N: usize>(values: &[Hash]) {
+            let bytes = |value: &Hash| std::array::from_fn::<u8, N, _>(|at| value.0[at % 31]);
+            let mut hashes = values.to_vec();
+            Namespace::Work.hash_each(values, bytes, &mut hashes);
+            let expected = values.iter().map(|it| Namespace::Work.hash(&bytes(it)));
+            assert!(expected.eq(hashes), "{N} bytes");
+        }
+        for count in 0..70_u32 {
+            let values: Vec<_> = (0..2 * count)
+                .map(|at| Namespace::Work.hash(&(count, at)))
+                .collect();
+            // With the prefix: the longest message of one block, the shortest of two, and the longest.
+            check::<43>(&values);
+            check::<44>(&values);
+            check::<107>(&values);
+            let mut parents = vec![Hash::ZERO; count as usize];
+            hash_pairs(&values, &mut parents);
+            let pairs = values.chunks(2).map(bytemuck::cast_slice::<_, u8>);
+            assert!(
+                pairs
+                    .map(|pair| Hash(Sha256::digest(pair).into()))
+                    .eq(parents)
+            );
+        }
     }
 }

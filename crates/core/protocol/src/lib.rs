@@ -13,6 +13,8 @@ pub mod hpke;
 mod ids;
 mod intent;
 mod keys;
+#[cfg(target_arch = "x86_64")]
+mod lanes;
 pub mod list_tree;
 mod outcome;
 mod recent_chain;

@@ -1,7 +1,7 @@
-//! What the two kinds of tree hold, and its bytes on disk.
+//! What the two kinds of tree hold, and its bytes, which are both hashed and stored.
 
 use tally_protocol::sparse::{Key, Value};
-use tally_protocol::{AccountLeaf, Hash, spent_leaf};
+use tally_protocol::{AccountLeaf, Hash, Namespace, spent_leaf};
 
 use crate::tree::Leaf;
 
@@ -15,6 +15,26 @@ pub(crate) struct Account {
 pub(crate) struct Spent {
     pub digest: Key,
     pub height: u64,
+}
+
+impl Account {
+    fn bytes(&self) -> [u8; Self::BYTES] {
+        let mut bytes = [0; Self::BYTES];
+        bytes[..32].copy_from_slice(&self.id);
+        bytes[32..64].copy_from_slice(&self.state.commitment.0);
+        bytes[64..72].copy_from_slice(&self.state.nonce.to_le_bytes());
+        bytes[72..].copy_from_slice(&self.state.height.to_le_bytes());
+        bytes
+    }
+}
+
+impl Spent {
+    fn bytes(&self) -> [u8; Self::BYTES] {
+        let mut bytes = [0; Self::BYTES];
+        bytes[..32].copy_from_slice(&self.digest);
+        bytes[32..].copy_from_slice(&self.height.to_le_bytes());
+        bytes
+    }
 }
 
 impl Leaf for Account {
@@ -33,10 +53,11 @@ impl Leaf for Account {
     }
 
     fn encode(&self, out: &mut Vec<u8>) {
-        out.extend(self.id);
-        out.extend(self.state.commitment.0);
-        out.extend(self.state.nonce.to_le_bytes());
-        out.extend(self.state.height.to_le_bytes());
+        out.extend_from_slice(&self.bytes());
+    }
+
+    fn hash_each(leaves: &[Self], hashes: &mut [Hash]) {
+        Namespace::AccountLeaf.hash_each(leaves, Self::bytes, hashes);
     }
 
     fn decode(bytes: &[u8]) -> Self {
@@ -68,8 +89,11 @@ impl Leaf for Spent {
     }
 
     fn encode(&self, out: &mut Vec<u8>) {
-        out.extend(self.digest);
-        out.extend(self.height.to_le_bytes());
+        out.extend_from_slice(&self.bytes());
+    }
+
+    fn hash_each(leaves: &[Self], hashes: &mut [Hash]) {
+        Namespace::SpentLeaf.hash_each(leaves, Self::bytes, hashes);
     }
 
     fn decode(bytes: &[u8]) -> Self {

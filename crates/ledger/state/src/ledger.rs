@@ -1,7 +1,8 @@
 //! The state machine: from genesis or a checkpoint, one block at a time.
 
-use std::slice;
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::{mem, slice};
 
 use rayon::prelude::*;
 use tally_protocol::{
@@ -16,12 +17,21 @@ use crate::tree::{LEAVES_PER_LOAD, Tree};
 use crate::view::{State, Summary, era_roots};
 use crate::{Checkpoint, StorageError, View, workers};
 
+/// Earlier states that the ledger waits for readers to drop. One that is held for longer is freed
+/// on another thread.
+const MOST_RETIRED: usize = 3;
+
 /// Cloning is cheap, and the clone goes its own way.
 #[derive(Clone, Debug)]
 pub struct Ledger {
     view: View,
     /// The height of the checkpoint whose files the old eras read from.
     adopted: u64,
+    /// The states just before `view`, oldest first. A block writes into the memory of those that
+    /// nobody else holds.
+    retired: VecDeque<View>,
+    /// How many keys the latest block named.
+    keys: usize,
 }
 
 /// What one block came to.
@@ -144,6 +154,8 @@ impl Ledger {
         Self {
             adopted: state.summary.header.height,
             view: View(Arc::new(state)),
+            retired: VecDeque::new(),
+            keys: 0,
         }
     }
 
@@ -162,10 +174,22 @@ impl Ledger {
             return Err(ApplyError::UnknownRules { version, height });
         }
         let intents = entries.iter().flat_map(Entry::intents);
-        let keys = intents.map(|intent| 1 + intent.nullifiers().len()).sum();
+        let keys: usize = intents.map(|intent| 1 + intent.nullifiers().len()).sum();
+        let mut dead = Vec::new();
+        for View(state) in mem::take(&mut self.retired) {
+            match Arc::try_unwrap(state) {
+                Ok(state) => dead.push(state),
+                Err(state) => self.retired.push_back(View(state)),
+            }
+        }
+        let work = keys.max(mem::replace(&mut self.keys, keys) / 4);
         let (state, applied) =
-            workers::run_for(keys, || next_block(parent, entries, version, close))?;
-        self.view = View(Arc::new(state));
+            workers::run_for(work, || next_block(parent, entries, version, close, dead))?;
+        if self.retired.len() == MOST_RETIRED {
+            self.retired.pop_front();
+        }
+        self.retired
+            .push_back(mem::replace(&mut self.view, View(Arc::new(state))));
         Ok(applied)
     }
 
@@ -196,6 +220,8 @@ impl Ledger {
             eras,
             era_roots: state.era_roots.clone(),
         }));
+        // They may hold a whole era, which no block should wait to free.
+        self.retired.clear();
         self.adopted = height;
         Ok(())
     }
@@ -206,6 +232,7 @@ fn next_block(
     entries: &[Entry],
     version: u8,
     close: &Close,
+    mut dead: Vec<State>,
 ) -> Result<(State, Applied), ApplyError> {
     let previous = &parent.summary.header;
     let height = previous.height + 1;
@@ -214,17 +241,18 @@ fn next_block(
     let verdicts: Vec<_> = entries.iter().map(|entry| judge.entry(entry)).collect();
 
     let (mut accounts, mut eras) = (parent.accounts.clone(), parent.eras.clone());
+    let dead = dead
+        .iter_mut()
+        .map(|it| (slice::from_mut(&mut it.accounts), &mut it.eras[..]));
+    let (mut dead_accounts, mut dead_eras): (Vec<_>, Vec<_>) = dead.unzip();
+    let write_accounts = || {
+        judge
+            .accounts
+            .commit(slice::from_mut(&mut accounts), height, &mut dead_accounts)
+    };
+    let write_eras = || judge.nullifiers.commit(&mut eras, height, &mut dead_eras);
     let (_, (transactions, notes)) = rayon::join(
-        || {
-            rayon::join(
-                || {
-                    judge
-                        .accounts
-                        .commit(slice::from_mut(&mut accounts), height)
-                },
-                || judge.nullifiers.commit(&mut eras, height),
-            )
-        },
+        || rayon::join(write_accounts, write_eras),
         || list_trees(entries, &verdicts),
     );
 
@@ -321,7 +349,7 @@ fn funded_tree(mut funded: Vec<FundedAccount>) -> Result<Tree<Account>, FundingE
         let mut tree = Tree::default();
         for rows in funded.chunks(LEAVES_PER_LOAD) {
             let leaves: Vec<_> = rows.iter().map(opening).collect();
-            tree.insert(&leaves);
+            tree.insert(&leaves, []);
         }
         Ok(tree)
     })

@@ -87,15 +87,23 @@ impl<L: Leaf> Touched<L> {
     }
 
     /// Inserts the leaves that were written at `height` into the trees that `fetch` was given.
-    pub fn commit(self, trees: &mut [Tree<L>], height: u64) {
+    /// It takes the `dead` trees of the same indexes, to use their memory.
+    pub fn commit(self, trees: &mut [Tree<L>], height: u64, dead: &mut [&mut [Tree<L>]]) {
+        let with_dead = |part: Part<L>| {
+            let alike = dead
+                .iter_mut()
+                .filter_map(|trees| trees.get_mut(part.index as usize));
+            (alike.map(std::mem::take).collect(), part)
+        };
+        let parts: Vec<_> = self.parts.into_iter().map(with_dead).collect();
         // A tree with nothing new keeps none of the pages read: no checkpoint would free them.
-        let write = |mut part: Part<L>| {
+        let write = |(dead, mut part): (Vec<_>, Part<L>)| {
             let leaves = self.leaves[part.places].iter().flatten().copied();
             let new: Vec<_> = leaves.filter(|leaf| leaf.height() == height).collect();
-            part.tree.insert(&new);
+            part.tree.insert(&new, dead);
             (!new.is_empty()).then_some((part.index, part.tree))
         };
-        let written: Vec<_> = self.parts.into_par_iter().filter_map(write).collect();
+        let written: Vec<_> = parts.into_par_iter().filter_map(write).collect();
         for (index, tree) in written {
             trees[index as usize] = tree;
         }

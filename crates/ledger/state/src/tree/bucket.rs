@@ -1,10 +1,10 @@
 //! The bottom of the tree: a few sorted leaves in one allocation, with their inner hashes.
 
 use std::cmp::Ordering;
-use std::sync::Arc;
 
 use prefetch_index::prefetch_index;
 use tally_protocol::{Hash, hash_pair};
+use triomphe::Arc;
 
 use super::{Key, Leaf, left_count, order, prefix, side};
 
@@ -19,29 +19,27 @@ pub(super) struct Bucket<L>(Arc<[Slot<L>]>);
 #[derive(Clone, Copy)]
 pub(super) struct Slot<L> {
     pub leaf: L,
-    /// The hash of the node at which this leaf parts from the next one. It is zero only while the
-    /// hashes above the leaf have yet to be computed.
-    parting: Hash,
-}
-
-impl<L> Slot<L> {
-    pub fn new(leaf: L) -> Self {
-        Self {
-            leaf,
-            parting: Hash::ZERO,
-        }
-    }
-
-    fn is_changed(&self) -> bool {
-        self.parting == Hash::ZERO
-    }
+    /// The hash of the node at which this leaf parts from the next one, if there is one.
+    pub parting: Hash,
 }
 
 impl<L: Leaf> Bucket<L> {
-    /// Hashes what changed among 1 to `CAPACITY` slots, and returns them with their subtree's hash.
-    pub fn hashed(slots: &mut [Slot<L>], depth: usize) -> (Self, Hash) {
-        let hash = rehash(slots, depth);
-        (Self(Arc::from(&*slots)), hash)
+    pub fn new(slots: &[Slot<L>]) -> Self {
+        Self(slots.into())
+    }
+
+    pub fn is_unique(&self) -> bool {
+        self.0.is_unique()
+    }
+
+    /// The bucket must be unique, and have as many slots.
+    pub fn overwrite(&mut self, slots: &[Slot<L>]) {
+        let own = Arc::get_mut(&mut self.0).expect("a spare has no other owner");
+        own.copy_from_slice(slots);
+    }
+
+    pub fn slots(&self) -> &[Slot<L>] {
+        &self.0
     }
 
     pub fn leaves(&self) -> impl ExactSizeIterator<Item = &L> {
@@ -86,67 +84,30 @@ impl<L: Leaf> Bucket<L> {
         }
     }
 
-    /// Appends the union with sorted `leaves`, which replace those with the same key.
-    pub fn merge_into(&self, leaves: &[L], merged: &mut Vec<Slot<L>>) {
-        let mut old = &self.0[..];
-        for leaf in leaves {
-            let before = old
-                .iter()
-                .take_while(|slot| order(slot.leaf.key(), leaf.key()).is_lt())
-                .count();
-            merged.extend_from_slice(&old[..before]);
-            merged.push(Slot::new(*leaf));
-            let replaced = old
-                .get(before)
-                .is_some_and(|slot| slot.leaf.key() == leaf.key());
-            old = &old[before + usize::from(replaced)..];
-        }
-        merged.extend_from_slice(old);
-    }
-
     /// Follows `key` from the bucket's top, whose depth is `siblings.len()`, to at most one leaf.
     pub fn prove(&self, key: &Key, siblings: &mut Vec<Hash>) -> Option<L> {
-        let mut slots = self.0.to_vec();
-        let mut rest = &mut slots[..];
+        let mut rest = self.slots();
         while rest.len() > 1 {
             let depth = siblings.len();
-            let (left, right) = rest.split_at_mut(left_count(rest, depth, |slot| slot.leaf.key()));
-            let (taken, other) = if side(key, depth) == 0 {
-                (left, right)
-            } else {
-                (right, left)
-            };
-            siblings.push(rehash(other, depth + 1));
-            rest = taken;
+            let halves: [_; 2] = rest
+                .split_at(left_count(rest, depth, |slot| slot.leaf.key()))
+                .into();
+            let taken = side(key, depth);
+            siblings.push(hash_of(halves[1 - taken], depth + 1));
+            rest = halves[taken];
         }
         rest.first().map(|slot| slot.leaf)
     }
 }
 
-/// The hash of the subtree at `depth` with these leaves. A parting with no changed leaf below it
-/// still lies between the same two neighbours, so its saved hash holds.
-fn rehash<L: Leaf>(slots: &mut [Slot<L>], depth: usize) -> Hash {
+/// The hash of the subtree at `depth` with these neighbouring slots.
+fn hash_of<L: Leaf>(slots: &[Slot<L>], depth: usize) -> Hash {
     match slots {
-        [] => return Hash::ZERO,
-        [only] => {
-            let hash = only.leaf.hash();
-            if only.is_changed() {
-                // Any hash will do: an ancestor replaces it, unless there is no next leaf.
-                only.parting = hash;
-            }
-            return hash;
-        }
-        _ => {}
+        [] => Hash::ZERO,
+        [only] => only.leaf.hash(),
+        _ => match slots.split_at(left_count(slots, depth, |slot| slot.leaf.key())) {
+            ([.., last], [_, ..]) => last.parting,
+            (left, right) => hash_pair(&hash_of(left, depth + 1), &hash_of(right, depth + 1)),
+        },
     }
-    let middle = left_count(slots, depth, |slot| slot.leaf.key());
-    let parts_here = 0 < middle && middle < slots.len();
-    if parts_here && !slots.iter().any(Slot::is_changed) {
-        return slots[middle - 1].parting;
-    }
-    let (left, right) = slots.split_at_mut(middle);
-    let hash = hash_pair(&rehash(left, depth + 1), &rehash(right, depth + 1));
-    if parts_here {
-        left[middle - 1].parting = hash;
-    }
-    hash
 }

@@ -3,9 +3,8 @@
 //! All paths go down a page at a time, and the disk hears of every page of a round before any is
 //! waited for. A block then waits for the disk a few times, however many keys it has.
 
-use std::sync::Arc;
-
 use rayon::prelude::*;
+use triomphe::Arc;
 
 use super::pages::Files;
 use super::{Key, Leaf, Node, Subtree, Tree, left_count};

@@ -1,93 +1,239 @@
 //! Writing a block's leaves in one descent, which copies the nodes that change and shares the rest.
 
-use super::bucket::{Bucket, CAPACITY, Slot};
-use super::overlap::{Upcoming, WALKS};
+use std::ops::Range;
+
+use tally_protocol::Hash;
+use triomphe::Arc;
+
+use super::bucket::{CAPACITY, Slot};
+use super::overlap::Upcoming;
+use super::plan::{Cell, Plan};
+use super::spares::Spares;
 use super::{Leaf, NOT_FETCHED, Node, Subtree, Tree, left_count};
 
-/// With fewer leaves than this, handing half to another thread costs more than it saves.
-const PARALLEL_LEAVES: usize = 256;
+/// Leaves that are written together: enough to fill each level's hashing, and few enough that
+/// their paths stay in the cache.
+const BATCH_LEAVES: usize = 128;
+/// Each thread gets about this many parts, so that none is left with the last for long.
+const PARTS_PER_THREAD: usize = 2;
 
 impl<L: Leaf> Tree<L> {
-    /// Inserts or replaces `leaves`, whose keys must strictly increase and have their paths in memory.
-    pub fn insert(&mut self, leaves: &[L]) {
+    /// Inserts or replaces `leaves`, whose keys must strictly increase and have their paths in
+    /// memory. It drops `dead`, earlier states of this tree, and uses their memory.
+    pub fn insert(&mut self, leaves: &[L], dead: impl IntoIterator<Item = Self>) {
         debug_assert!(leaves.is_sorted_by(|a, b| a.key() < b.key()));
-        self.root = self.root.with_many(leaves, 0);
+        let part_leaves = match rayon::current_num_threads() {
+            1 => usize::MAX,
+            threads => leaves.len() / (threads * PARTS_PER_THREAD),
+        };
+        let dead = dead.into_iter().map(|tree| tree.root.node).collect();
+        self.root = Writer::default().split(&self.root, leaves, 0, dead, part_leaves);
     }
 }
 
-/// What one thread needs while it inserts at most `WALKS` leaves.
-struct Batch<'a, L> {
-    upcoming: Upcoming<'a, L>,
-    scratch: Vec<Slot<L>>,
+/// What builds a batch's new nodes once their hashes are known. Children come before their parent.
+enum Step<'a, L> {
+    Keep(&'a Subtree<L>),
+    Empty,
+    Bucket(Range<usize>, Cell),
+    Fork(Cell),
 }
 
-impl<L: Leaf> Subtree<L> {
-    /// Splits the leaves until each part is a batch.
-    fn with_many(&self, leaves: &[L], depth: usize) -> Self {
-        let [left, right] = match &self.node {
-            Node::Fork(children) if leaves.len() > WALKS => &**children,
-            Node::Empty if leaves.len() > WALKS.max(CAPACITY) => &[Self::EMPTY, Self::EMPTY],
+/// What one thread needs while it inserts.
+pub(super) struct Writer<L> {
+    plan: Plan<L>,
+    /// The new buckets' slots, one bucket after another.
+    slots: Vec<Slot<L>>,
+    /// For each of `slots`, whether its leaf is new.
+    changed: Vec<bool>,
+    /// The slots whose partings change.
+    partings: Vec<(usize, Cell)>,
+    spares: Spares<L>,
+}
+
+impl<L> Default for Writer<L> {
+    fn default() -> Self {
+        let (plan, slots, changed, partings, spares) = Default::default();
+        Self {
+            plan,
+            slots,
+            changed,
+            partings,
+            spares,
+        }
+    }
+}
+
+impl<L: Leaf> Writer<L> {
+    /// Splits the leaves, and the dead nodes with them, until each part is a batch.
+    fn split(
+        &mut self,
+        old: &Subtree<L>,
+        leaves: &[L],
+        depth: usize,
+        dead: Vec<Node<L>>,
+        part_leaves: usize,
+    ) -> Subtree<L> {
+        let [left, right] = match &old.node {
+            Node::Fork(children) if leaves.len() > BATCH_LEAVES => &**children,
+            Node::Empty if leaves.len() > BATCH_LEAVES => &[Subtree::EMPTY, Subtree::EMPTY],
             _ => {
-                let upcoming = Upcoming::new(self, leaves, depth);
-                let scratch = Vec::with_capacity(CAPACITY + leaves.len());
-                return self.with(leaves, depth, &mut Batch { upcoming, scratch });
+                self.spares.reclaim(dead);
+                return self.batch(old, leaves, depth);
             }
         };
         let (for_left, for_right) = leaves.split_at(left_count(leaves, depth, L::key));
-        let left = || left.with_many(for_left, depth + 1);
-        let right = || right.with_many(for_right, depth + 1);
-        let (left, right) = if leaves.len() >= PARALLEL_LEAVES {
-            rayon::join(left, right)
-        } else {
-            (left(), right())
-        };
-        Self::fork([left, right])
+        let halves = dead.into_iter().filter_map(|node| match node {
+            Node::Fork(fork) => Arc::try_unwrap(fork)
+                .ok()
+                .map(|[left, right]| (left.node, right.node)),
+            _ => None,
+        });
+        let (dead_left, dead_right) = halves.unzip();
+        let left = |with: &mut Self| with.split(left, for_left, depth + 1, dead_left, part_leaves);
+        let right =
+            |with: &mut Self| with.split(right, for_right, depth + 1, dead_right, part_leaves);
+        Subtree::fork(match leaves.len() > part_leaves {
+            true => rayon::join(|| left(self), || right(&mut Self::default())).into(),
+            false => [left(self), right(self)],
+        })
     }
 
-    fn with(&self, leaves: &[L], depth: usize, batch: &mut Batch<L>) -> Self {
-        match &self.node {
-            _ if leaves.is_empty() => return self.clone(),
+    /// `old`, which is at `depth`, with these leaves.
+    pub fn batch(&mut self, old: &Subtree<L>, leaves: &[L], depth: usize) -> Subtree<L> {
+        let mut steps = Vec::with_capacity(16 * leaves.len());
+        let (root, upcoming) = (self.plan.begin(), &mut Upcoming::new(old, leaves, depth));
+        self.plan_subtree(old, leaves, depth, root, upcoming, &mut steps);
+        self.plan.run();
+        for (slot, cell) in self.partings.drain(..) {
+            self.slots[slot].parting = self.plan.hash(cell);
+        }
+        let mut built: Vec<Subtree<L>> = Vec::new();
+        for step in steps {
+            let (cell, newest, node) = match step {
+                Step::Keep(old) => {
+                    built.push(old.clone());
+                    continue;
+                }
+                Step::Empty => {
+                    built.push(Subtree::EMPTY);
+                    continue;
+                }
+                Step::Bucket(slots, cell) => {
+                    let slots = &self.slots[slots];
+                    let newest = slots
+                        .iter()
+                        .map(|slot| slot.leaf.height())
+                        .fold(0, u64::max);
+                    (cell, newest, Node::Bucket(self.spares.bucket(slots)))
+                }
+                Step::Fork(cell) => {
+                    let (right, left) = built.pop().zip(built.pop()).expect("children come first");
+                    (
+                        cell,
+                        left.newest.max(right.newest),
+                        self.spares.fork([left, right]),
+                    )
+                }
+            };
+            let hash = self.plan.hash(cell);
+            built.push(Subtree { hash, newest, node });
+        }
+        self.slots.clear();
+        self.changed.clear();
+        built.pop().expect("the last step is the root")
+    }
+
+    fn plan_subtree<'a>(
+        &mut self,
+        old: &'a Subtree<L>,
+        leaves: &[L],
+        depth: usize,
+        cell: Cell,
+        upcoming: &mut Upcoming<L>,
+        steps: &mut Vec<Step<'a, L>>,
+    ) {
+        let first = self.slots.len();
+        match &old.node {
+            _ if leaves.is_empty() => {
+                self.plan.known(cell, &old.hash);
+                return steps.push(Step::Keep(old));
+            }
             Node::Stored(_) => panic!("{NOT_FETCHED}"),
             Node::Fork(children) => {
-                let (for_left, for_right) = leaves.split_at(left_count(leaves, depth, L::key));
-                let mut child = |side: usize, leaves| children[side].with(leaves, depth + 1, batch);
-                // An unchanged side goes first. Counting a reference waits for earlier writes to
-                // reach the cache, and those of a new bucket should do so behind the hashing.
-                return Self::fork(if for_right.is_empty() {
-                    let right = child(1, for_right);
-                    [child(0, for_left), right]
-                } else {
-                    [child(0, for_left), child(1, for_right)]
-                });
+                let halves: [_; 2] = leaves.split_at(left_count(leaves, depth, L::key)).into();
+                let cells = self.plan.fork(cell, depth);
+                for side in 0..2 {
+                    let (old, leaves) = (&children[side], halves[side]);
+                    self.plan_subtree(old, leaves, depth + 1, cells[side], upcoming, steps);
+                }
+                return steps.push(Step::Fork(cell));
             }
-            Node::Empty => {
-                batch.scratch.clear();
-                batch.scratch.extend(leaves.iter().copied().map(Slot::new));
-            }
-            Node::Bucket(bucket) => {
-                batch.scratch.clear();
-                bucket.merge_into(leaves, &mut batch.scratch);
-            }
+            Node::Empty => self.merge(&[], leaves),
+            Node::Bucket(bucket) => self.merge(bucket.slots(), leaves),
         }
-        batch.upcoming.advance(leaves.len());
-        Self::from_slots(&mut batch.scratch, depth)
+        upcoming.advance(leaves.len());
+        self.plan_buckets(first..self.slots.len(), depth, cell, steps);
     }
 
-    /// The subtree at `depth` over these slots, whose keys strictly increase.
-    pub(super) fn from_slots(slots: &mut [Slot<L>], depth: usize) -> Self {
+    /// Appends the union of `old` and sorted `leaves`, which replace those with the same key.
+    fn merge(&mut self, mut old: &[Slot<L>], leaves: &[L]) {
+        for &leaf in leaves {
+            let is_before = |slot: &&Slot<L>| super::order(slot.leaf.key(), leaf.key()).is_lt();
+            let before = old.iter().take_while(is_before).count();
+            self.slots.extend_from_slice(&old[..before]);
+            self.changed.resize(self.slots.len(), false);
+            let parting = Hash::ZERO;
+            self.slots.push(Slot { leaf, parting });
+            self.changed.push(true);
+            let replaced = (old.get(before)).is_some_and(|slot| slot.leaf.key() == leaf.key());
+            old = &old[before + usize::from(replaced)..];
+        }
+        self.slots.extend_from_slice(old);
+        self.changed.resize(self.slots.len(), false);
+    }
+
+    fn plan_buckets(
+        &mut self,
+        slots: Range<usize>,
+        depth: usize,
+        cell: Cell,
+        steps: &mut Vec<Step<L>>,
+    ) {
         if slots.len() > CAPACITY {
-            let (left, right) =
-                slots.split_at_mut(left_count(slots, depth, |slot| slot.leaf.key()));
-            return Self::fork([left, right].map(|half| Self::from_slots(half, depth + 1)));
+            let (middle, [left, right]) = (self.middle(&slots, depth), self.plan.fork(cell, depth));
+            self.plan_buckets(slots.start..middle, depth + 1, left, steps);
+            self.plan_buckets(middle..slots.end, depth + 1, right, steps);
+            steps.push(Step::Fork(cell));
+        } else if slots.is_empty() {
+            steps.push(Step::Empty);
+        } else {
+            self.plan_slots(slots.clone(), depth, cell);
+            steps.push(Step::Bucket(slots, cell));
         }
-        let Some(newest) = slots.iter().map(|slot| slot.leaf.height()).max() else {
-            return Self::EMPTY;
-        };
-        let (bucket, hash) = Bucket::hashed(slots, depth);
-        Self {
-            hash,
-            newest,
-            node: Node::Bucket(bucket),
+    }
+
+    /// A parting with no changed leaf below it still lies between the same two neighbours, so its
+    /// saved hash holds.
+    fn plan_slots(&mut self, slots: Range<usize>, depth: usize, cell: Cell) {
+        match slots.len() {
+            0 => return,
+            1 => return self.plan.leaf(cell, &self.slots[slots.start].leaf),
+            _ => {}
         }
+        let middle = self.middle(&slots, depth);
+        if slots.start < middle && middle < slots.end {
+            if !self.changed[slots.clone()].contains(&true) {
+                return self.plan.known(cell, &self.slots[middle - 1].parting);
+            }
+            self.partings.push((middle - 1, cell));
+        }
+        let [left, right] = self.plan.fork(cell, depth);
+        self.plan_slots(slots.start..middle, depth + 1, left);
+        self.plan_slots(middle..slots.end, depth + 1, right);
+    }
+
+    fn middle(&self, slots: &Range<usize>, depth: usize) -> usize {
+        slots.start + left_count(&self.slots[slots.clone()], depth, |slot| slot.leaf.key())
     }
 }

@@ -9,16 +9,17 @@ mod insert;
 mod lookup;
 mod overlap;
 mod pages;
+mod plan;
 mod runs;
-
-use std::sync::Arc;
+mod spares;
 
 use tally_protocol::sparse::{Key, goes_right};
 use tally_protocol::{Hash, hash_pair};
+use triomphe::Arc;
 
 use bucket::Bucket;
+use pages::{Files, PageRef};
 pub(crate) use pages::{PAGES_EXTENSION, SavedPages};
-use pages::{PageFile, PageRef};
 pub(crate) use runs::{RUN_EXTENSION, Run};
 
 /// Leaves inserted at a time while loading: enough to keep the workers busy, in about 20 MB.
@@ -35,6 +36,7 @@ pub(crate) trait Leaf: Copy + Send + Sync + 'static {
     /// The height of the block that wrote it.
     fn height(&self) -> u64;
     fn hash(&self) -> Hash;
+    fn hash_each(leaves: &[Self], hashes: &mut [Hash]);
     fn encode(&self, out: &mut Vec<u8>);
     /// `bytes` is `BYTES` long.
     fn decode(bytes: &[u8]) -> Self;
@@ -44,7 +46,7 @@ pub(crate) trait Leaf: Copy + Send + Sync + 'static {
 pub(crate) struct Tree<L> {
     root: Subtree<L>,
     /// The files that `Node::Stored` points into, oldest first.
-    files: Arc<[Arc<PageFile>]>,
+    files: std::sync::Arc<Files>,
 }
 
 /// Invariant: a subtree is a fork exactly when it has more than `bucket::CAPACITY` leaves.
@@ -68,7 +70,7 @@ impl<L: Leaf> Default for Tree<L> {
     fn default() -> Self {
         Self {
             root: Subtree::EMPTY,
-            files: Arc::new([]),
+            files: Default::default(),
         }
     }
 }

@@ -3,10 +3,9 @@
 //! A tree is far larger than the cache, and a recursive walk waits for each node before it asks
 //! for the next. Here many walks go in step, and each node is asked for before it is needed.
 
-use std::sync::Arc;
-
 use prefetch_index::prefetch_index;
 
+use super::spares::Spares;
 use super::{Key, Leaf, Node, Subtree, Tree, side};
 
 /// Walks that go in step: enough to overlap, few enough that what they load stays in the cache.
@@ -69,7 +68,7 @@ impl<'a, L: Leaf> Upcoming<'a, L> {
 
 impl<L: Leaf> Node<L> {
     /// A reference count lies just before what it counts, and so in the same cache line.
-    fn prefetch_count(&self) {
+    pub(super) fn prefetch_count(&self) {
         match self {
             Self::Fork(children) => prefetch_index(&children[..], 0),
             Self::Bucket(bucket) => bucket.prefetch_start(),
@@ -77,7 +76,7 @@ impl<L: Leaf> Node<L> {
         }
     }
 
-    fn prefetch_fork(&self) {
+    pub(super) fn prefetch_fork(&self) {
         if let Self::Fork(children) = self {
             (0..=children.len()).for_each(|line| prefetch_index(&children[..], line));
         }
@@ -87,19 +86,6 @@ impl<L: Leaf> Node<L> {
 impl<L: Leaf> Tree<L> {
     /// Drops the tree, sooner than `drop` would.
     pub fn free(self) {
-        let (mut waiting, mut step) = (vec![self.root.node], Vec::with_capacity(WALKS));
-        while !waiting.is_empty() {
-            step.extend(waiting.drain(waiting.len().saturating_sub(WALKS)..));
-            for node in &step {
-                node.prefetch_count();
-                node.prefetch_fork();
-            }
-            for node in step.drain(..) {
-                if let Node::Fork(children) = node {
-                    let children = Arc::into_inner(children).into_iter().flatten();
-                    waiting.extend(children.map(|child| child.node));
-                }
-            }
-        }
+        Spares::default().reclaim(vec![self.root.node]);
     }
 }

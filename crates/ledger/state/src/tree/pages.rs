@@ -5,13 +5,13 @@
 
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_files::LazyFile;
 use tally_protocol::Hash;
+use triomphe::Arc;
 
-use super::bucket::Slot;
+use super::insert::Writer;
 use super::{Leaf, Node, Subtree, Tree};
 use crate::file::{FileInfo, FileReader, FileWriter, StorageError, files_to_keep};
 
@@ -210,11 +210,8 @@ fn decode<L: Leaf>(page: &[u8], depth: usize) -> Option<Subtree<L>> {
     }
     match body.split_first()? {
         (&BUCKET_PAGE, leaves) => {
-            let leaves = leaves.chunks_exact(L::BYTES).map(L::decode);
-            Some(Subtree::from_slots(
-                &mut leaves.map(Slot::new).collect::<Vec<_>>(),
-                depth,
-            ))
+            let leaves: Vec<_> = leaves.chunks_exact(L::BYTES).map(L::decode).collect();
+            Some(Writer::default().batch(&Subtree::EMPTY, &leaves, depth))
         }
         (&FORK_PAGE, branch) => Some(borsh::from_slice::<Branch>(branch).ok()?.into_subtree()),
         _ => None,

@@ -37,7 +37,7 @@ impl<L: Leaf> Tree<L> {
                         "its keys are out of order",
                     ));
                 }
-                tree.insert(&leaves);
+                tree.insert(&leaves, []);
             }
             reader.finish()?;
         }
