@@ -149,7 +149,9 @@ async fn one_backup_brings_the_ledger_back_after_every_disk_is_lost() {
     for replica in network.nodes_of(Role::Replica) {
         fs::remove_dir_all(network.folder(replica).unwrap().data_dir()).unwrap();
         backup(&network, replica, &["restore"]).await.success();
+        network.start(replica).unwrap();
     }
+    network.tally(&["backup", "resume"]).await.success();
     network.start_all().await.unwrap();
 
     let outcome = settle(network.reader.client(), network.submit(&paid.intent))

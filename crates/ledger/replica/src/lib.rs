@@ -27,6 +27,7 @@ mod probes;
 mod publish;
 mod reads;
 mod repair;
+mod restore;
 pub mod rules;
 mod run;
 mod service;

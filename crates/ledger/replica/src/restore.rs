@@ -24,6 +24,7 @@ use tally_node::{InternalServer, NodeFolder, NodeStatus, Peer, Role, files, stat
 use tally_protocol::{FIRST_VERSION, PublicKey};
 use tally_timing::{HICCUP, STALL};
 use tokio::{
+    net::TcpListener,
     sync::watch,
     task::spawn_blocking,
     time::{sleep, timeout},
@@ -62,18 +63,18 @@ fn is_recorded(loss: &Loss, view: &View) -> bool {
 }
 
 impl Restore {
-    /// Returns once this replica may join the others. Call it before its log is opened.
-    pub async fn wait_to_join(folder: &NodeFolder) -> Result<Arc<Self>> {
+    /// Returns once this replica may join the others. Call it before its log is opened, and
+    /// serve on the listener that it returns.
+    pub async fn wait_to_join(folder: &NodeFolder) -> Result<(Arc<Self>, TcpListener)> {
+        let listener = folder.bind()?.into_std()?;
         let restore = Arc::new(Self::open(folder.data_dir())?);
         if restore.disk().is_lost {
             let stop = CancellationToken::new();
             let server = InternalServer::new(&folder.tls).service(restore.service(), CALLERS);
-            let wait = async {
-                let _stops_server = stop.drop_guard_ref();
-                restore.ask_until_allowed(&peers::channels(folder)?).await;
-                anyhow::Ok(())
-            };
-            tokio::try_join!(server.serve(folder.bind()?, stop.clone()), wait)?;
+            let _stops_server = stop.drop_guard_ref();
+            let meanwhile = TcpListener::from_std(listener.try_clone()?)?;
+            tokio::spawn(server.serve(meanwhile, stop.clone()));
+            restore.ask_until_allowed(&peers::channels(folder)?).await;
             let mark = restore.data_dir.join(RESTORED_MARK);
             if mark.try_exists()? {
                 fs::remove_file(mark)?;
@@ -81,7 +82,7 @@ impl Restore {
             }
             restore.disk.send_modify(|(disk, _)| disk.is_lost = false);
         }
-        Ok(restore)
+        Ok((restore, TcpListener::from_std(listener)?))
     }
 
     fn open(data_dir: PathBuf) -> Result<Self> {
@@ -137,7 +138,10 @@ impl Restore {
             if may_join(&own, &answers) {
                 return;
             }
-            let silent = peers.iter().zip(&answers).filter(|(_, disk)| disk.is_none());
+            let silent = peers
+                .iter()
+                .zip(&answers)
+                .filter(|(_, disk)| disk.is_none());
             let known = || answers.iter().flatten().chain([&own]);
             let is_loss = 2 * known().filter(|disk| disk.is_lost).count() > peers.len()
                 && known().any(|disk| disk.has_history);
@@ -155,7 +159,10 @@ impl Restore {
 
 async fn ask(peer: &Channel) -> Option<Disk> {
     let mut client = RestoreClient::new(peer.clone());
-    match timeout(STALL, client.get_disk(GetDiskRequest {})).await.ok()? {
+    match timeout(STALL, client.get_disk(GetDiskRequest {}))
+        .await
+        .ok()?
+    {
         Ok(disk) => Some(disk.into_inner()),
         // A replica of release 0.1.0, during a rolling restart.
         Err(status) => (status.code() == Code::Unimplemented).then_some(Disk {
@@ -185,7 +192,8 @@ impl restore_server::Restore for Restore {
         let (loss, path) = (request.into_inner(), self.data_dir.join(ANNOUNCED_LOSS));
         let bytes = loss.encode_to_vec();
         let written = spawn_blocking(move || files::write_public(&path, bytes)).await;
-        (written.map_err(Into::into).flatten()).map_err(|error| Status::internal(format!("{error:#}")))?;
+        (written.map_err(Into::into).flatten())
+            .map_err(|error| Status::internal(format!("{error:#}")))?;
         self.disk.send_modify(|(disk, last)| {
             (disk.loss_ms, disk.is_held, *last) = (loss.time_ms, true, loss);
         });
@@ -197,12 +205,27 @@ impl restore_server::Restore for Restore {
 mod tests {
     use super::*;
 
-    const EMPTY: Disk = Disk { is_lost: true, has_history: false, loss_ms: 0, is_held: false };
-    const RESTORED: Disk = Disk { has_history: true, ..EMPTY };
-    const KEPT: Disk = Disk { is_lost: false, ..RESTORED };
+    const EMPTY: Disk = Disk {
+        is_lost: true,
+        has_history: false,
+        loss_ms: 0,
+        is_held: false,
+    };
+    const RESTORED: Disk = Disk {
+        has_history: true,
+        ..EMPTY
+    };
+    const KEPT: Disk = Disk {
+        is_lost: false,
+        ..RESTORED
+    };
 
     fn told(disk: Disk) -> Disk {
-        Disk { loss_ms: 7, is_held: true, ..disk }
+        Disk {
+            loss_ms: 7,
+            is_held: true,
+            ..disk
+        }
     }
 
     #[test]
@@ -221,8 +244,14 @@ mod tests {
 
     #[test]
     fn after_a_loss_none_joins_until_every_replica_is_held() {
-        assert!(may_join(&told(RESTORED), &[told(KEPT), told(EMPTY)].map(Some)));
-        assert!(!may_join(&told(RESTORED), &[KEPT, told(RESTORED)].map(Some)));
+        assert!(may_join(
+            &told(RESTORED),
+            &[told(KEPT), told(EMPTY)].map(Some)
+        ));
+        assert!(!may_join(
+            &told(RESTORED),
+            &[KEPT, told(RESTORED)].map(Some)
+        ));
         assert!(!may_join(&told(RESTORED), &[None, Some(told(RESTORED))]));
         assert!(!may_join(&RESTORED, &[told(KEPT), told(KEPT)].map(Some)));
     }

@@ -32,6 +32,7 @@ use crate::{
     publish::{Event, Publisher},
     reads::Reads,
     repair,
+    restore::{self, Restore},
     service::{self, Service},
     storage::{self, Storage},
     workers::stage,
@@ -51,7 +52,7 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
         "node.toml lists {listed} replicas, and genesis has {known}"
     );
     let mut stages = Stages::default();
-    let consensus = match start(&folder, &mut stages).await {
+    let consensus = match start(&folder, &mut stages, &shutdown).await {
         Err(error)
             if error.is::<CheckpointMissing>() && storage::lost_its_ledger(&folder.data_dir()) =>
         {
@@ -62,9 +63,12 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
                 Some(forgotten) => forgotten?,
                 None => return Ok(()),
             }
-            start(&folder, &mut stages).await?
+            start(&folder, &mut stages, &shutdown).await?
         }
         started => started?,
+    };
+    let Some(consensus) = consensus else {
+        return Ok(());
     };
 
     let mut errors = Vec::new();
@@ -114,7 +118,12 @@ impl Stages {
     }
 }
 
-async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
+/// `None` if it was stopped before it could join the others.
+async fn start(
+    folder: &NodeFolder,
+    stages: &mut Stages,
+    shutdown: &CancellationToken,
+) -> Result<Option<Consensus>> {
     let (settings, opened): (Settings, _) = (folder.settings()?, folder.clone());
     let began = Instant::now();
     let storage = spawn_blocking(move || Storage::open(&opened, &settings)).await??;
@@ -122,7 +131,10 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
     tracing::info!(height, ?after, "loaded the ledger");
     let (genesis, index) = (folder.genesis(), folder.config.index);
     let signer = (u8::try_from(index)?, folder.signing_key()?);
-    let listener = folder.bind()?;
+    let joining = shutdown.run_until_cancelled(Restore::wait_to_join(folder));
+    let Some((restore, listener)) = joining.await.transpose()? else {
+        return Ok(None);
+    };
     let (for_attestations, for_blocks) = (peers::channels(folder)?, peers::channels(folder)?);
 
     let (restored, archive) = (storage.restored, Arc::new(storage.archive));
@@ -132,6 +144,8 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
         .alarm
         .into_iter()
         .for_each(|a| health.raise_alarm(a));
+    restore.check(&health);
+    stages.task(restore.clone().hold(health.clone()));
     let verifier = Arc::new(Verifier::new(genesis.clone()));
     let (damage, mut damaged) = mpsc::channel(1);
     let reads = Reads::start(health.clone(), archive.clone(), damage)?;
@@ -241,9 +255,10 @@ async fn start(folder: &NodeFolder, stages: &mut Stages) -> Result<Consensus> {
         .service(consensus.service(), &[Role::Replica])
         .service(peers::server(attester, archive, health), &[Role::Replica])
         .service(service.into_server(), service::CALLERS)
+        .service(restore.service(), restore::CALLERS)
         .calls(reads, service::READERS);
     (stages.running).spawn(server.serve(listener, stages.stop.clone()));
-    Ok(consensus)
+    Ok(Some(consensus))
 }
 
 /// The process stays up, to show its alarm and to go on storing the log for the others.

@@ -102,7 +102,9 @@ pub async fn run(args: Args) -> Result<()> {
             );
         }
         Command::Resume { dir, also_revoke } => {
-            let revoked = Operator::open(&dir)?.resume_after_loss(&also_revoke).await?;
+            let revoked = Operator::open(&dir)?
+                .resume_after_loss(&also_revoke)
+                .await?;
             println!(
                 "The replicas serve again. Payments that their disks lack are lost, and the chain \
                  records that. Keys that stay revoked: {}.",

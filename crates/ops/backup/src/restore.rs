@@ -57,8 +57,8 @@ pub fn restore(store: &Store, number: u64, replica: &Path) -> Result<u64> {
         .iter()
         .try_for_each(|folder| files::create_private_dir(folder))?;
     let files = manifest.files.par_iter();
- let files = files.filter(|(name, _)| *name != ANNOUNCED_LOSS);
- files.try_for_each(|(name, saved)| {
+    let files = files.filter(|(name, _)| *name != ANNOUNCED_LOSS);
+    files.try_for_each(|(name, saved)| {
         write_file(store, saved, &staging.join(name))
             .with_context(|| format!("cannot restore {name}"))
     })?;

@@ -38,7 +38,10 @@ impl Operator {
     /// folder knows to be revoked, and `others`. Returns the keys, once the replicas serve.
     pub async fn resume_after_loss(&self, others: &[PublicKey]) -> Result<BTreeSet<PublicKey>> {
         let replicas = self.folder().replica_channels()?;
-        let disks = each_replica(&replicas, async |mut it| it.get_disk(GetDiskRequest {}).await).await?;
+        let disks = each_replica(&replicas, async |mut it| {
+            it.get_disk(GetDiskRequest {}).await
+        })
+        .await?;
         let lost = disks.iter().filter(|disk| disk.is_lost).count();
         ensure!(
             disks.iter().any(|disk| disk.is_held)
@@ -46,11 +49,17 @@ impl Operator {
             "no replica is waiting after a loss of blocks, so nothing was done"
         );
         let now_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
-        let Record { revoked, restored_ms: time_ms } = self.amend(|record| {
+        let Record {
+            revoked,
+            restored_ms: time_ms,
+        } = self.amend(|record| {
             record.revoked.extend(others);
             record.restored_ms = now_ms.max(record.restored_ms + 1);
         })?;
-        let loss = Loss { time_ms, revoked: revoked.iter().flat_map(|key| key.0).collect() };
+        let loss = Loss {
+            time_ms,
+            revoked: revoked.iter().flat_map(|key| key.0).collect(),
+        };
         each_replica(&replicas, async |mut it| it.announce(loss.clone()).await).await?;
 
         let unconfirmed = "the loss is not recorded yet, and the command is safe to repeat";
@@ -58,7 +67,10 @@ impl Operator {
         let revocations = revoked.iter().copied().map(Directive::Revoke);
         for directive in revocations.chain([Directive::Restored { time_ms }]) {
             let entry = Entry::Directive(self.sign(directive)?).to_bytes();
-            orderer.order(entry, START_TIMEOUT).await.context(unconfirmed)?;
+            orderer
+                .order(entry, START_TIMEOUT)
+                .await
+                .context(unconfirmed)?;
         }
         let deadline = Instant::now() + START_TIMEOUT;
         while let Err(error) = self.revoked().await {
@@ -96,7 +108,11 @@ async fn each_replica<T>(
                 }
             }
         };
-        let silent = |_| anyhow!("replica-{index} does not answer: start every replica, with an empty disk if need be, and run this again");
+        let silent = |_| {
+            anyhow!(
+                "replica-{index} does not answer: start every replica, with an empty disk if need be, and run this again"
+            )
+        };
         timeout(STALL * 5, keep_asking).await.map_err(silent)
     };
     try_join_all(replicas.iter().enumerate().map(ask)).await

@@ -3,11 +3,13 @@
 
 mod backfill;
 mod disks;
+mod history;
 mod limping;
 mod links;
 mod offers;
 mod promises;
 mod reads;
+mod restores;
 
 use std::{ops::Deref, path::PathBuf};
 
@@ -88,6 +90,12 @@ impl Replicas {
             _dir: dir,
             _turn: turn,
         }
+    }
+
+    /// Lets reads go back to an earlier block.
+    pub fn forget_heights(&mut self) {
+        let client = Client::over(self.reader.client().links().to_vec()).unwrap();
+        self.reader = CheckedReader::new(client, self.genesis().clone());
     }
 
     /// Asks this replica and no other.

@@ -7,7 +7,7 @@ use super::{ALL, Replicas, ask, check_page, final_outcome, mailbox, notes_call};
 use crate::harness::never;
 
 /// `count` transactions of one account, each building on the one before.
-fn chained(first: IntentFields, count: u8) -> Vec<IntentFields> {
+pub fn chained(first: IntentFields, count: u16) -> Vec<IntentFields> {
     let next = |last: &IntentFields| IntentFields {
         nonce: last.nonce + 1,
         old_commitment: last.new_commitment,
