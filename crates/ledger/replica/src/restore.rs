@@ -21,7 +21,7 @@ use tally_api::pb::{
 use tally_files::{ANNOUNCED_LOSS, RESTORED_MARK};
 use tally_ledger::View;
 use tally_node::{InternalServer, NodeFolder, NodeStatus, Peer, Role, files, status};
-use tally_protocol::{FIRST_VERSION, PublicKey};
+use tally_protocol::{FIRST_VERSION, Header, PublicKey};
 use tally_timing::{HICCUP, STALL};
 use tokio::{
     net::TcpListener,
@@ -38,6 +38,9 @@ pub const CALLERS: &[Role] = &[Role::Replica, Role::Operator];
 const WHAT_TO_DO: &str = "most replicas have restored or empty disks, so committed blocks may be \
     lost: start every replica, and run `tally backup resume` on the operator's machine";
 
+const TOO_OLD: &str = "this disk comes from a backup made before the network last lost blocks, and \
+    may hold some of those: restore a newer backup, or start this replica with an empty data folder";
+
 pub struct Restore {
     data_dir: PathBuf,
     disk: watch::Sender<(Disk, Loss)>,
@@ -52,7 +55,13 @@ fn may_join(own: &Disk, peers: &[Option<Disk>]) -> bool {
     let is_new_network = all(&|disk| !disk.has_history);
     let all_know = all(&|disk| disk.loss_ms > 0 && disk.loss_ms == own.loss_ms);
     let none_held = peers.iter().flatten().all(|peer| !peer.is_held);
-    is_new_network || all_know || (2 * kept > peers.len() + 1 && none_held)
+    let is_minority = 2 * kept > peers.len() + 1 && none_held;
+    is_new_network || all_know || (is_minority && !is_too_old(own, peers))
+}
+
+fn is_too_old(own: &Disk, peers: &[Option<Disk>]) -> bool {
+    let is_later = |peer: &Disk| !peer.is_lost && peer.restored_ms > own.restored_ms;
+    own.has_history && peers.iter().flatten().any(is_later)
 }
 
 fn is_recorded(loss: &Loss, view: &View) -> bool {
@@ -65,9 +74,12 @@ fn is_recorded(loss: &Loss, view: &View) -> bool {
 impl Restore {
     /// Returns once this replica may join the others. Call it before its log is opened, and
     /// serve on the listener that it returns.
-    pub async fn wait_to_join(folder: &NodeFolder) -> Result<(Arc<Self>, TcpListener)> {
+    pub async fn wait_to_join(
+        folder: &NodeFolder,
+        tip: &Header,
+    ) -> Result<(Arc<Self>, TcpListener)> {
         let listener = folder.bind()?.into_std()?;
-        let restore = Arc::new(Self::open(folder.data_dir())?);
+        let restore = Arc::new(Self::open(folder.data_dir(), tip.restored_ms)?);
         if restore.disk().is_lost {
             let stop = CancellationToken::new();
             let server = InternalServer::new(&folder.tls).service(restore.service(), CALLERS);
@@ -85,7 +97,7 @@ impl Restore {
         Ok((restore, TcpListener::from_std(listener)?))
     }
 
-    fn open(data_dir: PathBuf) -> Result<Self> {
+    fn open(data_dir: PathBuf, restored_ms: u64) -> Result<Self> {
         let path = data_dir.join(ANNOUNCED_LOSS);
         let loss = read_loss(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let is_restored = data_dir.join(RESTORED_MARK).try_exists()?;
@@ -94,6 +106,7 @@ impl Restore {
             has_history: is_restored || storage::has_entries(&data_dir)?,
             loss_ms: loss.time_ms,
             is_held: loss.time_ms > 0,
+            restored_ms,
         };
         let disk = watch::Sender::new((disk, loss));
         Ok(Self { data_dir, disk })
@@ -108,23 +121,23 @@ impl Restore {
         let (mut tips, mut announced) = (health.tip.subscribe(), self.disk.subscribe());
         loop {
             announced.mark_unchanged();
-            let is_held = self.check(&health);
+            self.check(&health);
             tokio::select! {
                 changed = announced.changed() => changed?,
-                changed = tips.changed(), if is_held => changed?,
+                changed = tips.changed() => changed?,
             }
         }
     }
 
-    /// Call it once before the replica serves. Returns whether it is held.
-    pub fn check(&self, health: &Health) -> bool {
+    /// Call it once before the replica serves.
+    pub fn check(&self, health: &Health) {
         let view = health.tip.borrow().view.clone();
         self.disk.send_if_modified(|(disk, loss)| {
             disk.is_held = !is_recorded(loss, &view);
+            disk.restored_ms = view.header().restored_ms;
             health.set_hold(disk.is_held.then_some(WHAT_TO_DO));
             false
         });
-        self.disk().is_held
     }
 
     fn disk(&self) -> Disk {
@@ -145,10 +158,17 @@ impl Restore {
             let known = || answers.iter().flatten().chain([&own]);
             let is_loss = 2 * known().filter(|disk| disk.is_lost).count() > peers.len()
                 && known().any(|disk| disk.has_history);
+            let too_old = is_too_old(&own, &answers).then_some(TOO_OLD);
+            let alarm = is_loss.then_some(WHAT_TO_DO).or(too_old);
             let waiting = NodeStatus {
-                state: if is_loss { "restored" } else { "silent" }.to_owned(),
+                state: if alarm.is_some() {
+                    "restored"
+                } else {
+                    "silent"
+                }
+                .to_owned(),
                 waiting_for: silent.map(|((index, _), _)| *index as u32).collect(),
-                alarm: is_loss.then(|| WHAT_TO_DO.to_owned()),
+                alarm: alarm.map(str::to_owned),
                 ..NodeStatus::default()
             };
             status::publish(move || waiting.clone());
@@ -210,6 +230,7 @@ mod tests {
         has_history: false,
         loss_ms: 0,
         is_held: false,
+        restored_ms: 0,
     };
     const RESTORED: Disk = Disk {
         has_history: true,
@@ -240,6 +261,17 @@ mod tests {
             assert!(!may_join(&own, &[RESTORED, EMPTY].map(Some)));
             assert!(!may_join(&own, &[KEPT, KEPT, RESTORED, EMPTY].map(Some)));
         }
+    }
+
+    #[test]
+    fn a_backup_from_before_a_loss_does_not_join_but_an_empty_disk_does() {
+        let since = |disk| Disk {
+            restored_ms: 7,
+            ..disk
+        };
+        let peers = [Some(since(KEPT)); 2];
+        assert!(!may_join(&RESTORED, &peers));
+        assert!(may_join(&since(RESTORED), &peers) && may_join(&EMPTY, &peers));
     }
 
     #[test]

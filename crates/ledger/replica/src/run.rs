@@ -131,7 +131,8 @@ async fn start(
     tracing::info!(height, ?after, "loaded the ledger");
     let (genesis, index) = (folder.genesis(), folder.config.index);
     let signer = (u8::try_from(index)?, folder.signing_key()?);
-    let joining = shutdown.run_until_cancelled(Restore::wait_to_join(folder));
+    let joining =
+        shutdown.run_until_cancelled(Restore::wait_to_join(folder, &storage.restored.header));
     let Some((restore, listener)) = joining.await.transpose()? else {
         return Ok(None);
     };

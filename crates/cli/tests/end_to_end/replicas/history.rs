@@ -24,7 +24,7 @@ fn history_up_to((intent, receipt): &Paid) -> Call {
 async fn a_rebuilt_replica_gives_a_whole_history_in_one_call_and_every_first_receipt() {
     let replicas = Replicas::start().await;
     let mut paid = Vec::new();
-    for (part, together) in chained(replicas.draft(1), 100).chunks(9).enumerate() {
+    for (part, together) in chained(replicas.draft(0), 100).chunks(9).enumerate() {
         paid.extend(replicas.commit(together.to_vec()).await);
         // Further than a search without links goes.
         replicas.pass_blocks(if part == 3 { 130 } else { 0 }).await;
@@ -95,8 +95,7 @@ async fn cheap_reads_pass_a_flood_of_costly_ones_and_abandoned_ones_are_not_done
     flood.into_iter().for_each(|sent| sent.cancel());
     let dropped = async || {
         let metrics = replicas.operator().metrics(replica).await.ok()?;
-        (Reading::parse(&metrics).get("reads_abandoned_total")? > FLOOD as f64 / 2.0)
-            .then_some(())
+        (Reading::parse(&metrics).get("reads_abandoned_total")? > FLOOD as f64 / 2.0).then_some(())
     };
     eventually("the replica drops them", dropped).await;
     replicas.finish().await;
