@@ -24,10 +24,12 @@ a block's date, which tolerates a minute, but here that minute would stay in the
 ## Stretching
 
 A header's promise binds 60 blocks, so a needless one is costly: a single promise of 1 s adds about half a second to
-every payment for a minute. Hence three rules.
+every payment for a minute. Hence these rules.
 
 - **The least wait among the gateways counts.** The pool's queue is shared, so a longer wait at one gateway means a bad
   link, and its wallets should move rather than everybody slow down.
+- **A long wait is believed after 2 s.** At first it was believed at once. In a run on a starved machine the blocks
+  went from 125 ms to 1 s within a second of the gateways leaving a dispatcher, and stayed there.
 - **Silence counts as a wait of three times its length.** Taken at its word, every start of a network and every restart
   of a dispatcher would cost that minute. Now 2.5 s of silence cost nothing, and 20 s stretch fully.
 - **A promise that a replica cannot recall counts as the longest.** A checkpoint holds only its own header, so a new

@@ -3,13 +3,14 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_protocol::{Close, FIRST_VERSION, LIFETIME_BLOCKS, Pace};
+use tally_timing::STALL;
 
 use super::{Timeline, timeline::binding};
 
 /// A lifetime of blocks lasts this many times the pool's wait.
 const MARGIN: f64 = 1.2;
-/// A silent pool counts as a wait of this many times its silence so far. A promise binds 60 blocks,
-/// so a dispatcher's restart must not stretch them, and a real outage soon stretches them fully.
+/// A silent pool counts as a wait of this many times its silence so far, so that a dispatcher's
+/// restart stretches nothing, and a real outage soon stretches blocks fully.
 const WAIT_PER_SILENCE: u32 = 3;
 
 /// How long a payment waits for the pool, as the gateways report it.
@@ -33,7 +34,9 @@ pub struct Closer {
     /// The chain clock's advance up to `closed_at` that no close has carried yet.
     carried_ms: u64,
     promises: BTreeMap<u64, Duration>,
-    silent_since: Option<Duration>,
+    /// Since when the pool has been silent or too slow for the shortest blocks. A promise binds 60
+    /// blocks, so a wait is believed only once it has outlasted the leaving of a sick node.
+    behind_since: Option<Duration>,
 }
 
 impl Closer {
@@ -51,7 +54,7 @@ impl Closer {
             closed_at: timeline.seen_at,
             carried_ms: timeline.elapsed_ms(now, majority_ms)? - since_seen,
             promises,
-            silent_since: None,
+            behind_since: None,
             timeline: timeline.clone(),
         })
     }
@@ -98,21 +101,25 @@ impl Closer {
     }
 
     fn promise(&mut self, now: Duration, pool: PoolWait) -> Duration {
-        let blocks = LIFETIME_BLOCKS as u32;
-        let wanted = match pool {
-            PoolWait::Quoted(wait) => {
-                self.silent_since = None;
-                wait.mul_f64(MARGIN) / blocks
-            }
-            PoolWait::Silent => {
-                let silence = now - *self.silent_since.get_or_insert(now);
-                // The silence may be older than this leader.
-                let last = self.promises.get(&self.height).copied().unwrap_or_default();
-                last.max(silence * WAIT_PER_SILENCE / blocks)
-            }
+        let (genesis, blocks) = (&self.timeline.genesis, LIFETIME_BLOCKS as u32);
+        let shortest = genesis.shortest_interval();
+        let quoted = match pool {
+            PoolWait::Quoted(wait) => Some(wait.mul_f64(MARGIN) / blocks),
+            PoolWait::Silent => None,
         };
-        let genesis = &self.timeline.genesis;
-        wanted.clamp(genesis.shortest_interval(), genesis.longest_interval())
+        if quoted.is_some_and(|interval| interval <= shortest) {
+            self.behind_since = None;
+            return shortest;
+        }
+        let behind_for = now - *self.behind_since.get_or_insert(now);
+        // The trouble may be older than this leader.
+        let last = self.promises.get(&self.height).copied().unwrap_or_default();
+        let wanted = match quoted {
+            Some(interval) if behind_for >= STALL => interval,
+            Some(interval) => interval.min(last),
+            None => last.max(behind_for * WAIT_PER_SILENCE / blocks),
+        };
+        wanted.clamp(shortest, genesis.longest_interval())
     }
 
     fn is_paced(&self) -> bool {

@@ -80,22 +80,22 @@ impl Chain {
 }
 
 #[test]
-fn blocks_stretch_at_once_to_outlast_the_pools_wait_and_shrink_only_sixty_blocks_later() {
+fn blocks_stretch_to_outlast_the_pools_wait_and_shrink_only_sixty_blocks_later() {
     let mut chain = Chain::new();
     assert_eq!(chain.gaps(100, PoolWait::Quoted(ms(6000))), [ms(125); 100]);
-    chain.close(PoolWait::Quoted(ms(20_000)));
+    chain.gaps(17, PoolWait::Quoted(ms(20_000)));
     assert_eq!(chain.tip.proving_window(), ms(24_000));
     assert_eq!(chain.gaps(60, CALM), [ms(400); 60]);
     assert_eq!(chain.gaps(2, CALM), [ms(125); 2]);
-    chain.close(PoolWait::Quoted(ms(HOUR_MS)));
+    chain.gaps(17, PoolWait::Quoted(ms(HOUR_MS)));
     assert_eq!(chain.close(CALM).0, ms(1000));
 }
 
 #[test]
-fn a_short_silence_of_the_pool_stretches_nothing_and_a_long_one_stretches_fully() {
+fn brief_trouble_in_the_pool_stretches_nothing_and_a_long_silence_stretches_fully() {
     let mut chain = Chain::new();
-    for _ in 0..3 {
-        assert_eq!(chain.gaps(16, PoolWait::Silent), [ms(125); 16]);
+    for pool in [PoolWait::Silent, PoolWait::Quoted(ms(HOUR_MS))].repeat(3) {
+        assert_eq!(chain.gaps(16, pool), [ms(125); 16]);
         chain.close(CALM);
     }
     let began = chain.now;
@@ -124,9 +124,9 @@ fn every_promise_is_kept_and_the_clock_keeps_time_across_stalls_and_leaders() {
         let promised = promises.iter().rev().take(60).max().unwrap();
         assert!(now - closed_at >= *promised);
         closed_at = now;
-        let pool = match rng.random_bool(0.01) {
-            true => PoolWait::Quoted(ms(rng.random_range(..60_000u64))),
-            false => CALM,
+        let pool = match tip.height % 100 {
+            ..10 => PoolWait::Quoted(ms(rng.random_range(..60_000u64))),
+            _ => CALM,
         };
         // The date is of no use, and must not be used.
         let close = closer.close(now + offsets[leader], rng.random(), pool);
@@ -149,6 +149,7 @@ fn every_promise_is_kept_and_the_clock_keeps_time_across_stalls_and_leaders() {
             closer = Closer::new(now + offsets[leader], &timelines[leader], None).unwrap();
         }
     }
+    assert!(promises.iter().filter(|it| **it > ms(125)).count() > 100);
 }
 
 #[test]
@@ -173,7 +174,11 @@ fn a_promise_from_before_a_restart_counts_as_the_longest_until_it_is_recalled() 
     let mut chain = Chain::new();
     let mut headers = Vec::new();
     for block in 0..70 {
-        chain.close(PoolWait::Quoted(ms(if block == 30 { 15_000 } else { 0 })));
+        chain.close(PoolWait::Quoted(ms(if (14..=30).contains(&block) {
+            15_000
+        } else {
+            0
+        })));
         headers.push(chain.tip.clone());
     }
     let mut chain = Chain::restart(chain.tip, chain.genesis, 0, Some(0));

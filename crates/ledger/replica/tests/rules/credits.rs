@@ -182,19 +182,26 @@ fn entries_share_a_write_and_a_close_takes_along_whatever_waits() {
 
 #[test]
 fn only_a_wait_that_every_gateway_sees_stretches_blocks() {
-    let promise = |stretches, waits: [(u64, u32); 2]| {
-        let mut leader = Leader::new(2, stretches);
-        for (id, (at_ms, pool_wait_ms)) in (0..).zip(waits) {
-            let offered = Offered {
-                pool_wait_ms,
-                ..Offered::default()
-            };
-            leader.sequencer.handle_hint(ms(at_ms), id, &offered);
+    // A gateway with no wait has stopped reporting.
+    let promise = |stretches, waits: [Option<u32>; 2]| {
+        let (mut leader, mut last) = (Leader::new(2, stretches), None);
+        for now in (0..=5).map(|second| ms(1000 * second + 125)) {
+            for (id, wait) in (0..).zip(waits) {
+                if let Some(pool_wait_ms) = wait.or((now < ms(1000)).then_some(0)) {
+                    let offered = Offered {
+                        pool_wait_ms,
+                        ..Offered::default()
+                    };
+                    leader.sequencer.handle_hint(now, id, &offered);
+                }
+            }
+            last = leader.poll(now).1;
+            leader.prove(now, true);
         }
-        leader.poll(ms(2000)).1.unwrap().pace.unwrap().interval_ms
+        last.unwrap().pace.unwrap().interval_ms
     };
-    assert_eq!(promise(true, [(1900, 50_000), (1900, 0)]), 125);
-    assert_eq!(promise(true, [(1900, 50_000), (1900, 10_000)]), 200);
-    assert_eq!(promise(true, [(1900, 25_000), (0, 0)]), 500);
-    assert_eq!(promise(false, [(1900, 50_000), (1900, 50_000)]), 125);
+    assert_eq!(promise(true, [Some(50_000), Some(0)]), 125);
+    assert_eq!(promise(true, [Some(50_000), Some(10_000)]), 200);
+    assert_eq!(promise(true, [Some(25_000), None]), 500);
+    assert_eq!(promise(false, [Some(50_000); 2]), 125);
 }
