@@ -67,6 +67,9 @@ struct Args {
     loss: f64,
     #[arg(long)]
     block_udp: bool,
+    /// Phones met the block on their last visit too.
+    #[arg(long, requires = "block_udp")]
+    remembers: bool,
     #[arg(long, default_value_t = 5000)]
     phones: usize,
     #[arg(long, default_value_t = 500)]
@@ -219,7 +222,9 @@ async fn main() -> Result<()> {
                 &[format!("{host}:{TALLY_PORT}")],
                 &keys,
             )?,
-            learned: serde_json::from_value(serde_json::json!({ "round_trip_ms": ms }))?,
+            learned: serde_json::from_value(
+                serde_json::json!({ "round_trip_ms": ms, "udp_blocked": args.remembers }),
+            )?,
             quic: uses_quic.then_some((socket.clone(), quic, (host, QUIC_PORT).into())),
         })
     };

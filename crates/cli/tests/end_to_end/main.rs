@@ -12,6 +12,7 @@ mod gateways;
 mod getting_started;
 mod harness;
 mod layering;
+mod links;
 #[cfg(feature = "lab")]
 mod live_page;
 mod look_ups;

@@ -36,6 +36,8 @@ pub struct Learned {
     /// Fixes this phone's order of gateways.
     seed: Option<u64>,
     round_trip_ms: Option<u32>,
+    /// The last datagram got no answer, although TCP did.
+    udp_blocked: bool,
     /// By address: the keys that gateways gave over TLS, where they differ from those listed.
     keys: BTreeMap<String, SealingKey>,
 }
@@ -85,6 +87,14 @@ impl Memory {
         self.changed |= self.learned.keys.insert(address.to_owned(), key) != Some(key);
     }
 
+    pub fn is_udp_blocked(&self) -> bool {
+        self.learned.udp_blocked
+    }
+
+    pub fn set_udp_blocked(&mut self, blocked: bool) {
+        self.changed |= std::mem::replace(&mut self.learned.udp_blocked, blocked) != blocked;
+    }
+
     pub fn round_trip(&self) -> RoundTrip {
         self.round_trip
     }
@@ -95,8 +105,9 @@ impl Memory {
     }
 
     pub fn observe(&mut self, sample: Duration) {
-        if sample < self.round_trip.smoothed() / 4 {
-            // The earlier samples measured a pause or another network, and would take long to fade.
+        let usual = self.round_trip.smoothed();
+        if !(usual / 4..=usual * 4).contains(&sample) {
+            // The network has changed, or a pause has begun or ended. Smoothing would take too long.
             self.round_trip = RoundTrip::guess(sample);
         }
         self.round_trip.observe(sample);

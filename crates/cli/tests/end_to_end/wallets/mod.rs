@@ -8,6 +8,7 @@ mod payments;
 mod payouts;
 mod phrases;
 mod serving;
+mod slow_links;
 mod waits;
 
 use std::{fs, path::PathBuf, process::Stdio};

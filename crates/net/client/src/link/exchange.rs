@@ -112,7 +112,9 @@ impl Exchange<'_> {
             }
             sent_at.push(Instant::now());
             unanswered += 1;
-            let is_last = unanswered == MAX_UNANSWERED || sent_at.len() == MAX_COPIES;
+            let is_last = unanswered == MAX_UNANSWERED
+                || sent_at.len() == MAX_COPIES
+                || self.link.memory.lock().is_udp_blocked();
             let mut overdue = self.unacknowledged(sent_at.len() == 1, is_last).boxed();
             loop {
                 let mut packet = ReadBuf::new(&mut space);
@@ -126,6 +128,7 @@ impl Exchange<'_> {
                 else {
                     continue;
                 };
+                self.link.memory.lock().set_udp_blocked(false);
                 match packet.kind {
                     Kind::Received
                         if unanswered > 0
@@ -152,7 +155,7 @@ impl Exchange<'_> {
             let is_of_use = self
                 .link
                 .change(|state| offer_to_session(state, self.id, self.body));
-            if !is_of_use || unanswered == MAX_UNANSWERED || sent_at.len() == MAX_COPIES {
+            if !is_of_use || (is_last && unanswered > 0) || sent_at.len() == MAX_COPIES {
                 return Ok(Outcome::UseSession);
             }
         }

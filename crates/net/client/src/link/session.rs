@@ -14,7 +14,7 @@ use tally_api::{
     Refusal, ReplyBody,
     frames::{FILLER, Frame, Item, Items, PING, Reader, decode_reply},
 };
-use tally_timing::{PHONE_ROUND_TRIP, ZONE_ROUND_TRIP};
+use tally_timing::PHONE_ROUND_TRIP;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     time::{Instant, sleep_until},
@@ -56,28 +56,23 @@ async fn open(link: &Shared) -> io::Result<Wire> {
         link.until(|state| is_needed(state).then_some(())).await;
         let start = Instant::now();
         let stream = link.dialer.connect().await?;
-        let connecting = start.elapsed();
-        let known = link.memory.lock().known_round_trip();
-        // A proxy may accept for the server, so a quick answer shows nothing.
-        if connecting >= known.unwrap_or_default().max(2 * ZONE_ROUND_TRIP) / 4 {
-            link.state.lock().connected_in = Some(connecting);
-            let mut memory = link.memory.lock();
-            if connecting > memory.round_trip().smoothed() {
-                memory.observe(connecting);
-            }
-        }
+        let acknowledged_by = start + time_for_a_datagram(link, start.elapsed());
         link.progress();
-        if link.state.lock().has_datagrams {
-            let round_trip = connecting.max(known.unwrap_or_default().min(PHONE_ROUND_TRIP));
+        if link.state.lock().has_datagrams && !link.memory.lock().is_udp_blocked() {
             tokio::select! {
                 biased;
                 () = link.until(|state| (!is_needed(state)).then_some(())) => continue,
-                () = sleep_until(start + round_trip + round_trip / 32 + OPENING_TIME) => {}
+                () = sleep_until(acknowledged_by) => {}
             }
         }
         let start = Instant::now();
         let wire = link.dialer.secure(stream, FILLER).await?;
         link.memory.lock().observe(start.elapsed());
+        let is_unanswered =
+            |state: &State| state.has_datagrams && state.datagram_heard_at.is_none();
+        if is_unanswered(&link.state.lock()) {
+            link.memory.lock().set_udp_blocked(true);
+        }
         link.change(|state| {
             (state.is_open, state.failure) = (true, None);
             state.liveness.open(Instant::now());
@@ -85,6 +80,22 @@ async fn open(link: &Shared) -> io::Result<Wire> {
         link.progress();
         return Ok(wire);
     }
+}
+
+/// How long a datagram that was sent beside a TCP connection may take to be acknowledged.
+fn time_for_a_datagram(link: &Shared, connecting: Duration) -> Duration {
+    let known = link.memory.lock().known_round_trip();
+    let expected = known.unwrap_or(PHONE_ROUND_TRIP);
+    if connecting < expected / 32 {
+        // A proxy nearby must have accepted for the server, so this shows nothing.
+        return known.map_or(OPENING_TIME, |known| known + known / 4 + OPENING_TIME);
+    }
+    link.state.lock().connected_in = Some(connecting);
+    let mut memory = link.memory.lock();
+    if connecting > memory.round_trip().smoothed() {
+        memory.observe(connecting);
+    }
+    connecting + connecting / 16 + OPENING_TIME
 }
 
 struct Session<'a> {

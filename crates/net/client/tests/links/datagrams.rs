@@ -130,6 +130,33 @@ async fn with_udp_blocked_the_call_goes_by_tcp_and_later_calls_try_no_datagram()
 }
 
 #[tokio::test]
+async fn a_phone_remembers_that_udp_was_blocked_until_a_datagram_gets_through() {
+    let conditions = Conditions {
+        blocks_udp: true,
+        ..Conditions::default()
+    };
+    let (phone, _proxy, network) = behind(Script::Pays(9), conditions).await;
+    let is_blocked = |learned: &Learned| serde_json::json!(learned)["udp_blocked"] == true;
+    send(&phone, payment(900)).await;
+    let learned = phone.take_learned().unwrap();
+    assert!(is_blocked(&learned));
+
+    let conditions = Conditions {
+        round_trip: Duration::from_millis(ROUND_TRIP_MS.into()),
+        ..Conditions::default()
+    };
+    let open = Proxy::to(&network.addresses[0], conditions);
+    let gateways = Gateways::new(
+        &network.authority,
+        std::slice::from_ref(&open.address),
+        &network.keys,
+    );
+    let phone = Client::phone(&gateways.unwrap(), learned);
+    send(&phone, payment(900)).await;
+    assert!(network.servers[0].by_datagram()[1] && !is_blocked(&phone.take_learned().unwrap()));
+}
+
+#[tokio::test]
 async fn a_reply_too_large_for_its_request_comes_after_padding_or_by_tcp() {
     for (bytes, last_by_datagram) in [(6000, true), (60_000, false)] {
         let network = Network::serve([Script::Pays(bytes)]).await;
