@@ -46,6 +46,8 @@ enum Kind {
     },
     /// A folder for `tally gateway`.
     Gateway(NewNode),
+    /// A folder for `tally dispatcher`. It announces itself through the running dispatchers.
+    Dispatcher(NewNode),
     /// A key file with which one account's device proves for itself.
     Device {
         /// The account's id or address.
@@ -97,6 +99,7 @@ fn issue(operator: &mut Operator, kind: Kind) -> Result<()> {
             }),
         ),
         Kind::Gateway(node) => (Role::Gateway, node, None),
+        Kind::Dispatcher(node) => (Role::Dispatcher, node, None),
         Kind::Device { account, out } => {
             let account = parse_account(&operator.genesis().network(), &account)?;
             let name = operator.issue_device(account, &out)?;

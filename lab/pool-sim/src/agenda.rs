@@ -26,7 +26,7 @@ pub enum Event {
     },
     Closed {
         attempt: Attempt,
-        by_pool: bool,
+        from_pool: Option<Ms>,
     },
     Joins(NodeId),
     Fault(usize),

@@ -63,6 +63,8 @@ pub struct Second {
     pub provers_joining: u32,
     pub pool_proofs: u32,
     pub pool_committed: u32,
+/// Proofs made in this second that were committed later. A block can hold a whole second's.
+pub pool_useful: u32,
     pub refusals: u32,
     /// Queued, or holding a ticket.
     pub waiting: u64,
@@ -210,7 +212,7 @@ impl Record {
             / sum(&self.seconds, |second| second.pool_proofs)
     }
 
-    /// Commits as a share of capacity, in the worst 10 s throughout which a second's work was waiting.
+    /// Useful proofs as a share of capacity, in the worst 10 s throughout which a second's work was waiting.
     pub fn least_use_in_overload(&self) -> Option<f64> {
         let overloaded = self.seconds().windows(WINDOW_S).filter(|window| {
             window
@@ -218,7 +220,7 @@ impl Record {
                 .all(|s| s.waiting as f64 > self.capacity(s.provers_serving.into()))
         });
         let used = |window: &[Second]| {
-            sum(window, |second| second.pool_committed)
+            sum(window, |second| second.pool_useful)
                 / self.capacity(sum(window, |second| second.provers_serving))
         };
         overloaded.map(used).reduce(f64::min)

@@ -59,9 +59,9 @@ enum Stage {
     Unsent,
     Sent,
     Queued,
-    /// It waits for its parent.
+    /// It waits for its parent. A proof from the pool has the time when it was made.
     Proved {
-        by_pool: bool,
+        from_pool: Option<Ms>,
     },
 }
 
@@ -225,7 +225,7 @@ impl<'a> Wallets<'a> {
         if let Some(own) =
             (traits.proof_ms).filter(|own| u128::from(*own) < refusal.expected_wait.as_millis())
         {
-            return self.prove(traits.rtt_ms + own, attempt, false, agenda);
+            return self.prove(traits.rtt_ms + own, attempt, None, agenda);
         }
         let mut delay = refusal.retry_after.as_micros().div_ceil(1000) as Ms;
         if let Some(most) = most {
@@ -239,15 +239,15 @@ impl<'a> Wallets<'a> {
     }
 
     /// Schedules the close of the block that judges a proof which reaches a gateway after `delay`.
-    pub fn prove(&self, delay: Ms, attempt: Attempt, by_pool: bool, agenda: &mut Agenda) {
+    pub fn prove(&self, delay: Ms, attempt: Attempt, from_pool: Option<Ms>, agenda: &mut Agenda) {
         let close = (agenda.now + delay + ORDER_MS).next_multiple_of(self.block_ms);
-        agenda.after(close - agenda.now, Event::Closed { attempt, by_pool });
+        agenda.after(close - agenda.now, Event::Closed { attempt, from_pool });
     }
 
     pub fn closed(
         &mut self,
         attempt: Attempt,
-        by_pool: bool,
+        from_pool: Option<Ms>,
         agenda: &mut Agenda,
         record: &mut Record,
     ) {
@@ -255,14 +255,14 @@ impl<'a> Wallets<'a> {
         let Some((wallet, index)) = self.find(attempt) else {
             return;
         };
-        wallet.chain[index].stage = Stage::Proved { by_pool };
+        wallet.chain[index].stage = Stage::Proved { from_pool };
         let (traits, answer) = (wallet.traits, ATTEST_MS + wallet.traits.downlink_ms());
         let (mut payments, mut rivals) = (0, Vec::new());
-        while let Some(Stage::Proved { by_pool }) = wallet.chain.first().map(|step| step.stage) {
+        while let Some(Stage::Proved { from_pool }) = wallet.chain.first().map(|step| step.stage) {
             let step = wallet.chain.remove(0);
             wallet.nonce += 1;
             rivals.append(&mut wallet.rivals);
-            record.second(now).pool_committed += u32::from(by_pool);
+            if let Some(made) = from_pool { record.second(now).pool_committed += 1; record.second(made).pool_useful += 1; }
             payments += step.payments.len();
             (step.payments.iter())
                 .for_each(|&tap| record.payment(tap, id, traits, Some(now + answer)));

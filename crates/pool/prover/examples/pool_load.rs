@@ -5,23 +5,26 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::Stdio;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use clap::{Parser, ValueEnum};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use tally_cluster::{LocalCluster, NetworkSpec, Shape};
-use tally_dispatch::PoolClient;
+use tally_dispatch::PoolLink;
+use tally_pool_link::{Command, Event, Job, Start};
 use tally_kernel::{AccountState, Draft};
 use tally_node::{Peer, ProveMode, ProverConfig, Role};
 use tally_protocol::{AccountId, Genesis, Intent, SigningKey};
 use tally_prover::Host;
 use tokio::time::{Instant, sleep, sleep_until};
 
-const WITNESS_LIFE: Duration = Duration::from_secs(15);
+const PATIENCE: Duration = Duration::from_secs(20);
 /// A job is sent again only after the dispatchers have forgotten its proof.
-const REUSE_AFTER_S: u32 = 8;
+const REUSE_AFTER_S: u32 = 4;
 /// Brings the intent to the size of a payment's.
 const RECORD_BYTES: usize = 330;
 
@@ -49,7 +52,9 @@ enum Fault {
     /// Kill a dispatcher from second 3 to second 8.
     Kill,
     /// Freeze a dispatcher from second 3 to second 8.
-    Pause,
+Pause,
+/// Freeze a dispatcher for 90 ms of every 100, from second 3 to second 13.
+Slow,
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -78,18 +83,19 @@ async fn main() -> Result<()> {
     let jobs: Vec<_> = jobs.collect::<Result<_>>()?;
 
     let dispatchers = cluster.nodes_of(Role::Dispatcher);
-    dispatchers
-        .iter()
+cluster.nodes_of(Role::Replica).iter().chain(&dispatchers)
         .try_for_each(|node| cluster.start(*node))?;
     cluster.wait_ready(&dispatchers).await?;
-    let client = PoolClient::connect(&cluster.folder(Peer::gateway(0))?)?;
+    let heard = Arc::<Mutex<Heard>>::default();
+let hear = heard.clone();
+let link = PoolLink::spawn(&cluster.folder(Peer::gateway(0))?, move |events| hear.lock().add(events))?;
     let host = Host::spawn(
         &args.program,
         &cluster.folder_path(Peer::prover(0)),
         Stdio::inherit(),
     )?;
     (0..args.provers).try_for_each(|number| host.start(&name(number)))?;
-    while client.slots() < u64::from(args.provers * args.slots) {
+    while heard.lock().slots < u64::from(args.provers * args.slots) {
         sleep(Duration::from_millis(100)).await;
     }
 
@@ -103,33 +109,58 @@ async fn main() -> Result<()> {
         ),
         ("this client", std::process::id()),
     ];
-    let cpu_before = processes.map(|(_, pid)| cpu_time(pid));
-    let (waits, injected) =
-        tokio::join!(offer(&args, &client, &jobs), inject(&args, &cluster, &host));
+    let before = processes.map(|(_, pid)| usage(pid));
+    let ((), injected) = tokio::join!(offer(&args, &link, &heard, &jobs), inject(&args, &cluster, &host));
     injected?;
-    let (total, mut waits) = (args.rate * args.seconds, waits?);
-    for ((label, pid), before) in processes.into_iter().zip(cpu_before) {
-        println!(
-            "{label}: {:?} of CPU for each job offered",
-            (cpu_time(pid)? - before?) / total
-        );
-    }
-    waits.sort_unstable();
-    for share in [0.5, 0.99, 0.999, 1.0] {
-        let wait = waits.get(((waits.len().max(1) - 1) as f64 * share) as usize);
-        println!(
-            "p{}: {} ms",
-            share * 100.0,
-            wait.context("no job was proved")?.as_millis()
-        );
+    let total = args.rate * args.seconds;
+    for ((label, pid), before) in processes.into_iter().zip(before) {
+        let (after, before) = (usage(pid)?, before?);
+        let (cpu, wakings) = ((after.0 - before.0) / total, (after.1 - before.1) as f64 / f64::from(total));
+        println!("{label}: {cpu:?} of CPU and {wakings:.2} wake-ups for each job offered");
     }
     sleep(Duration::from_millis(200)).await;
-    println!(
-        "{total} offered, {} proved, {} proofs made",
-        waits.len(),
-        host.proofs_made()
-    );
+    let heard = heard.lock();
+    let by_second = heard.jobs.chunks(args.rate as usize).map(|jobs| quantile(jobs, 0.99).as_millis());
+    println!("p99 of each second, in ms: {:?}", Vec::from_iter(by_second));
+    for share in [0.5, 0.99, 0.999, 1.0] {
+        println!("p{}: {:.1?}", share * 100.0, quantile(&heard.jobs, share));
+    }
+    println!("{total} offered, {} proofs made, refusals: {:?}", host.proofs_made(), heard.refusals);
     Ok(())
+}
+
+#[derive(Default)]
+struct Heard {
+    slots: u64,
+    /// By id: when each job was sent, and how long it took. `PATIENCE` if it was never proved.
+    jobs: Vec<(Instant, Duration)>,
+    ended: usize,
+    refusals: BTreeMap<String, u32>,
+}
+
+impl Heard {
+    fn add(&mut self, events: Vec<Event>) {
+        for event in events {
+            match event {
+                Event::Outlook(outlook) => self.slots = outlook.slots,
+                Event::Proved { job, .. } => {
+                    let (sent, wait) = &mut self.jobs[job as usize];
+                    (*wait, self.ended) = (sent.elapsed(), self.ended + 1);
+                }
+                Event::Refused { refusal, .. } => {
+                    *self.refusals.entry(refusal.message).or_default() += 1;
+                    self.ended += 1;
+                }
+                Event::Queued { .. } | Event::Checked { .. } => {}
+            }
+        }
+    }
+}
+
+fn quantile(jobs: &[(Instant, Duration)], share: f64) -> Duration {
+    let mut waits: Vec<_> = jobs.iter().map(|(_, wait)| *wait).collect();
+    waits.sort_unstable();
+    waits[((waits.len() - 1) as f64 * share) as usize]
 }
 
 fn name(number: u32) -> String {
@@ -142,47 +173,49 @@ fn job(genesis: &Genesis, number: u32) -> Result<(Intent, Bytes)> {
     let owner = SigningKey::from_seed(&seed);
     let account = AccountId::derive(&genesis.network(), &owner.public());
     let state = AccountState::funded(owner.public(), 1);
-    let draft = Draft::new(account, state, [0; 16], genesis.header());
+    let draft = Draft::new(account, state, [0; 16], u64::MAX >> 20);
     let transaction = draft.sign(genesis, &owner, vec![0; RECORD_BYTES])?;
     let sealed = transaction.witness.seal(genesis, transaction.intent.id())?;
     Ok((transaction.intent, sealed))
 }
 
-/// The wait of each job that was proved, from its scheduled time. A refused one is not retried.
-async fn offer(
-    args: &Args,
-    client: &PoolClient,
-    jobs: &[(Intent, Bytes)],
-) -> Result<Vec<Duration>> {
-    let (start, mut calls) = (Instant::now(), Vec::new());
-    for (number, job) in (0..args.rate * args.seconds).zip(jobs.iter().cycle()) {
-        let due = start + Duration::from_secs(number.into()) / args.rate;
-        sleep_until(due).await;
-        let (client, (intent, sealed)) = (client.clone(), job.clone());
-        calls.push(tokio::spawn(async move {
-            let proof = client
-                .prove(&intent, sealed, Bytes::new(), 0, WITNESS_LIFE)
-                .await;
-            proof.map(|_| due.elapsed())
-        }));
+/// Sends each job at its time, and waits until all have ended.
+async fn offer(args: &Args, link: &PoolLink, heard: &Mutex<Heard>, jobs: &[(Intent, Bytes)]) {
+    let start = Instant::now();
+    for (number, (intent, sealed)) in (0..args.rate * args.seconds).zip(jobs.iter().cycle()) {
+        sleep_until(start + Duration::from_secs(number.into()) / args.rate).await;
+        heard.lock().jobs.push((Instant::now(), PATIENCE));
+        link.send([Command::Prove(Job {
+            id: number.into(),
+            intent: intent.clone(),
+            sealed_witness: sealed.clone(),
+            anchor_height: None,
+            start: Start::Now,
+            time_left: PATIENCE,
+            waited: Duration::ZERO,
+            own_proof: None,
+            ticket: Bytes::new(),
+        })]);
     }
-    let (mut waits, mut refusals) = (Vec::new(), BTreeMap::<String, u32>::new());
-    for call in calls {
-        match call.await? {
-            Ok(wait) => waits.push(wait),
-            Err(refusal) => *refusals.entry(refusal.message).or_default() += 1,
-        }
+    while heard.lock().ended < (args.rate * args.seconds) as usize {
+        sleep(Duration::from_millis(100)).await;
     }
-    println!("refusals: {refusals:?}");
-    Ok(waits)
 }
 
 async fn inject(args: &Args, cluster: &LocalCluster, host: &Host) -> Result<()> {
     let victim = Peer::dispatcher(0);
     let hundredth = |second: u32| (second % 100..args.provers).step_by(100).map(name);
     for second in 1..=args.seconds {
-        sleep(Duration::from_secs(1)).await;
-        match (args.fault, second) {
+        if matches!((args.fault, second), (Some(Fault::Slow), 4..=13)) {
+for _ in 0..10 {
+cluster.pause(victim)?;
+sleep(Duration::from_millis(90)).await;
+cluster.resume(victim)?;
+sleep(Duration::from_millis(9)).await;
+}
+continue;
+}
+sleep(Duration::from_secs(1)).await; match (args.fault, second) {
             (Some(Fault::Kill), 3) => cluster.kill(victim),
             (Some(Fault::Kill), 8) => cluster.start(victim)?,
             (Some(Fault::Pause), 3) => cluster.pause(victim)?,
@@ -199,12 +232,16 @@ async fn inject(args: &Args, cluster: &LocalCluster, host: &Host) -> Result<()> 
     Ok(())
 }
 
-/// User and system time, which Linux counts in hundredths of a second.
-fn cpu_time(pid: u32) -> Result<Duration> {
-    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
-    let (_, fields) = stat
-        .rsplit_once(") ")
-        .context("an unknown format of /proc/PID/stat")?;
-    let ticks = fields.split(' ').skip(11).take(2).map(str::parse::<u64>);
-    Ok(Duration::from_millis(10 * ticks.sum::<Result<u64, _>>()?))
+/// The CPU time of a process's threads, and how often they have gone to sleep.
+fn usage(pid: u32) -> Result<(Duration, u64)> {
+    let (mut cpu, mut sleeps) = (Duration::ZERO, 0);
+    for thread in std::fs::read_dir(format!("/proc/{pid}/task"))? {
+        let thread = thread?.path();
+        let [times, status] = ["schedstat", "status"].map(|it| std::fs::read_to_string(thread.join(it)));
+        cpu += Duration::from_nanos(times?.split(' ').next().unwrap_or_default().parse()?);
+        let status = status?;
+        let count = status.lines().find_map(|it| it.strip_prefix("voluntary_ctxt_switches:"));
+        sleeps += count.context("an unknown format of /proc")?.trim().parse::<u64>()?;
+    }
+    Ok((cpu, sleeps))
 }
