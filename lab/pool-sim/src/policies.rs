@@ -57,7 +57,7 @@ impl Default for Policies {
             headroom: Policy::default().headroom,
             no_forecast: false,
             jobs_per_slot: 0.8,
-            queue_limit_s: 13.0,
+            queue_limit_s: 120.0,
             max_back_off_s: 8.0,
         }
     }

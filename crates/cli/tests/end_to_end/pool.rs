@@ -119,3 +119,26 @@ async fn payments_go_on_while_each_dispatcher_in_turn_is_frozen() {
     }
     network.finish().await;
 }
+
+#[tokio::test]
+async fn a_dispatcher_that_is_added_to_a_running_network_can_carry_all_of_it() {
+    let network = Network::start_with(|shape, _| shape.dispatchers = 1).await;
+    let port = tally_node::testing::loopback_listener().0.local_addr().unwrap().port().to_string();
+    let issue = ["credential", "issue", "dispatcher", "--host", "127.0.0.1", "--first-port", &port];
+    network.tally(&issue).await.success();
+    let mut folder = network.folder(Peer::dispatcher(1)).unwrap();
+    folder.config.metrics = None;
+    folder.save_config().unwrap();
+    network.start(Peer::dispatcher(1)).unwrap();
+
+    // This was made before, and knows only the first.
+    let admin = PoolAdmin::connect(network.operator().folder()).unwrap();
+    let has_provers = async || {
+        let added = admin.figures().await.into_iter().nth(1).flatten()?;
+        (added.figures.provers_serving > 0).then_some(())
+    };
+    eventually("gateways use it and provers follow", has_provers).await;
+    network.kill(Peer::dispatcher(0));
+    network.pay(&mut network.account(), &network.account(), 1).await;
+    network.finish().await;
+}

@@ -1,7 +1,11 @@
 //! Who may call what on the ports between servers.
 
 use tally_api::pb::{OrderRequest, replica_client::ReplicaClient};
-use tally_node::{Peer, Role};
+use tally_dispatch::frames::{Dialer, exchange};
+use tally_node::{Peer, Role, Tls};
+use tally_pool_link::wire::{self, from_gateway, from_prover, to_gateway, to_prover};
+use tally_protocol::encode;
+use tokio::sync::mpsc::unbounded_channel;
 use tonic::{
     Code, Request,
     client::Grpc,
@@ -11,7 +15,7 @@ use tonic_prost::ProstCodec;
 
 use crate::harness::{Network, eventually};
 
-const SERVICES: [(Role, &str, &[Role]); 7] = [
+const SERVICES: [(Role, &str, &[Role]); 5] = [
     (
         Role::Replica,
         "tally.replication.v1.Replication",
@@ -33,8 +37,7 @@ const SERVICES: [(Role, &str, &[Role]); 7] = [
         "tally.v1.Tally",
         &[Role::Gateway, Role::Dispatcher, Role::Operator],
     ),
-    (Role::Dispatcher, "tally.pool.v1.Jobs", &[Role::Gateway]),
-    (Role::Dispatcher, "tally.pool.v1.Work", &[Role::Prover]),
+    
     (
         Role::Dispatcher,
         "tally.pool.v1.Admin",
@@ -104,5 +107,49 @@ async fn every_internal_port_refuses_wrong_roles_and_callers_without_a_certifica
     network
         .pay(&mut network.account(), &network.account(), 1)
         .await;
+    network.finish().await;
+}
+
+/// Whether a dispatcher answers `message` as `is_welcome` expects, before it closes the link.
+async fn welcomed<In: prost::Message + Default>(
+    tls: &Tls,
+    address: &str,
+    message: impl prost::Message,
+    is_welcome: impl Fn(&In) -> bool,
+) -> bool {
+    let Ok(stream) = Dialer::new(tls).unwrap().dial(0, address).await else {
+        return false;
+    };
+    let ((sender, mut outbox), mut welcomed) = (unbounded_channel(), false);
+    sender.send(message).unwrap();
+    let listen = exchange(stream, &mut outbox, |messages: &mut Vec<In>| {
+        welcomed = messages.iter().any(&is_welcome);
+        anyhow::bail!("the first answer tells")
+    });
+    // A link of another kind may take the message for one of its own, and have nothing to say.
+    _ = tokio::time::timeout(tally_dispatch::frames::SILENCE, listen).await;
+    welcomed
+}
+
+#[tokio::test]
+async fn only_a_gateway_gives_a_dispatcher_jobs_and_only_a_prover_takes_them() {
+    let network = Network::start_with(|shape, _| shape.dispatchers = 1).await;
+    let operator = network.operator();
+    let address = &operator.layout().addresses(Role::Dispatcher)[0];
+    let credential = network.folder(Peer::prover(0)).unwrap().credential().unwrap();
+    let try_both = async |role| {
+        let tls = operator.identity(Peer::new(role, 0)).unwrap();
+        let ping = wire::FromGateway::from(from_gateway::Message::Ping(Default::default()));
+        let hello = wire::FromProver::from(from_prover::Message::Hello(wire::Hello {
+            name: "borrowed".to_owned(),
+            slots: 1,
+            credential: encode(&credential).into(),
+        }));
+        let is_status = |it: &wire::ToGateway| matches!(it.message, Some(to_gateway::Message::Status(_)));
+        let is_echo = |it: &wire::ToProver| matches!(it.message, Some(to_prover::Message::Echo(_)));
+        let answers = tokio::join!(welcomed(&tls, address, ping, is_status), welcomed(&tls, address, hello, is_echo));
+        assert_eq!(answers, (role == Role::Gateway, role == Role::Prover), "{role}");
+    };
+    futures::future::join_all(Role::ALL.map(try_both)).await;
     network.finish().await;
 }
