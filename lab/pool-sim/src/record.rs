@@ -63,8 +63,8 @@ pub struct Second {
     pub provers_joining: u32,
     pub pool_proofs: u32,
     pub pool_committed: u32,
-/// Proofs made in this second that were committed later. A block can hold a whole second's.
-pub pool_useful: u32,
+    /// Proofs made in this second that were committed later. A block can hold a whole second's.
+    pub pool_useful: u32,
     pub refusals: u32,
     /// Queued, or holding a ticket.
     pub waiting: u64,

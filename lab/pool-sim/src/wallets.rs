@@ -262,7 +262,10 @@ impl<'a> Wallets<'a> {
             let step = wallet.chain.remove(0);
             wallet.nonce += 1;
             rivals.append(&mut wallet.rivals);
-            if let Some(made) = from_pool { record.second(now).pool_committed += 1; record.second(made).pool_useful += 1; }
+            if let Some(made) = from_pool {
+                record.second(now).pool_committed += 1;
+                record.second(made).pool_useful += 1;
+            }
             payments += step.payments.len();
             (step.payments.iter())
                 .for_each(|&tap| record.payment(tap, id, traits, Some(now + answer)));

@@ -195,7 +195,9 @@ impl<'a, Q: Queue> World<'a, Q> {
         match event {
             Event::Tap(wallet) => wallets.tap(wallet, agenda),
             Event::ClaimDue(wallet) => wallets.claim_due(wallet, agenda),
-            Event::Closed { attempt, from_pool } => wallets.closed(attempt, from_pool, agenda, record),
+            Event::Closed { attempt, from_pool } => {
+                wallets.closed(attempt, from_pool, agenda, record)
+            }
             Event::Arrives(attempt) => {
                 if let Some((request, repeat)) = wallets.arrive(attempt, now, record) {
                     // By weight, unless only the other has room, as a gateway does.
@@ -247,7 +249,10 @@ impl<'a, Q: Queue> World<'a, Q> {
             }
             Output::Queued { caller, .. } => self.wallets.queued(caller),
             Output::Checked { .. } => {}
-            Output::Proved { caller, .. } => self.wallets.prove(0, caller, Some(self.agenda.now), &mut self.agenda),
+            Output::Proved { caller, .. } => {
+                self.wallets
+                    .prove(0, caller, Some(self.agenda.now), &mut self.agenda)
+            }
             Output::Refused { caller, refusal } => {
                 self.record.second(self.agenda.now).refusals += 1;
                 self.wallets

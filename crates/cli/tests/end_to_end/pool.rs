@@ -123,8 +123,21 @@ async fn payments_go_on_while_each_dispatcher_in_turn_is_frozen() {
 #[tokio::test]
 async fn a_dispatcher_that_is_added_to_a_running_network_can_carry_all_of_it() {
     let network = Network::start_with(|shape, _| shape.dispatchers = 1).await;
-    let port = tally_node::testing::loopback_listener().0.local_addr().unwrap().port().to_string();
-    let issue = ["credential", "issue", "dispatcher", "--host", "127.0.0.1", "--first-port", &port];
+    let port = tally_node::testing::loopback_listener()
+        .0
+        .local_addr()
+        .unwrap()
+        .port()
+        .to_string();
+    let issue = [
+        "credential",
+        "issue",
+        "dispatcher",
+        "--host",
+        "127.0.0.1",
+        "--first-port",
+        &port,
+    ];
     network.tally(&issue).await.success();
     let mut folder = network.folder(Peer::dispatcher(1)).unwrap();
     folder.config.metrics = None;
@@ -139,6 +152,8 @@ async fn a_dispatcher_that_is_added_to_a_running_network_can_carry_all_of_it() {
     };
     eventually("gateways use it and provers follow", has_provers).await;
     network.kill(Peer::dispatcher(0));
-    network.pay(&mut network.account(), &network.account(), 1).await;
+    network
+        .pay(&mut network.account(), &network.account(), 1)
+        .await;
     network.finish().await;
 }

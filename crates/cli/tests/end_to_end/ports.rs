@@ -37,7 +37,6 @@ const SERVICES: [(Role, &str, &[Role]); 5] = [
         "tally.v1.Tally",
         &[Role::Gateway, Role::Dispatcher, Role::Operator],
     ),
-    
     (
         Role::Dispatcher,
         "tally.pool.v1.Admin",
@@ -136,7 +135,11 @@ async fn only_a_gateway_gives_a_dispatcher_jobs_and_only_a_prover_takes_them() {
     let network = Network::start_with(|shape, _| shape.dispatchers = 1).await;
     let operator = network.operator();
     let address = &operator.layout().addresses(Role::Dispatcher)[0];
-    let credential = network.folder(Peer::prover(0)).unwrap().credential().unwrap();
+    let credential = network
+        .folder(Peer::prover(0))
+        .unwrap()
+        .credential()
+        .unwrap();
     let try_both = async |role| {
         let tls = operator.identity(Peer::new(role, 0)).unwrap();
         let ping = wire::FromGateway::from(from_gateway::Message::Ping(Default::default()));
@@ -145,10 +148,18 @@ async fn only_a_gateway_gives_a_dispatcher_jobs_and_only_a_prover_takes_them() {
             slots: 1,
             credential: encode(&credential).into(),
         }));
-        let is_status = |it: &wire::ToGateway| matches!(it.message, Some(to_gateway::Message::Status(_)));
+        let is_status =
+            |it: &wire::ToGateway| matches!(it.message, Some(to_gateway::Message::Status(_)));
         let is_echo = |it: &wire::ToProver| matches!(it.message, Some(to_prover::Message::Echo(_)));
-        let answers = tokio::join!(welcomed(&tls, address, ping, is_status), welcomed(&tls, address, hello, is_echo));
-        assert_eq!(answers, (role == Role::Gateway, role == Role::Prover), "{role}");
+        let answers = tokio::join!(
+            welcomed(&tls, address, ping, is_status),
+            welcomed(&tls, address, hello, is_echo)
+        );
+        assert_eq!(
+            answers,
+            (role == Role::Gateway, role == Role::Prover),
+            "{role}"
+        );
     };
     futures::future::join_all(Role::ALL.map(try_both)).await;
     network.finish().await;

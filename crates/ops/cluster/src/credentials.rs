@@ -5,6 +5,7 @@ use std::{fs::File, path::Path};
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tally_node::{NodeConfig, NodeFolder, Peer, ProverConfig, Role, files};
+use tally_pool_link::wire::MAX_DISPATCHERS;
 use tally_protocol::{AccountId, Credential, Grant, PublicKey, SealingKey};
 
 use crate::Operator;
@@ -64,8 +65,8 @@ impl Operator {
         Ok(name)
     }
 
-    /// Adds a gateway or a prover on `host` to the network, and writes its folder to `out`, or
-    /// else beside the operator's.
+    /// Adds a gateway, a dispatcher or a prover on `host` to the network, and writes its folder to
+    /// `out`, or else beside the operator's.
     pub fn issue_node(
         &mut self,
         role: Role,
@@ -75,7 +76,7 @@ impl Operator {
         out: Option<&Path>,
     ) -> Result<NodeFolder> {
         ensure!(
-            matches!(role, Role::Gateway | Role::Prover),
+            matches!(role, Role::Gateway | Role::Prover | Role::Dispatcher),
             "the set of {role}s is fixed"
         );
         let _lock = self.lock()?;
@@ -85,10 +86,16 @@ impl Operator {
             .issued()?
             .into_iter()
             .filter_map(|line| line.name.parse::<Peer>().ok());
-        let node = Peer::new(
-            role,
-            earlier.filter(|peer| peer.role == role).count() as u32,
+        let index = match role {
+            // It has no key to register, and is never taken out of the layout.
+            Role::Dispatcher => layout.of(role).count(),
+            _ => earlier.filter(|peer| peer.role == role).count(),
+        };
+        ensure!(
+            role != Role::Dispatcher || index < MAX_DISPATCHERS as usize,
+            "a network has at most {MAX_DISPATCHERS} dispatchers"
         );
+        let node = Peer::new(role, index as u32);
         layout.add(node, host, first_port)?;
         let grown = Self::create(self.folder().clone(), layout)?;
         let config = NodeConfig {

@@ -15,9 +15,9 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use tally_cluster::{LocalCluster, NetworkSpec, Shape};
 use tally_dispatch::PoolLink;
-use tally_pool_link::{Command, Event, Job, Start};
 use tally_kernel::{AccountState, Draft};
 use tally_node::{Peer, ProveMode, ProverConfig, Role};
+use tally_pool_link::{Command, Event, Job, Start};
 use tally_protocol::{AccountId, Genesis, Intent, SigningKey};
 use tally_prover::Host;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -52,9 +52,9 @@ enum Fault {
     /// Kill a dispatcher from second 3 to second 8.
     Kill,
     /// Freeze a dispatcher from second 3 to second 8.
-Pause,
-/// Freeze a dispatcher for 90 ms of every 100, from second 3 to second 13.
-Slow,
+    Pause,
+    /// Freeze a dispatcher for 90 ms of every 100, from second 3 to second 13.
+    Slow,
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -83,12 +83,17 @@ async fn main() -> Result<()> {
     let jobs: Vec<_> = jobs.collect::<Result<_>>()?;
 
     let dispatchers = cluster.nodes_of(Role::Dispatcher);
-cluster.nodes_of(Role::Replica).iter().chain(&dispatchers)
+    cluster
+        .nodes_of(Role::Replica)
+        .iter()
+        .chain(&dispatchers)
         .try_for_each(|node| cluster.start(*node))?;
     cluster.wait_ready(&dispatchers).await?;
     let heard = Arc::<Mutex<Heard>>::default();
-let hear = heard.clone();
-let link = PoolLink::spawn(&cluster.folder(Peer::gateway(0))?, move |events| hear.lock().add(events))?;
+    let hear = heard.clone();
+    let link = PoolLink::spawn(&cluster.folder(Peer::gateway(0))?, move |events| {
+        hear.lock().add(events)
+    })?;
     let host = Host::spawn(
         &args.program,
         &cluster.folder_path(Peer::prover(0)),
@@ -110,22 +115,35 @@ let link = PoolLink::spawn(&cluster.folder(Peer::gateway(0))?, move |events| hea
         ("this client", std::process::id()),
     ];
     let before = processes.map(|(_, pid)| usage(pid));
-    let ((), injected) = tokio::join!(offer(&args, &link, &heard, &jobs), inject(&args, &cluster, &host));
+    let ((), injected) = tokio::join!(
+        offer(&args, &link, &heard, &jobs),
+        inject(&args, &cluster, &host)
+    );
     injected?;
     let total = args.rate * args.seconds;
     for ((label, pid), before) in processes.into_iter().zip(before) {
         let (after, before) = (usage(pid)?, before?);
-        let (cpu, wakings) = ((after.0 - before.0) / total, (after.1 - before.1) as f64 / f64::from(total));
+        let (cpu, wakings) = (
+            (after.0 - before.0) / total,
+            (after.1 - before.1) as f64 / f64::from(total),
+        );
         println!("{label}: {cpu:?} of CPU and {wakings:.2} wake-ups for each job offered");
     }
     sleep(Duration::from_millis(200)).await;
     let heard = heard.lock();
-    let by_second = heard.jobs.chunks(args.rate as usize).map(|jobs| quantile(jobs, 0.99).as_millis());
+    let by_second = heard
+        .jobs
+        .chunks(args.rate as usize)
+        .map(|jobs| quantile(jobs, 0.99).as_millis());
     println!("p99 of each second, in ms: {:?}", Vec::from_iter(by_second));
     for share in [0.5, 0.99, 0.999, 1.0] {
         println!("p{}: {:.1?}", share * 100.0, quantile(&heard.jobs, share));
     }
-    println!("{total} offered, {} proofs made, refusals: {:?}", host.proofs_made(), heard.refusals);
+    println!(
+        "{total} offered, {} proofs made, refusals: {:?}",
+        host.proofs_made(),
+        heard.refusals
+    );
     Ok(())
 }
 
@@ -207,15 +225,16 @@ async fn inject(args: &Args, cluster: &LocalCluster, host: &Host) -> Result<()> 
     let hundredth = |second: u32| (second % 100..args.provers).step_by(100).map(name);
     for second in 1..=args.seconds {
         if matches!((args.fault, second), (Some(Fault::Slow), 4..=13)) {
-for _ in 0..10 {
-cluster.pause(victim)?;
-sleep(Duration::from_millis(90)).await;
-cluster.resume(victim)?;
-sleep(Duration::from_millis(9)).await;
-}
-continue;
-}
-sleep(Duration::from_secs(1)).await; match (args.fault, second) {
+            for _ in 0..10 {
+                cluster.pause(victim)?;
+                sleep(Duration::from_millis(90)).await;
+                cluster.resume(victim)?;
+                sleep(Duration::from_millis(9)).await;
+            }
+            continue;
+        }
+        sleep(Duration::from_secs(1)).await;
+        match (args.fault, second) {
             (Some(Fault::Kill), 3) => cluster.kill(victim),
             (Some(Fault::Kill), 8) => cluster.start(victim)?,
             (Some(Fault::Pause), 3) => cluster.pause(victim)?,
@@ -237,11 +256,17 @@ fn usage(pid: u32) -> Result<(Duration, u64)> {
     let (mut cpu, mut sleeps) = (Duration::ZERO, 0);
     for thread in std::fs::read_dir(format!("/proc/{pid}/task"))? {
         let thread = thread?.path();
-        let [times, status] = ["schedstat", "status"].map(|it| std::fs::read_to_string(thread.join(it)));
+        let [times, status] =
+            ["schedstat", "status"].map(|it| std::fs::read_to_string(thread.join(it)));
         cpu += Duration::from_nanos(times?.split(' ').next().unwrap_or_default().parse()?);
         let status = status?;
-        let count = status.lines().find_map(|it| it.strip_prefix("voluntary_ctxt_switches:"));
-        sleeps += count.context("an unknown format of /proc")?.trim().parse::<u64>()?;
+        let count = status
+            .lines()
+            .find_map(|it| it.strip_prefix("voluntary_ctxt_switches:"));
+        sleeps += count
+            .context("an unknown format of /proc")?
+            .trim()
+            .parse::<u64>()?;
     }
     Ok((cpu, sleeps))
 }
