@@ -34,15 +34,22 @@ async fn a_payout_is_checked_whole_and_finishes_once_after_a_crash() {
         .fails_with("nothing was paid");
     assert_eq!(issuer.money().await, [1_000_000, 0, 0]);
 
+    // One block could hold all of it, so its first rows are paid apart and the rest find no prover.
+    let checked = issuer.json(&["payout", &good, "--check"]).await;
+    let start: String = rows.split_inclusive('\n').take(1500).collect();
+    let start = town.write("start.csv", format!("address;amount;memo\n{start}"));
+    let name = checked["name"].as_str().unwrap();
+    issuer.json(&["payout", &start, "--key", name]).await;
+    let provers = town.network.nodes_of(Role::Prover);
+    provers.iter().for_each(|node| town.network.kill(*node));
     // What it leaves in the wallet has given up by the time that it runs again.
     let mut crashed = issuer.spawn(&["payout", &good, "--give-up", "3"]);
-    eventually("a row is paid", async || {
-        (issuer.count_sent(Status::Committed) > 0).then_some(())
-    })
-    .await;
+    let is_under_way = async || (issuer.count_sent(Status::Pending) > 0).then_some(());
+    eventually("it is under way", is_under_way).await;
     crashed.kill().await.unwrap();
+    provers.iter().for_each(|it| town.network.start(*it).unwrap());
     town.network
-        .wait_for_height(town.network.tip().await.height + 12)
+        .wait_for_height(town.network.tip().await.height + 24)
         .await;
     issuer
         .run(&["payout", &edited])
@@ -50,7 +57,6 @@ async fn a_payout_is_checked_whole_and_finishes_once_after_a_crash() {
         .fails_with("is unfinished");
     let summary = issuer.json(&["payout", &good]).await;
     assert!(summary["paid_before"].as_u64() > Some(0) && summary["paid_now"].as_u64() > Some(0));
-    let name = summary["name"].as_str().unwrap();
     // It may be next month's.
     assert_eq!(issuer.refusal(&["payout", &good]).await.0, 5);
     let repeat = issuer.json(&["payout", &good, "--key", name]).await;

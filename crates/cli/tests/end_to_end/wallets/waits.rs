@@ -39,8 +39,11 @@ async fn a_payment_from_a_new_process_is_one_datagram_and_its_answer() {
     issuer.pay(&ann, 5, &[]).await;
     let after = link.traffic();
     let sent = &after.datagrams_up[before.datagrams_up.len()..];
-    assert!(!sent.is_empty() && sent.iter().all(|it| it.len() == sent[0].len()));
-    assert_eq!(after.tcp_bytes, before.tcp_bytes);
+    let is_the_call = |it: &Vec<u8>| it.len() == sent[0].len();
+    assert!(!sent.is_empty() && sent.iter().all(is_the_call));
+    // A handshake starts beside it, in case datagrams are blocked, and is never answered.
+    assert!(after.tcp_bytes - before.tcp_bytes < 1500);
+    println!("BYTES {} {:?} {:?}", after.bytes() - before.bytes(), sent.iter().map(Vec::len).collect::<Vec<_>>(), after.datagrams_down[before.datagrams_down.len()..].iter().map(Vec::len).collect::<Vec<_>>());
     assert!(after.bytes() - before.bytes() <= 5000);
     town.network.finish().await;
 }
@@ -49,8 +52,8 @@ async fn a_payment_from_a_new_process_is_one_datagram_and_its_answer() {
 async fn an_accepted_payment_is_made_after_its_device_has_left() {
     let (town, issuer) = Town::start().await;
     let ann = town.person("ann").await;
-    let provers = town.network.nodes_of(Role::Prover);
-    provers.iter().for_each(|node| town.network.kill(*node));
+    let replicas = town.network.nodes_of(Role::Replica);
+    replicas.iter().for_each(|it| town.network.pause(*it).unwrap());
     let pay = [
         "pay",
         &ann.address,
@@ -63,7 +66,7 @@ async fn an_accepted_payment_is_made_after_its_device_has_left() {
     let left = issuer.run(&pay).await;
     assert_eq!(left.0.status.code(), Some(3));
     assert!(left.stdout().contains(r#""status":"accepted""#));
-    town.network.start(provers[0]).unwrap();
+    replicas.iter().for_each(|it| town.network.resume(*it).unwrap());
     let arrived = async || (ann.money().await == [0, 5, 0]).then_some(());
     eventually("the payment arrives", arrived).await;
     assert_eq!(issuer.run(&pay).await.json()["repeat"], true);
