@@ -43,7 +43,6 @@ async fn a_payment_from_a_new_process_is_one_datagram_and_its_answer() {
     assert!(!sent.is_empty() && sent.iter().all(is_the_call));
     // A handshake starts beside it, in case datagrams are blocked, and is never answered.
     assert!(after.tcp_bytes - before.tcp_bytes < 1500);
-    println!("BYTES {} {:?} {:?}", after.bytes() - before.bytes(), sent.iter().map(Vec::len).collect::<Vec<_>>(), after.datagrams_down[before.datagrams_down.len()..].iter().map(Vec::len).collect::<Vec<_>>());
     assert!(after.bytes() - before.bytes() <= 5000);
     town.network.finish().await;
 }
@@ -53,7 +52,9 @@ async fn an_accepted_payment_is_made_after_its_device_has_left() {
     let (town, issuer) = Town::start().await;
     let ann = town.person("ann").await;
     let replicas = town.network.nodes_of(Role::Replica);
-    replicas.iter().for_each(|it| town.network.pause(*it).unwrap());
+    replicas
+        .iter()
+        .for_each(|it| town.network.pause(*it).unwrap());
     let pay = [
         "pay",
         &ann.address,
@@ -66,7 +67,9 @@ async fn an_accepted_payment_is_made_after_its_device_has_left() {
     let left = issuer.run(&pay).await;
     assert_eq!(left.0.status.code(), Some(3));
     assert!(left.stdout().contains(r#""status":"accepted""#));
-    replicas.iter().for_each(|it| town.network.resume(*it).unwrap());
+    replicas
+        .iter()
+        .for_each(|it| town.network.resume(*it).unwrap());
     let arrived = async || (ann.money().await == [0, 5, 0]).then_some(());
     eventually("the payment arrives", arrived).await;
     assert_eq!(issuer.run(&pay).await.json()["repeat"], true);
