@@ -33,6 +33,8 @@ pub const ATTEMPTS: u8 = 4;
 pub const BLOCKS_AHEAD: u64 = 8;
 /// Each job's time-outs are looked at this often.
 pub const REVIEW_PERIOD: Duration = part(STALL, 1, 4);
+/// The same for a job that is far back in the pool's queue, of which there may be half a million.
+pub const QUEUED_REVIEW_PERIOD: Duration = part(STALL, 2, 1);
 /// A caller is told "accepted" in place of a wait this long, before a phone tries a second gateway.
 pub const ACCEPT_AFTER: Duration = part(STALL, 1, 2);
 /// A child waits this long for a parent that is on its way, or is with another gateway.

@@ -1,6 +1,9 @@
 //! Callers: how their calls become jobs or join one, and when they are told to wait elsewhere.
 
-use std::time::{Duration, Instant};
+use std::{
+    cmp::Reverse,
+    time::{Duration, Instant},
+};
 
 use tally_api::{
     Call, Cause, Refusal, ReplyBody,
@@ -20,7 +23,10 @@ use super::{
 use crate::{
     Caller,
     chain::Chain,
-    limits::{ACCEPT_AFTER, CALLERS_OF_JOB, LONGEST_JOB, REVIEW_PERIOD, RIVALS, RIVALS_OF_CLIENT},
+    limits::{
+        ACCEPT_AFTER, CALLERS_OF_JOB, LONGEST_JOB, QUEUED_REVIEW_PERIOD, REVIEW_PERIOD, RIVALS,
+        RIVALS_OF_CLIENT,
+    },
     offers::millis,
     outbox::{Asker, Outbox},
 };
@@ -173,6 +179,10 @@ impl<C: Caller> Jobs<C> {
         let waiters = &mut self.table[id].waiters;
         waiters.retain(|it| !it.asker.caller.is_gone());
         if waiters.len() < CALLERS_OF_JOB {
+            let short = waiter
+                .until
+                .filter(|at| *at < out.now + QUEUED_REVIEW_PERIOD);
+            self.short_waits.extend(short.map(|at| Reverse((at, id))));
             return waiters.push(waiter);
         }
         let refusal = Refusal::new(

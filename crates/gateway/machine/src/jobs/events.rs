@@ -1,4 +1,4 @@
-//! What the pool, the verifier, the replicas, the blocks and the clock say about jobs.
+//! What the pool, the verifier, the replicas and the blocks say about jobs.
 
 use slotmap::KeyData;
 use tally_api::{AccountRow, Answer, Cause, Refusal, ReplyBody};
@@ -16,19 +16,10 @@ use super::{
 use crate::{
     Block, Caller, Output, Receipts, Waits,
     chain::Chain,
-    limits::{ATTEMPTS, JUNK_COST, ORPHAN_WAIT, RECEIPT_GROUP, REVIEW_PERIOD, TICK},
+    limits::{ATTEMPTS, JUNK_COST, RECEIPT_GROUP},
     offers::millis,
     outbox::Outbox,
 };
-
-/// What is known of the ledger while jobs wait.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Weather {
-    BlocksCome,
-    Outage,
-    /// No blocks come, and this may be the small side of a partition.
-    MaybeCutOff,
-}
 
 impl<C: Caller> Jobs<C> {
     pub fn pool_event(&mut self, chain: &Chain, out: &mut Outbox<C>, event: Event) {
@@ -245,58 +236,6 @@ impl<C: Caller> Jobs<C> {
                 Err(Ending::Refuse(refusal_for(why)))
             }
         }
-    }
-
-    pub fn tick(&mut self, chain: &Chain, out: &mut Outbox<C>, weather: Weather) {
-        let now = out.now;
-        self.junk.forget_paid(now);
-        self.suspects.tick(now);
-        self.verifying.tick();
-        // In an outage nothing else would clear these of jobs that have ended.
-        self.early.retain(|id| self.table.get(*id).is_some());
-        if self.to_send.len() > 2 * self.table.len() {
-            self.to_send.retain(|id| self.table.get(id).is_some());
-        }
-        self.fruitless_since = (self.table.owned > 0).then(|| self.fruitless_since.unwrap_or(now));
-        while let Some((_, id)) = self.reviews.pop_front_if(|(at, _)| *at <= now) {
-            if self.table.get(id).is_some() {
-                self.reviews.push_back((now + REVIEW_PERIOD, id));
-                self.review(chain, out, id, weather);
-            }
-        }
-    }
-
-    fn review(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId, weather: Weather) {
-        let (now, job) = (out.now, &mut self.table[id]);
-        job.waiters.retain(|waiter| !waiter.asker.caller.is_gone());
-        let is_orphan = job.stage == Stage::Waiting && !job.is_asking;
-        if (job.stage < Stage::Sent && now >= job.patience_ends)
-            || (is_orphan
-                && (weather == Weather::BlocksCome || job.waiters.is_empty())
-                && now >= job.arrived + ORPHAN_WAIT)
-        {
-            return self.end(chain, out, id, Ending::LookUp);
-        }
-        if is_orphan
-            || job.intent.deadline() <= chain.tip().clock_ms
-            || spoiled(chain, job).is_some()
-        {
-            self.marked.push_back(id);
-        }
-        let is_owners = job.is_owners;
-        // A sender that hears nothing tries a second gateway by itself. The others are told to, once.
-        if weather == Weather::MaybeCutOff && !job.was_doubted {
-            for waiter in job.waiters.drain_filter(|waiter| !waiter.is_sender) {
-                let why = "this gateway reaches no majority of the replicas";
-                out.refuse_now(waiter.asker.caller, Refusal::new(Cause::Unavailable, why));
-                job.was_doubted = true;
-            }
-        }
-        let may_accept = is_owners && weather != Weather::MaybeCutOff;
-        self.accept(chain, out, id, |waiter| {
-            (may_accept || !waiter.is_sender) && waiter.until.is_some_and(|at| at <= now + TICK)
-        });
-        self.have_checked(out, id);
     }
 }
 

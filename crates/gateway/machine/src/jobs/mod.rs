@@ -9,13 +9,15 @@
 mod arrivals;
 mod events;
 mod job;
+mod reviews;
 mod rules;
 mod suspects;
 mod table;
 mod verifying;
 
 use std::{
-    collections::VecDeque,
+    cmp::Reverse,
+    collections::{BinaryHeap, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -25,7 +27,7 @@ use tally_pool_link::Command;
 use tally_protocol::{Intent, PublicKey};
 
 pub use self::verifying::{Verdicts, Verification};
-pub(crate) use self::{events::Weather, job::Job, table::JobId};
+pub(crate) use self::{job::Job, reviews::Weather, table::JobId};
 use self::{
     job::{Footing, Stage},
     suspects::Suspects,
@@ -53,7 +55,11 @@ pub(crate) struct Jobs<C> {
     is_backlogged: bool,
     /// False while no dispatcher has been reached for a while.
     has_pool: bool,
+    /// Every job is in one of these, so each is in order of time.
     reviews: VecDeque<(Instant, JobId)>,
+    queued_reviews: VecDeque<(Instant, JobId)>,
+    /// Callers' waits that end before their job's next review may.
+    short_waits: BinaryHeap<Reverse<(Instant, JobId)>>,
     suspects: Suspects,
     junk: Budget,
     /// Since when owners' jobs have waited and none has committed.
@@ -88,6 +94,8 @@ impl<C: Caller> Jobs<C> {
             is_backlogged: false,
             has_pool: true,
             reviews: VecDeque::new(),
+            queued_reviews: VecDeque::new(),
+            short_waits: BinaryHeap::new(),
             suspects: Suspects::default(),
             junk: Budget::default(),
             fruitless_since: None,

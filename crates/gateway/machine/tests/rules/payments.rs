@@ -138,6 +138,18 @@ fn a_wait_for_the_outcome_is_answered_from_the_table() {
 }
 
 #[test]
+fn a_short_wait_for_a_job_far_back_in_the_queue_ends_on_time() {
+    let mut world = World::new();
+    world.pool.wait = Duration::from_secs(60);
+    let intent = world.first(1);
+    world.prove(&intent);
+    world.run(700);
+    let phone = world.await_outcome(&intent, 1000);
+    world.run(1000);
+    assert!(phone.is_accepted());
+}
+
+#[test]
 fn a_job_is_dropped_when_its_patience_ends_and_that_means_unknown() {
     let mut world = World::new();
     world.pool.wait = Duration::from_secs(5);

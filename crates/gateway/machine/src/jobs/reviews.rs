@@ -1,0 +1,103 @@
+//! What the clock says about jobs: patience, orphans, expired references and callers' waits.
+
+use std::{cmp::Reverse, time::Instant};
+
+use tally_api::{Cause, Refusal};
+
+use super::{
+    Ending, JobId, Jobs,
+    job::{Job, Stage},
+    rules::spoiled,
+};
+use crate::{
+    Caller,
+    chain::Chain,
+    limits::{ORPHAN_WAIT, QUEUED_REVIEW_PERIOD, REVIEW_PERIOD, TICK},
+    outbox::Outbox,
+};
+
+/// What is known of the ledger while jobs wait.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Weather {
+    BlocksCome,
+    Outage,
+    /// No blocks come, and this may be the small side of a partition.
+    MaybeCutOff,
+}
+
+impl<C: Caller> Jobs<C> {
+    pub fn tick(&mut self, chain: &Chain, out: &mut Outbox<C>, weather: Weather) {
+        let now = out.now;
+        self.junk.forget_paid(now);
+        self.suspects.tick(now);
+        self.verifying.tick();
+        // In an outage nothing else would clear these of jobs that have ended.
+        self.early.retain(|id| self.table.get(*id).is_some());
+        if self.to_send.len() > 2 * self.table.len() {
+            self.to_send.retain(|id| self.table.get(id).is_some());
+        }
+        self.fruitless_since = (self.table.owned > 0).then(|| self.fruitless_since.unwrap_or(now));
+        while let Some(&Reverse((at, id))) = self.short_waits.peek()
+            && at <= now + TICK
+        {
+            self.short_waits.pop();
+            self.review(chain, out, id, weather);
+        }
+        let is_due = |(at, _): &mut (Instant, JobId)| *at <= now;
+        while let Some((_, id)) =
+            (self.reviews.pop_front_if(is_due)).or_else(|| self.queued_reviews.pop_front_if(is_due))
+        {
+            self.review(chain, out, id, weather);
+            let later = now + QUEUED_REVIEW_PERIOD;
+            match self.table.get(id) {
+                Some(job) if is_queued_past(job, later) => {
+                    self.queued_reviews.push_back((later, id))
+                }
+                Some(_) => self.reviews.push_back((now + REVIEW_PERIOD, id)),
+                None => {}
+            }
+        }
+    }
+
+    fn review(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId, weather: Weather) {
+        let (now, Some(job)) = (out.now, self.table.get_mut(id)) else {
+            return;
+        };
+        job.waiters.retain(|waiter| !waiter.asker.caller.is_gone());
+        let is_orphan = job.stage == Stage::Waiting && !job.is_asking;
+        if (job.stage < Stage::Sent && now >= job.patience_ends)
+            || (is_orphan
+                && (weather == Weather::BlocksCome || job.waiters.is_empty())
+                && now >= job.arrived + ORPHAN_WAIT)
+        {
+            return self.end(chain, out, id, Ending::LookUp);
+        }
+        if is_orphan
+            || job.intent.deadline() <= chain.tip().clock_ms
+            || spoiled(chain, job).is_some()
+        {
+            self.marked.push_back(id);
+        }
+        let is_owners = job.is_owners;
+        // A sender that hears nothing tries a second gateway by itself. The others are told to, once.
+        if weather == Weather::MaybeCutOff && !job.was_doubted {
+            for waiter in job.waiters.drain_filter(|waiter| !waiter.is_sender) {
+                let why = "this gateway reaches no majority of the replicas";
+                out.refuse_now(waiter.asker.caller, Refusal::new(Cause::Unavailable, why));
+                job.was_doubted = true;
+            }
+        }
+        let may_accept = is_owners && weather != Weather::MaybeCutOff;
+        self.accept(chain, out, id, |waiter| {
+            (may_accept || !waiter.is_sender) && waiter.until.is_some_and(|at| at <= now + TICK)
+        });
+        self.have_checked(out, id);
+    }
+}
+
+/// Nothing is expected of it before `time`. The pool keeps to its deadline and patience by itself.
+fn is_queued_past<C>(job: &Job<C>, time: Instant) -> bool {
+    job.is_owners
+        && job.witness.as_ref().and_then(|witness| witness.ready_at) > Some(time)
+        && job.waiters.iter().all(|waiter| waiter.until > Some(time))
+}
