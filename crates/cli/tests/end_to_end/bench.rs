@@ -279,8 +279,32 @@ async fn cold_phones_pay_for_their_round_trips_and_listeners_are_told_of_every_n
         told += u32::from(listens);
     }
     assert!(cold > 10 && told > 10);
-    // TCP, TLS, the session, a header and the payment.
-    assert!(bench.json("summary.json")["cold"]["p50_ms"].as_f64() >= Some(5.0 * 300.0));
+    // Without datagrams, TCP and TLS take a round trip each before the payment's own.
+    bench
+        .measure(&["--set", "rtt_ms=[300,300]", "--block-udp"])
+        .await;
+    bench.assert_clean_and_all_paid();
+    assert!(bench.json("summary.json")["cold"]["p50_ms"].as_f64() >= Some(3.0 * 300.0 + 200.0));
+}
+
+#[tokio::test]
+async fn a_slow_link_delays_both_of_a_provers_links() {
+    let _turn = turn().await;
+    let bench = Bench::new(
+        r#"
+        rate = [[0, 15], [6, 15]]
+        give_up_s = 15
+        provers = [4, 4, 4]
+        fault = [{ at_s = 0, role = "provers", action = "slow_link" }]
+        "#,
+    );
+    bench.measure(&[]).await;
+
+    let number = |row: &Row, column: &str| row[column].parse::<u32>().unwrap();
+    for row in bench.assert_clean_and_all_paid() {
+        let (tap, receipt) = (number(&row, "tap_ms"), number(&row, "receipt_ms"));
+        assert!(tap < 3000 || receipt >= tap + 100 + 200 + 100, "{row:?}");
+    }
 }
 
 #[tokio::test]
@@ -427,13 +451,20 @@ async fn the_ledgers_own_benchmark_commits_and_audits_clean() {
     let _turn = turn().await;
     let bench = Bench::new("");
     let out = bench.path("out");
-    let load = ["--accounts", "5000", "--seconds", "3", "--rate", "300"];
+    // So few accounts bound what the search can offer.
+    let load = ["--accounts", "400", "--seconds", "3"];
     run([&["bench-ledger", "--out", text(&out)], &load[..]].concat())
         .await
         .success();
     let summary = bench.json("summary.json");
     assert_eq!(summary["violations"], 0);
-    for figure in ["committed_per_s", "p50_ms", "p99_ms", "bytes_per_tx"] {
+    for figure in [
+        "committed_per_s",
+        "p50_ms",
+        "p99_ms",
+        "bytes_per_tx",
+        "lost_conflicts_per_s",
+    ] {
         assert!(summary[figure].as_f64().unwrap() > 0.0, "{summary}");
     }
 }

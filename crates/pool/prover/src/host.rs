@@ -1,7 +1,9 @@
 //! Both ends of the pipes by which a load test drives `tally prover --host`.
 //!
-//! In: a verb and a node's name on each line. Out: `proofs N`, whenever the total has changed.
+//! In: a verb and a node's name on each line. Out: `proofs N`, whenever the total has changed,
+//! and `link NAME DISPATCHER PORT` for each new link, by which a proxy tells the nodes apart.
 
+use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::process::{Child, ChildStdin, Command, Stdio};
@@ -10,6 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
 use tally_dispatch::check_name;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
 use tokio_util::sync::CancellationToken;
@@ -23,6 +26,8 @@ pub struct Host {
     process: Child,
     commands: ChildStdin,
     proofs_made: Arc<AtomicU64>,
+    /// By node, then by dispatcher.
+    ports: Arc<Mutex<BTreeMap<String, BTreeMap<u32, u16>>>>,
 }
 
 impl Host {
@@ -40,16 +45,30 @@ impl Host {
         let reports = BufReader::new(process.stdout.take().expect("it is piped"));
         let proofs_made = Arc::new(AtomicU64::new(0));
         let latest = proofs_made.clone();
+        let ports = Arc::<Mutex<BTreeMap<String, BTreeMap<_, _>>>>::default();
+        let known = ports.clone();
+        let hear = move |line: &str| {
+            match line.split(' ').collect::<Vec<_>>()[..] {
+                ["proofs", total] => latest.store(total.parse().ok()?, Relaxed),
+                ["link", name, dispatcher, port] => {
+                    let mut known = known.lock();
+                    let links = known.entry(name.to_owned()).or_default();
+                    links.insert(dispatcher.parse().ok()?, port.parse().ok()?);
+                }
+                _ => {}
+            }
+            Some(())
+        };
         std::thread::spawn(move || {
-            let lines = reports.lines().map_while(Result::ok);
-            for total in lines.filter_map(|line| line.strip_prefix("proofs ")?.parse().ok()) {
-                latest.store(total, Relaxed);
+            for line in reports.lines().map_while(Result::ok) {
+                hear(&line);
             }
         });
         Ok(Self {
             process,
             commands,
             proofs_made,
+            ports,
         })
     }
 
@@ -64,6 +83,11 @@ impl Host {
     /// Proofs finished by all its nodes, dead ones included, as of at most 50 ms ago.
     pub fn proofs_made(&self) -> u64 {
         self.proofs_made.load(Relaxed)
+    }
+
+    /// For each dispatcher, the local port of the node's latest link to it.
+    pub fn ports(&self, name: &str) -> BTreeMap<u32, u16> {
+        self.ports.lock().get(name).cloned().unwrap_or_default()
     }
 
     /// Names that end in consecutive numbers spread evenly over the dispatchers.
@@ -115,6 +139,8 @@ pub(crate) async fn obey_standard_input(
     let mut commands = tokio::io::BufReader::new(tokio::io::stdin()).lines();
     let (mut output, mut reported) = (tokio::io::stdout(), 0);
     let mut reports = tokio::time::interval(REPORT_INTERVAL);
+    let (watcher, mut links) = tokio::sync::mpsc::unbounded_channel();
+    _ = nodes.setup().link_watcher.set(watcher);
     loop {
         tokio::select! {
             () = shutdown.cancelled() => return Ok(()),
@@ -123,6 +149,10 @@ pub(crate) async fn obey_standard_input(
                 if let Err(error) = obey(nodes, &line) {
                     tracing::warn!(error = format!("{error:#}"), "ignored a command");
                 }
+            }
+            Some((name, dispatcher, port)) = links.recv() => {
+                output.write_all(format!("link {name} {dispatcher} {port}\n").as_bytes()).await?;
+                output.flush().await?;
             }
             _ = reports.tick() => {
                 let total = nodes.setup().engine().proofs_made();

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -41,6 +41,8 @@ pub struct Setup {
     pub(crate) slots: u32,
     serving: AtomicU32,
     links_opened: AtomicU64,
+    /// Once set, it is told of each new link: its node, its dispatcher and its local port.
+    pub(crate) link_watcher: OnceLock<UnboundedSender<(String, u32, u16)>>,
 }
 
 impl Setup {
@@ -62,6 +64,7 @@ impl Setup {
             slots,
             serving: AtomicU32::new(0),
             links_opened: AtomicU64::new(0),
+            link_watcher: OnceLock::new(),
         })
     }
 
@@ -148,7 +151,13 @@ impl Node {
             .await
         {
             let ended = match dialled {
-                Ok(stream) => self.serve_link(to.dispatcher, stream).await,
+                Ok(stream) => {
+                    let local = stream.get_ref().0.local_addr().ok();
+                    if let Some((watcher, local)) = self.setup.link_watcher.get().zip(local) {
+                        _ = watcher.send((self.name.clone(), to.dispatcher, local.port()));
+                    }
+                    self.serve_link(to.dispatcher, stream).await
+                }
                 Err(error) => Err(error),
             };
             if redial.failures() == FAILURES_TO_LOG && !self.state.lock().slots.is_serving() {

@@ -177,6 +177,11 @@ impl LocalPool {
         )
     }
 
+    /// For each dispatcher, the local port of the node's latest link to it.
+    pub fn ports(&self, node: u32) -> BTreeMap<u32, u16> {
+        self.nodes.lock().host.ports(&NodeId(node).to_string())
+    }
+
     /// The processes that hold the nodes, for reading their CPU time and memory.
     pub fn pids(&self) -> Vec<u32> {
         vec![self.nodes.lock().host.pid()]

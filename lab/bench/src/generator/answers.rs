@@ -91,7 +91,10 @@ impl Shard<'_> {
                 if tip.header.height >= asker.seen_height
                     && matches!(proof.check(&tip.header, &self.world.readers[phone as usize]), Ok(Some(_))))
             }
-            _ => header.is_none_or(|tip| tip.header.height >= asker.seen_height),
+            _ => header.is_none_or(|signed| match asker.block {
+                Some(block) => signed.header.height == block,
+                None => signed.header.height >= asker.seen_height,
+            }),
         };
         attested && holds && response.height >= asker.seen_height
     }

@@ -42,6 +42,8 @@ pub(super) struct Asker {
     pub about: Option<IntentId>,
     /// It shares no work with other wallets.
     pub alone: bool,
+    /// The block whose header it asked for, unless that is the tip.
+    pub block: Option<u64>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -72,6 +74,7 @@ impl Outgoing {
             seen_height: 0,
             about: None,
             alone: false,
+            block: None,
         };
         Self {
             request: call.at_least(0),
@@ -147,6 +150,7 @@ impl Shard<'_> {
                     seen_height: request.min_height,
                     about,
                     alone: false,
+                    block: None,
                 };
                 let copy = Outgoing {
                     request: request.clone(),
@@ -183,6 +187,10 @@ impl Shard<'_> {
                 seen_height: device.seen_height,
                 about,
                 alone: device.traits.presence != Presence::Shared,
+                block: match request.call {
+                    Call::Header { block } => block,
+                    _ => None,
+                },
             };
             match asker.alone {
                 true => self.call_on_own_connection(device, asker, request),
@@ -246,6 +254,7 @@ impl Shard<'_> {
             seen_height,
             about: None,
             alone: false,
+            block: None,
         };
         let request = Call::Account(world.readers[phone as usize]).at_least(seen_height);
         let route = Route::Via(self.rng.random());

@@ -85,6 +85,10 @@ impl Placement {
         self.part.holds(wallet) && self.of(wallet).0 == shard
     }
 
+    pub fn is_for_a_loner(&self, shard: u32) -> bool {
+        shard >= self.phone_shards + self.server_shards
+    }
+
     pub fn holds_phones(&self, shard: u32) -> bool {
         let loner = shard.checked_sub(self.phone_shards + self.server_shards);
         shard < self.phone_shards || loner.is_some_and(|at| self.loners[at as usize] >= FIRST_PHONE)

@@ -69,11 +69,13 @@ pub(super) struct Shard<'a> {
     /// Set when the run starts.
     pub clock: Option<Clock>,
     pub now: Ms,
+    /// When a loner's wallet last finished a piece of work.
+    worked_until: Ms,
     timers: BTreeMap<Ms, Vec<Task>>,
     /// Latest first.
     taps: Vec<(Ms, PaymentId)>,
     reads: Peekable<Arrivals>,
-    /// By `Placement::of`. Each is made when it is first needed.
+    /// By `Placement::of`. Only those that will act are made.
     pub devices: Vec<Option<Box<Device>>>,
     pub second_devices: HashMap<PaymentId, Box<Device>>,
     /// By `Placement::of`: the highest block that a phone's extra reads have shown it.
@@ -136,6 +138,7 @@ impl<'a> Shard<'a> {
             headers: HeaderChecker::new(network.genesis.clone()),
             clock: None,
             now: 0,
+            worked_until: 0,
             timers: BTreeMap::new(),
             taps,
             reads: reads.peekable(),
@@ -157,6 +160,17 @@ impl<'a> Shard<'a> {
         }
         if workload.forged_share.0 + workload.stale_share.0 > 0.0 {
             shard.schedule(0, Task::PollTip);
+        }
+        // A real wallet has its keys in its storage, and does not work them out as it pays.
+        for payment in &world.plan.payments {
+            let payee = payment.claim_after.map(|_| payment.payee);
+            for wallet in payee
+                .into_iter()
+                .chain([payment.payer])
+                .filter(|&it| is_here(it))
+            {
+                shard.with_device(DeviceId::Own(wallet), |_, _| {});
+            }
         }
         shard.start_watching(
             (0..workload.wallets.0.min(FIRST_PHONE)).filter(|&server| is_here(server)),
@@ -241,6 +255,7 @@ impl<'a> Shard<'a> {
         let Some(due) = self.next_due().filter(|&due| due <= self.now) else {
             return false;
         };
+        let began = self.now;
         while let Some((_, payment)) = self.taps.pop_if(|tap| tap.0 == due) {
             self.tap(payment, due);
         }
@@ -253,7 +268,14 @@ impl<'a> Shard<'a> {
             started = self.now;
             self.perform(due, task);
         }
-        self.note_lateness(due, started);
+        if self.world.placement.is_for_a_loner(self.index) {
+            // What waits for the wallet's own work is that wallet's wait, and delays nobody else.
+            self.note_lateness(due.max(self.worked_until).min(began), began);
+            self.read_clock();
+            self.worked_until = self.now;
+        } else {
+            self.note_lateness(due, started);
+        }
         true
     }
 

@@ -13,7 +13,7 @@ pub(crate) struct Summary {
     offered_per_s: u64,
     refused_per_s: u64,
     committed_per_s: u64,
-    lost_conflicts_per_s: u64,
+    lost_conflicts_per_s: f64,
     /// From a transaction's first submission to its receipt.
     p50_ms: f64,
     p99_ms: f64,
@@ -44,7 +44,7 @@ impl Summary {
             offered_per_s: observed.offered / seconds,
             refused_per_s: observed.refused / seconds,
             committed_per_s: observed.committed / seconds,
-            lost_conflicts_per_s: observed.lost / seconds,
+            lost_conflicts_per_s: observed.lost as f64 / seconds as f64,
             cpu_us_per_tx: (cpu_ms.into_iter())
                 .map(|(role, ms)| (role, ms as f64 * 1000.0 / observed.committed.max(1) as f64))
                 .collect(),
@@ -78,7 +78,7 @@ impl fmt::Display for Summary {
         }
         write!(
             f,
-            "\n{committed_per_s} committed/s of {offered_per_s} offered, {refused_per_s} refused, {} lost a conflict; ",
+            "\n{committed_per_s} committed/s of {offered_per_s} offered, {refused_per_s} refused, {:.0} lost a conflict; ",
             self.lost_conflicts_per_s
         )?;
         write!(

@@ -309,6 +309,7 @@ impl Aftermath {
 impl Pool {
     fn new(run: &Run, seconds: &[Second], windows: &[Window], paid: usize) -> Self {
         let proofs = sum(seconds, |second| second.pool_proofs);
+        let useful = ratio(sum(seconds, |second| second.pool_committed), proofs);
         let scheduled = &seconds[..seconds
             .len()
             .min(run.workload.schedule_end().div_ceil(1000) as usize)];
@@ -329,7 +330,9 @@ impl Pool {
                 .iter()
                 .map(|second| f64::from(second.slots_serving))
                 .sum();
-            let used = sum(seconds, |second| second.pool_committed) * PROOF_TIME.as_secs_f64();
+            // Not the window's own commits: it may hold a long block more or fewer.
+            let used =
+                sum(seconds, |second| second.pool_proofs) * useful? * PROOF_TIME.as_secs_f64();
             Some((seconds[0].second, ratio(used, slots)?))
         });
         let joined = |[before, now]: &[Second; 2]| {
@@ -340,8 +343,7 @@ impl Pool {
             .rev()
             .take_while(|window| window.waits.p99_ms < CALM_P99_MS);
         Self {
-            waste: ratio(sum(seconds, |second| second.pool_committed), proofs)
-                .map(|used| 1.0 - used),
+            waste: useful.map(|useful| 1.0 - useful),
             mean_provers_serving: ratio(serving, scheduled.len() as f64).unwrap_or(0.0),
             prover_seconds_per_payment: ratio(serving + joining, paid as f64),
             cpu_ms_per_proof: cpu_ms.and_then(|cpu_ms| ratio(cpu_ms as f64, proofs)),

@@ -1,7 +1,7 @@
 //! Inflicts a workload's faults from outside the servers.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     ops::Range,
     path::{Path, PathBuf},
@@ -19,7 +19,11 @@ use tokio::{
     time::timeout,
 };
 
-use super::{Servers, disk::DiskCopy, proxy::Harm};
+use super::{
+    Servers,
+    disk::DiskCopy,
+    proxy::{Harm, prover_link},
+};
 use crate::{
     clock::Clock,
     draws::{Purpose, Stream, stream},
@@ -76,8 +80,6 @@ struct Faults {
 struct Victims {
     nodes: Vec<Peer>,
     provers: Vec<u32>,
-    /// Provers as the proxies know them.
-    prover_links: Vec<Peer>,
 }
 
 impl Faults {
@@ -130,6 +132,10 @@ impl Faults {
             .filter(|&until| until < run_end);
         if action == Action::Slow {
             self.limp(&victims, at_ms..until.unwrap_or(run_end)).await?;
+        }
+        if action == Action::SlowLink && !victims.provers.is_empty() {
+            self.slow_provers_links(&victims.provers, at_ms..until.unwrap_or(run_end))
+                .await;
         }
         if let Some(until) = until {
             self.clock.sleep_until(until).await;
@@ -186,6 +192,27 @@ impl Faults {
                 self.servers.links.harm(node, Harm::CutFrom(leader));
             }
         }
+    }
+
+    /// Looks once a period for links that they have opened since.
+    async fn slow_provers_links(&self, provers: &[u32], during: Range<Ms>) {
+        let Servers { pool, links, .. } = &*self.servers;
+        let harms: Vec<_> = provers.iter().map(|_| Harm::Slow(Arc::default())).collect();
+        let (mut slowed, end) = (BTreeSet::new(), during.end);
+        for period in during.step_by(SLOW_PERIOD_MS as usize) {
+            for (&prover, harm) in provers.iter().zip(&harms) {
+                for (dispatcher, port) in pool.ports(prover) {
+                    let link = prover_link(dispatcher, port);
+                    if slowed.insert(link) {
+                        links.harm(link, harm.clone());
+                    }
+                }
+            }
+            self.clock
+                .sleep_until((period + SLOW_PERIOD_MS).min(end))
+                .await;
+        }
+        slowed.into_iter().for_each(|link| links.heal(link));
     }
 
     /// Freezes the victims for most of each period, and leaves them awake at the end.
@@ -256,10 +283,6 @@ impl Faults {
             return Victims {
                 nodes,
                 provers: serving.sample(rng, count).copied().collect(),
-                prover_links: match fault.action {
-                    Action::SlowLink => self.servers.links.draw_provers(count, rng),
-                    _ => Vec::new(),
-                },
             };
         }
         let leads = |node: &Peer| statuses.get(node).is_some_and(|status| status.leader);
@@ -296,7 +319,7 @@ impl Faults {
                 (_, None) => pool.lose(prover)?,
             }
         }
-        for &node in victims.nodes.iter().chain(&victims.prover_links) {
+        for &node in &victims.nodes {
             match fault.action {
                 Action::Slow | Action::CutFromLeader => {}
                 Action::SlowLink => links.harm(node, Harm::Slow(Arc::default())),
@@ -334,10 +357,6 @@ impl Faults {
                 None => cluster.start(node)?,
             }
         }
-        victims
-            .prover_links
-            .iter()
-            .for_each(|&node| links.heal(node));
         victims.provers.iter().try_for_each(|&prover| match action {
             Action::Slow | Action::SlowLink | Action::CutFromLeader => Ok(()),
             Action::Pause | Action::Partition => pool.resume(prover),

@@ -1,16 +1,10 @@
 //! A TCP proxy on links between servers. A cut link keeps its sockets open and carries nothing,
 //! not even a close, which is how a partition looks from inside.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use rand::seq::IteratorRandom;
 use tally_cluster::Route;
 use tally_node::{Peer, Role};
 use tokio::{
@@ -19,10 +13,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::{
-    delay::{Way, carry},
-    draws::Stream,
-};
+use crate::delay::{Way, carry};
 
 /// Every prover may connect in the same moment.
 const BACKLOG: u32 = 4096;
@@ -55,9 +46,6 @@ impl SlowLink {
 #[derive(Default)]
 pub struct Switchboard {
     harms: watch::Sender<BTreeMap<Peer, Harm>>,
-    /// All prover nodes dial from one process, so each of their connections stands for a node. It
-    /// takes the lowest free number, and so a node that dials again finds its fault again.
-    provers: Mutex<BTreeSet<Peer>>,
 }
 
 /// One direction of one connection.
@@ -92,13 +80,6 @@ impl Switchboard {
         self.harms.send_modify(BTreeMap::clear);
     }
 
-    /// Draws that many of the provers whose links are well.
-    pub fn draw_provers(&self, count: usize, rng: &mut Stream) -> Vec<Peer> {
-        let (provers, harms) = (self.provers.lock(), self.harms.borrow());
-        let well = provers.iter().filter(|node| !harms.contains_key(node));
-        well.copied().sample(rng, count)
-    }
-
     /// Returns the address to dial in place of `target`.
     fn add_link(self: &Arc<Self>, ends: [Peer; 2], target: &str) -> Result<String> {
         let socket = tokio::net::TcpSocket::new_v4()?;
@@ -111,33 +92,26 @@ impl Switchboard {
 
     async fn serve(self: Arc<Self>, listener: TcpListener, ends: [Peer; 2], target: Arc<str>) {
         loop {
-            let Ok((caller, _)) = listener.accept().await else {
+            let Ok((caller, from)) = listener.accept().await else {
                 tokio::task::yield_now().await;
                 continue;
             };
-            let (board, target) = (self.clone(), target.clone());
-            tokio::spawn(async move {
-                let wire = Wire {
-                    ends: [board.name_caller(ends[0]), ends[1]],
-                    harms: board.harms.subscribe(),
-                };
-                let from = wire.ends[0];
-                _ = wire.connect(caller, &target).await;
-                board.provers.lock().remove(&from);
-            });
+            let mut wire = Wire {
+                ends,
+                harms: self.harms.subscribe(),
+            };
+            if ends[0].role == Role::Prover {
+                wire.ends[0] = prover_link(ends[1].index, from.port());
+            }
+            let target = target.clone();
+            tokio::spawn(async move { wire.connect(caller, &target).await });
         }
     }
+}
 
-    fn name_caller(&self, caller: Peer) -> Peer {
-        if caller.role != Role::Prover {
-            return caller;
-        }
-        let mut provers = self.provers.lock();
-        let in_a_row = (0..).zip(&*provers).take_while(|(n, it)| it.index == *n);
-        let node = Peer::new(Role::Prover, in_a_row.count() as u32);
-        provers.insert(node);
-        node
-    }
+/// All prover nodes dial from one process, so each of their links stands as a node of its own.
+pub fn prover_link(dispatcher: u32, port: u16) -> Peer {
+    Peer::new(Role::Prover, dispatcher << 16 | u32::from(port))
 }
 
 impl Wire {
