@@ -97,6 +97,20 @@ enum Command {
     Backup(tally_backup::Args),
 }
 
+impl Command {
+    /// A server's tasks only move bytes, and its heavy work has threads of its own. Spare threads
+    /// here would be woken for every message: see `journal/lean-sessions.md`.
+    fn most_threads(&self) -> usize {
+        match self {
+            Self::Dispatcher(_) | Self::Scaler(_) => 1,
+            Self::Prover { prover, .. } if !prover.host => 1,
+            Self::Wallet(_) => 2,
+            Self::Gateway(_) | Self::Replica(_) => 4,
+            _ => usize::MAX,
+        }
+    }
+}
+
 async fn run(command: Command) -> Result<()> {
     match command {
         Command::Demo => demo::run().await,
@@ -142,7 +156,7 @@ async fn run(command: Command) -> Result<()> {
 fn main() -> ExitCode {
     let command = Cli::parse().command;
     process::raise_open_file_limit();
-    match process::block_on(run(command)) {
+    match process::block_on(command.most_threads(), run(command)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             // The disk that failed may hold standard error too.

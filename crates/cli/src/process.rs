@@ -5,8 +5,13 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
-pub fn block_on(work: impl Future<Output = Result<()>>) -> Result<()> {
-    let runtime = tokio::runtime::Runtime::new()?;
+/// Runs `work` with at most `most_threads` for its tasks, unless `TOKIO_WORKER_THREADS` names a number.
+pub fn block_on(most_threads: usize, work: impl Future<Output = Result<()>>) -> Result<()> {
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    if std::env::var_os("TOKIO_WORKER_THREADS").is_none() {
+        runtime.worker_threads(most_threads.min(std::thread::available_parallelism()?.get()));
+    }
+    let runtime = runtime.enable_all().build()?;
     let result = runtime.block_on(work);
     // Dropping the runtime would wait for blocking tasks, such as a read of standard input.
     runtime.shutdown_background();

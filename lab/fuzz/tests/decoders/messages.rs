@@ -3,12 +3,13 @@
 
 use prost::Message;
 use tally_api::{
-    AccountAnswer, Answer, BlockPage, BlockSummary, Call, Cause, CommittedTransaction, LedgerNote,
-    NotesPage, NullifiersAnswer, Refusal, ReplyBody, Request, Response, TransactionsPage, pb,
+    AccountAnswer, AccountRow, Answer, BlockPage, BlockPathAnswer, BlockSummary, Call, Cause,
+    CommittedTransaction, LedgerNote, NotesPage, NullifiersAnswer, Refusal, ReplyBody, Request,
+    Response, TransactionsPage, pb,
 };
 use tally_fuzz::fuzz;
 use tally_protocol::testing::key;
-use tally_protocol::{Never, NeverReason, Outcome, Rejection};
+use tally_protocol::{NeverReason, Outcome, Rejection};
 
 use crate::chain::Chain;
 
@@ -20,6 +21,7 @@ fn a_request_that_decodes_can_be_passed_on_unchanged() {
     let calls = [
         Call::Genesis,
         Call::Header { block: Some(1) },
+        Call::BlockPath { block: 1 },
         Call::Block {
             block: 1,
             from_entry: 1,
@@ -38,9 +40,13 @@ fn a_request_that_decodes_can_be_passed_on_unchanged() {
             block: 1,
             from_nonce: 1,
         },
-        Call::Outcome { intent: intent() },
+        Call::Outcome {
+            intent: intent(),
+            wait_ms: 1,
+        },
         Call::Submit {
             intent: intent(),
+            reference: chain.bound().reference,
             proof: intent(),
         },
         Call::Prove {
@@ -48,6 +54,8 @@ fn a_request_that_decodes_can_be_passed_on_unchanged() {
             sealed_witness: intent(),
             ticket: intent(),
             own_proof_ms: 1,
+            anchor_height: Some(1),
+            patience_ms: 1,
         },
     ];
     let encode = |request: Request| {
@@ -103,13 +111,24 @@ fn answers(chain: &Chain) -> Vec<Answer> {
                 first_note: Some(path.clone()),
             }],
             more: true,
+            earlier_block: Some(1),
+        }),
+        Answer::BlockPath(BlockPathAnswer {
+            tip: chain.tip(),
+            path: witness.blocks[0].clone(),
+        }),
+        Answer::Outcome(Outcome::Accepted {
+            expected_wait_ms: 1,
+            tip: chain.tip().into(),
         }),
         Answer::Outcome(Outcome::Committed(chain.receipt.clone().into())),
-        Answer::Outcome(Outcome::Pending { height: 2 }),
-        Answer::Outcome(Outcome::Never(Never {
-            height: 2,
+        Answer::Outcome(Outcome::Pending {
+            tip: chain.tip().into(),
+        }),
+        Answer::Outcome(Outcome::Never {
+            tip: chain.tip().into(),
             reason: NeverReason::NoteSpent(nullifier),
-        })),
+        }),
     ]
 }
 
@@ -153,12 +172,18 @@ fn a_block_summary_that_decodes_encodes_to_the_same_fields() {
         rejected: vec![(id, Rejection::NoteSpent)],
         revoked: vec![key(6).public()],
         leader: Some(1),
+        changes: vec![AccountRow::new(&chain.address.account, 1, &id.into()); 2],
+        notes: vec![0; 50].into(),
     });
     fuzz(&[sample.encode_to_vec()], |bytes| {
         let Ok(wire) = pb::BlockSummary::decode(bytes) else {
             return false;
         };
         let summary = BlockSummary::try_from(wire.clone());
+        summary
+            .iter()
+            .flat_map(BlockSummary::outputs)
+            .for_each(drop);
         let same = |summary| assert_eq!(pb::BlockSummary::from(summary), wire);
         summary.map(same).is_ok()
     });

@@ -5,20 +5,17 @@ use tally_kernel::{Note, SealingSecret, Witness, execute};
 use tally_proof::Verifier;
 use tally_protocol::testing::key;
 use tally_protocol::{
-    AccountProof, Directive, Entry, HeaderChecker, NullifierProof, Receipt, decode, encode,
+    AccountProof, Close, Directive, Entry, HeaderChecker, NullifierProof, Receipt, decode, encode,
 };
 
-use crate::chain::{Chain, SEALING_SECRET};
+use crate::chain::{CLOSE, Chain, SEALING_SECRET};
 
 #[test]
 fn no_other_bytes_pass_as_a_transactions_proof() {
     let chain = Chain::new();
-    let (verifier, intent) = (
-        Verifier::new(chain.genesis().clone()),
-        &chain.transaction.intent,
-    );
+    let (verifier, transaction) = (Verifier::new(chain.genesis().clone()), chain.bound());
     fuzz(&[&chain.proof], |bytes| {
-        let holds = verifier.verify(intent.clone(), bytes).is_ok();
+        let holds = verifier.verify(transaction.clone(), bytes).is_ok();
         assert_eq!(holds, bytes == chain.proof);
         holds
     });
@@ -39,14 +36,18 @@ fn no_other_bytes_pass_as_a_batch_or_a_directive() {
             version: 2,
             height: 9,
         }),
-        Entry::Seal { time_ms: 7 },
+        Entry::Close(CLOSE),
+        Entry::Close(Close {
+            pace: None,
+            ..CLOSE
+        }),
     ];
     fuzz(&entries.each_ref().map(Entry::to_bytes), |bytes| {
         let Ok(entry) = verifier.verify_entry_bytes(bytes.to_vec().into()) else {
             return false;
         };
         assert_eq!(entry.to_bytes(), bytes);
-        assert!(Entry::is_seal(bytes) || entries.contains(&entry));
+        assert!(matches!(*entry, Entry::Close(_)) || entries.contains(&entry));
         true
     });
 }
@@ -80,7 +81,10 @@ fn a_proof_about_an_account_or_a_nullifier_never_gives_another_answer() {
     }
     let Witness { outputs, .. } = &chain.transaction.witness;
     let spent = chain.transaction.intent.nullifiers().next().unwrap();
-    for (nullifier, spent_at) in [(spent, Some(2)), (outputs[0].nullifier(genesis, 3), None)] {
+    for (nullifier, spent_at) in [
+        (spent, Some(2)),
+        (outputs[0].note.nullifier(genesis, 3), None),
+    ] {
         let sample = encode(&view.nullifier_proof(&nullifier).unwrap());
         fuzz(&[sample], |bytes| {
             let proof = decode::<NullifierProof>("proof", bytes).ok();
@@ -96,7 +100,8 @@ fn the_kernel_accepts_no_other_witness() {
     let (intent, sample) = (&chain.transaction.intent, &chain.transaction.witness);
     fuzz(&[encode(sample)], |bytes| {
         let witness = decode::<Witness>("witness", bytes).ok();
-        let accepted = witness.filter(|it| execute(chain.genesis(), intent, it).is_ok());
+        let accepted = witness
+            .filter(|it| execute(chain.genesis(), intent, it, &chain.reference, &[]).is_ok());
         accepted.inspect(|it| assert_eq!(it, sample)).is_some()
     });
 }

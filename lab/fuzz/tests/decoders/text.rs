@@ -78,7 +78,7 @@ fn a_receipt_file_proves_no_other_payment() {
     let chain = Chain::new();
     let (intent, note) = (
         &chain.transaction.intent,
-        &chain.transaction.witness.outputs[0],
+        &chain.transaction.witness.outputs[0].note,
     );
     let sample = serde_json::json!({
         "version": 1,

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, future::poll_fn, io, mem, task::Poll, time::Dur
 
 use futures::FutureExt;
 use tally_api::{
-    CallBody, ReplyBody,
+    CallBody, Cause, ReplyBody,
     datagram::{self, Kind, MAX_PACKET_BYTES, Packet, Parts, ReplyKey},
 };
 use tally_timing::{HICCUP, SLOWEST_ROUND_TRIP};
@@ -83,11 +83,17 @@ async fn ask(link: &Shared, id: u64, body: &CallBody) -> io::Result<Option<Reply
             reply_key,
         };
         match exchange.run(&mut *socket).await? {
+            // Anyone can forge an address and fill the datagrams' share. A session has its own.
+            Outcome::Reply(reply) if is_overloaded(&reply) => return Ok(None),
             Outcome::Reply(reply) => return Ok(Some(*reply)),
             Outcome::Pad(more) if more > packets => packets = more,
             Outcome::Pad(_) | Outcome::UseSession => return Ok(None),
         }
     }
+}
+
+fn is_overloaded(reply: &ReplyBody) -> bool {
+    matches!(reply, ReplyBody::Refusal(it) if matches!(it.cause(), Cause::Overloaded | Cause::RateLimited))
 }
 
 struct Exchange<'a> {

@@ -191,6 +191,13 @@ async fn a_missing_or_wrong_key_is_learned_over_tls_and_used_by_the_next_process
 }
 
 #[tokio::test]
+async fn a_flood_of_datagrams_only_sends_a_phone_to_a_session() {
+    let (phone, _proxy, network) = behind(Script::FloodedByDatagrams, Conditions::default()).await;
+    assert_eq!(send(&phone, payment(900)).await, receipt(9));
+    assert_eq!(network.servers[0].by_datagram(), [true, false]);
+}
+
+#[tokio::test]
 async fn a_phone_calls_one_gateway_only() {
     let network = Network::serve([Script::Pays(9), Script::Pays(9)]).await;
     let second = Proxy::to(&network.addresses[1], Conditions::default());

@@ -28,6 +28,8 @@ pub enum Script {
     Freezes(Mutex<mpsc::Receiver<()>>),
     /// Answers with a receipt of this many bytes.
     Pays(usize),
+    /// Has room only for calls on a session.
+    FloodedByDatagrams,
     /// Keeps every call, and answers none.
     Holds,
 }
@@ -113,6 +115,10 @@ impl Handler for Server {
                 })),
                 Script::Freezes(thaw) => _ = thaw.lock().recv(),
                 Script::Pays(bytes) => responder.reply(receipt(*bytes)),
+                Script::FloodedByDatagrams if responder.connection().is_datagram() => {
+                    responder.refuse(Refusal::new(Cause::Overloaded, "flooded"));
+                }
+                Script::FloodedByDatagrams => responder.reply(receipt(9)),
                 Script::Holds => self.held.lock().push(responder),
             }
         }
