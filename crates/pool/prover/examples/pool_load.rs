@@ -25,8 +25,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 const PATIENCE: Duration = Duration::from_secs(20);
 /// A job is sent again only after the dispatchers have forgotten its proof.
 const REUSE_AFTER_S: u32 = 4;
-/// Brings the intent to the size of a payment's.
-const RECORD_BYTES: usize = 330;
+/// Brings the intent near the size of a payment's.
+const RECORD_BYTES: usize = tally_protocol::max_record_bytes(0, 0);
 
 #[derive(Parser)]
 struct Args {

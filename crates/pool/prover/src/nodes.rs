@@ -13,9 +13,9 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::node::{self, Setup};
 use crate::timer::Timer;
 
-/// Timer proofs in this many slots keep about a third of a core busy. A thread for fewer would
-/// spend more on waking.
-const SLOTS_PER_THREAD: usize = 1024;
+/// Timer proofs in this many slots keep about a quarter of a core busy, and checks can double that.
+/// A thread for fewer would spend more on waking.
+const SLOTS_PER_THREAD: usize = 512;
 
 /// Dropping this kills every node. Names that are not running are ignored.
 pub struct Nodes {

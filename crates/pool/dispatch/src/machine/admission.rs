@@ -102,12 +102,16 @@ impl<J: Job> Dispatcher<J> {
     }
 
     pub(super) fn start_or_queue(&mut self, now: Time, id: J::Id) {
-        if let Some(prover) = self.provers.next_with_room(Task::Prove) {
+        if let Some(prover) = self.provers.next_with_room(now, Task::Prove) {
             return self.start_if_in_time(now, prover, id);
         }
         self.set_waiting(id, Waiting::InQueue);
         match self.jobs[&id].check {
             Check::Passed => self.charge_account(now, id),
+            // Before a short wait ends, a check could change little, and would add to the load.
+            _ if self.wait_of(now, id) <= 2 * self.proof_time => {
+                self.check_later.push_back((now + self.proof_time, id))
+            }
             _ => self.want_check(now, id),
         }
         self.quote(now, id);
@@ -122,12 +126,17 @@ impl<J: Job> Dispatcher<J> {
         else {
             return;
         };
-        let wait = self.expected_wait(now, entry.class, entry.rank.place);
+        let wait = self.wait_of(now, id);
         let told = entry
             .callers
             .iter()
             .map(|&caller| Output::Queued { caller, wait });
         self.outputs.extend(told);
+    }
+
+    fn wait_of(&self, now: Time, id: J::Id) -> Duration {
+        let entry = &self.jobs[&id];
+        self.expected_wait(now, entry.class, entry.rank.place)
     }
 
     /// Decides whether a job may stay, pushing out others if that makes it fit.

@@ -139,7 +139,7 @@ impl<J: Job> Dispatcher<J> {
 
     /// Restores the invariant.
     pub(super) fn fill_slots(&mut self, now: Time) {
-        while let Some(prover) = self.provers.next_with_room(Task::Prove) {
+        while let Some(prover) = self.provers.next_with_room(now, Task::Prove) {
             let Some(id) = self.next_job() else {
                 self.last_idle = now;
                 break;
@@ -158,7 +158,7 @@ impl<J: Job> Dispatcher<J> {
         self.queue.next(self.config.claim_every)
     }
 
-    fn is(&self, id: J::Id, waiting: Waiting) -> bool {
+    pub(super) fn is(&self, id: J::Id, waiting: Waiting) -> bool {
         self.jobs
             .get(&id)
             .is_some_and(|entry| entry.waiting == waiting)

@@ -61,6 +61,14 @@ impl<J: Job> Dispatcher<J> {
         }
     }
 
+    pub(super) fn check_the_waiting(&mut self, now: Time) {
+        while let Some((_, id)) = self.check_later.pop_front_if(|(due, _)| *due <= now) {
+            if self.is(id, Waiting::InQueue) {
+                self.want_check(now, id);
+            }
+        }
+    }
+
     /// A witness that provers keep dying on is left to its proof's attempts, which are counted.
     pub(super) fn check_again(&mut self, id: J::Id) {
         if let Some(entry) = self.jobs.get_mut(&id)
@@ -79,7 +87,7 @@ impl<J: Job> Dispatcher<J> {
                 .get_mut(&id)
                 .filter(|it| it.check == Check::Wanted)
             {
-                let Some(prover) = self.provers.next_with_room(Task::Check) else {
+                let Some(prover) = self.provers.next_with_room(now, Task::Check) else {
                     return;
                 };
                 (entry.check, entry.checks_sent) = (Check::Sent, entry.checks_sent + 1);

@@ -85,6 +85,8 @@ pub struct Dispatcher<J: Job> {
     /// Jobs with one attempt left, and when the one before failed.
     suspects: VecDeque<(Time, J::Id)>,
     unchecked: VecDeque<J::Id>,
+    /// Jobs to check if they are still queued at that time.
+    check_later: VecDeque<(Time, J::Id)>,
     line: Line,
     provers: Provers<J::Id>,
     /// Recent proofs, and when to forget each.
@@ -133,6 +135,7 @@ impl<J: Job> Dispatcher<J> {
             retries: VecDeque::new(),
             suspects: VecDeque::new(),
             unchecked: VecDeque::new(),
+            check_later: VecDeque::new(),
             line: Line::default(),
             provers: Provers::new(),
             proofs: HashMap::default(),
@@ -223,6 +226,7 @@ impl<J: Job> Dispatcher<J> {
         {
             self.drop_late(now, id);
         }
+        self.check_the_waiting(now);
         self.release_suspects(now);
         self.fill_slots(now);
         while let Some((_, id)) = self.proof_expiries.pop_front_if(|(until, _)| *until <= now) {

@@ -9,6 +9,9 @@ use super::{ProverId, Task, Time};
 
 /// Enough to keep a prover checking for a round trip, and few enough not to delay its proofs.
 const MAX_CHECKS: usize = 16;
+/// A prover keeps its turn for this long. Jobs that come together then go out in one write and are
+/// answered in one, while those of a quiet pool are spread.
+const TURN: Duration = Duration::from_millis(1);
 const TASKS: [Task; 2] = [Task::Prove, Task::Check];
 
 pub(super) struct Lease<Id> {
@@ -84,9 +87,10 @@ struct Timer<Id> {
 
 pub(super) struct Provers<Id> {
     provers: HashMap<ProverId, Prover<Id>>,
-    /// By task: every prover with room for one, and some that no longer have it. Taking turns
-    /// spreads the jobs, so that one prover's death takes few of them.
+    /// By task: every prover with room for one, and some that no longer have it.
     rotations: [VecDeque<ProverId>; 2],
+    /// By task: who last had the turn, and since when.
+    turns: [Option<(ProverId, Time)>; 2],
     /// Leases in the order granted, which is the order they run out in. Ended ones are skipped.
     running: VecDeque<Timer<Id>>,
     overdue: VecDeque<Timer<Id>>,
@@ -98,6 +102,7 @@ impl<Id: Copy + PartialEq> Provers<Id> {
         Self {
             provers: HashMap::default(),
             rotations: Default::default(),
+            turns: [None; 2],
             running: VecDeque::new(),
             overdue: VecDeque::new(),
             totals: Totals::default(),
@@ -148,16 +153,22 @@ impl<Id: Copy + PartialEq> Provers<Id> {
     }
 
     /// The prover whose turn it is, if any has room.
-    pub fn next_with_room(&mut self, task: Task) -> Option<ProverId> {
+    pub fn next_with_room(&mut self, now: Time, task: Task) -> Option<ProverId> {
         let rotation = &mut self.rotations[task as usize];
         loop {
             let id = *rotation.front()?;
             let prover = (self.provers.get_mut(&id)).expect("a rotation holds connected provers");
-            if prover.has_room(task) {
+            let turn = &mut self.turns[task as usize];
+            let is_over = turn.is_some_and(|(last, since)| last == id && since + TURN <= now);
+            if prover.has_room(task) && !is_over {
                 return Some(id);
             }
-            prover.in_rotation[task as usize] = false;
+            *turn = None;
             rotation.pop_front();
+            match prover.has_room(task) {
+                true => rotation.push_back(id),
+                false => prover.in_rotation[task as usize] = false,
+            }
         }
     }
 
@@ -169,10 +180,13 @@ impl<Id: Copy + PartialEq> Provers<Id> {
         (self.provers.get(&id)).is_some_and(|it| it.proofs() == it.slots && it.is_serving())
     }
 
-    /// If it was this prover's turn, the turn passes on.
     pub fn grant(&mut self, now: Time, id: ProverId, task: Task, job: Id) {
-        let rotation = &mut self.rotations[task as usize];
-        let had_turn = rotation.pop_front_if(|next| *next == id).is_some();
+        let turn = &mut self.turns[task as usize];
+        if self.rotations[task as usize].front() == Some(&id)
+            && turn.is_none_or(|(last, _)| last != id)
+        {
+            *turn = Some((id, now));
+        }
         self.running.push_back(Timer {
             started: now,
             prover: id,
@@ -180,7 +194,6 @@ impl<Id: Copy + PartialEq> Provers<Id> {
             job,
         });
         self.update(id, |prover| {
-            prover.in_rotation[task as usize] &= !had_turn;
             prover.leases[task as usize].push(Lease {
                 job,
                 started: now,

@@ -130,12 +130,28 @@ fn a_witness_that_kills_provers_is_given_up_and_stays_refused() {
 #[test]
 fn a_prover_with_a_bad_proof_is_dropped_and_its_other_jobs_run_elsewhere() {
     let mut pool = Pool::new(2, 2);
-    (1..=2).for_each(|number| pool.ask(payment(number)));
+    pool.ask(payment(1));
+    pool.run(STEP);
+    pool.ask(payment(2));
     pool.input(|machine, now| machine.handle_bad_proof(now, 0));
     pool.run(PROOF);
     assert_eq!(pool.dismissed, [(0, Dismissal::BadProof)]);
     assert_eq!(pool.assigned, [(0, 1), (1, 2), (1, 1)]);
     assert_eq!(pool.figures().counters.proofs_made, 2);
+}
+
+#[test]
+fn jobs_that_come_together_go_to_one_prover_and_others_are_spread() {
+    let mut pool = Pool::new(3, 4);
+    (1..=3).for_each(|number| pool.ask(payment(number)));
+    for number in 4..=6 {
+        pool.run(STEP);
+        pool.ask(payment(number));
+    }
+    assert_eq!(
+        pool.assigned,
+        [(0, 1), (0, 2), (0, 3), (1, 4), (2, 5), (0, 6)]
+    );
 }
 
 #[test]
