@@ -62,6 +62,9 @@ pub(crate) struct Notes {
     starts: Vec<u32>,
     /// Each note's tag and index, sorted.
     by_tag: Vec<(u64, u32)>,
+    /// A bit for each tag, by its remainder. Most blocks hold nothing for a mailbox, and this says so
+    /// in one look.
+    seen: Vec<u64>,
     tree: ListTree,
 }
 
@@ -76,10 +79,16 @@ impl Notes {
             at += Output::HEAD_BYTES + output.sealed.len();
         }
         by_tag.sort_unstable();
+        let mut seen = vec![0; (by_tag.len() / 4).next_power_of_two()];
+        for (tag, _) in &by_tag {
+            let (word, bit) = place_of(*tag, &seen);
+            seen[word] |= bit;
+        }
         Ok(Self {
             bytes: summary.notes.clone(),
             starts,
             by_tag,
+            seen,
             tree: ListTree::new(leaves),
         })
     }
@@ -97,7 +106,11 @@ impl Notes {
     /// The indexes of a mailbox's notes, from index `from` on.
     pub fn find(&self, tag: Tag, from: u32) -> impl Iterator<Item = u32> {
         let tag = u64::from_le_bytes(tag.0);
-        let rest = &self.by_tag[self.by_tag.partition_point(|it| *it < (tag, from))..];
+        let (word, bit) = place_of(tag, &self.seen);
+        let rest = match self.seen[word] & bit {
+            0 => &[],
+            _ => &self.by_tag[self.by_tag.partition_point(|it| *it < (tag, from))..],
+        };
         (rest.iter()).map_while(move |(found, index)| (*found == tag).then_some(*index))
     }
 
@@ -116,6 +129,10 @@ impl Notes {
             path: encode(&path).into(),
         }
     }
+}
+
+fn place_of(tag: u64, seen: &[u64]) -> (usize, u64) {
+    ((tag >> 6) as usize & (seen.len() - 1), 1 << (tag & 63))
 }
 
 /// Some of one block's receipts, not yet built.

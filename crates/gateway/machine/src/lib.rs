@@ -8,6 +8,7 @@
 mod accounts;
 mod block;
 mod budget;
+mod bursts;
 mod chain;
 mod feed;
 mod fitness;

@@ -11,9 +11,10 @@ use tally_api::{Call, Cause, Refusal, ReplyBody, Request};
 
 use crate::{
     Client,
+    bursts::Bursts,
     limits::{
         CLIENT_READ_WINDOW, LONGEST_READ_WAIT, NOTES_GUESS, PAGE_GUESS, QUEUED_READ_BYTES,
-        READ_WINDOW, SMALL_READ,
+        READ_SPACING, READ_WINDOW, SMALL_READ,
     },
     replicas::Replicas,
     shares::Shares,
@@ -59,10 +60,28 @@ struct Reader {
     reply_bytes: Option<usize>,
 }
 
-#[derive(Default)]
 struct Queue {
     turns: Turns<ReadId>,
     in_flight: usize,
+    /// Each goes to one replica.
+    bursts: Bursts,
+}
+
+impl Default for Queue {
+    fn default() -> Self {
+        Self {
+            turns: Turns::default(),
+            in_flight: 0,
+            bursts: Bursts::new(READ_SPACING),
+        }
+    }
+}
+
+impl Queue {
+    fn held_until(&self, now: Instant) -> Option<Instant> {
+        let held = (self.bursts).held_until(now, self.turns.len(), self.in_flight == 0);
+        held.filter(|_| !self.turns.is_empty())
+    }
 }
 
 /// `P` says what each answer is for.
@@ -73,7 +92,6 @@ pub(crate) struct Reads<P> {
     /// Admitted, and refused by every replica that serves. They are tried again at the next tick.
     waiting: Vec<ReadId>,
     bytes: Shares<Client>,
-    turn: usize,
 }
 
 impl<P> Default for Reads<P> {
@@ -84,7 +102,6 @@ impl<P> Default for Reads<P> {
             lanes: Default::default(),
             waiting: Vec::new(),
             bytes: Shares::new(QUEUED_READ_BYTES),
-            turn: 0,
         }
     }
 }
@@ -138,11 +155,21 @@ impl<P> Reads<P> {
         }
     }
 
+    pub fn next_burst(&self, now: Instant) -> Option<Instant> {
+        self.lanes.iter().filter_map(|it| it.held_until(now)).min()
+    }
+
     /// The next read to send. Those that nobody wants any more are dropped on the way.
-    pub fn poll(&mut self, replicas: &Replicas, is_wanted: impl Fn(&P) -> bool) -> Option<Read> {
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        replicas: &Replicas,
+        is_wanted: impl Fn(&P) -> bool,
+    ) -> Option<Read> {
         for lane in [Lane::Small, Lane::Paged] {
             while self.lanes[lane as usize].in_flight < READ_WINDOW
                 && !replicas.usable().is_empty()
+                && self.lanes[lane as usize].held_until(now).is_none()
                 && let Some(id) = self.lanes[lane as usize].turns.pop()
             {
                 let Some(entry) = self.entries.get_mut(id) else {
@@ -152,13 +179,14 @@ impl<P> Reads<P> {
                     self.remove(id);
                     continue;
                 }
-                self.turn = self.turn.wrapping_add(1);
-                let Some(replica) = choose(replicas, entry.tried, self.turn) else {
+                let queue = &mut self.lanes[lane as usize];
+                queue.bursts.sent(now, 1);
+                let Some(replica) = choose(replicas, entry.tried, queue.bursts.count()) else {
                     self.waiting.push(id);
                     continue;
                 };
                 entry.with = Some(replica);
-                self.lanes[lane as usize].in_flight += entry.cost.unwrap_or(0);
+                queue.in_flight += entry.cost.unwrap_or(0);
                 return Some(Read {
                     id,
                     replica,

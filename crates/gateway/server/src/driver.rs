@@ -171,11 +171,11 @@ impl Driver {
     fn flush(&mut self) {
         let now = Instant::now();
         while let Some(output) = self.machine.poll_output(now) {
-            self.carry_out(output);
+            self.carry_out(now, output);
         }
     }
 
-    fn carry_out(&mut self, output: Output<Wallet>) {
+    fn carry_out(&mut self, now: Instant, output: Output<Wallet>) {
         match output {
             Output::Reply(wallet, reply) => {
                 if let ReplyBody::Refusal(refusal) = &reply {
@@ -193,7 +193,7 @@ impl Driver {
             Output::Pool(commands) => self.pool.send(commands),
             Output::Verify(batch) if batch.proofs() <= PROOFS_IN_PLACE => {
                 let verdicts = batch.run(&self.verifier);
-                self.machine.handle_verdicts(Instant::now(), verdicts);
+                self.machine.handle_verdicts(now, verdicts);
             }
             Output::Verify(batch) => {
                 let (verifier, inbox) = (self.verifier.clone(), self.inbox.clone());

@@ -11,11 +11,12 @@ use tally_protocol::{Genesis, PublicKey};
 
 use crate::{
     Block, Caller, Client, Config, Figures, Output, Probed, ReadId, StreamId, Unfit, Verdicts,
+    bursts::Bursts,
     chain::Chain,
     feed::Feed,
     fitness::{Fitness, Signs},
     jobs::{Jobs, Weather},
-    limits::TICK,
+    limits::{POOL_SPACING, TICK},
     listeners::Listeners,
     offers::Offers,
     outbox::{Outbox, Purpose},
@@ -42,6 +43,7 @@ pub struct Gateway<C> {
     listeners: Listeners<C>,
     fitness: Fitness,
     out: Outbox<C>,
+    pool_bursts: Bursts,
     next_tick: Instant,
 }
 
@@ -68,6 +70,7 @@ impl<C: Caller> Gateway<C> {
             listeners: Listeners::default(),
             fitness: Fitness::default(),
             out: Outbox::new(now),
+            pool_bursts: Bursts::new(POOL_SPACING),
             next_tick: now,
             genesis,
         }
@@ -256,6 +259,8 @@ impl<C: Caller> Gateway<C> {
             self.replicas.next_probe(),
             self.jobs.next_verification(),
             self.offers.next_opening(),
+            self.out.reads.next_burst(self.out.now),
+            self.commands_held_until(),
         ];
         others
             .into_iter()
@@ -318,13 +323,14 @@ impl<C: Caller> Gateway<C> {
         if let Some(offered) = self.offers.poll(now, self.fitness.pool_wait(), delay) {
             return Some(Output::Offer(offered));
         }
-        if !self.out.commands.is_empty() {
+        if !self.out.commands.is_empty() && self.commands_held_until().is_none() {
+            self.pool_bursts.sent(now, self.out.commands.len());
             return Some(Output::Pool(std::mem::take(&mut self.out.commands)));
         }
         (self
             .out
             .reads
-            .poll(&self.replicas, Purpose::is_wanted)
+            .poll(now, &self.replicas, Purpose::is_wanted)
             .map(Output::Read))
         .or_else(|| {
             self.jobs
@@ -352,6 +358,11 @@ impl<C: Caller> Gateway<C> {
             pool_slots: self.fitness.pool_slots(),
             ..self.jobs.figures()
         }
+    }
+
+    fn commands_held_until(&self) -> Option<Instant> {
+        let waiting = self.out.commands.len();
+        (self.pool_bursts.held_until(self.out.now, waiting, false)).filter(|_| waiting > 0)
     }
 
     fn advance(&mut self) {

@@ -82,8 +82,10 @@ fn a_replica_that_is_slow_or_behind_serves_neither_the_feed_nor_reads_until_it_i
         assert!(keep_paying(&mut world, 1000) <= 500);
         let reads_there = |world: &mut World| {
             let (account, before) = (world.first(1).account(), world.replicas[sick].reads);
-            (0..30).for_each(|_| _ = world.call(Call::Account(account)));
-            world.run(5);
+            for _ in 0..30 {
+                world.call(Call::Account(account));
+                world.run(5);
+            }
             world.replicas[sick].reads - before
         };
         assert!(keep_paying(&mut world, 5000) <= 150);

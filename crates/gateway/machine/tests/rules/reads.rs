@@ -55,6 +55,16 @@ fn one_connections_heavy_reads_do_not_delay_anothers() {
 }
 
 #[test]
+fn one_who_reads_a_page_at_a_time_is_never_held_for_a_burst() {
+    let mut world = World::new();
+    for _ in 0..100 {
+        let phone = history(&mut world);
+        world.run(1);
+        assert!(phone.reply().is_ok());
+    }
+}
+
+#[test]
 fn abandoned_reads_reach_no_replica_and_hold_nothing() {
     let mut world = World::new();
     let reads = world.reads();
@@ -70,7 +80,7 @@ fn abandoned_reads_reach_no_replica_and_hold_nothing() {
 fn a_read_moves_on_from_a_silent_replica_and_waits_out_an_outage() {
     let mut world = World::new();
     world.replicas[1].is_cut = true;
-    let phones = [(); 3].map(|()| history(&mut world));
+    let phones = [(); 3].map(|()| (history(&mut world), world.run(6)).0);
     world.run(410);
     assert!(phones.iter().all(|it| it.reply().is_ok()));
 
