@@ -17,6 +17,7 @@ use crate::{
     accounts::Accounts,
     block::Notes,
     limits::{FRESH_FOR, RECENT_BLOCKS, RECENT_NOTE_BYTES, SILENCE},
+    replicas::Replicas,
 };
 
 /// It always has a tip, and its blocks follow each other with no gap.
@@ -28,6 +29,8 @@ pub(crate) struct Chain {
     pub tip_came: Instant,
     /// The tip is no lower than that of a replica which was asked at this time.
     confirmed: Option<Instant>,
+    /// At this time no replica in reach was further, though none may have vouched for the tip.
+    unsurpassed: Option<Instant>,
     /// Gives recent blocks their paths under the tip, once a replica has supplied a start.
     paths: Option<RecentChain>,
     pub accounts: Accounts,
@@ -43,6 +46,7 @@ impl Chain {
             signed,
             tip_came: now,
             confirmed: None,
+            unsurpassed: None,
             paths: None,
             revoked: HashSet::default(),
         }
@@ -80,8 +84,14 @@ impl Chain {
         }
     }
 
-    pub fn confirm(&mut self, asked: Option<Instant>) {
-        self.confirmed = self.confirmed.max(asked);
+    pub fn compare(&mut self, now: Instant, replicas: &Replicas) {
+        self.confirmed = self.confirmed.max(replicas.confirmed(self.height()));
+        self.unsurpassed = (self.unsurpassed).max(replicas.none_ahead(now, self.height()));
+    }
+
+    /// The tip is fresh, or is the last one before an outage.
+    pub fn is_newest_known(&self, now: Instant) -> bool {
+        (self.confirmed.max(self.unsurpassed)).is_some_and(|at| now <= at + FRESH_FOR)
     }
 
     /// Whether a caller may be answered from the tip. That a block has just arrived proves nothing:

@@ -151,6 +151,15 @@ impl Replicas {
         self.all.iter().filter(confirms).map(|it| it.asked).max()
     }
 
+    /// Since when every replica has been asked, and none that answered was past `height`.
+    pub fn none_ahead(&self, now: Instant, height: u64) -> Option<Instant> {
+        let since = |it: &Replica| match it.last {
+            Probed::Unreachable => Some(now),
+            _ => (it.height() <= Some(height)).then_some(it.asked),
+        };
+        self.all.iter().map(since).min()?
+    }
+
     pub fn next_probe(&self) -> Option<Instant> {
         let idle = self.all.iter().filter(|it| it.expected.is_none());
         idle.map(|it| it.due).min()

@@ -135,7 +135,7 @@ impl<C: Caller> Gateway<C> {
         }
         self.replicas.end_probe(now, replica, probed);
         if let Some(chain) = &mut self.chain {
-            chain.confirm(self.replicas.confirmed(chain.height()));
+            chain.compare(now, &self.replicas);
         }
         self.steer();
     }
@@ -188,7 +188,7 @@ impl<C: Caller> Gateway<C> {
         };
         let (height, out) = (chain.height(), &mut self.out);
         chain.revoked.extend(&block.revoked);
-        chain.confirm(self.replicas.confirmed(height));
+        chain.compare(now, &self.replicas);
         _ = chain.accounts.merge(height, &block.changes);
         let foreign = self.jobs.settle(chain, out, &block);
         self.jobs.advance(chain, out);
@@ -283,6 +283,9 @@ impl<C: Caller> Gateway<C> {
         }
         self.next_tick = now + TICK;
         self.replicas.judge(now);
+        if let Some(chain) = &mut self.chain {
+            chain.compare(now, &self.replicas);
+        }
         self.judge();
         self.steer();
         self.out.tick();

@@ -16,9 +16,8 @@ use tally_timing::PROOF;
 use super::{
     Ending, JobId, Jobs,
     job::{Job, Stage, Waiter, Witness},
-    look_up, no_pool,
+    look_up, no_pool, refuse,
     table::slot_of,
-    with_tip,
 };
 use crate::{
     Caller,
@@ -90,7 +89,7 @@ impl<C: Caller> Jobs<C> {
             return look_up(chain, out, waiter.asker, &job.intent);
         }
         if let Some(refusal) = self.refusal_at_door(now, &job) {
-            return out.refuse(waiter.asker.caller, client, with_tip(chain, refusal));
+            return refuse(chain, out, waiter.asker, refusal);
         }
         if let Some(evicted) = self.evicted_by(&job) {
             let refusal = Refusal::new(Cause::RateLimited, "newer rivals have taken its place");
@@ -157,7 +156,7 @@ impl<C: Caller> Jobs<C> {
         let Some(id) = self.holding(intent) else {
             return look_up(chain, out, asker, intent);
         };
-        if wait.is_zero() {
+        if wait.is_zero() && chain.is_newest_known(out.now) {
             return tell_accepted(chain, out, &self.table[id], asker);
         }
         let waiter = Waiter {
@@ -208,6 +207,10 @@ impl<C: Caller> Jobs<C> {
         id: JobId,
         is_due: impl Fn(&Waiter<C>) -> bool,
     ) {
+        // The answer carries the tip, which is old when this gateway has just woken from a pause.
+        if !chain.is_newest_known(out.now) {
+            return;
+        }
         let job = &mut self.table[id];
         for waiter in std::mem::take(&mut job.waiters) {
             match is_due(&waiter) {

@@ -200,10 +200,7 @@ impl<C: Caller> Jobs<C> {
             }
             match &ending {
                 Ending::LookUp => look_up(chain, out, waiter.asker, &job.intent),
-                Ending::Refuse(refusal) => {
-                    let Asker { caller, client, .. } = waiter.asker;
-                    out.refuse(caller, client, with_tip(chain, refusal.clone()));
-                }
+                Ending::Refuse(refusal) => refuse(chain, out, waiter.asker, refusal.clone()),
             }
         }
     }
@@ -221,12 +218,14 @@ fn no_pool(own_proof_ms: u32) -> Refusal {
     }
 }
 
-/// A device that is told to prove needs a block to prove against.
-fn with_tip(chain: &Chain, mut refusal: Refusal) -> Refusal {
-    if matches!(refusal.cause(), Cause::PoolFull | Cause::StaleReference) {
+/// A device that is told to prove needs a block to prove against, unless it has seen a later one.
+fn refuse<C: Caller>(chain: &Chain, out: &mut Outbox<C>, asker: Asker<C>, mut refusal: Refusal) {
+    if matches!(refusal.cause(), Cause::PoolFull | Cause::StaleReference)
+        && asker.min_height <= chain.height()
+    {
         refusal.tip = chain.signed.clone();
     }
-    refusal
+    out.refuse(asker.caller, asker.client, refusal);
 }
 
 fn pool_id(id: JobId) -> tally_pool_link::JobId {

@@ -30,6 +30,23 @@ fn the_tip_is_answered_here_only_while_it_is_known_to_be_fresh() {
 }
 
 #[test]
+fn accepted_never_carries_the_tip_from_before_a_pause() {
+    let mut world = World::new();
+    world.pool.wait = Duration::from_secs(60);
+    let intent = world.first(1);
+    world.prove(&intent);
+    world.run(10);
+    world.freeze(5000);
+    (0..40).for_each(|_| world.ledger.close(world.clock_ms()));
+    let height = world.ledger.height();
+    let phones = [world.prove(&intent), world.await_outcome(&intent, 0)];
+    world.run(1500);
+    for phone in phones {
+        assert!(phone.is_accepted() && phone.reply().unwrap().height >= height);
+    }
+}
+
+#[test]
 fn no_answer_is_below_what_its_caller_has_seen() {
     let mut world = World::new();
     world.feed_is_frozen = true;
