@@ -27,6 +27,8 @@ const TOLERANCE: Duration = ZONE_ROUND_TRIP.saturating_mul(3);
 const LAGGING_BLOCKS: u64 = LIFETIME_BLOCKS / 6;
 /// Behind the gateway by more, its proofs would too often expire, so it gets no job at all.
 const STALE_BLOCKS: u64 = LIFETIME_BLOCKS / 2;
+/// A dispatcher has its share of the provers and the jobs this long after it is taken into use.
+const WARM_UP: Duration = STALL.checked_div(2).unwrap();
 /// The time out of use doubles from this for a dispatcher that is soon left again.
 const SHORTEST_REST: Duration = STALL;
 const LONGEST_REST: Duration = STALL.saturating_mul(32);
@@ -50,12 +52,21 @@ struct Round {
     took: Option<Duration>,
 }
 
+impl Round {
+    fn is_late(&self, now: Time, best: Duration) -> bool {
+        self.took.unwrap_or(now - self.sent) > 2 * best + TOLERANCE
+    }
+}
+
 pub(crate) struct Dispatcher {
     /// Its last word on the present connection.
     pub status: Option<Status>,
     is_connected: bool,
     standing: Standing,
     rest: Duration,
+    /// The others' round trip when it was left, and until when it is held to that. They are slower
+    /// with its load on top of their own, which must not make it look well.
+    standard: Option<(Duration, Time)>,
     rounds: VecDeque<Round>,
 }
 
@@ -77,12 +88,30 @@ impl Dispatcher {
         matches!(self.standing, Standing::InUse { .. }) && self.can_prove(tip)
     }
 
+    /// An idle dispatcher answers sooner than a loaded one, so only a loaded one is a standard.
+    fn took_under_load(&self, number: u64) -> Option<Duration> {
+        let round = self.round(number)?;
+        let is_loaded =
+            matches!(self.standing, Standing::InUse { since } if since + WARM_UP <= round.sent);
+        round.took.filter(|_| is_loaded)
+    }
+
     fn round(&self, number: u64) -> Option<&Round> {
         let first = self.rounds.front()?.number;
         self.rounds.get(number.checked_sub(first)? as usize)
     }
 
-    fn leave(&mut self, now: Time) {
+    /// Whether it would be left again if the others were as fast as they were then.
+    fn is_below_standard(&self, now: Time) -> bool {
+        let Some((best, _)) = self.standard.filter(|(_, until)| now < *until) else {
+            return false;
+        };
+        let late = self.rounds.iter().filter(|round| round.is_late(now, best));
+        late.count() >= LATE_TO_LEAVE
+    }
+
+    fn leave(&mut self, now: Time, best: Option<Duration>) {
+        self.standard = best.map(|best| (best, now + LONGEST_REST));
         if let Standing::InUse { since } = self.standing {
             self.rest = match now - since < LONGEST_REST {
                 true => (self.rest * 2).clamp(SHORTEST_REST, LONGEST_REST),
@@ -130,6 +159,7 @@ impl Health {
             is_connected: true,
             standing: Standing::InUse { since: now },
             rest: Duration::ZERO,
+            standard: None,
             rounds: VecDeque::new(),
         };
         self.dispatchers
@@ -172,13 +202,16 @@ impl Health {
         let indexes: Vec<_> = self.connected().map(|(index, _)| index).collect();
         for index in indexes {
             let late = self.late_rounds(now, index);
+            let rounds = self.peers(index).flat_map(|it| &it.rounds);
+            let best = rounds.filter_map(|round| round.took).min();
             let it = self.dispatchers.get_mut(&index).expect("it is connected");
             let is_stale = it.height().is_some() && !it.can_prove(self.tip);
-            let is_sound = late < LATE_TO_FAIL_TRIAL && it.can_prove(self.tip);
+            let is_sound =
+                late < LATE_TO_FAIL_TRIAL && it.can_prove(self.tip) && !it.is_below_standard(now);
             let is_proven = is_sound && it.rounds.len() == ROUNDS;
             match it.standing {
                 Standing::InUse { .. } if is_stale || late >= LATE_TO_LEAVE => {
-                    it.leave(now);
+                    it.leave(now, best);
                     left.push(index);
                 }
                 Standing::Resting { until } if until <= now && is_sound => {
@@ -214,22 +247,25 @@ impl Health {
         self.round
     }
 
-    /// An idle dispatcher answers sooner than a loaded one, so one at rest is no standard.
-    fn late_rounds(&self, now: Time, index: u32) -> usize {
-        let own = &self.dispatchers[&index];
-        let peers = self
+    fn peers(&self, index: u32) -> impl Iterator<Item = &Dispatcher> + Clone {
+        let others = self
             .dispatchers
             .iter()
-            .filter(|(other, it)| **other != index && (it.is_in_use(self.tip) || it.is_on_trial()));
-        let peers = peers.map(|(_, it)| it);
+            .filter(move |(other, _)| **other != index);
+        others.map(|(_, it)| it).filter(|it| it.is_in_use(self.tip))
+    }
+
+    fn late_rounds(&self, now: Time, index: u32) -> usize {
+        let (own, peers) = (&self.dispatchers[&index], self.peers(index));
         let newest = peers.clone().filter_map(Dispatcher::height).max();
         if (own.height().zip(newest)).is_some_and(|(own, newest)| own + LAGGING_BLOCKS < newest) {
             return ROUNDS;
         }
         let is_late = |round: &&Round| {
-            let times = peers.clone().filter_map(|it| it.round(round.number)?.took);
-            let took = round.took.unwrap_or(now - round.sent);
-            times.min().is_some_and(|best| took > 2 * best + TOLERANCE)
+            let times = peers
+                .clone()
+                .filter_map(|it| it.took_under_load(round.number));
+            times.min().is_some_and(|best| round.is_late(now, best))
         };
         own.rounds.iter().filter(is_late).count()
     }

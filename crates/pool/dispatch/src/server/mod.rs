@@ -6,6 +6,7 @@ mod admin;
 mod follow;
 mod links;
 mod monitor;
+mod pace;
 
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
@@ -23,6 +24,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use self::pace::Pace;
 use crate::admin::pb::admin_server::AdminServer;
 use crate::hub::{Hub, LinkId, Output};
 use crate::machine::{Config, TICK, Time};
@@ -32,8 +34,10 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     let server = Server::new(&folder.tls, folder.genesis(), &folder.ticket_key()?[..]);
     monitor::publish_status(server.shared.clone());
     let thread = move || {
+        let pace = Mutex::new(Pace::new());
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
+            .on_thread_park(move || pace.lock().before_sleep())
             .build()?;
         runtime.block_on(async {
             let (replicas, dispatchers) = (&folder.config.replicas, &folder.config.dispatchers);

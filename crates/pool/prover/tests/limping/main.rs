@@ -111,6 +111,22 @@ fn a_frozen_dispatcher_needs_no_say_in_losing_its_provers() {
 }
 
 #[test]
+fn a_dispatcher_that_slows_under_the_whole_load_does_not_make_the_sick_one_look_well() {
+    let mut world = World::new(2, PROVERS.into());
+    world.run(secs(2));
+    world.rate = PROVERS * 12;
+    world.set_fault(1, Fault::Strained);
+    world.run(secs(2));
+    world.set_fault(0, Fault::Stutters);
+    world.run(secs(25));
+    assert_eq!((world.resets.len(), world.slots()[0]), (GATEWAYS, 0));
+    world.set_fault(0, Fault::None);
+    world.run(secs(10));
+    assert_eq!(world.resets.len(), GATEWAYS);
+    assert_even(&world);
+}
+
+#[test]
 fn when_all_are_slow_nobody_moves() {
     let (world, _) = suffer(2, &[0, 1], slow_link(10, 1_000_000_000));
     assert_eq!(world.resets.len(), 0);

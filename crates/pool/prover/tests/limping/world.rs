@@ -34,6 +34,8 @@ pub enum Fault {
         bytes_per_second: u32,
     },
     FarFromProvers,
+    /// It answers late while it has over three quarters of the provers.
+    Strained,
     CutFromTwoGateways,
 }
 
@@ -353,6 +355,9 @@ impl World {
     /// When a message that enters a dispatcher's link now comes out of it.
     fn cross(&mut self, at: usize, direction: usize, link: u64, bytes: usize) -> Time {
         let dispatcher = &mut self.dispatchers[at];
+        let is_strained = dispatcher.fault == Fault::Strained
+            && dispatcher.hub.figures(self.now).provers_serving as usize
+                > self.provers.len() * 3 / 4;
         let (free, last_arrival) = &mut dispatcher.link[direction];
         *free = self.now.max(*free);
         let arrival = match dispatcher.fault {
@@ -365,6 +370,7 @@ impl World {
             }
             Fault::FarFromProvers if link < FIRST_GATEWAY_LINK => self.now + PROOF / 2,
             Fault::FarFromProvers => return self.now + ONE_WAY,
+            Fault::Strained if is_strained => self.now + 20 * STEP,
             _ => self.now + ONE_WAY,
         };
         *last_arrival = arrival.max(*last_arrival);
