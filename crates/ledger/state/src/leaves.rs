@@ -1,9 +1,12 @@
 //! What the two kinds of tree hold, and its bytes, which are both hashed and stored.
 
+use std::cell::RefCell;
+use std::thread::LocalKey;
+
 use tally_protocol::sparse::{Key, Value};
 use tally_protocol::{AccountLeaf, Hash, Namespace, spent_leaf};
 
-use crate::tree::Leaf;
+use crate::tree::{Leaf, Writer};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Account {
@@ -60,6 +63,11 @@ impl Leaf for Account {
         Namespace::AccountLeaf.hash_each(leaves, Self::bytes, hashes);
     }
 
+    fn writer() -> &'static LocalKey<RefCell<Writer<Self>>> {
+        thread_local!(static WRITER: RefCell<Writer<Account>> = RefCell::default());
+        &WRITER
+    }
+
     fn decode(bytes: &[u8]) -> Self {
         let state = AccountLeaf {
             commitment: Hash(array(bytes, 32)),
@@ -94,6 +102,11 @@ impl Leaf for Spent {
 
     fn hash_each(leaves: &[Self], hashes: &mut [Hash]) {
         Namespace::SpentLeaf.hash_each(leaves, Self::bytes, hashes);
+    }
+
+    fn writer() -> &'static LocalKey<RefCell<Writer<Self>>> {
+        thread_local!(static WRITER: RefCell<Writer<Spent>> = RefCell::default());
+        &WRITER
     }
 
     fn decode(bytes: &[u8]) -> Self {

@@ -113,6 +113,11 @@ impl View {
         accounts.map(|account| (AccountId(account.id), account.state))
     }
 
+    /// Makes questions about a few dozen accounts cheaper, by overlapping their cache misses.
+    pub fn prefetch_accounts(&self, ids: &[AccountId]) {
+        self.0.accounts.prefetch(ids.iter().map(|id| &id.0));
+    }
+
     pub fn account_proof(&self, id: &AccountId) -> AccountProof {
         let path = self.0.accounts.path(&id.0).expect(ACCOUNTS_ARE_IN_MEMORY);
         let leaf = path.end.map(|account| (account.id, account.state));

@@ -1,8 +1,8 @@
 //! The threads that the ledger computes on.
 
 use std::num::NonZero;
-use std::sync::LazyLock;
 use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::{LazyLock, OnceLock};
 use std::thread;
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -10,35 +10,30 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 /// More threads shorten a block very little, and their spinning takes time from the other roles.
 const MAX_WORKERS: usize = 12;
 
-/// About a millisecond of work.
-const KEYS_WORTH_SHARING: usize = 200;
+/// Work on fewer keys than this gets that many threads: about a millisecond of work for each.
+const SMALL_POOLS: [(usize, usize); 2] = [(600, 1), (8000, 4)];
 
 /// Past this many values waiting to be freed, whoever drops the next one frees it.
 const MAX_UNSWEPT: usize = 16;
 
-/// Runs `work`, and the parallel steps inside it, on the ledger's own pool.
+/// Runs `work`, and the parallel steps inside it, on the ledger's own threads.
 pub(crate) fn run<T: Send>(work: impl FnOnce() -> T + Send) -> T {
-    static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
-        pool(
-            thread::available_parallelism()
-                .map_or(1, NonZero::get)
-                .min(MAX_WORKERS),
-        )
-    });
-    POOL.install(work)
+    run_for(usize::MAX, work)
 }
 
-/// Like `run`, for work on this many keys. Little work gets one thread, which spares waking the rest.
+/// Like `run`, for work on this many keys. Every thread of a pool is woken for each parallel step,
+/// so little work gets a small pool.
 pub(crate) fn run_for<T: Send>(keys: usize, work: impl FnOnce() -> T + Send) -> T {
-    static ALONE: LazyLock<ThreadPool> = LazyLock::new(|| pool(1));
-    if keys < KEYS_WORTH_SHARING {
-        ALONE.install(work)
-    } else {
-        run(work)
-    }
+    static POOLS: [OnceLock<ThreadPool>; SMALL_POOLS.len() + 1] = [const { OnceLock::new() }; _];
+    let size = SMALL_POOLS.partition_point(|(limit, _)| *limit <= keys);
+    let threads = SMALL_POOLS
+        .get(size)
+        .map_or(MAX_WORKERS, |(_, threads)| *threads);
+    POOLS[size].get_or_init(|| pool(threads)).install(work)
 }
 
 fn pool(threads: usize) -> ThreadPool {
+    let threads = threads.min(thread::available_parallelism().map_or(1, NonZero::get));
     let builder = ThreadPoolBuilder::new().num_threads(threads);
     let builder = builder.thread_name(|index| format!("ledger-{index}"));
     builder.build().expect("the system has threads to spare")

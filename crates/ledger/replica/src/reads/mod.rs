@@ -22,7 +22,7 @@ use tally_api::{
 use tally_archive::Archive;
 use tally_ledger::StorageError;
 use tally_node::metrics::{self, Counter};
-use tally_protocol::Intent;
+use tally_protocol::{AccountId, Intent};
 use tally_timing::HICCUP;
 use tokio::sync::{Semaphore, mpsc};
 
@@ -43,6 +43,8 @@ const MAX_QUEUED: usize = 1 << 15;
 const MAX_QUEUED_ON_A_SUBJECT: usize = 1 << 10;
 /// A larger intent takes over 10 µs to hash and look up, which is too long for a connection's task.
 const MAX_INLINE_INTENT_BYTES: usize = 4096;
+
+const PREFETCHED_CALLS: usize = 32;
 
 /// A gateway's connection carries many callers, so each subject on it takes its own turn.
 type Queue = FairQueue<(ConnectionId, u64), Incoming>;
@@ -116,7 +118,18 @@ impl Reads {
     fn answer_or_queue(&self, calls: Vec<Incoming>) -> Vec<Incoming> {
         let (mut early, mut queued) = (Vec::new(), Vec::new());
         let tip = self.health.serving_tip();
-        for call in calls {
+        let mut calls = calls.into_iter();
+        for number in 0.. {
+            if let Ok(tip) = &tip
+                && number % PREFETCHED_CALLS == 0
+            {
+                let ahead = calls.as_slice().iter().take(PREFETCHED_CALLS);
+                let accounts: Vec<_> = ahead
+                    .filter_map(|it| account_of(&it.request.call))
+                    .collect();
+                tip.view.prefetch_accounts(&accounts);
+            }
+            let Some(call) = calls.next() else { break };
             match &tip {
                 Err(refusal) => self.refuse(call.responder, refusal.clone()),
                 Ok(tip) if tip.header.height < needed_height(&call.request) => early.push(call),
@@ -242,16 +255,24 @@ fn overloaded() -> Refusal {
     Refusal::new(Cause::Overloaded, "this replica has too many reads waiting")
 }
 
+/// The account whose state a read looks up.
+fn account_of(call: &Call) -> Option<AccountId> {
+    match call {
+        Call::Account(account) => Some(*account),
+        Call::Outcome { intent, .. } => Some(Intent::peek(intent).ok()?.0),
+        _ => None,
+    }
+}
+
 /// What a read is about.
 fn subject(call: &Call) -> u64 {
     let start = |bytes: &[u8]| bytes.first_chunk().copied().map_or(0, u64::from_le_bytes);
     match call {
         Call::Header { block: Some(block) } | Call::BlockPath { block } => *block,
         Call::Transactions { account, .. } => start(&account.0),
-        Call::Outcome { intent, .. } => Intent::peek(intent).map_or(0, |(id, _)| start(&id.0)),
         Call::Notes { tag, .. } => start(&tag.0),
         Call::NotePaths(positions) => positions.first().copied().unwrap_or(0),
         Call::Nullifiers(all) => all.first().map_or(0, |first| start(&first.digest.0)),
-        _ => u64::MAX,
+        _ => account_of(call).map_or(u64::MAX, |account| start(&account.0)),
     }
 }

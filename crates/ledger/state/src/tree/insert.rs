@@ -14,20 +14,45 @@ use super::{Leaf, NOT_FETCHED, Node, Subtree, Tree, left_count};
 /// Leaves that are written together: enough to fill each level's hashing, and few enough that
 /// their paths stay in the cache.
 const BATCH_LEAVES: usize = 128;
-/// Each thread gets about this many parts, so that none is left with the last for long.
-const PARTS_PER_THREAD: usize = 2;
+/// With fewer leaves than this, handing half to another thread costs more than it saves.
+const PARALLEL_LEAVES: usize = 3 * BATCH_LEAVES;
 
 impl<L: Leaf> Tree<L> {
     /// Inserts or replaces `leaves`, whose keys must strictly increase and have their paths in
     /// memory. It drops `dead`, earlier states of this tree, and uses their memory.
     pub fn insert(&mut self, leaves: &[L], dead: impl IntoIterator<Item = Self>) {
         debug_assert!(leaves.is_sorted_by(|a, b| a.key() < b.key()));
-        let part_leaves = match rayon::current_num_threads() {
-            1 => usize::MAX,
-            threads => leaves.len() / (threads * PARTS_PER_THREAD),
-        };
         let dead = dead.into_iter().map(|tree| tree.root.node).collect();
-        self.root = Writer::default().split(&self.root, leaves, 0, dead, part_leaves);
+        self.root = self.root.with(leaves, 0, dead);
+    }
+}
+
+impl<L: Leaf> Subtree<L> {
+    /// This subtree, which is at `depth`, with these leaves. It splits them, and the dead nodes with
+    /// them, until each part is a batch.
+    pub(super) fn with(&self, leaves: &[L], depth: usize, dead: Vec<Node<L>>) -> Self {
+        let [left, right] = match &self.node {
+            Node::Fork(children) if leaves.len() > BATCH_LEAVES => &**children,
+            Node::Empty if leaves.len() > BATCH_LEAVES => &[Self::EMPTY, Self::EMPTY],
+            _ => {
+                return L::writer().with_borrow_mut(|writer| {
+                    writer.spares.reclaim(dead);
+                    writer.batch(self, leaves, depth)
+                });
+            }
+        };
+        let (for_left, for_right) = leaves.split_at(left_count(leaves, depth, L::key));
+        let halves = dead.into_iter().filter_map(|node| match node {
+            Node::Fork(fork) => Arc::try_unwrap(fork).ok(),
+            _ => None,
+        });
+        let (dead_left, dead_right) = halves.map(|[left, right]| (left.node, right.node)).unzip();
+        let left = || left.with(for_left, depth + 1, dead_left);
+        let right = || right.with(for_right, depth + 1, dead_right);
+        Self::fork(match leaves.len() >= PARALLEL_LEAVES {
+            true => rayon::join(left, right).into(),
+            false => [left(), right()],
+        })
     }
 }
 
@@ -39,8 +64,8 @@ enum Step<'a, L> {
     Fork(Cell),
 }
 
-/// What one thread needs while it inserts.
-pub(super) struct Writer<L> {
+/// What one thread needs while it inserts, and keeps for the next batch.
+pub(crate) struct Writer<L> {
     plan: Plan<L>,
     /// The new buckets' slots, one bucket after another.
     slots: Vec<Slot<L>>,
@@ -65,42 +90,7 @@ impl<L> Default for Writer<L> {
 }
 
 impl<L: Leaf> Writer<L> {
-    /// Splits the leaves, and the dead nodes with them, until each part is a batch.
-    fn split(
-        &mut self,
-        old: &Subtree<L>,
-        leaves: &[L],
-        depth: usize,
-        dead: Vec<Node<L>>,
-        part_leaves: usize,
-    ) -> Subtree<L> {
-        let [left, right] = match &old.node {
-            Node::Fork(children) if leaves.len() > BATCH_LEAVES => &**children,
-            Node::Empty if leaves.len() > BATCH_LEAVES => &[Subtree::EMPTY, Subtree::EMPTY],
-            _ => {
-                self.spares.reclaim(dead);
-                return self.batch(old, leaves, depth);
-            }
-        };
-        let (for_left, for_right) = leaves.split_at(left_count(leaves, depth, L::key));
-        let halves = dead.into_iter().filter_map(|node| match node {
-            Node::Fork(fork) => Arc::try_unwrap(fork)
-                .ok()
-                .map(|[left, right]| (left.node, right.node)),
-            _ => None,
-        });
-        let (dead_left, dead_right) = halves.unzip();
-        let left = |with: &mut Self| with.split(left, for_left, depth + 1, dead_left, part_leaves);
-        let right =
-            |with: &mut Self| with.split(right, for_right, depth + 1, dead_right, part_leaves);
-        Subtree::fork(match leaves.len() > part_leaves {
-            true => rayon::join(|| left(self), || right(&mut Self::default())).into(),
-            false => [left(self), right(self)],
-        })
-    }
-
-    /// `old`, which is at `depth`, with these leaves.
-    pub fn batch(&mut self, old: &Subtree<L>, leaves: &[L], depth: usize) -> Subtree<L> {
+    fn batch(&mut self, old: &Subtree<L>, leaves: &[L], depth: usize) -> Subtree<L> {
         let mut steps = Vec::with_capacity(16 * leaves.len());
         let (root, upcoming) = (self.plan.begin(), &mut Upcoming::new(old, leaves, depth));
         self.plan_subtree(old, leaves, depth, root, upcoming, &mut steps);

@@ -52,6 +52,18 @@ impl<L: Leaf> Tree<L> {
             .skip_while(move |leaf| *leaf.key() < first)
     }
 
+    /// Brings the paths of these keys into the processor's cache, all at once.
+    pub fn prefetch<'a>(&'a self, keys: impl Iterator<Item = &'a Key>) {
+        let (at, depth) = (&self.root, 0);
+        let mut walks: Vec<_> = keys.map(|key| Walk { key, at, depth }).collect();
+        descend(&mut walks, |_| {});
+        for walk in walks {
+            if let Node::Bucket(bucket) = &walk.at.node {
+                bucket.prefetch_all();
+            }
+        }
+    }
+
     /// Looks up keys whose paths are in memory.
     pub fn get_each(&self, keys: &[Key], found: &mut [Option<L>]) {
         let batches = keys.par_chunks(WALKS).zip(found.par_chunks_mut(WALKS));

@@ -13,11 +13,15 @@ mod plan;
 mod runs;
 mod spares;
 
+use std::cell::RefCell;
+use std::thread::LocalKey;
+
 use tally_protocol::sparse::{Key, goes_right};
 use tally_protocol::{Hash, hash_pair};
 use triomphe::Arc;
 
 use bucket::Bucket;
+pub(crate) use insert::Writer;
 use pages::{Files, PageRef};
 pub(crate) use pages::{PAGES_EXTENSION, SavedPages};
 pub(crate) use runs::{RUN_EXTENSION, Run};
@@ -40,6 +44,7 @@ pub(crate) trait Leaf: Copy + Send + Sync + 'static {
     fn encode(&self, out: &mut Vec<u8>);
     /// `bytes` is `BYTES` long.
     fn decode(bytes: &[u8]) -> Self;
+    fn writer() -> &'static LocalKey<RefCell<Writer<Self>>>;
 }
 
 #[derive(Clone)]

@@ -78,9 +78,14 @@ impl<L: Leaf> Node<L> {
 
     pub(super) fn prefetch_fork(&self) {
         if let Self::Fork(children) = self {
-            (0..=children.len()).for_each(|line| prefetch_index(&children[..], line));
+            prefetch_fork(children);
         }
     }
+}
+
+/// With its count, a fork lies in three cache lines.
+pub(super) fn prefetch_fork<L>(children: &[Subtree<L>; 2]) {
+    (0..=children.len()).for_each(|line| prefetch_index(&children[..], line));
 }
 
 impl<L: Leaf> Tree<L> {

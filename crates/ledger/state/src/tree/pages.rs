@@ -11,7 +11,6 @@ use tally_files::LazyFile;
 use tally_protocol::Hash;
 use triomphe::Arc;
 
-use super::insert::Writer;
 use super::{Leaf, Node, Subtree, Tree};
 use crate::file::{FileInfo, FileReader, FileWriter, StorageError, files_to_keep};
 
@@ -211,7 +210,7 @@ fn decode<L: Leaf>(page: &[u8], depth: usize) -> Option<Subtree<L>> {
     match body.split_first()? {
         (&BUCKET_PAGE, leaves) => {
             let leaves: Vec<_> = leaves.chunks_exact(L::BYTES).map(L::decode).collect();
-            Some(Writer::default().batch(&Subtree::EMPTY, &leaves, depth))
+            Some(Subtree::EMPTY.with(&leaves, depth, Vec::new()))
         }
         (&FORK_PAGE, branch) => Some(borsh::from_slice::<Branch>(branch).ok()?.into_subtree()),
         _ => None,

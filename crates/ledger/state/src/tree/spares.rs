@@ -8,6 +8,7 @@ use std::mem;
 use triomphe::{Arc, UniqueArc};
 
 use super::bucket::{Bucket, CAPACITY, Slot};
+use super::overlap::prefetch_fork;
 use super::{Leaf, Node, Subtree};
 
 /// Of each size. More would not stay in the cache.
@@ -15,6 +16,7 @@ const MOST_BUCKETS: usize = 128;
 const MOST_FORKS: usize = 4096;
 /// Dead nodes that are fetched at once.
 const STEP: usize = 64;
+const FORKS_AHEAD: usize = 8;
 
 pub(super) struct Spares<L> {
     forks: Vec<UniqueArc<[Subtree<L>; 2]>>,
@@ -70,6 +72,9 @@ impl<L: Leaf> Spares<L> {
         let Some(mut fork) = self.forks.pop() else {
             return Node::Fork(Arc::new(children));
         };
+        if let Some(upcoming) = self.forks.iter().nth_back(FORKS_AHEAD) {
+            prefetch_fork(upcoming);
+        }
         *fork = children;
         Node::Fork(fork.shareable())
     }
