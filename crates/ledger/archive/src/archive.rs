@@ -31,7 +31,7 @@ pub struct Limits {
     pub recent_bytes: usize,
     /// Blocks that may wait for the disk before [`Archive::append`] does.
     pub unwritten_blocks: usize,
-    /// Blocks whose mailbox rows are written as one file.
+    /// Blocks that are synced together, and whose mailbox rows are written as one file.
     pub blocks_per_flush: usize,
 }
 

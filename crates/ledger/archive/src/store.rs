@@ -61,6 +61,7 @@ struct Inventory {
     on_disk: RangeSet<u64>,
     /// By rising height. A block stays at least until it is on disk.
     recent: VecDeque<Arc<StoredBlock>>,
+    recent_heights: RangeSet<u64>,
     recent_bytes: usize,
 }
 
@@ -71,8 +72,11 @@ impl Inventory {
     }
 
     fn drop_recent(&mut self, at: usize) {
-        let dropped = self.recent.remove(at);
-        self.recent_bytes -= dropped.map_or(0, |block| block.memory_bytes());
+        if let Some(block) = self.recent.remove(at) {
+            let height = block.header().height;
+            self.recent_heights.remove(height..height + 1);
+            self.recent_bytes -= block.memory_bytes();
+        }
     }
 }
 
@@ -117,15 +121,15 @@ impl Store {
     /// The stretches of heights below `end` that are neither on disk nor on their way there.
     pub fn gaps(&self, end: u64) -> Vec<Range<u64>> {
         let inventory = self.inventory.read();
-        let mut held = inventory.on_disk.clone();
-        let recent = inventory.recent.iter().map(|block| block.header().height);
-        held.extend(recent.map(|height| height..height + 1));
+        let held = &inventory.on_disk | &inventory.recent_heights;
         held.gaps(&(0..end)).collect()
     }
 
     pub fn remember(&self, block: Arc<StoredBlock>) {
         let inventory = &mut *self.inventory.write();
-        if let Err(at) = inventory.find_recent(block.header().height) {
+        let height = block.header().height;
+        if let Err(at) = inventory.find_recent(height) {
+            inventory.recent_heights.insert(height..height + 1);
             inventory.recent_bytes += block.memory_bytes();
             inventory.recent.insert(at, block);
         }

@@ -1,7 +1,7 @@
 //! The archive's two threads: one writes new blocks, and one tidies the mailbox index.
 
 use std::{
-    io,
+    io, mem,
     ops::Range,
     sync::{
         Arc,
@@ -15,6 +15,8 @@ use bytes::Bytes;
 
 use crate::{ReadError, StoredBlock, archive::Shared, mailbox::Run};
 
+/// Each write of indexes ends in a sync, which the log's own syncs would wait behind.
+const INDEX_BYTES_AT_ONCE: usize = 2 << 20;
 /// Blocks are indexed again in runs of about this many notes, or this many blocks.
 const REINDEXED_NOTES: u64 = 1 << 20;
 const REINDEXED_BLOCKS: usize = 4096;
@@ -32,24 +34,27 @@ pub enum Job {
 pub fn write_blocks(shared: &Shared, jobs: &Receiver<Job>) -> io::Result<()> {
     let Shared { store, mailbox, .. } = shared;
     let mut writer = store.indexes.writer();
-    let mut unsynced = 0;
-    while let Ok(first) = jobs.recv() {
-        let (mut blocks, mut waiting) = (Vec::new(), Vec::new());
-        let queued = jobs.try_iter().take(shared.limits.unwritten_blocks);
-        for job in std::iter::once(first).chain(queued) {
-            match job {
-                Job::Write(block, index) => blocks.push((block, index)),
-                Job::Sync(done) => waiting.push(done),
+    let (mut blocks, mut bytes, mut unsynced) = (Vec::new(), 0, 0);
+    for job in jobs {
+        let waiting = match job {
+            Job::Write(block, index) => {
+                (bytes, unsynced) = (bytes + index.len(), unsynced + 1);
+                blocks.push((block, index));
+                None
             }
+            Job::Sync(done) => Some(done),
+        };
+        let must_sync = unsynced >= shared.limits.blocks_per_flush || waiting.is_some();
+        if must_sync || bytes >= INDEX_BYTES_AT_ONCE {
+            store.write(&mut writer, &mem::take(&mut blocks))?;
+            bytes = 0;
         }
-        store.write(&mut writer, &blocks)?;
-        unsynced += blocks.len();
-        if unsynced >= shared.limits.blocks_per_flush || !waiting.is_empty() {
+        if must_sync {
             mailbox.flush()?;
             store.sync()?;
             unsynced = 0;
         }
-        waiting.iter().for_each(|done| _ = done.send(()));
+        waiting.inspect(|done| _ = done.send(()));
     }
     Ok(())
 }
