@@ -233,3 +233,21 @@ fn a_sync_after_an_outage_reads_its_page_once() {
         [Call::Header { .. }, Call::Account(_), Call::Notes { .. }]
     ));
 }
+
+#[test]
+fn a_subscription_that_outlives_a_restore_skips_no_note() {
+    for case in RESTORES {
+        let mut world = World::new();
+        let mut shop = world.device(1);
+        shop.set_listening(true);
+        world.close(10);
+        world.pay(&mut world.device(0), "lost", shop.address(), 700);
+        world.exchange(&mut shop);
+        world.lose_blocks(5, case);
+        world.pay(&mut world.device(2), "before its cursor", shop.address(), 3);
+        world.pay(&mut world.device(3), "at its cursor", shop.address(), 4);
+        world.run(20, &mut [&mut shop]);
+        let amounts: Vec<_> = shop.notes().map(|it| it.note.amount).collect();
+        assert_eq!((losses(&shop), amounts), ([1, 1], vec![3, 4]), "{case:?}");
+    }
+}

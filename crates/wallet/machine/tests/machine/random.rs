@@ -174,7 +174,11 @@ impl Run {
             for (_, call) in std::mem::take(&mut self.devices[d].sent) {
                 if let Call::Prove { intent, .. } | Call::Submit { intent, .. } = call {
                     let network = self.world.chain.genesis().network();
-                    self.kept.push(Intent::decode(&network, intent).unwrap());
+                    let intent = Intent::decode(&network, intent).unwrap();
+                    // Its notes may be in a lost block, and then no prover would take it.
+                    if !self.lost_blocks || intent.nullifiers().len() == 0 {
+                        self.kept.push(intent);
+                    }
                 }
             }
         }
