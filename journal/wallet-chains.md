@@ -44,3 +44,17 @@ run on a machine with a load of 70 on 32 cores, so take it as an upper bound.
 | A payment while it holds 300,000 notes | 400 µs | 1 |
 
 An idle wallet is 400 bytes, with nothing on the heap but a header that wallets can share.
+
+On real processes, each a single run on that machine, at a load of 60 to 110:
+
+| What | Result |
+|---|---|
+| `payout` of 100,000 rows, 2 timer provers of 64 slots | 5.1 s. In another run the wallet's own thread took 1.9 s of CPU |
+| `claim` of them | 5.8 s, and likewise 1.3 s |
+| `pay` of 1,000,000 from 300,000 notes of 1 and one of 5,000,000 | 14 s, most of it unsealing |
+| `restore` of 1,000 transactions over a 200 ms link (debug build, three runs) | 0.96 s and 860 KB |
+| 500 taps a second for 17 s on a pool for 320 proofs a second | 1.0005 submissions a tap, 0.04% of proofs wasted, none unpaid |
+| `slow-phones.toml` | None of 2,026 taps unpaid |
+
+Most of the CPU in the first three is X25519, on all cores. A page of the mailbox is asked for only once
+the last has been unsealed. Overlapping the two is the next thing to try.

@@ -23,7 +23,8 @@ or a notice.
   new chain overwrote it, and the next sync passed with a stale cursor.
 
 We first checked that mark only on a sync, a claim, a new subscription and after three lost
-connections. A random run then kept a subscription open through a restore, and the next page moved the mark.
+connections. But a subscription can stay open through a restore, and its next page then moves the mark
+and skips a note. We found that by wrongly blaming it for a failed random run, and a test now shows it.
 
 | Option | Cost |
 |---|---|

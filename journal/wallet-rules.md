@@ -40,14 +40,16 @@ missed, a failure on a proof from before the cancel, now has a test. The 40 rand
 
 ## What the random runs found
 
-The model found no fault in the rules. The random runs of the real machine found four in the code. None paid twice.
+The model found no fault in the rules. The random runs of the real machine found three in the code. None paid twice.
+After the fixes, 4,000 runs pass, and 3,000 more with a restore in the middle.
 
 | Fault | Fix |
 |---|---|
 | A queued claim made way for an order that was being paced, and was built and dropped without end | It is not built again before the order is |
 | A device's proof that was refused as "pool full" left its attempt with no call and no timer (1 run in 1,600) | It goes to the pool, and an assertion holds every attempt to having one or the other |
 | An order that lacked money asked for one header without pause while another check was waiting | Once for each order |
-| A subscription that outlived an unannounced restore skipped a note (1 run in 470) | See [wallet-lost-blocks.md](wallet-lost-blocks.md) |
+
+A fourth failure was the test's own: its gateway ordered an attempt whose note was in a lost block, which no prover would take.
 
 ## Deadlines on a clock that may be wrong
 
