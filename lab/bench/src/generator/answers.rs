@@ -60,8 +60,12 @@ impl Shard<'_> {
 
     fn count_bad_answer(&mut self, what: &dyn std::fmt::Display) {
         self.evidence.bad_answers += 1;
-        if self.evidence.bad_answers == 1 {
-            eprintln!("a wrong answer at {} ms: {what}", self.now);
+        if self.evidence.bad_answers.is_power_of_two() {
+            eprintln!(
+                "a wrong answer at {} ms: {:.900}",
+                self.now,
+                what.to_string()
+            );
         }
     }
 

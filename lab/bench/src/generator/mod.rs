@@ -41,7 +41,7 @@ type Inbox = mpsc::UnboundedSender<(Option<Ms>, Task)>;
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct Options {
-    /// Threads for phones [default: by the load, up to half the cores]
+    /// Threads for phones [default: by the load and the bursts]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1024))]
     shards: Option<u32>,
     /// Lose every datagram of the cold and listening phones, as some networks do.

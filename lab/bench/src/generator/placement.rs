@@ -10,11 +10,12 @@ use tally_proof::PROOF_TIME;
 
 use crate::{
     plan::Part,
-    workload::{FIRST_PHONE, WalletId, Workload},
+    workload::{Burst, FIRST_PHONE, WalletId, Workload},
 };
 
 /// Keeps a shard under about half a core: a payment with its claim takes it about 0.4 ms.
 const PAYMENTS_A_SHARD: f64 = 1200.0;
+const CLAIMS_A_SHARD: f64 = 2.0 * PAYMENTS_A_SHARD;
 const READS_A_PAYMENT_COSTS: f64 = 30.0;
 /// A phone that the pool turns away builds its transaction several times.
 const OVERLOAD_COST: f64 = 2.0;
@@ -39,7 +40,9 @@ impl Placement {
         let load = load * if overloaded { OVERLOAD_COST } else { 1.0 };
         let wanted = (load / f64::from(part.of) / PAYMENTS_A_SHARD).ceil() as u32;
         let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
-        let phone_shards = phone_shards.unwrap_or(wanted.clamp(1, cores.div_ceil(2)));
+        let steady = wanted.clamp(1, cores.div_ceil(2));
+        let for_rush = (claim_rush(workload) / f64::from(part.of) / CLAIMS_A_SHARD) as u32;
+        let phone_shards = phone_shards.unwrap_or((steady + for_rush).min(cores));
 
         let ranges = workload.payer_skew.iter().chain(&workload.payee_skew);
         let single = ranges
@@ -56,7 +59,9 @@ impl Placement {
                 loners.push(wallet);
             }
         }
-        let server_shards = phone_shards.div_ceil(PHONE_SHARDS_A_SERVER_SHARD);
+        let server_shards = steady
+            .min(phone_shards)
+            .div_ceil(PHONE_SHARDS_A_SERVER_SHARD);
         Self {
             part,
             phone_shards,
@@ -109,11 +114,36 @@ impl Placement {
     }
 }
 
+/// About the most claims a second that fall due from bursts. Those of one second land together.
+fn claim_rush(workload: &Workload) -> f64 {
+    let rate = |burst: &Burst| -> f64 {
+        let delays = workload.claim.iter().map(|delay| {
+            let spread_s = (delay.after_s.hi - delay.after_s.lo).max(burst.over_s);
+            delay.share * f64::from(burst.payments) / spread_s.max(PROOF_TIME.as_secs_f64())
+        });
+        delays.sum()
+    };
+    let around = |at_s: f64| {
+        let bursts = workload.bursts.iter();
+        let near = bursts.filter(|it| (it.at_s - 1.0..=it.at_s + it.over_s + 1.0).contains(&at_s));
+        near.map(rate).sum()
+    };
+    let starts = workload.bursts.iter().map(|burst| burst.at_s);
+    starts.map(around).fold(0.0, f64::max)
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    #[test]
+    fn payrolls_that_land_together_add_up_to_one_rush_of_claims() {
+        let text = "rate = [[0, 1], [60, 1]]\nclaim = [[0.5, 1, 3]]\n\
+                    bursts = [[5, 7, 4000, 0], [5.5, 8, 8000, 4], [30, 9, 6000, 0]]";
+        assert_eq!(claim_rush(&Workload::parse(text, &[]).unwrap()), 2000.0);
+    }
 
     #[test]
     fn every_wallet_has_a_slot_of_its_own_in_exactly_one_part() {

@@ -1,6 +1,11 @@
 //! One shard's event loop.
 
-use std::{collections::BTreeMap, iter::Peekable, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    iter::Peekable,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use foldhash::HashMap;
@@ -54,6 +59,16 @@ pub(super) enum Task {
     CloseApp(DeviceId),
 }
 
+impl Task {
+    /// A page of notes leads to unsealing them, and to building the claim.
+    fn is_chore(&self) -> bool {
+        match self {
+            Self::Deliver(reply) => matches!(reply.1, ReplyBody::Notes(_)),
+            task => matches!(task, Self::Claim(..)),
+        }
+    }
+}
+
 type Mail = UnboundedReceiver<(Option<Ms>, Task)>;
 
 pub(super) struct Shard<'a> {
@@ -72,6 +87,9 @@ pub(super) struct Shard<'a> {
     /// When a loner's wallet last finished a piece of work.
     worked_until: Ms,
     timers: BTreeMap<Ms, Vec<Task>>,
+    /// Phones' work on claims that is due, with since when. It gives way to all else, so that a
+    /// payroll's recipients do not hold up other phones in the generator.
+    chores: VecDeque<(Ms, Task)>,
     /// Latest first.
     taps: Vec<(Ms, PaymentId)>,
     reads: Peekable<Arrivals>,
@@ -140,6 +158,7 @@ impl<'a> Shard<'a> {
             now: 0,
             worked_until: 0,
             timers: BTreeMap::new(),
+            chores: VecDeque::new(),
             taps,
             reads: reads.peekable(),
             devices: (0..slots).map(|_| None).collect(),
@@ -206,7 +225,7 @@ impl<'a> Shard<'a> {
             let turn_end = clock.now() + LONGEST_TURN_MS;
             let mut idle = false;
             while !idle && self.now < turn_end {
-                idle = !self.run_earliest();
+                idle = !self.run_earliest() && !self.run_chore();
             }
             match idle {
                 true => clock.sleep_until(self.now + 1).await,
@@ -214,7 +233,13 @@ impl<'a> Shard<'a> {
             }
         }
         // What is still undone was late too, by however much the run has left to show.
-        if let Some(due) = self.next_due().filter(|&due| due < end) {
+        let undone = self
+            .chores
+            .front()
+            .map(|chore| chore.0)
+            .into_iter()
+            .chain(self.next_due());
+        if let Some(due) = undone.min().filter(|&due| due < end) {
             self.note_lateness(due, end - 1);
         }
         let beliefs = self.devices.iter().flatten().map(|device| Belief {
@@ -264,6 +289,10 @@ impl<'a> Shard<'a> {
         }
         let mut started = self.now;
         for task in self.timers.remove(&due).unwrap_or_default() {
+            if self.index < self.world.placement.phone_shards && task.is_chore() {
+                self.chores.push_back((due, task));
+                continue;
+            }
             self.read_clock();
             started = self.now;
             self.perform(due, task);
@@ -276,6 +305,15 @@ impl<'a> Shard<'a> {
         } else {
             self.note_lateness(due, started);
         }
+        true
+    }
+
+    fn run_chore(&mut self) -> bool {
+        let Some((due, task)) = self.chores.pop_front() else {
+            return false;
+        };
+        self.note_lateness(due, self.now);
+        self.perform(due, task);
         true
     }
 
