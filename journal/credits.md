@@ -20,8 +20,7 @@ reserve beyond them. So the leader refused batches, went on closing empty blocks
 Only the last was built. The two halves do different jobs. Holding back closes bounds the work under way at once,
 and means that a stall uses up no transaction's 60 blocks. The share then brings the blocks back to their interval.
 
-The share moves only after a block in which some stream used up its credit. A late block that was nearly empty
-shows a hiccup, not a limit, and shrinking on it would slow the recovery from that very hiccup. The aim is three
+The aim is three
 intervals and 50 ms from close to proof: a little more than the three blocks allow, so that the slowest stage
 always has the next block waiting.
 
@@ -35,13 +34,19 @@ in the second minute; the old one's is from a block's first entry, which adds up
 | Rule | 1 MB/s | 10 MB/s | 50 MB/s | 200 MB/s | 300 MB/s |
 |---|---|---|---|---|---|
 | Release 0.1.0 | 97%, 4.5 s | 97%, 4.5 s | 97%, 3.2 s | 100%, 0.9 s | 100%, 0.7 s |
-| Credits | 99.9%, 0.6 s | 99.9%, 0.46 s | 99.9%, 0.45 s | 99.6%, 0.45 s | 99.5%, 0.45 s |
+| Credits | 99.9%, 0.6 s | 99.9%, 0.44 s | 99.9%, 0.43 s | 99.8%, 0.43 s | 99.7%, 0.43 s |
 
 What no longer waits at the leader waits at the gateway, which can refuse a wallet before proving for it.
 
-## What we nearly got wrong
+## What we got wrong
 
-A new stream got a full share. A gateway whose batches are not stored tries another replica and sends them again,
+At first the share moved only after a block in which some stream had used up its credit, so that a hiccup would not
+shrink it. Then we held all three real disks to 1 MiB/s at 17,000 transactions a second. Nobody handed over, which is right,
+but only four blocks came in 19 s: three more had been filled to the old share before the first full one was proved.
+Now any late block shrinks the share to what that block showed, and an early one restores it and tops up the open block's credit at once.
+In the model, blocks are prompt again 7.5 s after such a drop, and after a stall of 3 s no gateway waits for credit beyond 0.14 s.
+
+A new stream also got a full share. A gateway whose batches are not stored tries another replica and sends them again,
 so in a stall each reconnection would have added 2 MiB of copies to the log: the loop of
 [batch-collapse.md](batch-collapse.md) again. We found it by reading the gateway's time-outs, not in a run. A stream that opens
 while closes wait now starts with no credit.

@@ -34,6 +34,19 @@ In virtual time, with zones 10 ms apart, the same for three replicas and five (`
 | Any of these on a follower, or on all | Never |
 | 20 minutes of pauses to 300 ms, syncs to 600 ms and lost packets, every few seconds on each | Never |
 
+On real processes, on a machine that was badly overloaded by other work, one run each:
+
+| Fault | Load | Result |
+|---|---|---|
+| The leader's syncs held to 1 MiB/s, by a preloaded library | 17,000 transactions/s, replicas alone | A new leader after 0.79 s, and after 0.72 s in a second run |
+| The same on all three | The same | No change of leader in 19 s |
+| `slow` on the leader | `tally bench` at 4,000 payments/s | Handed over. Receipts stalled for 638 ms at most |
+| `slow_link` on the leader | The same | Handed over in 0.36 s from the decision. The same longest stall |
+| `cut_from_leader` on a follower | The same | No change of leader. A longest stall of 332 ms |
+
+The benchmark called its own run invalid, since its generator ran late, and its audit found two answers late in the
+last seconds, when the generator was a second behind.
+
 ## Two things that the hand-over needed
 
 openraft's successor stands only once it holds the leader's whole log. On a thin link that is just what it cannot get.

@@ -1,11 +1,12 @@
 //! The one flow control: how many bytes each gateway may put into each block.
 //!
 //! Every stream gets the same share, so a busy gateway cannot crowd out a quiet one. The share
-//! follows the time that full blocks take to get their proofs. That spans the log, the network and
+//! follows the time that blocks take to get their proofs. That spans the log, the network and
 //! a majority's ledgers, so whichever of them is slowest sets the pace, and no one disk does.
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    mem,
     time::Duration,
 };
 
@@ -28,10 +29,10 @@ pub struct NoCredit;
 #[derive(Debug)]
 pub struct Admission {
     shortest_interval: Duration,
+    /// The open block's.
+    interval: Duration,
     share: u64,
     streams: BTreeMap<StreamId, Stream>,
-    /// The open block's share, and its interval.
-    open: (u64, Duration),
     unproved: VecDeque<Closed>,
 }
 
@@ -40,6 +41,8 @@ pub struct Admission {
 struct Stream {
     received: u64,
     received_at_close: u64,
+    /// The open block's share counts from here.
+    base: u64,
     credit: u64,
 }
 
@@ -47,10 +50,9 @@ struct Stream {
 struct Closed {
     height: u64,
     at: Duration,
-    share: u64,
     interval: Duration,
-    /// Only a block in which some stream used up its credit shows what the ledger can take.
-    is_full: bool,
+    /// The most that one stream put into it, scaled to the shortest interval.
+    used_share: f64,
     busy_streams: u64,
 }
 
@@ -58,9 +60,9 @@ impl Admission {
     pub fn new(shortest_interval: Duration, interval: Duration) -> Self {
         Self {
             shortest_interval,
+            interval,
             share: FIRST_SHARE,
             streams: BTreeMap::new(),
-            open: (FIRST_SHARE, interval),
             unproved: VecDeque::new(),
         }
     }
@@ -98,44 +100,61 @@ impl Admission {
 
     /// Renews every credit. The block after `height` will be open for `next_interval`.
     pub fn handle_closed(&mut self, now: Duration, height: u64, next_interval: Duration) {
-        let (share, interval) = std::mem::replace(&mut self.open, (self.share, next_interval));
-        let (mut is_full, mut busy_streams, allowance) = (false, 0, self.allowance());
+        let (mut most, mut busy_streams) = (0, 0);
         for stream in self.streams.values_mut() {
-            is_full |= stream.received >= stream.credit.max(1);
-            busy_streams += u64::from(stream.received > stream.received_at_close);
-            stream.received_at_close = stream.received;
+            let used =
+                stream.received - mem::replace(&mut stream.received_at_close, stream.received);
+            (most, busy_streams) = (most.max(used), busy_streams + u64::from(used > 0));
             // What a long entry took beyond its credit comes out of the next.
-            let used = stream.received.min(stream.credit);
-            stream.credit = stream.credit.max(used + allowance);
+            stream.base = stream.received.min(stream.credit);
         }
         self.unproved.push_back(Closed {
             height,
             at: now,
-            share,
-            interval,
-            is_full,
+            interval: self.interval,
+            used_share: most as f64 / self.stretch(),
             busy_streams,
         });
+        self.interval = next_interval;
+        self.raise_credits();
     }
 
-    /// A majority has signed every block up to `height`.
-    pub fn handle_proved(&mut self, now: Duration, height: u64) {
+    /// A majority has signed every block up to `height`. True if that raises the credits.
+    pub fn handle_proved(&mut self, now: Duration, height: u64) -> bool {
+        let before = self.share;
         while let Some(block) = self.unproved.pop_front_if(|block| block.height <= height) {
-            if block.is_full {
-                // Just enough that closes wait for proofs, so that the slowest stage never idles.
-                let wanted = block.interval * MAX_UNPROVED_BLOCKS as u32 + HICCUP / 2;
-                let factor = wanted.div_duration_f64(now - block.at).clamp(0.25, 2.0);
-                let most = MAX_BLOCK_BYTES / block.busy_streams.max(1);
-                self.share = ((block.share as f64 * factor) as u64)
-                    .min(most)
-                    .max(LEAST_SHARE);
-            }
+            // Just enough that closes wait for proofs, so that the slowest stage never idles.
+            let wanted = block.interval * MAX_UNPROVED_BLOCKS as u32 + HICCUP / 2;
+            let factor = wanted.div_duration_f64(now - block.at);
+            let fitting = (block.used_share * factor.min(2.0)) as u64;
+            let recovered = FIRST_SHARE.min((self.share as f64 * factor) as u64);
+            let share = match factor {
+                ..1.0 => self.share.min(fitting),
+                // Far from any limit, so it forgets a hiccup even if nobody uses the share.
+                2.0.. => self.share.max(fitting).max(recovered),
+                _ => self.share.max(fitting),
+            };
+            let most = MAX_BLOCK_BYTES / block.busy_streams.max(1);
+            self.share = share.min(most).max(LEAST_SHARE);
+        }
+        if self.share > before {
+            self.raise_credits();
+        }
+        self.share > before
+    }
+
+    fn raise_credits(&mut self) {
+        let allowance = self.allowance();
+        for stream in self.streams.values_mut() {
+            stream.credit = stream.credit.max(stream.base + allowance);
         }
     }
 
     fn allowance(&self) -> u64 {
-        let (share, interval) = self.open;
-        let stretch = interval.div_duration_f64(self.shortest_interval);
-        ((share as f64 * stretch) as u64).min(MAX_BLOCK_BYTES)
+        ((self.share as f64 * self.stretch()) as u64).min(MAX_BLOCK_BYTES)
+    }
+
+    fn stretch(&self) -> f64 {
+        self.interval.div_duration_f64(self.shortest_interval)
     }
 }

@@ -135,7 +135,9 @@ impl Sequencer {
 
     /// A majority has signed every block up to `height`, whether or not this replica has.
     pub fn handle_proved(&mut self, now: Duration, height: u64) {
-        self.admission.handle_proved(now, height);
+        if self.admission.handle_proved(now, height) {
+            self.owed.extend(self.streams.keys());
+        }
     }
 
     /// This replica's own ledger has come this far.

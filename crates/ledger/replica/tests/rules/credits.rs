@@ -71,16 +71,20 @@ struct Outcome {
     longest_wait: Duration,
     /// Bytes for each millisecond.
     taken: Vec<f64>,
+    /// The last time that a block's proof took over a second, and that a gateway had to wait.
+    last_late: Duration,
+    last_held: Duration,
 }
 
 /// Gateways offer so many bytes each millisecond to a ledger that takes `capacity`.
-fn run(capacity: usize, offers: &[usize]) -> Outcome {
+fn run(capacity: impl Fn(Duration) -> usize, offers: &[usize]) -> Outcome {
     const RUN_MS: u64 = 120_000;
     let mut leader = Leader::new(offers.len() as u64, true);
     let (mut waiting, mut sent) = (vec![0; offers.len()], vec![0; offers.len()]);
     // For each unproved block: the bytes left to apply, and when it was closed.
     let (mut closed, mut open) = (VecDeque::new(), 0);
     let (mut busy_ms, mut longest_wait) = (0, ms(0));
+    let (mut last_late, mut last_held) = (ms(0), ms(0));
     for now in (1..=RUN_MS).map(ms) {
         for (id, offer) in offers.iter().enumerate() {
             waiting[id] += offer;
@@ -90,6 +94,9 @@ fn run(capacity: usize, offers: &[usize]) -> Outcome {
                 sent[id] += ENTRY_BYTES as u64;
             }
         }
+        if waiting.iter().any(|bytes| *bytes >= ENTRY_BYTES) {
+            last_held = now;
+        }
         let (batches, close) = leader.poll(now);
         leader.sequencer.handle_stored();
         open += batches * ENTRY_BYTES;
@@ -98,18 +105,23 @@ fn run(capacity: usize, offers: &[usize]) -> Outcome {
         }
         while let Some((_, since)) = closed.pop_front_if(|(left, _)| *left == 0) {
             leader.prove(now, true);
+            if now - since > ms(1000) {
+                last_late = now;
+            }
             if now > ms(RUN_MS / 2) {
                 longest_wait = longest_wait.max(now - since);
             }
         }
         if let Some((left, _)) = closed.front_mut() {
-            *left = left.saturating_sub(capacity);
+            *left = left.saturating_sub(capacity(now));
             busy_ms += 1;
         }
     }
     Outcome {
         busy: f64::from(busy_ms) / RUN_MS as f64,
         longest_wait,
+        last_late,
+        last_held,
         taken: sent.iter().map(|it| *it as f64 / RUN_MS as f64).collect(),
     }
 }
@@ -118,7 +130,7 @@ fn run(capacity: usize, offers: &[usize]) -> Outcome {
 fn offered_three_times_its_capacity_the_ledger_stays_busy_and_blocks_stay_prompt() {
     for megabytes_per_s in [1, 10, 50, 100, 150, 200, 250, 300] {
         let capacity = megabytes_per_s * 1000;
-        let outcome = run(capacity, &[capacity; 3]);
+        let outcome = run(|_| capacity, &[capacity; 3]);
         println!(
             "{megabytes_per_s} MB/s: {} {:?}",
             outcome.busy, outcome.longest_wait
@@ -130,9 +142,23 @@ fn offered_three_times_its_capacity_the_ledger_stays_busy_and_blocks_stay_prompt
 
 #[test]
 fn a_flood_takes_nothing_from_a_quiet_gateway_and_two_floods_get_the_same() {
-    let taken = run(50_000, &[5000, 40_000, 400_000]).taken;
+    let taken = run(|_| 50_000, &[5000, 40_000, 400_000]).taken;
     assert!(taken[0] > 4990.0, "{taken:?}");
     assert!((taken[1] / taken[2] - 1.0).abs() < 0.02, "{taken:?}");
+}
+
+#[test]
+fn shares_follow_a_sudden_slowdown_and_do_not_outlast_a_hiccup() {
+    let peak = [3500; 2];
+    let slowed = run(|now| if now < ms(10_000) { 100_000 } else { 1000 }, &peak);
+    println!("slowed: {:?}", slowed.last_late);
+    assert!(slowed.last_late < ms(19_000));
+    for stall in [500, 1000, 3000] {
+        let stands = ms(10_000)..ms(10_000 + stall);
+        let outcome = run(|now| 100_000 * usize::from(!stands.contains(&now)), &peak);
+        println!("stall: {:?}", outcome.last_held.saturating_sub(stands.end));
+        assert!(outcome.last_held < stands.end + ms(300 + stall / 5));
+    }
 }
 
 #[test]
