@@ -70,3 +70,7 @@ A wiped replica behind 250 kB/s stayed at height 0. The cause was the links' kee
 data: with it loosened, the test passed in 22 s. Beside that, an append's deadline now grows with its size, and entries wait until their
 stream is open, so that a failed attempt leaves nothing in the next one's way. A checkpoint's file that breaks off
 is still fetched again from its start.
+
+The alarm for a replica that gets nowhere first took any step as progress, even while the chain ran away. It now asks whether
+the gap is smaller than it was. We changed that when its test failed, and it was a wrong guess at the cause: a new wait at the
+start, for the peers' word on lost disks, had a status of its own with no alarm. Both are mended.

@@ -42,7 +42,7 @@ pub struct Status {
     pub leading: bool,
     /// The gate is open, and the machine holds everything that was committed before the start.
     pub caught_up: bool,
-    /// How much of peers' checkpoints has arrived since the start.
+    /// How much of peers' checkpoints has arrived since the start, without what came twice.
     pub fetched_bytes: u64,
     /// Damage that was repaired at the start, which an operator should hear of.
     pub alarms: Vec<String>,

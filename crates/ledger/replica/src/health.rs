@@ -202,7 +202,11 @@ impl Health {
 
     fn stall(&self, ready: bool, fetched_bytes: u64, missing: u64) -> Option<String> {
         let (now, height) = (self.now(), self.height());
-        let behind = |blocks, bytes_done| Behind { blocks, bytes_done };
+        let behind = |blocks, fetched_bytes| Behind {
+            blocks,
+            height,
+            fetched_bytes,
+        };
         let lag = self.proved.borrow().saturating_sub(height);
         let [tip, old_blocks] = &mut *self.stalls.lock();
         let tip = tip.handle_look(now, (!ready).then(|| behind(lag, fetched_bytes)));
@@ -212,9 +216,14 @@ impl Health {
             (_, true) => format!("lacks {missing} old blocks"),
             _ => return None,
         };
-        Some(format!(
-            "this replica {what}, and has made no progress for over {STALLED_AFTER:?}: \
-             check the other replicas, its links to them and its disk"
-        ))
+        Some(stalled(&what))
     }
+}
+
+/// The alarm of a replica that `what`, and gets nowhere.
+pub fn stalled(what: &str) -> String {
+    format!(
+        "this replica {what}, and has made no progress for over {STALLED_AFTER:?}: \
+         check the other replicas, its links to them and its disk"
+    )
 }

@@ -8,6 +8,7 @@ use std::{
     fs, io,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Instant,
 };
 
 use anyhow::{Context, Result};
@@ -32,7 +33,12 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 use tonic::{Code, Request, Response, Status, transport::Channel};
 
-use crate::{health::Health, peers, storage};
+use crate::{
+    health::{Health, stalled},
+    peers,
+    rules::STALLED_AFTER,
+    storage,
+};
 
 pub const CALLERS: &[Role] = &[Role::Replica, Role::Operator];
 const WHAT_TO_DO: &str = "most replicas have restored or empty disks, so committed blocks may be \
@@ -145,6 +151,7 @@ impl Restore {
     }
 
     async fn ask_until_allowed(&self, peers: &[(usize, Channel)]) {
+        let began = Instant::now();
         loop {
             let answers = join_all(peers.iter().map(|(_, channel)| ask(channel))).await;
             let own = self.disk();
@@ -168,7 +175,8 @@ impl Restore {
                 }
                 .to_owned(),
                 waiting_for: silent.map(|((index, _), _)| *index as u32).collect(),
-                alarm: alarm.map(str::to_owned),
+                alarm: (alarm.map(str::to_owned))
+                    .or_else(|| (began.elapsed() > STALLED_AFTER).then(|| stalled("is silent"))),
                 ..NodeStatus::default()
             };
             status::publish(move || waiting.clone());

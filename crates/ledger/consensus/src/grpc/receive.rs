@@ -12,7 +12,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use prost::Message;
 use tokio::sync::{Mutex, OwnedMutexGuard, mpsc};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -39,7 +38,8 @@ pub fn clear_staging(log_folder: &Path) -> io::Result<()> {
 #[derive(Clone)]
 pub struct Staging {
     folder: Arc<Mutex<PathBuf>>,
-    fetched_bytes: Arc<AtomicU64>,
+    /// Bytes in files that arrived whole, and the most that those and a part of one have come to.
+    fetched_bytes: Arc<[AtomicU64; 2]>,
 }
 
 impl Staging {
@@ -51,7 +51,7 @@ impl Staging {
     }
 
     pub fn fetched_bytes(&self) -> u64 {
-        self.fetched_bytes.load(Relaxed)
+        self.fetched_bytes[1].load(Relaxed)
     }
 
     pub async fn fetch(self, mut client: Client, own: Vec<PathBuf>) -> anyhow::Result<Staged> {
@@ -71,11 +71,17 @@ impl Staging {
                 folder,
             )
         });
+        let [whole, most] = &*self.fetched_bytes;
+        let mut fetched = whole.load(Relaxed);
         while let Some(part) = timeout(PART_TIMEOUT, incoming.message())
             .await?
             .map_err(brief)?
         {
-            (self.fetched_bytes).fetch_add(part.encoded_len() as u64, Relaxed);
+            match &part.kind {
+                Some(Kind::Data(data)) => fetched += data.len() as u64,
+                _ => whole.store(fetched, Relaxed),
+            }
+            most.fetch_max(fetched, Relaxed);
             if parts
                 .send(part.kind.context("an empty part")?)
                 .await
