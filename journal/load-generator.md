@@ -48,6 +48,7 @@ moment could draw the same node, and that a follower's fault could fall on the l
 **Sharing connections had a cost that we missed.** In a run of the evening peak on 14 machines (90541b3), the
 generator never recovered from a stall of 18 s: it stayed near 9,500 transactions/s with the pool half idle, and the
 gateways counted 18.6 million refusals for passing a connection's limit of 50,000 calls a second. Real phones have a
-connection each. With 16 shards, and so more connections, the same program recovered. A shard now moves on to another
-connection after 25,000 calls in a second. We could not reproduce the collapse on a small scale: with one shard at 2,000
+connection each. With 16 shards, and so more connections, the same program recovered. A shard then moved on to another
+connection after 25,000 calls in a second. Version 2's gateway reads a busy connection more slowly and refuses nothing, so
+a shard has one client again. We could not reproduce the collapse on a small scale: with one shard at 2,000
 payments/s and the same stall, the old generator and the new both recovered, with clean audits.

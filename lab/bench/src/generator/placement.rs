@@ -40,7 +40,7 @@ impl Placement {
         let load = load * if overloaded { OVERLOAD_COST } else { 1.0 };
         let wanted = (load / f64::from(part.of) / PAYMENTS_A_SHARD).ceil() as u32;
         let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
-        let steady = wanted.clamp(1, cores.div_ceil(2));
+        let steady = wanted.clamp(1, (cores * 3).div_ceil(4));
         let for_rush = (claim_rush(workload) / f64::from(part.of) / CLAIMS_A_SHARD) as u32;
         let phone_shards = phone_shards.unwrap_or((steady + for_rush).min(cores));
 
