@@ -72,10 +72,15 @@ fn measure(dir: &Path, blocks: u64) -> Result<()> {
             .unwrap_or_default()
     );
 
+    time_reads(&index, end)?;
     drop(index);
     let reopening = Instant::now();
     let index = open(dir, &network)?;
     println!("reopened in {:.1?}", reopening.elapsed());
+    time_reads(&index, end)
+}
+
+fn time_reads(index: &Archive, end: u64) -> Result<()> {
     for (name, from) in [
         ("all history", 0),
         ("the last second", end.saturating_sub(4 * NOTES)),

@@ -8,6 +8,7 @@
 
 mod run;
 mod run_file;
+mod sieve;
 
 use std::{
     cmp::Reverse,
@@ -23,6 +24,7 @@ use rangemap::RangeSet;
 use run::{Extent, Row, Rows};
 pub use run::{LANDMARK_NONCES, Run};
 use run_file::RunFile;
+use sieve::Sieve;
 use tally_protocol::{AccountId, Tag};
 
 use crate::{ReadError, files, store::DamageLog};
@@ -68,8 +70,12 @@ impl Mailbox {
                 file.delete()?;
             } else {
                 covered_to = extent.heights.end;
-                let rows = Rows::Disk(file);
-                runs.push(Arc::new(Run { extent, rows }));
+                let (rows, sieve) = (Rows::Disk(file), Sieve::default());
+                runs.push(Arc::new(Run {
+                    extent,
+                    rows,
+                    sieve,
+                }));
             }
         }
         Ok(Self {
@@ -121,7 +127,9 @@ impl Mailbox {
                 }
                 Ok(())
             };
-            search().map_err(|error| self.judge(run, error))?;
+            if run.sieve.passes(end) {
+                search().map_err(|error| self.judge(run, error))?;
+            }
             (next, next_height) = (run.extent.positions.end, run.extent.heights.end);
         }
         if next < positions.end && found.len() < limit {
@@ -142,8 +150,9 @@ impl Mailbox {
     ) -> Result<Option<u64>, ReadError> {
         let runs = self.runs();
         let [from, to] = [0, last].map(|height| Row::landmark(account, nonce, height));
-        let may_list =
-            |run: &&Arc<Run>| run.extent.landmarks > 0 && run.extent.heights.start <= last;
+        let may_list = |run: &&Arc<Run>| {
+            run.extent.landmarks > 0 && run.sieve.passes(from) && run.extent.heights.start <= last
+        };
         for run in runs.iter().rev().filter(may_list) {
             let judge = |error| self.judge(run, error);
             for row in run.rows_from(from).map_err(judge)? {
@@ -208,8 +217,17 @@ impl Mailbox {
             true => Err(io::ErrorKind::Interrupted.into()),
             false => row,
         });
+        let mut sieve = Sieve::for_rows(extent.rows());
+        let rows = rows.map(|row| row.inspect(|row| sieve.insert(*row)));
         let rows = Rows::Disk(RunFile::write(&self.dir, &extent, rows)?);
-        self.replace(runs, Run { extent, rows });
+        self.replace(
+            runs,
+            Run {
+                extent,
+                rows,
+                sieve,
+            },
+        );
         runs.iter().for_each(|run| delete(run));
         Ok(())
     }

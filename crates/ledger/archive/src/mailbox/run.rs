@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Either;
 use tally_protocol::{AccountId, FIRST_VERSION, Header, Tag};
 
-use super::run_file::RunFile;
+use super::{Sieve, run_file::RunFile};
 
 /// A transaction of a version 2 block is a landmark if its nonce is a multiple of this.
 pub const LANDMARK_NONCES: u64 = 32;
@@ -26,6 +26,10 @@ impl Row {
     pub fn landmark(account: &AccountId, nonce: u64, height: u64) -> Self {
         let start = u64::from_be_bytes(account.0.as_chunks().0[0]);
         Self::new(Tag((start ^ nonce).to_be_bytes()), LANDMARK | height)
+    }
+
+    pub fn tag_bits(self) -> u64 {
+        (self.0 >> 64) as u64
     }
 
     pub fn landmark_height(self) -> u64 {
@@ -76,6 +80,7 @@ impl Extent {
 pub struct Run {
     pub extent: Extent,
     pub rows: Rows,
+    pub sieve: Sieve,
 }
 
 pub enum Rows {
@@ -99,6 +104,8 @@ impl Run {
             rows.extend(landmarks.map(|(id, nonce)| Row::landmark(&id, nonce, header.height)));
         }
         rows.sort_unstable();
+        let mut sieve = Sieve::for_rows(rows.len() as u64);
+        rows.iter().for_each(|row| sieve.insert(*row));
         Self {
             extent: Extent {
                 heights: header.height..header.height + 1,
@@ -106,6 +113,7 @@ impl Run {
                 landmarks: (rows.len() - notes) as u64,
             },
             rows: Rows::Memory(rows),
+            sieve,
         }
     }
 
