@@ -3,6 +3,7 @@
 
 pub mod datagram;
 pub mod frames;
+pub mod gather;
 mod refusal;
 mod request;
 mod response;

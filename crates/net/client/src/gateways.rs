@@ -56,6 +56,7 @@ pub(crate) struct Memory {
     learned: Learned,
     changed: bool,
     round_trip: RoundTrip,
+    least_round_trip: Option<Duration>,
 }
 
 impl Memory {
@@ -70,6 +71,7 @@ impl Memory {
         Self {
             learned,
             changed: false,
+            least_round_trip: None,
             round_trip: RoundTrip::guess(round_trip),
         }
     }
@@ -104,7 +106,12 @@ impl Memory {
         (self.learned.round_trip_ms).map(|_| self.round_trip.smoothed())
     }
 
+    pub fn least_round_trip(&self) -> Option<Duration> {
+        self.least_round_trip
+    }
+
     pub fn observe(&mut self, sample: Duration) {
+        self.least_round_trip = Some(self.least_round_trip.unwrap_or(sample).min(sample));
         let usual = self.round_trip.smoothed();
         if !(usual / 4..=usual * 4).contains(&sample) {
             // The network has changed, or a pause has begun or ended. Smoothing would take too long.

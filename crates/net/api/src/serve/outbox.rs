@@ -7,7 +7,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    task::{Context, Poll, Waker},
+    task::{Context, Poll, Waker, ready},
 };
 
 use bytes::Bytes;
@@ -18,6 +18,7 @@ use super::{CallerId, Connection, ConnectionId, Responder, Route, Slot};
 use crate::{
     Refusal, ReplyBody,
     frames::{FULL_MESSAGE_BYTES, PING, Writer},
+    gather::Gatherer,
     pb,
 };
 
@@ -34,6 +35,9 @@ struct State {
     awaited: BTreeSet<Slot>,
     full: VecDeque<Bytes>,
     filling: Writer,
+    /// The replies in `filling`.
+    replies: usize,
+    gatherer: Gatherer,
     pings: usize,
     /// Goes out with the first reply.
     datagram_key: Option<SealingKey>,
@@ -105,14 +109,21 @@ impl Outbox {
         state.full.clear();
     }
 
-    /// Each message holds whatever was ready when the transport asked, so packing adds no delay.
+    /// Each message holds whatever was ready when the transport asked.
     pub fn poll_message(&self, context: &mut Context<'_>) -> Poll<Option<Bytes>> {
         let state = &mut *self.state.lock();
         if state.pings > 0 {
             state.pings -= 1;
             return Poll::Ready(Some(Bytes::from_static(PING)));
         }
-        match state.full.pop_front().or_else(|| self.take_filling(state)) {
+        if let Some(message) = state.full.pop_front() {
+            return Poll::Ready(Some(message));
+        }
+        ready!(state.gatherer.poll_ready(context));
+        if !state.filling.is_empty() {
+            state.gatherer.wrote(state.replies, state.filling.len());
+        }
+        match self.take_filling(state) {
             None if !(state.no_more_calls && state.awaited.is_empty()) => {
                 state.writer = Some(context.waker().clone());
                 Poll::Pending
@@ -135,6 +146,7 @@ impl Outbox {
             state.filling.datagram_key(&key);
         }
         state.filling.push(&pb::Reply { id, body });
+        state.replies += 1;
         self.connection.add_unread(state.filling.len() - before);
         if state.filling.len() >= FULL_MESSAGE_BYTES {
             self.finish_message(state);
@@ -147,6 +159,7 @@ impl Outbox {
     }
 
     fn take_filling(&self, state: &mut State) -> Option<Bytes> {
+        state.replies = 0;
         let message = mem::take(&mut state.filling).finish();
         (!message.is_empty()).then(|| self.connection.until_sent(message))
     }

@@ -199,7 +199,7 @@ impl Shared {
 
     fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
-        let (result, waker) = (change(&mut state), state.waker.take());
+        let (result, waker) = (change(&mut state), state.take_waker());
         self.publish(&state);
         drop(state);
         waker.inspect(|waker| waker.wake_by_ref());
@@ -309,12 +309,18 @@ impl Shared {
 
     fn check(&self) -> Verdict {
         let (now, round_trip) = (Instant::now(), self.memory.lock().round_trip());
+        // An overloaded server is slow to answer pings too, which must not excuse it. A phone's
+        // round trip does change.
+        let on_the_way = match self.memory.lock().least_round_trip() {
+            Some(least) if !self.on_demand => 2 * least,
+            _ => round_trip.late_after(),
+        };
         let (verdict, late, failed) = self.change(|state| {
             let is_owed = state.is_owed();
             let verdict = state.liveness.check(now, is_owed, round_trip);
             match verdict {
                 Verdict::Late => (verdict, state.errands(), state.give_up_direct_calls()),
-                Verdict::Waiting => (verdict, state.overdue(now, round_trip), Vec::new()),
+                Verdict::Waiting => (verdict, state.overdue(now, on_the_way), Vec::new()),
                 Verdict::Idle | Verdict::Dead => (verdict, Vec::new(), Vec::new()),
             }
         });

@@ -13,6 +13,7 @@ use std::{
 use tally_api::{
     Refusal, ReplyBody,
     frames::{FILLER, Frame, Item, Items, PING, Reader, decode_reply},
+    gather::Gatherer,
 };
 use tally_timing::PHONE_ROUND_TRIP;
 use tokio::{
@@ -42,6 +43,7 @@ pub(super) async fn run(link: &Shared) -> io::Error {
         reader: Reader::default(),
         writing: Vec::new(),
         written: 0,
+        gatherer: Gatherer::default(),
     };
     let Err(error) = poll_fn(|context| session.poll(context)).await;
     error
@@ -106,6 +108,7 @@ struct Session<'a> {
     reader: Reader,
     writing: Vec<u8>,
     written: usize,
+    gatherer: Gatherer,
 }
 
 impl Session<'_> {
@@ -124,7 +127,13 @@ impl Session<'_> {
         }
         (self.writing, self.written) = (Vec::new(), 0);
         ready!(Pin::new(&mut self.wire).poll_flush(context))?;
+        let is_gathering = self.gatherer.poll_ready(context).is_pending();
         let mut state = self.link.state.lock();
+        (state.is_gathering, state.is_writing) = (is_gathering, false);
+        if is_gathering {
+            return Poll::Pending;
+        }
+        let calls = state.unwritten.len();
         let (ping, message) = (
             state.liveness.take_ping(Instant::now()),
             state.take_message(),
@@ -136,6 +145,7 @@ impl Session<'_> {
         }
         drop(state);
         self.writing = message.map(|encode| encode()).unwrap_or_default();
+        self.gatherer.wrote(calls, self.writing.len());
         if ping {
             self.writing.splice(..0, PING.iter().copied());
         }

@@ -8,7 +8,7 @@ use tally_api::{
     pb,
 };
 use tally_protocol::SealingKey;
-use tally_timing::{HICCUP, RoundTrip, SLOWEST_ROUND_TRIP, STALL};
+use tally_timing::{HICCUP, SLOWEST_ROUND_TRIP, STALL};
 use tokio::{task::AbortHandle, time::Instant};
 
 use super::{Patience, SILENT, liveness::Liveness};
@@ -94,6 +94,8 @@ pub(super) struct State {
     pub is_open: bool,
     /// Part of a message is still to be written.
     pub is_writing: bool,
+    /// The session will look for new calls in a moment, and need not be woken for them.
+    pub is_gathering: bool,
     pub failure: Option<String>,
     pub failures: u32,
     pub retry_at: Instant,
@@ -129,6 +131,7 @@ impl State {
             liveness: Liveness::new(patience),
             is_open: false,
             is_writing: false,
+            is_gathering: false,
             failure: None,
             failures: 0,
             retry_at: Instant::now(),
@@ -147,6 +150,10 @@ impl State {
             datagram_heard_at: None,
             connected_in: None,
         }
+    }
+
+    pub fn take_waker(&mut self) -> Option<Waker> {
+        self.waker.take_if(|_| !self.is_gathering)
     }
 
     pub fn admit(
@@ -299,13 +306,13 @@ impl State {
 
     /// Small payments that a live server has held for too long, each once. Time in which the link
     /// was busy with a large message does not count.
-    pub fn overdue(&mut self, now: Instant, round_trip: RoundTrip) -> Vec<OnErrand> {
+    pub fn overdue(&mut self, now: Instant, on_the_way: Duration) -> Vec<OnErrand> {
         let excused = self.liveness.is_in_transfer() || !self.liveness.is_greeted;
         let mut overdue = Vec::new();
         for (&id, flight) in self.flights.range_mut(self.first_in_time..) {
             if excused {
                 flight.since = now.min(flight.since + self.patience.check_period());
-            } else if now - flight.since < PAYMENT_TIME + round_trip.late_after() {
+            } else if now - flight.since < PAYMENT_TIME + on_the_way {
                 break;
             } else {
                 self.first_in_time = id + 1;
@@ -355,6 +362,7 @@ impl State {
     /// Forgets the session. After a failure, it returns every caller.
     pub fn close(&mut self, failure: Option<&str>) -> Vec<Caller> {
         (self.is_open, self.is_writing, self.has_datagrams) = (false, false, false);
+        self.is_gathering = false;
         self.liveness = Liveness::new(self.patience);
         self.cancels.clear();
         let Some(failure) = failure else {
