@@ -70,9 +70,9 @@ struct Args {
     /// Phones met the block on their last visit too.
     #[arg(long, requires = "block_udp")]
     remembers: bool,
-    #[arg(long, default_value_t = 5000)]
+    #[arg(long, default_value_t = 4000)]
     phones: usize,
-    #[arg(long, default_value_t = 500)]
+    #[arg(long, default_value_t = 100)]
     per_second: u32,
 }
 
