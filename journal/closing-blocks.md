@@ -35,7 +35,14 @@ every payment for a minute. Hence these rules.
 - **A promise that a replica cannot recall counts as the longest.** A checkpoint holds only its own header, so a new
   leader reads the other 59 from its archive. Only one that has just installed a peer's checkpoint may lack them.
 
-`fixed_interval = true` in a replica's settings turns stretching off, for the comparison.
+`tally bench workloads/slow-phones.toml`, one valid run each with a clean audit, side by side:
+
+| Interval | Taps unpaid, of 2,026 | Median wait |
+|---|---|---|
+| Fixed at 125 ms (`--setting replica.fixed_interval=true`) | 40.6% | 38.3 s |
+| **Stretching** | None | 8.5 s |
+
+We did not measure what stretching adds to the wait in a surge.
 
 ## No thread of its own
 

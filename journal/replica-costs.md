@@ -32,6 +32,10 @@ now says how long the block stays open.
 In the quietest run, before the syncs were made parallel, a close reached the subscriber after a median of 11.3 ms: about 5 to
 commit and 6 in the ledger.
 
+With the real gateways, which now use that, the ledger's faster trees and four runtime threads, the three replicas took 122 µs
+for each transaction at 0.4 of the evening peak. That was one run on the overloaded machine, and invalid for latency. Two thirds of it is
+the runtime, which also answers the reads. At 50 transactions a second each replica takes about 0.07 cores.
+
 ## Not built
 
 | Idea | Why not |

@@ -47,6 +47,9 @@ On real processes, on a machine that was badly overloaded by other work, one run
 The benchmark called its own run invalid, since its generator ran late, and its audit found two answers late in the
 last seconds, when the generator was a second behind.
 
+Dead machines are still left in time. In `faults.toml` at 0.03 of its rate and a fifth of its length, the longest stall was 525 ms with three
+replicas and 477 ms with five, with every tap paid and clean audits.
+
 ## Two things that the hand-over needed
 
 openraft's successor stands only once it holds the leader's whole log. On a thin link that is just what it cannot get.

@@ -13,7 +13,7 @@ pub(crate) const MAX_REPLICAS: u32 = 5;
 
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(50);
 /// A follower backs its leader for this long after hearing from it: eight heartbeats, which rides
-/// out a busy machine and still leaves time to seal a block within a second of the last one.
+/// out a busy machine and still leaves time to close a block within a second of the last one.
 pub(crate) const LEASE: Duration = Duration::from_millis(400);
 /// After this long without word, a leader counts as gone: every follower has had its turn.
 pub(crate) const LEADER_SILENCE: Duration = Duration::from_millis(600);
