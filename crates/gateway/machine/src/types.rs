@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use tally_api::{Call, Refusal, ReplyBody, Request, pb};
 use tally_pool_link::Command;
-use tally_protocol::{Credential, Genesis, Intent, NetworkId, SigningKey};
+use tally_protocol::{Credential, Genesis, Intent, NetworkId, SigningKey, Transaction};
 
-use crate::{Read, Receipts, Trouble, Unfit, Verification};
+use crate::{Read, Receipts, Trouble, Unfit, Verification, jobs::Unverified, placed::Placed};
 
 pub struct Config {
     pub genesis: Genesis,
@@ -42,22 +42,43 @@ impl Client {
 #[derive(Debug, Clone)]
 pub struct Decoded {
     pub(crate) request: Request,
-    pub(crate) intent: Option<Intent>,
+    /// A transaction's has been moved here from the request.
+    pub(crate) intent: Option<Placed>,
+    pub(crate) unverified: Option<Box<Unverified>>,
     /// The protocol version that the caller speaks.
     pub(crate) version: u32,
 }
 
 impl Decoded {
-    pub fn new(network: &NetworkId, request: Request, version: u32) -> Result<Self, Refusal> {
-        let intent = match &request.call {
-            Call::Outcome { intent, .. }
-            | Call::Submit { intent, .. }
-            | Call::Prove { intent, .. } => Some(Intent::decode(network, intent.clone())?),
+    pub fn new(network: &NetworkId, mut request: Request, version: u32) -> Result<Self, Refusal> {
+        let bytes = match &mut request.call {
+            Call::Outcome { intent, .. } => Some(intent.clone()),
+            Call::Submit { intent, .. } | Call::Prove { intent, .. } => {
+                Some(std::mem::take(intent))
+            }
+            _ => None,
+        };
+        let intent = bytes
+            .map(|bytes| Intent::decode(network, bytes))
+            .transpose()?;
+        let unverified = match (&request.call, &intent) {
+            (
+                &Call::Submit {
+                    reference,
+                    ref proof,
+                    ..
+                },
+                Some(intent),
+            ) => {
+                let intent = intent.clone();
+                Some(Box::new((Transaction { intent, reference }, proof.clone())))
+            }
             _ => None,
         };
         Ok(Self {
             request,
-            intent,
+            intent: intent.map(Placed::from),
+            unverified,
             version,
         })
     }

@@ -102,15 +102,16 @@ impl Driver {
         let mut timer = Box::pin(sleep_until(Instant::now().into()));
         let mut next_report = Instant::now();
         loop {
-            let mut first_calls = None;
+            let (mut first_input, mut first_calls) = (None, None);
             tokio::select! {
                 biased;
-                Some(input) = self.inputs.recv() => self.take(input),
+                Some(first) = self.inputs.recv() => first_input = Some(first),
                 Some(first) = calls.recv() => first_calls = Some(first),
                 () = &mut timer => {}
             }
-            for _ in 0..self.inputs.len() {
-                if let Ok(input) = self.inputs.try_recv() {
+            let woke = Instant::now();
+            for _ in 0..=self.inputs.len() {
+                if let Some(input) = first_input.take().or_else(|| self.inputs.try_recv().ok()) {
                     self.take(input);
                 }
             }
@@ -131,6 +132,7 @@ impl Driver {
             if timer.deadline() != due {
                 timer.as_mut().reset(due);
             }
+            (self.metrics.busy_microseconds).inc_by(woke.elapsed().as_micros() as u64);
             // The tasks that were just woken may be waiting for this very thread.
             if !calls.is_empty() || !self.inputs.is_empty() {
                 yield_now().await;

@@ -70,7 +70,11 @@ async fn report_health(mut figures: watch::Receiver<Figures>, health: HealthRepo
             health.set_service_status(service, status).await;
         }
         is_fit = !is_fit;
-        if (figures.wait_for(|it| (state(it) == SERVING) == is_fit).await).is_err() {
+        if (figures
+            .wait_for(|it| (state(it) == SERVING) == is_fit)
+            .await)
+            .is_err()
+        {
             return;
         }
     }

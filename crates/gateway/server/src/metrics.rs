@@ -63,6 +63,7 @@ const GAUGES: [(&str, &str, Reading); 8] = [
 ];
 
 pub(crate) struct Metrics {
+    pub busy_microseconds: Counter,
     receipt_seconds: Histogram,
     /// By `Cause` number.
     refusals: Vec<Counter>,
@@ -82,6 +83,10 @@ impl Default for Metrics {
             )
         };
         Self {
+            busy_microseconds: metrics::counter(
+                "gateway_busy_microseconds",
+                "Time in the one task that owns the table",
+            ),
             receipt_seconds: metrics::histogram(
                 "receipt_seconds",
                 "From a call's arrival to its receipt",

@@ -6,17 +6,14 @@ use tally_api::{Call, Cause, Refusal, ReplyBody, Request, pb};
 use tally_protocol::VERSION;
 
 use super::Gateway;
-use crate::{
-    Caller, Client, Decoded, accounts::key_of, limits::BLOCKS_AHEAD, listeners::Listener,
-    outbox::Asker,
-};
+use crate::{Caller, Client, Decoded, limits::BLOCKS_AHEAD, listeners::Listener, outbox::Asker};
 
 impl<C: Caller> Gateway<C> {
     /// Cheaper than one at a time: their accounts are fetched from memory side by side.
     pub fn handle_calls(&mut self, now: Instant, calls: Vec<(Client, Decoded, C)>) {
         if let Some(chain) = &self.chain {
             for intent in calls.iter().filter_map(|(_, call, _)| call.intent.as_ref()) {
-                std::hint::black_box(chain.accounts.get(&key_of(&intent.account())));
+                std::hint::black_box(chain.accounts.get(&intent.slot.0));
             }
         }
         for (client, call, caller) in calls {
@@ -35,7 +32,10 @@ impl<C: Caller> Gateway<C> {
             return self.out.refuse(caller, client, refusal);
         }
         let Decoded {
-            request, intent, ..
+            request,
+            intent,
+            unverified,
+            ..
         } = call;
         let (min_height, out) = (request.min_height, &mut self.out);
         let asker = Asker {
@@ -46,7 +46,7 @@ impl<C: Caller> Gateway<C> {
         let wait = |wait_ms: u32| Duration::from_millis(wait_ms.into());
         match (request.call, intent, &self.chain) {
             (call @ (Call::Prove { .. } | Call::Submit { .. }), Some(intent), Some(chain)) => {
-                self.jobs.take(chain, out, asker, intent, call);
+                self.jobs.take(chain, out, asker, intent, unverified, call);
                 self.jobs.advance(chain, out);
             }
             (Call::Outcome { wait_ms, .. }, Some(intent), Some(chain)) => {
@@ -103,7 +103,7 @@ impl<C: Caller> Gateway<C> {
             _ => (false, None),
         };
         let is_old = call.version < VERSION.into()
-            || (is_transaction && (call.intent.as_ref()).is_some_and(|it| it.version() != VERSION));
+            || (is_transaction && (call.intent.as_ref()).is_some_and(|it| it.version != VERSION));
         if is_old && is_upgraded {
             return Some(Refusal::new(Cause::Malformed, UPGRADE));
         }

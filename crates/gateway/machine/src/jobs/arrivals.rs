@@ -10,14 +10,12 @@ use tally_api::{
     pb::{self, outcome_response::Outcome},
 };
 use tally_pool_link::Maker;
-use tally_protocol::Intent;
 use tally_timing::PROOF;
 
 use super::{
-    Ending, JobId, Jobs,
+    Ending, JobId, Jobs, Unverified,
     job::{Job, Stage, Waiter, Witness},
     look_up, no_pool, refuse,
-    table::slot_of,
 };
 use crate::{
     Caller,
@@ -28,6 +26,7 @@ use crate::{
     },
     offers::millis,
     outbox::{Asker, Outbox},
+    placed::Placed,
 };
 
 impl<C: Caller> Jobs<C> {
@@ -37,7 +36,8 @@ impl<C: Caller> Jobs<C> {
         chain: &Chain,
         out: &mut Outbox<C>,
         asker: Asker<C>,
-        intent: Intent,
+        intent: Placed,
+        unverified: Option<Box<Unverified>>,
         call: Call,
     ) {
         let (now, client) = (out.now, asker.client);
@@ -95,6 +95,7 @@ impl<C: Caller> Jobs<C> {
             let refusal = Refusal::new(Cause::RateLimited, "newer rivals have taken its place");
             self.end(chain, out, evicted, Ending::Refuse(refusal));
         }
+        job.unverified = unverified;
         job.waiters.push(waiter);
         self.insert(now, job);
     }
@@ -150,7 +151,7 @@ impl<C: Caller> Jobs<C> {
         chain: &Chain,
         out: &mut Outbox<C>,
         asker: Asker<C>,
-        intent: &Intent,
+        intent: &Placed,
         wait: Duration,
     ) {
         let Some(id) = self.holding(intent) else {
@@ -168,8 +169,8 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// The job of this intent that has got furthest.
-    pub(super) fn holding(&self, intent: &Intent) -> Option<JobId> {
-        let rivals = self.table.at(&slot_of(intent));
+    pub(super) fn holding(&self, intent: &Placed) -> Option<JobId> {
+        let rivals = self.table.at(&intent.slot);
         let copies = rivals.filter(|(_, job)| job.intent.id() == intent.id());
         (copies.max_by_key(|(_, job)| (job.is_owners, job.stage))).map(|(id, _)| id)
     }

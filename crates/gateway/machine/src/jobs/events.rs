@@ -3,7 +3,7 @@
 use slotmap::KeyData;
 use tally_api::{AccountRow, Answer, Cause, Refusal, ReplyBody};
 use tally_pool_link::{self as pool, Command, Event};
-use tally_protocol::{Outcome, Rejection};
+use tally_protocol::{Outcome, Rejection, Transaction};
 
 use super::{
     Ending, JobId, Jobs, Verdicts,
@@ -20,6 +20,9 @@ use crate::{
     offers::millis,
     outbox::Outbox,
 };
+
+/// So many jobs fit the nearest cache.
+const FETCHED: usize = 64;
 
 impl<C: Caller> Jobs<C> {
     pub fn pool_event(&mut self, chain: &Chain, out: &mut Outbox<C>, event: Event) {
@@ -57,6 +60,8 @@ impl<C: Caller> Jobs<C> {
                     height: reference.height,
                     hash: reference.hash,
                 };
+                let intent = (*job.intent).clone();
+                job.unverified = Some(Box::new((Transaction { intent, reference }, proof.clone())));
                 (job.stage, job.proof) = (Stage::Verifying, Some((reference, proof)));
                 self.verifying.push_pooled(id);
             }
@@ -80,6 +85,7 @@ impl<C: Caller> Jobs<C> {
     /// Without a chain there are no jobs, and only the core is given back.
     pub fn verified(&mut self, chain: Option<&Chain>, out: &mut Outbox<C>, verdicts: Verdicts) {
         self.verifying.finished();
+        self.table.fetch(verdicts.0.iter().map(|(id, _)| *id));
         for (id, verdict) in verdicts.0 {
             let (Some(chain), Some(job)) = (chain, self.table.get_mut(id)) else {
                 continue;
@@ -138,9 +144,13 @@ impl<C: Caller> Jobs<C> {
     pub fn settle(&mut self, chain: &Chain, out: &mut Outbox<C>, block: &Block) -> usize {
         let (mut receipts, mut foreign) = (Receipts::of(block), block.changes.len());
         let decided = block.changes.iter().zip(block.transactions.leaves());
-        for ((row, accepted), index) in decided.zip(0..) {
+        for ((row, accepted), index) in decided.zip(0u32..) {
             if self.table.len() == 0 {
                 break;
+            }
+            if (index as usize).is_multiple_of(FETCHED) {
+                let rows = block.changes[index as usize..].iter().take(FETCHED);
+                (self.table).fetch_slots(rows.map(|row| (row.account, row.nonce())));
             }
             let mut is_first = true;
             for id in Rivals::from_slice(self.table.rivals(&(row.account, row.nonce()))) {

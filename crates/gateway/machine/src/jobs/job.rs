@@ -6,10 +6,15 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use tally_pool_link::Maker;
 use tally_proof::Proved;
-use tally_protocol::{Intent, Reference};
+use tally_protocol::Reference;
 
-use super::table::{Slot, slot_of};
-use crate::{Client, limits::JOB_OVERHEAD_BYTES, outbox::Asker};
+use super::Unverified;
+use crate::{
+    Client,
+    limits::JOB_OVERHEAD_BYTES,
+    outbox::Asker,
+    placed::{Placed, Slot},
+};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Stage {
@@ -67,12 +72,14 @@ pub(crate) struct Waiter<C> {
 }
 
 pub(crate) struct Job<C> {
-    pub intent: Intent,
+    pub intent: Placed,
     /// Absent if the sender proved it.
     pub witness: Option<Box<Witness>>,
     pub proof: Option<(Reference, Bytes)>,
+    /// The same proof, until it leaves to be verified.
+    pub unverified: Option<Box<Unverified>>,
     /// From `Stage::Verified` on.
-    pub proved: Option<Proved>,
+    pub proved: Option<Box<Proved>>,
     pub stage: Stage,
     pub gives: Footing,
     /// It extends the account's state itself, and no block has changed that since it was looked up.
@@ -100,7 +107,7 @@ pub(crate) struct Job<C> {
 
 impl<C> Job<C> {
     pub fn new(
-        intent: Intent,
+        intent: Placed,
         witness: Option<Box<Witness>>,
         proof: Option<(Reference, Bytes)>,
         client: Client,
@@ -113,6 +120,7 @@ impl<C> Job<C> {
             intent,
             witness,
             proof,
+            unverified: None,
             proved: None,
             stage: Stage::Waiting,
             gives: Footing::None,
@@ -141,7 +149,7 @@ impl<C> Job<C> {
     }
 
     pub fn slot(&self) -> Slot {
-        slot_of(&self.intent)
+        self.intent.slot
     }
 
     /// Whether `new` asks for nothing more than this job does. Until the kernel has accepted a

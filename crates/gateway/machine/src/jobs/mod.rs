@@ -27,7 +27,7 @@ use tally_pool_link::Command;
 use tally_protocol::{Intent, PublicKey};
 
 pub use self::verifying::{Verdicts, Verification};
-pub(crate) use self::{job::Job, reviews::Weather, table::JobId};
+pub(crate) use self::{job::Job, reviews::Weather, table::JobId, verifying::Unverified};
 use self::{
     job::{Footing, Stage},
     suspects::Suspects,
@@ -116,7 +116,7 @@ impl<C: Caller> Jobs<C> {
     }
 
     pub fn poll_verification(&mut self, now: Instant, spacing: Duration) -> Option<Verification> {
-        self.verifying.poll(now, spacing, &self.table)
+        self.verifying.poll(now, spacing, &mut self.table)
     }
 
     pub fn next_verification(&self) -> Option<Instant> {

@@ -72,9 +72,7 @@ impl<C: Caller> Jobs<C> {
         {
             return self.end(chain, out, id, Ending::LookUp);
         }
-        if is_orphan
-            || job.intent.deadline() <= chain.tip().clock_ms
-            || spoiled(chain, job).is_some()
+        if is_orphan || job.intent.deadline <= chain.tip().clock_ms || spoiled(chain, job).is_some()
         {
             self.marked.push_back(id);
         }

@@ -63,7 +63,7 @@ impl<C: Caller> Jobs<C> {
         match state {
             Some(state) if nonce <= state.nonce => Ground::Gone,
             Some(state) if nonce - 1 == state.nonce => {
-                match state.has(&job.intent.old_commitment()) {
+                match state.has(&job.intent.old_commitment) {
                     true => Ground::Next,
                     false => Ground::Gone,
                 }
@@ -82,7 +82,7 @@ impl<C: Caller> Jobs<C> {
 
     fn step(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) -> Result<(), Ending> {
         let job = &self.table[id];
-        if job.intent.deadline() <= chain.tip().clock_ms {
+        if job.intent.deadline <= chain.tip().clock_ms {
             return Err(Ending::LookUp);
         }
         let ground = self.ground(chain, job);
@@ -188,10 +188,10 @@ impl<C: Caller> Jobs<C> {
         };
         // A phone that was told "accepted" may have left, and cannot prove it after all.
         let may_prove = witness.own_proof_ms > 0 && job.waiters.iter().any(|it| it.is_sender);
-        let to_deadline = chain.time_until(now, job.intent.deadline());
+        let to_deadline = chain.time_until(now, job.intent.deadline);
         out.commands.push(Command::Prove(pool::Job {
             id: pool_id(id),
-            intent: job.intent.clone(),
+            intent: (*job.intent).clone(),
             sealed_witness: witness.sealed.clone(),
             anchor_height: witness.anchor_height,
             start,
@@ -278,15 +278,13 @@ impl<C: Caller> Jobs<C> {
                 break;
             }
             self.to_send.pop();
-            if job.patience_ends <= out.now || job.intent.deadline() <= chain.tip().clock_ms {
+            if job.patience_ends <= out.now || job.intent.deadline <= chain.tip().clock_ms {
                 self.end(chain, out, id, Ending::LookUp);
             } else if spoiled(chain, job).is_some() {
                 self.marked.push_back(id);
-            } else if let Some(proved) = &job.proved {
+            } else if let Some((reference, _)) = &job.proof {
                 if job.witness.is_some() {
-                    let age = chain
-                        .height()
-                        .saturating_sub(proved.transaction().reference.height);
+                    let age = chain.height().saturating_sub(reference.height);
                     self.is_backlogged = age > LIFETIME_BLOCKS / 2;
                 }
                 batch.push(id);
@@ -299,7 +297,7 @@ impl<C: Caller> Jobs<C> {
         // A job that was sent may still end or start again, if its parent does.
         let sent = batch
             .iter()
-            .filter_map(|id| self.table.get(*id)?.proved.as_ref());
+            .filter_map(|id| self.table.get(*id)?.proved.as_deref());
         let proved: Vec<_> = sent.collect();
         self.totals.folded += proved.len() as u64;
         (!proved.is_empty()).then(|| batcher.fold(proved).expect("it was gathered to fit"))
@@ -312,6 +310,7 @@ pub(super) fn spoiled<C>(chain: &Chain, job: &Job<C>) -> Option<Refusal> {
         let why = "its reference block is too old, or is not in this chain";
         return Some(Refusal::new(Cause::StaleReference, why));
     }
-    let is_revoked = chain.revoked.contains(job.proved.as_ref()?.prover());
+    let proved = job.proved.as_ref()?;
+    let is_revoked = chain.revoked.contains(proved.prover());
     is_revoked.then(|| Refusal::new(Cause::RevokedKey, Rejection::RevokedProver))
 }

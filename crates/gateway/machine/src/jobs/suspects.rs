@@ -5,12 +5,13 @@ use std::time::Instant;
 
 use foldhash::HashMap;
 use tally_api::{Cause, Refusal};
-use tally_protocol::{Intent, IntentId, Rejection};
+use tally_protocol::{IntentId, Rejection};
 use tally_timing::{STALL, backoff};
 
 use crate::{
-    accounts::{AccountKey, key_of},
+    accounts::AccountKey,
     limits::{FREE_REJECTIONS, SUSPECTS, SUSPICION},
+    placed::Placed,
 };
 
 struct Suspect {
@@ -34,8 +35,8 @@ pub(crate) struct Suspects {
 }
 
 impl Suspects {
-    pub fn rejected(&mut self, now: Instant, intent: &Intent, hopeless: Option<Rejection>) {
-        let account = key_of(&intent.account());
+    pub fn rejected(&mut self, now: Instant, intent: &Placed, hopeless: Option<Rejection>) {
+        let account = intent.slot.0;
         let earlier = self.accounts.get(&account).map(|it| it.rejections);
         if earlier.is_some() || self.accounts.len() < SUSPECTS {
             let suspect = Suspect {
@@ -51,8 +52,8 @@ impl Suspects {
         self.accounts.remove(account);
     }
 
-    pub fn standing(&self, now: Instant, intent: &Intent) -> Standing {
-        let Some(suspect) = self.accounts.get(&key_of(&intent.account())) else {
+    pub fn standing(&self, now: Instant, intent: &Placed) -> Standing {
+        let Some(suspect) = self.accounts.get(&intent.slot.0) else {
             return match self.accounts.len() < SUSPECTS {
                 true => Standing::Clear,
                 false => Standing::Vet,

@@ -1,17 +1,18 @@
 //! The one table of transactions under way, keyed by account and nonce.
 
-use std::{collections::hash_map::Entry, time::Instant};
+use std::{collections::hash_map::Entry, hint::black_box, time::Instant};
 
 use foldhash::HashMap;
 use slotmap::SlotMap;
 use smallvec::SmallVec;
-use tally_protocol::{Intent, IntentId};
+use tally_protocol::IntentId;
 
 use super::job::{Allowance, Job, Stage};
 use crate::{
     Client,
-    accounts::{AccountKey, key_of},
+    accounts::AccountKey,
     limits::{JOB_BYTES, SUBMIT_BYTES, WAITING_BYTES},
+    placed::{Placed, Slot},
     shares::Shares,
 };
 
@@ -20,20 +21,14 @@ slotmap::new_key_type! {
     pub(crate) struct JobId;
 }
 
-/// An account, and the nonce that a transaction would give it.
-pub(crate) type Slot = (AccountKey, u64);
 pub(crate) type Rivals = SmallVec<[JobId; 2]>;
-
-pub(crate) fn slot_of(intent: &Intent) -> Slot {
-    (key_of(&intent.account()), intent.nonce())
-}
 
 pub(crate) struct Table<C> {
     jobs: SlotMap<JobId, Job<C>>,
     /// Oldest first.
     slots: HashMap<Slot, Rivals>,
     /// Those in `Stage::Sent`, since the feed names a rejection by id alone.
-    sent: HashMap<IntentId, JobId>,
+    sent: HashMap<[u8; 16], JobId>,
     allowances: [Shares<Client>; 3],
     /// Only what the owner signed counts against an account.
     owners: Shares<AccountKey>,
@@ -75,6 +70,29 @@ impl<C> Table<C> {
         self.jobs.get_mut(id)
     }
 
+    /// Has the processor fetch these jobs side by side, which it does not in a loop that does more.
+    pub fn fetch(&self, ids: impl Iterator<Item = JobId>) {
+        for job in ids.filter_map(|id| self.jobs.get(id)) {
+            let (slot, id) = (&job.intent.slot, job.intent.id());
+            let proof = job.proof.as_ref().map(|(reference, _)| reference.height);
+            let caller = job.waiters.first().map(|waiter| waiter.asker.min_height);
+            black_box((
+                slot.1,
+                id.0[0],
+                proof,
+                caller,
+                job.stage,
+                job.arrived,
+                job.bytes,
+            ));
+        }
+    }
+
+    pub fn fetch_slots(&self, slots: impl Iterator<Item = Slot>) {
+        let first = slots.filter_map(|slot| self.rivals(&slot).first().copied());
+        self.fetch(first.collect::<Vec<_>>().into_iter());
+    }
+
     pub fn rivals(&self, slot: &Slot) -> &[JobId] {
         self.slots.get(slot).map_or(&[], |rivals| rivals)
     }
@@ -88,20 +106,20 @@ impl<C> Table<C> {
         self.at(slot).any(|(_, job)| job.stage >= Stage::Queued)
     }
 
-    pub fn parents(&self, child: &Intent) -> impl Iterator<Item = (JobId, &Job<C>)> + use<'_, C> {
-        let ((account, nonce), state) = (slot_of(child), child.old_commitment());
+    pub fn parents(&self, child: &Placed) -> impl Iterator<Item = (JobId, &Job<C>)> + use<'_, C> {
+        let ((account, nonce), state) = (child.slot, child.old_commitment);
         let before = self.at(&(account, nonce.wrapping_sub(1)));
-        before.filter(move |(_, job)| job.intent.new_commitment() == state)
+        before.filter(move |(_, job)| job.intent.new_commitment == state)
     }
 
-    pub fn children(&self, parent: &Intent) -> impl Iterator<Item = JobId> + use<'_, C> {
-        let ((account, nonce), state) = (slot_of(parent), parent.new_commitment());
+    pub fn children(&self, parent: &Placed) -> impl Iterator<Item = JobId> + use<'_, C> {
+        let ((account, nonce), state) = (parent.slot, parent.new_commitment);
         let after = self.at(&(account, nonce.wrapping_add(1)));
-        after.filter_map(move |(id, job)| (job.intent.old_commitment() == state).then_some(id))
+        after.filter_map(move |(id, job)| (job.intent.old_commitment == state).then_some(id))
     }
 
     pub fn sent(&self, intent: &IntentId) -> Option<JobId> {
-        self.sent.get(intent).copied()
+        self.sent.get(&half_of(intent)).copied()
     }
 
     pub fn has_room_for(&self, job: &Job<C>) -> bool {
@@ -164,7 +182,7 @@ impl<C> Table<C> {
     pub fn set_sent(&mut self, id: JobId, now: Instant) {
         let job = &mut self.jobs[id];
         (job.stage, job.sent) = (Stage::Sent, Some(now));
-        self.sent.insert(job.intent.id(), id);
+        self.sent.insert(half_of(&job.intent.id()), id);
         if job.witness.is_none() {
             self.charge(id, None);
         }
@@ -173,7 +191,7 @@ impl<C> Table<C> {
     pub fn set_unsent(&mut self, id: JobId) {
         let job = &mut self.jobs[id];
         job.stage = Stage::Verified;
-        self.sent.remove(&job.intent.id());
+        self.sent.remove(&half_of(&job.intent.id()));
     }
 
     pub fn remove(&mut self, id: JobId) -> Option<Job<C>> {
@@ -187,7 +205,7 @@ impl<C> Table<C> {
             }
         }
         if job.stage == Stage::Sent {
-            self.sent.remove(&job.intent.id());
+            self.sent.remove(&half_of(&job.intent.id()));
         }
         self.owned -= usize::from(job.is_owners);
         if job.is_owners && job.witness.is_some() {
@@ -195,6 +213,10 @@ impl<C> Table<C> {
         }
         Some(job)
     }
+}
+
+fn half_of(id: &IntentId) -> [u8; 16] {
+    *id.0.first_chunk().expect("16 is below 32")
 }
 
 impl<C> std::ops::Index<JobId> for Table<C> {

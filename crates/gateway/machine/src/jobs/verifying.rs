@@ -17,9 +17,12 @@ use crate::{
     turns::{LastTurn, Turns},
 };
 
-pub struct Verification(Vec<(JobId, Transaction, Bytes)>);
+/// A transaction and its proof.
+pub(crate) type Unverified = (Transaction, Bytes);
 
-pub struct Verdicts(pub(super) Vec<(JobId, Result<Proved, VerifyError>)>);
+pub struct Verification(Vec<(JobId, Box<Unverified>)>);
+
+pub struct Verdicts(pub(super) Vec<(JobId, Result<Box<Proved>, VerifyError>)>);
 
 impl Verification {
     pub fn proofs(&self) -> usize {
@@ -27,16 +30,11 @@ impl Verification {
     }
 
     pub fn run(self, verifier: &Verifier) -> Verdicts {
-        let (mut jobs, mut proofs) = (Vec::new(), Vec::new());
-        let transactions: Vec<_> = (self.0.into_iter())
-            .map(|(job, transaction, proof)| {
-                jobs.push(job);
-                proofs.push(proof);
-                transaction
-            })
-            .collect();
+        let unboxed = self.0.into_iter().map(|(job, it)| (job, *it));
+        let (jobs, (transactions, proofs)): (Vec<_>, (Vec<_>, Vec<_>)) = unboxed.unzip();
         let proofs = proofs.iter().map(|proof| &proof[..]);
         let verdicts = verifier.verify_all(transactions.into_iter().zip(proofs));
+        let verdicts = verdicts.into_iter().map(|verdict| verdict.map(Box::new));
         Verdicts(jobs.into_iter().zip(verdicts).collect())
     }
 }
@@ -93,7 +91,7 @@ impl Verifying {
         &mut self,
         now: Instant,
         spacing: Duration,
-        table: &Table<C>,
+        table: &mut Table<C>,
     ) -> Option<Verification> {
         let is_due = |(len, at): (usize, Instant)| len >= VERIFY_BATCH || (len > 0 && now >= at);
         let kind = (self.waiting().position(is_due)).filter(|_| self.free_cores > 0)?;
@@ -101,11 +99,7 @@ impl Verifying {
             0 => self.pooled.pop_front(),
             _ => self.submitted.pop(),
         });
-        let proof = |id| {
-            let job = table.get(id)?;
-            let ((reference, proof), intent) = (job.proof.clone()?, job.intent.clone());
-            Some((id, Transaction { intent, reference }, proof))
-        };
+        let proof = |id| Some((id, table.get_mut(id)?.unverified.take()?));
         let batch = ids.filter_map(proof).take(VERIFY_BATCH).collect();
         self.free_cores -= 1;
         self.next_batch[kind] = now + spacing;

@@ -1,0 +1,43 @@
+//! An intent with the fields that place it in the table copied out.
+
+use std::ops::Deref;
+
+use tally_protocol::{Hash, Intent};
+
+use crate::accounts::{AccountKey, key_of};
+
+/// An account, and the nonce that a transaction would give it.
+pub(crate) type Slot = (AccountKey, u64);
+
+/// An intent's bytes are in another core's cache, or in none, and each look at them stalls the
+/// machine for as long as a whole step takes.
+#[derive(Debug, Clone)]
+pub(crate) struct Placed {
+    pub slot: Slot,
+    pub old_commitment: Hash,
+    pub new_commitment: Hash,
+    pub deadline: u64,
+    pub version: u8,
+    intent: Intent,
+}
+
+impl From<Intent> for Placed {
+    fn from(intent: Intent) -> Self {
+        Self {
+            slot: (key_of(&intent.account()), intent.nonce()),
+            old_commitment: intent.old_commitment(),
+            new_commitment: intent.new_commitment(),
+            deadline: intent.deadline(),
+            version: intent.version(),
+            intent,
+        }
+    }
+}
+
+impl Deref for Placed {
+    type Target = Intent;
+
+    fn deref(&self) -> &Intent {
+        &self.intent
+    }
+}
