@@ -25,5 +25,5 @@ Files are skipped by size, inode and change time. A file that changed within 2 s
 read again, because a second write in the same clock tick would leave the same stamp.
 
 **What a restore cannot do.** The rejoin gate makes restoring a minority safe. Restoring a majority
-loses the blocks after the backup, receipts included, and nothing in the replicas can notice. The manual
-says so. `restore` refuses a folder that holds any data, so that it cannot be the cause of such a loss.
+loses the blocks after the backup, receipts included. [lost-blocks.md](lost-blocks.md) makes that an explicit event.
+ `restore` refuses a folder that holds any data, so that it cannot be the cause of such a loss.

@@ -75,3 +75,5 @@ replaced nodes 18%, and copying buckets 7%. No other function takes over 7%.
 
 Link-time optimisation (`lto = "fat"`, one codegen unit) gave 135, 128 and 134 ms for the large block in the same
 series, with 963, 927 and 946 ms of CPU.
+
+[ledger-roofline.md](ledger-roofline.md) has the next round: hashing by level, and reusing dead nodes.
