@@ -1,5 +1,7 @@
 # The gateway
 
+This is version 1's gateway. [gateway-table.md](gateway-table.md) says what replaced it.
+
 ## One stream for many calls
 
 A core serves tens of thousands of unary gRPC calls a second, and the ledger's target is 400,000

@@ -1,0 +1,48 @@
+# When a gateway sends its wallets away
+
+## The problem
+
+A gateway cut from the leader still got blocks, so it kept its wallets and swallowed a third of all payments. One on a narrow link
+kept them too. But when the ledger was down, all gateways refused everything, and 10,000 taps became 750,000 refusals a second.
+A gateway has to tell its own trouble from everyone's.
+
+## What it compares
+
+| Question | Evidence |
+|---|---|
+| Is a replica slow or cut off? | Its answers to a probe every 110 ms, against the other replicas' |
+| Am I slow? | My delay against the best other gateway's, which the leader passes on with its grants |
+| Is it only I who cannot store? | Blocks bring transactions that I did not send |
+| Am I cut off, or is the ledger down? | The pool knows later blocks; or I reach no dispatcher either |
+
+Gateways do not dial each other, since that would be one more link to configure and to fail. A gateway that refuses reports no delay,
+so the last one standing is never compared with anybody, and stays.
+
+The small side of a partition looks exactly like an outage if it has a dispatcher. Refusing there would cost three refusals a tap in
+a real outage. So a gateway that reaches only a minority holds calls in silence, and phones try a second gateway by themselves.
+A side with a dispatcher and no replica at all still says "accepted", and its wallets wait for it.
+
+We used to follow every replica, so that failover cost nothing. With account changes and notes a feed is several times larger, so we
+follow one, and resume at another when probes show it to be late.
+
+## What we got wrong
+
+- **A round trip does not show a frozen process.** One that runs for 10 ms in 100 sends its probe and has the answer within those 10.
+  Counting from when the probe was due gave a mean of about 41 ms, under the threshold of 50, and the test still failed. A payment passes the
+  gateway four times, so lateness now counts four times.
+- **Going back to the leader resent the backlog.** After a stall the gateway sent its batches through a follower, saw progress, moved
+  back at once and sent them again. A move that is not urgent now waits for a moment with nothing unstored.
+
+## Results
+
+The three gateway faults of `gray-faults.toml` at the full rate on a quiet 32-core machine, one run each. The p99 is in ms, for the first 10 s
+and for the rest of the fault. The run of the old servers was not valid, as its generator was late.
+
+| Fault | Old servers (f53902b) | This gateway (bd8fb25), calm 536 |
+|---|---|---|
+| Cut from the leader | 30,223; 16,402 | 512; 511 |
+| Frozen for 90 ms in 100 | 1,210; 1,185 | 2,402; 608 |
+| A link of 2 MB/s, 100 ms each way | Unpaid; 17,963 | 1,514; 594 |
+
+At a twentieth of the rate, the faulty gateway began to refuse about 1.5 s after each of the last two faults began, never changed its mind
+during them, and was back about 3 s after their end. The other gateway never refused.
