@@ -38,6 +38,12 @@ A test sends 900 reads of a history of 1,000 transactions, and then three cheap 
 answered before a quarter of the flood is, and over half of the flood is dropped when it is cancelled. What remains: a costly
 read still waits behind other costly reads about many different accounts. Only the gateway can share those out among callers.
 
+## Both releases side by side
+
+Version 1 blocks keep their old bytes in the index, the mailbox runs and the manifest. We ran the released program beside the new
+one on the network in `tests/release-1`, once and by hand. A wiped new replica took a checkpoint and every block from two old ones, a
+wiped old one did the same from two new ones, and the old program opened a folder that the new one had built. The audit was clean.
+
 ## Damage, and errors that are not damage
 
 An unreadable sector and "too many open files" have the same `ErrorKind` in Rust, and we compared kinds. So a
