@@ -20,6 +20,7 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 from typing import Any, cast
 
@@ -108,7 +109,7 @@ def time_a_phone(watch: Stopwatch, transactions: int) -> None:
 
     made, to = watch.wallet("phone", "new"), watch.wallet("issuer", "address")["address"]
     watch.wallet("issuer", "pay", made["address"], "1000000")
-    with Server(watch, "phone") as server, ThreadPoolExecutor(64) as threads:
+    with closing(Server(watch, "phone")) as server, ThreadPoolExecutor(64) as threads:
         # Payments that wait together would share a transaction.
         made_in: set[str] = set()
         while len(made_in) < transactions:
@@ -130,10 +131,7 @@ class Server:
         self.host = cast(str, said["url"]).removeprefix("http://")
         self.headers = {"Authorization": "Bearer " + Path(said["token_file"]).read_text()}
 
-    def __enter__(self) -> "Server":
-        return self
-
-    def __exit__(self, *_: object) -> None:
+    def close(self) -> None:
         self.process.terminate()
         self.process.wait()
 
@@ -152,7 +150,7 @@ def time_workers(watch: Stopwatch) -> None:
             answers = server.post("batches", [{"to": to, "amount": 1, "key": it} for it in keys])
             assert all(it["status"] == "committed" for it in answers)
 
-    with Server(watch, "issuer") as server, ThreadPoolExecutor(8) as workers:
+    with closing(Server(watch, "issuer")) as server, ThreadPoolExecutor(8) as workers:
         name = "serve 20000 payments to 8 workers, in batches of 250"
         watch.time(name, lambda: list(workers.map(work, range(8))))
 
