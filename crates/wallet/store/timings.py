@@ -174,12 +174,12 @@ def time_commands(watch: Stopwatch, notes: int) -> None:
     for who, made in (("recipient", shops), ("payer", payers)):
         name = named(f"restore the {who}")
         watch.wallet(name, "restore", name=name, stdin=made["phrase"])
-    watch.wallet(unread, "pay", payers["address"], "1", name=named("pay before a sync"))
-    watch.wallet(shop, "balance")
-    paid = watch.wallet(shop, "pay", payers["address"], "1")
-    watch.median(named("pay"), lambda: watch.wallet(shop, "pay", payers["address"], "1"))
+    claimed = watch.wallet(unread, "claim", name=named("claim before a sync"))
+    assert claimed["notes"] == notes
     lines = watch.run("wallet", "-w", shop, "watch", "--once", name=named("watch --once"))
     assert lines.count("\n") == notes
+    paid = watch.wallet(shop, "pay", payers["address"], "1")
+    watch.median(named("pay"), lambda: watch.wallet(shop, "pay", payers["address"], "1"))
     table = watch.run("wallet", "-w", payer, "history", "--csv", name=named("history --csv"))
     assert table.count(",sent,") == notes
 

@@ -33,12 +33,14 @@ pub struct Args {
 pub async fn run(wallet: &Wallet, Args { mut cursor, once }: Args) -> Result<()> {
     if once {
         let once = async |open: &OpenWallet| {
-            // What the file holds may be from blocks that the network has lost since.
-            open.sync().await?;
-            print_new(open, &mut cursor).await?;
+            let keep_printing = async {
+                // What the file holds may be from blocks that the network has lost since.
+                open.sync().await?;
+                keep_printing(open, &mut cursor, async || Ok(false)).await
+            };
             tokio::select! {
-                claimed = open.claim() => drop(claimed?),
-                printing = keep_printing(open, &mut cursor, async || Ok(false)) => printing?,
+                claimed = async { tokio::try_join!(open.sync(), open.claim()) } => drop(claimed?),
+                printing = keep_printing => printing?,
             }
             print_new(open, &mut cursor).await
         };
@@ -66,11 +68,11 @@ pub async fn run(wallet: &Wallet, Args { mut cursor, once }: Args) -> Result<()>
 
 /// Returns when another command wants the wallet, such as a refund.
 async fn take_turn(open: &OpenWallet, cursor: &mut u64) -> Result<()> {
+    open.set_watching(true).await?;
     while let Err(error) = open.sync().await {
         ensure!(matches!(error, Error::Unreachable(_)), error);
     }
     let started = Instant::now();
-    open.set_watching(true).await?;
     let is_over = async || Ok(started.elapsed() >= SHORTEST_TURN && open.is_wanted().await?);
     keep_printing(open, cursor, is_over).await
 }

@@ -11,10 +11,11 @@ use std::{
     time::Duration,
 };
 
-use tally_api::{Call, Cause, Refusal, Request, Response};
+use tally_api::{Answer, Call, Cause, Refusal, Request, Response};
 use tally_client::Client;
 use tally_proof::{Effort, Prover};
 use tally_protocol::HeaderChecker;
+use tally_timing::HICCUP;
 use tokio::{
     runtime::Handle,
     sync::{broadcast, oneshot},
@@ -31,12 +32,24 @@ use crate::{
     OrderError, Output, Settled, Store, Time, Wallet,
 };
 
+/// While page after page of notes comes in, they are saved together this often.
+const SAVE_PAGES_EVERY: Duration = HICCUP.saturating_mul(3);
+
 pub(super) enum Input {
     /// A caller's job. It runs only when the file holds every outcome that the wallet knows.
     Run(Box<dyn FnOnce(&mut Driver) + Send>),
     Reply(CallId, Box<Result<Response, Refusal>>),
     /// The sender is dropped once the file is free.
     Close(Option<oneshot::Sender<()>>),
+}
+
+impl Input {
+    fn promises_a_page(&self) -> bool {
+        let Self::Reply(_, reply) = self else {
+            return false;
+        };
+        matches!(&**reply, Ok(Response { answer: Answer::Notes(page), .. }) if page.more)
+    }
 }
 
 /// The driver's ways to the rest of the process.
@@ -104,10 +117,20 @@ impl Driver {
 
     pub fn run(mut self, inputs: Receiver<Input>) {
         let cores = Cores::of_this_process();
+        let (mut expects_a_page, mut save_at) = (false, Time::ZERO);
         let closer = 'open: loop {
-            cores.run(|| self.turn_or_stop());
-            let wake_at = self.wallet.wake_at();
-            let wake_at = wake_at.filter(|_| self.waiters.stopped.is_none());
+            let may_wait =
+                mem::take(&mut expects_a_page) && self.now() < save_at && !self.holds_an_attempt();
+            if !may_wait {
+                cores.run(|| self.turn_or_stop());
+                save_at = self.now() + SAVE_PAGES_EVERY;
+            }
+            let wake_at = self
+                .wallet
+                .wake_at()
+                .into_iter()
+                .chain(may_wait.then_some(save_at));
+            let wake_at = wake_at.min().filter(|_| self.waiters.stopped.is_none());
             let wait = wake_at.map_or(Duration::MAX, |at| at.saturating_sub(self.now()));
             let first = match inputs.recv_timeout(wait) {
                 Ok(input) => input,
@@ -115,12 +138,14 @@ impl Driver {
                 Err(RecvTimeoutError::Disconnected) => break None,
             };
             // One write serves all the replies that have come, and one turn all the jobs.
-            let mut has_replies = false;
+            let mut has_replies = may_wait;
+            expects_a_page = true;
             for input in [first]
                 .into_iter()
                 .chain(inputs.try_iter())
                 .collect::<Vec<_>>()
             {
+                expects_a_page &= input.promises_a_page();
                 // A reply may end an order, whose key only the file remembers from then on.
                 if !matches!(input, Input::Reply(..)) && mem::take(&mut has_replies) {
                     cores.run(|| self.turn_or_stop());
@@ -169,13 +194,16 @@ impl Driver {
     }
 
     /// Takes all that the wallet has to say, and acts on what need not wait for the disk: reads,
-    /// and receipts, which a wallet that crashes finds again in the ledger.
+    /// attempts with no order in them, which any device could make, and receipts, which a wallet
+    /// that crashes finds again in the ledger.
     fn poll(&mut self, now: Time) {
         let rng = &mut rand::rng();
         while let Some(output) = self.wallet.poll_output(now, &self.links.headers, rng) {
             match output {
                 Output::Save(change) => self.unsaved.push(change),
-                Output::Send { call, request } if !is_submission(&request) => {
+                Output::Send { call, request }
+                    if !is_submission(&request) || self.holds_no_order(call) =>
+                {
                     self.send(call, request)
                 }
                 Output::Event(Event::Settled(settled)) => {
@@ -191,7 +219,20 @@ impl Driver {
         }
     }
 
-    /// No attempt leaves the process, and no order is called failed, until all is saved.
+    /// Whether `call` submits an attempt that was just built, and only claims.
+    fn holds_no_order(&self, call: CallId) -> bool {
+        let id = self.wallet.attempt_of(call);
+        self.held.iter().rev().any(|output| {
+            matches!(output, Output::Event(Event::Submitted { transaction, keys })
+                if keys.is_empty() && Some(transaction.intent.id()) == id)
+        })
+    }
+
+    fn holds_an_attempt(&self) -> bool {
+        self.held.iter().any(|it| !matches!(it, Output::Event(_)))
+    }
+
+    /// No order leaves the process or is called failed until all is saved.
     fn turn(&mut self) -> Result<(), Error> {
         let now = self.now();
         self.poll(now);

@@ -12,10 +12,11 @@ use super::{
 use crate::{Action, Error, HeldNote, Key, Keys, Order, PaymentRequest, Settled};
 
 /// Not a write-ahead log, which outlives a crash and is then replayed into whatever backup has
-/// taken the file's place. On Apple's systems only `fullfsync` empties the drive's cache.
+/// taken the file's place. On Apple's systems only `fullfsync` empties the drive's cache. Our own
+/// cache may grow to 32 MiB, since a write that outgrows it syncs its journal again.
 pub(super) const SAFE_WRITES: &str = "
     PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
-    PRAGMA secure_delete = ON;
+    PRAGMA secure_delete = ON; PRAGMA cache_size = -32768;
 ";
 
 pub(super) fn run(db: &Connection, sql: &str, values: impl rusqlite::Params) -> Result<(), Error> {
