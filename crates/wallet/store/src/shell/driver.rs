@@ -2,7 +2,7 @@
 
 use std::{
     collections::HashMap,
-    mem,
+    iter, mem,
     path::Path,
     sync::{
         Arc,
@@ -43,15 +43,6 @@ pub(super) enum Input {
     Close(Option<oneshot::Sender<()>>),
 }
 
-impl Input {
-    fn promises_a_page(&self) -> bool {
-        let Self::Reply(_, reply) = self else {
-            return false;
-        };
-        matches!(&**reply, Ok(Response { answer: Answer::Notes(page), .. }) if page.more)
-    }
-}
-
 /// The driver's ways to the rest of the process.
 pub(super) struct Links {
     pub headers: Arc<HeaderChecker>,
@@ -75,6 +66,7 @@ pub(super) struct Driver {
     unsaved: Vec<Change>,
     /// What waits for `unsaved`.
     held: Vec<Output>,
+    expects_a_page: bool,
 }
 
 impl Driver {
@@ -102,6 +94,7 @@ impl Driver {
             calls: HashMap::new(),
             unsaved: Vec::new(),
             held: Vec::new(),
+            expects_a_page: false,
         })
     }
 
@@ -117,35 +110,25 @@ impl Driver {
 
     pub fn run(mut self, inputs: Receiver<Input>) {
         let cores = Cores::of_this_process();
-        let (mut expects_a_page, mut save_at) = (false, Time::ZERO);
+        let mut save_at = Time::ZERO;
         let closer = 'open: loop {
-            let may_wait =
-                mem::take(&mut expects_a_page) && self.now() < save_at && !self.holds_an_attempt();
-            if !may_wait {
+            let puts_off_saving = self.now() < save_at && self.may_put_off_saving();
+            if !puts_off_saving {
                 cores.run(|| self.turn_or_stop());
                 save_at = self.now() + SAVE_PAGES_EVERY;
             }
-            let wake_at = self
-                .wallet
-                .wake_at()
-                .into_iter()
-                .chain(may_wait.then_some(save_at));
-            let wake_at = wake_at.min().filter(|_| self.waiters.stopped.is_none());
-            let wait = wake_at.map_or(Duration::MAX, |at| at.saturating_sub(self.now()));
-            let first = match inputs.recv_timeout(wait) {
-                Ok(input) => input,
-                Err(RecvTimeoutError::Timeout) => continue,
+            let wait = self.time_to_sleep(puts_off_saving.then_some(save_at));
+            let batch: Vec<_> = match inputs.recv_timeout(wait) {
+                Ok(first) => iter::once(first).chain(inputs.try_iter()).collect(),
+                Err(RecvTimeoutError::Timeout) => Vec::new(),
                 Err(RecvTimeoutError::Disconnected) => break None,
             };
+            if !matches!(batch.last(), Some(Input::Reply(..))) {
+                save_at = Time::ZERO;
+            }
             // One write serves all the replies that have come, and one turn all the jobs.
-            let mut has_replies = may_wait;
-            expects_a_page = true;
-            for input in [first]
-                .into_iter()
-                .chain(inputs.try_iter())
-                .collect::<Vec<_>>()
-            {
-                expects_a_page &= input.promises_a_page();
+            let mut has_replies = puts_off_saving;
+            for input in batch {
                 // A reply may end an order, whose key only the file remembers from then on.
                 if !matches!(input, Input::Reply(..)) && mem::take(&mut has_replies) {
                     cores.run(|| self.turn_or_stop());
@@ -228,8 +211,15 @@ impl Driver {
         })
     }
 
-    fn holds_an_attempt(&self) -> bool {
-        self.held.iter().any(|it| !matches!(it, Output::Event(_)))
+    fn may_put_off_saving(&self) -> bool {
+        let holds_only_events = || self.held.iter().all(|it| matches!(it, Output::Event(_)));
+        self.expects_a_page && !self.unsaved.is_empty() && holds_only_events()
+    }
+
+    fn time_to_sleep(&mut self, save_at: Option<Time>) -> Duration {
+        let wake_at = self.wallet.wake_at().into_iter().chain(save_at).min();
+        let wake_at = wake_at.filter(|_| self.waiters.stopped.is_none());
+        wake_at.map_or(Duration::MAX, |at| at.saturating_sub(self.now()))
     }
 
     /// No order leaves the process or is called failed until all is saved.
@@ -326,7 +316,10 @@ impl Driver {
     }
 
     fn reply(&mut self, call: CallId, reply: Result<Response, Refusal>) {
-        if reply.is_ok() {
+        if let Ok(Response { answer, .. }) = &reply {
+            if let Answer::Notes(page) = answer {
+                self.expects_a_page = page.more;
+            }
             self.waiters.had_reply();
         }
         let now = self.now();
