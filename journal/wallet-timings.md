@@ -1,6 +1,6 @@
 # What timing the wallet found
 
-`crates/wallet/timings.py` times each command with 10 and with 100,000 notes, on a network of its own with
+`crates/wallet/store/timings.py` times each command with 10 and with 100,000 notes, on a network of its own with
 real proofs. These runs were on a 32-core machine at a load of about 100, three of each build side by side.
 
 | Seconds, with 100,000 | 025f967 | 35beab0 |
@@ -37,3 +37,28 @@ It is CPU: page faults, and the TLS library seeding its generator from timing ji
 One run at d88dda7 claimed 100,000 notes in 23 s, and one at de9decd took 40. The gateway's batching had changed in between, so we ran the two
 alternately. d88dda7 took 26, 40 and 43 s, and de9decd 38, 32 and 32. The payout took 34, 49 and 49 s against 50, 48 and 49. Our guess is that a transaction either just makes
 the next block or waits for the one after, so a small change in the machine's speed moves these a long way.
+
+## Version 2
+
+With chains, timer proofs and 64 slots a prover, on the same machine at a load of 40 to 107. The load moves these by a
+factor of two, and none was taken on a quiet machine.
+
+| Seconds | Runs |
+|---|---|
+| Payout of 100,000 rows | 2.7 to 8.3 in 13 runs, with 6.4 to 8.0 of user CPU, over a third of it X25519 |
+| Reading and claiming them all | 3.3 to 5.8 in 12 runs, with 4.6 to 5.8 of user CPU |
+| The same from Python: `pay_many`; `claim` | 8.3; 5.0, one run |
+| 20,000 payments through `serve`, from 8 workers in batches of 250 | 4.1, 4.4 |
+| Restoring 1,000 transactions over a 200 ms link | 1.1 |
+| A payment from a new process over that link, median of 7 | 0.46, 0.53 |
+
+Such a payment moved 3,423 bytes: one datagram up, its answers, and a TLS hello that is never used.
+
+**Syncs.** A payment syncs five times before it leaves, which is one commit of the rollback journal. The receipt is given to
+the caller before its own commit, since a wallet that crashes finds it again. `synchronous = NORMAL` would save two syncs of the
+five, but SQLite does not promise that it survives a power cut, so we left it.
+
+**Saving pages of notes together** took a claim of 100,000 from 545 and 585 syncs to 65 and 80. We expected that to show in the
+time, and on this disk and at this load it did not. We kept it for phones, where we have measured nothing.
+
+`pay_many` is the slowest, and we have not profiled it. It places all its rows in one turn, so 64 transactions are sealed before the first leaves.
