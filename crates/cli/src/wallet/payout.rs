@@ -59,7 +59,9 @@ pub async fn run(wallet: &Wallet, args: Args) -> Result<()> {
         (before, _) if before == payments => {
             "Nothing moved now: this is a repeat, and all were paid before.".to_owned()
         }
-        (before, _) if args.check => format!("Checked. {} are still to pay.", payments - before),
+        (before, now) if args.check => {
+            format!("Checked. {} are still to pay.", payments - before - now)
+        }
         (0, now) => format!("Paid {now}."),
         (before, now) => format!("Paid {now} now, and {before} before."),
     };

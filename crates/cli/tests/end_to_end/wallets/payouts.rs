@@ -47,12 +47,11 @@ async fn a_payout_is_checked_whole_and_finishes_once_after_a_crash() {
     let is_under_way = async || (issuer.count_sent(Status::Pending) > 0).then_some(());
     eventually("it is under way", is_under_way).await;
     crashed.kill().await.unwrap();
+    // A gateway goes on with what it was sent, so the provers return only after the deadline.
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
     provers
         .iter()
         .for_each(|it| town.network.start(*it).unwrap());
-    town.network
-        .wait_for_height(town.network.tip().await.height + 24)
-        .await;
     issuer
         .run(&["payout", &edited])
         .await

@@ -117,7 +117,7 @@ impl<'a> Payout<'a> {
         name: String,
         rows: Arc<[(Key, Row)]>,
     ) -> Result<Self, PayoutError> {
-        let unfinished = finish_what_is_left(wallet).await?;
+        let (unfinished, finished_now) = finish_what_is_left(wallet).await?;
         wallet.sync().await?;
         let checked = wallet.payout_history().await?;
         let funds = wallet.balance().await?;
@@ -142,13 +142,18 @@ impl<'a> Payout<'a> {
         };
         refusal.map_or(Ok(()), Err)?;
         funds.check_covers(total(&unpaid))?;
+        let paid = rows.len() - unpaid.len();
+        let paid_now = match unfinished.as_ref() == Some(&name) {
+            true => finished_now.min(paid),
+            false => 0,
+        };
         let summary = Summary {
             name,
             payments: rows.len(),
             total: total(&rows),
-            paid_before: rows.len() - unpaid.len(),
-            paid_now: 0,
-            repeat: unpaid.is_empty(),
+            paid_before: paid - paid_now,
+            paid_now,
+            repeat: unpaid.is_empty() && paid_now == 0,
         };
         Ok(Self {
             wallet,
@@ -183,8 +188,8 @@ impl<'a> Payout<'a> {
                     });
                 }
             };
-            self.summary.paid_before -= paid;
-            self.summary.paid_now = paid;
+            self.summary.paid_before = self.summary.paid_before.saturating_sub(paid);
+            self.summary.paid_now += paid;
         }
         wallet.set_unfinished_payout(None).await?;
         self.summary.repeat = self.summary.paid_now == 0;
@@ -244,21 +249,23 @@ fn default_name(rows: &[Row]) -> String {
 }
 
 /// What an earlier run left in the wallet must end before the rest can be counted. Gives the name
-/// of that run's payout.
-async fn finish_what_is_left(wallet: &OpenWallet) -> Result<Option<String>, Error> {
+/// of that run's payout, and how many of its rows this process has paid.
+async fn finish_what_is_left(wallet: &OpenWallet) -> Result<(Option<String>, usize), Error> {
     let read = wallet.read(|book| Ok((book.unfinished_payout()?, book.pending_orders()?)));
     let (name, pending) = read.await?;
     let left = pending
         .into_iter()
         .map(|it| (it.order.key, it.order.action));
     let left = left.filter(|(key, _)| name.is_some() && payout_of(key) == name.as_deref());
+    let mut paid_now = 0;
     for placed in wallet.place(left.collect(), Terms::default()).await? {
         match placed.outcome().await {
-            Ok(_) | Err(Error::Failed(..) | Error::Refused(_)) => {}
+            Ok(commit) => paid_now += usize::from(!commit.repeat),
+            Err(Error::Failed(..) | Error::Refused(_)) => {}
             Err(unknown) => return Err(unknown),
         }
     }
-    Ok(name)
+    Ok((name, paid_now))
 }
 
 async fn unpaid_of(
