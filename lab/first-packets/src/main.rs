@@ -9,17 +9,20 @@ mod network;
 mod quic;
 
 use std::{
+    collections::HashMap,
     net::SocketAddr,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use anyhow::{Result, ensure};
+use bytes::Bytes;
 use clap::{Parser, ValueEnum};
+use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
 use tally_api::{
-    CallBody, ReplyBody, pb,
+    Call, CallBody, ReplyBody, pb,
     serve::{Handler, Incoming},
 };
 use tally_client::{Client, Gateways, Learned};
@@ -76,26 +79,33 @@ struct Args {
     per_second: u32,
 }
 
-/// Takes a proof's time, then answers at the next block.
-struct Gateway(Instant);
+/// Takes a proof's time from when it first sees a payment, then answers at the next block.
+struct Gateway {
+    started: Instant,
+    closed_at: Mutex<HashMap<Bytes, Instant>>,
+}
 
 impl Handler for Gateway {
     fn handle(self: &Arc<Self>, calls: Vec<Incoming>) {
-        let proved = self.0.elapsed() + PROOF + IN_THE_SERVERS;
-        let closed = self.0 + BLOCK * proved.div_duration_f64(BLOCK).ceil() as u32;
-        tokio::spawn(async move {
-            sleep_until(closed).await;
-            calls
-                .into_iter()
-                .for_each(|call| call.responder.reply(receipt()));
-        });
+        let proved = self.started.elapsed() + PROOF + IN_THE_SERVERS;
+        let closed = self.started + BLOCK * proved.div_duration_f64(BLOCK).ceil() as u32;
+        for Incoming { request, responder } in calls {
+            let Call::Prove { intent, .. } = request.call else {
+                continue;
+            };
+            let closed = *self.closed_at.lock().entry(intent).or_insert(closed);
+            tokio::spawn(async move {
+                sleep_until(closed).await;
+                responder.reply(receipt());
+            });
+        }
     }
 }
 
 fn payment() -> CallBody {
-    let sealed_witness = vec![1; MESSAGE_BYTES].into();
     CallBody::Prove(pb::ProveRequest {
-        sealed_witness,
+        intent: rand::random::<[u8; 16]>().to_vec().into(),
+        sealed_witness: vec![1; MESSAGE_BYTES].into(),
         ..Default::default()
     })
 }
@@ -118,11 +128,11 @@ struct Phone {
 
 impl Phone {
     async fn pay(self) -> Result<Duration> {
-        let start = Instant::now();
+        let (start, payment) = (Instant::now(), payment());
         let by_tally = async {
             let (sender, reply) = tokio::sync::oneshot::channel();
             let client = Client::phone(&self.gateways, self.learned);
-            client.send(payment(), |reply| _ = sender.send(reply));
+            client.send(payment.clone(), |reply| _ = sender.send(reply));
             anyhow::Ok(reply.await?)
         };
         let reply = match self.quic {
@@ -139,7 +149,7 @@ impl Phone {
                     by_tally.await
                 };
                 tokio::select! {
-                    reply = quic::call(socket, config, server, payment(), shaken) => reply?,
+                    reply = quic::call(socket, config, server, payment.clone(), shaken) => reply?,
                     reply = fallback => reply?,
                 }
             }
@@ -189,7 +199,10 @@ async fn main() -> Result<()> {
     let bytes = network::start(args.loss, args.block_udp)?;
     let tls = TestAuthority::new().identity(Peer::gateway(0));
     let (gateway, secret) = (
-        Arc::new(Gateway(Instant::now())),
+        Arc::new(Gateway {
+            started: Instant::now(),
+            closed_at: Mutex::default(),
+        }),
         SealingSecret::new(&rand::random()),
     );
     let keys = Vec::from_iter((args.way == Way::Datagram).then(|| secret.public()));

@@ -35,6 +35,11 @@ const REQUEST_LABEL: &[u8] = b"message/tally request";
 const RESPONSE_LABEL: &[u8] = b"message/tally response";
 const RESPONSE_NONCE_BYTES: usize = 16;
 
+/// Starts each ALPN name that holds part of a sealed request.
+const HELLO_MARK: u8 = b'+';
+/// A name holds 255 bytes.
+const HELLO_PART_BYTES: usize = 254;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
 pub enum Kind {
@@ -128,6 +133,22 @@ pub(crate) fn size_in_packets(sealed_bytes: usize) -> (usize, usize) {
     (sealed_bytes + packets * HEAD_BYTES, packets)
 }
 
+/// A sealed request as ALPN names, so that a TLS hello can carry it where UDP is blocked. The
+/// gateway starts on it a round trip before the session opens, and sends no reply.
+pub fn to_hello(sealed: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    sealed
+        .chunks(HELLO_PART_BYTES)
+        .map(|part| [&[HELLO_MARK], part].concat())
+}
+
+/// The packets of the request that a hello's ALPN names hold, if they hold one.
+pub fn from_hello<'a>(names: impl Iterator<Item = &'a [u8]>) -> Vec<Vec<u8>> {
+    let parts = names.filter_map(|name| name.strip_prefix(&[HELLO_MARK]));
+    let most = usize::from(MAX_REQUEST_PACKETS) * PART_BYTES;
+    let sealed: Vec<u8> = parts.flatten().copied().take(most).collect();
+    split(Kind::Request, rand::random(), 0, &sealed).collect()
+}
+
 /// Joins the parts of one request or reply, in any order.
 #[derive(Default)]
 pub struct Parts(Vec<Option<Box<[u8]>>>);
@@ -168,7 +189,8 @@ pub fn seal_request(
 ) -> Result<(Vec<u8>, ReplyKey), SealError> {
     let (id, body) = (0, Some(call));
     let mut plain = message_of(&pb::Call { id, body });
-    let padded = usize::from(packets) * PART_BYTES - SUITE.len() - hpke::OVERHEAD_BYTES;
+    let padded =
+        (usize::from(packets) * PART_BYTES).saturating_sub(SUITE.len() + hpke::OVERHEAD_BYTES);
     plain.resize(plain.len().max(padded), 0);
     let (sealed, context) = hpke::seal(to, &request_info(), &[], &plain)?;
     Ok((

@@ -9,6 +9,7 @@ use rustls::{
     crypto::{CryptoProvider, aws_lc_rs},
     pki_types::{CertificateDer, ServerName, pem::PemObject},
 };
+use tally_api::datagram;
 use tokio_rustls::TlsConnector;
 use tonic::codegen::http::uri::Authority;
 
@@ -45,14 +46,20 @@ impl Dialer {
         self.sockets.connect(&self.address).await
     }
 
-    /// Returns as soon as the client's last flight is written, so that a call can follow it.
+    /// Returns as soon as the client's last flight is written, so that a call can follow it. The
+    /// hello carries `head_start`, which is a sealed request or empty.
     pub(crate) async fn secure(
         &self,
         stream: Box<dyn Stream>,
         filler: &'static [u8],
+        head_start: &[u8],
     ) -> io::Result<Wire> {
-        let handshake =
-            TlsConnector::from(self.tls.clone()).connect(self.name.clone(), Socket::new(stream));
+        let mut names = self.tls.alpn_protocols.clone();
+        names.extend(datagram::to_hello(head_start));
+        let connector = TlsConnector::from(self.tls.clone());
+        let handshake = connector
+            .with_alpn(names)
+            .connect(self.name.clone(), Socket::new(stream));
         Ok(Wire::new(handshake.await.map_err(explain)?, filler))
     }
 }

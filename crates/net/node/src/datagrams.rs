@@ -13,7 +13,7 @@ use tally_api::{
     datagram::{MAX_PACKET_BYTES, MAX_REQUEST_PACKETS},
     serve::{DatagramServer, Handler},
 };
-use tokio::{io::Interest, net::UdpSocket};
+use tokio::{io::Interest, net::UdpSocket, sync::mpsc};
 
 use crate::metrics;
 
@@ -44,7 +44,12 @@ impl DatagramSocket {
         bind().with_context(|| format!("cannot listen for UDP on {address}"))
     }
 
-    pub async fn serve<H: Handler>(self, mut server: DatagramServer<H, Path>) -> Infallible {
+    /// A packet that came in a TLS hello has no path, and gets no answer.
+    pub async fn serve<H: Handler>(
+        self,
+        mut server: DatagramServer<H, Option<Path>>,
+        mut from_hellos: mpsc::Receiver<Vec<u8>>,
+    ) -> Infallible {
         let received = metrics::counter("datagrams_received", "UDP packets received");
         let sent = metrics::counter("datagrams_sent", "UDP packets sent");
         let mut space = vec![0; BATCH_SIZE * JOINED_BYTES];
@@ -53,16 +58,22 @@ impl DatagramSocket {
             tokio::select! {
                 biased;
                 packets = poll_fn(|context| server.poll_packets(context)) => {
-                    sent.inc_by(packets.len() as u64);
                     for (path, packet) in packets {
-                        self.send(path, &packet).await;
+                        if let Some(path) = path {
+                            sent.inc();
+                            self.send(path, &packet).await;
+                        }
                     }
+                }
+                Some(packet) = from_hellos.recv() => {
+                    server.handle_packet(None, &packet);
+                    server.hand_over();
                 }
                 count = self.receive(&mut space, &mut about) => {
                     for (bytes, about) in space.chunks(JOINED_BYTES).zip(&about).take(count) {
                         for packet in bytes[..about.len].chunks(about.stride.max(1)) {
                             received.inc();
-                            server.handle_packet((about.addr, about.dst_ip), packet);
+                            server.handle_packet(Some((about.addr, about.dst_ip)), packet);
                         }
                     }
                     server.hand_over();

@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Context as _, Result, ensure};
 use rustls::{ServerConfig, server::Acceptor};
 use tally_api::{
+    datagram,
     frames::{FILLER, SESSION_PROTOCOL},
     serve::{self, Port},
 };
@@ -91,6 +92,7 @@ pub(crate) fn accept(
     tls: &Tls,
     admit: Admit,
     protocols: &[&[u8]],
+    head_starts: Option<mpsc::Sender<Vec<u8>>>,
 ) -> Result<mpsc::Receiver<Connection>> {
     let mutual = matches!(admit, Admit::Roles(_));
     let (ready, connections) = mpsc::channel(READY_QUEUE);
@@ -104,6 +106,7 @@ pub(crate) fn accept(
         places: Arc::new(Semaphore::new(MAX_CONNECTIONS)),
         turns: Semaphore::new(Handle::current().metrics().num_workers()),
         admit,
+        head_starts,
         tls: tls.clone(),
         ready,
         open: metrics::gauge("connections", "Open incoming TLS connections"),
@@ -123,6 +126,8 @@ struct Door {
     /// For the costly step of a handshake. Nobody holds one while waiting for the network.
     turns: Semaphore,
     admit: Admit,
+    /// Takes the packets that hellos carry.
+    head_starts: Option<mpsc::Sender<Vec<u8>>>,
     tls: Tls,
     ready: mpsc::Sender<Connection>,
     open: metrics::Gauge,
@@ -174,6 +179,11 @@ impl Door {
     async fn secure(&self, socket: TcpStream) -> Result<TlsStream<Socket>> {
         let socket = Socket::new(Box::new(socket));
         let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        if let Some((taker, names)) = self.head_starts.as_ref().zip(hello.client_hello().alpn()) {
+            for packet in datagram::from_hello(names) {
+                _ = taker.try_send(packet);
+            }
+        }
         let turn = timeout(TURN_TIMEOUT, self.turns.acquire()).await??;
         tokio::task::yield_now().await;
         let rest = hello.into_stream(self.config.clone());

@@ -28,8 +28,13 @@ pub async fn serve(listener: TcpListener, tls: &Tls) -> Result<()> {
 /// Serves for ever, to monitors and operators only.
 pub async fn serve_mutual_tls(listener: TcpListener, tls: &Tls) -> Result<()> {
     let address = listener.local_addr()?;
-    let connections =
-        listener::accept(listener, tls, Admit::Roles(READERS.into()), &[b"http/1.1"])?;
+    let connections = listener::accept(
+        listener,
+        tls,
+        Admit::Roles(READERS.into()),
+        &[b"http/1.1"],
+        None,
+    )?;
     Ok(axum::serve(
         TlsListener {
             address,

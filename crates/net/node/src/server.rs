@@ -39,6 +39,8 @@ const DIVERTED_QUEUE: usize = 4096;
 
 /// Just often enough that the networks on the way remember the connection.
 const PUBLIC_PING_AFTER: Duration = IDLE_CONNECTION.checked_div(5).unwrap().saturating_mul(4);
+/// A head start that finds no room is dropped. Its call follows on the session.
+const HEAD_START_QUEUE: usize = 1024;
 const PUBLIC_MAX_STREAMS: u32 = 1024;
 /// The most unread data that one stranger's connection can make HTTP/2 hold.
 const PUBLIC_WINDOW: u32 = 4 << 20;
@@ -123,7 +125,7 @@ impl InternalServer {
             .http2_keepalive_interval(Some(INTERNAL_PING_AFTER))
             .http2_keepalive_timeout(Some(PING_TIMEOUT));
         let admit = Admit::Roles(self.roles.into());
-        let connections = listener::accept(listener, &self.tls, admit, PROTOCOLS)?;
+        let connections = listener::accept(listener, &self.tls, admit, PROTOCOLS, None)?;
         run(server, self.routes, self.takers, connections, shutdown).await
     }
 }
@@ -155,7 +157,11 @@ pub async fn serve_public<H: Handler>(
         Some(datagram_secret.public()),
     )];
     let socket = DatagramSocket::bind(listener.local_addr()?)?;
-    let datagrams = socket.serve(DatagramServer::new(handler.clone(), datagram_secret));
+    let (head_starts, from_hellos) = mpsc::channel(HEAD_START_QUEUE);
+    let datagrams = socket.serve(
+        DatagramServer::new(handler.clone(), datagram_secret),
+        from_hellos,
+    );
     let _datagrams = AbortOnDropHandle::new(tokio::spawn(datagrams));
     let server = Server::builder()
         .initial_stream_window_size(PUBLIC_WINDOW)
@@ -165,7 +171,7 @@ pub async fn serve_public<H: Handler>(
         .http2_keepalive_interval(Some(PUBLIC_PING_AFTER))
         .http2_keepalive_timeout(Some(PING_TIMEOUT));
     let routes = other.add_service(grpc_service(handler));
-    let connections = listener::accept(listener, tls, Admit::Anyone, PROTOCOLS)?;
+    let connections = listener::accept(listener, tls, Admit::Anyone, PROTOCOLS, Some(head_starts))?;
     run(server, routes, takers, connections, shutdown).await
 }
 

@@ -38,6 +38,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         .split(|&byte| byte == 0xfe)
         .map(<[u8]>::to_vec)
         .collect();
+    packets.extend(datagram::from_hello(input.split(|&byte| byte == 0xfd)));
     let info = [b"message/tally request\0", SUITE].concat();
     let (sealed, _) = hpke::seal(&secret.public(), &info, &[], input).unwrap();
     packets.extend(datagram::split(

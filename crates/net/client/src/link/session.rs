@@ -11,7 +11,7 @@ use std::{
 };
 
 use tally_api::{
-    Refusal, ReplyBody,
+    Refusal, ReplyBody, datagram,
     frames::{FILLER, Frame, Item, Items, PING, Reader, decode_reply},
     gather::Gatherer,
 };
@@ -21,7 +21,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::{Shared, liveness::Heard, state::State};
+use super::{Shared, Wait, liveness::Heard, state::State};
 use crate::wire::Wire;
 
 /// A TLS record.
@@ -68,7 +68,10 @@ async fn open(link: &Shared) -> io::Result<Wire> {
             }
         }
         let start = Instant::now();
-        let wire = link.dialer.secure(stream, FILLER).await?;
+        let wire = link
+            .dialer
+            .secure(stream, FILLER, &head_start(link).unwrap_or_default())
+            .await?;
         link.memory.lock().observe(start.elapsed());
         let is_unanswered =
             |state: &State| state.has_datagrams && state.datagram_heard_at.is_none();
@@ -82,6 +85,20 @@ async fn open(link: &Shared) -> io::Result<Wire> {
         link.progress();
         return Ok(wire);
     }
+}
+
+/// A payment whose datagram is overdue, sealed, so that its proof can be made during the handshake.
+fn head_start(link: &Shared) -> Option<Vec<u8>> {
+    let knows_round_trip = link.memory.lock().known_round_trip().is_some();
+    let state = link.state.lock();
+    let is_overdue = state.has_datagrams && (knows_round_trip || state.connected_in.is_some());
+    let fits = |body: &&_| Wait::of(body) == Wait::SmallPayment && datagram::may_carry(body);
+    let (key, payment) = (
+        state.key.filter(|_| is_overdue)?,
+        state.unwritten.values().find(fits)?.clone(),
+    );
+    drop(state);
+    Some(datagram::seal_request(&key, payment, 0).ok()?.0)
 }
 
 /// How long a datagram that was sent beside a TCP connection may take to be acknowledged.
