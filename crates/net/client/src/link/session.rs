@@ -15,7 +15,7 @@ use tally_api::{
     frames::{FILLER, Frame, Item, Items, PING, Reader, decode_reply},
     gather::Gatherer,
 };
-use tally_timing::PHONE_ROUND_TRIP;
+use tally_timing::{PHONE_ROUND_TRIP, STALL};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     time::{Instant, sleep_until},
@@ -89,12 +89,15 @@ async fn open(link: &Shared) -> io::Result<Wire> {
 
 /// A payment whose datagram is overdue, sealed, so that its proof can be made during the handshake.
 fn head_start(link: &Shared) -> Option<Vec<u8>> {
-    let knows_round_trip = link.memory.lock().known_round_trip().is_some();
+    // On a far slower link the proof is a small part of the wait, and bytes are dear.
+    link.memory
+        .lock()
+        .known_round_trip()
+        .filter(|&it| it <= STALL)?;
     let state = link.state.lock();
-    let is_overdue = state.has_datagrams && (knows_round_trip || state.connected_in.is_some());
     let fits = |body: &&_| Wait::of(body) == Wait::SmallPayment && datagram::may_carry(body);
     let (key, payment) = (
-        state.key.filter(|_| is_overdue)?,
+        state.key.filter(|_| state.has_datagrams)?,
         state.unwritten.values().find(fits)?.clone(),
     );
     drop(state);
