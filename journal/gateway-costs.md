@@ -6,7 +6,7 @@ up to a third between runs there, so trust the counts and the large ratios.
 ## The roofline
 
 For each transaction a gateway must verify one signature (7.5 to 9.4 µs in a batch of 512, and 46 alone), hash its intent, decrypt and
-encrypt about 2 KB, and change one entry in a table that no cache holds. That is about 12 µs. `tally bench-ledger` at 80,000 to 130,000
+encrypt about 2 KB, and change one entry in a table that no cache holds. That is about 12 µs. `tally bench-ledger` at 76,000 to 99,000
 a second measures 18 to 26 µs, of which verifying is 39%, and the machine's one task about a fifth.
 
 At the evening peak a payment also brings three reads, and calls come a few at a time. What counts then is how often the process writes and wakes.
@@ -15,8 +15,8 @@ At the evening peak a payment also brings three reads, and calls come a few at a
 
 | Change | Before | After |
 |---|---|---|
-| Batches spaced by the time that the block stays open | One every 2 ms, which is 62 a block | At most 12 a block, and in virtual time no proof that came over 3 ms before the close missed it |
-| Reads sent on every 5 ms to one replica, and jobs every 1 ms, when busy | 6,000 writes a second at 1,600 transactions a second | 2,500 to 3,600. The gateway's own CPU hardly moved, and the replicas' fell from 303 µs to about 200 |
+| Batches spaced by the time that the block stays open | One every 2 ms, so up to 62 a block | At most 12 a block, and in virtual time no proof that came over 3 ms before the close missed it |
+| Reads sent on every 5 ms to one replica, and jobs every 1 ms, when busy | 6,000 writes a second at 1,600 transactions a second | 2,500 to 3,600. The gateway's own CPU hardly moved, and the replicas' fell from 303 µs to about 200, though that build also had faster trees |
 | A frame's accounts fetched in one tight loop | 5.5 µs in the machine (`examples/cost.rs`) | 4.7 |
 | The intent's fields copied out, and clones and frees moved to other cores | 3.0 µs, side by side | 2.8 |
 

@@ -20,7 +20,7 @@ so the last one standing is never compared with anybody, and stays.
 
 The small side of a partition looks exactly like an outage if it has a dispatcher. Refusing there would cost three refusals a tap in
 a real outage. So a gateway that reaches only a minority holds calls in silence, and phones try a second gateway by themselves.
-A side with a dispatcher and no replica at all still says "accepted", and its wallets wait for it.
+A side with a dispatcher and no replica at all says "accepted" for 20 s before it does the same, and its wallets wait that long.
 
 We used to follow every replica, so that failover cost nothing. With account changes and notes a feed is several times larger, so we
 follow one, and resume at another when probes show it to be late.

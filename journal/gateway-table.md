@@ -42,8 +42,7 @@ We built only the chosen one of each, so these are arguments and not measurement
   which anyone can make, count apart from those that have one. We found this by reading.
 - **"Accepted" carried the tip from before a pause.** It must be said in an outage, when no tip is fresh, so we had checked nothing.
   It now needs a fresh tip, or that no replica in reach is further.
-- **Looking at every job twice a second** showed in the profile of an overloaded pool: about 6% of the gateway, with only some
-  10,000 jobs waiting. Jobs far back in the queue are now looked at every 4 s.
+- **Looking at every job twice a second** showed in the profile of an overloaded pool, at about 6% of the gateway. Jobs far back in the queue are now looked at every 4 s.
 
 ## Tests
 

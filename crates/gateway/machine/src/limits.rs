@@ -128,5 +128,7 @@ pub const PROBATION: Duration = STALL;
 pub const LONGEST_PROBATION: Duration = part(STALL, 8, 1);
 /// No block for the interval and this long is an outage, or this gateway's own trouble.
 pub const SILENCE: Duration = part(STALL, 1, 2);
+/// An outage this long may after all be a partition that left this gateway no replica.
+pub const LONG_OUTAGE: Duration = part(STALL, 10, 1);
 /// A tip counts as the newest for this long after a replica was no further.
 pub const FRESH_FOR: Duration = part(STALL, 1, 2);

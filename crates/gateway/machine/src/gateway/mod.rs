@@ -16,7 +16,7 @@ use crate::{
     feed::Feed,
     fitness::{Fitness, Signs},
     jobs::{Jobs, Weather},
-    limits::{POOL_SPACING, TICK},
+    limits::{LONG_OUTAGE, POOL_SPACING, TICK},
     listeners::Listeners,
     offers::Offers,
     outbox::{Outbox, Purpose},
@@ -299,7 +299,9 @@ impl<C: Caller> Gateway<C> {
         if let Some(chain) = &self.chain {
             let weather = if now <= chain.quiet_after(&self.genesis) {
                 Weather::BlocksCome
-            } else if (1..self.genesis.majority()).contains(&self.replicas.reachable()) {
+            } else if (1..self.genesis.majority()).contains(&self.replicas.reachable())
+                || now > chain.tip_came + LONG_OUTAGE
+            {
                 Weather::MaybeCutOff
             } else {
                 Weather::Outage

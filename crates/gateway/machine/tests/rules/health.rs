@@ -240,6 +240,23 @@ fn on_the_small_side_of_a_partition_nobody_is_told_accepted_and_kept() {
 }
 
 #[test]
+fn in_a_long_outage_those_who_wait_are_sent_once_to_try_another_gateway() {
+    let mut world = World::new();
+    world.makes_blocks = false;
+    (world.replicas.iter_mut()).for_each(|it| it.is_cut = true);
+    let intent = world.first(1);
+    world.prove(&intent);
+    let waiting = world.await_outcome(&intent, 600_000);
+    world.run(19_000);
+    assert!(waiting.waits());
+    world.run(2000);
+    assert_eq!(waiting.cause(), Cause::Unavailable);
+    let back = world.await_outcome(&intent, 600_000);
+    world.run(60_000);
+    assert!(back.waits());
+}
+
+#[test]
 fn with_no_pool_phones_are_sent_on_and_status_says_so() {
     let mut world = World::new();
     world.pool.is_unreachable = true;
