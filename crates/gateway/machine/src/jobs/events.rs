@@ -56,10 +56,6 @@ impl<C: Caller> Jobs<C> {
                 ..
             } => {
                 (witness.maker, witness.ready_at, job.proof_came) = (maker, None, out.now);
-                let reference = tally_protocol::Reference {
-                    height: reference.height,
-                    hash: reference.hash,
-                };
                 let intent = (*job.intent).clone();
                 job.unverified = Some(Box::new((Transaction { intent, reference }, proof.clone())));
                 (job.stage, job.proof) = (Stage::Verifying, Some((reference, proof)));

@@ -101,10 +101,7 @@ impl World {
                 if it.pool.jobs.remove(&job).is_some() {
                     it.tell(Event::Proved {
                         job,
-                        reference: tally_pool_link::Reference {
-                            height: reference.height,
-                            hash: reference.hash,
-                        },
+                        reference,
                         proof,
                         maker: Maker::default(),
                     });
