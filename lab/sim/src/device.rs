@@ -1,73 +1,138 @@
-//! A phone: the wallet's state machine, what its store would hold, and a backup of that.
+//! A phone: the wallet's machine, what its store would hold, a backup of that, and its link.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use rand::prelude::*;
-use tally_kernel::execute;
+use tally_api::{Call, Request};
 use tally_proof::{Effort, Prover};
 use tally_protocol::{Grant, Hash, SigningKey};
-use tally_wallet::{Action, Event, Key, Order, Output, Proving, Saved, Wallet};
+use tally_wallet_machine::{
+    Action, CallId, Change, Event, Key, Order, Output, Proving, Saved, Wallet,
+};
 
-use crate::message::{Caller, Message, Node};
-use crate::network::Network;
-use crate::oracle::Oracle;
-use crate::setting::{GATEWAYS, Setting, millis, pick};
+use crate::network::{LinkId, Network, Node};
+use crate::replica::Heard;
+use crate::setting::{FUNDED, GATEWAYS, Setting, Time, millis, pick};
+use crate::world::World;
+
+/// A phone turns to another gateway after this much silence.
+const SILENCE: Duration = Duration::from_millis(900);
+/// What a right clock shows when the run begins.
+const CLOCK_START_MS: u64 = 1_000_000_000;
+
+#[derive(Clone)]
+pub struct Question {
+    pub device: usize,
+    gateway: usize,
+    call: CallId,
+    pub request: Rc<Request>,
+    pub asked_at: Time,
+}
+
+/// All that outlasts a restart.
+#[derive(Clone)]
+pub struct Store {
+    saved: Saved,
+    /// Keys that have ended, which the wallet is never given again.
+    ended: BTreeSet<Key>,
+}
 
 pub struct Device {
-    index: usize,
     pub account: usize,
     pub wallet: Wallet,
-    /// Keys that the store knows to have ended, and so never gives the wallet again.
-    ended: BTreeSet<Key>,
+    pub store: Store,
+    pub backup: Store,
+    /// Rises when the store is replaced by one that knows less.
+    pub memory: u32,
     /// Orders that the app gives again after every restart, until they end.
-    open: Vec<Order>,
+    pub open: Vec<Order>,
     /// Notes that it sent and may take back.
     pub sent_notes: Vec<Hash>,
-    backup: (Saved, BTreeSet<Key>),
-    life: u32,
-    seen_height: u64,
-    proving: Proving,
-    watching: bool,
+    pub proving: Proving,
+    pub is_watching: bool,
+    pub has_clock_jumped: bool,
     prover: Prover,
+    gateway: usize,
+    calls: BTreeMap<CallId, LinkId>,
+}
+
+impl Store {
+    pub fn of(wallet: &Wallet) -> Self {
+        let (saved, ended) = (wallet.saved(), BTreeSet::new());
+        Self { saved, ended }
+    }
+
+    fn apply(&mut self, change: Change) -> Result<()> {
+        let saved = &mut self.saved;
+        match change {
+            Change::Keys(keys) => saved.keys = keys,
+            Change::Progress(progress) => {
+                let seen = progress.seen.height;
+                ensure!(
+                    seen >= saved.progress.seen.height,
+                    "P3: a wallet moved back to block {seen}"
+                );
+                saved.progress = progress;
+            }
+            Change::Ordered(open) => match saved
+                .orders
+                .iter_mut()
+                .find(|it| it.order.key == open.order.key)
+            {
+                Some(known) => *known = open,
+                None => saved.orders.push(open),
+            },
+            Change::Failed(order, _) => _ = self.ended.insert(order.key),
+            Change::Settled(settled) => {
+                (self.ended).extend(settled.orders.iter().map(|it| it.key.clone()));
+                saved.consumed_ahead.extend(&settled.consumed);
+            }
+            Change::Note(held) if saved.notes.contains(&held) => {}
+            Change::Note(held) => saved.notes.push(held),
+            Change::NoteLost(position) => saved.notes.retain(|it| it.position != position),
+            Change::StartOver | Change::Reread => bail!("P1: a wallet says that blocks were lost"),
+        }
+        saved
+            .orders
+            .retain(|it| !self.ended.contains(&it.order.key));
+        (saved.notes).retain(|it| !saved.consumed_ahead.contains(&it.position));
+        Ok(())
+    }
 }
 
 impl Device {
-    pub fn new(net: &mut Network, setting: &Setting, index: usize, account: usize) -> Self {
-        let wallet = Wallet::new(setting.keys[account].clone());
-        let own_time = millis(&mut net.rng, 100..6000);
+    pub fn new(net: &mut Network, setting: &Setting, account: usize) -> Self {
+        let keys = setting.keys[account].clone();
+        let wallet = match FUNDED.contains(&account) {
+            true => Wallet::funded(keys, setting.genesis()),
+            false => Wallet::new(keys),
+        };
+        let own = millis(&mut net.rng, 100..6000);
         let provings = [
             Proving::Pool,
             Proving::Pool,
-            Proving::Either(own_time),
-            Proving::Device(own_time),
+            Proving::Either(own),
+            Proving::Device(own),
         ];
         let key = SigningKey::from_seed(&net.rng.random());
-        let mut device = Self {
-            index,
+        Self {
             account,
             prover: setting.prover(Grant::Device(wallet.account()), key),
-            backup: (wallet.saved(), BTreeSet::new()),
+            store: Store::of(&wallet),
+            backup: Store::of(&wallet),
             wallet,
-            ended: BTreeSet::new(),
+            memory: 0,
             open: Vec::new(),
             sent_notes: Vec::new(),
-            life: 0,
-            seen_height: 0,
             proving: pick(&mut net.rng, &provings),
-            watching: net.chance(0.3),
-        };
-        device.configure();
-        device
-    }
-
-    pub fn node(&self) -> Node {
-        Node::Device(self.index)
-    }
-
-    pub fn open_orders(&self) -> usize {
-        self.open.len()
+            is_watching: net.chance(0.4),
+            has_clock_jumped: false,
+            gateway: account % GATEWAYS,
+            calls: BTreeMap::new(),
+        }
     }
 
     /// How long it must prove for its open mints and redemptions, if it never uses the pool. Each
@@ -82,175 +147,201 @@ impl Device {
     }
 
     pub fn order(&mut self, setting: &Setting, order: Order) -> Result<()> {
-        if !self.ended.contains(&order.key) {
+        if !self.store.ended.contains(&order.key) {
+            if order.action == Action::Rotate {
+                self.wallet.lend_seed(&setting.seeds[self.account])?;
+            }
             self.wallet.order(setting.genesis(), order.clone())?;
             self.open.push(order);
         }
         Ok(())
     }
+}
 
-    pub fn back_up(&mut self) {
-        self.backup = (self.wallet.saved(), self.ended.clone());
+impl World {
+    pub fn device_clock(&mut self, index: usize) -> Time {
+        let skew_ms = self.net.machine(Node::Device(index)).skew_ms;
+        self.net.now + Time::from_millis(CLOCK_START_MS.saturating_add_signed(skew_ms))
     }
 
-    /// Each round of outputs was saved before it was acted on, so `saved` is what a crash leaves.
-    pub fn restart(&mut self, setting: &Setting) -> Result<()> {
-        self.start_from(setting, self.wallet.saved())
-    }
-
-    pub fn roll_back(&mut self, setting: &Setting, oracle: &mut Oracle) -> Result<()> {
-        let (saved, ended) = self.backup.clone();
-        // The backup knows neither the attempts that came after it, nor the verdicts.
-        for order in saved.orders.iter().chain(&self.open) {
-            oracle.shared(&order.key);
-        }
-        (self.ended, self.seen_height) = (ended, saved.progress.seen_height);
-        self.start_from(setting, saved)
+    pub fn start_device(&mut self, index: usize) -> Result<()> {
+        let it = &mut self.devices[index];
+        let mut saved = it.store.saved.clone();
+        (saved.consumed_ahead).retain(|at| *at >= saved.progress.cursor);
+        it.wallet = Wallet::load(self.setting.genesis(), saved);
+        it.wallet.set_proving(it.proving);
+        it.wallet.set_watching(it.is_watching);
+        it.calls.clear();
+        (std::mem::take(&mut it.open).into_iter())
+            .try_for_each(|order| it.order(&self.setting, order))
     }
 
     /// A new phone, with nothing but the recovery phrase.
-    pub fn replace(&mut self, setting: &Setting, oracle: &mut Oracle) -> Result<()> {
-        self.backup = (
-            Wallet::new(setting.keys[self.account].clone()).saved(),
-            BTreeSet::new(),
-        );
-        self.roll_back(setting, oracle)
-    }
-
-    fn start_from(&mut self, setting: &Setting, saved: Saved) -> Result<()> {
-        (self.wallet, self.life) = (Wallet::load(saved), self.life + 1);
-        self.configure();
-        std::mem::take(&mut self.open)
-            .into_iter()
-            .try_for_each(|order| self.order(setting, order))
-    }
-
-    fn configure(&mut self) {
-        self.wallet.set_proving(self.proving);
-        self.wallet.set_watching(self.watching);
-    }
-
-    pub fn handle(&mut self, net: &Network, setting: &Setting, message: Message) -> Result<()> {
-        match message {
-            Message::Reply(caller, reply) if caller.life == self.life => {
-                let behind = reply
-                    .as_ref()
-                    .is_ok_and(|reply| reply.height < caller.min_height);
-                ensure!(
-                    !behind,
-                    "P3: an answer came from before the height that the caller had seen"
-                );
-                self.wallet
-                    .handle_reply(net.now, &setting.headers, caller.call, reply);
-            }
-            Message::Lost(caller) if caller.life == self.life => {
-                self.wallet.handle_lost(net.now, caller.call)
-            }
-            Message::OwnProof { life, id, proof } if life == self.life => {
-                self.wallet.handle_proof(net.now, id, Some(proof));
-            }
-            Message::Reply(..) | Message::Lost(_) | Message::OwnProof { .. } => {}
-            _ => bail!("a device got {}", message.describe()),
-        }
+    pub fn restore_device(&mut self, index: usize) -> Result<()> {
+        let (it, node) = (&mut self.devices[index], Node::Device(index));
+        self.net.note(node, "wallets restored from their phrase");
+        it.store = Store::of(&Wallet::new(self.setting.keys[it.account].clone()));
+        it.memory += 1;
+        self.net.crash(node);
+        self.net.machine(node).is_down = false;
+        self.start_device(index)?;
+        let it = &mut self.devices[index];
+        it.wallet.lend_seed(&self.setting.seeds[it.account])?;
+        it.wallet.sync();
         Ok(())
     }
 
-    /// Acts on the wallet's outputs. Call it after each input, and when the wallet asks to wake.
-    pub fn poll(
-        &mut self,
-        net: &mut Network,
-        setting: &Setting,
-        oracle: &mut Oracle,
-    ) -> Result<()> {
-        while let Some(output) = self
-            .wallet
-            .poll_output(net.now, &setting.headers, &mut net.rng)
-        {
+    pub fn poll_device(&mut self, index: usize) -> Result<()> {
+        let (node, clock) = (Node::Device(index), self.device_clock(index));
+        while let Some(output) = (self.devices[index].wallet).poll_output(
+            clock,
+            &self.setting.headers,
+            &mut self.net.rng,
+        ) {
+            let it = &mut self.devices[index];
             match output {
-                Output::Save(_) => {}
-                Output::Send { call, request } => {
-                    let min_height = request.min_height;
-                    ensure!(
-                        min_height >= self.seen_height,
-                        "P3: a call allows an older answer"
-                    );
-                    let caller = Caller {
-                        device: self.index,
-                        life: self.life,
-                        call,
-                        min_height,
+                Output::Save(change) => it.store.apply(change)?,
+                Output::Send { call, request } => self.ask(index, call, request)?,
+                Output::Prove(job) => {
+                    let (Proving::Either(takes) | Proving::Device(takes)) = it.proving else {
+                        bail!("a phone that cannot prove was asked to");
                     };
-                    let gateway = Node::Gateway(net.rng.random_range(0..GATEWAYS));
-                    net.send(self.node(), gateway, Message::Call(caller, request));
+                    let proof =
+                        (job.execute(self.setting.genesis())?).prove(&it.prover, Effort::Timer);
+                    self.net.note(node, "proofs on devices");
+                    self.net.after(node, takes, move |world| {
+                        world.devices[index]
+                            .wallet
+                            .handle_proof(job.id(), Some(proof));
+                        Ok(())
+                    });
                 }
-                Output::Prove(transaction) => {
-                    let (intent, life) = (&transaction.intent, self.life);
-                    let executed = execute(setting.genesis(), intent, &transaction.witness)?;
-                    let (id, proof) = (intent.id(), executed.prove(&self.prover, Effort::Timer));
-                    net.note(self.node(), "proofs on devices");
-                    net.set_timer(
-                        self.node(),
-                        self.own_time(),
-                        Message::OwnProof { life, id, proof },
-                    );
-                }
-                Output::Event(event) => self.event(net, oracle, event)?,
+                Output::Event(event) => self.event(index, event)?,
             }
         }
-        let seen_height = self.wallet.progress().seen_height;
-        ensure!(
-            seen_height >= self.seen_height,
-            "P3: a wallet moved back to block {seen_height}"
-        );
-        self.seen_height = seen_height;
+        let Device {
+            wallet,
+            calls,
+            open,
+            store,
+            ..
+        } = &mut self.devices[index];
+        open.retain(|order| !store.ended.contains(&order.key));
+        for (_, link) in calls.extract_if(.., |call, _| !wallet.awaits(*call)) {
+            self.net.hang_up(link, node);
+        }
+        if let Some(at) = wallet.wake_at() {
+            self.net.wake(node, self.net.now + at.saturating_sub(clock));
+        }
         Ok(())
     }
 
-    fn own_time(&self) -> Duration {
-        match self.proving {
-            Proving::Either(time) | Proving::Device(time) => time,
-            Proving::Pool => Duration::ZERO,
+    fn ask(&mut self, index: usize, call: CallId, request: Request) -> Result<()> {
+        let (it, node) = (&mut self.devices[index], Node::Device(index));
+        let is_probe = request == Call::TIP.at_least(0);
+        let allows_older = request.min_height < it.store.saved.progress.seen.height;
+        ensure!(
+            is_probe || !allows_older,
+            "P3: a call allows an older answer"
+        );
+        let question = Question {
+            device: index,
+            gateway: it.gateway,
+            call,
+            request: Rc::new(request),
+            asked_at: self.net.now,
+        };
+        let (to, lost, copy) = (it.gateway, question.clone(), question.clone());
+        let gateway = Node::Gateway(to);
+        self.net.trace(format_args!(
+            "{node:?} asks {gateway:?}: {call} {:.24}",
+            format!("{:?}", question.request.call)
+        ));
+        let link = self.net.open(node, gateway, SILENCE, move |world| {
+            world.reply_arrived(&lost, None)
+        });
+        if let Some(earlier) = it.calls.insert(call, link) {
+            self.net.hang_up(earlier, node);
         }
+        if self.net.chance(self.net.weather.repeat) {
+            let to = self.net.rng.random_range(0..GATEWAYS);
+            (self.net).post(node, Node::Gateway(to), "a copy", move |world| {
+                world.call_arrived(to, 0, copy)
+            });
+        }
+        self.net.send(link, node, "", move |world| {
+            match world.withholds(&question)? {
+                true => world.net.hang_up(link, gateway),
+                false => world.call_arrived(to, link, question)?,
+            }
+            Ok(())
+        });
+        Ok(())
     }
 
-    fn event(&mut self, net: &mut Network, oracle: &mut Oracle, event: Event) -> Result<()> {
+    pub fn reply_arrived(&mut self, question: &Question, heard: Heard) -> Result<()> {
+        let (index, call) = (question.device, question.call);
+        let (clock, it) = (self.device_clock(index), &mut self.devices[index]);
+        let brief = heard
+            .as_ref()
+            .map(|it| it.as_ref().map(|it| it.height).map_err(|it| &it.message));
+        self.net
+            .trace(format_args!("Device({index}) hears: {call} {brief:?}"));
+        it.calls.remove(&call);
+        let is_elsewhere = |it: &tally_api::Refusal| it.cause().is_local_to_server();
+        if (heard.as_ref()).is_none_or(|it| it.as_ref().is_err_and(is_elsewhere)) {
+            it.gateway = (question.gateway + 1) % GATEWAYS;
+        }
+        match heard {
+            Some(reply) => (it.wallet).handle_reply(clock, &self.setting.headers, call, reply),
+            None => it.wallet.handle_lost(clock, call),
+        }
+        Ok(())
+    }
+
+    fn event(&mut self, index: usize, event: Event) -> Result<()> {
+        let (it, node, net) = (&mut self.devices[index], Node::Device(index), &mut self.net);
+        let holder = (index, it.memory);
         match event {
             Event::Submitted { transaction, keys } => {
-                net.trace(&format!(
-                    "{:?} builds nonce {} for {keys:?}",
-                    self.node(),
-                    transaction.intent.nonce()
+                let intent = &transaction.intent;
+                net.trace(format_args!(
+                    "{node:?} builds nonce {} by {} for {keys:?}",
+                    intent.nonce(),
+                    intent.deadline()
                 ));
-                oracle.built(transaction.intent.id(), keys);
+                if intent.nonce() > it.wallet.progress().state.map_or(0, |it| it.nonce) + 1 {
+                    net.note(node, "attempts built on another");
+                }
+                (self.oracle).built(holder, intent, keys, it.has_clock_jumped)?;
             }
             Event::Committed {
                 key,
                 note,
                 transaction,
             } => {
-                net.note(self.node(), "orders committed");
-                oracle.reported_committed(&key, transaction.intent.id())?;
-                self.sent_notes.extend(note);
-                self.end(key);
+                net.note(node, "orders committed");
+                self.oracle
+                    .reported_committed(&key, transaction.intent.id())?;
+                it.sent_notes.extend(note);
             }
             Event::Failed { key, failure } => {
-                net.note(self.node(), "orders failed");
-                oracle.reported_failed(&key, failure)?;
-                self.end(key);
+                net.trace(format_args!("{node:?} fails {key}: {failure}"));
+                net.note(node, "orders failed");
+                self.oracle.reported_failed(holder, &key, failure)?;
             }
-            Event::Settled(settled) => settled
-                .orders
-                .iter()
-                .for_each(|done| self.end(done.key.clone())),
-            Event::NoteLost(_) => net.note(self.node(), "notes lost to the other party"),
-            Event::LockedOut => bail!("a wallet is locked out, and no key was rotated"),
+            Event::Accepted { .. } => net.note(node, "attempts accepted to wait"),
+            Event::NoteLost(_) => net.note(node, "notes lost to the other party"),
+            Event::LockedOut => {
+                ensure!(
+                    self.oracle.may_have_rotated(it.account),
+                    "a wallet is locked out, and no key was rotated"
+                );
+                net.note(node, "wallets locked out by a rotation");
+                self.restore_device(index)?;
+            }
             _ => {}
         }
         Ok(())
-    }
-
-    fn end(&mut self, key: Key) {
-        self.open.retain(|order| order.key != key);
-        self.ended.insert(key);
     }
 }

@@ -1,152 +1,212 @@
-//! Starts and ends outages, cuts and rollbacks.
+//! Starts and ends outages, cuts, slowness, wrong clocks and rollbacks.
+
+use std::time::Duration;
 
 use anyhow::Result;
 use rand::prelude::*;
 use tally_protocol::{Directive, Entry};
 
 use crate::gateway::Gateway;
-use crate::message::Node;
-use crate::network::{Outage, Weather};
+use crate::network::{Act, Node, Weather};
+use crate::pool::{self, Prover};
 use crate::replica::Replica;
 use crate::setting::{DISPATCHERS, GATEWAYS, millis, pick};
 use crate::world::World;
 
-/// What is still to be done about a fault.
-#[derive(Clone, Debug)]
-pub enum Repair {
-    Restart(Node),
-    Resume(Node),
-    Mend(Vec<(Node, Node)>),
-    Backfill(usize),
-}
-
 impl World {
-    pub fn strike(&mut self) -> Result<()> {
-        let node = self.draw_node();
-        match self.net.rng.random_range(0..20) {
-            0 => self.net.weather = Weather::draw(&mut self.net.rng),
+    /// One fault of the storm.
+    pub fn strike(&mut self) {
+        let (nodes, leader) = (self.nodes(), self.log.leader.map(Node::Replica));
+        let node = leader
+            .filter(|_| self.net.chance(0.15))
+            .unwrap_or_else(|| pick(&mut self.net.rng, &nodes));
+        // Most are short, and some outlast a reference block.
+        let rng = &mut self.net.rng;
+        let longest = pick(rng, &[500, 3000, 3000, 20_000]);
+        let (lasts, replicas) = (millis(rng, 50..longest), self.replicas.len());
+        match rng.random_range(0..28) {
+            0 => self.net.weather = Weather::draw(rng),
             1 => self.revoke_a_prover(),
-            2 if self.net.chance(0.3) => {
+            2 if rng.random_bool(0.3) => {
                 self.net.note(node, "blackouts");
-                self.nodes()
+                nodes.into_iter().for_each(|node| self.crash(node, lasts));
+            }
+            2..7 => {
+                let share = pick(rng, &[0.2, 0.5, 1.0]);
+                let others = nodes
                     .into_iter()
-                    .try_for_each(|node| self.crash(node))?;
+                    .filter(|it| *it != node && rng.random_bool(share));
+                let others = others.collect();
+                self.cut(node, others, lasts);
             }
-            2..7 => self.cut_off(node),
-            7..11 if self.net.is_running(node) => {
-                self.net.note(node, "pauses");
-                self.net.outages.insert(node, Outage::Paused);
-                self.repair_later(Repair::Resume(node));
-            }
-            _ => self.crash(node)?,
-        }
-        Ok(())
-    }
-
-    pub fn repair(&mut self, repair: Repair) -> Result<()> {
-        match repair {
-            Repair::Resume(node) => _ = self.net.outages.remove(&node),
-            Repair::Mend(cuts) => self.net.cuts.retain(|cut| !cuts.contains(cut)),
-            Repair::Backfill(index) => {
-                if let Some(replica) = &mut self.replicas[index] {
-                    replica.backfill(&self.setting, &self.oracle)?;
-                }
-            }
-            Repair::Restart(node) => {
-                self.net.outages.remove(&node);
-                match node {
-                    Node::Replica(index) => self.restart_replica(index)?,
-                    Node::Device(index) => self.restart_device(index)?,
-                    Node::Gateway(index) => {
-                        self.gateways[index] = Gateway::start(index, &self.setting)
+            7..11 => self.pause(node, lasts),
+            11..14 => self.slow_link(node, lasts),
+            14..17 => {
+                let share = pick(rng, &[0.3, 1.0]);
+                for index in 0..replicas {
+                    if self.net.chance(share) {
+                        self.slow_disk(index, lasts);
                     }
-                    Node::Dispatcher(_) | Node::Prover(_) => {}
                 }
             }
-        }
-        Ok(())
-    }
-
-    fn nodes(&self) -> Vec<Node> {
-        (0..self.replicas.len())
-            .map(Node::Replica)
-            .chain((0..GATEWAYS).map(Node::Gateway))
-            .chain((0..DISPATCHERS).map(Node::Dispatcher))
-            .chain((0..self.setting.provers).map(Node::Prover))
-            .chain((0..self.devices.len()).map(Node::Device))
-            .collect()
-    }
-
-    fn draw_node(&mut self) -> Node {
-        match self.log.leader() {
-            Some(leader) if self.net.chance(0.15) => Node::Replica(leader),
-            _ => {
-                let nodes = self.nodes();
-                pick(&mut self.net.rng, &nodes)
+            // Only a minority's clocks are ever wrong.
+            17 | 18 => {
+                let node = Node::Replica(rng.random_range(0..replicas / 2));
+                self.set_clock(node, &[0, 900, 20_000, 86_400_000]);
             }
+            _ => self.crash(node, lasts),
         }
     }
 
-    /// Most outages are short, and some outlast a transaction.
-    fn repair_later(&mut self, repair: Repair) {
-        let longest = pick(&mut self.net.rng, &[500, 3000, 3000, 20_000]);
-        self.repairs.push((
-            self.net.now + millis(&mut self.net.rng, 50..longest),
-            repair,
-        ));
+    /// One machine is unwell, in a way that the others must work around.
+    pub fn limp(&mut self, lasts: Duration) {
+        let (rng, leader) = (&mut self.net.rng, self.log.leader.unwrap_or(0));
+        let follower = (leader + rng.random_range(1..self.replicas.len())) % self.replicas.len();
+        let gateway = Node::Gateway(rng.random_range(0..GATEWAYS));
+        let dispatcher = Node::Dispatcher(rng.random_range(0..DISPATCHERS));
+        let servers = [
+            Node::Replica(leader),
+            Node::Replica(follower),
+            gateway,
+            dispatcher,
+            Node::Prover(0),
+        ];
+        let node = pick(rng, &servers);
+        match rng.random_range(0..9) {
+            0 | 1 => self.slow_disk(leader, lasts),
+            2 => self.slow_disk(follower, lasts),
+            3 | 4 => self.cut(gateway, vec![Node::Replica(leader)], lasts),
+            5 | 6 => self.slow_link(node, lasts),
+            7 => self.pause(node, lasts),
+            _ => self.crash(node, lasts),
+        }
     }
 
-    fn crash(&mut self, node: Node) -> Result<()> {
-        if !self.net.is_running(node) {
-            return Ok(());
-        }
-        self.net.note(node, "crashes");
-        self.net.outages.insert(node, Outage::Down);
-        self.repair_later(Repair::Restart(node));
-        match node {
-            Node::Replica(index) => self.replicas[index].take().map_or(Ok(()), Replica::stop)?,
-            Node::Dispatcher(index) => self.pool.crash_dispatcher(index),
-            Node::Prover(index) => self.pool.disconnect_prover(&self.net, index),
-            Node::Gateway(_) | Node::Device(_) => {}
-        }
-        Ok(())
+    pub fn nodes(&self) -> Vec<Node> {
+        self.net.machines.keys().copied().collect()
     }
 
-    /// Cuts some of a node's links, one way or both.
-    fn cut_off(&mut self, node: Node) {
+    fn repair_after(&mut self, lasts: Duration, repair: impl Act) {
+        self.net.trace(format_args!("that lasts {lasts:?}"));
+        self.repairs.push((self.net.now + lasts, Box::new(repair)));
+    }
+
+    fn crash(&mut self, node: Node, lasts: Duration) {
+        if self.net.is_running(node) {
+            self.net.note(node, "crashes");
+            self.net.crash(node);
+            let lasts = lasts + millis(&mut self.net.rng, 0..1000);
+            self.repair_after(lasts, move |world| world.restart(node));
+        }
+    }
+
+    fn pause(&mut self, node: Node, lasts: Duration) {
+        if self.net.is_running(node) {
+            self.net.note(node, "pauses");
+            self.net.machine(node).is_paused = true;
+            self.repair_after(lasts, move |world| {
+                world.net.machine(node).is_paused = false;
+                Ok(())
+            });
+        }
+    }
+
+    fn slow_link(&mut self, node: Node, lasts: Duration) {
+        self.net.note(node, "slow links");
+        self.net.machine(node).link_delay =
+            Duration::from_millis(pick(&mut self.net.rng, &[30, 100, 300]));
+        self.repair_after(lasts, move |world| {
+            world.net.machine(node).link_delay = Duration::ZERO;
+            Ok(())
+        });
+    }
+
+    fn slow_disk(&mut self, index: usize, lasts: Duration) {
+        let node = Node::Replica(index);
+        self.net.note(node, "slow disks");
+        self.net.machine(node).disk_delay =
+            Duration::from_millis(pick(&mut self.net.rng, &[400, 4000, 10_000]));
+        self.repair_after(lasts, move |world| {
+            world.net.machine(node).disk_delay = Duration::ZERO;
+            Ok(())
+        });
+    }
+
+    /// One way or both.
+    fn cut(&mut self, node: Node, others: Vec<Node>, lasts: Duration) {
         self.net.note(node, "partitions");
-        let (outward, inward) = pick(
+        let ways = pick(
             &mut self.net.rng,
-            &[(true, true), (true, false), (false, true)],
+            &[[true, true], [true, false], [false, true]],
         );
-        let (share, mut cuts) = (pick(&mut self.net.rng, &[0.5, 1.0]), Vec::new());
-        for other in self.nodes() {
-            if other != node && self.net.chance(share) {
-                cuts.extend(outward.then_some((node, other)));
-                cuts.extend(inward.then_some((other, node)));
-            }
-        }
+        let ends = |other| {
+            [
+                ways[0].then_some((node, other)),
+                ways[1].then_some((other, node)),
+            ]
+        };
+        let cuts: Vec<_> = others.into_iter().flat_map(ends).flatten().collect();
+        self.net.trace(format_args!("{cuts:?}"));
         self.net.cuts.extend(&cuts);
-        self.repair_later(Repair::Mend(cuts));
+        self.repair_after(lasts, move |world| {
+            world.net.cuts.retain(|cut| !cuts.contains(cut));
+            Ok(())
+        });
+    }
+
+    fn set_clock(&mut self, node: Node, errors_ms: &[i64]) {
+        self.net.note(node, "clocks set");
+        let rng = &mut self.net.rng;
+        let skew_ms = pick(rng, errors_ms) * pick(rng, &[-1, 1]);
+        self.net.machine(node).skew_ms = skew_ms;
     }
 
     fn revoke_a_prover(&mut self) {
-        let Some(leader) = self.log.leader() else {
-            return;
-        };
-        let index = self.net.rng.random_range(0..self.setting.provers);
-        self.net.note(Node::Prover(index), "revocations");
-        let key = self.pool.replace_key(&mut self.net, &self.setting, index);
-        let signed = Directive::Revoke(key).sign(
-            &self.setting.genesis().network(),
-            &self.setting.network.authority,
-        );
-        self.log
-            .propose(leader, Entry::Directive(signed).to_bytes());
+        if self.log.leader.is_some() {
+            let index = self.net.rng.random_range(0..self.provers.len());
+            self.net.note(Node::Prover(index), "revocations");
+            let (network, authority) = (
+                self.setting.genesis().network(),
+                &self.setting.network.authority,
+            );
+            let signed = Directive::Revoke(self.provers[index].key).sign(&network, authority);
+            self.log.entries.push(Entry::Directive(signed).to_bytes());
+        }
     }
 
-    fn restart_replica(&mut self, index: usize) -> Result<()> {
+    pub fn restart(&mut self, node: Node) -> Result<()> {
+        self.net.machine(node).is_down = false;
+        self.net.trace(format_args!("{node:?} restarts"));
+        let (net, setting) = (&mut self.net, &self.setting);
+        match node {
+            Node::Replica(index) => self.reopen_replica(index)?,
+            Node::Gateway(index) => self.gateways[index] = Gateway::new(self.epoch, net, setting),
+            Node::Dispatcher(index) => self.hubs[index] = pool::hub(index, setting),
+            Node::Prover(index) => self.provers[index] = Prover::new(net, setting)?,
+            Node::Device(index) => {
+                let device = &mut self.devices[index];
+                match net.rng.random_range(0..8) {
+                    0 => {
+                        net.note(node, "wallets rolled back");
+                        (device.store, device.memory) = (device.backup.clone(), device.memory + 1);
+                    }
+                    1 => return self.restore_device(index).and_then(|()| self.poll(node)),
+                    2 | 3 => {
+                        device.has_clock_jumped = true;
+                        self.set_clock(node, &[0, 3000, 30_000, 600_000]);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        self.start(node)
+    }
+
+    fn reopen_replica(&mut self, index: usize) -> Result<()> {
         let (disk, node, mut staging) = (&self.disks[index], Node::Replica(index), None);
+        // What a crash would leave of the archive depends on its threads, which no seed controls.
+        // So it is synced, and losses come from rolling the disk back.
+        self.replicas.remove(index).archive.sync()?;
         match self.net.rng.random_range(0..6) {
             0 => {
                 self.net.note(node, "replicas rolled back");
@@ -155,7 +215,7 @@ impl World {
             1 => {
                 self.net.note(node, "replicas wiped");
                 disk.wipe()?;
-                let peer = self.replicas.iter().flatten().choose(&mut self.net.rng);
+                let peer = self.replicas.choose(&mut self.net.rng);
                 if let Some(files) = peer.and_then(Replica::checkpoint_files) {
                     self.net.note(node, "checkpoints taken from a peer");
                     staging = Some(disk.stage(&files)?);
@@ -164,29 +224,24 @@ impl World {
             2 | 3 => disk.back_up()?,
             _ => {}
         }
-        let replica = Replica::start(index, &disk.data(), staging.as_deref(), &self.setting)?;
-        self.replicas[index] = Some(replica);
-        if staging.is_some() {
-            self.repair_later(Repair::Backfill(index));
-            return Ok(());
+        let replica = Replica::open(
+            self.net.now,
+            index,
+            &disk.data(),
+            staging.as_deref(),
+            &self.setting,
+        )?;
+        self.replicas.insert(index, replica);
+        if self.log.leader == Some(index) {
+            self.begin_term(None);
         }
-        self.repair(Repair::Backfill(index))
-    }
-
-    fn restart_device(&mut self, index: usize) -> Result<()> {
-        let (device, setting, oracle) = (&mut self.devices[index], &self.setting, &mut self.oracle);
-        match self.net.rng.random_range(0..8) {
-            0 => {
-                self.net.note(device.node(), "wallets rolled back");
-                device.roll_back(setting, oracle)?;
-            }
-            1 => {
-                self.net
-                    .note(device.node(), "wallets restored from their phrase");
-                device.replace(setting, oracle)?;
-            }
-            _ => device.restart(setting)?,
+        let backfill =
+            move |world: &mut World| world.replicas[index].backfill(&world.setting, &world.oracle);
+        if staging.is_none() {
+            return backfill(self);
         }
-        device.poll(&mut self.net, setting, oracle)
+        let delay = millis(&mut self.net.rng, 50..5000);
+        self.net.after(node, delay, backfill);
+        Ok(())
     }
 }

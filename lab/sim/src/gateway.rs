@@ -1,236 +1,218 @@
-//! A running gateway: it forwards reads, has jobs proved, folds proofs, and hands out receipts.
+//! Carries out what a gateway's machine and its router of jobs ask for.
 
-use std::time::{Duration, Instant};
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Instant;
 
-use anyhow::{Result, bail};
-use bytes::Bytes;
+use anyhow::Result;
 use rand::prelude::*;
-use tally_api::{Answer, BlockSummary, Call, Request, Response};
-use tally_gateway::waiting::{Arrival, Sent, Waiting};
-use tally_proof::{Batcher, Proved};
-use tally_protocol::testing::key;
-use tally_protocol::{Grant, Intent, ListTree, Outcome, Receipt};
+use tally_api::{AccountRow, Call, Cause, Refusal, ReplyBody, Request, pb};
+use tally_gateway_machine::{
+    self as machine, Block, Client, Config, Decoded, Output, Probed, Read, StreamId,
+};
+use tally_pool_link::Router;
+use tally_protocol::{Grant, SigningKey, VERSION};
 
-use crate::log::Log;
-use crate::message::{Caller, IfPending, Job, Message, Node, Reply};
-use crate::network::Network;
-use crate::setting::{DISPATCHERS, Setting};
-
-const OVERDUE: Duration = Duration::from_secs(3);
+use crate::device::Question;
+use crate::network::{LinkId, Network, Node};
+use crate::replica::{Heard, SILENCE};
+use crate::setting::{DISPATCHERS, Setting, millis};
+use crate::world::World;
 
 pub struct Gateway {
-    node: Node,
-    replicas: usize,
-    folder: Batcher,
-    waiting: Waiting<Caller>,
-    unfolded: Vec<Proved>,
-    height: u64,
-    /// `Waiting` counts in instants. This one stands for the time `-OVERDUE`.
-    epoch: Instant,
+    pub machine: machine::Gateway<Caller>,
+    pub router: Router,
+    /// By dispatcher.
+    pub pool_links: BTreeMap<usize, LinkId>,
+    feed: LinkId,
+    offers: (LinkId, StreamId),
+}
+
+pub struct Caller {
+    link: LinkId,
+    question: Question,
+    is_gone: Rc<Cell<bool>>,
+}
+
+impl machine::Caller for Caller {
+    fn is_gone(&self) -> bool {
+        self.is_gone.get()
+    }
 }
 
 impl Gateway {
-    pub fn start(index: usize, setting: &Setting) -> Self {
-        let key = key(30 + index as u8);
-        let credential = setting.network.certify(Grant::Gateway, &key);
+    pub fn new(epoch: Instant, net: &mut Network, setting: &Setting) -> Self {
+        let key = SigningKey::from_seed(&net.rng.random());
+        let config = Config {
+            genesis: setting.genesis().clone(),
+            credential: setting.network.certify(Grant::Gateway, &key),
+            key,
+            cores: 2,
+        };
         Self {
-            node: Node::Gateway(index),
-            replicas: setting.replicas(),
-            folder: Batcher::new(setting.genesis(), key, credential),
-            waiting: Waiting::default(),
-            unfolded: Vec::new(),
-            height: 0,
-            epoch: Instant::now(),
+            machine: machine::Gateway::new(epoch + net.now, config),
+            router: Router::default(),
+            pool_links: BTreeMap::new(),
+            feed: 0,
+            offers: (0, 0),
         }
-    }
-
-    pub fn handle(&mut self, net: &mut Network, setting: &Setting, message: Message) -> Result<()> {
-        match message {
-            Message::Call(caller, request) => self.call(net, setting, caller, request)?,
-            Message::ReadDone(caller, reply, then) => match (pending_at(&reply), then) {
-                (Some(height), IfPending::Prove(job)) => {
-                    let blocks_left = job.intent.expiry().saturating_sub(height) as u32;
-                    let time_left = setting.genesis().block_interval() * blocks_left;
-                    let dispatcher = Node::Dispatcher(net.rng.random_range(0..DISPATCHERS));
-                    net.send(
-                        self.node,
-                        dispatcher,
-                        Message::Prove {
-                            caller,
-                            job,
-                            time_left,
-                        },
-                    );
-                }
-                (Some(_), IfPending::Order(proved)) => {
-                    let (now, intent) = (self.instant(net), proved.intent());
-                    match self
-                        .waiting
-                        .arrive_again(now, intent, *proved.prover(), caller)
-                    {
-                        Arrival::First => self.unfolded.push(proved),
-                        Arrival::Joined => {}
-                        Arrival::SeenBefore(_) => self.reply(net, caller, reply),
-                    }
-                }
-                _ => self.reply(net, caller, reply),
-            },
-            Message::ProveDone(caller, Ok((intent, proof))) => {
-                self.submit(net, setting, caller, intent, &proof)?;
-            }
-            Message::ProveDone(caller, Err(refusal)) => self.reply(net, caller, Err(refusal)),
-            Message::Block(summary) if summary.header.header.height > self.height => {
-                self.settle(net, summary);
-            }
-            Message::Block(_) => {}
-            _ => bail!("a gateway got {}", message.describe()),
-        }
-        Ok(())
-    }
-
-    pub fn tick(&mut self, net: &mut Network, log: &Log) -> Result<()> {
-        if let Some(leader) = log.leader().filter(|_| !self.unfolded.is_empty()) {
-            let batch = self.folder.fold(&std::mem::take(&mut self.unfolded))?;
-            net.send(self.node, Node::Replica(leader), Message::Order(batch));
-        }
-        let mut overdue = self.waiting.take_sent_before(self.instant(net) - OVERDUE);
-        // They come in a hash table's order.
-        overdue.sort_by_key(|sent| (*sent.first_waiter(), sent.since));
-        overdue.into_iter().for_each(|sent| self.look_up(net, sent));
-        Ok(())
-    }
-
-    fn call(
-        &mut self,
-        net: &mut Network,
-        setting: &Setting,
-        caller: Caller,
-        request: Request,
-    ) -> Result<()> {
-        let decode = |bytes| Intent::decode(&setting.genesis().network(), bytes);
-        match request.call {
-            Call::Submit { intent, proof } => {
-                self.submit(net, setting, caller, decode(intent)?, &proof)?;
-            }
-            Call::Prove {
-                intent,
-                sealed_witness,
-                ticket,
-                own_proof_ms,
-            } => {
-                let (bytes, intent) = (intent.clone(), decode(intent)?);
-                if self.waiting.join(intent.id(), caller).is_err() {
-                    let own_proof =
-                        (own_proof_ms > 0).then(|| Duration::from_millis(own_proof_ms.into()));
-                    let job = Job {
-                        intent,
-                        sealed_witness,
-                        ticket,
-                        own_proof,
-                    };
-                    self.ask_outcome(net, caller, bytes, IfPending::Prove(job));
-                }
-            }
-            _ => self.read(net, caller, request, IfPending::Report),
-        }
-        Ok(())
-    }
-
-    fn submit(
-        &mut self,
-        net: &mut Network,
-        setting: &Setting,
-        caller: Caller,
-        intent: Intent,
-        proof: &[u8],
-    ) -> Result<()> {
-        // Devices and dispatchers pass on only proofs that hold.
-        let proved = setting.verifier.verify(intent.clone(), proof)?;
-        match self
-            .waiting
-            .arrive(self.instant(net), &intent, *proved.prover(), caller)
-        {
-            Arrival::First => self.unfolded.push(proved),
-            Arrival::Joined => {}
-            Arrival::SeenBefore(caller) => {
-                self.ask_outcome(
-                    net,
-                    caller,
-                    intent.bytes().clone(),
-                    IfPending::Order(proved),
-                );
-            }
-        }
-        Ok(())
-    }
-
-    fn settle(&mut self, net: &mut Network, summary: BlockSummary) {
-        self.height = summary.header.header.height;
-        let tree = ListTree::new(summary.accepted);
-        for (index, sent) in self.waiting.take_accepted(self.height, tree.leaves()) {
-            let (block, path) = (summary.header.clone(), tree.path(index as usize));
-            let answer =
-                Answer::Outcome(Outcome::Committed(Box::new(Receipt { block, index, path })));
-            let intent = sent.intent.clone();
-            for caller in sent.into_waiters() {
-                if caller.min_height > self.height {
-                    self.ask_outcome(net, caller, intent.clone(), IfPending::Report);
-                } else {
-                    self.reply(
-                        net,
-                        caller,
-                        Ok(Response {
-                            height: self.height,
-                            answer: answer.clone(),
-                        }),
-                    );
-                }
-            }
-        }
-        for (id, _) in summary.rejected {
-            if let Some(sent) = self.waiting.take(id) {
-                self.look_up(net, sent);
-            }
-        }
-    }
-
-    fn look_up(&self, net: &mut Network, sent: Sent<Caller>) {
-        let intent = sent.intent.clone();
-        for caller in sent.into_waiters() {
-            self.ask_outcome(net, caller, intent.clone(), IfPending::Report);
-        }
-    }
-
-    fn ask_outcome(&self, net: &mut Network, caller: Caller, intent: Bytes, then: IfPending) {
-        let request = Call::Outcome { intent }.at_least(caller.min_height);
-        self.read(net, caller, request, then);
-    }
-
-    /// Asks any replica, where the product asks the freshest.
-    fn read(&self, net: &mut Network, caller: Caller, request: Request, then: IfPending) {
-        let replica = Node::Replica(net.rng.random_range(0..self.replicas));
-        net.send(self.node, replica, Message::Read(caller, request, then));
-    }
-
-    fn reply(&self, net: &mut Network, caller: Caller, reply: Reply) {
-        net.send(
-            self.node,
-            Node::Device(caller.device),
-            Message::Reply(caller, reply),
-        );
-    }
-
-    fn instant(&self, net: &Network) -> Instant {
-        self.epoch + OVERDUE + net.now
     }
 }
 
-fn pending_at(reply: &Reply) -> Option<u64> {
-    match reply {
-        Ok(Response {
-            answer: Answer::Outcome(Outcome::Pending { height }),
-            ..
-        }) => Some(*height),
-        _ => None,
+fn body(heard: Heard) -> ReplyBody {
+    let lost = || Err(Refusal::new(Cause::Unavailable, "the link failed"));
+    (heard.unwrap_or_else(lost)).map_or_else(ReplyBody::Refusal, ReplyBody::from)
+}
+
+impl World {
+    pub fn start_gateway(&mut self, index: usize) {
+        self.net
+            .every(Node::Gateway(index), tally_pool_link::TICK, move |world| {
+                world.gateways[index].router.handle_tick(world.net.now);
+                Ok(())
+            });
+        (0..DISPATCHERS).for_each(|to| self.dial_as_gateway(index, to));
+    }
+
+    /// Gives the machine an input.
+    fn tell_gateway(
+        &mut self,
+        index: usize,
+        input: impl FnOnce(&mut machine::Gateway<Caller>, Instant),
+    ) -> Result<()> {
+        input(&mut self.gateways[index].machine, self.epoch + self.net.now);
+        Ok(())
+    }
+
+    pub fn call_arrived(&mut self, index: usize, link: LinkId, question: Question) -> Result<()> {
+        let request = Request::clone(&question.request);
+        let call = Decoded::new(&self.setting.genesis().network(), request, VERSION.into())?;
+        let (is_gone, client) = (
+            Rc::new(Cell::new(false)),
+            Client::Connection(question.device as u64),
+        );
+        let caller = Caller {
+            link,
+            question,
+            is_gone: is_gone.clone(),
+        };
+        self.net.if_lost(link, Node::Gateway(index), move |_| {
+            is_gone.set(true);
+            Ok(())
+        });
+        self.tell_gateway(index, |it, now| it.handle_call(now, client, call, caller))
+    }
+
+    pub fn granted(&mut self, index: usize, grant: &pb::Grant) {
+        let Gateway {
+            machine, offers, ..
+        } = &mut self.gateways[index];
+        machine.handle_grant(self.epoch + self.net.now, offers.1, grant);
+    }
+
+    pub fn offers_ended(&mut self, index: usize, leader: Option<usize>) -> Result<()> {
+        let (stream, leader) = (self.gateways[index].offers.1, leader.map(|it| it as u32));
+        self.tell_gateway(index, |it, now| it.handle_stream_ended(now, stream, leader))
+    }
+
+    pub fn poll_gateway(&mut self, index: usize) -> Result<()> {
+        let now = self.epoch + self.net.now;
+        self.gateways[index].machine.handle_timeout(now);
+        loop {
+            let events = self.poll_router(index);
+            let machine = &mut self.gateways[index].machine;
+            if !events.is_empty() {
+                machine.handle_pool(now, events);
+            }
+            let Some(output) = machine.poll_output(now) else {
+                let due = machine.poll_timeout() - self.epoch;
+                self.net.wake(Node::Gateway(index), due);
+                return Ok(());
+            };
+            self.carry_out(index, output)?;
+        }
+    }
+
+    fn carry_out(&mut self, index: usize, output: Output<Caller>) -> Result<()> {
+        let node = Node::Gateway(index);
+        let ended = move |stream| {
+            move |world: &mut World| {
+                world.tell_gateway(index, |it, now| it.handle_stream_ended(now, stream, None))
+            }
+        };
+        match output {
+            Output::Reply(Caller { link, question, .. }, reply) => {
+                let reply = reply.into_response();
+                self.oracle.answered(&question, &reply)?;
+                self.net.reply(link, node, "", move |world| {
+                    world.reply_arrived(&question, Some(reply))
+                });
+            }
+            Output::Receipts(receipts) => {
+                for (caller, reply) in receipts.into_replies() {
+                    self.carry_out(index, Output::Reply(caller, reply))?;
+                }
+            }
+            Output::Pool(commands) => {
+                let router = &mut self.gateways[index].router;
+                (commands.into_iter()).for_each(|it| router.handle_command(self.net.now, it));
+            }
+            Output::Verify(batch) => {
+                let (verdicts, takes) = (
+                    batch.run(&self.setting.verifier),
+                    millis(&mut self.net.rng, 0..3),
+                );
+                self.net.after(node, takes, move |world| {
+                    world.tell_gateway(index, |it, now| it.handle_verdicts(now, verdicts))
+                });
+            }
+            Output::Read(Read {
+                id,
+                replica,
+                request,
+                ..
+            }) => self.read(node, replica, request, move |world, heard| {
+                world.tell_gateway(index, |it, now| it.handle_read(now, id, body(heard)))
+            }),
+            Output::Probe { replica } => {
+                self.read(node, replica, Call::TIP.at_least(0), move |world, heard| {
+                    let is_up = heard.is_some();
+                    let probed = Probed::from_reply(body(heard), is_up);
+                    world.tell_gateway(index, |it, now| it.handle_probe(now, replica, probed))
+                })
+            }
+            Output::Follow {
+                stream,
+                replica,
+                request,
+            } => {
+                let take = move |world: &mut World, summary| {
+                    let block = Block::check(&world.setting.headers, summary)?;
+                    world.tell_gateway(index, |it, now| it.handle_block(now, block))
+                };
+                self.net.hang_up(self.gateways[index].feed, node);
+                self.gateways[index].feed =
+                    self.follow((node, replica), request, take, ended(stream));
+            }
+            Output::LoadAccounts { stream, replica } => {
+                let take = move |world: &mut World, page: pb::AccountsPage| {
+                    let rows = AccountRow::unpack(&page.rows)?;
+                    world.tell_gateway(index, |it, now| {
+                        it.handle_accounts(now, stream, page.height, rows);
+                        it.handle_accounts_loaded(stream);
+                    })
+                };
+                self.list_accounts(node, replica, take, ended(stream));
+            }
+            Output::OpenOffers { stream, replica } => {
+                self.net.hang_up(self.gateways[index].offers.0, node);
+                let link = (self.net).open(node, Node::Replica(replica), SILENCE, ended(stream));
+                self.gateways[index].offers = (link, stream);
+                self.open_stream(node, replica, link);
+            }
+            Output::Offer(offered) => self.offer(node, self.gateways[index].offers.0, offered),
+        }
+        Ok(())
     }
 }

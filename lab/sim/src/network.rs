@@ -1,68 +1,113 @@
-//! Virtual time, the run's randomness, and the messages that are on their way.
+//! Virtual time, the run's randomness, the machines' conditions, and the links between them.
+//!
+//! A message is the code that runs where it arrives.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Arguments;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
+use anyhow::Result;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
-use crate::message::{Message, Node};
 use crate::setting::{Time, millis, pick};
+use crate::world::World;
 
-/// The chance of each mishap for one message.
+pub trait Act: FnOnce(&mut World) -> Result<()> + 'static {}
+impl<F: FnOnce(&mut World) -> Result<()> + 'static> Act for F {}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Node {
+    Device(usize),
+    Gateway(usize),
+    Dispatcher(usize),
+    Prover(usize),
+    Replica(usize),
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Weather {
+    /// The chance that a connection breaks in a tenth of a second.
     loss: f64,
-    repeat: f64,
-    /// Of a delay that may outlast a transaction's lifetime.
+    /// The chance that a phone's call arrives twice.
+    pub repeat: f64,
+    /// The chance that a phone's message takes longer than a reference block lasts.
     stray: f64,
-    /// Usual delays reach this far past 1 ms.
     jitter_ms: u64,
+    /// The chance that a prover returns the wrong proof.
+    pub bad_proof: f64,
 }
 
 impl Weather {
     pub fn draw(rng: &mut impl Rng) -> Self {
         Self {
-            loss: pick(rng, &[0.0, 0.01, 0.1]),
+            loss: pick(rng, &[0.0, 0.002, 0.03]),
             repeat: pick(rng, &[0.0, 0.05, 0.2]),
             stray: pick(rng, &[0.0, 0.01, 0.05]),
-            jitter_ms: pick(rng, &[5, 50, 300]),
+            jitter_ms: pick(rng, &[0, 5, 30, 150]),
+            bad_proof: pick(rng, &[0.0, 0.0, 0.05]),
         }
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Outage {
-    /// Messages to it are lost.
-    Down,
-    /// Messages to it wait.
-    Paused,
+#[derive(Default)]
+pub struct Machine {
+    /// Rises with each crash. No message, timer or link outlives a process.
+    life: u32,
+    pub is_down: bool,
+    pub is_paused: bool,
+    pub link_delay: Duration,
+    pub disk_delay: Duration,
+    /// How far its date is ahead.
+    pub skew_ms: i64,
+    alarm: Option<Time>,
+}
+
+/// A connection: its messages arrive in order, or it ends.
+pub type LinkId = u64;
+
+struct Link {
+    ends: [End; 2],
+    /// It ends once nothing has passed for this long.
+    patience: Duration,
+    last_clear: Time,
+}
+
+struct End {
+    node: Node,
+    life: u32,
+    is_open: bool,
+    if_lost: Option<Box<dyn Act>>,
+    last_arrival: Time,
 }
 
 pub struct Delivery {
-    pub from: Node,
+    from: Node,
     pub to: Node,
-    pub message: Message,
+    life: u32,
+    link: Option<LinkId>,
+    what: &'static str,
+    pub act: Box<dyn Act>,
 }
 
 pub struct Network {
     pub now: Time,
     pub rng: ChaCha8Rng,
     pub weather: Weather,
-    pub outages: BTreeMap<Node, Outage>,
-    /// What the first sends to the second is lost.
+    pub machines: BTreeMap<Node, Machine>,
+    /// Nothing passes from the first to the second.
     pub cuts: BTreeSet<(Node, Node)>,
     /// How often each notable thing happened.
     pub counts: BTreeMap<&'static str, u64>,
-    queue: BTreeMap<(Time, u64), Delivery>,
-    scheduled: u64,
+    links: BTreeMap<LinkId, Link>,
+    agenda: BTreeMap<(Time, u64), Delivery>,
+    /// What waits for a pause or a cut to end.
+    held: BTreeMap<(Time, u64), Delivery>,
+    serial: u64,
     trace: DefaultHasher,
     print_trace: bool,
 }
-
-/// How often a paused node's messages look whether it is awake.
-const PAUSE_POLL: Duration = Duration::from_millis(200);
 
 impl Network {
     pub fn new(seed: u64, print_trace: bool) -> Self {
@@ -70,18 +115,25 @@ impl Network {
             now: Time::ZERO,
             rng: ChaCha8Rng::seed_from_u64(seed),
             weather: Weather::default(),
-            outages: BTreeMap::new(),
+            machines: BTreeMap::new(),
             cuts: BTreeSet::new(),
             counts: BTreeMap::new(),
-            queue: BTreeMap::new(),
-            scheduled: 0,
+            links: BTreeMap::new(),
+            agenda: BTreeMap::new(),
+            held: BTreeMap::new(),
+            serial: 0,
             trace: DefaultHasher::new(),
             print_trace,
         }
     }
 
+    pub fn machine(&mut self, node: Node) -> &mut Machine {
+        self.machines.entry(node).or_default()
+    }
+
     pub fn is_running(&self, node: Node) -> bool {
-        !self.outages.contains_key(&node)
+        let machine = &self.machines[&node];
+        !machine.is_down && !machine.is_paused
     }
 
     /// Whether both are running, and each hears the other.
@@ -94,58 +146,180 @@ impl Network {
         self.rng.random_bool(probability)
     }
 
-    pub fn send(&mut self, from: Node, to: Node, message: Message) {
-        let Weather {
-            loss,
-            repeat,
-            stray,
-            jitter_ms,
-        } = self.weather;
-        if self.cuts.contains(&(from, to)) || self.chance(loss) {
-            return self.lose(&message);
-        }
-        let copies = 1 + usize::from(self.chance(repeat));
-        for message in std::iter::repeat_n(message, copies) {
-            let longest = if self.chance(stray) {
-                25_000
-            } else {
-                jitter_ms
-            };
-            let delay = millis(&mut self.rng, 1..longest + 2);
-            self.schedule(delay, Delivery { from, to, message });
+    pub fn after(&mut self, node: Node, delay: Duration, act: impl Act) {
+        self.schedule(self.now + delay, [node; 2], None, "", Box::new(act));
+    }
+
+    pub fn every(
+        &mut self,
+        node: Node,
+        period: Duration,
+        act: impl Fn(&mut World) -> Result<()> + 'static,
+    ) {
+        self.after(node, period, move |world| {
+            act(world).map(|()| world.net.every(node, period, act))
+        });
+    }
+
+    /// Has the node polled by `time`.
+    pub fn wake(&mut self, node: Node, time: Time) {
+        let (now, alarm) = (self.now, &mut self.machine(node).alarm);
+        let time = time.max(now + Duration::from_micros(100));
+        if alarm.is_none_or(|set| set <= now || time < set) {
+            *alarm = Some(time);
+            self.after(node, time - now, |_| Ok(()));
         }
     }
 
-    /// A node's message to itself, which is never lost while the node is up.
-    pub fn set_timer(&mut self, node: Node, delay: Duration, message: Message) {
-        self.schedule(
-            delay,
-            Delivery {
-                from: node,
-                to: node,
-                message,
+    /// A message on no link, which may be lost or overtaken.
+    pub fn post(&mut self, from: Node, to: Node, what: &'static str, act: impl Act) {
+        if !self.cuts.contains(&(from, to)) {
+            let arrival = self.arrival(from, to);
+            self.schedule(arrival, [from, to], None, what, Box::new(act));
+        }
+    }
+
+    pub fn open(&mut self, from: Node, to: Node, patience: Duration, if_lost: impl Act) -> LinkId {
+        let ends = [from, to].map(|node| End {
+            node,
+            life: self.machines[&node].life,
+            is_open: true,
+            if_lost: None,
+            last_arrival: self.now,
+        });
+        self.serial += 1;
+        let (id, last_clear) = (self.serial, self.now);
+        self.links.insert(
+            id,
+            Link {
+                ends,
+                patience,
+                last_clear,
             },
         );
+        self.if_lost(id, from, if_lost);
+        if self.machines[&to].is_down {
+            self.hang_up(id, to);
+        }
+        id
     }
 
-    /// The next message that arrives by `time`. With none left, the clock moves to `time`.
-    pub fn next_by(&mut self, time: Time) -> Option<Delivery> {
-        while let Some(first) = self
-            .queue
-            .first_entry()
-            .filter(|first| first.key().0 <= time)
-        {
-            self.now = first.key().0;
-            let delivery = first.remove();
-            match self.outages.get(&delivery.to) {
-                Some(Outage::Down) => self.lose(&delivery.message),
-                Some(Outage::Paused) => self.schedule(PAUSE_POLL, delivery),
-                None => {
-                    let Delivery { from, to, message } = &delivery;
-                    self.trace(&format!("{from:?} to {to:?}: {}", message.describe()));
-                    return Some(delivery);
-                }
+    /// What `node` does if the link breaks or the other end hangs up.
+    pub fn if_lost(&mut self, link: LinkId, node: Node, act: impl Act) {
+        if let Some([own, _]) = self.ends(link, node) {
+            own.if_lost = Some(Box::new(act));
+        }
+    }
+
+    pub fn send(&mut self, link: LinkId, from: Node, what: &'static str, act: impl Act) {
+        let Some(to) = self.peer(link, from) else {
+            return;
+        };
+        let arrival = self.arrival(from, to);
+        let [_, other] = self.ends(link, from).expect("it has a peer");
+        other.last_arrival = other.last_arrival.max(arrival);
+        let arrival = other.last_arrival;
+        self.schedule(arrival, [from, to], Some(link), what, Box::new(act));
+    }
+
+    /// The last message on a link. Neither end counts it as lost once that has arrived.
+    pub fn reply(&mut self, link: LinkId, from: Node, what: &'static str, act: impl Act) {
+        self.send(link, from, what, move |world| {
+            world.net.links.remove(&link);
+            act(world)
+        });
+        if let Some([own, _]) = self.ends(link, from) {
+            (own.is_open, own.if_lost) = (false, None);
+        }
+    }
+
+    pub fn hang_up(&mut self, link: LinkId, node: Node) {
+        let Some([_, other]) = self.ends(link, node) else {
+            return;
+        };
+        if !other.is_open {
+            self.links.remove(&link);
+        }
+        self.send(link, node, "hangs up", move |world| {
+            let ends = world.net.links.remove(&link).map(|link| link.ends);
+            let mut acts = ends.into_iter().flatten().filter_map(|end| end.if_lost);
+            acts.try_for_each(|act| act(world))
+        });
+        if let Some([own, _]) = self.ends(link, node) {
+            (own.is_open, own.if_lost) = (false, None);
+        }
+    }
+
+    /// The other end, while `node`'s is open.
+    pub fn peer(&mut self, link: LinkId, node: Node) -> Option<Node> {
+        let [own, other] = self.ends(link, node)?;
+        own.is_open.then_some(other.node)
+    }
+
+    /// A process that is killed closes its links. A machine that loses power leaves them silent.
+    pub fn crash(&mut self, node: Node) {
+        let is_killed = self.chance(0.7);
+        for link in Vec::from_iter(self.links.keys().copied()) {
+            if is_killed {
+                self.hang_up(link, node);
+            } else if let Some([own, _]) = self.ends(link, node) {
+                (own.is_open, own.if_lost) = (false, None);
             }
+        }
+        let machine = self.machine(node);
+        (machine.life, machine.is_down, machine.alarm) = (machine.life + 1, true, None);
+    }
+
+    /// Breaks the links that have been silent for too long, and some others. What was held is tried again.
+    pub fn tick(&mut self) {
+        self.agenda.append(&mut self.held);
+        for (id, mut link) in std::mem::take(&mut self.links) {
+            let [a, b] = &link.ends;
+            let is_alive = |end: &End| end.life == self.machines[&end.node].life;
+            if self.connects(a.node, b.node) && is_alive(a) && is_alive(b) {
+                link.last_clear = self.now;
+            }
+            if self.now < link.last_clear + link.patience && !self.chance(self.weather.loss) {
+                self.links.insert(id, link);
+                continue;
+            }
+            for End { node, if_lost, .. } in link.ends {
+                let delay = millis(&mut self.rng, 0..20);
+                if_lost
+                    .into_iter()
+                    .for_each(|act| self.after(node, delay, act));
+            }
+        }
+    }
+
+    /// The next thing that happens by `time`. With none left, the clock moves to `time`.
+    pub fn next_by(&mut self, time: Time) -> Option<Delivery> {
+        while let Some(first) = self.agenda.first_entry().filter(|it| it.key().0 <= time) {
+            let (key, delivery) = first.remove_entry();
+            let Delivery {
+                from,
+                to,
+                link,
+                what,
+                ..
+            } = delivery;
+            self.now = self.now.max(key.0);
+            let is_closed = link.is_some_and(|link| self.peer(link, to).is_none());
+            let machine = &self.machines[&to];
+            if machine.is_down || machine.life != delivery.life || is_closed {
+                continue;
+            }
+            let is_behind = |held: &Delivery| link.is_some() && (held.link, held.to) == (link, to);
+            let is_cut = link.is_some() && self.cuts.contains(&(from, to));
+            if machine.is_paused || is_cut || self.held.values().any(is_behind) {
+                self.held.insert(key, delivery);
+                continue;
+            }
+            (self.now, from, to, what).hash(&mut self.trace);
+            if !what.is_empty() {
+                self.trace(format_args!("{from:?} to {to:?}: {what}"));
+            }
+            return Some(delivery);
         }
         self.now = time;
         None
@@ -154,40 +328,58 @@ impl Network {
     /// Counts something that shows what a run has covered.
     pub fn note(&mut self, node: Node, what: &'static str) {
         *self.counts.entry(what).or_default() += 1;
-        self.trace(&format!("{node:?}: {what}"));
+        self.trace(format_args!("{node:?}: {what}"));
     }
 
-    pub fn trace(&mut self, line: &str) {
-        (self.now, line).hash(&mut self.trace);
+    pub fn trace(&self, line: Arguments) {
         if self.print_trace {
             println!("{:>8.3} {line}", self.now.as_secs_f64());
         }
     }
 
-    /// Equal for two runs with the same trace.
+    /// Equal for two runs with the same events at the same times.
     pub fn fingerprint(&self) -> u64 {
         self.trace.finish()
     }
 
-    fn schedule(&mut self, delay: Duration, delivery: Delivery) {
-        self.scheduled += 1;
-        self.queue
-            .insert((self.now + delay, self.scheduled), delivery);
+    /// That of `node`, and then the other.
+    fn ends(&mut self, link: LinkId, node: Node) -> Option<[&mut End; 2]> {
+        let [a, b] = &mut self.links.get_mut(&link)?.ends;
+        let [own, other] = if a.node == node { [a, b] } else { [b, a] };
+        (own.node == node).then_some([own, other])
     }
 
-    /// Links notice most losses within a second. The rest are left to the wallet's time-outs.
-    fn lose(&mut self, message: &Message) {
-        use Message::{Call, Prove, ProveDone, Read, ReadDone, Reply};
-        if let Call(caller, _)
-        | Reply(caller, _)
-        | Read(caller, ..)
-        | ReadDone(caller, ..)
-        | Prove { caller, .. }
-        | ProveDone(caller, _) = message
-            && self.chance(0.9)
-        {
-            let delay = millis(&mut self.rng, 10..1000);
-            self.set_timer(Node::Device(caller.device), delay, Message::Lost(*caller));
-        }
+    fn arrival(&mut self, from: Node, to: Node) -> Time {
+        let Weather {
+            stray, jitter_ms, ..
+        } = self.weather;
+        let range = match from.min(to) {
+            Node::Device(_) if self.chance(stray) => 25..25_000,
+            Node::Device(_) => 25..100 + jitter_ms,
+            _ => 1..3 + jitter_ms,
+        };
+        let slowness = self.machines[&from].link_delay + self.machines[&to].link_delay;
+        self.now + millis(&mut self.rng, range) + slowness
+    }
+
+    fn schedule(
+        &mut self,
+        at: Time,
+        [from, to]: [Node; 2],
+        link: Option<LinkId>,
+        what: &'static str,
+        act: Box<dyn Act>,
+    ) {
+        self.serial += 1;
+        let life = self.machines[&to].life;
+        let delivery = Delivery {
+            from,
+            to,
+            life,
+            link,
+            what,
+            act,
+        };
+        self.agenda.insert((at, self.serial), delivery);
     }
 }

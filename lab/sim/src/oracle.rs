@@ -1,76 +1,135 @@
 //! Sees every block and every answer, and fails the run at the first broken promise.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use tally_api::{Answer, Call, Refusal, Response};
 use tally_audit::{Auditor, Report};
-use tally_protocol::{Block, IntentId, Outcome, Rejection};
-use tally_wallet::{Failure, Key};
+use tally_ledger::Applied;
+use tally_protocol::{
+    Block, CLOCK_TOLERANCE_MS, Entry, Genesis, Header, Intent, IntentId, Outcome, Rejection,
+};
+use tally_wallet_machine::{Failure, Key};
 
-use crate::message::Node;
-use crate::network::Network;
-use crate::setting::Setting;
+use crate::device::Question;
+use crate::network::{LinkId, Network, Node};
+use crate::setting::{Setting, Time};
+
+/// Not the product's constant, so that a change to that is noticed.
+const LIFETIME: u64 = 60;
+/// The most that a tip may be out of date: a replica's allowance, and a gateway's on top.
+const STALEST: Duration = Duration::from_millis(2500);
+/// How far the chain clock may run ahead of true time. Only a restart's use of the date moves it.
+const CLOCK_SLACK_MS: u64 = 2 * CLOCK_TOLERANCE_MS;
+
+/// A device, for as long as it forgets nothing. Its "never" binds only its own attempts.
+pub type Holder = (usize, u32);
 
 pub struct Oracle {
-    /// From block 1, as first published by any replica.
-    chain: Vec<Block>,
+    genesis: Genesis,
+    /// From block 1, as first published by any replica: when, and with which links.
+    chain: Vec<(Block, Time, Vec<u64>)>,
     auditor: Auditor,
-    block_interval_ms: u64,
     committed_at: HashMap<IntentId, u64>,
     said_never: HashSet<IntentId>,
-    keys_in: HashMap<IntentId, Vec<Key>>,
+    attempts: HashMap<IntentId, (Holder, Vec<Key>)>,
+    /// The streams that have carried each intent since the ledger last judged it.
+    carried: HashMap<IntentId, Vec<LinkId>>,
     orders: BTreeMap<Key, Fate>,
+    rotating: BTreeSet<usize>,
 }
 
 #[derive(Default)]
 struct Fate {
+    give_up_at: Time,
     must_commit: bool,
-    /// Two wallets that know nothing of each other have held it, so one's failure binds only that
-    /// one. It still commits at most once.
-    shared: bool,
-    failed: bool,
-    committed_in: Option<IntentId>,
+    failed_on: Vec<Holder>,
+    committed: Option<(IntentId, Holder)>,
 }
 
 impl Oracle {
     pub fn new(setting: &Setting) -> Result<Self> {
         Ok(Self {
+            genesis: setting.genesis().clone(),
             chain: Vec::new(),
             auditor: Auditor::new(setting.genesis().clone(), setting.funded.clone())?,
-            block_interval_ms: setting.genesis().parameters().block_interval_ms.into(),
             committed_at: HashMap::new(),
             said_never: HashSet::new(),
-            keys_in: HashMap::new(),
+            attempts: HashMap::new(),
+            carried: HashMap::new(),
             orders: BTreeMap::new(),
+            rotating: BTreeSet::new(),
         })
     }
 
     pub fn block(&self, height: u64) -> &Block {
-        &self.chain[height as usize - 1]
+        &self.chain[height as usize - 1].0
+    }
+
+    pub fn links(&self, height: u64) -> Vec<u64> {
+        self.chain[height as usize - 1].2.clone()
     }
 
     pub fn report(&self) -> &Report {
         self.auditor.report()
     }
 
-    pub fn new_order(&mut self, must_commit: bool) -> Key {
+    pub fn new_order(
+        &mut self,
+        give_up_at: Time,
+        must_commit: bool,
+        rotates: Option<usize>,
+    ) -> Key {
         let key = Key::from(self.orders.len() as u64);
-        self.orders.insert(
-            key.clone(),
-            Fate {
-                must_commit,
-                ..Fate::default()
-            },
-        );
+        let fate = Fate {
+            give_up_at,
+            must_commit,
+            ..Fate::default()
+        };
+        self.orders.insert(key.clone(), fate);
+        self.rotating.extend(rotates);
         key
     }
 
-    pub fn shared(&mut self, key: &Key) {
-        self.fate(key).shared = true;
+    pub fn excuse(&mut self, key: &Key) {
+        self.fate(key).must_commit = false;
     }
 
-    pub fn built(&mut self, id: IntentId, keys: Vec<Key>) {
-        self.keys_in.insert(id, keys);
+    pub fn may_have_rotated(&self, account: usize) -> bool {
+        self.rotating.contains(&account)
+    }
+
+    pub fn built(
+        &mut self,
+        by: Holder,
+        intent: &Intent,
+        keys: Vec<Key>,
+        has_clock_jumped: bool,
+    ) -> Result<()> {
+        for key in &keys {
+            let latest_ms = self.fate(key).give_up_at.as_millis() as u64 + CLOCK_SLACK_MS;
+            let is_late = intent.deadline() > latest_ms && !has_clock_jumped;
+            ensure!(
+                !is_late,
+                "P5: order {key} could commit after its give-up time"
+            );
+        }
+        self.attempts.insert(intent.id(), (by, keys));
+        Ok(())
+    }
+
+    /// However often wallets send a transaction again, the log's work must not grow with it.
+    pub fn offered(&mut self, stream: LinkId, entry: &Entry) -> Result<()> {
+        for intent in entry.intents() {
+            let streams = self.carried.entry(intent.id()).or_default();
+            ensure!(
+                !streams.contains(&stream),
+                "a stream carried an undecided transaction twice"
+            );
+            streams.push(stream);
+        }
+        Ok(())
     }
 
     pub fn published(
@@ -78,50 +137,130 @@ impl Oracle {
         net: &mut Network,
         replica: Node,
         block: Block,
-        rejected: &[(IntentId, Rejection)],
+        applied: &Applied,
     ) -> Result<()> {
         let header = &block.signed.header;
         let height = header.height;
-        if let Some(known) = self.chain.get(height as usize - 1) {
+        if let Some((known, ..)) = self.chain.get(height as usize - 1) {
             let same = known.signed.header == *header && known.entries == block.entries;
             ensure!(same, "P1: {replica:?} published another block {height}");
             return Ok(());
         }
-        let earliest = self.chain.last().map_or(0, |parent| {
-            parent.signed.header.time_ms + self.block_interval_ms
-        });
-        ensure!(
-            header.time_ms >= earliest,
-            "P5: block {height} was sealed too soon"
-        );
+        net.trace(format_args!(
+            "block {height} at {} ms holds {}",
+            header.clock_ms, header.transaction_count
+        ));
+        self.check_times(net.now, header)?;
+        for (judged, verdicts) in block.entries.iter().zip(&applied.verdicts) {
+            let Entry::Batch(batch) = &judged.entry else {
+                continue;
+            };
+            for (index, (intent, verdict)) in batch.intents().iter().zip(verdicts).enumerate() {
+                let age = height.saturating_sub(batch.window_of(index).0.height);
+                let late_ms = i128::from(header.clock_ms) - i128::from(intent.deadline());
+                self.carried.remove(&intent.id());
+                if verdict.is_ok() {
+                    ensure!(
+                        age <= LIFETIME,
+                        "P5: a commit {age} blocks after its reference"
+                    );
+                    ensure!(late_ms <= 0, "P5: a commit {late_ms} ms after its deadline");
+                    self.committed(intent.id(), height)?;
+                }
+                net.note(
+                    replica,
+                    match verdict {
+                        Ok(_) if (age, late_ms) == (LIFETIME, 0) => {
+                            "commits on the last block and ms"
+                        }
+                        Ok(_) => "transactions committed",
+                        Err(_) if (age, late_ms) == (LIFETIME + 1, 0) => {
+                            "rejections: one block late"
+                        }
+                        Err(_) if (age, late_ms) == (1, 1) => "rejections: one ms late",
+                        Err(Rejection::StaleAccount) => "rejections: stale account",
+                        Err(Rejection::NoteSpent) => "rejections: note spent",
+                        Err(Rejection::RevokedProver) => "rejections: revoked prover",
+                        Err(_) => "rejections: other",
+                    },
+                );
+            }
+        }
         self.auditor.check(&block)?;
+        let report = self.report();
         ensure!(
-            self.report().is_clean(),
+            report.is_clean(),
             "P2, P5 or P6: {}",
-            self.report().findings.join("; ")
+            report.findings.join("; ")
         );
-        for intent in block.transactions() {
-            net.note(replica, "transactions committed");
-            self.committed(intent.id(), height)?;
-        }
-        for (_, rejection) in rejected {
-            net.note(
-                replica,
-                match rejection {
-                    Rejection::Expired => "rejections: expired",
-                    Rejection::StaleAccount => "rejections: stale account",
-                    Rejection::NoteSpent => "rejections: note spent",
-                    Rejection::RevokedProver => "rejections: revoked prover",
-                    _ => "rejections: other",
-                },
-            );
-        }
-        self.chain.push(block);
+        self.chain.push((block, net.now, applied.links.clone()));
         Ok(())
     }
 
-    /// A replica gave this outcome.
-    pub fn answered(&mut self, id: IntentId, outcome: &Outcome) -> Result<()> {
+    fn check_times(&self, now: Time, header: &Header) -> Result<()> {
+        let (height, now_ms) = (header.height, now.as_millis() as u64);
+        let earlier = self.chain.iter().rev().map(|it| &it.0.signed.header);
+        let promised = earlier
+            .clone()
+            .take(LIFETIME as usize)
+            .map(|it| it.interval_ms)
+            .max();
+        let parent_ms = earlier.clone().next().map_or(0, |it| it.clock_ms);
+        let is_soon = header.clock_ms < parent_ms + u64::from(promised.unwrap_or(0));
+        ensure!(
+            !is_soon,
+            "P5: block {height} was closed sooner than promised"
+        );
+        let is_ahead = header.clock_ms > now_ms + CLOCK_SLACK_MS;
+        ensure!(
+            !is_ahead,
+            "P5: the chain clock has run ahead to {} ms",
+            header.clock_ms
+        );
+        let is_misdated =
+            header.time_ms > self.genesis.parameters().time_ms + now_ms + CLOCK_SLACK_MS;
+        ensure!(
+            !is_misdated,
+            "a minority's clocks have misdated block {height}"
+        );
+        Ok(())
+    }
+
+    /// A gateway gives this answer.
+    pub fn answered(
+        &mut self,
+        question: &Question,
+        reply: &Result<Response, Refusal>,
+    ) -> Result<()> {
+        let Ok(Response { height, answer }) = reply else {
+            return Ok(());
+        };
+        let (intent, outcome) = match (&question.request.call, answer) {
+            (
+                Call::Outcome { intent, .. }
+                | Call::Prove { intent, .. }
+                | Call::Submit { intent, .. },
+                Answer::Outcome(outcome),
+            ) => (intent, outcome),
+            (call, _) => {
+                ensure!(
+                    *height >= question.request.min_height,
+                    "P3: an answer is older than its caller allows"
+                );
+                let next = self.chain.get(*height as usize);
+                let is_stale = next.is_some_and(|(_, at, _)| *at + STALEST < question.asked_at);
+                ensure!(
+                    !is_stale,
+                    "P7: {call:?} was answered from block {height}, which is stale"
+                );
+                return Ok(());
+            }
+        };
+        ensure!(
+            *height >= question.request.min_height,
+            "P3: an outcome is older than its caller allows"
+        );
+        let id = Intent::decode(&self.genesis.network(), intent.clone())?.id();
         let committed_at = self.committed_at.get(&id).copied();
         match outcome {
             Outcome::Committed(receipt) => {
@@ -130,26 +269,27 @@ impl Oracle {
                     "P4: a receipt names another block"
                 );
             }
-            Outcome::Never(_) => {
+            Outcome::Never { .. } => {
                 ensure!(
                     committed_at.is_none(),
-                    "P8: a replica denied a committed transaction"
+                    "P8: a server denied a committed transaction"
                 );
                 self.said_never.insert(id);
             }
-            Outcome::Pending { height } => {
-                let hidden = committed_at.is_some_and(|at| at <= *height);
+            Outcome::Pending { tip } => {
+                let hidden = committed_at.is_some_and(|at| at <= tip.header.height);
                 ensure!(
                     !hidden,
-                    "P8: a replica called a committed transaction pending"
+                    "P8: a server called a committed transaction pending"
                 );
             }
+            Outcome::Accepted { .. } => {}
         }
         Ok(())
     }
 
     pub fn reported_committed(&mut self, key: &Key, id: IntentId) -> Result<()> {
-        let holds = self.fate(key).committed_in == Some(id);
+        let holds = self.fate(key).committed.is_some_and(|(it, _)| it == id);
         ensure!(
             holds,
             "P1: order {key} has a receipt, and the chain does not hold it"
@@ -157,27 +297,22 @@ impl Oracle {
         Ok(())
     }
 
-    pub fn reported_failed(&mut self, key: &Key, failure: Failure) -> Result<()> {
+    pub fn reported_failed(&mut self, on: Holder, key: &Key, failure: Failure) -> Result<()> {
         let fate = self.fate(key);
         ensure!(
             !fate.must_commit,
             "P8: order {key} had no reason to fail: {failure}"
         );
-        ensure!(
-            fate.shared || fate.committed_in.is_none(),
-            "P8: order {key} committed, and then failed"
-        );
-        fate.failed = true;
+        let is_paid = fate.committed.is_some_and(|(_, by)| by == on);
+        ensure!(!is_paid, "P8: order {key} committed, and then failed");
+        fate.failed_on.push(on);
         Ok(())
     }
 
     /// An order that has neither committed nor been reported failed.
     pub fn unresolved(&self) -> Option<&Key> {
-        let open = |fate: &Fate| !fate.failed && fate.committed_in.is_none();
-        self.orders
-            .iter()
-            .find(|(_, fate)| open(fate))
-            .map(|(key, _)| key)
+        let is_open = |(_, it): &(_, &Fate)| it.failed_on.is_empty() && it.committed.is_none();
+        self.orders.iter().find(is_open).map(|(key, _)| key)
     }
 
     fn committed(&mut self, id: IntentId, height: u64) -> Result<()> {
@@ -189,18 +324,16 @@ impl Oracle {
             self.committed_at.insert(id, height).is_none(),
             "P4: a transaction committed twice"
         );
-        for key in self
-            .keys_in
-            .remove(&id)
-            .context("P6: no wallet built a committed transaction")?
-        {
+        let (by, keys) =
+            (self.attempts.remove(&id)).context("P6: nobody built a committed transaction")?;
+        for key in keys {
             let fate = self.fate(&key);
             ensure!(
-                fate.committed_in.replace(id).is_none(),
+                fate.committed.replace((id, by)).is_none(),
                 "P4: order {key} committed twice"
             );
             ensure!(
-                fate.shared || !fate.failed,
+                !fate.failed_on.contains(&by),
                 "P8: order {key} failed, and then committed"
             );
         }
@@ -208,8 +341,6 @@ impl Oracle {
     }
 
     fn fate(&mut self, key: &Key) -> &mut Fate {
-        self.orders
-            .get_mut(key)
-            .expect("every key comes from `new_order`")
+        (self.orders.get_mut(key)).expect("every key comes from `new_order`")
     }
 }

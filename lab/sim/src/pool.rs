@@ -1,270 +1,311 @@
-//! The dispatchers, and provers that run the kernel. The stream between them is taken as reliable
-//! until either end fails.
+//! Joins the gateways' routers, the dispatchers' hubs and the provers' slots with links.
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::Result;
 use bytes::Bytes;
 use rand::prelude::*;
-use tally_api::Refusal;
-use tally_dispatch::machine::{self, Applicant, Class, Config, Dispatcher, Output, Ticket};
-use tally_kernel::{Witness, execute};
-use tally_proof::{Effort, Prover};
-use tally_protocol::{Grant, Intent, IntentId, PublicKey, SigningKey};
+use tally_api::{Answer, BlockSummary, Call, pb::FollowRequest};
+use tally_dispatch::frames::SILENCE;
+use tally_dispatch::hub::{self, Hub};
+use tally_dispatch::machine::{Config, TICK};
+use tally_kernel::SealingSecret;
+use tally_node::ProveMode;
+use tally_pool_link::wire::{self, answer, from_prover, to_prover::Message};
+use tally_pool_link::{self as router, Event};
+use tally_protocol::testing::TestNetwork;
+use tally_protocol::{BlockPath, CheckedHeader, Grant, PublicKey, SigningKey};
+use tally_prover::Engine;
+use tally_prover::slots::{self, Link, Slots};
+use tally_timing::PROOF;
 
-use crate::message::{Caller, Job, Message, Node};
-use crate::network::{Network, Outage};
+use crate::network::{Act, LinkId, Network, Node};
 use crate::setting::{DISPATCHERS, Setting, millis};
+use crate::world::World;
 
-impl machine::Job for Job {
-    type Id = IntentId;
-    /// With the gateway that asked.
-    type Caller = (Node, Caller);
-    type Proof = (Intent, Bytes);
-    type Fault = ();
+const SLOTS: u32 = 4;
 
-    fn id(&self) -> IntentId {
-        self.intent.id()
-    }
-}
-
-pub struct Pool {
-    dispatchers: Vec<Dispatcher<Job>>,
-    provers: Vec<Worker>,
-    connections: u64,
-    /// A wallet holds a ticket as its index here, where the product has a signature.
-    tickets: Vec<Ticket>,
-    /// The chance that a prover returns the proof of another job.
-    pub swap_chance: f64,
-}
-
-struct Worker {
-    prover: Prover,
-    key: PublicKey,
-    /// The dispatcher, and the connection's number.
-    link: Option<(usize, u64)>,
+pub struct Prover {
+    pub key: PublicKey,
+    engine: Engine,
+    slots: Slots,
     last_proof: Bytes,
 }
 
-impl Worker {
-    fn new(net: &mut Network, setting: &Setting) -> Self {
+impl Prover {
+    pub fn new(net: &mut Network, setting: &Setting) -> Result<Self> {
         let key = SigningKey::from_seed(&net.rng.random());
-        Self {
+        let credential = setting.network.certify(Grant::Prover, &key);
+        let (genesis, secret) = (
+            setting.genesis().clone(),
+            SealingSecret::new(&TestNetwork::POOL_SECRET),
+        );
+        Ok(Self {
             key: key.public(),
-            prover: setting.prover(Grant::Prover, key),
-            link: None,
+            engine: Engine::new(genesis, secret, key, credential, ProveMode::Hold)?,
+            slots: Slots::new(SLOTS, net.rng.random()),
             last_proof: Bytes::new(),
-        }
+        })
     }
 }
 
-impl Pool {
-    pub fn new(net: &mut Network, setting: &Setting) -> Self {
-        Self {
-            dispatchers: (0..DISPATCHERS)
-                .map(|_| Dispatcher::new(Config::default()))
-                .collect(),
-            provers: (0..setting.provers)
-                .map(|_| Worker::new(net, setting))
-                .collect(),
-            connections: 0,
-            tickets: Vec::new(),
-            swap_chance: 0.0,
-        }
+pub fn hub(index: usize, setting: &Setting) -> Hub {
+    Hub::new(index as u32, setting.genesis(), Config::default(), &[9; 32])
+}
+
+impl World {
+    fn redial(&mut self, node: Node, dial: impl Act) {
+        let pause = millis(&mut self.net.rng, 25..500);
+        self.net.after(node, pause, dial);
     }
 
-    pub fn crash_dispatcher(&mut self, index: usize) {
-        self.dispatchers[index] = Dispatcher::new(Config::default());
-        for worker in &mut self.provers {
-            worker.link.take_if(|(dispatcher, _)| *dispatcher == index);
-        }
+    /// One link carries both lanes, which the hub knows as twice its number and one more.
+    pub fn dial_as_gateway(&mut self, index: usize, to: usize) {
+        let (node, hub_node) = (Node::Gateway(index), Node::Dispatcher(to));
+        self.redial(node, move |world| {
+            let link = world.net.open(node, hub_node, SILENCE, move |world| {
+                if world.gateways[index].pool_links.remove(&to).is_some() {
+                    (world.gateways[index].router).handle_lost(world.net.now, to as u32);
+                }
+                world.dial_as_gateway(index, to);
+                Ok(())
+            });
+            world.net.send(link, node, "joins", move |world| {
+                (0..2).for_each(|lane| world.hubs[to].handle_gateway_joined(2 * link + lane));
+                world.close_if_lost(to, link);
+                world.net.send(link, hub_node, "", move |world| {
+                    world.gateways[index].pool_links.insert(to, link);
+                    (world.gateways[index].router).handle_connected(world.net.now, to as u32);
+                    Ok(())
+                });
+                Ok(())
+            });
+            Ok(())
+        });
     }
 
-    pub fn disconnect_prover(&mut self, net: &Network, index: usize) {
-        if let Some((dispatcher, connection)) = self.provers[index].link.take() {
-            self.dispatchers[dispatcher].handle_prover_lost(net.now, connection);
-        }
+    fn close_if_lost(&mut self, index: usize, link: LinkId) {
+        self.net
+            .if_lost(link, Node::Dispatcher(index), move |world| {
+                (0..2).for_each(|lane| {
+                    world.hubs[index].handle_closed(world.net.now, 2 * link + lane)
+                });
+                Ok(())
+            });
     }
 
-    /// Gives the prover a new key, and returns the old one.
-    pub fn replace_key(&mut self, net: &mut Network, setting: &Setting, index: usize) -> PublicKey {
-        self.disconnect_prover(net, index);
-        std::mem::replace(&mut self.provers[index], Worker::new(net, setting)).key
-    }
-
-    pub fn handle(
-        &mut self,
-        net: &mut Network,
-        setting: &Setting,
-        (from, to): (Node, Node),
-        message: Message,
-    ) -> Result<()> {
-        match (to, message) {
-            (
-                Node::Dispatcher(index),
-                Message::Prove {
-                    caller,
-                    job,
-                    time_left,
-                },
-            ) => {
-                // As the gateway's client does, pass over a dispatcher that has no provers.
-                let has_provers = |other: &usize| {
-                    self.dispatchers[*other].weight() > 0
-                        && net.is_running(Node::Dispatcher(*other))
-                };
-                let index = [index]
-                    .into_iter()
-                    .chain(0..DISPATCHERS)
-                    .find(has_provers)
-                    .unwrap_or(index);
-                let request = self.request((from, caller), job, time_left);
-                self.dispatchers[index].handle_request(net.now, request);
-            }
-            (Node::Prover(index), Message::Worked { connection, job }) => {
-                self.finish(net, setting, index, connection, &job)?;
-            }
-            (_, message) => bail!("the pool got {}", message.describe()),
-        }
-        self.carry_out(net)
-    }
-
-    pub fn tick(&mut self, net: &mut Network) -> Result<()> {
-        for (index, worker) in self.provers.iter_mut().enumerate() {
-            if worker.link.is_some() {
-                continue;
-            }
-            let dispatcher = net.rng.random_range(0..DISPATCHERS);
-            if net.connects(Node::Prover(index), Node::Dispatcher(dispatcher)) {
-                self.connections += 1;
-                worker.link = Some((dispatcher, self.connections));
-                self.dispatchers[dispatcher].handle_prover_joined(net.now, self.connections, 1);
+    pub fn poll_router(&mut self, index: usize) -> Vec<Event> {
+        let (node, mut events) = (Node::Gateway(index), Vec::new());
+        while let Some(output) = self.gateways[index].router.poll_output() {
+            let links = &mut self.gateways[index].pool_links;
+            match output {
+                router::Output::Event(event) => events.push(event),
+                router::Output::Send {
+                    dispatcher,
+                    lane,
+                    message,
+                } => {
+                    let to = dispatcher as usize;
+                    let Some(&link) = links.get(&to) else {
+                        continue;
+                    };
+                    self.net.send(link, node, "", move |world| {
+                        (world.hubs[to]).handle_gateway_message(
+                            world.net.now,
+                            2 * link + lane as u64,
+                            message,
+                        );
+                        Ok(())
+                    });
+                }
+                router::Output::Reset { dispatcher } => {
+                    self.net.note(node, "dispatchers left");
+                    if let Some(link) = links.remove(&(dispatcher as usize)) {
+                        self.net.hang_up(link, node);
+                        self.dial_as_gateway(index, dispatcher as usize);
+                    }
+                }
+                router::Output::Dial(_) => {}
             }
         }
-        for (index, dispatcher) in self.dispatchers.iter_mut().enumerate() {
-            if net.is_running(Node::Dispatcher(index)) {
-                dispatcher.handle_tick(net.now);
-            }
-        }
-        self.carry_out(net)
+        events
     }
 
-    fn request(
-        &self,
-        caller: (Node, Caller),
-        job: Job,
-        time_left: Duration,
-    ) -> machine::Request<Job> {
-        let intent = &job.intent;
-        let applicant = Applicant {
-            account: u64::from_le_bytes(intent.account().0.as_chunks().0[0]),
-            nonce: intent.nonce(),
-            class: Class::of(intent),
+    pub fn start_dispatcher(&mut self, index: usize) {
+        self.net.every(Node::Dispatcher(index), TICK, move |world| {
+            world.hubs[index].handle_tick(world.net.now);
+            Ok(())
+        });
+        (0..self.replicas.len()).for_each(|replica| self.follow_headers(index, replica));
+    }
+
+    fn follow_headers(&mut self, index: usize, replica: usize) {
+        let node = Node::Dispatcher(index);
+        let take = move |world: &mut World, summary: BlockSummary| {
+            let (hub, now) = (&mut world.hubs[index], world.net.now);
+            (summary.revoked.into_iter()).for_each(|key| hub.handle_revoked(now, key));
+            let header = world.setting.headers.check(summary.header)?;
+            if !hub.handle_header(now, &header) {
+                let height = header.height;
+                world.fetch_path(
+                    node,
+                    height.saturating_sub(1),
+                    height,
+                    move |world, found| {
+                        let start = |(before, under)| {
+                            world.hubs[index].handle_start(world.net.now, &header, &before, &under)
+                        };
+                        Ok(found.map_or(Ok(()), start)?)
+                    },
+                );
+            }
+            Ok(())
         };
-        let ticket = (job.ticket.first_chunk())
-            .map(|index| self.tickets[u64::from_le_bytes(*index) as usize])
-            .filter(|ticket| ticket.applicant == applicant);
-        machine::Request {
-            own_proof: job.own_proof,
-            job,
-            caller,
-            applicant,
-            time_left,
-            ticket,
+        self.redial(node, move |world| {
+            let request = FollowRequest {
+                from_height: world.hubs[index].height(),
+                headers_only: true,
+                ..FollowRequest::default()
+            };
+            world.follow((node, replica), request, take, move |world| {
+                world.follow_headers(index, replica);
+                Ok(())
+            });
+            Ok(())
+        });
+    }
+
+    fn fetch_path(
+        &mut self,
+        node: Node,
+        block: u64,
+        min_height: u64,
+        done: impl Fn(&mut World, Option<(BlockPath, CheckedHeader)>) -> Result<()> + 'static,
+    ) {
+        let replica = self.net.rng.random_range(0..self.replicas.len());
+        let request = Call::BlockPath { block }.at_least(min_height);
+        self.read(node, replica, request, move |world, heard| {
+            let found = match heard.and_then(Result::ok).map(|it| it.answer) {
+                Some(Answer::BlockPath(it)) => {
+                    Some((it.path, world.setting.headers.check(it.tip)?))
+                }
+                _ => None,
+            };
+            done(world, found)
+        });
+    }
+
+    pub fn poll_dispatcher(&mut self, index: usize) {
+        let node = Node::Dispatcher(index);
+        for output in Vec::from_iter(self.hubs[index].drain(self.net.now)) {
+            match output {
+                hub::Output::ToGateway(lane, message) => {
+                    if let Some(Node::Gateway(to)) = self.net.peer(lane / 2, node) {
+                        self.net.send(lane / 2, node, "", move |world| {
+                            (world.gateways[to].router).handle_message(
+                                world.net.now,
+                                index as u32,
+                                message,
+                            );
+                            Ok(())
+                        });
+                    }
+                }
+                hub::Output::ToProver(lane, message) => {
+                    let (dispatcher, number) = (index as u32, lane / 2);
+                    if let Some(Node::Prover(to)) = self.net.peer(number, node) {
+                        self.net.send(number, node, "", move |world| {
+                            world.tell_prover(to, Link { dispatcher, number }, message)
+                        });
+                    }
+                }
+                hub::Output::Close(lane) => self.net.hang_up(lane / 2, node),
+                hub::Output::FetchPath { block } => {
+                    let height = self.hubs[index].height().unwrap_or(block);
+                    self.fetch_path(node, block, height, move |world, found| {
+                        world.hubs[index].handle_path(world.net.now, block, found);
+                        Ok(())
+                    });
+                }
+                hub::Output::Measured(_) => {}
+            }
         }
     }
 
-    fn finish(
-        &mut self,
-        net: &mut Network,
-        setting: &Setting,
-        index: usize,
-        connection: u64,
-        job: &Job,
-    ) -> Result<()> {
-        let (worker, intent) = (&mut self.provers[index], &job.intent);
-        let Some((dispatcher, _)) = worker.link.filter(|(_, current)| *current == connection)
-        else {
-            return Ok(());
-        };
-        let witness = Witness::open(&setting.pool_secret, intent.id(), &job.sealed_witness)?;
-        let executed = execute(setting.genesis(), intent, &witness);
-        let executed = executed.context("a wallet built a transaction that the kernel refuses")?;
-        if !net.chance(self.swap_chance) {
-            worker.last_proof = executed.prove(&worker.prover, Effort::Timer);
-        }
-        let (dispatcher, proof) = (&mut self.dispatchers[dispatcher], worker.last_proof.clone());
-        if dispatcher
-            .handle_returned(net.now, connection, intent.id())
-            .is_some()
-        {
-            let holds = setting.verifier.verify(intent.clone(), &proof).is_ok();
-            let checked = holds.then(|| (intent.clone(), proof));
-            dispatcher.handle_checked(net.now, connection, intent.id(), checked);
+    pub fn start_prover(&mut self, index: usize) {
+        (0..DISPATCHERS).for_each(|to| self.dial_as_prover(index, to));
+    }
+
+    fn dial_as_prover(&mut self, index: usize, to: usize) {
+        let (node, dispatcher) = (Node::Prover(index), to as u32);
+        self.redial(node, move |world| {
+            let number = (world.net).open(node, Node::Dispatcher(to), SILENCE, |_| Ok(()));
+            world.net.if_lost(number, node, move |world| {
+                (world.provers[index].slots).handle_closed(Link { dispatcher, number });
+                world.dial_as_prover(index, to);
+                Ok(())
+            });
+            let Prover { key, engine, .. } = &world.provers[index];
+            let hello = from_prover::Message::Hello(wire::Hello {
+                name: format!("prover-{index}-{}-{}", key.0[0], key.0[1]),
+                slots: SLOTS,
+                credential: engine.credential(),
+            });
+            world.send_to_hub(node, Link { dispatcher, number }, hello);
+            Ok(())
+        });
+    }
+
+    fn send_to_hub(&mut self, node: Node, link: Link, message: from_prover::Message) {
+        let (to, number) = (link.dispatcher as usize, link.number);
+        self.net.send(number, node, "", move |world| {
+            world.close_if_lost(to, number);
+            (world.hubs[to]).handle_prover_message(world.net.now, 2 * number, message.into());
+            Ok(())
+        });
+    }
+
+    fn tell_prover(&mut self, index: usize, link: Link, message: wire::ToProver) -> Result<()> {
+        let slots = &mut self.provers[index].slots;
+        match message.message {
+            Some(Message::Task(task)) => slots.handle_task(link, task),
+            Some(Message::ComeFrom(from)) => slots.handle_call(self.net.now, link, from),
+            Some(Message::Echo(echo)) => slots.handle_echo(link, echo),
+            // The operator replaces a prover that is barred or revoked.
+            Some(Message::Refused(_)) => {
+                self.net.note(Node::Prover(index), "provers turned away");
+                self.net.crash(Node::Prover(index));
+                self.restart(Node::Prover(index))?;
+            }
+            Some(Message::Dispatcher(_)) | None => {}
         }
         Ok(())
     }
 
-    fn carry_out(&mut self, net: &mut Network) -> Result<()> {
-        for index in 0..DISPATCHERS {
-            let node = Node::Dispatcher(index);
-            while net.outages.get(&node) != Some(&Outage::Paused)
-                && let Some(output) = self.dispatchers[index].poll_output()
-            {
-                let worker_on = |connection| {
-                    self.provers
-                        .iter()
-                        .position(|worker| worker.link == Some((index, connection)))
-                };
-                match output {
-                    Output::Assign {
-                        prover: connection,
-                        job,
-                    } => {
-                        if let Some(worker) = worker_on(connection) {
-                            let took = millis(&mut net.rng, 190..260);
-                            net.set_timer(
-                                Node::Prover(worker),
-                                took,
-                                Message::Worked { connection, job },
-                            );
+    pub fn poll_prover(&mut self, index: usize) {
+        let node = Node::Prover(index);
+        while let Some(output) = self.provers[index].slots.poll_output() {
+            let (it, net) = (&mut self.provers[index], &mut self.net);
+            match output {
+                slots::Output::Send(link, message) => self.send_to_hub(node, link, message),
+                slots::Output::Work(link, task) => {
+                    let (mut answer, mut takes) = (it.engine.answer(task), Duration::ZERO);
+                    if let (false, Some(answer::Result::Proof(proof))) =
+                        (answer.check, &mut answer.result)
+                    {
+                        net.note(node, "proofs in the pool");
+                        let last = std::mem::replace(&mut it.last_proof, proof.clone());
+                        if net.chance(net.weather.bad_proof) {
+                            *proof = last;
                         }
+                        takes = PROOF;
                     }
-                    Output::Dismiss { prover, .. } => {
-                        if let Some(worker) = worker_on(prover) {
-                            net.note(node, "provers dismissed");
-                            self.provers[worker].link = None;
-                        }
-                    }
-                    Output::Proved {
-                        caller: (gateway, caller),
-                        proof,
-                        ..
-                    } => {
-                        net.send(node, gateway, Message::ProveDone(caller, Ok(proof)));
-                    }
-                    Output::Refused {
-                        caller: (gateway, caller),
-                        refusal,
-                    } => {
-                        net.note(node, "jobs refused");
-                        net.send(
-                            node,
-                            gateway,
-                            Message::ProveDone(caller, Err(self.word(&refusal))),
-                        );
-                    }
-                    Output::BadWitness { .. } => bail!("no prover refused a witness"),
+                    net.after(node, takes, move |world| {
+                        world.provers[index].slots.handle_done(link, answer);
+                        Ok(())
+                    });
                 }
             }
         }
-        Ok(())
-    }
-
-    fn word(&mut self, refusal: &machine::Refusal) -> Refusal {
-        tally_dispatch::refusal_to_wire(refusal, |ticket| {
-            self.tickets.push(ticket);
-            Bytes::copy_from_slice(&(self.tickets.len() as u64 - 1).to_le_bytes())
-        })
     }
 }

@@ -8,7 +8,7 @@ use tally_kernel::{AccountState, SealingSecret};
 use tally_proof::{Prover, Verifier};
 use tally_protocol::testing::TestNetwork;
 use tally_protocol::{FundedAccount, Genesis, Grant, HeaderChecker, Parameters, SigningKey};
-use tally_wallet::{Keys, Seed};
+use tally_wallet_machine::{Keys, Seed};
 
 /// Time since the run began.
 pub type Time = Duration;
@@ -24,6 +24,7 @@ pub const OPENING_BALANCE: u64 = 1_000_000;
 pub struct Setting {
     pub network: TestNetwork,
     pub funded: Vec<FundedAccount>,
+    pub seeds: Vec<Seed>,
     pub keys: Vec<Keys>,
     pub headers: HeaderChecker,
     pub verifier: Verifier,
@@ -57,7 +58,8 @@ impl Setting {
             verifier: Verifier::new(network.genesis.clone()),
             pool_secret: SealingSecret::new(&TestNetwork::POOL_SECRET),
             network,
-            provers: pick(rng, &[1, 2, 4]),
+            seeds,
+            provers: pick(rng, &[2, 3, 4]),
             resident_eras: pick(rng, &[0, 1, 2]),
             page_size: pick(rng, &[1, 3, 1024]),
         })

@@ -4,108 +4,118 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rand::prelude::*;
-use tally_wallet::{Action, Order, Payment};
+use tally_wallet_machine::{Action, Order, Payment};
 
-use crate::device::Device;
-use crate::network::Network;
-use crate::oracle::Oracle;
-use crate::setting::{ACCOUNTS, FUNDED, ISSUER, OPENING_BALANCE, Setting, pick};
+use crate::network::Node;
+use crate::setting::{ACCOUNTS, FUNDED, ISSUER, OPENING_BALANCE, millis, pick};
+use crate::world::World;
 
-/// Longer than any run.
+/// Longer than any run, and than any clock's error.
 const PATIENT: Duration = Duration::from_secs(3600);
 
 /// The account that each device holds. Two accounts have a second device.
 pub const ACCOUNT_OF_DEVICE: [usize; ACCOUNTS + 2] = [0, 1, 2, 3, 4, 5, 1, 4];
 
-/// Has one running device do one thing.
-pub fn act(
-    net: &mut Network,
-    setting: &Setting,
-    oracle: &mut Oracle,
-    devices: &mut [Device],
-) -> Result<()> {
-    let device = &mut devices[net.rng.random_range(0..devices.len())];
-    if !net.is_running(device.node()) {
-        return Ok(());
-    }
-    match net.rng.random_range(0..12) {
-        0..2 => device.wallet.claim(),
-        2 => device.wallet.sync(),
-        3 => device.wallet.reclaim_all(),
-        4 => device.back_up(),
-        5 => {
-            // Most of these notes are final or claimed, and the wallet says so.
-            let note = device.sent_notes.last().copied();
-            _ = note.map(|note| device.wallet.reclaim(note));
-        }
-        _ => {
-            let (account, node) = (device.account, device.node());
-            let order = draw_order(net, setting, oracle, account);
-            let on_every_device = net.chance(0.2);
-            let holders = devices.iter_mut().filter(|other| other.account == account);
-            for holder in holders.filter(|other| on_every_device || other.node() == node) {
-                if holder.node() != node {
-                    oracle.shared(&order.key);
-                }
-                if net.is_running(holder.node()) {
-                    holder.order(setting, order.clone())?;
-                    holder.poll(net, setting, oracle)?;
-                }
-            }
+impl World {
+    /// Has one running device do one thing.
+    pub fn act(&mut self) -> Result<()> {
+        let index = self.net.rng.random_range(0..self.devices.len());
+        let (device, node) = (&mut self.devices[index], Node::Device(index));
+        if !self.net.is_running(node) {
             return Ok(());
         }
+        match self.net.rng.random_range(0..14) {
+            0..2 => device.wallet.claim(),
+            2 => device.wallet.sync(),
+            3 => device.wallet.reclaim_all(),
+            4 => device.backup = device.store.clone(),
+            // Most of these notes are final or claimed, and the wallet says so.
+            5 => _ = (device.sent_notes.last()).map(|note| device.wallet.reclaim(*note)),
+            6 | 7 => {
+                if let Some(Order { key, .. }) = device.open.choose(&mut self.net.rng) {
+                    self.net.note(node, "cancels");
+                    self.oracle.excuse(key);
+                    device.wallet.cancel(key);
+                }
+            }
+            // Taps in quick succession make a chain.
+            8 => (0..4).for_each(|_| {
+                let delay = millis(&mut self.net.rng, 0..400);
+                self.net
+                    .after(node, delay, move |world| world.draw_order(index));
+            }),
+            _ => self.draw_order(index)?,
+        }
+        self.poll(node)
     }
-    device.poll(net, setting, oracle)
-}
 
-/// A payment that has no excuse to fail, if the account is funded.
-pub fn sure_order(
-    net: &mut Network,
-    setting: &Setting,
-    oracle: &mut Oracle,
-    account: usize,
-) -> Order {
-    let action = Action::Pay(payment(net, setting, account));
-    Order {
-        key: oracle.new_order(FUNDED.contains(&account)),
-        action,
-        give_up_at: PATIENT,
+    /// A payment that has no excuse to fail, if the account is funded.
+    pub fn sure_order(&mut self, index: usize) -> Result<()> {
+        let payment = self.payment(index);
+        self.order(&[index], Action::Pay(payment), PATIENT, true)
     }
-}
 
-fn draw_order(net: &mut Network, setting: &Setting, oracle: &mut Oracle, account: usize) -> Order {
-    let amount = net.rng.random_range(1..300);
-    let (action, give_up_at) = match net.rng.random_range(0..10) {
-        0..5 if account == ISSUER => (Action::Mint(amount), PATIENT),
-        5 if account == ISSUER => (Action::Redeem(amount), PATIENT),
-        6 => {
-            let overdraft = Payment {
-                amount: 10 * OPENING_BALANCE,
-                ..payment(net, setting, account)
+    fn draw_order(&mut self, index: usize) -> Result<()> {
+        let (account, payment) = (self.devices[index].account, self.payment(index));
+        let rng = &mut self.net.rng;
+        let amount = rng.random_range(1..300);
+        let (action, patience, is_sure) = match rng.random_range(0..40) {
+            0..20 if account == ISSUER => (Action::Mint(amount), PATIENT, false),
+            20..24 if account == ISSUER => (Action::Redeem(amount), PATIENT, false),
+            24 => (Action::Rotate, PATIENT, false),
+            25..28 => {
+                let amount = 10 * OPENING_BALANCE;
+                (Action::Pay(Payment { amount, ..payment }), PATIENT, false)
+            }
+            28..40 => {
+                let patience = Duration::from_millis(pick(rng, &[100, 1000, 4000, 10_000]));
+                (Action::Pay(payment), patience, false)
+            }
+            _ => (Action::Pay(payment), PATIENT, true),
+        };
+        let on_every_device = rng.random_bool(0.2);
+        let holds = |other: &usize| {
+            let is_twin = on_every_device && ACCOUNT_OF_DEVICE[*other] == account;
+            (is_twin || *other == index) && self.net.is_running(Node::Device(*other))
+        };
+        let holders = Vec::from_iter((0..self.devices.len()).filter(holds));
+        self.order(&holders, action, patience, is_sure)
+    }
+
+    fn order(
+        &mut self,
+        holders: &[usize],
+        action: Action,
+        patience: Duration,
+        is_sure: bool,
+    ) -> Result<()> {
+        let account = ACCOUNT_OF_DEVICE[holders[0]];
+        let must_commit = is_sure && FUNDED.contains(&account);
+        let rotates = (action == Action::Rotate).then_some(account);
+        let key = (self.oracle).new_order(self.net.now + patience, must_commit, rotates);
+        for &index in holders {
+            self.net.trace(format_args!(
+                "Device({index}) is given {key} for {patience:?}: {action:?}"
+            ));
+            let order = Order {
+                key: key.clone(),
+                action: action.clone(),
+                give_up_at: self.device_clock(index) + patience,
             };
-            (Action::Pay(overdraft), PATIENT)
+            self.devices[index].order(&self.setting, order)?;
+            self.poll(Node::Device(index))?;
         }
-        7..10 => {
-            let patience = Duration::from_millis(pick(&mut net.rng, &[100, 1000, 10_000]));
-            (
-                Action::Pay(payment(net, setting, account)),
-                net.now + patience,
-            )
-        }
-        _ => return sure_order(net, setting, oracle, account),
-    };
-    let key = oracle.new_order(false);
-    Order {
-        key,
-        action,
-        give_up_at,
+        Ok(())
     }
-}
 
-fn payment(net: &mut Network, setting: &Setting, from: usize) -> Payment {
-    let to = (from + net.rng.random_range(1..ACCOUNTS)) % ACCOUNTS;
-    Payment {
-        reclaim_after: pick(&mut net.rng, &[None, None, Some(0), Some(8)]),
-        ..Payment::new(setting.keys[to].address(), net.rng.random_range(1..100))
+    fn payment(&mut self, index: usize) -> Payment {
+        let rng = &mut self.net.rng;
+        let to = (ACCOUNT_OF_DEVICE[index] + rng.random_range(1..ACCOUNTS)) % ACCOUNTS;
+        let holder = &self.devices[to].wallet;
+        let address = pick(rng, &[holder.address(), self.setting.keys[to].address()]);
+        Payment {
+            reclaim_after: pick(rng, &[None, None, Some(0), Some(8), Some(60)]),
+            ..Payment::new(address, rng.random_range(1..100))
+        }
     }
 }

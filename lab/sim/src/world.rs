@@ -1,30 +1,35 @@
-//! One run: a storm, the healing, and the demand that everything then settles.
+//! One run: a machine that limps, a storm, the healing, and the demand that everything then settles.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
-use tally_dispatch::machine::TICK;
+use anyhow::{Context, Result, ensure};
+use tally_dispatch::hub::Hub;
+use tally_timing::{HICCUP, STALL};
+use tally_wallet_machine::Proving;
 
 use crate::device::Device;
 use crate::disk::Disk;
-use crate::faults::Repair;
 use crate::gateway::Gateway;
 use crate::log::Log;
-use crate::message::Node;
-use crate::network::{Delivery, Network, Weather};
+use crate::network::{Act, Network, Node, Weather};
 use crate::oracle::Oracle;
-use crate::pool::Pool;
+use crate::pool::{self, Prover};
 use crate::replica::Replica;
-use crate::setting::{ACCOUNTS, GATEWAYS, ISSUER, Setting, Time, pick};
-use crate::users::{self, ACCOUNT_OF_DEVICE};
+use crate::rogue::Rogue;
+use crate::setting::{ACCOUNTS, DISPATCHERS, FUNDED, GATEWAYS, ISSUER, Setting, Time, pick};
+use crate::users::ACCOUNT_OF_DEVICE;
 
+const TICK: Duration = HICCUP;
+const WARM_UP: Duration = Duration::from_secs(3);
+const LIMP: Duration = Duration::from_secs(12);
+/// From tap to receipt while one machine limps: a stall, and the payment's own second.
+const RECEIPT_WITHIN: Duration = STALL.saturating_add(Duration::from_secs(1));
 const STORM: Duration = Duration::from_secs(45);
-/// Room for a stray message (25 s), a call's time-out and a transaction's lifetime (15 s each),
-/// and the pool's memory of a witness that it gave up (30 s).
+/// Room for a stray message (25 s), a wallet's longest wait for an answer (15 s), and blocks of 1 s.
 const SETTLE_WITHIN: Duration = Duration::from_secs(90);
-/// After this, no attempt that was made during the storm can still commit.
-const QUIET: Duration = Duration::from_secs(17);
+/// By then every stray message has arrived, and the rogue has used every witness.
+const QUIET: Duration = Duration::from_secs(25);
 const CLAIM_EVERY: Duration = Duration::from_secs(3);
 
 /// What a run that kept every promise went through.
@@ -48,24 +53,26 @@ impl Summary {
 
 pub struct World {
     pub net: Network,
+    /// Time zero, for machines that take an `Instant`.
+    pub epoch: Instant,
     pub setting: Setting,
     pub oracle: Oracle,
     pub log: Log,
-    /// `None` while it is down.
-    pub replicas: Vec<Option<Replica>>,
+    pub replicas: Vec<Replica>,
     pub disks: Vec<Disk>,
     pub gateways: Vec<Gateway>,
-    pub pool: Pool,
+    pub hubs: Vec<Hub>,
+    pub provers: Vec<Prover>,
     pub devices: Vec<Device>,
-    pub repairs: Vec<(Time, Repair)>,
+    pub rogue: Rogue,
+    pub repairs: Vec<(Time, Box<dyn Act>)>,
 }
 
 /// Runs one seed. The error names the promise that was broken, and when.
 pub fn run(seed: u64, print_trace: bool) -> Result<Summary> {
     let mut world = World::new(Network::new(seed, print_trace))?;
-    let outcome = world
-        .storm()
-        .and_then(|()| world.heal())
+    let outcome = (world.pay_while_one_limps())
+        .and_then(|()| world.storm())
         .and_then(|()| world.settle());
     let settled_after = outcome.with_context(|| format!("at {:.3?}", world.net.now))?;
     Ok(Summary {
@@ -77,76 +84,95 @@ pub fn run(seed: u64, print_trace: bool) -> Result<Summary> {
 
 impl World {
     fn new(mut net: Network) -> Result<Self> {
-        let setting = Setting::draw(&mut net.rng)?;
-        let disks = (0..setting.replicas())
+        let (setting, epoch) = (Setting::draw(&mut net.rng)?, Instant::now());
+        let disks: Vec<_> = (0..setting.replicas())
             .map(|_| Disk::new())
-            .collect::<Result<Vec<_>, _>>()?;
-        let start = |(index, disk): (usize, &Disk)| {
-            Replica::start(index, &disk.data(), None, &setting).map(Some)
+            .collect::<Result<_, _>>()?;
+        let open = |(index, disk): (usize, &Disk)| {
+            Replica::open(Time::ZERO, index, &disk.data(), None, &setting)
         };
-        let device = |(index, account)| Device::new(&mut net, &setting, index, account);
-        Ok(Self {
-            devices: ACCOUNT_OF_DEVICE
-                .into_iter()
-                .enumerate()
-                .map(device)
-                .collect(),
-            replicas: disks.iter().enumerate().map(start).collect::<Result<_>>()?,
+        let nodes = (0..setting.replicas())
+            .map(Node::Replica)
+            .chain((0..GATEWAYS).map(Node::Gateway))
+            .chain((0..DISPATCHERS).map(Node::Dispatcher))
+            .chain((0..setting.provers).map(Node::Prover))
+            .chain((0..ACCOUNT_OF_DEVICE.len()).map(Node::Device));
+        nodes.for_each(|node| _ = net.machine(node));
+        let mut world = Self {
+            replicas: disks.iter().enumerate().map(open).collect::<Result<_>>()?,
             gateways: (0..GATEWAYS)
-                .map(|index| Gateway::start(index, &setting))
+                .map(|_| Gateway::new(epoch, &mut net, &setting))
                 .collect(),
-            pool: Pool::new(&mut net, &setting),
+            hubs: (0..DISPATCHERS).map(|it| pool::hub(it, &setting)).collect(),
+            provers: (0..setting.provers)
+                .map(|_| Prover::new(&mut net, &setting))
+                .collect::<Result<_>>()?,
+            devices: ACCOUNT_OF_DEVICE
+                .map(|it| Device::new(&mut net, &setting, it))
+                .into(),
             oracle: Oracle::new(&setting)?,
-            log: Log::new(),
+            rogue: Rogue::new(&setting),
+            log: Log::default(),
             repairs: Vec::new(),
+            epoch,
             disks,
             setting,
             net,
-        })
+        };
+        (world.nodes().into_iter()).try_for_each(|node| world.start(node))?;
+        Ok(world)
+    }
+
+    fn pay_while_one_limps(&mut self) -> Result<()> {
+        FUNDED.for_each(|index| self.devices[index].wallet.set_proving(Proving::Pool));
+        while self.net.now < WARM_UP {
+            self.tick()?;
+        }
+        self.limp(LIMP);
+        let mut tapped_at = BTreeMap::new();
+        while self.net.now < WARM_UP + LIMP {
+            for index in FUNDED {
+                if self.devices[index].open.is_empty() {
+                    tapped_at.remove(&index);
+                    if self.net.chance(0.2) {
+                        tapped_at.insert(index, self.net.now);
+                        self.sure_order(index)?;
+                    }
+                }
+                let is_late = tapped_at
+                    .get(&index)
+                    .is_some_and(|at| self.net.now > *at + RECEIPT_WITHIN);
+                ensure!(
+                    !is_late,
+                    "no progress: device {index} has no receipt while one machine limps"
+                );
+            }
+            self.tick()?;
+        }
+        (self.devices.iter_mut()).for_each(|it| it.wallet.set_proving(it.proving));
+        Ok(())
     }
 
     fn storm(&mut self) -> Result<()> {
-        let rng = &mut self.net.rng;
-        let (faults, actions) = (pick(rng, &[0.01, 0.04, 0.1]), pick(rng, &[0.1, 0.3, 0.8]));
-        self.pool.swap_chance = pick(rng, &[0.0, 0.05]);
+        let (rng, ends) = (&mut self.net.rng, self.net.now + STORM);
+        let (faults, actions) = (pick(rng, &[0.02, 0.08, 0.2]), pick(rng, &[0.2, 0.5, 1.0]));
+        self.rogue.greed = pick(rng, &[0.0, 0.05, 0.3]);
         self.net.weather = Weather::draw(rng);
-        for device in &mut self.devices {
-            device.poll(&mut self.net, &self.setting, &mut self.oracle)?;
-        }
-        while self.net.now < STORM {
+        while self.net.now < ends {
             self.tick()?;
             if self.net.chance(actions) {
-                users::act(
-                    &mut self.net,
-                    &self.setting,
-                    &mut self.oracle,
-                    &mut self.devices,
-                )?;
+                self.act()?;
             }
             if self.net.chance(faults) {
-                self.strike()?;
+                self.strike();
             }
         }
-        Ok(())
-    }
-
-    fn heal(&mut self) -> Result<()> {
-        self.net.trace("healing");
-        (self.net.weather, self.pool.swap_chance) = (Weather::default(), 0.0);
+        self.net.trace(format_args!("healing"));
+        (self.net.weather, self.rogue.greed) = (Weather::default(), 0.0);
         while let Some((_, repair)) = self.repairs.pop() {
-            self.repair(repair)?;
+            repair(self)?;
         }
-        for device in &mut self.devices {
-            let order = users::sure_order(
-                &mut self.net,
-                &self.setting,
-                &mut self.oracle,
-                device.account,
-            );
-            device.order(&self.setting, order)?;
-            device.poll(&mut self.net, &self.setting, &mut self.oracle)?;
-        }
-        Ok(())
+        (0..self.devices.len()).try_for_each(|index| self.sure_order(index))
     }
 
     /// Returns how long everything took to end.
@@ -161,18 +187,19 @@ impl World {
             if let Some(late) = self.unfinished_apart_from_the_issuer() {
                 ensure!(now < deadline, "P8, no progress: {late}");
             }
-            if self.net.now >= next_claim {
+            if now >= next_claim {
                 next_claim += CLAIM_EVERY;
-                self.on_every_device(tally_wallet::Wallet::claim)?;
+                // A watching wallet must find its notes by itself.
+                self.on_every_device(|it| _ = (!it.is_watching).then(|| it.wallet.claim()))?;
             }
             self.tick()?;
         }
         let settled = self.net.now;
         // Stray copies go on arriving, and must change nothing that was said.
-        while self.net.now < settled.max(healed + QUIET) {
+        while self.net.now < healed + QUIET {
             self.tick()?;
         }
-        self.on_every_device(tally_wallet::Wallet::sync)?;
+        self.on_every_device(|it| it.wallet.sync())?;
         let deadline = self.net.now + SETTLE_WITHIN;
         while let Some(unfinished) = self.unfinished() {
             ensure!(
@@ -180,9 +207,9 @@ impl World {
                 "P8, no progress in the last sync: {unfinished}"
             );
             if self.devices.iter().all(|device| !device.wallet.is_busy()) {
-                self.on_every_device(|wallet| {
-                    wallet.claim();
-                    wallet.sync();
+                self.on_every_device(|it| {
+                    it.wallet.claim();
+                    it.wallet.sync();
                 })?;
             }
             self.tick()?;
@@ -194,7 +221,7 @@ impl World {
     fn unfinished(&self) -> Option<String> {
         let report = self.oracle.report();
         let unclaimed = report.notes_made - report.notes_spent;
-        let is_busy = |device: &Device| device.wallet.is_busy() || device.open_orders() > 0;
+        let is_busy = |device: &Device| device.wallet.is_busy() || !device.open.is_empty();
         if let Some(key) = self.oracle.unresolved() {
             Some(format!("order {key} has not ended"))
         } else if let Some(index) = self.devices.iter().position(is_busy) {
@@ -209,12 +236,15 @@ impl World {
     /// Claims are left out, as the issuer's late payments make new notes for everyone.
     fn unfinished_apart_from_the_issuer(&self) -> Option<String> {
         let height = self.oracle.report().height;
-        let lags = |it: &Option<Replica>| it.as_ref().is_none_or(|it| it.height() + 2 < height);
-        let is_paying = |device: &Device| device.account != ISSUER && device.open_orders() > 0;
+        let is_paying = |device: &Device| device.account != ISSUER && !device.open.is_empty();
         if let Some(index) = self.devices.iter().position(is_paying) {
-            Some(format!("device {index} still has an open order"))
+            let key = &self.devices[index].open[0].key;
+            Some(format!("device {index} still has order {key}"))
         } else {
-            let index = self.replicas.iter().position(lags)?;
+            let index = self
+                .replicas
+                .iter()
+                .position(|it| it.height() + 2 < height)?;
             Some(format!("replica {index} has not caught up"))
         }
     }
@@ -242,78 +272,46 @@ impl World {
         Ok(())
     }
 
-    fn on_every_device(&mut self, act: impl Fn(&mut tally_wallet::Wallet)) -> Result<()> {
-        self.devices.iter_mut().try_for_each(|device| {
-            act(&mut device.wallet);
-            device.poll(&mut self.net, &self.setting, &mut self.oracle)
+    fn on_every_device(&mut self, act: impl Fn(&mut Device)) -> Result<()> {
+        (0..self.devices.len()).try_for_each(|index| {
+            act(&mut self.devices[index]);
+            self.poll_device(index)
         })
     }
 
-    /// Delivers one tick's messages, and then lets every running node look at the clock.
     fn tick(&mut self) -> Result<()> {
         let until = self.net.now + TICK;
         while let Some(delivery) = self.net.next_by(until) {
-            self.deliver(delivery)?;
+            (delivery.act)(self)?;
+            self.poll(delivery.to)?;
         }
-        let due: Vec<_> = self
-            .repairs
-            .extract_if(.., |(time, _)| *time <= until)
-            .collect();
-        due.into_iter()
-            .try_for_each(|(_, repair)| self.repair(repair))?;
-
-        let Self {
-            net,
-            setting,
-            oracle,
-            ..
-        } = self;
-        self.log.tick(net, setting);
-        self.pool.tick(net)?;
-        for (index, replica) in self.replicas.iter_mut().enumerate() {
-            if let Some(replica) = replica
-                .as_mut()
-                .filter(|_| net.is_running(Node::Replica(index)))
-            {
-                replica.tick(net, setting, oracle)?;
-            }
-        }
-        for (index, gateway) in self.gateways.iter_mut().enumerate() {
-            if net.is_running(Node::Gateway(index)) {
-                gateway.tick(net, &self.log)?;
-            }
-        }
-        for device in &mut self.devices {
-            if net.is_running(device.node())
-                && device.wallet.wake_at().is_some_and(|at| at <= until)
-            {
-                device.poll(net, setting, oracle)?;
-            }
-        }
+        let due = Vec::from_iter(self.repairs.extract_if(.., |(time, _)| *time <= until));
+        due.into_iter().try_for_each(|(_, repair)| repair(self))?;
+        self.net.tick();
+        self.hold_elections();
         Ok(())
     }
 
-    fn deliver(&mut self, Delivery { from, to, message }: Delivery) -> Result<()> {
-        let Self {
-            net,
-            setting,
-            oracle,
-            log,
-            ..
-        } = self;
-        match to {
-            Node::Device(index) => {
-                self.devices[index].handle(net, setting, message)?;
-                self.devices[index].poll(net, setting, oracle)
-            }
-            Node::Gateway(index) => self.gateways[index].handle(net, setting, message),
-            Node::Dispatcher(_) | Node::Prover(_) => {
-                self.pool.handle(net, setting, (from, to), message)
-            }
-            Node::Replica(index) => match &mut self.replicas[index] {
-                Some(replica) => replica.handle(net, (setting, log, oracle), from, message),
-                None => bail!("a replica that is down got a message"),
-            },
+    pub fn start(&mut self, node: Node) -> Result<()> {
+        match node {
+            Node::Device(index) => self.start_device(index)?,
+            Node::Gateway(index) => self.start_gateway(index),
+            Node::Dispatcher(index) => self.start_dispatcher(index),
+            Node::Prover(index) => self.start_prover(index),
+            Node::Replica(index) => self.start_replica(index),
         }
+        self.poll(node)
+    }
+
+    /// Carries out whatever the node's last input has led to.
+    pub fn poll(&mut self, node: Node) -> Result<()> {
+        match node {
+            Node::Device(index) => self.poll_device(index)?,
+            Node::Gateway(index) => self.poll_gateway(index)?,
+            Node::Dispatcher(index) => self.poll_dispatcher(index),
+            Node::Prover(index) => self.poll_prover(index),
+            Node::Replica(index) => self.poll_replica(index)?,
+        }
+        Ok(())
     }
 }

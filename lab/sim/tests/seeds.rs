@@ -17,14 +17,22 @@ fn the_promises_hold_through_a_storm_and_everything_settles_after_it() {
     for reached in [
         "orders committed",
         "orders failed",
-        "rejections: expired",
+        "commits on the last block and ms",
+        "rejections: one block late",
+        "rejections: one ms late",
         "rejections: stale account",
         "rejections: note spent",
         "leaders deposed",
         "replicas rolled back",
         "checkpoints taken from a peer",
         "wallets rolled back",
-        "jobs refused",
+        "wallets locked out by a rotation",
+        "attempts built on another",
+        "attempts accepted to wait",
+        "kept witnesses used",
+        "slow leaders that handed over",
+        "streams relayed by a follower",
+        "dispatchers left",
     ] {
         assert!(totals.contains_key(reached), "no seed reached: {reached}");
     }

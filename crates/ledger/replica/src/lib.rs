@@ -39,8 +39,11 @@ mod wire {
     tonic::include_proto!("tally.peer.v1");
 }
 
+pub use apply::AppliedBlock;
+pub use feed::{Feed, summarize};
 pub use health::Tip;
 pub use reads::{Answers, Failure};
 pub use run::run;
+pub use service::accounts_page;
 pub use settings::Settings;
 pub use storage::{ARCHIVE, BODIES, Bookmark, LEDGER};

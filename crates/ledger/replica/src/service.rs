@@ -104,7 +104,7 @@ impl Replica for Service {
 }
 
 /// Also returns where the next page begins.
-fn accounts_page(view: &View, from: AccountId) -> (AccountsPage, Option<AccountId>) {
+pub fn accounts_page(view: &View, from: AccountId) -> (AccountsPage, Option<AccountId>) {
     let mut accounts = view.accounts_from(from);
     let rows: Vec<_> = (accounts.by_ref().take(ACCOUNTS_PER_PAGE))
         .map(|(id, leaf)| AccountRow::new(&id, leaf.nonce, &leaf.commitment))

@@ -66,7 +66,7 @@ impl Engine {
         self.proofs_made.load(Relaxed)
     }
 
-    pub(crate) fn credential(&self) -> Bytes {
+    pub fn credential(&self) -> Bytes {
         self.credential.clone()
     }
 
@@ -86,7 +86,7 @@ impl Engine {
     }
 
     /// Blocks for as long as the work takes.
-    pub(crate) fn answer(&self, mut task: Task) -> Answer {
+    pub fn answer(&self, mut task: Task) -> Answer {
         let executed = self.execute(&mut task);
         let mut answer = Answer {
             job: task.job,

@@ -1,8 +1,7 @@
-//! A running replica: it applies the log, trades attestations, and keeps checkpoints.
-//!
-//! It has no gate, and so answers however far behind it is. Callers must be safe even then.
+//! A replica: the real ledger, archive, checkpoints and rules, joined as its tasks join them.
 
-mod reads;
+mod leading;
+mod serving;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -10,56 +9,67 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use tally_api::BlockSummary;
 use tally_archive::{Archive, Limits, NewBlock};
-use tally_consensus::{Bodies, BodyWriter};
-use tally_ledger::{Applied, Checkpoint, Checkpoints, Ledger, View};
+use tally_consensus::{Bodies, BodyWriter, Position};
+use tally_ledger::{Checkpoint, Checkpoints, Ledger};
 use tally_protocol::{
     Attestation, Block, CheckedHeader, Entry, Hash, JudgedEntry, SignedHeader, Tag, decode, encode,
 };
-use tally_replica::{Quorum, Tip};
+use tally_replica::rules::{Clocks, Freshness, LOOK_EVERY, Quorum, Slowness, Timeline};
+use tally_replica::{AppliedBlock, Feed, Tip, summarize};
+use tally_timing::{HICCUP, STALL};
 
-use crate::log::Log;
-use crate::message::{Message, Node};
-use crate::network::Network;
+pub use self::serving::{Heard, SILENCE};
+use crate::log::{LEASE, Member};
+use crate::network::{LinkId, Node};
 use crate::oracle::Oracle;
-use crate::setting::{GATEWAYS, Setting};
-use reads::HeldRead;
+use crate::setting::{Setting, Time};
+use crate::world::World;
 
 /// Blocks that may be applied and not yet attested.
-const WINDOW: u64 = 32;
+const WINDOW: u64 = 8;
+/// The most blocks whose attestations come with one answer to a probe.
+const ATTESTED_AT_ONCE: u64 = 128;
 /// In real time, for the archive's own thread.
 const INDEXING_PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Replica {
     index: usize,
-    ledger: Ledger,
+    pub member: Member,
+    pub ledger: Ledger,
     checkpoints: Checkpoints,
     /// Written, and not yet adopted.
     fresh: Option<Checkpoint>,
-    archive: Archive,
+    pub archive: Archive,
     bodies: BodyWriter,
-    /// Entries of the log that have been taken, and those of them that await their seal.
+    /// Entries of the log that have been taken, and those of them that await their close.
     taken: usize,
     open: Vec<Entry>,
-    own: BTreeMap<u64, (Hash, Attestation)>,
-    quorum: Quorum<Judged>,
-    tip: Arc<Tip>,
-    /// Entries of the log up to the tip's seal.
-    tip_position: u64,
-    held: Vec<HeldRead>,
-}
-
-struct Judged {
-    entries: Vec<Entry>,
-    applied: Applied,
-    view: View,
-    position: u64,
+    /// It has applied all that it may have signed before its start.
+    is_caught_up: bool,
+    /// Of blocks that are not attested here yet, its own included.
+    attestations: BTreeMap<u64, Vec<(Hash, Attestation)>>,
+    /// Each block with the number of entries up to its close.
+    quorum: Quorum<(AppliedBlock, usize)>,
+    pub tip: Arc<Tip>,
+    tip_taken: usize,
+    /// The highest block for which it or a peer holds a proof.
+    proved: u64,
+    timeline: Timeline,
+    freshness: Freshness,
+    slowness: Slowness,
+    clocks: Clocks,
+    feed: Feed,
+    subscribers: BTreeMap<LinkId, serving::Subscriber>,
+    spell: Option<leading::Spell>,
+    /// Gateways' streams that it relays, each with its own link to the leader.
+    relays: BTreeMap<LinkId, LinkId>,
 }
 
 impl Replica {
     /// Starts from what is in `dir`, or from a peer's checkpoint in `staging`.
-    pub fn start(
+    pub fn open(
+        now: Time,
         index: usize,
         dir: &Path,
         staging: Option<&Path>,
@@ -68,14 +78,12 @@ impl Replica {
         let genesis = setting.genesis();
         let mut checkpoints =
             Checkpoints::open(dir.join("ledger"))?.with_resident_eras(setting.resident_eras);
-        staging
-            .map(|staging| checkpoints.install(staging))
-            .transpose()?;
-        let (ledger, header, position) = match checkpoints.latest() {
+        staging.map(|it| checkpoints.install(it)).transpose()?;
+        let (ledger, header, taken) = match checkpoints.latest() {
             Some(checkpoint) => {
-                let (position, signed): (u64, _) = decode("position", checkpoint.position())?;
+                let (taken, signed): (usize, _) = decode("position", checkpoint.position())?;
                 let ledger = Ledger::from_checkpoint(genesis.clone(), checkpoint)?;
-                (ledger, setting.headers.check(signed)?, position)
+                (ledger, setting.headers.check(signed)?, taken)
             }
             None => {
                 let ledger = Ledger::from_genesis(genesis.clone(), setting.funded.clone())?;
@@ -83,36 +91,46 @@ impl Replica {
             }
         };
         let bodies = Bodies::open(&dir.join("bodies"))?;
-        // Small, so that reads go to the disk too.
         let limits = Limits {
+            // Small, so that reads go to the disk too.
             recent_bytes: 1 << 15,
+            // Real syncs would take most of a run's time.
+            blocks_per_flush: 256,
             ..Limits::default()
         };
         Ok(Self {
             index,
+            member: Member::default(),
             archive: Archive::open(&dir.join("archive"), bodies.clone(), genesis, limits)?,
             bodies: bodies.writer(),
-            taken: position as usize,
+            taken,
             open: Vec::new(),
-            own: BTreeMap::new(),
+            is_caught_up: false,
+            attestations: BTreeMap::new(),
             quorum: Quorum::new(genesis.majority(), header.height),
+            proved: header.height,
+            timeline: Timeline::new(now, genesis.clone(), (*header).clone(), Some(0)),
+            freshness: Freshness::new(genesis.majority()),
+            slowness: Slowness::new(index as u32, setting.replicas() as u32),
+            clocks: Clocks::new(genesis.majority()),
+            feed: Feed::default(),
+            subscribers: BTreeMap::new(),
+            spell: None,
+            relays: BTreeMap::new(),
             tip: Tip::new(header, ledger.view().clone()),
-            tip_position: position,
-            held: Vec::new(),
+            tip_taken: taken,
             fresh: None,
             ledger,
             checkpoints,
         })
     }
 
-    /// What a crash would leave of the archive depends on its threads, which no seed controls. So
-    /// it is synced, and losses come from rolling the disk back.
-    pub fn stop(self) -> Result<()> {
-        Ok(self.archive.sync()?)
-    }
-
     pub fn height(&self) -> u64 {
         self.tip.header.height
+    }
+
+    pub fn is_slow(&self) -> bool {
+        (self.slowness.slow()).any(|(slow, ..)| slow as usize == self.index)
     }
 
     pub fn checkpoint_files(&self) -> Option<Vec<PathBuf>> {
@@ -123,229 +141,220 @@ impl Replica {
     pub fn backfill(&mut self, setting: &Setting, oracle: &Oracle) -> Result<()> {
         for gap in self.archive.gaps(self.height() + 1) {
             let fetch = |height| {
-                let block = oracle.block(height).clone();
-                Ok((setting.headers.check(block.signed.clone())?, block))
+                let (block, links) = (oracle.block(height).clone(), oracle.links(height));
+                Ok((setting.headers.check(block.signed.clone())?, block, links))
             };
-            self.archive
-                .restore(gap.map(fetch).collect::<Result<_>>()?)?;
+            (self.archive).restore(gap.map(fetch).collect::<Result<_>>()?)?;
         }
-        let (positions, started) = (0..self.tip.header.next_position(), Instant::now());
-        while self
-            .archive
-            .find_notes(Tag([0; 8]), positions.clone(), 1)
-            .is_err()
-        {
-            ensure!(
-                started.elapsed() < INDEXING_PATIENCE,
-                "the mailbox index was never rebuilt"
-            );
+        let (all, started) = (0..self.tip.header.next_position(), Instant::now());
+        while (self.archive.find_notes(Tag([0; 8]), all.clone(), 1)).is_err() {
+            let is_late = started.elapsed() > INDEXING_PATIENCE;
+            ensure!(!is_late, "the mailbox index was never rebuilt");
             std::thread::sleep(Duration::from_millis(5));
         }
         Ok(())
     }
 
-    pub fn handle(
-        &mut self,
-        net: &mut Network,
-        (setting, log, oracle): (&Setting, &mut Log, &mut Oracle),
-        from: Node,
-        message: Message,
-    ) -> Result<()> {
-        match message {
-            Message::Order(entry) => log.propose(self.index, entry),
-            Message::Committed(length) => {
-                self.take_entries(net, setting, &log.committed[..length])?
-            }
-            Message::AskAttestations { from_height } => {
-                let all = (from_height..from_height + WINDOW).flat_map(|at| self.attestations(at));
-                net.send(self.node(), from, Message::Attestations(all.collect()));
-            }
-            Message::Attestations(all) => {
-                for (height, hash, attestation) in all {
-                    if let Some(dissent) = self.quorum.handle_attestation(height, hash, attestation)
-                    {
-                        bail!("P3: replicas disagree: {dissent:?}");
-                    }
-                }
-                while let Some((judged, attestations)) = self.quorum.poll_attested() {
-                    self.publish(net, setting, oracle, judged, attestations)?;
-                }
-            }
-            Message::Read(caller, request, then) => {
-                self.held
-                    .push(HeldRead::new(net.now, from, caller, request, then));
-            }
-            _ => bail!("a replica got {}", message.describe()),
-        }
-        self.answer_reads(net, setting, oracle)
+    fn serves(&mut self, now: Time) -> bool {
+        self.freshness.handle_tip(self.height()) > Some(now)
     }
 
-    pub fn tick(
-        &mut self,
-        net: &mut Network,
-        setting: &Setting,
-        oracle: &mut Oracle,
-    ) -> Result<()> {
-        if self.ledger.view().height() > self.height() {
-            let from_height = self.height() + 1;
-            self.tell_peers(net, setting, &Message::AskAttestations { from_height });
-        }
-        if let Some(fresh) = self.fresh.take_if(|_| net.chance(0.1)) {
-            self.ledger.adopt(&fresh)?;
-        }
-        if net.chance(0.01) {
-            self.archive.sync()?;
-            let position = encode(&(self.tip_position, self.tip.header.signed()));
-            self.fresh = Some(self.checkpoints.write(&self.tip.view, position)?);
-            self.checkpoints.prune()?;
-        }
-        self.answer_reads(net, setting, oracle)
+    fn signed(&self) -> Option<u64> {
+        self.is_caught_up.then(|| self.ledger.view().height())
     }
+}
 
-    fn node(&self) -> Node {
-        Node::Replica(self.index)
-    }
-
-    fn tell_peers(&self, net: &mut Network, setting: &Setting, message: &Message) {
-        for peer in (0..setting.replicas()).filter(|peer| *peer != self.index) {
-            net.send(self.node(), Node::Replica(peer), message.clone());
+impl World {
+    pub fn start_replica(&mut self, index: usize) {
+        let node = Node::Replica(index);
+        (self.net).every(node, LOOK_EVERY, move |world| world.look(index));
+        self.net.every(node, HICCUP / 2, move |world| {
+            world.replicate(index);
+            Ok(())
+        });
+        for peer in (0..self.replicas.len()).filter(|peer| *peer != index) {
+            self.probe_peer(index, peer, self.net.now);
         }
     }
 
-    fn take_entries(
-        &mut self,
-        net: &mut Network,
-        setting: &Setting,
-        committed: &[bytes::Bytes],
-    ) -> Result<()> {
-        while let Some(bytes) = committed.get(self.taken)
-            && self.ledger.view().height() < self.height() + WINDOW
+    pub fn poll_replica(&mut self, index: usize) -> Result<()> {
+        while self.take_entry(index)? || self.publish(index)? {}
+        self.feed_subscribers(index);
+        self.lead(index)
+    }
+
+    fn date_ms(&mut self, index: usize) -> u64 {
+        let true_ms = self.setting.genesis().parameters().time_ms + self.net.now.as_millis() as u64;
+        true_ms.saturating_add_signed(self.net.machine(Node::Replica(index)).skew_ms)
+    }
+
+    fn look(&mut self, index: usize) -> Result<()> {
+        let (it, now) = (&mut self.replicas[index], self.net.now);
+        if let Some(fresh) = it.fresh.take_if(|_| self.net.chance(0.05)) {
+            it.ledger.adopt(&fresh)?;
+        }
+        if self.net.chance(0.001) {
+            it.archive.sync()?;
+            let position = encode(&(it.tip_taken, it.tip.header.signed()));
+            it.fresh = Some(it.checkpoints.write(&it.tip.view, position)?);
+            it.checkpoints.prune()?;
+        }
+        let (serves, disk) = (it.serves(now), it.member.disk_delay(now));
+        (it.slowness).handle_look(now, disk, it.freshness.behind_for(now), serves);
+        if !serves {
+            it.feed.end_streams();
+        }
+        if now > it.member.heard_at + LEASE {
+            self.hear_of_leader(index, None);
+        }
+        if self.log.leader == Some(index)
+            && let Some(successor) = self.replicas[index].slowness.poll_successor(now)
         {
-            self.taken += 1;
-            let entry = setting
-                .verifier
-                .verify_entry_bytes(bytes.clone())?
-                .into_inner();
-            let Entry::Seal { time_ms } = entry else {
-                self.open.push(entry);
-                continue;
-            };
-            let entries = std::mem::take(&mut self.open);
-            let applied = self.ledger.apply(&entries, time_ms)?;
-            let view = self.ledger.view().clone();
-            let (height, hash) = (view.height(), view.header_hash());
-            let own = Attestation::new(
-                self.index as u8,
-                &setting.network.replicas[self.index],
-                &hash,
-            );
-            self.own.insert(height, (hash, own));
-            let position = self.taken as u64;
-            self.quorum.handle_applied(
-                hash,
-                own,
-                Judged {
-                    entries,
-                    applied,
-                    view,
-                    position,
-                },
-            );
-            self.tell_peers(
-                net,
-                setting,
-                &Message::Attestations(vec![(height, hash, own)]),
-            );
+            self.net
+                .note(Node::Replica(index), "slow leaders that handed over");
+            self.begin_term(Some(successor as usize));
         }
         Ok(())
     }
 
-    /// The block's whole proof if the archive has it, or else this replica's own part.
-    fn attestations(&self, height: u64) -> Vec<(u64, Hash, Attestation)> {
-        let archived = (height <= self.height()).then(|| {
-            self.archive
-                .read(height, |block| Ok(block.signed().clone()))
+    fn probe_peer(&mut self, index: usize, peer: usize, at: Time) {
+        let (node, peer_node) = (Node::Replica(index), Node::Replica(peer));
+        let delay = at.saturating_sub(self.net.now);
+        self.net.after(node, delay, move |world| {
+            let (it, asked_at) = (&mut world.replicas[index], world.net.now);
+            let (own, from) = (it.signed(), it.height() + 1);
+            it.slowness.handle_asked(asked_at, peer as u32);
+            let again = move |world: &mut World| {
+                world.probe_peer(index, peer, asked_at + HICCUP);
+                Ok(())
+            };
+            let link = world.net.open(node, peer_node, STALL, again);
+            world.net.send(link, node, "", move |world| {
+                let (clock_ms, other) = (world.date_ms(peer), &world.replicas[peer]);
+                let (report, signed, tip) =
+                    (other.slowness.own_report(), other.signed(), other.height());
+                let mut attestations = other.attestations.clone();
+                for height in from..=tip.min(from + ATTESTED_AT_ONCE) {
+                    let proof = &world.oracle.block(height).signed;
+                    let hash = proof.header.hash();
+                    attestations.insert(
+                        height,
+                        proof.attestations.iter().map(|it| (hash, *it)).collect(),
+                    );
+                }
+                world.net.reply(link, peer_node, "", move |world| {
+                    let (it, now, peer) = (&mut world.replicas[index], world.net.now, peer as u32);
+                    it.proved = it.proved.max(tip);
+                    it.slowness.handle_answer(now, peer, Some(report));
+                    it.clocks.handle_reading(peer, asked_at, clock_ms);
+                    (it.freshness).handle_answer(now, peer, asked_at, [own, signed]);
+                    (attestations.into_iter())
+                        .for_each(|(height, all)| world.attested(index, height, all));
+                    again(world)
+                });
+                Ok(())
+            });
+            Ok(())
         });
-        if let Some(Ok(SignedHeader {
-            header,
-            attestations,
-        })) = archived
-        {
-            let hash = header.hash();
-            return attestations
-                .into_iter()
-                .map(|one| (height, hash, one))
-                .collect();
-        }
-        self.own
-            .get(&height)
-            .map(|(hash, own)| (height, *hash, *own))
-            .into_iter()
-            .collect()
     }
 
-    fn publish(
-        &mut self,
-        net: &mut Network,
-        setting: &Setting,
-        oracle: &mut Oracle,
-        Judged {
+    fn attested(&mut self, index: usize, height: u64, all: Vec<(Hash, Attestation)>) {
+        if height > self.replicas[index].height() {
+            let known = self.replicas[index].attestations.entry(height).or_default();
+            known.extend(all);
+            known.sort_by_key(|(_, it)| it.replica);
+            known.dedup();
+        }
+    }
+
+    /// Takes the next entry that is committed and on its own disk.
+    fn take_entry(&mut self, index: usize) -> Result<bool> {
+        let (it, now) = (&mut self.replicas[index], self.net.now);
+        it.is_caught_up |= it.member.replays_to.is_some_and(|end| it.taken >= end);
+        if it.taken >= it.member.committed.min(it.member.stored)
+            || it.ledger.view().height() >= it.height() + WINDOW
+        {
+            return Ok(false);
+        }
+        let bytes = self.log.entries[it.taken].clone();
+        it.taken += 1;
+        let close = match Entry::decode(&it.tip.header.network, bytes)? {
+            Entry::Close(close) => close,
+            entry => {
+                it.open.push(entry);
+                return Ok(true);
+            }
+        };
+        let entries = std::mem::take(&mut it.open);
+        let applied = it.ledger.apply(&entries, &close)?;
+        let view = it.ledger.view().clone();
+        let (height, hash) = (view.height(), view.header_hash());
+        (it.timeline).handle_block(now, view.header().clone(), Some(0), it.is_caught_up);
+        let own = Attestation::new(index as u8, &self.setting.network.replicas[index], &hash);
+        let block = AppliedBlock {
+            locations: it
+                .bodies
+                .append(&Vec::from_iter(entries.iter().map(Entry::to_bytes)))?,
             entries,
             applied,
             view,
-            position,
-        }: Judged,
-        attestations: Vec<Attestation>,
-    ) -> Result<()> {
-        let Applied {
-            header,
-            verdicts,
-            transactions,
-            notes,
-        } = applied;
-        let header = setting.headers.check(SignedHeader {
-            header,
-            attestations,
-        })?;
-        let intents = entries
-            .iter()
-            .flat_map(Entry::intents)
-            .zip(verdicts.concat());
-        let summary = BlockSummary {
-            header: header.signed().clone(),
-            accepted: transactions.leaves().to_vec(),
-            rejected: intents
-                .filter_map(|(it, verdict)| Some((it.id(), verdict.err()?)))
-                .collect(),
-            revoked: Vec::new(),
-            leader: None,
+            position: Position::default(),
+            seen_at: now,
         };
-        let locations = self
-            .bodies
-            .write(&entries.iter().map(Entry::to_bytes).collect::<Vec<_>>())?;
-        let entries: Vec<_> = (entries.into_iter().zip(&verdicts))
-            .map(|(entry, verdicts)| JudgedEntry::new(entry, verdicts.iter().map(Result::is_ok)))
-            .collect();
-        let block = Block {
-            signed: header.signed().clone(),
-            entries: entries.clone(),
-        };
-        oracle.published(net, self.node(), block, &summary.rejected)?;
-        let entries = entries.into_iter().zip(locations).collect();
-        self.archive.append(NewBlock {
-            header: header.clone(),
-            entries,
-            transactions,
-            notes,
-        })?;
-        (self.tip, self.tip_position) = (Tip::new(header, view), position);
-        for gateway in 0..GATEWAYS {
-            net.send(
-                self.node(),
-                Node::Gateway(gateway),
-                Message::Block(summary.clone()),
+        it.quorum.handle_applied(hash, own, (block, it.taken));
+        self.attested(index, height, vec![(hash, own)]);
+        for peer in (0..self.replicas.len()).filter(|peer| *peer != index) {
+            self.net.post(
+                Node::Replica(index),
+                Node::Replica(peer),
+                "attests",
+                move |world| {
+                    world.attested(peer, height, vec![(hash, own)]);
+                    Ok(())
+                },
             );
         }
-        Ok(())
+        Ok(true)
+    }
+
+    /// Makes the next block the tip, if a majority has attested it.
+    fn publish(&mut self, index: usize) -> Result<bool> {
+        let it = &mut self.replicas[index];
+        let height = it.height() + 1;
+        for (hash, attestation) in it.attestations.get(&height).into_iter().flatten() {
+            if let Some(dissent) = it.quorum.handle_attestation(height, *hash, *attestation) {
+                bail!("P3: replicas disagree: {dissent:?}");
+            }
+        }
+        let Some(((block, taken), attestations)) = it.quorum.poll_attested() else {
+            return Ok(false);
+        };
+        it.attestations.remove(&height);
+        let header = block.applied.header.clone();
+        let signed = SignedHeader {
+            header,
+            attestations,
+        };
+        let leader = it.member.leader.map(|leader| leader as u32);
+        (it.feed).send(summarize(&block), &signed, &block.view, leader);
+        let entries: Vec<_> = (block.entries.into_iter().zip(&block.applied.verdicts))
+            .map(|(entry, verdicts)| JudgedEntry::new(entry, verdicts.iter().map(Result::is_ok)))
+            .collect();
+        let whole = Block {
+            signed: signed.clone(),
+            entries: entries.clone(),
+        };
+        (self.oracle).published(&mut self.net, Node::Replica(index), whole, &block.applied)?;
+        let header = self.setting.headers.check(signed)?;
+        it.archive.append(NewBlock {
+            header: header.clone(),
+            entries: entries.into_iter().zip(block.locations).collect(),
+            transactions: block.applied.transactions,
+            notes: block.applied.notes,
+            links: block.applied.links,
+        })?;
+        (it.tip, it.tip_taken) = (Tip::new(header, block.view), taken);
+        it.proved = it.proved.max(height);
+        Ok(true)
     }
 }

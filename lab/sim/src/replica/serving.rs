@@ -1,0 +1,153 @@
+//! What a replica gives gateways and dispatchers: reads, the feed of blocks, and the accounts.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::{FutureExt, StreamExt, stream::BoxStream};
+use tally_api::{BlockSummary, Call, Cause, Refusal, Request, Response, pb};
+use tally_protocol::AccountId;
+use tally_replica::{Answers, Failure, accounts_page};
+use tally_timing::HICCUP;
+
+use crate::network::{Act, LinkId, Node};
+use crate::world::World;
+
+/// A link between servers ends after this long with no byte.
+pub const SILENCE: Duration = Duration::from_millis(1250);
+/// A call to a replica is given up sooner.
+const CALL_SILENCE: Duration = HICCUP.saturating_mul(4);
+
+/// `None` if the link failed.
+pub type Heard = Option<Result<Response, Refusal>>;
+type Handler<T> = Rc<dyn Fn(&mut World, T) -> Result<()>>;
+
+pub struct Subscriber {
+    summaries: BoxStream<'static, Result<pb::BlockSummary, tonic::Status>>,
+    handle: Handler<BlockSummary>,
+}
+
+impl World {
+    pub fn read(
+        &mut self,
+        from: Node,
+        index: usize,
+        request: Request,
+        done: impl Fn(&mut World, Heard) -> Result<()> + 'static,
+    ) {
+        let done: Handler<Heard> = Rc::new(done);
+        let lost = done.clone();
+        let link = (self.net).open(from, Node::Replica(index), CALL_SILENCE, move |world| {
+            lost(world, None)
+        });
+        let what = if request.call == Call::TIP {
+            ""
+        } else {
+            "reads"
+        };
+        self.net.send(link, from, what, move |world| {
+            world.answer(index, link, request, done, 3)
+        });
+    }
+
+    /// A read that needs a later block is tried a few times more.
+    fn answer(
+        &mut self,
+        index: usize,
+        link: LinkId,
+        mut request: Request,
+        done: Handler<Heard>,
+        tries: u32,
+    ) -> Result<()> {
+        let (it, node) = (&mut self.replicas[index], Node::Replica(index));
+        if let Call::Notes { limit, .. } = &mut request.call {
+            *limit = self.setting.page_size.min(*limit);
+        }
+        let serves = it.serves(self.net.now);
+        let (tip, archive) = (&*it.tip, &it.archive);
+        let reply = match serves.then(|| Answers { tip, archive }.respond(&request)) {
+            None => Err(Refusal::new(
+                Cause::Unavailable,
+                "this replica does not serve",
+            )),
+            Some(Ok(response)) => Ok(response),
+            Some(Err(Failure::Refused(refusal)))
+                if refusal.cause() == Cause::Behind && tries > 0 =>
+            {
+                let again =
+                    move |world: &mut World| world.answer(index, link, request, done, tries - 1);
+                self.net.after(node, HICCUP / tries.pow(2), again);
+                return Ok(());
+            }
+            Some(Err(Failure::Refused(refusal))) => Err(refusal),
+            Some(Err(failure)) => anyhow::bail!("a read failed: {failure:?}"),
+        };
+        self.net
+            .reply(link, node, "", move |world| done(world, Some(reply)));
+        Ok(())
+    }
+
+    pub fn follow(
+        &mut self,
+        (from, index): (Node, usize),
+        request: pb::FollowRequest,
+        handle: impl Fn(&mut World, BlockSummary) -> Result<()> + 'static,
+        if_lost: impl Act,
+    ) -> LinkId {
+        let node = Node::Replica(index);
+        let link = self.net.open(from, node, SILENCE, if_lost);
+        self.net.send(link, from, "follows", move |world| {
+            let it = &mut world.replicas[index];
+            match it.feed.subscribe(request) {
+                Ok(summaries) if it.serves(world.net.now) => {
+                    let handle = Rc::new(handle);
+                    it.subscribers
+                        .insert(link, Subscriber { summaries, handle });
+                }
+                _ => world.net.hang_up(link, node),
+            }
+            Ok(())
+        });
+        link
+    }
+
+    pub(super) fn feed_subscribers(&mut self, index: usize) {
+        let (net, node) = (&mut self.net, Node::Replica(index));
+        self.replicas[index].subscribers.retain(|link, it| {
+            while let Some(next) = it.summaries.next().now_or_never() {
+                let (Some(Ok(summary)), Some(_)) = (next, net.peer(*link, node)) else {
+                    net.hang_up(*link, node);
+                    return false;
+                };
+                let handle = it.handle.clone();
+                net.send(*link, node, "a block", move |world| {
+                    handle(world, summary.try_into()?)
+                });
+            }
+            true
+        });
+    }
+
+    pub fn list_accounts(
+        &mut self,
+        from: Node,
+        index: usize,
+        done: impl FnOnce(&mut World, pb::AccountsPage) -> Result<()> + 'static,
+        if_lost: impl Act,
+    ) {
+        let node = Node::Replica(index);
+        let link = self.net.open(from, node, SILENCE, if_lost);
+        self.net
+            .send(link, from, "wants the accounts", move |world| {
+                let it = &mut world.replicas[index];
+                let (page, _) = accounts_page(&it.tip.view, AccountId([0; 32]));
+                match it.serves(world.net.now) {
+                    true => world
+                        .net
+                        .reply(link, node, "the accounts", |world| done(world, page)),
+                    false => world.net.hang_up(link, node),
+                }
+                Ok(())
+            });
+    }
+}
