@@ -1,5 +1,7 @@
 # 15,000 connections on one gateway
 
+This entry describes wallets on gRPC. [lean-sessions.md](lean-sessions.md) has what replaced them.
+
 ## The problem
 
 `tally bench` carries many wallets on each connection, so nothing had shown what real phones cost a gateway, or what
