@@ -5,7 +5,7 @@
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -26,6 +26,7 @@ pub const SILENCE: Duration = STALL.saturating_mul(7).checked_div(4).unwrap();
 /// Silence is counted in beats, not by the clock, so that our own stall is not blamed on a peer.
 const SILENT_BEATS: u32 = 4;
 const BEAT: Duration = SILENCE.checked_div(SILENT_BEATS).unwrap();
+const BEAT_GROUPS: u32 = 25;
 const MAX_FRAME_BYTES: usize = tally_api::MAX_MESSAGE_BYTES;
 /// The most that one link reads or writes before the others get a turn.
 const TURN_BYTES: usize = 128 << 10;
@@ -49,7 +50,7 @@ pub async fn exchange<In: Message + Default, Out: Message>(
         silent_beats: 0,
         blocked_beats: 0,
     };
-    let mut beats = interval_at(Instant::now() + BEAT, BEAT);
+    let mut beats = interval_at(first_beat(), BEAT);
     beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut arrived = Vec::new();
     poll_fn(|cx| {
@@ -65,6 +66,13 @@ pub async fn exchange<In: Message + Default, Out: Message>(
         link.poll_write(cx, outbox)
     })
     .await
+}
+
+/// A process's links beat in a few groups, so that idle ones share their wakings.
+fn first_beat() -> Instant {
+    static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let (age, grid) = (EPOCH.elapsed(), BEAT / BEAT_GROUPS);
+    *EPOCH + age + BEAT - Duration::from_nanos((age.as_nanos() % grid.as_nanos()) as u64)
 }
 
 struct Link<'a, S> {
