@@ -23,7 +23,8 @@ pub enum ScalerKind {
     Kubernetes,
 }
 
-/// The baseline's defaults are the best of a search: see `journal/pool-policies.md`.
+/// The baseline's defaults are the best of a search: see `journal/pool-policies.md` and
+/// `journal/pool-queue.md`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Policies {
     /// What stands between requests and slots.

@@ -42,6 +42,7 @@ pub enum Start {
 }
 
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly every command is a job")]
 pub enum Command {
     Prove(Job),
     /// Lets a held job be proved. Release a chain's jobs in its order.

@@ -3,7 +3,7 @@
 //! A prover is connected to every dispatcher. It serves the first that welcomes it, until that link
 //! ends or another dispatcher calls it over.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 use std::time::Duration;
 
 use tally_pool_link::Time;
@@ -71,8 +71,8 @@ impl Slots {
     pub fn handle_echo(&mut self, link: Link, echo: u64) {
         self.outputs
             .push_back(Output::Send(link, Message::Echo(echo)));
-        if !self.links.contains_key(&link) {
-            self.links.insert(link, 0);
+        if let Entry::Vacant(new) = self.links.entry(link) {
+            new.insert(0);
             match self.serving.is_some() || self.stopping {
                 true => self.offer(link),
                 false => self.serve(Some(link)),

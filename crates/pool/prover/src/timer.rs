@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -22,32 +23,28 @@ type Action = Box<dyn FnOnce() + Send>;
 
 #[derive(Default)]
 pub(crate) struct Timer {
-    /// By time and number, beside the next number.
-    pending: Mutex<(BTreeMap<(Instant, u64), Action>, u64)>,
+    /// By time and number.
+    pending: Mutex<BTreeMap<(Instant, u64), Action>>,
+    next_number: AtomicU64,
     has_new_first: Notify,
 }
 
 impl Timer {
     pub fn at(&self, due: Instant, action: impl FnOnce() + Send + 'static) {
-        let (pending, number) = &mut *self.pending.lock();
+        let pending = &mut *self.pending.lock();
         if pending
             .first_key_value()
             .is_none_or(|((first, _), _)| due < *first)
         {
             self.has_new_first.notify_one();
         }
-        *number += 1;
-        pending.insert((due, *number), Box::new(action));
+        let number = self.next_number.fetch_add(1, Relaxed);
+        pending.insert((due, number), Box::new(action));
     }
 
     pub async fn run(self: Arc<Self>) {
         loop {
-            let first = self
-                .pending
-                .lock()
-                .0
-                .first_key_value()
-                .map(|(key, _)| key.0);
+            let first = self.pending.lock().first_key_value().map(|(key, _)| key.0);
             let Some(first) = first else {
                 self.has_new_first.notified().await;
                 continue;
@@ -69,7 +66,7 @@ impl Timer {
     }
 
     fn pop_due(&self, now: Instant) -> Option<Action> {
-        let pending = &mut self.pending.lock().0;
+        let pending = &mut *self.pending.lock();
         let first = pending.first_entry().filter(|first| first.key().0 <= now)?;
         Some(first.remove())
     }

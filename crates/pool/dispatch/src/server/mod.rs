@@ -79,10 +79,10 @@ impl Shared {
         for output in state.hub.drain(now) {
             match output {
                 Output::ToGateway(link, message) => {
-                    _ = state.gateways.get(&link).map(|it| it.send(message))
+                    _ = state.gateways.get(&link).map(|it| it.send(message).ok())
                 }
                 Output::ToProver(link, message) => {
-                    _ = state.provers.get(&link).map(|it| it.send(message))
+                    _ = state.provers.get(&link).map(|it| it.send(message).ok())
                 }
                 Output::Close(link) => _ = state.provers.remove(&link),
                 Output::FetchPath { block } => _ = state.wanted_paths.send(block),

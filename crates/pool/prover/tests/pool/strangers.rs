@@ -96,8 +96,10 @@ impl HandMadeProver {
         }
         tokio::spawn(async move {
             let pass_on = |messages: &mut Vec<wire::ToProver>| {
-                let mut messages = messages.drain(..).filter_map(|it| it.message);
-                Ok(messages.try_for_each(|it| inbox.send(it))?)
+                for message in messages.drain(..).filter_map(|it| it.message) {
+                    inbox.send(message)?;
+                }
+                Ok(())
             };
             exchange(stream, &mut outbox, pass_on).await
         });
