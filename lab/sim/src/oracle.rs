@@ -34,8 +34,9 @@ pub struct Oracle {
     committed_at: HashMap<IntentId, u64>,
     said_never: HashSet<IntentId>,
     attempts: HashMap<IntentId, (Holder, Vec<Key>)>,
-    /// The streams that have carried each intent since the ledger last judged it.
-    carried: HashMap<IntentId, Vec<LinkId>>,
+    /// How often each stream has carried each intent, and how often the ledger has rejected it.
+    carried: HashMap<(LinkId, IntentId), u32>,
+    rejected: HashMap<IntentId, u32>,
     orders: BTreeMap<Key, Fate>,
     rotating: BTreeSet<usize>,
 }
@@ -58,6 +59,7 @@ impl Oracle {
             said_never: HashSet::new(),
             attempts: HashMap::new(),
             carried: HashMap::new(),
+            rejected: HashMap::new(),
             orders: BTreeMap::new(),
             rotating: BTreeSet::new(),
         })
@@ -122,12 +124,10 @@ impl Oracle {
     /// However often wallets send a transaction again, the log's work must not grow with it.
     pub fn offered(&mut self, stream: LinkId, entry: &Entry) -> Result<()> {
         for intent in entry.intents() {
-            let streams = self.carried.entry(intent.id()).or_default();
-            ensure!(
-                !streams.contains(&stream),
-                "a stream carried an undecided transaction twice"
-            );
-            streams.push(stream);
+            let copies = self.carried.entry((stream, intent.id())).or_default();
+            let is_spare = *copies > self.rejected.get(&intent.id()).copied().unwrap_or(0);
+            ensure!(!is_spare, "a stream carried a transaction again, and no block had rejected it");
+            *copies += 1;
         }
         Ok(())
     }
@@ -158,7 +158,7 @@ impl Oracle {
             for (index, (intent, verdict)) in batch.intents().iter().zip(verdicts).enumerate() {
                 let age = height.saturating_sub(batch.window_of(index).0.height);
                 let late_ms = i128::from(header.clock_ms) - i128::from(intent.deadline());
-                self.carried.remove(&intent.id());
+                *self.rejected.entry(intent.id()).or_default() += u32::from(verdict.is_err());
                 if verdict.is_ok() {
                     ensure!(
                         age <= LIFETIME,
