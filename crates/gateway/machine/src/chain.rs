@@ -60,6 +60,13 @@ impl Chain {
         self.tip().height
     }
 
+    /// Whether `header` shows that the tip was lost in a restore that nobody announced.
+    pub fn is_replaced_by(&self, header: &CheckedHeader) -> bool {
+        let tip = self.tip();
+        (header.height <= tip.height && header.clock_ms > tip.clock_ms)
+            || (header.height == tip.height + 1 && header.parent != tip.hash())
+    }
+
     /// `header` is the tip's child.
     pub fn push(
         &mut self,

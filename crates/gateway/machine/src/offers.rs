@@ -128,6 +128,7 @@ impl Offers {
         let (now, usable) = (out.now, replicas.usable());
         let direct =
             (self.leader).filter(|it| usable.contains(it) && now >= self.avoid_leader_until);
+        let mut working = None;
         match &self.stream {
             None if now < self.open_at => return,
             None => {}
@@ -147,6 +148,7 @@ impl Offers {
                 if !(is_free && (is_better || is_unwell)) {
                     return;
                 }
+                working = Some(stream.replica);
             }
         }
         let reachable = (0..replicas.count()).filter(|it| replicas.is_reachable(*it));
@@ -159,10 +161,12 @@ impl Offers {
             self.open_at = now + TICK;
             return;
         }
-        let (id, replica) = (
-            out.new_stream(),
-            routes[self.failures as usize % routes.len()],
-        );
+        let replica = routes[self.failures as usize % routes.len()];
+        // Opening it anew would put off both its first grant and its stall, for ever.
+        if working == Some(replica) {
+            return;
+        }
+        let id = out.new_stream();
         if self.leader != Some(replica) && self.failures > 0 {
             self.avoid_leader_until = now + PROBATION;
         }

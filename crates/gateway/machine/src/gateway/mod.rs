@@ -167,6 +167,9 @@ impl<C: Caller> Gateway<C> {
         if !self.is_of_this_history(block.header.restored_ms) {
             return;
         }
+        if (self.chain.as_ref()).is_some_and(|chain| chain.is_replaced_by(&block.header)) {
+            return self.forget_chain();
+        }
         let (header, signed) = (block.header.clone(), block.signed.clone());
         let chain = match &mut self.chain {
             // A stream's first summary lists every revoked key, even if its block is known.

@@ -270,3 +270,19 @@ fn with_no_pool_phones_are_sent_on_and_status_says_so() {
     assert_eq!(world.figures().trouble.unwrap().0, Trouble::NoProvers);
     assert!(world.figures().stuck_for > Duration::from_secs(1));
 }
+
+#[test]
+fn a_stream_to_a_far_follower_is_given_time_to_open() {
+    let mut world = World::new();
+    for follower in &mut world.replicas[1..] {
+        follower.delay = Duration::from_millis(400);
+    }
+    world.run(1000);
+    world.stores_nothing = true;
+    let intent = world.first(1);
+    let phone = world.submit(&intent);
+    world.run(700);
+    world.stores_nothing = false;
+    world.run(2000);
+    world.receipt(&phone, &intent);
+}

@@ -1,4 +1,4 @@
-use tally_api::{Call, NotesPage};
+use tally_api::{Call, Cause, NotesPage};
 use tally_gateway_machine::Client;
 use tally_protocol::{Hash, Output, Tag};
 
@@ -144,4 +144,16 @@ fn listeners_whose_connections_closed_are_forgotten_and_the_rest_still_hear() {
     pay(&mut world, &[MINE]);
     world.run(130);
     assert!((phones.iter().skip(1).step_by(2)).all(|it| page(it).notes.len() == 1));
+}
+
+#[test]
+fn listeners_are_sent_away_when_the_chain_forks_with_no_word_of_a_restore() {
+    let mut world = listened_to();
+    let phone = world.call(mailbox(0, 1024, 3_600_000));
+    world.run(10);
+    let kept = world.ledger.blocks.len() - 2;
+    world.ledger.blocks.truncate(kept);
+    world.run(500);
+    assert_eq!(phone.cause(), Cause::Unavailable);
+    assert_eq!(world.figures().unfit, None);
 }
