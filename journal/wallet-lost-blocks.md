@@ -31,7 +31,11 @@ and skips a note. We found that by wrongly blaming it for a failed random run, a
 | Check before every page | A replica read and a round trip for each notice |
 | Check when the chain clock has run ahead of its blocks (chosen) | Nothing on a calm chain, and 4 bytes. One check after each outage or spell of long blocks |
 
-The allowance is 2 s and a sixteenth of the time since the mark, for blocks that are a little late. So
-one case is left: a restore that nobody announces, that takes under a sixteenth of the time that a
-listener has waited (at most 4 minutes), and during which that listener's connection fails fewer than
-three times. A plain `claim_note` after so short a restore is the same case.
+The allowance is 2 s and a sixteenth of the time since the mark, for blocks that are a little late. That
+could hide a restore of up to 4 minutes from a listener that had waited an hour, so two rules were added.
+A subscription that has failed even once gets only the 2 s. And a gateway that stays up through a restore
+ends its subscriptions when a block contradicts its tip. Checking at every failure would have cost a
+replica read for each listener of a gateway that dies, all at once; this costs one at its next note.
+
+One case is left: a wallet that was not listening, and reads its mailbox with a plain `claim_note` after
+an unannounced restore that took under a sixteenth of the time since its last read.

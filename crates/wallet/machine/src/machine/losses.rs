@@ -30,6 +30,8 @@ pub(super) struct Checks {
     for_orders: CallId,
     /// Gaps up to this lag have been checked for.
     lag_s: u32,
+    /// A subscription has failed since the notes' block was read.
+    was_interrupted: bool,
     /// When the notes' block was last found in the chain.
     notes_found_at: Option<Time>,
     /// Earlier calls were about a chain that is gone.
@@ -54,8 +56,11 @@ impl Checks {
 
 impl Work {
     pub fn retry(&mut self, core: &Core, now: Time, question: Question, hint: Duration) {
-        if question.lane == Lane::Subscription && question.failures + 1 >= OUTAGE_FAILURES {
-            self.checks.add(core.progress.notes_block);
+        if question.lane == Lane::Subscription {
+            self.checks.was_interrupted = true;
+            if question.failures + 1 >= OUTAGE_FAILURES {
+                self.checks.add(core.progress.notes_block);
+            }
         }
         self.calls.retry(now, question, hint);
     }
@@ -86,7 +91,8 @@ impl Step<'_> {
     }
 
     /// Even a restore that nobody announces shows as time in which the chain made no blocks. So
-    /// the notes' block is checked after any such gap, and a calm chain costs no call.
+    /// the notes' block is checked after any such gap, and a calm chain costs no call. Late blocks
+    /// add up and could hide a short gap, so a subscription that has failed allows for none.
     pub fn check_after_a_gap(&mut self, question: &Question, tip: &CheckedHeader) {
         let read_at = question.sent_at.filter(|_| question.wait().is_zero());
         let found_at = self.work.checks.notes_found_at;
@@ -97,7 +103,10 @@ impl Step<'_> {
         let shortest_ms = to_ms(self.genesis().shortest_interval());
         let usual_ms =
             u64::from(tip.interval_ms).saturating_sub(shortest_ms) + shortest_ms / LATE_PART;
-        let blocks = tip.height.saturating_sub(progress.notes_block.height);
+        let blocks = match self.work.checks.was_interrupted {
+            true => 0,
+            false => tip.height.saturating_sub(progress.notes_block.height),
+        };
         let gap_s = lag_s.saturating_sub(progress.notes_lag_s.max(self.work.checks.lag_s));
         if u64::from(gap_s) > STALL.as_secs() + blocks.saturating_mul(usual_ms) / 1000 {
             self.work.checks.add(progress.notes_block);
@@ -110,6 +119,7 @@ impl Step<'_> {
         if tip.height > self.core.progress.notes_block.height {
             self.core.progress.notes_block = BlockMark::of(tip);
             self.core.progress.notes_lag_s = self.lag_s(tip);
+            self.work.checks.was_interrupted = false;
         }
         self.save_progress();
     }

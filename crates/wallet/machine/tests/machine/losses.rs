@@ -251,3 +251,21 @@ fn a_subscription_that_outlives_a_restore_skips_no_note() {
         assert_eq!((losses(&shop), amounts), ([1, 1], vec![3, 4]), "{case:?}");
     }
 }
+
+#[test]
+fn a_brief_restore_in_a_long_wait_makes_a_listener_skip_no_note() {
+    let mut world = World::new();
+    let mut shop = world.device(1);
+    shop.set_listening(true);
+    world.close(10);
+    world.pay(&mut world.device(0), "lost", shop.address(), 700);
+    world.exchange(&mut shop);
+    world.lose_blocks(5, (false, 50));
+    shop.break_connection(world.now);
+    world.pay(&mut world.device(2), "before its cursor", shop.address(), 3);
+    world.run(3000, &mut [&mut shop]);
+    world.pay(&mut world.device(3), "at its cursor", shop.address(), 4);
+    world.run(20, &mut [&mut shop]);
+    let amounts: Vec<_> = shop.notes().map(|it| it.note.amount).collect();
+    assert_eq!((losses(&shop), amounts), ([1, 1], vec![3, 4]));
+}
