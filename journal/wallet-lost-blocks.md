@@ -39,3 +39,7 @@ replica read for each listener of a gateway that dies, all at once; this costs o
 
 One case is left: a wallet that was not listening, and reads its mailbox with a plain `claim_note` after
 an unannounced restore that took under a sixteenth of the time since its last read.
+
+**A watcher that never heard.** One that failed only twice across a restore subscribed again past the end of the new chain, and
+was held with no answer and so no header. The end-to-end test hung in most runs on a busy machine. A failed subscription is now repeated
+with no wait first, which costs a round trip after each failure.

@@ -55,9 +55,13 @@ impl Checks {
 }
 
 impl Work {
-    pub fn retry(&mut self, core: &Core, now: Time, question: Question, hint: Duration) {
+    pub fn retry(&mut self, core: &Core, now: Time, mut question: Question, hint: Duration) {
         if question.lane == Lane::Subscription {
             self.checks.was_interrupted = true;
+            // Only an answer's header can show a restore, and no note may come to bring one.
+            if let Call::Notes { wait_ms, .. } = &mut question.call {
+                *wait_ms = 1;
+            }
             if question.failures + 1 >= OUTAGE_FAILURES {
                 self.checks.add(core.progress.notes_block);
             }
