@@ -108,11 +108,7 @@ impl<J: Job> Dispatcher<J> {
         self.set_waiting(id, Waiting::InQueue);
         match self.jobs[&id].check {
             Check::Passed => self.charge_account(now, id),
-            // Before a short wait ends, a check could change little, and would add to the load.
-            _ if self.wait_of(now, id) <= 2 * self.proof_time => {
-                self.check_later.push_back((now + self.proof_time, id))
-            }
-            _ => self.want_check(now, id),
+            _ => self.plan_check(now, id),
         }
         self.quote(now, id);
     }
@@ -134,7 +130,7 @@ impl<J: Job> Dispatcher<J> {
         self.outputs.extend(told);
     }
 
-    fn wait_of(&self, now: Time, id: J::Id) -> Duration {
+    pub(super) fn wait_of(&self, now: Time, id: J::Id) -> Duration {
         let entry = &self.jobs[&id];
         self.expected_wait(now, entry.class, entry.rank.place)
     }

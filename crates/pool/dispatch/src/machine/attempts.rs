@@ -84,6 +84,7 @@ impl<J: Job> Dispatcher<J> {
         self.try_suspect(now, prover, lease.started);
         self.after_answer(now, prover);
         self.send_spare(now, prover);
+        self.check_a_claim(now);
     }
 
     pub fn handle_bad_witness(

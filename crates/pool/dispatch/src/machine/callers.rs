@@ -9,9 +9,18 @@ const RECALL_REACH: usize = 16;
 impl<J: Job> Dispatcher<J> {
     /// A job is held until any of its callers releases it.
     pub fn handle_release(&mut self, now: Time, id: J::Id) {
-        if (self.jobs.get(&id)).is_some_and(|entry| entry.waiting == Waiting::ForRelease) {
-            self.start_or_queue(now, id);
+        let Some(entry) = self
+            .jobs
+            .get(&id)
+            .filter(|it| it.waiting == Waiting::ForRelease)
+        else {
+            return;
+        };
+        // Its parents may have passed their checks only after it did.
+        if entry.check == Check::Passed {
+            self.lift_claims(now, entry.applicant, entry.asked);
         }
+        self.start_or_queue(now, id);
     }
 
     /// The job goes with its last caller.

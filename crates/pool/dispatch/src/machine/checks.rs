@@ -1,7 +1,11 @@
 //! Having a witness checked ahead of its proof. Only a prover can see the owner's signature, so
 //! until then a job has no bearing on the account that it names.
 
-use super::{Dispatcher, Job, Output, ProverId, Task, Time, Waiting};
+use super::{Class, Dispatcher, Job, Output, ProverId, Task, Time, Waiting};
+
+/// Claims are checked at once if this many for each slot already wait for that. It bounds what a
+/// stranger can keep in the queue to about 10 s of work.
+const UNCHECKED_CLAIMS_PER_SLOT: usize = 50;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Check {
@@ -58,6 +62,38 @@ impl<J: Job> Dispatcher<J> {
             entry.check = Check::Wanted;
             self.unchecked.push_back(id);
             self.send_checks(now);
+        }
+    }
+
+    /// Has a queued job checked although nobody has asked, without letting checks crowd out proofs.
+    pub(super) fn plan_check(&mut self, now: Time, id: J::Id) {
+        let most = UNCHECKED_CLAIMS_PER_SLOT * self.slots() as usize;
+        if self.jobs[&id].class == Class::Claim && self.unchecked_claims.len() < most {
+            // A payroll's claims come many times faster than the pool can prove.
+            self.unchecked_claims.push_back(id);
+        } else if self.wait_of(now, id) <= 2 * self.proof_time {
+            // Before a short wait ends, a check could change little.
+            self.check_later.push_back((now + self.proof_time, id));
+        } else {
+            self.want_check(now, id);
+        }
+    }
+
+    /// The newest first, as the oldest are about to be proved anyway.
+    pub(super) fn check_a_claim(&mut self, now: Time) {
+        while self
+            .unchecked_claims
+            .front()
+            .is_some_and(|id| !self.is(*id, Waiting::InQueue))
+        {
+            self.unchecked_claims.pop_front();
+        }
+        if let Some(id) = self
+            .unchecked_claims
+            .pop_back()
+            .filter(|id| self.is(*id, Waiting::InQueue))
+        {
+            self.want_check(now, id);
         }
     }
 

@@ -87,6 +87,8 @@ pub struct Dispatcher<J: Job> {
     unchecked: VecDeque<J::Id>,
     /// Jobs to check if they are still queued at that time.
     check_later: VecDeque<(Time, J::Id)>,
+    /// Small claims, of which one is checked for each proof that is made.
+    unchecked_claims: VecDeque<J::Id>,
     line: Line,
     provers: Provers<J::Id>,
     /// Recent proofs, and when to forget each.
@@ -136,6 +138,7 @@ impl<J: Job> Dispatcher<J> {
             suspects: VecDeque::new(),
             unchecked: VecDeque::new(),
             check_later: VecDeque::new(),
+            unchecked_claims: VecDeque::new(),
             line: Line::default(),
             provers: Provers::new(),
             proofs: HashMap::default(),

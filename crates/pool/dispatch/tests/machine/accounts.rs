@@ -150,7 +150,13 @@ fn a_cancel_takes_its_originals_place_once_it_is_checked() {
 #[test]
 fn a_payment_that_takes_a_claim_along_goes_before_it_but_not_before_other_payers() {
     let mut pool = Pool::new(1, 1);
-    (100..200).for_each(|number| pool.ask(claim(number)));
+    // A wallet takes along only a claim that was accepted, and so checked.
+    (100..200).for_each(|number| {
+        pool.ask(Request {
+            check: true,
+            ..claim(number)
+        })
+    });
     pool.run(STEP);
     (0..60).for_each(|number| pool.ask(payment(number)));
     pool.run(STEP);
@@ -170,4 +176,21 @@ fn a_payment_does_not_wait_behind_all_claims_for_the_one_below_it() {
     pool.run(PROOF * 3);
     assert!(pool.answer(2).is_some() && pool.answer(999).is_some());
     assert_eq!(pool.turn_of(998), None);
+}
+
+#[test]
+fn a_burst_of_claims_is_checked_no_faster_than_the_pool_proves() {
+    let mut pool = Pool::new(10, 4);
+    (0..1000).for_each(|number| pool.ask(claim(number)));
+    pool.run(secs(1) + STEP);
+    assert_eq!(pool.checked.len(), pool.answers.len());
+
+    // A gateway asks for a parent's check, which may come back after the child's.
+    pool.ask(held(link(payment(2000), 500, 2)));
+    pool.run(STEP);
+    pool.input(|machine, now| machine.handle_check_wanted(now, 500, 500));
+    pool.run(STEP);
+    pool.input(|machine, now| machine.handle_release(now, 2000));
+    pool.run(2 * PROOF);
+    assert!(pool.answer(500).is_some() && pool.answer(2000).is_some());
 }
