@@ -19,8 +19,8 @@ stretches blocks. Version 1's figures are from [pool-policies.md](pool-policies.
 | `surge.toml`: p99 of all taps | 56.6 s | 59.8 s | 65 s |
 | Waste | 0.03% | 0.04% | 0.5% |
 | Lowest slot use | 97.3% | 98.5% | 95% |
-| Calm, after the first new prover | 74 s | 84 s | 180 s |
-| Mean wait, patient and impatient | 13.78, 13.80 s | 15.89, 15.92 s | The same |
+| Calm, after the first new prover | 74 s | 94 s | 180 s |
+| Mean wait, patient and impatient | 13.78, 13.80 s | 15.88, 15.95 s | The same |
 | `give_up_s = 15`: waste, and taps unpaid | | 0.03%, 9.7% | 0.5% |
 | `expected-surge.toml`: worst 10 s, and provers | 0.80 s, 522 | 0.52 s, 522 | 1 s, 600 |
 
@@ -76,10 +76,16 @@ payment would have had. `payrolls.toml --scale 0.15`, on a machine so busy that 
 | Version 1: p50, p99 | 520, 850 ms | 570, 930 ms |
 | Version 2: p50, p99 | 365, 510 ms | 360, 520 ms |
 
-Both also had a spike of 1 to 2 s in the first 2 to 3 s, while the generator ran 300 to 400 ms late. In
-version 2 the pool made only 880 proofs of its 3,000 in that second. The simulation, which leaves out
-respending and reads, shows no spike in either version (worst 10 s: 0.82 and 0.52 s). So we do not
-think that the order of the queue caused the 3 s median once seen in version 1, and have not found what did.
+Both also had a spike of 1 to 2 s in the first 2 to 3 s. We blamed the generator, which ran 300 to 400 ms
+late, and the simulation showed no spike in either version (worst 10 s: 0.82 and 0.52 s). For version 2 that
+was wrong. Reading every thread's CPU four times a second showed the prover host at 100%: it was checking
+12,000 claims a second, with proofs waiting behind them. Now one small claim is checked for each proof
+that is made, the newest first. In the next run, which was valid, bystanders had a p99 of 595 ms in the worst 10 s,
+against 1,039 ms, and their worst half second had a median of 485 ms.
+
+Version 1 has no checks. Its pool was full of work during its spike, the spike came and went with the
+generator's lateness, and the claims' backlog afterwards cost bystanders only 50 ms. We have not found the cause of the
+3 s median once seen there.
 
 A payment that is built on a queued claim lifts that claim to the payments' queue. Otherwise it would
 wait for every claim before it.
