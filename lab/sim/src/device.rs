@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use rand::prelude::*;
-use tally_api::{Call, Request};
+use tally_api::{Call, Cause, Refusal, Request};
 use tally_proof::{Effort, Prover};
 use tally_protocol::{Grant, Hash, SigningKey};
 use tally_wallet_machine::{
@@ -54,6 +54,8 @@ pub struct Device {
     pub proving: Proving,
     pub is_watching: bool,
     pub has_clock_jumped: bool,
+    /// The newest block in which it has found a note.
+    pub last_found: u64,
     prover: Prover,
     gateway: usize,
     calls: BTreeMap<CallId, LinkId>,
@@ -130,6 +132,7 @@ impl Device {
             proving: pick(&mut net.rng, &provings),
             is_watching: net.chance(0.4),
             has_clock_jumped: false,
+            last_found: 0,
             gateway: account % GATEWAYS,
             calls: BTreeMap::new(),
         }
@@ -288,7 +291,10 @@ impl World {
         self.net
             .trace(format_args!("Device({index}) hears: {call} {brief:?}"));
         it.calls.remove(&call);
-        let is_elsewhere = |it: &tally_api::Refusal| it.cause().is_local_to_server();
+        if matches!(&heard, Some(Err(refusal)) if refusal.cause() == Cause::PoolFull) {
+            self.net.note(Node::Device(index), "jobs refused");
+        }
+        let is_elsewhere = |it: &Refusal| it.cause().is_local_to_server();
         if (heard.as_ref()).is_none_or(|it| it.as_ref().is_err_and(is_elsewhere)) {
             it.gateway = (question.gateway + 1) % GATEWAYS;
         }
@@ -330,6 +336,7 @@ impl World {
                 net.note(node, "orders failed");
                 self.oracle.reported_failed(holder, &key, failure)?;
             }
+            Event::NoteFound(held) => it.last_found = it.last_found.max(held.height),
             Event::Accepted { .. } => net.note(node, "attempts accepted to wait"),
             Event::NoteLost(_) => net.note(node, "notes lost to the other party"),
             Event::LockedOut => {

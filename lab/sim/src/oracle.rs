@@ -8,7 +8,7 @@ use tally_api::{Answer, Call, Refusal, Response};
 use tally_audit::{Auditor, Report};
 use tally_ledger::Applied;
 use tally_protocol::{
-    Block, CLOCK_TOLERANCE_MS, Entry, Genesis, Header, Intent, IntentId, Outcome, Rejection,
+    Block, CLOCK_TOLERANCE_MS, Entry, Genesis, Header, Intent, IntentId, Outcome, Rejection, Tag,
 };
 use tally_wallet_machine::{Failure, Key};
 
@@ -31,6 +31,8 @@ pub struct Oracle {
     /// From block 1, as first published by any replica: when, and with which links.
     chain: Vec<(Block, Time, Vec<u64>)>,
     auditor: Auditor,
+    /// Each note's mailbox and block.
+    notes: Vec<(Tag, u64)>,
     committed_at: HashMap<IntentId, u64>,
     said_never: HashSet<IntentId>,
     attempts: HashMap<IntentId, (Holder, Vec<Key>)>,
@@ -54,6 +56,7 @@ impl Oracle {
         Ok(Self {
             genesis: setting.genesis().clone(),
             chain: Vec::new(),
+            notes: Vec::new(),
             auditor: Auditor::new(setting.genesis().clone(), setting.funded.clone())?,
             committed_at: HashMap::new(),
             said_never: HashSet::new(),
@@ -71,6 +74,13 @@ impl Oracle {
 
     pub fn links(&self, height: u64) -> Vec<u64> {
         self.chain[height as usize - 1].2.clone()
+    }
+
+    /// The newest block up to `time` that has a note for this mailbox, or 0.
+    pub fn last_note_for(&self, mailbox: Tag, time: Time) -> u64 {
+        let notes = self.notes.iter().rev();
+        let mut old = notes.filter(|(_, height)| self.chain[*height as usize - 1].1 <= time);
+        old.find(|(tag, _)| *tag == mailbox).map_or(0, |it| it.1)
     }
 
     pub fn report(&self) -> &Report {
@@ -126,7 +136,10 @@ impl Oracle {
         for intent in entry.intents() {
             let copies = self.carried.entry((stream, intent.id())).or_default();
             let is_spare = *copies > self.rejected.get(&intent.id()).copied().unwrap_or(0);
-            ensure!(!is_spare, "a stream carried a transaction again, and no block had rejected it");
+            ensure!(
+                !is_spare,
+                "a stream carried a transaction again, and no block had rejected it"
+            );
             *copies += 1;
         }
         Ok(())
@@ -166,6 +179,7 @@ impl Oracle {
                     );
                     ensure!(late_ms <= 0, "P5: a commit {late_ms} ms after its deadline");
                     self.committed(intent.id(), height)?;
+                    (self.notes).extend(intent.outputs().map(|it| (it.tag, height)));
                 }
                 net.note(
                     replica,

@@ -20,14 +20,13 @@ use tally_prover::slots::{self, Link, Slots};
 use tally_timing::PROOF;
 
 use crate::network::{Act, LinkId, Network, Node};
-use crate::setting::{DISPATCHERS, Setting, millis};
+use crate::setting::{DISPATCHERS, Setting, millis, pick};
 use crate::world::World;
-
-const SLOTS: u32 = 4;
 
 pub struct Prover {
     pub key: PublicKey,
     engine: Engine,
+    size: u32,
     slots: Slots,
     last_proof: Bytes,
 }
@@ -40,17 +39,28 @@ impl Prover {
             setting.genesis().clone(),
             SealingSecret::new(&TestNetwork::POOL_SECRET),
         );
+        // The pool begins with room to spare, and may come out of the storm with too little.
+        let size = if net.now.is_zero() {
+            4
+        } else {
+            pick(&mut net.rng, &[1, 4])
+        };
         Ok(Self {
+            size,
             key: key.public(),
             engine: Engine::new(genesis, secret, key, credential, ProveMode::Hold)?,
-            slots: Slots::new(SLOTS, net.rng.random()),
+            slots: Slots::new(size, net.rng.random()),
             last_proof: Bytes::new(),
         })
     }
 }
 
 pub fn hub(index: usize, setting: &Setting) -> Hub {
-    Hub::new(index as u32, setting.genesis(), Config::default(), &[9; 32])
+    let config = Config {
+        max_bytes: setting.queue_bytes,
+        ..Config::default()
+    };
+    Hub::new(index as u32, setting.genesis(), config, &[9; 32])
 }
 
 impl World {
@@ -245,10 +255,12 @@ impl World {
                 world.dial_as_prover(index, to);
                 Ok(())
             });
-            let Prover { key, engine, .. } = &world.provers[index];
+            let Prover {
+                key, engine, size, ..
+            } = &world.provers[index];
             let hello = from_prover::Message::Hello(wire::Hello {
                 name: format!("prover-{index}-{}-{}", key.0[0], key.0[1]),
-                slots: SLOTS,
+                slots: *size,
                 credential: engine.credential(),
             });
             world.send_to_hub(node, Link { dispatcher, number }, hello);

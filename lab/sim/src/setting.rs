@@ -30,6 +30,8 @@ pub struct Setting {
     pub verifier: Verifier,
     pub pool_secret: SealingSecret,
     pub provers: usize,
+    /// What a dispatcher may hold. The small size is a few jobs.
+    pub queue_bytes: usize,
     pub resident_eras: usize,
     /// The most notes in a page of a mailbox.
     pub page_size: u32,
@@ -60,6 +62,7 @@ impl Setting {
             network,
             seeds,
             provers: pick(rng, &[2, 3, 4]),
+            queue_bytes: pick(rng, &[24 << 10, 2 << 30]),
             resident_eras: pick(rng, &[0, 1, 2]),
             page_size: pick(rng, &[1, 3, 1024]),
         })

@@ -71,7 +71,8 @@ pub struct World {
 /// Runs one seed. The error names the promise that was broken, and when.
 pub fn run(seed: u64, print_trace: bool) -> Result<Summary> {
     let mut world = World::new(Network::new(seed, print_trace))?;
-    let outcome = (world.pay_while_one_limps())
+    let outcome = (world.run_until(WARM_UP))
+        .and_then(|()| world.pay_while_one_limps())
         .and_then(|()| world.storm())
         .and_then(|()| world.settle());
     let settled_after = outcome.with_context(|| format!("at {:.3?}", world.net.now))?;
@@ -123,33 +124,48 @@ impl World {
         Ok(world)
     }
 
+    /// Taps must get their receipts in time, and watchers their notes.
     fn pay_while_one_limps(&mut self) -> Result<()> {
         FUNDED.for_each(|index| self.devices[index].wallet.set_proving(Proving::Pool));
-        while self.net.now < WARM_UP {
-            self.tick()?;
-        }
         self.limp(LIMP);
-        let mut tapped_at = BTreeMap::new();
-        while self.net.now < WARM_UP + LIMP {
+        let (began, mut tapped_at) = (self.net.now, [Time::ZERO; ACCOUNTS]);
+        while self.net.now < began + LIMP {
             for index in FUNDED {
-                if self.devices[index].open.is_empty() {
-                    tapped_at.remove(&index);
-                    if self.net.chance(0.2) {
-                        tapped_at.insert(index, self.net.now);
-                        self.sure_order(index)?;
-                    }
+                if !self.devices[index].open.is_empty() {
+                    let is_late = self.net.now > tapped_at[index] + RECEIPT_WITHIN;
+                    ensure!(
+                        !is_late,
+                        "one machine limps, and device {index} has no receipt"
+                    );
+                } else if self.net.chance(0.2) {
+                    tapped_at[index] = self.net.now;
+                    self.sure_order(index)?;
                 }
-                let is_late = tapped_at
-                    .get(&index)
-                    .is_some_and(|at| self.net.now > *at + RECEIPT_WITHIN);
+            }
+            for (index, it) in self
+                .devices
+                .iter()
+                .enumerate()
+                .filter(|(_, it)| it.is_watching)
+            {
+                let due_by = self.net.now.saturating_sub(RECEIPT_WITHIN);
+                let due = (self.oracle).last_note_for(it.wallet.address().mailbox(), due_by);
+                let is_late = it.last_found < due;
                 ensure!(
                     !is_late,
-                    "no progress: device {index} has no receipt while one machine limps"
+                    "one machine limps, and device {index} has not found its note"
                 );
             }
             self.tick()?;
         }
         (self.devices.iter_mut()).for_each(|it| it.wallet.set_proving(it.proving));
+        Ok(())
+    }
+
+    fn run_until(&mut self, time: Time) -> Result<()> {
+        while self.net.now < time {
+            self.tick()?;
+        }
         Ok(())
     }
 
@@ -196,9 +212,7 @@ impl World {
         }
         let settled = self.net.now;
         // Stray copies go on arriving, and must change nothing that was said.
-        while self.net.now < healed + QUIET {
-            self.tick()?;
-        }
+        self.run_until(healed + QUIET)?;
         self.on_every_device(|it| it.wallet.sync())?;
         let deadline = self.net.now + SETTLE_WITHIN;
         while let Some(unfinished) = self.unfinished() {
