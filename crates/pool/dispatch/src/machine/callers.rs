@@ -44,13 +44,13 @@ impl<J: Job> Dispatcher<J> {
         }
     }
 
-    /// Gives the job back to its callers, unless a prover holds it.
+    /// Gives the job back to its callers, unless a prover holds it and its lease still runs.
     pub fn handle_recall_of(&mut self, now: Time, id: J::Id) {
-        if self
-            .jobs
-            .get(&id)
-            .is_some_and(|entry| entry.unanswered == 0)
+        if let Some(entry) = self.jobs.get_mut(&id)
+            && (entry.unanswered == 0 || entry.waiting != Waiting::ForProver)
         {
+            // An overdue attempt counts against the witness, should it come back.
+            entry.unanswered = 0;
             self.give_back(now, id);
         }
     }

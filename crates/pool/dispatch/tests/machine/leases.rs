@@ -303,3 +303,17 @@ fn a_dead_or_frozen_provers_spare_job_is_proved_elsewhere() {
         (0..20).for_each(|number| assert_eq!(pool.answer(number), Some(Answer::Proved(number))));
     }
 }
+
+#[test]
+fn a_job_whose_only_prover_is_frozen_can_be_recalled_once_its_lease_is_over() {
+    let mut pool = Pool::new(1, 1);
+    pool.frozen.insert(0);
+    let request = payment(1);
+    let id = request.job.id();
+    pool.ask(request);
+    for answers in [vec![], vec![(1, Answer::Returned)]] {
+        pool.input(|machine, now| machine.handle_recall_of(now, id));
+        assert_eq!(pool.answers, answers);
+        pool.run(secs(1));
+    }
+}
