@@ -1,0 +1,96 @@
+# Journal
+
+One file for each design decision: the problem, what was tried with its numbers, what was chosen, and what went wrong.
+An entry describes the program as it was when it was written. [The manual](../README.md#documentation) describes it as it is.
+
+## The protocol
+
+- [The bytes of a transaction](protocol-bytes.md)
+- [The bytes of version 2](intents.md)
+- [Sealing that a third party can check](sealing.md)
+- [Nullifiers: memory against disk](nullifier-split.md)
+- [The block interval](block-interval.md)
+
+## Wallets
+
+- [What a wallet answers when a command may be a repeat](wallet-answers.md)
+- [Bindings](wallet-bindings.md)
+- [When a wallet starts another transaction](wallet-chains.md)
+- [The wallet's file](wallet-file.md)
+- [A wallet after a restore that lost blocks](wallet-lost-blocks.md)
+- [Paying once](wallet-payments.md)
+- [Payouts from spreadsheets](wallet-payouts.md)
+- [Records, restores and rotation](wallet-records.md)
+- [The wallet's rules for version 2](wallet-rules.md)
+- [What timing the wallet found](wallet-timings.md)
+
+## Links
+
+- [A payment in a cold phone's first packets](first-packets.md)
+- [Sessions without HTTP/2, and what a connection may hold](lean-sessions.md)
+- [Slow links, silent servers and slow gateways](slow-links.md)
+- [15,000 connections on one gateway](connections.md)
+- [Roles in certificates](tls-roles.md)
+
+## The gateway
+
+- [What a transaction costs a gateway](gateway-costs.md)
+- [When a gateway sends its wallets away](gateway-health.md)
+- [One table for every transaction under way](gateway-table.md)
+- [The gateway](gateway.md)
+- [An overload that outlived its cause](batch-collapse.md)
+- [Outcomes that came late](late-verdicts.md)
+
+## The pool
+
+- [Admission: a short queue sorted by place, and tickets for the rest](pool-admission.md)
+- [What a job costs in the pool](pool-cost.md)
+- [Leaving a dispatcher that limps](pool-limping.md)
+- [Pool policies: wait against cost](pool-policies.md)
+- [A queue of witnesses, with checks and shares](pool-queue.md)
+- [The pool on real processes, against its simulation](pool-real-runs.md)
+- [Sharing provers and jobs among active dispatchers](pool-routing.md)
+- [Sizing the pool](scaler.md)
+
+## Replication
+
+- [The rejoin gate on real openraft](rejoin-gate.md)
+- [Elections: random time-outs against taking turns](elections.md)
+- [Sealing blocks and attesting them](sealing-and-attesting.md)
+- [The chain clock, and blocks that stretch](closing-blocks.md)
+- [One flow control](credits.md)
+- [How much the leader takes](ledger-admission.md)
+- [Leaving a slow leader](slow-replicas.md)
+- [Knowing that a tip is recent](freshness.md)
+- [Catching up over a slow link](catching-up.md)
+- [Rebuilding a replica](rebuilding-a-replica.md)
+- [Bodies through the leader, or straight to each replica](direct-bodies.md)
+- [What a replica spends, and how long a close takes](replica-costs.md)
+
+## State and storage
+
+- [The state trees](state-trees.md)
+- [The ledger's roofline, and the way towards it](ledger-roofline.md)
+- [The ledger alone: 400,000 a second](ledger-speed.md)
+- [The archive and its mailbox index](archive.md)
+- [Finding an old transaction, and what a read may cost](old-transactions.md)
+- [Checkpoints of the ledger](checkpoints.md)
+- [Block bodies: written once or twice](write-once.md)
+- [Growth: 30 million accounts and a week of notes](growth.md)
+- [Backups](backups.md)
+- [A restore that loses blocks](lost-blocks.md)
+
+## Operating, measuring and testing
+
+- [The baseline](baseline.md)
+- [Breaking the system on purpose](deliberate-breaks.md)
+- [What the fault runs found](fault-runs.md)
+- [Fuzzing](fuzzing.md)
+- [Saying whether payments work](health-at-a-glance.md)
+- [A benchmark with real phones and limping machines](honest-benchmark.md)
+- [The independent check](independent-check.md)
+- [The live page](live-page.md)
+- [The load generator](load-generator.md)
+- [Running clusters on one machine](local-clusters.md)
+- [Leaving the single machine](several-machines.md)
+- [The simulation](simulation.md)
