@@ -86,3 +86,17 @@ kept for as long as the oldest view.
 | No long polls, and 6 read threads in place of 10 | Not timed apart |
 
 Checkpoints and index bytes were left as they are. Together they are under a fifth of the disk's bytes, and the rest is the entries themselves.
+
+## A whole replica
+
+`tally bench-ledger --rate N`, with the released program and beae3ea running at the same time on a machine with a load average of 60 to 110.
+Each figure is one run: the mean CPU of the three replicas over 15 s, in cores. It has no reads, and it includes the changes in
+[replica-costs.md](replica-costs.md).
+
+| Transactions a second | Release 0.1.0 | beae3ea |
+|---|---|---|
+| 17,000 | 0.54 | 0.26 |
+| 50,000 | 0.99 | 0.60 |
+
+That is 12 to 15 µs for a transaction, five or six times the roofline. At half the evening peak, with its reads, a follower's samples were 58% in the async
+runtime and its system calls, 19% in the trees and 15% in mailbox reads, before the bitmaps.
