@@ -18,7 +18,7 @@ def judge(folder: Path, *, follow: bool, processes: int) -> Findings:
     setting, findings = Setting.load(folder), Findings()
     blocks = read_blocks(folder, follow=follow)
     chain = replay(setting, read_funded(folder), blocks, findings, processes.bit_length() - 1)
-    check_record(setting.genesis, chain, Record.load(folder), findings)
+    check_record(setting, chain, Record.load(folder), findings)
     return findings
 
 
@@ -32,15 +32,6 @@ def main() -> int:
     record.add_argument("--households", type=int, default=100, help="pairs of wallets")
     record.add_argument("--seed", type=int, default=0)
     record.add_argument("--patience", type=float, default=120, help="seconds allowed for closing")
-    record.add_argument(
-        "--clocks-wrong",
-        type=float,
-        nargs=2,
-        action="append",
-        default=[],
-        metavar=("FROM", "UNTIL"),
-        help="seconds between which most replicas' clocks may be wrong, and so may block times",
-    )
     check = commands.add_parser("judge", help="hold a record against the promises")
     check.add_argument("folder", type=Path)
     check.add_argument("--follow", action="store_true", help="keep up with a run until it ends")

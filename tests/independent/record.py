@@ -12,10 +12,13 @@ from typing import Any, BinaryIO, Self
 
 from tally.v1 import public_pb2 as api
 
-from protocol.encoding import uint
-from protocol.headers import HEADER, Genesis
+from protocol.encoding import Reader, uint
+from protocol.headers import Genesis, Header
 
 SETTING, FUNDED, EVENTS, BLOCKS = "setting.json", "funded.bin", "events.jsonl", "blocks.bin"
+FAULTS = "faults.jsonl"
+PULSE, LEFT_ALONE = "pulse", "left alone"
+"""Two scenarios that the checks know by name."""
 UNCERTIFIED = " without a certificate"
 """Ends the server's name in a call that a replica must not answer."""
 
@@ -31,21 +34,32 @@ class Exchange:
     reply: bytes
     """Empty if the connection failed or timed out."""
     status: str
-    """A unary call's gRPC status, or empty on a session."""
+    """A unary call's gRPC status, or empty."""
     honest: bool
+    way: str
+
+
+@dataclass
+class Traffic:
+    """The datagrams of one socket, in order: bytes sent are positive, and received negative."""
+
+    server: str
+    sizes: list[int]
 
 
 @dataclass
 class Attempt:
-    """A transaction that the client built."""
+    """An intent that the client built."""
 
-    statement: bytes
+    intent: bytes
     witness: bytes
     payment: str
     """The idempotency key, which all attempts at one payment share."""
     scenario: str
     forgery: str = ""
     """Why this transaction must never commit, if it must not."""
+    fools_gateway: bool = False
+    """It is a forgery that only the ledger can stop."""
 
 
 @dataclass
@@ -70,17 +84,26 @@ class Clock:
     """Ties the client's monotonic clock to the date."""
 
     unix_at_zero: float
-    majority_wrong: list[list[float]]
-    """The start and end of each spell in which most replicas' clocks may be wrong."""
 
 
-Event = Exchange | Attempt | Copy | Trouble | Clock
-EVENT_KINDS = {kind.__name__: kind for kind in (Exchange, Attempt, Copy, Trouble, Clock)}
+@dataclass
+class Fault:
+    """A line of faults.jsonl, which whoever injects the faults writes. Times are Unix seconds."""
+
+    start: float
+    end: float
+    nodes: list[str]
+    effect: str
+    """`unwell`, `restart` if the nodes start again at the end, or `clock` for a wrong date."""
+
+
+Event = Exchange | Traffic | Attempt | Copy | Trouble | Clock
+EVENT_KINDS = {kind.__name__: kind for kind in (Exchange, Traffic, Attempt, Copy, Trouble, Clock)}
 
 
 def block_digest(block: api.GetBlockResponse) -> bytes:
     """Covers all but the attestations, which may differ from replica to replica."""
-    digest = sha256(block.header[: HEADER.size])
+    digest = sha256(Header.read(Reader(block.header)).encode())
     for entry in block.entries:
         for part in entry.entry, entry.accepted:
             digest.update(uint(len(part), 4))
@@ -92,17 +115,23 @@ def block_digest(block: api.GetBlockResponse) -> bytes:
 class Setting:
     genesis: Genesis
     accounts: set[bytes]
-    tags: set[bytes]
+    mailboxes: set[bytes]
     """The client's own accounts and mailboxes, whose history the checks keep."""
+    nodes: list[str]
 
     @classmethod
     def load(cls, folder: Path) -> Self:
         saved = json.loads((folder / SETTING).read_text())
-        accounts, tags = ({*map(bytes.fromhex, saved[key])} for key in ("accounts", "tags"))
-        return cls(Genesis(saved["genesis"]), accounts, tags)
+        accounts, boxes = ({*map(bytes.fromhex, saved[key])} for key in ("accounts", "mailboxes"))
+        return cls(Genesis(saved["genesis"]), accounts, boxes, saved["nodes"])
 
     def save(self, folder: Path) -> None:
-        saved = {"genesis": self.genesis.json, "accounts": [*self.accounts], "tags": [*self.tags]}
+        saved = {
+            "genesis": self.genesis.json,
+            "accounts": [*self.accounts],
+            "mailboxes": [*self.mailboxes],
+            "nodes": self.nodes,
+        }
         (folder / SETTING).write_text(json.dumps(saved, default=bytes.hex))
 
 
@@ -112,6 +141,7 @@ class Recorder:
         setting.save(folder)
         if setting.genesis.header.supply:
             shutil.copy(funded, folder / FUNDED)
+        (folder / FAULTS).touch()
         self._events = (folder / EVENTS).open("w")
         self._blocks = (folder / BLOCKS).open("wb")
 
@@ -120,7 +150,8 @@ class Recorder:
             [type(event).__name__, vars(event)],
             default=lambda data: {"base64": b64encode(data).decode()},
         )
-        print(line, file=self._events)
+        if not self._events.closed:  # A datagram socket may linger past the end.
+            print(line, file=self._events)
 
     def add_block(self, block: api.GetBlockResponse) -> None:
         data = block.SerializeToString()
@@ -137,10 +168,12 @@ class Recorder:
 @dataclass
 class Record:
     exchanges: list[Exchange] = field(default_factory=list)
+    traffic: list[Traffic] = field(default_factory=list)
     attempts: list[Attempt] = field(default_factory=list)
     copies: list[Copy] = field(default_factory=list)
     troubles: list[Trouble] = field(default_factory=list)
     clocks: list[Clock] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
 
     @classmethod
     def load(cls, folder: Path) -> Self:
@@ -152,7 +185,11 @@ class Record:
             for line in lines:
                 name, fields = json.loads(line, object_hook=revive)
                 events[name].append(EVENT_KINDS[name](**fields))
-        return cls(*events.values())
+        record = cls(*events.values())
+        record.faults = [
+            Fault(**json.loads(line)) for line in (folder / FAULTS).read_text().splitlines()
+        ]
+        return record
 
 
 def read_funded(folder: Path) -> bytes:

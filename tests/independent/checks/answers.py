@@ -11,6 +11,8 @@ from checks.findings import Check, Findings
 from checks.replay import Chain
 from protocol.encoding import ZERO, Invalid, decode, require
 from protocol.headers import (
+    REFERENCE,
+    BlockPath,
     Genesis,
     Header,
     NotePath,
@@ -20,7 +22,7 @@ from protocol.headers import (
     proved_spend,
 )
 from protocol.pages import proved_page
-from protocol.transactions import Statement, transaction_id
+from protocol.transactions import MAX_LIFETIME, Intent, intent_id
 from record import UNCERTIFIED, Exchange
 
 STATUS_OF_CAUSE = {
@@ -31,12 +33,11 @@ STATUS_OF_CAUSE = {
         "NOT_FOUND": "NOT_FOUND",
         "RESOURCE_EXHAUSTED": "OVERLOADED RATE_LIMITED POOL_FULL",
         "UNAVAILABLE": "UNAVAILABLE BEHIND NOT_HERE_YET",
+        "FAILED_PRECONDITION": "STALE_REFERENCE",
     }.items()
     for cause in causes.split()
 }
 PASSING = ("RESOURCE_EXHAUSTED", "UNAVAILABLE")
-LONGEST_PAYMENT_TICKET_MS = 25_000
-LONGEST_CLAIM_TICKET_MS = 60_000
 
 
 @dataclass(frozen=True)
@@ -48,7 +49,7 @@ class Decoded:
     answered: str | None
     height: int | None
     """None for a refusal or a lost connection."""
-    statement: bytes
+    intent: bytes
     """Empty unless the call was about a transaction."""
 
     @classmethod
@@ -56,12 +57,13 @@ class Decoded:
         call, reply = api.Call.FromString(exchange.call), api.Reply.FromString(exchange.reply)
         asked, answered = str(call.WhichOneof("body")), reply.WhichOneof("body")
         height = getattr(reply, answered).height if answered and answered != "refusal" else None
-        statement = getattr(getattr(call, asked), "statement", b"")
-        return cls(exchange, call, reply, asked, answered, height, statement)
+        intent = getattr(getattr(call, asked), "intent", b"")
+        return cls(exchange, call, reply, asked, answered, height, intent)
 
     def __str__(self) -> str:
         server, sent = self.exchange.server, self.exchange.sent
-        return f"{self.asked} sent to {server} at {sent:.3f} s, height {self.height}"
+        way = self.exchange.way
+        return f"{self.asked} to {server} by {way} at {sent:.3f} s, height {self.height}"
 
 
 class Answers:
@@ -82,11 +84,12 @@ class Answers:
             self.seen["no answer"] += 1
         else:
             self.seen[each.asked] += 1
+            self.seen[f"by {each.exchange.way}"] += 1
             if each.height < (floor := getattr(each.call, each.asked).min_height):
                 self.findings.add(Check.NEVER_BACKWARD, f"{each}, after {floor}")
             if each.height >= len(self.chain.headers):
                 self.findings.add(Check.ONE_HISTORY, f"{each}, which is past the chain's end")
-            elif each.statement:
+            elif each.intent:
                 self.check_outcome(each, each.reply.outcome)
             else:
                 try:
@@ -99,21 +102,26 @@ class Answers:
         cause = api.Refusal.Cause.Name(refusal.cause)
         self.seen[f"refused {cause}"] += 1
         status, said = STATUS_OF_CAUSE.get(cause), f"{each}: {cause}, {refusal.message}"
-        rebuild_now = cause == "POOL_FULL" and not refusal.ticket
-        unhinted = status == "RESOURCE_EXHAUSTED" and not (refusal.retry_after_ms or rebuild_now)
+        prove_yourself = cause == "POOL_FULL" and not refusal.ticket
+        unhinted = status == "RESOURCE_EXHAUSTED" and not (refusal.retry_after_ms or prove_yourself)
+        version_1 = each.intent[:1] == b"\1"  # An upgraded gateway refuses these for good.
         if unhinted or not status or each.exchange.status not in ("", status):
             self.findings.add(Check.REFUSAL_FORM, said)
-        elif each.exchange.honest and status not in PASSING:
+        elif cause == "STALE_REFERENCE":
+            self.check_stale(each)
+        elif each.exchange.honest and status not in PASSING and not version_1:
             self.findings.add(Check.HONEST_NOT_REFUSED, said)
-        if refusal.ticket:
-            self.check_ticket(each)
 
-    def check_ticket(self, each: Decoded) -> None:
-        self.seen["ticket"] += 1
-        statement, away_ms = Statement.decode(each.statement), each.reply.refusal.retry_after_ms
-        is_claim = statement.nullifiers and not statement.outputs
-        if away_ms > (LONGEST_CLAIM_TICKET_MS if is_claim else LONGEST_PAYMENT_TICKET_MS):
-            self.findings.add(Check.TICKET_TIME, f"{each}: {away_ms} ms")
+    def check_stale(self, each: Decoded) -> None:
+        """The header that comes with the refusal shows that no later block takes the reference."""
+        try:
+            require(each.asked == "submit", "the caller chose no reference")
+            tip = self.in_chain(each, committed_header(self.genesis, each.reply.refusal.tip))
+            height, block = REFERENCE.unpack(each.call.submit.reference)
+            known = self.chain.hashes[height : height + 1] == [block]
+            require(not known or tip.height >= height + MAX_LIFETIME, f"{height} at {tip.height}")
+        except Invalid as error:
+            self.findings.add(Check.STALE_IS_TRUE, f"{each}: {error}")
 
     def in_chain(self, each: Decoded, header: Header) -> Header:
         if not self.chain.holds(header):
@@ -134,6 +142,10 @@ class Answers:
             case "get_header":
                 named = call.get_header.block if call.get_header.HasField("block") else each.height
                 self.header(each, reply.header.header, named)
+            case "get_block_path":
+                tip = self.header(each, reply.block_path.tip, each.height)
+                block = decode(BlockPath.read, reply.block_path.path).under(tip)
+                require(block.height == call.get_block_path.block, "another block")
             case "get_account":
                 tip = self.header(each, reply.account.tip, each.height)
                 proved_account(tip, call.get_account.account, reply.account.proof)
@@ -149,12 +161,15 @@ class Answers:
                 positions = [note.position for note in notes]
                 require(positions == list(call.get_note_paths.positions), "other notes")
                 for note in notes:
-                    held = self.chain.mailboxes[note.output.tag].get(note.position)
+                    held = self.chain.mailboxes[note.output.mailbox].get(note.position)
                     require(held == note.output, "another tag or other sealed bytes")
             case "get_notes":
                 self.check_mailbox(each, call.get_notes, reply.notes)
             case "get_transactions":
-                self.check_transactions(each, call.get_transactions, reply.transactions)
+                try:
+                    self.check_transactions(each, call.get_transactions, reply.transactions)
+                except Invalid as error:
+                    self.findings.add(Check.HISTORY, f"{each}: {error}")
 
     def check_mailbox(
         self, each: Decoded, asked: api.GetNotesRequest, answer: api.NotesResponse
@@ -179,15 +194,19 @@ class Answers:
         history = [
             done
             for done in self.chain.accounts[asked.account]
-            if done.height <= asked.block and done.statement.nonce >= asked.from_nonce
+            if done.height <= asked.block and done.intent.nonce >= asked.from_nonce
         ]
-        shown = [Statement.decode(found.statement) for found in answer.transactions]
+        shown = [Intent.decode(found.intent) for found in answer.transactions]
         held = history[max(len(history) - len(shown), 0) :]
-        require(shown == [done.statement for done in held], "not the account's transactions")
+        require(shown == [done.intent for done in held], "not the account's transactions")
         require(len(shown) >= sum(done.height == asked.block for done in history), "one is missing")
+        if held and self.chain.headers[held[0].height].version > 1:
+            before = self.chain.accounts[asked.account][: held[0].intent.nonce - 1]
+            named = answer.earlier_block if answer.HasField("earlier_block") else None
+            require(named == (before[-1].height if before else None), "a false earlier block")
         for done, found in zip(held, answer.transactions, strict=True):
             self.check_receipt(each, done.id, found.receipt)
-            if outputs := done.statement.outputs:
+            if outputs := done.intent.outputs:
                 path = decode(NotePath.read, found.first_note)
                 position = path.position(self.chain.headers[done.height], outputs[0].commitment)
                 require(position == done.first_position, "the path of another note")
@@ -205,43 +224,53 @@ class Answers:
             self.findings.add(Check.RECEIPT, f"{each}: {transaction.hex()}: {error}")
 
     def check_outcome(self, each: Decoded, answer: api.OutcomeResponse) -> None:
-        transaction = transaction_id(self.genesis.network, each.statement)
+        transaction = intent_id(self.genesis.network, each.intent)
         outcome, done = answer.WhichOneof("outcome"), self.chain.committed.get(transaction)
         if outcome == "committed":
             self.seen["committed"] += 1
             self.check_receipt(each, transaction, answer.committed)
             return
         reason = api.Never.Reason.Name(answer.never.reason)
-        said = f"never {reason}" if outcome == "never" else "pending"
+        said = f"never {reason}" if outcome == "never" else str(outcome)
         self.seen[said] += 1
         evidence = f"{each}: {transaction.hex()}: {said}"
+        if self.chain.headers[answer.height].version > 1:
+            try:
+                self.header(each, answer.tip, answer.height)
+            except Invalid as error:
+                self.findings.add(Check.READ_IS_TRUE, f"{evidence}: {error}")
         if done and done.height <= answer.height:
             self.findings.add(Check.FIRST_RECEIPT, f"{evidence}, but it is in block {done.height}")
             if outcome != "never":
                 return
-        reasons = self.reasons_never(Statement.decode(each.statement), answer.height)
+        reasons = self.reasons_never(Intent.decode(each.intent), answer.height)
         if outcome != "never":
-            if reasons:
+            if reasons and outcome == "pending":
                 self.findings.add(Check.PENDING_IS_TRUE, f"{evidence}, despite {reasons}")
         elif done or (reason, answer.never.nullifier) not in reasons:
             self.findings.add(Check.NEVER_IS_TRUE, f"{evidence}; true: {reasons}; in chain: {done}")
 
-    def reasons_never(self, statement: Statement, height: int) -> list[tuple[str, bytes]]:
+    def reasons_never(self, intent: Intent, height: int) -> list[tuple[str, bytes]]:
         """Every reason that holds at `height`, each with the nullifier that it names."""
-        history = self.chain.accounts[statement.account]
+        history = self.chain.accounts[intent.account]
         count = bisect_right(history, height, key=lambda done: done.height)
-        last = history[count - 1].statement if count else None
+        last = history[count - 1].intent if count else None
         nonce, commitment = (last.nonce, last.new_commitment) if last else (0, ZERO)
-        reference = statement.reference_height
+        tip, reference = self.chain.headers[height], intent.reference
         holding = {
-            "EXPIRED": height >= statement.expiry(),
-            "NONCE_TAKEN": nonce >= statement.nonce,
-            "WRONG_STATE": nonce + 1 == statement.nonce and commitment != statement.old_commitment,
-            "UNKNOWN_REFERENCE": reference <= height
-            and self.chain.hashes[reference] != statement.reference_hash,
+            "NONCE_TAKEN": nonce >= intent.nonce,
+            "WRONG_STATE": nonce + 1 == intent.nonce and commitment != intent.old_commitment,
         }
+        if reference:
+            upgraded = self.chain.headers[: height + 2][-1].version > 1  # By the next block.
+            holding["EXPIRED"] = upgraded or height >= reference.height + intent.lifetime
+            holding["UNKNOWN_REFERENCE"] = (
+                reference.height <= height and self.chain.hashes[reference.height] != reference.hash
+            )
+        else:
+            holding["EXPIRED"] = self.genesis.clock(tip) >= intent.deadline
         return [(reason, b"") for reason, holds in holding.items() if holds] + [
             ("NOTE_SPENT", nullifier)
-            for nullifier in statement.nullifiers
+            for nullifier in intent.nullifiers
             if self.chain.spent.get(nullifier, height + 1) <= height
         ]

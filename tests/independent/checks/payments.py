@@ -7,8 +7,25 @@ from checks.findings import Check, Findings
 from checks.replay import Chain
 from protocol.encoding import decode
 from protocol.headers import Genesis
-from protocol.transactions import Witness, transaction_id
+from protocol.transactions import Witness, intent_id
 from record import Attempt
+
+
+def check_forgeries(
+    genesis: Genesis,
+    chain: Chain,
+    built: dict[bytes, Attempt],
+    exchanges: list[Decoded],
+    findings: Findings,
+) -> None:
+    """Those that a gateway or the kernel can stop get no further."""
+    plain = {name: each for name, each in built.items() if each.forgery and not each.fools_gateway}
+    for name in plain.keys() & chain.rejected:
+        findings.add(Check.STRANGER_ORDERED, f"{name.hex()}: {plain[name].forgery}")
+    for each in exchanges:
+        accepted = each.asked == "prove" and each.reply.outcome.HasField("accepted")
+        if accepted and (attempt := plain.get(intent_id(genesis.network, each.intent))):
+            findings.add(Check.ACCEPTED_IS_TRUE, f"{each}: {attempt.forgery}")
 
 
 def check_payments(
@@ -18,15 +35,17 @@ def check_payments(
     exchanges: list[Decoded],
     findings: Findings,
 ) -> None:
-    built = {transaction_id(genesis.network, attempt.statement): attempt for attempt in attempts}
+    built = {intent_id(genesis.network, attempt.intent): attempt for attempt in attempts}
     ended = {
-        each.statement
+        each.intent
         for each in exchanges
         if each.reply.outcome.WhichOneof("outcome") in ("committed", "never")
     }
     for transaction, attempt in built.items():
-        if attempt.statement not in ended and not attempt.forgery:
+        if attempt.intent not in ended and not attempt.forgery:
             findings.add(Check.ALL_END, f"{transaction.hex()} ({attempt.scenario})")
+
+    check_forgeries(genesis, chain, built, exchanges, findings)
 
     paid: dict[str, bytes] = {}
     balances: dict[bytes, int] = {}
@@ -42,9 +61,9 @@ def check_payments(
         if (first := paid.setdefault(attempt.payment, transaction)) != transaction:
             findings.add(Check.PAYMENT_ONCE, f"{place} repeats {first.hex()}")
         witness = decode(Witness.read, attempt.witness)
-        balances[done.statement.account] = witness.new.balance
-        minted += done.statement.minted
-        for position, note in enumerate(witness.outputs, done.first_position):
+        balances[done.intent.account] = witness.new.balance
+        minted += done.intent.minted
+        for position, (note, _) in enumerate(witness.outputs, done.first_position):
             if note.nullifier(position, genesis.era_size) not in chain.spent:
                 findings.add(Check.ALL_CLAIMED, f"the note at {position}, of {place}")
                 unclaimed += note.amount

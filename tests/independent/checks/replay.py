@@ -10,22 +10,24 @@ from tally.v1 import public_pb2 as api
 from checks.findings import Check, Findings
 from checks.state_roots import ACCOUNT_TREE, Changes, StateRoots
 from protocol.encoding import ZERO, Invalid, decode, named_hash, uint
-from protocol.headers import Header, SignedHeader
-from protocol.proofs import Batch, decode_entry
-from protocol.transactions import MAX_LIFETIME, Output, Statement
+from protocol.headers import Header, Reference, SignedHeader
+from protocol.proofs import RESTORED, REVOKE, UPGRADE, Batch, Directive, decode_entry
+from protocol.transactions import MAX_LIFETIME, Intent, Output
 from protocol.trees import GrowingList, list_root
 from record import Setting, block_digest
 
 ACCOUNT_VALUE = struct.Struct("<32sQQ")
 UNOPENED = ACCOUNT_VALUE.pack(ZERO, 0, 0)
 IGNORED_FALL_MS = 60_000
-"""A seal up to this much before the parent's time leaves the time as it was."""
+"""A close up to this much before the parent's time leaves the time as it was."""
+LONGEST_STRETCH = 8
+FIELD_CHECKS = {"supply": Check.VALUE, "version": Check.VERSION, "clock_ms": Check.CHAIN_CLOCK}
 
 
 @dataclass(frozen=True)
 class Committed:
     id: bytes
-    statement: Statement
+    intent: Intent
     height: int
     index: int
     first_position: int
@@ -40,6 +42,7 @@ class Chain:
     digests: list[bytes] = field(default_factory=list)
     spent: dict[bytes, int] = field(default_factory=dict)
     committed: dict[bytes, Committed] = field(default_factory=dict)
+    rejected: set[bytes] = field(default_factory=set)
     accounts: defaultdict[bytes, list[Committed]] = field(default_factory=lambda: defaultdict(list))
     mailboxes: defaultdict[bytes, dict[int, Output]] = field(
         default_factory=lambda: defaultdict(dict)
@@ -53,6 +56,8 @@ class Chain:
 class OpenBlock:
     height: int
     first_position: int
+    version: int
+    clock_ms: int
     ids: list[bytes] = field(default_factory=list)
     notes: list[bytes] = field(default_factory=list)
     entries: list[bytes] = field(default_factory=list)
@@ -72,6 +77,8 @@ class Replay:
         self.revoked: set[bytes] = set()
         self.rejected: Counter[str] = Counter()
         self.in_last_block = 0
+        self.upgrades = [(self.genesis.header.version, 0)]
+        self.restored_ms = 0
         self.accounts = {
             funded[at : at + 32]: ACCOUNT_VALUE.pack(funded[at + 32 : at + 64], 0, 0)
             for at in range(0, len(funded), 64)
@@ -80,7 +87,9 @@ class Replay:
     def add_block(self, served: api.GetBlockResponse) -> tuple[Header, Changes]:
         signed = decode(SignedHeader.read, served.header)
         header, headers = signed.header, self.chain.headers
-        block = OpenBlock(len(headers), headers[-1].end_position() if headers else 0)
+        version = max(version for version, height in self.upgrades if height <= len(headers))
+        first_position = headers[-1].end_position() if headers else 0
+        block = OpenBlock(len(headers), first_position, version, header.clock_ms)
         try:
             signed.committed(self.genesis)
         except Invalid as error:
@@ -96,7 +105,7 @@ class Replay:
         expected = self.expected_header(block, header) if headers else self.genesis.header
         for name, stated, computed in zip(Header._fields, header, expected, strict=True):
             if stated != computed:
-                check = Check.VALUE if name == "supply" else Check.HEADER_FIELDS
+                check = FIELD_CHECKS.get(name, Check.HEADER_FIELDS)
                 self.findings.add(check, f"{name} of block {block.height}")
         headers.append(header)
         self.chain.hashes.append(header.hash())
@@ -108,8 +117,15 @@ class Replay:
         """All but the two sparse roots, which StateRoots recomputes."""
         parent_time = self.chain.headers[-1].time_ms
         fell_slightly = 0 < parent_time - stated.time_ms <= IGNORED_FALL_MS
+        if stated.version > 1:
+            shortest = self.genesis.shortest_interval_ms
+            stated = stated._replace(
+                clock_ms=max(stated.clock_ms, self.genesis.clock(self.chain.headers[-1]) + 1),
+                interval_ms=min(max(stated.interval_ms, shortest), LONGEST_STRETCH * shortest),
+                restored_ms=self.restored_ms,
+            )
         return stated._replace(
-            version=1,
+            version=block.version,
             network=self.genesis.network,
             parent=self.chain.hashes[-1],
             height=block.height,
@@ -130,73 +146,97 @@ class Replay:
         if not entry.proof_holds:
             self.findings.add(Check.ENTRY_PROOF, f"block {block.height}: the proof fails")
         if not isinstance(entry, Batch):
-            if entry.revokes:
-                self.revoked.add(entry.revokes)
+            self.obey(block, entry)
             return
         verdicts = int.from_bytes(served.accepted, "little")
-        for index, (transaction, encoded, prover) in enumerate(entry.transactions):
-            statement = Statement.decode(encoded)
-            broken = self.broken_rules(block, statement, prover, entry.gateway)
+        for index, (transaction, encoded, prover, reference) in enumerate(entry.transactions):
+            intent = Intent.decode(encoded)
+            broken = self.broken_rules(block, intent, reference, prover, entry.gateway)
             if verdicts >> index & 1:
                 for check in broken:
                     self.findings.add(check, f"{transaction.hex()} in block {block.height}")
-                self.accept(block, transaction, statement)
-            elif broken:
+                self.accept(block, transaction, intent)
+                self.in_last_block += bool(
+                    reference and block.height - reference.height == MAX_LIFETIME
+                )
+                continue
+            if intent.account in self.setting.accounts:
+                self.chain.rejected.add(transaction)
+            if broken:
                 self.rejected[broken[0].name] += 1
             else:
                 self.findings.add(Check.FIRST_WINS, f"{transaction.hex()} in block {block.height}")
 
+    def obey(self, block: OpenBlock, directive: Directive) -> None:
+        if directive.kind == REVOKE:
+            self.revoked.add(directive.body)
+        elif directive.kind == RESTORED:
+            self.restored_ms = max(self.restored_ms, int.from_bytes(directive.body, "little"))
+        elif directive.kind == UPGRADE:
+            version, height = struct.unpack("<BQ", directive.body)
+            if height > block.height:
+                self.upgrades.append((version, height))
+
     def broken_rules(
-        self, block: OpenBlock, statement: Statement, prover: bytes, gateway: bytes
+        self,
+        block: OpenBlock,
+        intent: Intent,
+        reference: Reference | None,
+        prover: bytes,
+        gateway: bytes,
     ) -> list[Check]:
         broken = []
-        reference = statement.reference_height
-        if not reference < block.height <= reference + min(statement.lifetime, MAX_LIFETIME):
+        if intent.version != block.version:
+            broken.append(Check.VERSION)
+        elif block.version > 1 and block.clock_ms > intent.deadline:
+            broken.append(Check.PAST_DEADLINE)
+        reference = intent.reference or reference
+        lifetime = min(intent.lifetime, MAX_LIFETIME)
+        if not reference or not 0 < block.height - reference.height <= lifetime:
             broken.append(Check.NOT_LATE)
-        elif self.chain.hashes[reference] != statement.reference_hash:
+        elif self.chain.hashes[reference.height] != reference.hash:
             broken.append(Check.LEDGER_RULES)
         if prover in self.revoked or gateway in self.revoked:
             broken.append(Check.LEDGER_RULES)
-        if statement.version != 1 or statement.network_prefix != self.genesis.network[:4]:
+        if intent.network_prefix != self.genesis.network[:4]:
             broken.append(Check.LEDGER_RULES)
-        commitment, nonce, _ = ACCOUNT_VALUE.unpack(self.accounts.get(statement.account, UNOPENED))
-        if statement.nonce != nonce + 1 or statement.old_commitment != commitment:
+        commitment, nonce, _ = ACCOUNT_VALUE.unpack(self.accounts.get(intent.account, UNOPENED))
+        if intent.nonce != nonce + 1 or intent.old_commitment != commitment:
             broken.append(Check.ACCOUNT_CHAIN)
-        if nullifiers := statement.nullifiers:
+        if nullifiers := intent.nullifiers:
             repeats = len(set(nullifiers)) < len(nullifiers)
             if repeats or not self.chain.spent.keys().isdisjoint(nullifiers):
                 broken.append(Check.SPENT_ONCE)
             if max(map(era_of, nullifiers)) > block.first_position // self.genesis.era_size:
                 broken.append(Check.LEDGER_RULES)
-        if statement.minted and not (
-            statement.account == self.genesis.issuer_account
-            and 0 <= self.supply + statement.minted < 1 << 64
+        if intent.minted and not (
+            intent.account == self.genesis.issuer_account
+            and 0 <= self.supply + intent.minted < 1 << 64
         ):
             broken.append(Check.VALUE)
         return broken
 
-    def accept(self, block: OpenBlock, transaction: bytes, statement: Statement) -> None:
+    def accept(self, block: OpenBlock, transaction: bytes, intent: Intent) -> None:
         chain, height = self.chain, block.height
-        if statement.account in self.setting.accounts:
+        if intent.account in self.setting.accounts:
             if transaction in chain.committed:
                 self.findings.add(Check.TRANSACTION_ONCE, f"{transaction.hex()} in block {height}")
             position = block.first_position + len(block.notes)
-            committed = Committed(transaction, statement, height, len(block.ids), position)
+            committed = Committed(transaction, intent, height, len(block.ids), position)
             chain.committed.setdefault(transaction, committed)
-            chain.accounts[statement.account].append(committed)
-        value = ACCOUNT_VALUE.pack(statement.new_commitment, statement.nonce, height)
-        self.accounts[statement.account] = value
-        block.changes[ACCOUNT_TREE].append(statement.account + value)
-        for nullifier in statement.nullifiers:
+            chain.accounts[intent.account].append(committed)
+        value = ACCOUNT_VALUE.pack(intent.new_commitment, intent.nonce, height)
+        self.accounts[intent.account] = value
+        block.changes[ACCOUNT_TREE].append(intent.account + value)
+        for nullifier in intent.nullifiers:
             chain.spent[nullifier] = height
             block.changes[era_of(nullifier)].append(nullifier[4:] + uint(height, 8))
-        for output in statement.outputs:
-            if output.tag in self.setting.tags:
-                chain.mailboxes[output.tag][block.first_position + len(block.notes)] = output
+        for output in intent.outputs:
+            if output.mailbox in self.setting.mailboxes:
+                chain.mailboxes[output.mailbox][block.first_position + len(block.notes)] = output
             block.notes.append(output.commitment)
         block.ids.append(transaction)
-        self.supply += statement.minted
-        self.in_last_block += height == statement.reference_height + MAX_LIFETIME
+        self.supply += intent.minted
 
 
 def era_of(nullifier: bytes) -> int:
@@ -220,6 +260,8 @@ def replay(
     chain = replayed.chain
     findings.figures["chain"] = {
         "blocks": len(chain.headers),
+        "version_1_blocks": sum(header.version == 1 for header in chain.headers),
+        "longest_interval_ms": max(header.interval_ms for header in chain.headers),
         "transactions": sum(header.transaction_count for header in chain.headers),
         "accounts": len(replayed.accounts),
         "nullifiers": len(chain.spent),

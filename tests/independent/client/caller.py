@@ -6,7 +6,9 @@ import time
 
 from tally.v1 import public_pb2 as api
 
-from client.servers import Network, Server
+from client.phone import fits_datagram, send_datagram
+from client.servers import Gateway, Network, Server
+from protocol.datagrams import Request
 from protocol.headers import Header, committed_header
 from record import Exchange, Recorder
 
@@ -28,19 +30,54 @@ class Caller:
         seconds: float = READ_SECONDS,
         honest: bool = True,
         forgetful: bool = False,
+        way: str = "",
     ) -> api.Reply:
-        """Makes the call once, by default on a random gateway, as a unary call or on a session."""
+        """Makes the call once, by default on a random gateway and by a random way in."""
         server = server or self.rng.choice(self.network.gateways)
         call = api.Call.FromString(call.SerializeToString())
         getattr(call, str(call.WhichOneof("body"))).min_height = 0 if forgetful else self.height
-        sent = time.monotonic()
-        if server in self.network.gateways and self.rng.random() < 0.5:
-            reply, status = await server.streamed(call, seconds), ""
-        else:
+        if not isinstance(server, Gateway) or self.network.version == 1:
+            sent = time.monotonic()
             reply, status = await server.unary(call, seconds)
+            return self._note(server, sent, call, reply, status, honest, "unary")
+        datagram = ["datagram"] if server.datagram_key and fits_datagram(call) else []
+        way = way or self.rng.choice(["unary", "gRPC session", "TLS session", *datagram])
+        sent, status = time.monotonic(), ""
+        if way == "datagram":
+            request = Request(server.datagram_key, call, packets=self.rng.choice([0, 1, 1, 1, 4]))
+            return await self.ask_by_datagram(server, request, seconds, honest=honest)
+        if way == "unary":
+            reply, status = await server.unary(call, seconds)
+        else:
+            reply = await server.streamed(call, seconds, over_grpc=way == "gRPC session")
+        return self._note(server, sent, call, reply, status, honest, way)
+
+    async def ask_by_datagram(
+        self,
+        gateway: Gateway,
+        request: Request,
+        seconds: float,
+        *,
+        honest: bool = True,
+        way: str = "datagram",
+    ) -> api.Reply:
+        sent = time.monotonic()
+        reply = await send_datagram(gateway, request, seconds, self.recorder)
+        return self._note(gateway, sent, request.call, reply, "", honest, way)
+
+    def _note(
+        self,
+        server: Server,
+        sent: float,
+        call: api.Call,
+        reply: api.Reply,
+        status: str,
+        honest: bool,
+        way: str,
+    ) -> api.Reply:
         asked, answered = call.SerializeToString(), reply.SerializeToString()
         self.recorder.add(
-            Exchange(server.name, sent, time.monotonic(), asked, answered, status, honest)
+            Exchange(server.name, sent, time.monotonic(), asked, answered, status, honest, way)
         )
         if (kind := reply.WhichOneof("body")) not in (None, "refusal"):
             self.height = max(self.height, getattr(reply, str(kind)).height)
@@ -59,4 +96,6 @@ class Caller:
 
     async def header(self, block: int | None = None) -> Header:
         reply = await self.insist(api.Call(get_header=api.GetHeaderRequest(block=block)))
-        return committed_header(self.network.genesis, reply.header.header)
+        header = committed_header(self.network.genesis, reply.header.header)
+        self.network.version = max(self.network.version, header.version)
+        return header

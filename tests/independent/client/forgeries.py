@@ -6,51 +6,67 @@ from dataclasses import replace
 
 from tally.v1 import public_pb2 as api
 
-from client.household import Household, pool_job, submission
+from client.household import Household, own_proof, pool_job, submission
 from client.scenarios import payment, some
 from client.wallet import Plan, Transaction, Wallet
 from protocol.crypto import Signer
 from protocol.encoding import uint
 from protocol.proofs import DEVICE_GRANT, GATEWAY_GRANT, PROVER_GRANT, Prover, revocation
-from protocol.transactions import MAX_LIFETIME, Statement
+from protocol.transactions import Intent, Reclaim, transaction_id
 
 
-async def send_forged(home: Household, forged: Transaction, call: api.Call, what: str) -> None:
-    home.save(forged, what)
-    await home.caller.ask(call, honest=False)
+async def send_forged(
+    home: Household, forged: Transaction, call: api.Call, what: str, *, fools_gateway: bool = False
+) -> None:
+    home.save(forged, what, fools_gateway=fools_gateway)
+    await home.caller.ask(call, seconds=1.5, honest=False)
 
 
 def with_random_end(data: bytes) -> bytes:
     return data[:-16] + os.urandom(16)
 
 
-async def alter_statement(home: Household, payer: Wallet, payee: Wallet) -> None:
+async def alter_intent(home: Household, payer: Wallet, payee: Wallet) -> None:
     """A copy with one field changed goes just ahead, under the original's proof or signature."""
-    honest = home.save(await home.build(payment(home, payer, payee, "altered statement")))
-    was, output = honest.statement, honest.statement.outputs[0]
-    changes: dict[str, Statement] = {
+    honest = home.save(await home.build(payment(home, payer, payee, "altered intent")))
+    was, output = honest.intent, honest.intent.outputs[0]
+    changes: dict[str, Intent] = {
         "network": was._replace(network_prefix=os.urandom(4)),
         "new commitment": was._replace(new_commitment=os.urandom(32)),
-        "lifetime": was._replace(lifetime=was.lifetime - 1),
+        "deadline": was._replace(deadline=was.deadline + 1),
         "nullifiers": was._replace(nullifiers=[uint(0, 4) + os.urandom(32)]),
         "output": was._replace(outputs=[output._replace(commitment=os.urandom(32))]),
-        "tag": was._replace(outputs=[output._replace(tag=os.urandom(8))]),
+        "mailbox": was._replace(outputs=[output._replace(mailbox=os.urandom(8))]),
         "sealed note": was._replace(outputs=[output._replace(sealed=os.urandom(99))]),
         "record": was._replace(record=os.urandom(64)),
     }
-    what, statement = home.rng.choice(list(changes.items()))
-    forged = replace(honest, statement=statement)
-    call = home.rng.choice([submission(forged, home.own_proof(honest)), pool_job(forged)])
+    what, intent = home.rng.choice(list(changes.items()))
+    forged = replace(honest, intent=intent)
+    reference = await home.reference()
+    proved = submission(forged, reference, own_proof(honest, reference))
+    call = home.rng.choice([proved, pool_job(forged)])
     await asyncio.gather(send_forged(home, forged, call, f"altered {what}"), home.settle(honest))
 
 
 async def shadow(home: Household, payer: Wallet, payee: Wallet) -> None:
-    """The honest statement goes just ahead, with a bad proof and with a bad witness."""
+    """The honest intent goes just ahead, with a bad proof and with a bad witness."""
     honest = home.save(await home.build(payment(home, payer, payee, "shadowed")))
     unsigned = replace(honest, witness=replace(honest.witness, signature=os.urandom(64)))
-    copies = [submission(honest, with_random_end(home.own_proof(honest))), pool_job(unsigned)]
+    reference = await home.reference()
+    bad_proof = with_random_end(own_proof(honest, reference))
+    copies = [submission(honest, reference, bad_proof), pool_job(unsigned)]
     sending = [home.caller.ask(copy, honest=False) for copy in copies]
     await asyncio.gather(*sending, home.settle(honest))
+
+
+async def crowd_the_nonce(home: Household, payer: Wallet, payee: Wallet) -> None:
+    """A stranger's jobs name the account's real state and next nonce, just ahead of the owner's."""
+    sending = []
+    for _ in range(4):
+        job = await home.build(payment(home, payer, payee, "stranger's job"))
+        job = replace(job, witness=replace(job.witness, signature=Signer().sign(job.id)))
+        sending.append(send_forged(home, job, pool_job(job), "a stranger's signature"))
+    await asyncio.gather(*sending, home.carry_out(payment(home, payer, payee, "crowded")))
 
 
 async def prove_without_right(home: Household, payer: Wallet, payee: Wallet) -> None:
@@ -61,23 +77,25 @@ async def prove_without_right(home: Household, payer: Wallet, payee: Wallet) -> 
         "a gateway's key": Prover(genesis, authority, GATEWAY_GRANT, Signer()),
         "another account's device": payee.device,
     }
-    timer = genesis.allow_timer_proofs
-    proofs = {what: prover.prove(forged.id, timer=timer) for what, prover in provers.items()}
-    proofs["a false signature"] = with_random_end(home.own_proof(forged))
-    if not timer:
-        proofs["a timer"] = payer.device.prove(forged.id, timer=True)
+    reference, first = await home.reference(), genesis.header.reference()
+    proofs = {what: own_proof(forged, reference, prover) for what, prover in provers.items()}
+    proofs["a false signature"] = with_random_end(own_proof(forged, reference))
+    proofs["another reference's proof"] = own_proof(forged, first)
+    if not genesis.allow_timer_proofs:
+        proofs["a timer"] = payer.device.prove(transaction_id(forged.id, reference), timer=True)
     what, proof = home.rng.choice(list(proofs.items()))
-    await send_forged(home, forged, submission(forged, proof), f"proved by {what}")
+    await send_forged(home, forged, submission(forged, reference, proof), f"proved by {what}")
 
 
 async def prove_with_revoked_key(home: Household, payer: Wallet, payee: Wallet) -> None:
     network = home.caller.network
     device = Prover(home.genesis, network.authority, DEVICE_GRANT + payer.account, Signer())
     forged = await home.build(payment(home, payer, payee, "revoked key"))
-    proof = device.prove(forged.id, timer=home.genesis.allow_timer_proofs)
+    reference = await home.reference()
+    call = submission(forged, reference, own_proof(forged, reference, device))
     for replica in network.replicas:
         if await replica.order(revocation(home.genesis, network.authority, device.key.public)):
-            await send_forged(home, forged, submission(forged, proof), "proved by a revoked key")
+            await send_forged(home, forged, call, "proved by a revoked key", fools_gateway=True)
             return
 
 
@@ -88,8 +106,12 @@ async def cheat_the_kernel(home: Household, payer: Wallet, payee: Wallet) -> Non
     plans = {
         "a note of nothing": replace(plan, pays=[(note._replace(amount=0), address)]),
         "a long memo": replace(plan, pays=[(note._replace(memo="x" * 141), address)]),
+        "a note in another's mailbox": replace(plan, pays=[(note, payer.address)]),
+        "a reclaim of version 1": replace(
+            plan, pays=[(note._replace(reclaim=Reclaim(payer.account, 0, 1)), address)]
+        ),
         "a note for a third to reclaim": replace(
-            plan, pays=[(note._replace(reclaim=(payee.account, 0)), address)]
+            plan, pays=[(note._replace(reclaim=Reclaim(payee.account, 0)), address)]
         ),
     }
     if payer.account != home.genesis.issuer_account:
@@ -100,14 +122,14 @@ async def cheat_the_kernel(home: Household, payer: Wallet, payee: Wallet) -> Non
     forged = await home.build(plans.get(what, plan))
     if what not in plans:
         richer = forged.witness.new._replace(balance=forged.witness.new.balance + 1)
-        statement = forged.statement._replace(new_commitment=richer.commitment(payer.account))
-        forged = Transaction(plan, statement, replace(forged.witness, new=richer)).signed()
+        intent = forged.intent._replace(new_commitment=richer.commitment(payer.account))
+        forged = Transaction(plan, intent, replace(forged.witness, new=richer)).signed()
     await send_forged(home, forged, pool_job(forged), what)
 
 
 async def reclaim_early(home: Household, payer: Wallet, payee: Wallet) -> None:
     note, address = home.note_for(payee)
-    note = note._replace(reclaim=(payer.account, 1 << 40))
+    note = note._replace(reclaim=Reclaim(payer.account, 1 << 40))
     await home.carry_out(Plan(payer, "pay", pays=[(note, address)]))
     await home.read_mailbox(payee)
     if locked := {at: found for at, found in payee.unclaimed.items() if found == note}:
@@ -116,35 +138,42 @@ async def reclaim_early(home: Household, payer: Wallet, payee: Wallet) -> None:
 
 
 async def cheat_the_ledger(home: Household, payer: Wallet, payee: Wallet) -> None:
-    """A certified device proves a statement that only the ledger's own rules can stop."""
-    base = await home.build(payment(home, payer, payee, "bad statement"))
-    was = base.statement
-    changes: dict[str, Statement] = {
+    """A certified device proves a transaction that breaks one of the ledger's own rules."""
+    base = await home.build(payment(home, payer, payee, "bad intent"))
+    was, reference = base.intent, await home.reference()
+    off_the_state = {
         "a wrong old commitment": was._replace(old_commitment=os.urandom(32)),
         "a skipped nonce": was._replace(nonce=was.nonce + 1),
-        "an unknown reference": was._replace(reference_hash=os.urandom(32)),
+    }
+    changes: dict[str, Intent] = {
+        **off_the_state,
+        "an unknown reference": was,
         "an era to come": was._replace(nullifiers=[uint(10**6, 4) + os.urandom(32)]),
+        "version 1": was._replace(version=1, reference=reference),
     }
     if payer.account != home.genesis.issuer_account:
         changes["a stranger's own mint"] = was._replace(minted=5)
-    what, statement = home.rng.choice(list(changes.items()))
-    forged = replace(base, statement=statement)
-    await send_forged(home, forged, submission(forged, home.own_proof(forged)), what)
+    what, intent = home.rng.choice(list(changes.items()))
+    if intent is was:
+        reference = reference._replace(hash=os.urandom(32))
+    forged = replace(base, intent=intent)
+    call = submission(forged, reference)
+    await send_forged(home, forged, call, what, fools_gateway=what not in off_the_state)
 
 
 async def break_the_form(home: Household, payer: Wallet, payee: Wallet) -> None:
-    """A certified device proves a statement that the protocol's table of fields rules out."""
+    """A certified device proves an intent that the protocol's table of fields rules out."""
     base = await home.build(payment(home, payer, payee, "malformed"))
-    was, output = base.statement, base.statement.outputs[0]
-    changes: dict[str, Statement] = {
-        "an unknown version": was._replace(version=2),
-        "too long a lifetime": was._replace(lifetime=MAX_LIFETIME + 1),
+    was, output = base.intent, base.intent.outputs[0]
+    changes: dict[str, Intent] = {
+        "an unknown version": was._replace(version=3),
+        "too long a record": was._replace(record=bytes(256 + 320 + 1)),
         "one nullifier twice": was._replace(nullifiers=[uint(0, 4) + os.urandom(32)] * 2),
         "too long a sealed note": was._replace(outputs=[output._replace(sealed=bytes(513))]),
     }
-    what, statement = home.rng.choice(list(changes.items()))
-    forged = replace(base, statement=statement)
+    what, intent = home.rng.choice(list(changes.items()))
+    forged = replace(base, intent=intent)
     home.save(forged, what)
     # It is no transaction, so it has no outcome to wait for.
     del home.undecided[forged.id]
-    await home.caller.ask(submission(forged, home.own_proof(forged)), honest=False)
+    await home.caller.ask(submission(forged, await home.reference()), honest=False)

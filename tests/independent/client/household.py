@@ -8,28 +8,45 @@ from tally.v1 import public_pb2 as api
 from client.caller import Caller
 from client.wallet import Plan, Transaction, Wallet, build
 from protocol.encoding import decode
-from protocol.headers import Receipt
+from protocol.headers import Receipt, Reference
 from protocol.pages import Page, proved_page
-from protocol.transactions import AccountState, Address, Note
+from protocol.proofs import Prover
+from protocol.transactions import AccountState, Address, Note, transaction_id
 from record import Attempt
 
 MOST_OPEN_ATTEMPTS = 3
 
 
-def submission(transaction: Transaction, proof: bytes) -> api.Call:
-    return api.Call(submit=api.SubmitRequest(statement=transaction.statement.encode(), proof=proof))
+def own_proof(transaction: Transaction, reference: Reference, by: Prover | None = None) -> bytes:
+    """In version 1 the intent holds its reference, and the proof binds the intent's id."""
+    wallet, name = transaction.plan.wallet, transaction.id
+    bound = name if transaction.intent.reference else transaction_id(name, reference)
+    return (by or wallet.device).prove(bound, timer=wallet.genesis.allow_timer_proofs)
+
+
+def submission(transaction: Transaction, reference: Reference, proof: bytes = b"") -> api.Call:
+    request = api.SubmitRequest(
+        intent=transaction.intent.encode(),
+        proof=proof or own_proof(transaction, reference),
+        reference=b"" if transaction.intent.reference else reference.encode(),
+    )
+    return api.Call(submit=request)
 
 
 def pool_job(transaction: Transaction, ticket: bytes = b"") -> api.Call:
-    sealed = transaction.witness.sealed_to(transaction.plan.wallet.genesis.pool, transaction.id)
-    statement = transaction.statement.encode()
-    return api.Call(
-        prove=api.ProveRequest(statement=statement, sealed_witness=sealed, ticket=ticket)
+    witness = transaction.witness
+    request = api.ProveRequest(
+        intent=transaction.intent.encode(),
+        sealed_witness=witness.sealed_to(transaction.plan.wallet.genesis.pool, transaction.id),
+        ticket=ticket,
+        anchor_height=witness.anchor.height if witness.anchor else None,
     )
+    return api.Call(prove=request)
 
 
-def status_poll(transaction: Transaction) -> api.Call:
-    return api.Call(get_outcome=api.GetOutcomeRequest(statement=transaction.statement.encode()))
+def status_poll(transaction: Transaction, wait_ms: int = 0) -> api.Call:
+    request = api.GetOutcomeRequest(intent=transaction.intent.encode(), wait_ms=wait_ms)
+    return api.Call(get_outcome=request)
 
 
 def is_final(reply: api.Reply) -> bool:
@@ -52,19 +69,21 @@ class Household:
         return note, payee.address
 
     async def read_mailbox(self, wallet: Wallet) -> None:
-        limit, more = self.rng.choice([0, 1, 3]), True
-        while more:
-            request = api.GetNotesRequest(
-                tag=wallet.address.tag,
-                from_position=wallet.next_position,
-                limit=limit,
-                wait_ms=self.rng.choice([0, 0, 300]),
-            )
-            answer = (await self.caller.insist(api.Call(get_notes=request))).notes
-            for found in proved_page(self.genesis, answer).notes:
-                note = Note.unseal(wallet.account, wallet.sealing, found.output)
-                wallet.unclaimed[found.position] = note
-            wallet.next_position, more = answer.next_position, answer.more
+        for mailbox in wallet.next_positions:
+            limit, more = self.rng.choice([0, 1, 3]), True
+            while more:
+                request = api.GetNotesRequest(
+                    tag=mailbox,
+                    from_position=wallet.next_positions[mailbox],
+                    limit=limit,
+                    wait_ms=self.rng.choice([0, 0, 300]),
+                )
+                answer = (await self.caller.insist(api.Call(get_notes=request))).notes
+                page = proved_page(self.genesis, answer)
+                for found in page.notes:
+                    note = Note.unseal(wallet.account, wallet.sealing, found.output)
+                    wallet.unclaimed[found.position], wallet.found_in[found.position] = note, page
+                wallet.next_positions[mailbox], more = answer.next_position, answer.more
 
     async def build(self, plan: Plan, state: AccountState | None = None) -> Transaction:
         if plan.consumes:
@@ -73,36 +92,41 @@ class Household:
             page = proved_page(self.genesis, reply.notes)
         else:
             page = Page(await self.caller.header(), [], [])
-        return build(plan, state or plan.wallet.state, page)
+        return build(plan, state or plan.wallet.state, page.tip, page)
 
-    def save(self, transaction: Transaction, forgery: str = "") -> Transaction:
-        plan, witness = transaction.plan, transaction.witness.encode()
+    async def reference(self) -> Reference:
+        return (await self.caller.header()).reference()
+
+    def save(
+        self, transaction: Transaction, forgery: str = "", *, fools_gateway: bool = False
+    ) -> Transaction:
+        plan, intent = transaction.plan, transaction.intent.encode()
+        witness = transaction.witness.encode()
         self.caller.recorder.add(
-            Attempt(transaction.statement.encode(), witness, plan.key, plan.scenario, forgery)
+            Attempt(intent, witness, plan.key, plan.scenario, forgery, fools_gateway)
         )
-        if transaction.statement.network_prefix == self.genesis.network[:4]:
+        if transaction.intent.network_prefix == self.genesis.network[:4]:
             self.undecided[transaction.id] = transaction
         if not forgery:
             self.honest.append(transaction)
         return transaction
 
-    def own_proof(self, transaction: Transaction) -> bytes:
-        timer = self.genesis.allow_timer_proofs
-        return transaction.plan.wallet.device.prove(transaction.id, timer=timer)
-
     async def send(self, transaction: Transaction, ticket: bytes = b"") -> api.Reply:
         """By the pool or the device's own proof. Sometimes it hangs up before any answer."""
-        if self.rng.random() < 0.6:
+        if transaction.intent.version > 1 and self.rng.random() < 0.6:
             call = pool_job(transaction, ticket)
         else:
-            call = submission(transaction, self.own_proof(transaction))
+            call = submission(transaction, await self.reference())
         seconds = self.rng.uniform(0.01, 0.5) if self.rng.random() < 0.1 else 4
         return await self.caller.ask(call, seconds=seconds)
 
-    async def settle(self, first: Transaction, *, rebuild: bool = True) -> bool:
+    async def settle(
+        self, first: Transaction, reply: api.Reply | None = None, *, rebuild: bool = True
+    ) -> bool:
         """Resends, polls and rebuilds on the same state until one commits or none ever can."""
         attempts, ticket, conflict = [first], b"", False
-        reply = await self.send(first)
+        if reply is None:
+            reply = await self.send(first)
         while True:
             if is_final(reply):
                 ended = attempts.pop()
@@ -121,7 +145,7 @@ class Household:
             elif not attempts:
                 return False
             if self.rng.random() < 0.3:
-                reply = await self.caller.ask(status_poll(attempts[-1]))
+                reply = await self.caller.ask(status_poll(attempts[-1], self.rng.choice([0, 1000])))
             else:
                 reply = await self.send(attempts[-1], ticket)
 
@@ -130,6 +154,7 @@ class Household:
         for wallet in self.wallets:
             for position in transaction.plan.consumes.keys() & wallet.unclaimed.keys():
                 wallet.spent[position] = wallet.unclaimed.pop(position)
+                del wallet.found_in[position]
 
     async def carry_out(self, plan: Plan) -> bool:
         return await self.settle(self.save(await self.build(plan)))

@@ -9,13 +9,11 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from tally.v1 import public_pb2 as api
-
-from client import forgeries, scenarios
+from client import forgeries, scenarios, watchers
 from client.caller import Caller
 from client.copier import Copier, reread
 from client.household import Household
-from client.servers import Network, Server
+from client.servers import Network
 from client.wallet import Plan, Wallet
 from protocol.crypto import Signer
 from protocol.encoding import Invalid
@@ -35,8 +33,16 @@ WEIGHTS: dict[Scenario, int] = {
     scenarios.send_copies: 2,
     scenarios.resubmit: 4,
     scenarios.pay_near_expiry: 4,
+    scenarios.pay_near_deadline: 4,
+    scenarios.claim_under_old_anchor: 2,
+    scenarios.cancel: 3,
+    scenarios.pay_in_a_chain: 4,
+    scenarios.walk_away: 3,
+    scenarios.replay_datagram: 3,
     scenarios.read_around: 3,
-    forgeries.alter_statement: 2,
+    scenarios.read_history: 2,
+    forgeries.crowd_the_nonce: 1,
+    forgeries.alter_intent: 2,
     forgeries.shadow: 2,
     forgeries.prove_without_right: 2,
     forgeries.prove_with_revoked_key: 1,
@@ -45,8 +51,15 @@ WEIGHTS: dict[Scenario, int] = {
     forgeries.cheat_the_ledger: 2,
     forgeries.break_the_form: 1,
 }
+BEFORE_THE_UPGRADE: list[Scenario] = [
+    scenarios.pay,
+    scenarios.pay_revocably,
+    scenarios.claim,
+    scenarios.rotate_key,
+    scenarios.change_supply,
+]
 OPENING_BALANCE = 10**9
-MOST_HOUSEHOLDS = 512  # One mint funds both wallets of each.
+MOST_HOUSEHOLDS = 480  # One mint funds every wallet.
 
 
 @dataclass(frozen=True)
@@ -58,12 +71,13 @@ class Options:
     seed: int
     patience: float
     """How long the network may take to finish everything, once `seconds` are over."""
-    clocks_wrong: list[list[float]]
 
 
 async def play(home: Household, until: float) -> None:
     for wallet in home.wallets:
         await home.claim_all(wallet)
+    while (await home.caller.header()).version == 1 and time.monotonic() < until:
+        await home.rng.choice(BEFORE_THE_UPGRADE)(home, *home.rng.sample(home.wallets, 2))
     deck = [scenario for scenario, weight in WEIGHTS.items() for _ in range(weight)]
     while time.monotonic() < until:
         home.rng.shuffle(deck)
@@ -74,31 +88,25 @@ async def play(home: Household, until: float) -> None:
     await home.close()
 
 
-async def probe(caller: Caller, server: Server, every: float) -> None:
-    """Asks as a client that has seen nothing, so only the server keeps the answer fresh."""
-    while True:
-        await caller.ask(api.Call(get_header=api.GetHeaderRequest()), server, forgetful=True)
-        await asyncio.sleep(every)
-
-
 class Run:
     def __init__(self, options: Options) -> None:
         self.options = options
         self.network = network = Network(options.network)
         self.rng = random.Random(options.seed)
-        owners = [network.issuer, *(Signer() for _ in range(2 * options.households - 1))]
+        housed = 2 * options.households
+        owners = [network.issuer, *(Signer() for _ in range(housed + len(network.gateways) - 1))]
         self.wallets = [Wallet(network.genesis, network.authority, owner) for owner in owners]
         accounts = {wallet.account for wallet in self.wallets}
-        setting = Setting(network.genesis, accounts, {each.address.tag for each in self.wallets})
+        mailboxes = {mailbox for wallet in self.wallets for mailbox in wallet.next_positions}
+        setting = Setting(network.genesis, accounts, mailboxes, network.nodes)
         self.recorder = Recorder(options.out, setting, network.operator / "funded.bin")
-        now = time.monotonic()
-        spells = [[now + start, now + end] for start, end in options.clocks_wrong]
-        self.recorder.add(Clock(time.time() - now, spells))
+        self.recorder.add(Clock(time.time() - time.monotonic()))
         self.callers: list[Caller] = []
         self.homes = [
             Household(self.caller(), self.wallets[first : first + 2])
-            for first in range(0, len(self.wallets), 2)
+            for first in range(0, housed, 2)
         ]
+        self.pulses = [Household(self.caller(), [wallet]) for wallet in self.wallets[housed:]]
 
     def caller(self) -> Caller:
         self.callers.append(Caller(self.network, self.recorder, random.Random(self.rng.random())))
@@ -123,15 +131,20 @@ class Run:
 
     async def use_network(self) -> None:
         options, network = self.options, self.network
-        probers = [(self.caller(), server, 0.1) for server in network.gateways + network.replicas]
+        probers = [(self.caller(), server, 0.1) for server in network.servers]
         probers += [(self.caller(), server, 2) for server in network.uncertified]
         await asyncio.wait_for(self.fund(), options.patience)
-        probes = [asyncio.create_task(probe(*prober)) for prober in probers]
+        watching = [watchers.probe(*prober) for prober in probers]
+        watching += [watchers.listen(self.caller(), home.wallets[0]) for home in self.homes]
+        tasks = [*map(asyncio.create_task, watching)]
         until, limit = time.monotonic() + options.seconds, options.seconds + options.patience
-        await asyncio.gather(
-            *(self.within(limit, "a household", play(home, until)) for home in self.homes)
-        )
-        for task in probes:
+        paying = [play(home, until) for home in self.homes]
+        paying += [
+            watchers.pulse(home, gateway, until)
+            for home, gateway in zip(self.pulses, network.gateways, strict=True)
+        ]
+        await asyncio.gather(*(self.within(limit, "a household", each) for each in paying))
+        for task in tasks:
             task.cancel()
 
     async def copy_to_the_tip(self, copier: Copier) -> None:

@@ -1,9 +1,9 @@
 """Connections to a network's gateways and replicas."""
 
-import asyncio
 import itertools
 import json
-from collections.abc import AsyncIterator
+import socket
+import ssl
 from pathlib import Path
 from typing import Any
 
@@ -11,6 +11,7 @@ import grpc
 from tally.v1 import public_pb2 as api
 from tally.v1 import replica_pb2
 
+from client.sessions import GrpcSession, Session, TlsSession
 from protocol.crypto import Signer, first_owner
 from protocol.headers import Genesis
 from record import UNCERTIFIED
@@ -20,6 +21,7 @@ REPLY_FIELDS = {
     "get_genesis": "genesis",
     "get_header": "header",
     "get_block": "block",
+    "get_block_path": "block_path",
     "get_account": "account",
     "get_nullifiers": "nullifiers",
     "get_notes": "notes",
@@ -40,48 +42,6 @@ CHANNEL_OPTIONS = [
 ]
 
 
-class Session:
-    """One Session stream. When it breaks, every call on it gets an empty reply."""
-
-    def __init__(self, channel: grpc.aio.Channel) -> None:
-        self._outbox: asyncio.Queue[api.Call | None] = asyncio.Queue()
-        self._waiting: dict[int, asyncio.Future[api.Reply]] = {}
-        self.reader = asyncio.create_task(self._read(channel))
-
-    async def _messages(self) -> AsyncIterator[api.Calls]:
-        while not self.reader.done():
-            calls = [await self._outbox.get()]
-            calls += [self._outbox.get_nowait() for _ in range(self._outbox.qsize())]
-            yield api.Calls(calls=filter(None, calls))
-
-    async def _read(self, channel: grpc.aio.Channel) -> None:
-        method: Any = channel.stream_stream(
-            "/tally.v1.Tally/Session", api.Calls.SerializeToString, api.Replies.FromString
-        )
-        try:
-            async for message in method(self._messages()):
-                for reply in message.replies:
-                    self._answer(reply.id, reply)
-        except grpc.aio.AioRpcError:
-            pass
-        finally:
-            self._outbox.put_nowait(None)  # Wakes the sender, so that it ends too.
-            for call in list(self._waiting):
-                self._answer(call, api.Reply())
-
-    def _answer(self, call: int, reply: api.Reply) -> None:
-        if (waiter := self._waiting.pop(call, None)) and not waiter.done():
-            waiter.set_result(reply)
-
-    async def call(self, call: api.Call, seconds: float) -> api.Reply:
-        waiter = self._waiting[call.id] = asyncio.Future[api.Reply]()
-        self._outbox.put_nowait(call)
-        try:
-            return await asyncio.wait_for(waiter, seconds)
-        except TimeoutError:
-            return api.Reply()
-
-
 class Server:
     def __init__(
         self, name: str, address: str, certified_as: str, credentials: grpc.ChannelCredentials
@@ -89,8 +49,6 @@ class Server:
         self.name = name
         tls_name = ("grpc.ssl_target_name_override", f"{certified_as}.tally.internal")
         self._channel = grpc.aio.secure_channel(address, credentials, [*CHANNEL_OPTIONS, tls_name])
-        self._session: Session | None = None
-        self._ids = itertools.count(1)
 
     async def unary(self, call: api.Call, seconds: float) -> tuple[api.Reply, str]:
         """The answer in the form that a session gives it, and the call's gRPC status."""
@@ -109,12 +67,6 @@ class Server:
         body.MergeFromString(answer)
         return reply, "OK"
 
-    async def streamed(self, call: api.Call, seconds: float) -> api.Reply:
-        if self._session is None or self._session.reader.done():
-            self._session = Session(self._channel)
-        call.id = next(self._ids)
-        return await self._session.call(call, seconds)
-
     async def order(self, entry: bytes) -> bool:
         """Whether a majority is known to have stored the entry."""
         method: Any = self._channel.unary_unary("/tally.v1.Replica/Order")
@@ -126,6 +78,30 @@ class Server:
 
     async def close(self) -> None:
         await self._channel.close()
+
+
+class Gateway(Server):
+    def __init__(self, name: str, address: str, authority: str, datagram_key: bytes) -> None:
+        super().__init__(name, address, "gateway", grpc.ssl_channel_credentials(authority.encode()))
+        host, port = address.rsplit(":", 1)
+        self.address = socket.gethostbyname(host), int(port)
+        self.datagram_key = datagram_key
+        self._tls = ssl.create_default_context(cadata=authority)
+        self._tls.set_alpn_protocols(["tally/2"])
+        self._sessions: dict[bool, Session] = {}
+        self._ids = itertools.count(1)
+
+    async def streamed(self, call: api.Call, seconds: float, *, over_grpc: bool) -> api.Reply:
+        session = self._sessions.get(over_grpc)
+        if session is None or session.ended():
+            session = (
+                GrpcSession(self._channel) if over_grpc else TlsSession(self.address, self._tls)
+            )
+            self._sessions[over_grpc] = session
+        call.id = next(self._ids)
+        reply = await session.call(call, seconds)
+        self.datagram_key = session.datagram_key or self.datagram_key
+        return reply
 
 
 class Network:
@@ -145,13 +121,16 @@ class Network:
             (self.operator / "secrets/tls.key").read_bytes(),
             (self.operator / "cert.pem").read_bytes(),
         )
+        keys = dict(enumerate(public.get("gateway_keys", [])))
         self.gateways = [
-            Server(f"gateway-{index}", address, "gateway", as_anyone)
-            for index, address in enumerate(public["gateways"])
+            Gateway(f"gateway-{at}", address, trusted.decode(), bytes.fromhex(keys.get(at, "")))
+            for at, address in enumerate(public["gateways"])
         ]
+        nodes = json.loads((self.operator / "nodes.json").read_text())
+        self.nodes: list[str] = [node["node"] for node in nodes]
         replicas = {
             node["node"]: f"{node['host']}:{node['port']}"
-            for node in json.loads((self.operator / "nodes.json").read_text())
+            for node in nodes
             if node["node"].startswith("replica-")
         }
         self.replicas = [Server(name, at, name, as_operator) for name, at in replicas.items()]
@@ -159,10 +138,13 @@ class Network:
             Server(name + UNCERTIFIED, at, name, as_anyone) for name, at in replicas.items()
         ]
         """The replicas again, dialled with no certificate."""
+        self.servers: list[Server] = [*self.gateways, *self.replicas]
+        self.version = self.genesis.header.version
+        """The highest that any header has shown."""
 
     def _secret(self, name: str) -> bytes:
         return bytes.fromhex((self.operator / f"secrets/{name}.key").read_text())
 
     async def close(self) -> None:
-        for server in self.gateways + self.replicas + self.uncertified:
+        for server in self.servers + self.uncertified:
             await server.close()

@@ -4,17 +4,16 @@ import os
 from dataclasses import dataclass, field, replace
 
 from protocol.crypto import SealingKey, Signer
-from protocol.headers import Genesis
+from protocol.headers import Genesis, Header
 from protocol.pages import Page
 from protocol.proofs import DEVICE_GRANT, Prover
 from protocol.transactions import (
-    MAX_LIFETIME,
     AccountState,
     Address,
+    Intent,
     Note,
-    Statement,
     Witness,
-    transaction_id,
+    intent_id,
 )
 
 
@@ -29,7 +28,10 @@ class Wallet:
         )
         self.device = Prover(genesis, authority, DEVICE_GRANT + self.account, Signer())
         self.state = AccountState(owner.public, 0, 0, bytes(16))
-        self.next_position = 0
+        old_tag = [self.address.tag] if genesis.header.version == 1 else []
+        self.next_positions = dict.fromkeys([*old_tag, self.address.mailbox()], 0)
+        """For each of its mailboxes."""
+        self.found_in: dict[int, Page] = {}
         self.unclaimed: dict[int, Note] = {}
         self.spent: dict[int, Note] = {}
 
@@ -41,7 +43,7 @@ class Wallet:
 
 @dataclass(frozen=True)
 class Plan:
-    """What a payment is to do, on whichever state and reference block it is built."""
+    """What a payment is to do, on whichever state and at whatever time it is built."""
 
     wallet: Wallet
     scenario: str
@@ -49,48 +51,49 @@ class Plan:
     pays: list[tuple[Note, Address]] = field(default_factory=list)
     minted: int = 0
     new_owner: bytes | None = None
-    lifetime: int = MAX_LIFETIME
+    patience_ms: int = 15_000
     key: str = field(default_factory=lambda: os.urandom(8).hex())
 
 
 @dataclass(frozen=True)
 class Transaction:
     plan: Plan
-    statement: Statement
+    intent: Intent
     witness: Witness
 
     @property
     def id(self) -> bytes:
-        return transaction_id(self.plan.wallet.genesis.network, self.statement.encode())
+        return intent_id(self.plan.wallet.genesis.network, self.intent.encode())
 
     def signed(self) -> "Transaction":
         signature = self.plan.wallet.owners[self.witness.old.owner].sign(self.id)
         return replace(self, witness=replace(self.witness, signature=signature))
 
 
-def build(plan: Plan, old: AccountState, page: Page) -> Transaction:
-    """`page` holds the reference block, and the notes that the plan consumes."""
+def build(plan: Plan, old: AccountState, now: Header, page: Page) -> Transaction:
+    """`page` holds the anchor, and the notes that the plan consumes."""
     genesis, account = plan.wallet.genesis, plan.wallet.account
     gained = sum(note.amount for note in plan.consumes.values()) + plan.minted
     balance = old.balance + gained - sum(note.amount for note, _ in plan.pays)
     new = AccountState(plan.new_owner or old.owner, old.nonce + 1, balance, os.urandom(16))
     inputs = [(plan.consumes[found.position], found) for found in page.notes]
-    statement = Statement(
-        version=1,
+    intent = Intent(
+        version=now.version,
         network_prefix=genesis.network[:4],
         account=account,
         nonce=new.nonce,
         old_commitment=old.commitment(account),
         new_commitment=new.commitment(account),
-        reference_height=page.tip.height,
-        reference_hash=page.tip.hash(),
-        lifetime=plan.lifetime,
+        deadline=max(now.clock_ms + plan.patience_ms, 0) if now.version > 1 else 0,
         minted=plan.minted,
         nullifiers=[note.nullifier(found.position, genesis.era_size) for note, found in inputs],
-        outputs=[note.sealed_to(address) for note, address in plan.pays],
+        outputs=[note.sealed_to(address, now.version) for note, address in plan.pays],
         record=os.urandom(64),
+        reference=None if now.version > 1 else now.reference(),
     )
     paths = [(note, found.path) for note, found in inputs]
-    made = [note for note, _ in plan.pays]
-    witness = Witness(old, new, page.tip, page.blocks, paths, made, signature=b"")
-    return Transaction(plan, statement, witness).signed()
+    made = [(note, address.tag) for note, address in plan.pays]
+    witness = Witness(
+        old, new, page.tip if inputs else None, page.blocks, paths, made, signature=b""
+    )
+    return Transaction(plan, intent, witness).signed()

@@ -25,7 +25,7 @@ class Signer:
 
 
 def first_owner(seed: bytes) -> Signer:
-    """Owner key 0 of a wallet's seed, as docs/wallet.md derives it."""
+    """Owner key 0 of a wallet's seed, as docs/wallet-rules.md derives it."""
 
     def derive(secret: bytes, *parts: bytes) -> bytes:
         sized = b"".join(uint(len(part), 4) + part for part in parts)
@@ -53,14 +53,35 @@ def _expand(suite: bytes, key: bytes, label: bytes, info: bytes, size: int) -> b
     return hmac.digest(key, labelled + b"\1", "sha256")[:size]
 
 
-def _cipher(agreed: bytes, both_keys: bytes, info: bytes) -> tuple[AESGCM, bytes]:
-    extracted = _extract(KEM_SUITE, b"", b"eae_prk", agreed)
-    shared = _expand(KEM_SUITE, extracted, b"shared_secret", both_keys, 32)
-    context = b"\0" + _extract(HPKE_SUITE, b"", b"psk_id_hash", b"")
-    context += _extract(HPKE_SUITE, b"", b"info_hash", info)
-    secret = _extract(HPKE_SUITE, shared, b"secret", b"")
-    key = _expand(HPKE_SUITE, secret, b"key", context, 16)
-    return AESGCM(key), _expand(HPKE_SUITE, secret, b"base_nonce", context, 12)
+class Context:
+    """What both sides derive from one key agreement. It seals one message."""
+
+    def __init__(self, agreed: bytes, encapsulated: bytes, recipient: bytes, info: bytes) -> None:
+        self.encapsulated = encapsulated
+        extracted = _extract(KEM_SUITE, b"", b"eae_prk", agreed)
+        shared = _expand(KEM_SUITE, extracted, b"shared_secret", encapsulated + recipient, 32)
+        context = b"\0" + _extract(HPKE_SUITE, b"", b"psk_id_hash", b"")
+        context += _extract(HPKE_SUITE, b"", b"info_hash", info)
+        secret = _extract(HPKE_SUITE, shared, b"secret", b"")
+        self._key = _expand(HPKE_SUITE, secret, b"key", context, 16)
+        self._nonce = _expand(HPKE_SUITE, secret, b"base_nonce", context, 12)
+        self._exporter = _expand(HPKE_SUITE, secret, b"exp", context, 32)
+
+    def seal(self, associated: bytes, plaintext: bytes) -> bytes:
+        return self.encapsulated + AESGCM(self._key).encrypt(self._nonce, plaintext, associated)
+
+    def unseal(self, associated: bytes, ciphertext: bytes) -> bytes:
+        return decrypt(self._key, self._nonce, associated, ciphertext)
+
+    def export(self, label: bytes, size: int) -> bytes:
+        return _expand(HPKE_SUITE, self._exporter, b"sec", label, size)
+
+
+def decrypt(key: bytes, nonce: bytes, associated: bytes, ciphertext: bytes) -> bytes:
+    try:
+        return AESGCM(key).decrypt(nonce, ciphertext, associated)
+    except InvalidTag as error:
+        raise Invalid("the sealed bytes do not open") from error
 
 
 class SealingKey:
@@ -72,14 +93,10 @@ class SealingKey:
         return self._key.exchange(X25519PublicKey.from_public_bytes(other))
 
     def unseal(self, info: bytes, associated: bytes, sealed: bytes) -> bytes:
-        cipher, nonce = _cipher(self.agree(sealed[:32]), sealed[:32] + self.public, info)
-        try:
-            return cipher.decrypt(nonce, sealed[32:], associated)
-        except InvalidTag as error:
-            raise Invalid("the sealed bytes do not open") from error
+        context = Context(self.agree(sealed[:32]), sealed[:32], self.public, info)
+        return context.unseal(associated, sealed[32:])
 
 
-def seal(recipient: bytes, info: bytes, associated: bytes, plaintext: bytes) -> bytes:
-    ephemeral = SealingKey()
-    cipher, nonce = _cipher(ephemeral.agree(recipient), ephemeral.public + recipient, info)
-    return ephemeral.public + cipher.encrypt(nonce, plaintext, associated)
+def context_for(recipient: bytes, info: bytes, ephemeral_secret: bytes | None = None) -> Context:
+    ephemeral = SealingKey(ephemeral_secret)
+    return Context(ephemeral.agree(recipient), ephemeral.public, recipient, info)

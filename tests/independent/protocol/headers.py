@@ -9,6 +9,16 @@ from protocol.encoding import ZERO, Reader, decode, named_hash, require, sequenc
 from protocol.trees import ACCOUNTS, SPENT, read_sparse_proof, root_by_path
 
 HEADER = struct.Struct("<B32s32sQQQIIQ32s32s32s32s32s32s")
+ADDED_IN_VERSION_2 = struct.Struct("<QIQ")
+REFERENCE = struct.Struct("<Q32s")
+
+
+class Reference(NamedTuple):
+    height: int
+    hash: bytes
+
+    def encode(self) -> bytes:
+        return REFERENCE.pack(*self)
 
 
 class Header(NamedTuple):
@@ -27,13 +37,23 @@ class Header(NamedTuple):
     transaction_root: bytes
     chain_root: bytes
     entries_hash: bytes
+    clock_ms: int = 0
+    interval_ms: int = 0
+    restored_ms: int = 0
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        return cls(*HEADER.unpack(reader.take(HEADER.size)))
+        fields = HEADER.unpack(reader.take(HEADER.size))
+        if fields[0] > 1:
+            fields += ADDED_IN_VERSION_2.unpack(reader.take(ADDED_IN_VERSION_2.size))
+        return cls(*fields)
 
     def encode(self) -> bytes:
-        return HEADER.pack(*self)
+        added = ADDED_IN_VERSION_2.pack(*self[-3:]) if self.version > 1 else b""
+        return HEADER.pack(*self[:-3]) + added
+
+    def reference(self) -> Reference:
+        return Reference(self.height, self.hash())
 
     def hash(self) -> bytes:
         return named_hash("header", self.encode())
@@ -50,6 +70,8 @@ class Genesis:
         self.pool = bytes.fromhex(given["pool"])
         self.replicas = [bytes.fromhex(key) for key in given["replicas"]]
         self.block_interval_ms: int = given["block_interval_ms"]
+        began_old = given["version"] == 1
+        self.shortest_interval_ms = -(-self.block_interval_ms // (2 if began_old else 1))
         self.era_size: int = given["era_size"]
         self.work_rounds: int = given["work_rounds"]
         self.allow_timer_proofs: bool = given["allow_timer_proofs"]
@@ -64,7 +86,7 @@ class Genesis:
         self.network = named_hash("network", parameters)
         self.issuer_account = self.account_of(issuer)
         self.header = Header(
-            version=1,
+            version=given["version"],
             network=self.network,
             parent=named_hash("genesis", parameters + funded),
             height=0,
@@ -79,10 +101,14 @@ class Genesis:
             transaction_root=ZERO,
             chain_root=ZERO,
             entries_hash=named_hash("entries", b""),
+            interval_ms=0 if began_old else self.block_interval_ms,
         )
 
     def account_of(self, first_owner: bytes) -> bytes:
         return named_hash("account id", self.network + first_owner)
+
+    def clock(self, header: Header) -> int:
+        return header.clock_ms if header.version > 1 else header.height * self.block_interval_ms
 
     def era_count(self, header: Header) -> int:
         return header.end_position() // self.era_size + 1
@@ -133,9 +159,9 @@ class Receipt:
     def encode(self) -> bytes:
         return self.block.encode() + uint(self.index, 4) + sequence(self.path)
 
-    def check(self, genesis: Genesis, transaction: bytes) -> Header:
+    def check(self, genesis: Genesis, intent: bytes) -> Header:
         header = self.block.committed(genesis)
-        root = root_by_path(transaction, self.index, header.transaction_count, self.path)
+        root = root_by_path(intent, self.index, header.transaction_count, self.path)
         require(root == header.transaction_root, "the receipt's path misses the root")
         return header
 

@@ -4,12 +4,12 @@ from dataclasses import dataclass
 
 from protocol.crypto import Signer, signed_by
 from protocol.encoding import ZERO, Reader, named_hash, require, uint
-from protocol.headers import Genesis
-from protocol.transactions import transaction_id
+from protocol.headers import Genesis, Reference
+from protocol.transactions import intent_id
 
 PROVER_GRANT, DEVICE_GRANT, GATEWAY_GRANT = b"\0", b"\1", b"\2"
 BATCH, DIRECTIVE = b"\1", b"\2"
-REVOKE = b"\0"
+REVOKE, UPGRADE, RESTORED = b"\0", b"\1", b"\2"
 
 
 def credential_digest(genesis: Genesis, grant: bytes, key: bytes) -> bytes:
@@ -46,7 +46,8 @@ def directive_digest(genesis: Genesis, directive: bytes) -> bytes:
 class Directive:
     digest: bytes
     proof_holds: bool
-    revokes: bytes | None
+    kind: bytes
+    body: bytes
 
 
 @dataclass(frozen=True)
@@ -54,31 +55,35 @@ class Batch:
     digest: bytes
     proof_holds: bool
     gateway: bytes
-    transactions: list[tuple[bytes, bytes, bytes]]
-    """Each one's id, statement and prover key."""
+    transactions: list[tuple[bytes, bytes, bytes, Reference | None]]
+    """Each one's intent id, intent, prover key and, from version 2, reference."""
 
 
 def decode_entry(genesis: Genesis, entry: bytes) -> Batch | Directive:
     if entry[:1] == DIRECTIVE:
         directive = entry[1:-64]
         digest = directive_digest(genesis, directive)
-        revokes = directive[1:] if directive[:1] == REVOKE else None
-        return Directive(digest, signed_by(genesis.authority, digest, entry[-64:]), revokes)
+        holds = signed_by(genesis.authority, digest, entry[-64:])
+        return Directive(digest, holds, directive[:1], directive[1:])
 
     reader = Reader(entry)
-    require(reader.take(2) == BATCH + b"\1", "the entry is no directive or batch of version 1")
-    gateway = reader.take(32)
+    kind, version, gateway = reader.take(1), reader.uint(1), reader.take(32)
+    require(kind == BATCH and version in (1, 2), "the entry is no directive or known batch")
     provers = [reader.take(32) for _ in range(reader.uint(2))]
+    listed = reader.uint(2) if version > 1 else 0
+    references = [Reference(reader.uint(8), reader.take(32)) for _ in range(listed)]
     count = reader.uint(2)
     hashed = [genesis.network, entry[: reader.at]]
     transactions = []
     for _ in range(count):
-        prover = reader.uint(2)
-        require(prover < len(provers), "a statement names no listed key")
-        statement = reader.take(reader.uint(4))
-        transaction = transaction_id(genesis.network, statement)
-        hashed += uint(prover, 2), transaction
-        transactions.append((transaction, statement, provers[prover]))
+        indexes = reader.take(4 if version > 1 else 2)
+        prover, place = (int.from_bytes(each, "little") for each in (indexes[:2], indexes[2:]))
+        require(prover < len(provers), "a transaction names no listed key")
+        require(version == 1 or place < listed, "a transaction names no listed reference")
+        intent = reader.take(reader.uint(4))
+        name = intent_id(genesis.network, intent)
+        hashed += indexes, name
+        transactions.append((name, intent, provers[prover], references[place] if listed else None))
     digest = named_hash("batch", b"".join(hashed))
     holds = (
         reader.take(33) == GATEWAY_GRANT + gateway

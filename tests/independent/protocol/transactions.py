@@ -1,11 +1,11 @@
-"""Accounts, notes, statements and witnesses."""
+"""Accounts, notes, intents and witnesses."""
 
 import struct
 from dataclasses import dataclass
 from hashlib import sha256
 from typing import NamedTuple, Self
 
-from protocol.crypto import SealingKey, seal
+from protocol.crypto import SealingKey, context_for
 from protocol.encoding import (
     ZERO,
     Invalid,
@@ -18,14 +18,15 @@ from protocol.encoding import (
     sequence,
     uint,
 )
-from protocol.headers import BlockPath, Header, NotePath
+from protocol.headers import BlockPath, Header, NotePath, Reference
 
 MAX_LIFETIME = 60
 STATE = struct.Struct("<32sQQ16s")
-STATEMENT_START = struct.Struct("<B4s32sQ32s32sQ32sBB")
+INTENT_START = struct.Struct("<B4s32sQ32s32sQB")
+VERSION_1_START = struct.Struct("<B4s32sQ32s32sQ32sBB")
 COUNTS = struct.Struct("<HH")
 OUTPUT_START = struct.Struct("<32s8sH")
-STATEMENT_DOMAIN = domain("statement")
+INTENT_DOMAIN, VERSION_1_DOMAIN = domain("intent"), domain("statement")
 
 
 class AccountState(NamedTuple):
@@ -57,11 +58,29 @@ class Address(NamedTuple):
     def read(cls, reader: Reader) -> Self:
         return cls(reader.take(4), reader.take(32), reader.take(32), reader.take(8))
 
+    def mailbox(self) -> bytes:
+        return named_hash("mailbox", self.account + self.tag)[:8]
+
 
 class Output(NamedTuple):
     commitment: bytes
-    tag: bytes
+    mailbox: bytes
     sealed: bytes
+
+
+class Reclaim(NamedTuple):
+    sender: bytes
+    moment: int
+    """On the chain clock, or a height in version 1."""
+    version: int = 2
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self | None:
+        version = reader.uint(1)
+        return cls(reader.take(32), reader.uint(8), version) if version else None
+
+    def encode(self) -> bytes:
+        return uint(self.version, 1) + self.sender + uint(self.moment, 8)
 
 
 class Note(NamedTuple):
@@ -70,7 +89,7 @@ class Note(NamedTuple):
     serial: bytes
     memo: str = ""
     return_address: Address | None = None
-    reclaim: tuple[bytes, int] | None = None
+    reclaim: Reclaim | None = None
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
@@ -80,7 +99,7 @@ class Note(NamedTuple):
             reader.take(16),
             reader.take(reader.uint(4)).decode(),
             reader.option(Address.read),
-            reader.option(lambda rest: (rest.take(32), rest.uint(8))),
+            Reclaim.read(reader),
         )
 
     @classmethod
@@ -95,44 +114,53 @@ class Note(NamedTuple):
         return (
             (self.recipient + uint(self.amount, 8) + self.serial + uint(len(memo), 4) + memo)
             + option(b"".join(self.return_address) if self.return_address else None)
-            + option(self.reclaim[0] + uint(self.reclaim[1], 8) if self.reclaim else None)
+            + (self.reclaim.encode() if self.reclaim else b"\0")
         )
 
     def commitment(self) -> bytes:
         return named_hash("note", self.encode())
 
-    def sealed_to(self, address: Address) -> Output:
-        commitment = self.commitment()
-        sealed = seal(address.sealing_key, domain("sealed note"), commitment, self.encode()[32:])
-        return Output(commitment, address.tag, sealed)
+    def sealed_to(self, address: Address, version: int = 2) -> Output:
+        commitment, encoded = self.commitment(), self.encode()
+        ephemeral = named_hash("sealing seed", address.sealing_key + encoded)
+        context = context_for(address.sealing_key, domain("sealed note"), ephemeral)
+        mailbox = address.mailbox() if version > 1 else address.tag
+        return Output(commitment, mailbox, context.seal(commitment, encoded[32:]))
 
     def nullifier(self, position: int, era_size: int) -> bytes:
         digest = named_hash("nullifier", self.serial + self.commitment() + uint(position, 8))
         return uint(position // era_size, 4) + digest
 
 
-class Statement(NamedTuple):
+class Intent(NamedTuple):
     version: int
     network_prefix: bytes
     account: bytes
     nonce: int
     old_commitment: bytes
     new_commitment: bytes
-    reference_height: int
-    reference_hash: bytes
-    lifetime: int
+    deadline: int
     minted: int
     """Negative if it redeems."""
     nullifiers: list[bytes]
     outputs: list[Output]
     record: bytes
+    reference: Reference | None = None
+    lifetime: int = MAX_LIFETIME
+    """Version 1 has these two in place of the deadline."""
 
     @classmethod
     def decode(cls, data: bytes) -> Self:
         """Runs for every transaction in the chain, so it does without a Reader."""
         try:
-            *fields, supply = STATEMENT_START.unpack_from(data)
-            at, minted = STATEMENT_START.size, 0
+            if data[:1] == b"\1":
+                *fields, height, block, lifetime, supply = VERSION_1_START.unpack_from(data)
+                fields.append(0)
+                at, reference = VERSION_1_START.size, Reference(height, block)
+            else:
+                *fields, supply = INTENT_START.unpack_from(data)
+                at, reference, lifetime = INTENT_START.size, None, MAX_LIFETIME
+            minted = 0
             if supply:
                 minted = int.from_bytes(data[at : at + 8], "little") * {1: 1, 2: -1}[supply]
                 require(minted != 0, "it mints or redeems nothing")
@@ -143,45 +171,52 @@ class Statement(NamedTuple):
             at += 36 * spends
             outputs = []
             for _ in range(makes):
-                commitment, tag, length = OUTPUT_START.unpack_from(data, at)
+                commitment, mailbox, length = OUTPUT_START.unpack_from(data, at)
                 require(length <= 512, "a sealed note is too long")
                 at += OUTPUT_START.size + length
-                outputs.append(Output(commitment, tag, data[at - length : at]))
+                outputs.append(Output(commitment, mailbox, data[at - length : at]))
         except (struct.error, KeyError) as error:
-            raise Invalid("the statement does not decode") from error
+            raise Invalid("the intent does not decode") from error
         require(at <= len(data) and spends <= 1024 and makes <= 1024, "the counts are too high")
-        return cls._make((*fields, minted, nullifiers, outputs, data[at:]))
+        return cls._make((*fields, minted, nullifiers, outputs, data[at:], reference, lifetime))
 
     def encode(self) -> bytes:
         supply = 0 if not self.minted else 1 if self.minted > 0 else 2
+        if self.reference:
+            start = VERSION_1_START.pack(*self[:6], *self.reference, self.lifetime, supply)
+        else:
+            start = INTENT_START.pack(*self[:7], supply)
         return (
-            STATEMENT_START.pack(*self[:9], supply)
+            start
             + (uint(abs(self.minted), 8) if supply else b"")
             + COUNTS.pack(len(self.nullifiers), len(self.outputs))
             + b"".join(self.nullifiers)
             + b"".join(
-                OUTPUT_START.pack(out.commitment, out.tag, len(out.sealed)) + out.sealed
+                OUTPUT_START.pack(out.commitment, out.mailbox, len(out.sealed)) + out.sealed
                 for out in self.outputs
             )
             + self.record
         )
 
-    def expiry(self) -> int:
-        return self.reference_height + self.lifetime
+
+def intent_id(network: bytes, intent: bytes) -> bytes:
+    prefix = VERSION_1_DOMAIN if intent[:1] == b"\1" else INTENT_DOMAIN
+    return sha256(prefix + network + intent).digest()
 
 
-def transaction_id(network: bytes, statement: bytes) -> bytes:
-    return sha256(STATEMENT_DOMAIN + network + statement).digest()
+def transaction_id(intent: bytes, reference: Reference) -> bytes:
+    return named_hash("transaction", intent + reference.encode())
 
 
 @dataclass(frozen=True)
 class Witness:
     old: AccountState
     new: AccountState
-    reference: Header
+    anchor: Header | None
     blocks: list[BlockPath]
     inputs: list[tuple[Note, NotePath]]
-    outputs: list[Note]
+    outputs: list[tuple[Note, bytes]]
+    """Each with the tag in its recipient's address."""
     signature: bytes
 
     @classmethod
@@ -189,21 +224,22 @@ class Witness:
         return cls(
             AccountState.read(reader),
             AccountState.read(reader),
-            Header.read(reader),
+            reader.option(Header.read),
             reader.sequence(BlockPath.read),
             reader.sequence(lambda rest: (Note.read(rest), NotePath.read(rest))),
-            reader.sequence(Note.read),
+            reader.sequence(lambda rest: (Note.read(rest), rest.take(8))),
             reader.take(64),
         )
 
     def encode(self) -> bytes:
         return (
-            (self.old.encode() + self.new.encode() + self.reference.encode())
+            (self.old.encode() + self.new.encode())
+            + option(self.anchor.encode() if self.anchor else None)
             + sequence([block.encode() for block in self.blocks])
             + sequence([note.encode() + path.encode() for note, path in self.inputs])
-            + sequence([note.encode() for note in self.outputs])
+            + sequence([note.encode() + tag for note, tag in self.outputs])
             + self.signature
         )
 
-    def sealed_to(self, pool: bytes, transaction: bytes) -> bytes:
-        return seal(pool, domain("sealed witness"), transaction, self.encode())
+    def sealed_to(self, pool: bytes, intent: bytes) -> bytes:
+        return context_for(pool, domain("sealed witness")).seal(intent, self.encode())

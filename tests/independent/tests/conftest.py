@@ -13,7 +13,8 @@ from local_network import NODES, LocalNetwork
 
 MAIN = Path(__file__).parent.parent / "main.py"
 SEED = 1
-SECONDS = 40
+SECONDS = 60
+CALM_SECONDS = 15
 
 
 @dataclass(frozen=True)
@@ -25,19 +26,25 @@ class ShortRun:
 @pytest.fixture(scope="session")
 def short_run(tmp_path_factory: pytest.TempPathFactory) -> ShortRun:
     scratch = tmp_path_factory.mktemp("run")
-    network, record = LocalNetwork(os.environ["TALLY"], scratch / "network"), scratch / "record"
-    options = [f"--network={network.folder}", f"--out={record}", f"--seconds={SECONDS}"]
+    tally, old = os.environ["TALLY"], os.environ.get("TALLY_OLD")
+    network, record = LocalNetwork(old or tally, scratch / "network"), scratch / "record"
+    seconds = SECONDS + (2 * CALM_SECONDS if old else 0)
+    options = [f"--network={network.folder}", f"--out={record}", f"--seconds={seconds}"]
     try:
         network.start(*NODES)
         network.recover()
-        line = [sys.executable, str(MAIN), "record", *options, "--households=24", f"--seed={SEED}"]
+        line = [sys.executable, str(MAIN), "record", *options, "--households=10", f"--seed={SEED}"]
         with subprocess.Popen(line) as client:
             try:
-                time.sleep(3)
+                time.sleep(CALM_SECONDS)
+                if old:
+                    network.upgrade(tally)
+                    time.sleep(CALM_SECONDS)
                 network.suffer(random.Random(SEED))
                 assert client.wait() == 0
             finally:
                 client.kill()
     finally:
-        network.kill(*network.running)
+        network.close()
+    network.save_faults(record)
     return ShortRun(record, network.crashed)

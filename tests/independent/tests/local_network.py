@@ -1,5 +1,6 @@
 """A network of real processes on this machine, and the faults that need no second machine."""
 
+import json
 import os
 import random
 import shutil
@@ -7,25 +8,36 @@ import signal
 import socket
 import subprocess
 import time
-from contextlib import ExitStack
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
+
+from record import FAULTS, Fault
 
 COUNTS = {"replica": 3, "gateway": 2, "dispatcher": 2, "prover": 2}
 NODES = [f"{role}-{index}" for role, count in COUNTS.items() for index in range(count)]
 REPLICAS = NODES[: COUNTS["replica"]]
 
 
-def free_ports(count: int) -> int:
-    """The first of a run of free ports, below those that outgoing connections take."""
+def hold_ports(count: int) -> tuple[int, ExitStack]:
+    """Holds a run of ports, below those that outgoing connections take, and gives the first.
+
+    A socket allows reuse only once it is bound. So another network's search fails on it, even
+    while its node is down, and the node can still listen there.
+    """
     while True:
         first = random.randrange(10_000, 30_000)
         try:
             with ExitStack() as held:
                 for port in range(first, first + count):
-                    held.enter_context(socket.socket()).bind(("127.0.0.1", port))
+                    holder = held.enter_context(socket.socket())
+                    holder.bind(("127.0.0.1", port))
+                    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                    with socket.socket(type=socket.SOCK_DGRAM) as datagrams:
+                        datagrams.bind(("127.0.0.1", port))
+                return first, held.pop_all()
         except OSError:
             continue
-        return first
 
 
 class LocalNetwork:
@@ -34,11 +46,12 @@ class LocalNetwork:
         self.folder = folder
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         self.crashed: list[str] = []
+        self.faults: list[Fault] = []
+        first_port, self._ports = hold_ports(2 * len(NODES))
         hosts = [f"--{role}s={','.join(['127.0.0.1'] * count)}" for role, count in COUNTS.items()]
         # Short blocks and small eras let a short run reach expiries, and eras that are on disk.
         genesis = ["--block-interval-ms=100", "--era-size=32", "--work-rounds=1000"]
-        ports = f"--first-port={free_ports(2 * len(NODES))}"
-        self.run("init", *hosts, *genesis, ports, "--bench-wallets=100")
+        self.run("init", *hosts, *genesis, f"--first-port={first_port}", "--bench-wallets=100")
         for replica in REPLICAS:
             with (folder / replica / "node.toml").open("a") as settings:
                 settings.write("\n[settings]\ncheckpoint_blocks = 20\nretained_log_bytes = 4096\n")
@@ -60,22 +73,54 @@ class LocalNetwork:
         for node in nodes:
             self.running.pop(node).communicate()
 
-    def restart(self, *nodes: str) -> None:
-        self.kill(*nodes)
-        time.sleep(0.5)
-        self.start(*nodes)
+    def close(self) -> None:
+        self.kill(*self.running)
+        self._ports.close()
 
-    def pause(self, node: str, seconds: float) -> None:
-        self.running[node].send_signal(signal.SIGSTOP)
-        time.sleep(seconds)
-        self.running[node].send_signal(signal.SIGCONT)
+    @contextmanager
+    def fault(self, effect: str, *nodes: str) -> Iterator[None]:
+        start = time.time()
+        yield
+        self.faults.append(Fault(start, time.time(), [*nodes], effect))
+
+    def save_faults(self, record: Path) -> None:
+        lines = [json.dumps(vars(fault)) + "\n" for fault in self.faults]
+        (record / FAULTS).write_text("".join(lines))
+
+    @contextmanager
+    def down(self, *nodes: str) -> Iterator[None]:
+        with self.fault("restart", *nodes):
+            self.kill(*nodes)
+            yield
+            self.start(*nodes)
+
+    def restart(self, *nodes: str) -> None:
+        with self.down(*nodes):
+            time.sleep(0.5)
+
+    def pause(self, seconds: float, *nodes: str) -> None:
+        with self.fault("unwell", *nodes):
+            for node in nodes:
+                self.running[node].send_signal(signal.SIGSTOP)
+            time.sleep(seconds)
+            for node in nodes:
+                self.running[node].send_signal(signal.SIGCONT)
 
     def swap_disk(self, replica: str, other: Path | None) -> None:
-        self.kill(replica)
-        shutil.rmtree(self.folder / replica / "data")
-        if other:
-            other.rename(self.folder / replica / "data")
-        self.start(replica)
+        with self.down(replica):
+            shutil.rmtree(self.folder / replica / "data")
+            if other:
+                other.rename(self.folder / replica / "data")
+
+    def upgrade(self, tally: str) -> None:
+        """A rolling restart onto `tally`, and then the directive."""
+        self.tally = tally
+        for node in NODES:
+            self.restart(node)
+            if node in REPLICAS:
+                self.recover()
+        self.recover()
+        self.run("upgrade")
 
     def damage(self, replica: str, rng: random.Random) -> None:
         """Flips a byte in each file of blocks, under the running replica."""
@@ -93,14 +138,14 @@ class LocalNetwork:
     def suffer(self, rng: random.Random) -> None:
         """One fault of each kind, on targets drawn at random."""
         rolled_back, old_disk = rng.choice(REPLICAS), self.folder / "old-disk"
-        self.kill(rolled_back)
-        shutil.copytree(self.folder / rolled_back / "data", old_disk)
-        self.start(rolled_back)
+        with self.down(rolled_back):
+            shutil.copytree(self.folder / rolled_back / "data", old_disk)
         self.recover()
         for replica in rng.sample(REPLICAS, len(REPLICAS)):
-            self.pause(replica, 2)
+            self.pause(2, replica)
+        # Longer than receipts may stop for, so the others have to take over.
+        self.pause(7, *(f"{role}-{rng.randrange(count)}" for role, count in COUNTS.items()))
         for role in "gateway", "dispatcher", "prover":
-            self.pause(f"{role}-{rng.randrange(COUNTS[role])}", 1)
             self.restart(f"{role}-{rng.randrange(COUNTS[role])}")
         self.recover()
         self.swap_disk(rolled_back, old_disk)

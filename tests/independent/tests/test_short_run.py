@@ -13,7 +13,11 @@ def test_the_promises_hold_through_every_local_fault(short_run: ShortRun) -> Non
     checked: dict[str, Any] = findings.figures
     assert checked["chain"]["eras"] > 2
     assert checked["client"]["forged"]
-    assert {"pay", "claim", "two devices", "near expiry"} <= checked["client"]["committed"].keys()
+    scenarios = {"pay", "claim", "two devices", "near expiry", "old anchor", "chain", "replayed"}
+    assert scenarios <= checked["client"]["committed"].keys()
+    assert checked["payments_go_on"]["checked_s"] and checked["subscriptions"]
+    ways = {"by unary", "by gRPC session", "by TLS session", "by datagram", "by replayed datagram"}
+    assert ways <= checked["answers"].keys()
     assert checked["block_times"]["checked"]
     endings = {"committed", "never EXPIRED", "never NONCE_TAKEN", "never NOTE_SPENT", "no answer"}
     assert endings <= checked["answers"].keys()

@@ -5,9 +5,9 @@ from pathlib import Path
 
 from protocol.crypto import SealingKey, Signer
 from protocol.encoding import decode, domain, named_hash, uint
-from protocol.headers import Genesis, Receipt
+from protocol.headers import REFERENCE, Genesis, Receipt, Reference
 from protocol.proofs import PROVER_GRANT, Prover, decode_entry, revocation
-from protocol.transactions import Note, Statement, Witness, transaction_id
+from protocol.transactions import Address, Intent, Note, Witness, intent_id, transaction_id
 from protocol.trees import EMPTY, list_root, with_leaves
 
 VECTORS = json.loads((Path(__file__).parents[3] / "docs/vectors.json").read_text())
@@ -23,33 +23,37 @@ def test_genesis() -> None:
     assert GENESIS.header.hash() == vector("genesis", "header_hash")
 
 
-def test_statement_and_witness() -> None:
-    statement, witness = (
-        Statement.decode(vector("statement")),
+def test_intent_and_witness() -> None:
+    intent, witness = (
+        Intent.decode(vector("intent")),
         decode(Witness.read, vector("witness")),
     )
-    assert statement.encode() == vector("statement")
+    assert intent.encode() == vector("intent")
     assert witness.encode() == vector("witness")
-    assert transaction_id(GENESIS.network, vector("statement")) == vector("statement", "id")
-    assert witness.new.commitment(statement.account) == statement.new_commitment
-    block = witness.blocks[0].under(witness.reference)
+    assert intent_id(GENESIS.network, vector("intent")) == vector("intent", "id")
+    assert witness.new.commitment(intent.account) == intent.new_commitment
+    assert witness.anchor
+    block = witness.blocks[0].under(witness.anchor)
     nullifiers = [
         note.nullifier(path.position(block, note.commitment()), GENESIS.era_size)
         for note, path in witness.inputs
     ]
-    assert nullifiers == statement.nullifiers
+    assert nullifiers == intent.nullifiers
 
 
 def test_sealing() -> None:
     note, output = (
         decode(Note.read, vector("made_note")),
-        Statement.decode(vector("statement")).outputs[0],
+        Intent.decode(vector("intent")).outputs[0],
     )
     assert (
         Note.unseal(note.recipient, SealingKey(vector("secrets", "payee_sealing")), output) == note
     )
+    ((_, tag),) = decode(Witness.read, vector("witness")).outputs
+    key = SealingKey(vector("secrets", "payee_sealing")).public
+    assert note.sealed_to(Address(GENESIS.network[:4], note.recipient, key, tag)) == output
     pool, sealed = SealingKey(vector("secrets", "pool")), vector("witness", "sealed")
-    assert pool.unseal(domain("sealed witness"), vector("statement", "id"), sealed) == vector(
+    assert pool.unseal(domain("sealed witness"), vector("intent", "id"), sealed) == vector(
         "witness"
     )
 
@@ -57,7 +61,10 @@ def test_sealing() -> None:
 def test_proof_and_entries() -> None:
     authority = Signer(vector("secrets", "authority"))
     prover = Prover(GENESIS, authority, PROVER_GRANT, Signer(vector("secrets", "prover")))
-    assert prover.prove(vector("statement", "id"), timer=False).hex() == VECTORS["proof"]
+    reference = Reference(*REFERENCE.unpack(vector("transaction", "reference")))
+    transaction = transaction_id(vector("intent", "id"), reference)
+    assert transaction == vector("transaction", "id")
+    assert prover.prove(transaction, timer=False).hex() == VECTORS["proof"]
     directive = vector("entries", "directive")
     assert revocation(GENESIS, authority, directive[2:34]) == directive
     entries = [decode_entry(GENESIS, vector("entries", name)) for name in ("batch", "directive")]
@@ -76,5 +83,5 @@ def test_trees_and_receipt() -> None:
     assert list_root([*map(bytes.fromhex, VECTORS["receipt"]["leaves"])]) == vector(
         "receipt", "root"
     )
-    header = decode(Receipt.read, vector("receipt")).check(GENESIS, vector("statement", "id"))
+    header = decode(Receipt.read, vector("receipt")).check(GENESIS, vector("intent", "id"))
     assert header.hash() == vector("receipt", "header_hash")

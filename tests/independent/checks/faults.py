@@ -1,0 +1,71 @@
+"""What the injected faults excuse, on the client's monotonic clock."""
+
+import math
+from collections import Counter, defaultdict
+from dataclasses import replace
+from itertools import pairwise
+
+from checks.answers import Decoded
+from record import Fault, Record
+
+Spell = tuple[float, float]
+SETTLING_SECONDS = 5
+
+
+class Faults:
+    def __init__(self, nodes: list[str], record: Record, exchanges: list[Decoded]) -> None:
+        self.unix_at_zero = zero = record.clocks[0].unix_at_zero
+        self._nodes = nodes
+        self._replicas = sum(role(node) == "replica" for node in nodes)
+        answered = defaultdict(list)
+        for each in exchanges:
+            if each.height is not None:
+                answered[each.exchange.server].append(each.exchange.ended)
+
+        self._faults: list[Fault] = []
+        self.slowest_restart = 0.0
+        for fault in record.faults:
+            for node in fault.nodes:
+                start, end = fault.start - zero, fault.end - zero
+                # A replica has a ledger to load and a gate to pass, so it is well once it serves.
+                if fault.effect == "restart" and role(node) == "replica":
+                    serves = min((at for at in answered[node] if at > end), default=end)
+                    self.slowest_restart, end = max(self.slowest_restart, serves - end), serves
+                self._faults.append(replace(fault, start=start, end=end, nodes=[node]))
+
+    def _hit(self, start: float, end: float, *effects: str) -> set[str]:
+        return {
+            fault.nodes[0]
+            for fault in self._faults
+            if fault.effect in effects and fault.start <= end and start <= fault.end
+        }
+
+    def calm(self, start: float, end: float) -> bool:
+        return not self._hit(start - SETTLING_SECONDS, end, "unwell", "restart")
+
+    def most_clocks_wrong(self, start: float, end: float) -> bool:
+        wrong = sum(role(node) == "replica" for node in self._hit(start, end, "clock"))
+        return 2 * wrong > self._replicas
+
+    def hides_time(self, start: float, end: float) -> bool:
+        """A leader that has just restarted takes the time that has passed from the date."""
+        return self.most_clocks_wrong(start, end) and bool(self._hit(start, end, "restart"))
+
+    def enough_well(self) -> list[Spell]:
+        """When a majority of the replicas, a gateway, a dispatcher and a prover had no fault."""
+        edges = {edge for fault in self._faults for edge in (fault.start, fault.end)}
+        spells: list[Spell] = []
+        for start, end in pairwise([-math.inf, *sorted(edges), math.inf]):
+            middle = (start + end) / 2
+            unwell = self._hit(middle, middle, "unwell", "restart")
+            well = Counter(role(node) for node in self._nodes if node not in unwell)
+            others = all(well[each] for each in ("gateway", "dispatcher", "prover"))
+            if others and 2 * well["replica"] > self._replicas:
+                spells.append(
+                    (spells.pop()[0] if spells and spells[-1][1] == start else start, end)
+                )
+        return spells
+
+
+def role(node: str) -> str:
+    return node.split("-")[0]
