@@ -171,6 +171,10 @@ impl World {
         let it = &mut self.devices[index];
         let mut saved = it.store.saved.clone();
         (saved.consumed_ahead).retain(|at| *at >= saved.progress.cursor);
+        // A backup may hold orders that the app had seen fail.
+        let stored = saved.orders.iter().map(|it| it.order.clone());
+        let orders = Vec::from_iter(stored.filter(|order| !it.open.contains(order)));
+        it.open.extend(orders);
         it.wallet = Wallet::load(self.setting.genesis(), saved);
         it.wallet.set_proving(it.proving);
         it.wallet.set_watching(it.is_watching);

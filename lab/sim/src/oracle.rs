@@ -8,7 +8,8 @@ use tally_api::{Answer, Call, Refusal, Response};
 use tally_audit::{Auditor, Report};
 use tally_ledger::Applied;
 use tally_protocol::{
-    Block, CLOCK_TOLERANCE_MS, Entry, Genesis, Header, Intent, IntentId, Outcome, Rejection, Tag,
+    Block, CLOCK_TOLERANCE_MS, Entry, Genesis, Header, Intent, IntentId, Outcome, PublicKey,
+    Rejection, Tag,
 };
 use tally_wallet_machine::{Failure, Key};
 
@@ -36,8 +37,8 @@ pub struct Oracle {
     committed_at: HashMap<IntentId, u64>,
     said_never: HashSet<IntentId>,
     attempts: HashMap<IntentId, (Holder, Vec<Key>)>,
-    /// How often each stream has carried each intent, and how often the ledger has rejected it.
-    carried: HashMap<(LinkId, IntentId), u32>,
+    /// How often each stream has carried each proof, and the ledger has rejected each intent.
+    carried: HashMap<(LinkId, IntentId, u64, PublicKey), u32>,
     rejected: HashMap<IntentId, u32>,
     orders: BTreeMap<Key, Fate>,
     rotating: BTreeSet<usize>,
@@ -131,16 +132,26 @@ impl Oracle {
         Ok(())
     }
 
-    /// However often wallets send a transaction again, the log's work must not grow with it.
+    /// However often wallets send a transaction again, the log's work must not grow with it. Each
+    /// rejection earns a copy, as it may be of another. So does a parent that is dropped, once.
     pub fn offered(&mut self, stream: LinkId, entry: &Entry) -> Result<()> {
-        for intent in entry.intents() {
-            let copies = self.carried.entry((stream, intent.id())).or_default();
-            let is_spare = *copies > self.rejected.get(&intent.id()).copied().unwrap_or(0);
-            ensure!(
-                !is_spare,
-                "a stream carried a transaction again, and no block had rejected it"
+        let Entry::Batch(batch) = entry else {
+            return Ok(());
+        };
+        for (index, id) in batch.intents().iter().map(Intent::id).enumerate() {
+            let proof = (
+                stream,
+                id,
+                batch.window_of(index).0.height,
+                *batch.prover_of(index),
             );
+            let copies = self.carried.entry(proof).or_default();
             *copies += 1;
+            let allowed = 2 + self.rejected.get(&id).unwrap_or(&0);
+            ensure!(
+                *copies <= allowed,
+                "a gateway orders a transaction as often as it is sent"
+            );
         }
         Ok(())
     }
