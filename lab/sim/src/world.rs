@@ -213,6 +213,8 @@ impl World {
         let settled = self.net.now;
         // Stray copies go on arriving, and must change nothing that was said.
         self.run_until(healed + QUIET)?;
+        // Whatever the nodes remember of the storm must not keep them from leaving a sick one.
+        self.pay_while_one_limps()?;
         self.on_every_device(|it| it.wallet.sync())?;
         let deadline = self.net.now + SETTLE_WITHIN;
         while let Some(unfinished) = self.unfinished() {
