@@ -20,6 +20,8 @@ use crate::world::World;
 
 /// A phone turns to another gateway after this much silence.
 const SILENCE: Duration = Duration::from_millis(900);
+/// Of a call that is repeated on its way.
+const COPIES: u32 = 5;
 /// What a right clock shows when the run begins.
 const CLOCK_START_MS: u64 = 1_000_000_000;
 
@@ -258,7 +260,7 @@ impl World {
             request: Rc::new(request),
             asked_at: self.net.now,
         };
-        let (to, lost, copy) = (it.gateway, question.clone(), question.clone());
+        let (to, lost) = (it.gateway, question.clone());
         let gateway = Node::Gateway(to);
         self.net.trace(format_args!(
             "{node:?} asks {gateway:?}: {call} {:.24}",
@@ -270,9 +272,13 @@ impl World {
         if let Some(earlier) = it.calls.insert(call, link) {
             self.net.hang_up(earlier, node);
         }
-        if self.net.chance(self.net.weather.repeat) {
-            let to = self.net.rng.random_range(0..GATEWAYS);
-            (self.net).post(node, Node::Gateway(to), "a copy", move |world| {
+        for _ in 0..COPIES * u32::from(self.net.chance(self.net.weather.repeat)) {
+            let (to, copy) = (
+                pick(&mut self.net.rng, &[to, to, (to + 1) % GATEWAYS]),
+                question.clone(),
+            );
+            let delay = millis(&mut self.net.rng, 0..4000);
+            self.net.after(Node::Gateway(to), delay, move |world| {
                 world.call_arrived(to, 0, copy)
             });
         }
@@ -345,8 +351,8 @@ impl World {
             Event::NoteLost(_) => net.note(node, "notes lost to the other party"),
             Event::LockedOut => {
                 ensure!(
-                    self.oracle.may_have_rotated(it.account),
-                    "a wallet is locked out, and no key was rotated"
+                    self.oracle.has_another_rotated(it.account, holder),
+                    "a wallet is locked out, and nobody else rotated its key"
                 );
                 net.note(node, "wallets locked out by a rotation");
                 self.restore_device(index)?;

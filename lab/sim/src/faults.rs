@@ -31,15 +31,19 @@ impl World {
                 self.net.note(node, "blackouts");
                 nodes.into_iter().for_each(|node| self.crash(node, lasts));
             }
-            2..7 => {
+            3 | 4 => {
+                let (ours, theirs) = nodes.into_iter().partition(|_| rng.random_bool(0.4));
+                self.cut(ours, theirs, lasts);
+            }
+            2..8 => {
                 let share = pick(rng, &[0.2, 0.5, 1.0]);
                 let others = nodes
                     .into_iter()
                     .filter(|it| *it != node && rng.random_bool(share));
                 let others = others.collect();
-                self.cut(node, others, lasts);
+                self.cut(vec![node], others, lasts);
             }
-            7..11 => self.pause(node, lasts),
+            8..11 => self.pause(node, lasts),
             11..14 => self.slow_link(node, lasts),
             14..17 => {
                 let share = pick(rng, &[0.3, 1.0]);
@@ -75,7 +79,7 @@ impl World {
         match rng.random_range(0..9) {
             0 | 1 => self.slow_disk(leader, lasts),
             2 => self.slow_disk(follower, lasts),
-            3 | 4 => self.cut(gateway, vec![Node::Replica(leader)], lasts),
+            3 | 4 => self.cut(vec![gateway], vec![Node::Replica(leader)], lasts),
             5 | 6 => self.slow_link(node, lasts),
             7 => self.pause(node, lasts),
             _ => self.crash(node, lasts),
@@ -133,19 +137,16 @@ impl World {
     }
 
     /// One way or both.
-    fn cut(&mut self, node: Node, others: Vec<Node>, lasts: Duration) {
-        self.net.note(node, "partitions");
+    fn cut(&mut self, ours: Vec<Node>, theirs: Vec<Node>, lasts: Duration) {
+        ours.iter()
+            .for_each(|it| self.net.note(*it, "nodes cut off"));
         let ways = pick(
             &mut self.net.rng,
             &[[true, true], [true, false], [false, true]],
         );
-        let ends = |other| {
-            [
-                ways[0].then_some((node, other)),
-                ways[1].then_some((other, node)),
-            ]
-        };
-        let cuts: Vec<_> = others.into_iter().flat_map(ends).flatten().collect();
+        let pairs = ours.iter().flat_map(|a| theirs.iter().map(|b| (*a, *b)));
+        let ends = |(a, b)| [ways[0].then_some((a, b)), ways[1].then_some((b, a))];
+        let cuts: Vec<_> = pairs.flat_map(ends).flatten().collect();
         self.net.trace(format_args!("{cuts:?}"));
         self.net.cuts.extend(&cuts);
         self.repair_after(lasts, move |world| {

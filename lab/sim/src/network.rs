@@ -30,7 +30,7 @@ pub enum Node {
 pub struct Weather {
     /// The chance that a connection breaks in a tenth of a second.
     loss: f64,
-    /// The chance that a phone's call arrives twice.
+    /// The chance that a phone's call arrives several times.
     pub repeat: f64,
     /// The chance that a phone's message takes longer than a reference block lasts.
     stray: f64,

@@ -1,6 +1,6 @@
 //! Sees every block and every answer, and fails the run at the first broken promise.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -41,13 +41,16 @@ pub struct Oracle {
     carried: HashMap<(LinkId, IntentId, u64, PublicKey), u32>,
     rejected: HashMap<IntentId, u32>,
     orders: BTreeMap<Key, Fate>,
-    rotating: BTreeSet<usize>,
+    /// The furthest that the chain clock has been ahead of true time.
+    lead_ms: u64,
 }
 
 #[derive(Default)]
 struct Fate {
     give_up_at: Time,
     must_commit: bool,
+    /// The account, if it is a rotation.
+    rotates: Option<usize>,
     failed_on: Vec<Holder>,
     committed: Option<(IntentId, Holder)>,
 }
@@ -65,7 +68,7 @@ impl Oracle {
             carried: HashMap::new(),
             rejected: HashMap::new(),
             orders: BTreeMap::new(),
-            rotating: BTreeSet::new(),
+            lead_ms: 0,
         })
     }
 
@@ -98,10 +101,11 @@ impl Oracle {
         let fate = Fate {
             give_up_at,
             must_commit,
+            rotates,
             ..Fate::default()
         };
         self.orders.insert(key.clone(), fate);
-        self.rotating.extend(rotates);
+
         key
     }
 
@@ -109,8 +113,14 @@ impl Oracle {
         self.fate(key).must_commit = false;
     }
 
-    pub fn may_have_rotated(&self, account: usize) -> bool {
-        self.rotating.contains(&account)
+    pub fn has_another_rotated(&self, account: usize, holder: Holder) -> bool {
+        let rotations = self
+            .orders
+            .values()
+            .filter(|it| it.rotates == Some(account));
+        rotations
+            .filter_map(|it| it.committed)
+            .any(|(_, by)| by != holder)
     }
 
     pub fn built(
@@ -121,7 +131,7 @@ impl Oracle {
         has_clock_jumped: bool,
     ) -> Result<()> {
         for key in &keys {
-            let latest_ms = self.fate(key).give_up_at.as_millis() as u64 + CLOCK_SLACK_MS;
+            let latest_ms = self.fate(key).give_up_at.as_millis() as u64 + self.lead_ms + 1;
             let is_late = intent.deadline() > latest_ms && !has_clock_jumped;
             ensure!(
                 !is_late,
@@ -175,6 +185,11 @@ impl Oracle {
             header.clock_ms, header.transaction_count
         ));
         self.check_times(net.now, header)?;
+        self.lead_ms =
+            (self.lead_ms).max(header.clock_ms.saturating_sub(net.now.as_millis() as u64));
+        if header.interval_ms > self.genesis.parameters().block_interval_ms {
+            net.note(replica, "blocks that promise a longer interval");
+        }
         for (judged, verdicts) in block.entries.iter().zip(&applied.verdicts) {
             let Entry::Batch(batch) = &judged.entry else {
                 continue;

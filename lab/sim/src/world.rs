@@ -213,25 +213,36 @@ impl World {
         let settled = self.net.now;
         // Stray copies go on arriving, and must change nothing that was said.
         self.run_until(healed + QUIET)?;
+        self.claim_all_and_sync()?;
         // Whatever the nodes remember of the storm must not keep them from leaving a sick one.
         self.pay_while_one_limps()?;
-        self.on_every_device(|it| it.wallet.sync())?;
-        let deadline = self.net.now + SETTLE_WITHIN;
-        while let Some(unfinished) = self.unfinished() {
-            ensure!(
-                self.net.now < deadline,
-                "P8, no progress in the last sync: {unfinished}"
-            );
-            if self.devices.iter().all(|device| !device.wallet.is_busy()) {
-                self.on_every_device(|it| {
-                    it.wallet.claim();
-                    it.wallet.sync();
-                })?;
-            }
-            self.tick()?;
-        }
+        self.claim_all_and_sync()?;
         self.check_balances()?;
         Ok(settled - healed)
+    }
+
+    /// Until a whole round finds nothing to do, so that each device has seen its twin's last claim.
+    fn claim_all_and_sync(&mut self) -> Result<()> {
+        let deadline = self.net.now + SETTLE_WITHIN;
+        loop {
+            let before = self.oracle.report().transactions;
+            self.on_every_device(|it| {
+                it.wallet.claim();
+                it.wallet.sync();
+            })?;
+            while self.devices.iter().any(|it| it.wallet.is_busy()) {
+                let is_late = self.net.now >= deadline;
+                ensure!(
+                    !is_late,
+                    "P8, no progress in a sync: {:?}",
+                    self.unfinished()
+                );
+                self.tick()?;
+            }
+            if self.unfinished().is_none() && self.oracle.report().transactions == before {
+                return Ok(());
+            }
+        }
     }
 
     fn unfinished(&self) -> Option<String> {
