@@ -10,5 +10,5 @@ pub use lazy_file::{LazyFile, MAX_OPEN_FILES};
 
 /// In a data folder that came from a backup, until its replica has joined the others.
 pub const RESTORED_MARK: &str = "restored";
-/// The last loss of blocks that was announced to a data folder. A restore leaves it out.
+/// A loss of blocks that was announced and that the chain does not show yet. A restore leaves it out.
 pub const ANNOUNCED_LOSS: &str = "loss";

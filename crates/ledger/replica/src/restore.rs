@@ -23,7 +23,7 @@ use tally_files::{ANNOUNCED_LOSS, RESTORED_MARK};
 use tally_ledger::View;
 use tally_node::{InternalServer, NodeFolder, NodeStatus, Peer, Role, files, status};
 use tally_protocol::{FIRST_VERSION, Header, PublicKey};
-use tally_timing::{HICCUP, STALL};
+use tally_timing::STALL;
 use tokio::{
     net::TcpListener,
     sync::watch,
@@ -36,11 +36,13 @@ use tonic::{Code, Request, Response, Status, transport::Channel};
 use crate::{
     health::{Health, stalled},
     peers,
-    rules::STALLED_AFTER,
+    rules::{LOOK_EVERY, STALLED_AFTER},
     storage,
 };
 
 pub const CALLERS: &[Role] = &[Role::Replica, Role::Operator];
+/// In a data folder that was lost, from when its replica joins until its log has caught up.
+const CATCHING_UP: &str = "catching-up";
 const WHAT_TO_DO: &str = "most replicas have restored or empty disks, so committed blocks may be \
     lost: start every replica, and run `tally backup resume` on the operator's machine";
 
@@ -52,8 +54,20 @@ pub struct Restore {
     disk: watch::Sender<(Disk, Loss)>,
 }
 
-/// Whether a replica with a lost disk may join. `peers` has `None` for each that did not answer.
-fn may_join(own: &Disk, peers: &[Option<Disk>]) -> bool {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Joining {
+    /// The network is new, or every replica knows of the loss.
+    Together,
+    /// It counts as lost until it has caught up, or disks could be replaced one after another.
+    AsMinority,
+}
+
+fn must_ask(data_dir: &Path) -> io::Result<bool> {
+    Ok(data_dir.join(RESTORED_MARK).try_exists()? || !storage::has_log(data_dir)?)
+}
+
+/// How a replica with a lost disk may join. `peers` has `None` for each that did not answer.
+fn way_to_join(own: &Disk, peers: &[Option<Disk>]) -> Option<Joining> {
     let all = |holds: &dyn Fn(&Disk) -> bool| {
         holds(own) && peers.iter().all(|peer| peer.as_ref().is_some_and(holds))
     };
@@ -62,7 +76,10 @@ fn may_join(own: &Disk, peers: &[Option<Disk>]) -> bool {
     let all_know = all(&|disk| disk.loss_ms > 0 && disk.loss_ms == own.loss_ms);
     let none_held = peers.iter().flatten().all(|peer| !peer.is_held);
     let is_minority = 2 * kept > peers.len() + 1 && none_held;
-    is_new_network || all_know || (is_minority && !is_too_old(own, peers))
+    if is_new_network || all_know {
+        return Some(Joining::Together);
+    }
+    (is_minority && !is_too_old(own, peers)).then_some(Joining::AsMinority)
 }
 
 fn is_too_old(own: &Disk, peers: &[Option<Disk>]) -> bool {
@@ -86,21 +103,30 @@ impl Restore {
     ) -> Result<(Arc<Self>, TcpListener)> {
         let listener = folder.bind()?.into_std()?;
         let restore = Arc::new(Self::open(folder.data_dir(), tip.restored_ms)?);
-        if restore.disk().is_lost {
+        if must_ask(&restore.data_dir)? {
             let stop = CancellationToken::new();
             let server = InternalServer::new(&folder.tls).service(restore.service(), CALLERS);
             let _stops_server = stop.drop_guard_ref();
             let meanwhile = TcpListener::from_std(listener.try_clone()?)?;
             tokio::spawn(server.serve(meanwhile, stop.clone()));
-            restore.ask_until_allowed(&peers::channels(folder)?).await;
-            let mark = restore.data_dir.join(RESTORED_MARK);
-            if mark.try_exists()? {
-                fs::remove_file(mark)?;
-                tally_files::sync_folder(&restore.data_dir)?;
-            }
-            restore.disk.send_modify(|(disk, _)| disk.is_lost = false);
+            let way = restore.ask_until_allowed(&peers::channels(folder)?).await;
+            restore.join(way)?;
         }
         Ok((restore, TcpListener::from_std(listener)?))
+    }
+
+    fn join(&self, way: Joining) -> Result<()> {
+        match way {
+            Joining::Together => self.set_caught_up()?,
+            Joining::AsMinority => files::write_public(&self.data_dir.join(CATCHING_UP), [])?,
+        }
+        Ok(remove(&self.data_dir, RESTORED_MARK)?)
+    }
+
+    fn set_caught_up(&self) -> io::Result<()> {
+        remove(&self.data_dir, CATCHING_UP)?;
+        self.disk.send_modify(|(disk, _)| disk.is_lost = false);
+        Ok(())
     }
 
     fn open(data_dir: PathBuf, restored_ms: u64) -> Result<Self> {
@@ -108,7 +134,7 @@ impl Restore {
         let loss = read_loss(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let is_restored = data_dir.join(RESTORED_MARK).try_exists()?;
         let disk = Disk {
-            is_lost: is_restored || !storage::has_log(&data_dir)?,
+            is_lost: must_ask(&data_dir)? || data_dir.join(CATCHING_UP).try_exists()?,
             has_history: is_restored || storage::has_entries(&data_dir)?,
             loss_ms: loss.time_ms,
             is_held: loss.time_ms > 0,
@@ -122,15 +148,20 @@ impl Restore {
         RestoreServer::from_arc(self.clone())
     }
 
-    /// Holds the replica while its tip does not show the last loss. It never ends by itself.
+    /// Holds the replica while its tip does not show the last loss, and notes when its log has
+    /// caught up. It never ends by itself.
     pub async fn hold(self: Arc<Self>, health: Arc<Health>) -> Result<()> {
         let (mut tips, mut announced) = (health.tip.subscribe(), self.disk.subscribe());
         loop {
+            if health.caught_up_at.get().is_some() && self.disk().is_lost {
+                self.set_caught_up()?;
+            }
             announced.mark_unchanged();
             self.check(&health);
             tokio::select! {
                 changed = announced.changed() => changed?,
                 changed = tips.changed() => changed?,
+                () = sleep(LOOK_EVERY), if self.disk().is_lost => {}
             }
         }
     }
@@ -139,9 +170,17 @@ impl Restore {
     pub fn check(&self, health: &Health) {
         let view = health.tip.borrow().view.clone();
         self.disk.send_if_modified(|(disk, loss)| {
-            disk.is_held = !is_recorded(loss, &view);
-            disk.restored_ms = view.header().restored_ms;
-            health.set_hold(disk.is_held.then_some(WHAT_TO_DO));
+            let is_held = !is_recorded(loss, &view);
+            // The record is committed. A restart from an earlier checkpoint must not hold the
+            // replica again: it would wait for an empty peer, which would wait for the hold to end.
+            if disk.is_held
+                && !is_held
+                && let Err(error) = remove(&self.data_dir, ANNOUNCED_LOSS)
+            {
+                tracing::warn!(%error, "cannot remove the announcement of a recorded loss");
+            }
+            (disk.is_held, disk.restored_ms) = (is_held, view.header().restored_ms);
+            health.set_hold(is_held.then_some(WHAT_TO_DO));
             false
         });
     }
@@ -150,13 +189,13 @@ impl Restore {
         self.disk.borrow().0
     }
 
-    async fn ask_until_allowed(&self, peers: &[(usize, Channel)]) {
+    async fn ask_until_allowed(&self, peers: &[(usize, Channel)]) -> Joining {
         let began = Instant::now();
         loop {
             let answers = join_all(peers.iter().map(|(_, channel)| ask(channel))).await;
             let own = self.disk();
-            if may_join(&own, &answers) {
-                return;
+            if let Some(way) = way_to_join(&own, &answers) {
+                return way;
             }
             let silent = peers
                 .iter()
@@ -180,7 +219,7 @@ impl Restore {
                 ..NodeStatus::default()
             };
             status::publish(move || waiting.clone());
-            sleep(HICCUP / 4).await;
+            sleep(LOOK_EVERY).await;
         }
     }
 }
@@ -197,6 +236,13 @@ async fn ask(peer: &Channel) -> Option<Disk> {
             has_history: true,
             ..Disk::default()
         }),
+    }
+}
+
+fn remove(data_dir: &Path, name: &str) -> io::Result<()> {
+    match fs::remove_file(data_dir.join(name)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed.and_then(|()| tally_files::sync_folder(data_dir)),
     }
 }
 
@@ -218,13 +264,20 @@ impl restore_server::Restore for Restore {
     async fn announce(&self, request: Request<Loss>) -> Result<Response<Disk>, Status> {
         Peer::require(&request, &[Role::Operator])?;
         let (loss, path) = (request.into_inner(), self.data_dir.join(ANNOUNCED_LOSS));
-        let bytes = loss.encode_to_vec();
-        let written = spawn_blocking(move || files::write_public(&path, bytes)).await;
-        (written.map_err(Into::into).flatten())
+        let state = self.disk.clone();
+        let write = move || {
+            let mut written = Ok(());
+            // Under the lock, so that the end of an earlier hold cannot remove this file.
+            state.send_modify(|(disk, last)| {
+                written = files::write_public(&path, loss.encode_to_vec());
+                if written.is_ok() {
+                    (disk.loss_ms, disk.is_held, *last) = (loss.time_ms, true, loss);
+                }
+            });
+            written
+        };
+        (spawn_blocking(write).await.map_err(Into::into).flatten())
             .map_err(|error| Status::internal(format!("{error:#}")))?;
-        self.disk.send_modify(|(disk, last)| {
-            (disk.loss_ms, disk.is_held, *last) = (loss.time_ms, true, loss);
-        });
         Ok(self.disk().into())
     }
 }
@@ -232,6 +285,32 @@ impl restore_server::Restore for Restore {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn may_join(own: &Disk, peers: &[Option<Disk>]) -> bool {
+        way_to_join(own, peers).is_some()
+    }
+
+    #[test]
+    fn a_replaced_disk_does_not_count_as_kept_until_its_log_has_caught_up() {
+        let dir = std::env::temp_dir().join(format!("tally-{:x}", rand::random::<u64>()));
+        fs::create_dir(&dir).unwrap();
+        let start = || Restore::open(dir.clone(), 0).unwrap();
+        let (empty, replaced) = (start().disk(), start());
+        let kept = Some(Disk {
+            has_history: true,
+            ..Disk::default()
+        });
+        let way = way_to_join(&empty, &[kept, kept]).unwrap();
+        replaced.join(way).unwrap();
+        fs::create_dir(dir.join("log")).unwrap();
+        assert!(!must_ask(&dir).unwrap());
+
+        let next_may_join = |first: &Restore| may_join(&empty, &[Some(first.disk()), kept]);
+        assert!(!next_may_join(&replaced) && !next_may_join(&start()));
+        replaced.set_caught_up().unwrap();
+        assert!(next_may_join(&replaced) && next_may_join(&start()));
+        fs::remove_dir_all(&dir).unwrap();
+    }
 
     const EMPTY: Disk = Disk {
         is_lost: true,

@@ -118,3 +118,26 @@ async fn one_survivor_does_not_go_on_with_a_restored_and_an_empty_disk_until_the
     replicas.assert_keeps(empty, &paid).await;
     replicas.finish().await;
 }
+
+#[tokio::test]
+async fn after_a_recorded_loss_one_replica_can_be_wiped_while_the_others_restart() {
+    let mut replicas = Replicas::start_with(toml::toml! { checkpoint_blocks = 1_000_000 }).await;
+    let [survivor, first, second] = ALL;
+    let paid = [replicas.pay(1).await];
+    replicas.assert_keeps(survivor, &paid).await;
+    replicas.stop_all().await.unwrap();
+    for replica in [first, second] {
+        replicas.wipe(replica).unwrap();
+    }
+    ALL.iter().for_each(|node| replicas.start(*node).unwrap());
+    replicas.forget_heights();
+    resume(&replicas).await.success();
+    replicas.wait_ready(&ALL).await.unwrap();
+
+    // No checkpoint shows the loss, and the others replay their logs only once this one has joined.
+    replicas.kill_all();
+    replicas.wipe(first).unwrap();
+    ALL.iter().for_each(|node| replicas.start(*node).unwrap());
+    replicas.assert_keeps(first, &paid).await;
+    replicas.finish().await;
+}
