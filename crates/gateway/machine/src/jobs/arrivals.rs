@@ -129,7 +129,8 @@ impl<C: Caller> Jobs<C> {
     }
 
     /// A newcomer always gets a place, since it may be the owner's cancel. It takes one of its own
-    /// client's, or else that of the oldest job that may be a stranger's.
+    /// client's, or else that of the oldest job that may be a stranger's. Jobs that have not started
+    /// go first, and the very first goes last: it had no rival, so nobody has had it checked yet.
     fn evicted_by(&self, job: &Job<C>) -> Option<JobId> {
         let rivals = self.table.at(&job.slot());
         let own = rivals
@@ -139,10 +140,12 @@ impl<C: Caller> Jobs<C> {
         if own < RIVALS_OF_CLIENT && rivals.clone().count() < RIVALS {
             return None;
         }
-        let candidates = rivals.filter(|(_, it)| {
+        let candidates = rivals.enumerate().filter(|(_, (_, it))| {
             it.stage < Stage::Queued && (own < RIVALS_OF_CLIENT || it.client == job.client)
         });
-        candidates.min_by_key(|(_, it)| it.is_owners).map(|it| it.0)
+        let evicted = candidates
+            .min_by_key(|(place, (_, it))| (it.is_owners, it.stage > Stage::Waiting, *place == 0));
+        evicted.map(|(_, (id, _))| id)
     }
 
     /// Answers from the table if it holds the intent, and else has a replica do so.

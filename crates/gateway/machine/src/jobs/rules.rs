@@ -13,6 +13,7 @@ use super::{
     job::{Footing, Job, Stage},
     outcome_of, pool_id,
     suspects::Standing,
+    table::Rivals,
 };
 use crate::{
     Caller,
@@ -129,6 +130,12 @@ impl<C: Caller> Jobs<C> {
             parents
                 .into_iter()
                 .for_each(|parent| self.have_checked(out, parent));
+        }
+        // Until its check, the owner's job is as easily evicted as a stranger's.
+        if let rivals @ [_, _, ..] = self.table.rivals(&self.table[id].slot()) {
+            for rival in Rivals::from_slice(rivals) {
+                self.have_checked(out, rival);
+            }
         }
         self.set_gives(id, footing);
         Ok(())

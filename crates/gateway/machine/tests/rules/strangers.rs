@@ -85,6 +85,27 @@ fn a_flood_of_rivals_neither_keeps_out_nor_evicts_the_owners_job() {
 }
 
 #[test]
+fn a_burst_of_rivals_does_not_evict_the_owners_job_while_it_is_proved() {
+    for is_contested in [false, true] {
+        let mut world = World::new();
+        let intent = world.first(1);
+        let burst = |world: &mut World, salts: std::ops::Range<u32>| {
+            for salt in salts {
+                world.client = Client::Connection(100 + u64::from(salt));
+                world.prove_with(&world.rival(&intent, salt), b"junk", 0);
+            }
+        };
+        burst(&mut world, 0..u32::from(is_contested));
+        world.client = OWNER;
+        let phone = world.prove(&intent);
+        world.run(if is_contested { 50 } else { 0 });
+        burst(&mut world, 1..2 * RIVALS as u32);
+        world.run(600);
+        world.receipt(&phone, &intent);
+    }
+}
+
+#[test]
 fn a_spent_note_is_proved_and_ordered_once_whatever_the_salt() {
     let mut world = World::new();
     world.commit_elsewhere(&consuming(&world, &world.first(2), 0));
