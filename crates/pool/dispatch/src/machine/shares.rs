@@ -114,15 +114,17 @@ impl<J: Job> Dispatcher<J> {
         if payment.class != Class::Payment {
             return;
         }
-        let below = |job: &&Queued<J::Id>| job.class != Class::Payment && job.nonce < payment.nonce;
         let jobs = self.shares.jobs_of(payment.account).iter();
-        let mut claims: Vec<_> = jobs.filter(below).copied().collect();
-        claims.sort_by_key(|claim| claim.nonce);
-        for claim in claims {
-            // One that a payment has taken along is dead weight.
-            let jobs = self.shares.jobs_of(payment.account).iter();
-            let mut rivals = jobs.filter(|it| it.nonce == claim.nonce);
-            if !rivals.any(|rival| self.recency(rival.id) > self.recency(claim.id)) {
+        let below = jobs.filter(|job| job.nonce < payment.nonce);
+        if below.clone().all(|job| job.class == Class::Payment) {
+            return;
+        }
+        let mut below: Vec<_> = below.copied().collect();
+        below.sort_by_key(|job| job.nonce);
+        for rivals in below.chunk_by(|a, b| a.nonce == b.nonce) {
+            // A claim that a newer job has taken along is dead weight.
+            let newest = rivals.iter().max_by_key(|job| self.recency(job.id));
+            if let Some(claim) = newest.filter(|job| job.class != Class::Payment) {
                 self.shares.remove(payment.account, claim.id);
                 self.take_place(now, claim.id, Class::Payment, asked);
                 self.quote(now, claim.id);
