@@ -1,13 +1,13 @@
 //! By when a wallet must know what became of a payment.
 
-use std::ops::Range;
+use std::{collections::HashSet, ops::Range};
 
 use tally_node::Role;
 
 use super::{BlockFacts, Fate};
 use crate::{
-    record::{Record, Row},
-    workload::{Ms, Workload, ms},
+    record::{Record, Row, Struck},
+    workload::{Action, Ms, Workload, ms},
 };
 
 /// How long a wallet has to learn an outcome once the ledger could tell it.
@@ -75,19 +75,24 @@ impl<'a> Deadlines<'a> {
     }
 }
 
-/// When the workload's faults held every gateway at once.
+/// When the workload's faults held every gateway at once. One that only limps is not held.
 fn times_without_a_gateway(record: &Record) -> Vec<Range<i64>> {
-    let faults = record.faults.iter();
-    let faults: Vec<_> = faults
-        .filter(|fault| fault.role.server_role() == Some(Role::Gateway) && fault.nodes > 0)
-        .map(|fault| fault.at_ms..fault.undone_ms.unwrap_or(Ms::MAX))
-        .collect();
-    let outage_from = |start: Ms| {
-        let ends = faults.iter().filter(|fault| fault.contains(&start));
-        let ends: Vec<_> = ends.map(|fault| fault.end).collect();
-        let end = *ends.iter().min()?;
-        (ends.len() >= record.gateways as usize).then_some(start.into()..end.into())
+    let holds = |fault: &&Struck| {
+        fault.role.server_role() == Some(Role::Gateway)
+            && fault.nodes > 0
+            && matches!(
+                fault.action,
+                Action::Kill | Action::Pause | Action::Partition
+            )
     };
-    let starts = faults.iter().map(|fault| fault.start);
+    let faults = || record.faults.iter().filter(holds);
+    let end_of = |fault: &Struck| fault.undone_ms.unwrap_or(Ms::MAX);
+    let outage_from = |start: Ms| {
+        let held = || faults().filter(|it| (it.at_ms..end_of(it)).contains(&start));
+        let gateways: HashSet<_> = held().map(|fault| &fault.hit).collect();
+        let end = held().map(end_of).min().filter(|end| *end < Ms::MAX)?;
+        (gateways.len() >= record.gateways as usize).then_some(start.into()..end.into())
+    };
+    let starts = faults().map(|fault| fault.at_ms);
     starts.filter_map(outage_from).collect()
 }

@@ -431,7 +431,7 @@ fn the_five_seconds_stop_while_faults_hold_every_gateway() {
         at_ms,
         role: Target::FrontDoor,
         action: Action::Pause,
-        hit: String::new(),
+        hit: format!("gateway-{}", u32::from(at_ms > 16_000)),
         nodes: 1,
         replica: None,
         undone_ms: Some(until),
@@ -442,6 +442,17 @@ fn the_five_seconds_stop_while_faults_hold_every_gateway() {
     assert_failure_due_at(22_250, |case| {
         case.record.faults = vec![pause(16_000, 19_000), pause(18_000, 22_000)]
     });
+    let excuse_nothing: [fn(&mut Struck); 3] = [
+        |fault| fault.action = Action::Slow,
+        |fault| fault.hit = "gateway-0".to_owned(),
+        |fault| fault.undone_ms = None,
+    ];
+    for change in excuse_nothing {
+        assert_failure_due_at(21_250, |case| {
+            case.record.faults = vec![pause(16_000, 19_000), pause(18_000, 22_000)];
+            case.record.faults.iter_mut().for_each(change);
+        });
+    }
 }
 
 #[test]
