@@ -18,6 +18,8 @@ use crate::{init::NetworkArgs, process};
 /// Every node of the pool runs from this one folder.
 const POOL: Peer = Peer::prover(0);
 const WATCH_PERIOD: Duration = Duration::from_millis(250);
+/// The state of a replica that waits for `tally backup resume`.
+const RESTORED: &str = "restored";
 /// Keeps a node that cannot start from flooding the terminal.
 const RESTART_GAP: Duration = Duration::from_secs(10);
 
@@ -56,7 +58,7 @@ pub async fn run(args: Args) -> Result<()> {
     expose_gateways(&cluster, args.public_host.as_deref())?;
     let pool = start_pool(&args, &cluster).await?;
     let serve = async {
-        cluster.start_all().await?;
+        start(&cluster, &args.dir).await?;
         print_guide(&cluster, &args.dir, page.local_addr()?);
         tokio::select! {
             served = tally_page::serve(page, cluster.operator().clone()) => served,
@@ -69,6 +71,35 @@ pub async fn run(args: Args) -> Result<()> {
     println!("Stopping.");
     let (pool_stopped, cluster_stopped) = (pool.stop().await, cluster.stop_all().await);
     cluster_stopped.and(pool_stopped)
+}
+
+/// Giving up lost blocks cannot be undone, so it waits for the operator to order that.
+async fn start(cluster: &LocalCluster, dir: &Path) -> Result<()> {
+    let is_waiting = async || {
+        for replica in cluster.nodes_of(Role::Replica) {
+            let status = cluster.status(replica).await;
+            if status.is_ok_and(|it| it.state == RESTORED) {
+                return true;
+            }
+        }
+        false
+    };
+    let found_waiting = async {
+        while !is_waiting().await {
+            tokio::time::sleep(WATCH_PERIOD).await;
+        }
+    };
+    tokio::select! {
+        started = cluster.start_all() => return started,
+        () = found_waiting => {}
+    }
+    let (tally, dir) = (program(), quote(dir));
+    println!("Most replicas have restored or empty disks. To go on without the blocks that they");
+    println!("lack, run this in another terminal:\n\n  {tally} backup resume --dir {dir}\n");
+    while is_waiting().await {
+        tokio::time::sleep(WATCH_PERIOD).await;
+    }
+    cluster.start_all().await
 }
 
 fn lock(dir: &Path) -> Result<File> {
@@ -171,13 +202,18 @@ async fn keep_running(cluster: &LocalCluster, pool: &LocalPool) -> Result<()> {
     }
 }
 
+fn quote(path: &Path) -> String {
+    shell_words::quote(&path.to_string_lossy()).into_owned()
+}
+
+/// As the user typed it.
+fn program() -> String {
+    let typed = std::env::args_os().next();
+    quote(&typed.map_or("tally".into(), PathBuf::from))
+}
+
 fn print_guide(cluster: &LocalCluster, dir: &Path, page: SocketAddr) {
-    let quote = |path: &Path| shell_words::quote(&path.to_string_lossy()).into_owned();
-    let tally = quote(
-        &std::env::args_os()
-            .next()
-            .map_or("tally".into(), PathBuf::from),
-    );
+    let tally = program();
     let [network, issuer, alice] =
         [ClientFile::FILE_NAME, "issuer.wallet", "alice.wallet"].map(|name| quote(&dir.join(name)));
     let key = cluster

@@ -262,3 +262,37 @@ async fn five_replicas_run_from_the_folders_that_init_makes_for_their_hosts() {
     };
     eventually("the audit counts the new money", supply).await;
 }
+
+#[tokio::test]
+async fn up_says_how_to_go_on_after_a_restore_and_waits_for_that() {
+    let (_turn, scratch) = (turn().await, tempfile::tempdir().unwrap());
+    let (dir, store) = (scratch.path().join("net"), scratch.path().join("backups"));
+    let up = Up::start(&dir).await;
+    let _ports = LocalCluster::open(TALLY.as_ref(), &dir).unwrap();
+    up.ctrl_c().await;
+    let backup = async |command, replica: &Path| {
+        let places = ["--dir", text(replica), "--store", text(&store)];
+        let backup = [&["backup", command][..], &places].concat();
+        run(backup).await.success();
+    };
+    backup("save", &dir.join("replica-0")).await;
+    for replica in ["replica-0", "replica-1", "replica-2"].map(|it| dir.join(it)) {
+        fs::remove_dir_all(replica.join("data")).unwrap();
+        backup("restore", &replica).await;
+    }
+    let mut up = Command::new(TALLY);
+    up.args(["up", "--dir"]).arg(&dir).stdout(Stdio::piped());
+    let mut up = up.kill_on_drop(true).spawn().unwrap();
+    let mut lines = BufReader::new(up.stdout.take().unwrap()).lines();
+    for awaited in ["backup resume", "Tally is up"] {
+        let line = loop {
+            match lines.next_line().await.unwrap().unwrap() {
+                line if line.contains(awaited) => break line,
+                _ => {}
+            }
+        };
+        if awaited == "backup resume" {
+            shell(&line).await;
+        }
+    }
+}
