@@ -142,6 +142,16 @@ fn a_bad_payroll_names_the_row_and_the_cause() {
             "@1,5,\"open\n@2,5,",
             "row 2: a quotation mark is not closed",
         ),
+        ("@1,12,50 €", "row 2: 12,50 € may be one number"),
+        ("@1,12,50 EUR", "row 2: 12,50 EUR may be one number"),
+        ("@1,12,5 kr", "row 2: 12,5 kr may be one number"),
+        ("@1,1,250€", "row 2: 1,250€ may be one number"),
+        ("@1,1,250.-", "row 2: 1,250.- may be one number"),
+        ("@1,1,250\n@2,500,1042", "row 2: 1,250 may be one number"),
+        (
+            "@1,5,\naddress,amount,memo\n@1,5,",
+            "row 4: it repeats row 2 under another header",
+        ),
         ("@1,1,250", "row 2: 1,250 may be one number or two"),
         ("@1,7,\n@2,1250,50", "row 3: 1250,50 may be one number"),
         ("@1,1,250\n@2,2,500.00", "row 2: 1,250 may be one number"),
@@ -166,6 +176,10 @@ fn a_bad_payroll_names_the_row_and_the_cause() {
     ] {
         let error = sheet(&format!("address,amount,memo\n{rows}")).unwrap_err();
         assert!(error.to_string().starts_with(message), "{error}");
+    }
+    let counted: String = (1..300).map(|row| format!("@1,5,{row}\n")).collect();
+    for rows in [&counted, "@1,1250,45\n@2,7,1042"] {
+        sheet(&format!("address,amount,memo\n{rows}")).unwrap();
     }
     assert_eq!(sheet("@1,5\n"), Err(SheetError::NoHeader));
     let message = |text| sheet(text).unwrap_err().to_string();

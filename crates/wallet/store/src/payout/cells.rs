@@ -83,14 +83,24 @@ impl Cells {
         };
         let (left, right) = (left.trim(), right.trim());
         let digits = right.bytes().take_while(u8::is_ascii_digit).count();
-        let is_number = |text: &str| text.chars().all(|it| it.is_ascii_digit() || it == '.');
+        let rest = right[digits..].trim_start_matches(|it: char| it.is_ascii_digit() || it == '.');
         left.ends_with(|it: char| it.is_ascii_digit())
             && !left.contains(char::is_alphabetic)
-            && is_number(right.split(' ').next().unwrap_or_default())
             && match digits {
-                1 | 2 => digits == right.len(),
-                3 => left.trim_start_matches('+').len() <= 3,
+                1 | 2 => is_unit(&right[digits..]),
+                3 => {
+                    left.trim_start_matches('+').len() <= 3
+                        && (is_unit(rest) || rest.starts_with(' '))
+                }
                 _ => false,
             }
     }
+}
+
+/// Whether `text` is nothing, or may stand after an amount: a sign such as €, or a code such as EUR.
+fn is_unit(text: &str) -> bool {
+    let text = text.trim_start();
+    let is_code = text.len() == 3 && text.bytes().all(|it| it.is_ascii_uppercase());
+    let words = ["kr", "kr.", "zł", "euro", "euros", "eur", "usd"];
+    is_code || words.contains(&&*text.to_lowercase()) || !text.contains(char::is_alphanumeric)
 }

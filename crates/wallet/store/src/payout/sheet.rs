@@ -1,11 +1,11 @@
 //! Reads a payroll from a CSV file as a spreadsheet saves it.
 
-use std::fmt;
+use std::{collections::HashMap, fmt};
 
 use encoding_rs::Encoding;
 use rayon::prelude::*;
 use tally_kernel::{Address, MAX_MEMO_BYTES};
-use tally_protocol::NetworkId;
+use tally_protocol::{NetworkId, encode};
 use unicode_normalization::UnicodeNormalization;
 
 use super::{
@@ -63,8 +63,17 @@ struct Columns {
     address: usize,
     amount: usize,
     memo: Option<usize>,
-    /// Whether an amount with a comma in it could pass for two cells.
-    amounts_may_split: bool,
+    splits: Splits,
+}
+
+/// Which amounts with a comma in them could pass for two cells.
+#[derive(Clone, Copy)]
+enum Splits {
+    None,
+    /// As in 1,250.
+    Thousands,
+    /// Also as in 12,50.
+    Any,
 }
 
 /// Checks every row. `encoding` is a label such as `utf-8`, and a byte-order mark overrides it.
@@ -88,16 +97,23 @@ pub fn read_sheet(
         return Err(SheetError::Rows(Problems(vec![(header_row, why)])));
     }
 
+    let mut headers = Vec::new();
     let wanted = |cells: &Cells| match cells.number < header_row {
         true => cells.iter().any(has_address),
-        false => !cells.iter().eq(columns.header.iter()) && !cells.iter().all(str::is_empty),
+        false if cells.iter().eq(columns.header.iter()) => {
+            headers.push(cells.number);
+            false
+        }
+        false => !cells.iter().all(str::is_empty),
     };
     let records = cells::rows(&text, delimiter).filter(wanted);
     let records: Vec<_> = records.take(MAX_ORDERS + 1).collect();
     if records.len() > MAX_ORDERS {
         return Err(SheetError::TooLong);
     }
-    columns.amounts_may_split = delimiter == b',' && !is_numbered(&records, columns.amount + 1);
+    if delimiter == b',' {
+        columns.splits = splits_before(&records, columns.amount + 1);
+    }
     let read = |cells: Cells| {
         let number = cells.number;
         let payment = match number < header_row {
@@ -115,6 +131,9 @@ pub fn read_sheet(
             Err(problem) => problems.0.push(problem),
         }
     }
+    if headers.len() > 1 {
+        problems.0.extend(find_copy(&rows, &headers));
+    }
     match rows.len() {
         _ if !problems.0.is_empty() => Err(SheetError::Rows(problems)),
         0 => Err(SheetError::Empty),
@@ -122,13 +141,28 @@ pub fn read_sheet(
     }
 }
 
-/// Whether `column` plainly holds a number of its own in every row. A split amount then gives its
-/// row a cell too many. Two or three digits show nothing: they may all be the ends of amounts.
-fn is_numbered(rows: &[Cells], column: usize) -> bool {
+/// A `column` that plainly holds numbers of its own is no end of an amount. One that counts the rows
+/// does. Any other may still hide a 1,250 in a row whose last cell was left out, and two or three
+/// digits show nothing at all.
+fn splits_before(rows: &[Cells], column: usize) -> Splits {
     let cells = || rows.iter().map(|row| row.get(column));
-    rows.len() > 1
-        && cells().all(|it| !it.is_empty() && it.bytes().all(|it| it.is_ascii_digit()))
-        && cells().any(|it| !matches!(it.len(), 2 | 3))
+    let numbers: Option<Vec<u128>> = cells().map(|it| it.parse().ok()).collect();
+    match numbers.filter(|it| it.len() > 1 && cells().any(|it| !matches!(it.len(), 2 | 3))) {
+        Some(numbers) if numbers.is_sorted_by(|a, b| b.checked_sub(*a) == Some(1)) => Splits::None,
+        Some(_) => Splits::Thousands,
+        None => Splits::Any,
+    }
+}
+
+/// Finds a row that stands again under a second header, as when a file was appended to itself.
+fn find_copy(rows: &[Row], headers: &[usize]) -> Option<(usize, String)> {
+    let mut first_rows = HashMap::new();
+    rows.iter().find_map(|Row { number, payment }| {
+        let first = *first_rows.entry(encode(payment)).or_insert(*number);
+        let part = |row| headers.partition_point(|it| *it < row);
+        let why = || format!("it repeats row {first} under another header row: remove the copy, or that header if both are to be paid");
+        (part(first) != part(*number)).then(|| (*number, why()))
+    })
 }
 
 fn splits_a_number(next_cell: &str) -> bool {
@@ -146,7 +180,7 @@ impl Columns {
             address: find("address")?,
             amount: find("amount")?,
             memo: find("memo"),
-            amounts_may_split: false,
+            splits: Splits::None,
             header,
         })
     }
@@ -184,7 +218,12 @@ impl Columns {
         // A split in the cell before would have pushed the real amount into the next.
         let before = amount.checked_sub(1).filter(|_| parse_amount(next).is_ok());
         let mut places = [amount].into_iter().chain(before);
-        match places.find(|at| self.amounts_may_split && cells.may_split_a_number(*at)) {
+        let may_split = |at: &usize| match self.splits {
+            Splits::None => false,
+            Splits::Thousands => cells.get(at + 1).len() == 3 && cells.may_split_a_number(*at),
+            Splits::Any => cells.may_split_a_number(*at),
+        };
+        match places.find(may_split) {
             None => Ok(()),
             Some(at) => Err(format!(
                 "{},{} may be one number or two cells: leave the comma out of a number, or put the second cell in quotation marks",
