@@ -110,15 +110,19 @@ struct SupplyArgs {
     /// The idempotency key. [default: a random one]
     #[arg(long)]
     key: Option<Key>,
-    /// This is a new order, though an equal one with no key was cut off.
-    #[arg(long, conflicts_with = "key")]
+    /// Make once more what the wallet has refused as a possible repeat.
+    #[arg(long)]
     again: bool,
 }
 
 impl SupplyArgs {
     async fn order(self, wallet: &Wallet, action: fn(u64) -> Action) -> Result<()> {
         let naming = pay::Naming::new(self.key, None, self.again);
-        pay::order(wallet, naming, Terms::default(), action(self.amount)).await
+        let terms = Terms {
+            again: self.again,
+            ..Terms::default()
+        };
+        pay::order(wallet, naming, terms, action(self.amount)).await
     }
 }
 

@@ -46,7 +46,7 @@ pub struct Wallet {
     /// Prove on this device even when the pool is as quick.
     #[arg(long, global = true, requires = "device_key")]
     on_device: bool,
-    /// Start no new attempt at an order after this many seconds.
+    /// An order that has not committed this many seconds after it was first given never does.
     #[arg(long, global = true, value_name = "SECONDS", default_value_t = Options::default().give_up_after.as_secs())]
     give_up: u64,
     /// Stop waiting when the network has not answered for this many seconds.

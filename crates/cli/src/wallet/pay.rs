@@ -37,7 +37,7 @@ pub struct PayArgs {
     #[arg(long, requires = "key")]
     no_wait: bool,
     /// Pay once more what the wallet has refused as a possible repeat.
-    #[arg(long, conflicts_with = "key")]
+    #[arg(long)]
     again: bool,
 }
 
@@ -57,7 +57,7 @@ pub struct RefundArgs {
 pub enum Naming {
     Given(Key),
     Request(Key),
-    Automatic { again: bool },
+    Automatic,
 }
 
 impl Naming {
@@ -65,7 +65,7 @@ impl Naming {
         match (given, requested) {
             (Some(key), _) => Self::Given(key),
             (None, Some(key)) if !again => Self::Request(key),
-            (None, _) => Self::Automatic { again },
+            (None, _) => Self::Automatic,
         }
     }
 }
@@ -81,6 +81,7 @@ pub async fn pay(wallet: &Wallet, args: PayArgs) -> Result<()> {
     let naming = Naming::new(args.key, request.key(), args.again);
     let terms = Terms {
         expires: request.expires,
+        again: args.again,
         ..Terms::default()
     };
     match naming {
@@ -109,11 +110,14 @@ impl fmt::Display for Accepted {
 }
 
 async fn submit(wallet: &Wallet, terms: Terms, key: Key, action: Action) -> Result<()> {
-    let submit =
-        async |open: &OpenWallet| match open.submit(terms, key.clone(), action.clone()).await? {
+    let submit = async |open: &OpenWallet| {
+        check_spelling(open, terms, &key, &action).await?;
+        let submitted = open.submit(terms, key.clone(), action.clone()).await;
+        match submitted.map_err(ask_if_repeat)? {
             Submitted::Committed(commit) => print_commit(wallet, open, &key, &action, &commit),
             Submitted::Accepted { expected } => bail!(Accepted { key, expected }),
-        };
+        }
+    };
     wallet.with(submit).await
 }
 
@@ -134,6 +138,9 @@ pub async fn refund(wallet: &Wallet, args: RefundArgs) -> Result<()> {
 
 pub async fn order(wallet: &Wallet, naming: Naming, terms: Terms, action: Action) -> Result<()> {
     let order = async |open: &OpenWallet| {
+        if let Naming::Given(key) = &naming {
+            check_spelling(open, terms, key, &action).await?;
+        }
         let ordered = action.clone();
         let outcome = match naming {
             Naming::Given(key) => open
@@ -144,13 +151,27 @@ pub async fn order(wallet: &Wallet, naming: Naming, terms: Terms, action: Action
                 let commit = open.order_requested(terms, key.clone(), ordered).await;
                 commit.map(|it| (key, it))
             }
-            Naming::Automatic { again } => open.order_unnamed(terms, ordered, again).await,
+            Naming::Automatic => open.order_unnamed(terms, ordered).await,
         };
         let (key, commit) = outcome.map_err(ask_if_repeat)?;
         print_commit(wallet, open, &key, &action, &commit)?;
         Ok(open.answered(key).await?)
     };
     wallet.with(order).await
+}
+
+/// People type these keys, and `Invoice-17` for `invoice-17` would pay twice.
+async fn check_spelling(open: &OpenWallet, terms: Terms, key: &Key, action: &Action) -> Result<()> {
+    let order = (key.clone(), action.clone());
+    let earlier = open.read(move |book| book.near_miss(&order.0, &order.1));
+    let Some(earlier) = earlier.await?.filter(|_| !terms.again) else {
+        return Ok(());
+    };
+    match open.order_on(terms, earlier.clone(), action.clone()).await {
+        Ok(commit) => Err(ask_if_repeat(Error::Repeat(earlier, commit.into()))),
+        Err(Error::Failed(..) | Error::TakenBack(_)) => Ok(()),
+        Err(unknown) => Err(unknown.into()),
+    }
 }
 
 fn ask_if_repeat(error: Error) -> anyhow::Error {

@@ -15,7 +15,7 @@ pub struct Options {
     /// The text of a device key file, which lets this device prove when the pool would be slower.
     #[uniffi(default = None)]
     device_key: Option<String>,
-    /// No new attempt at a payment starts this long after it was first given. 120 if absent.
+    /// A payment that has not committed this long after it was first given never does. 120 if absent.
     #[uniffi(default = None)]
     give_up_seconds: Option<u64>,
     /// How long a call waits for a network that does not answer. 30 if absent.

@@ -178,6 +178,7 @@ impl Wallet {
         let terms = Terms {
             retry_failed: request.id.is_some(),
             expires: request.expires,
+            again: false,
         };
         let key = match (request.key(), key) {
             (Some(key), _) => key,

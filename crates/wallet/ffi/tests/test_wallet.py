@@ -109,6 +109,10 @@ def test_pay_many_with_too_little_money_pays_none(tmp_path: Path) -> None:
         payer.pay(payments[3])
     with pytest.raises(WalletError.Partial, match="3 of the payments are made, and 1"):
         payer.pay_many(payments)
+    small = Payment(key="small", to=shop.address(), amount=1)
+    with pytest.raises(WalletError.Invalid, match="nothing was paid now"):
+        payer.pay_many([small, payments[3]])
+    assert shop.sync().unclaimed == 900
 
 
 def test_calls_that_overlap_count_a_note_once(tmp_path: Path) -> None:

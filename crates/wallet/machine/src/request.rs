@@ -89,6 +89,16 @@ impl PaymentRequest {
         parts.map_or((memo, None), |(memo, id)| (memo, Some(id)))
     }
 
+    /// The [`key`](Self::key) of the one-time request that `payment` answers, if it names one.
+    pub fn key_answered_by(payment: &Payment) -> Option<Key> {
+        let id = Some(Self::split_memo(&payment.memo).1?.to_owned());
+        Self {
+            id,
+            ..Self::new(payment.to)
+        }
+        .key()
+    }
+
     /// The idempotency key for paying it. A requester cannot choose one that the payer has used.
     pub fn key(&self) -> Option<Key> {
         let digest = Namespace::WalletKey.hash(&("request", self.to.account, self.id.as_ref()?));

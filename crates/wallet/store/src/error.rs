@@ -18,7 +18,7 @@ pub enum Error {
     )]
     TakenBack(Key),
     /// The order has no key of the user's, and may or may not be meant as a second one.
-    #[error("nothing was paid now: the same order was carried out in block {}, under key {:?}", .1.height, .0)]
+    #[error("no second payment was made: the same order was carried out in block {}, under key {:?}", .1.height, .0)]
     Repeat(Key, Box<Commit>),
     #[error("nothing was paid: the payments come to {needed}, and the wallet has {available}")]
     Short { needed: u128, available: u64 },

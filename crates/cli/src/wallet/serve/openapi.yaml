@@ -155,8 +155,8 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Commit"}}}
     Refusal:
       description: >
-        400 is bad input, and 401 a wrong token. 409 means that the payment will never commit or was
-        taken back. After 500 or 503 it may yet commit.
+        400 is bad input, and 401 a wrong token. 409 means that the payment will never commit, was
+        taken back, or is for a one-time request that another key has paid. After 500 or 503 it may yet commit.
       content: {application/json: {schema: {$ref: "#/components/schemas/Refusal"}}}
   schemas:
     Amount: {type: integer, minimum: 1}
@@ -188,7 +188,7 @@ components:
       type: object
       required: [status, key, error]
       properties:
-        status: {enum: [failed, reclaimed, committed, unknown, error]}
+        status: {enum: [failed, reclaimed, repeat, committed, unknown, error]}
         key: {type: [string, "null"]}
         error: {type: string}
     Balance:

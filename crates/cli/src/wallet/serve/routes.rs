@@ -21,7 +21,7 @@ use tokio::{
 };
 
 use crate::wallet::{
-    EXIT_FAILED, EXIT_TOO_LATE, EXIT_UNKNOWN, describe,
+    EXIT_FAILED, EXIT_REPEAT, EXIT_TOO_LATE, EXIT_UNKNOWN, describe,
     open::report_loss,
     pay::commit_json,
     request::{self, request_json},
@@ -67,7 +67,7 @@ impl IntoResponse for Refused {
     fn into_response(self) -> Response {
         let (json, exit_code) = describe(&self.0);
         let status = match (exit_code, self.0.downcast_ref()) {
-            (EXIT_FAILED | EXIT_TOO_LATE, _) => StatusCode::CONFLICT,
+            (EXIT_FAILED | EXIT_TOO_LATE | EXIT_REPEAT, _) => StatusCode::CONFLICT,
             (EXIT_UNKNOWN, _) | (_, Some(Error::Unreachable(_) | Error::Closed)) => {
                 StatusCode::SERVICE_UNAVAILABLE
             }
@@ -113,6 +113,7 @@ impl Api {
         let terms = Terms {
             retry_failed: pay.key.is_none(),
             expires: request.expires,
+            again: false,
         };
         let key = match pay.key {
             Some(key) => Key::new(&key)?,

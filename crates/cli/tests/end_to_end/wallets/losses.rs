@@ -4,6 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 use tally_node::Role;
+use tally_wallet::{OpenWallet, Options};
 
 use super::{Town, merchants::Watch};
 use crate::harness::{run, text};
@@ -61,11 +62,15 @@ async fn every_command_answers_by_the_restored_chain_and_names_what_was_lost() {
     );
     watch.child.kill().await.unwrap();
     let till = town.restore("till", &shop).await;
+    let app = town.restore("app", &shop).await;
     let mut running = Watch::start(&town.restore("running", &shop).await, &kept["cursor"]);
     assert_eq!(running.next().await, lost);
     town.lose_every_disk().await;
 
     town.network.tally(&verify).await.fails_with("was lost");
+    let app = OpenWallet::open(&app.file, Options::default()).await;
+    let incoming = app.unwrap().incoming(0, 10).await.unwrap();
+    assert_eq!(incoming.iter().map(|it| it.amount).sum::<u64>(), 100);
     let balance = shop.run(&["balance", "--json"]).await;
     assert!(String::from_utf8_lossy(&balance.0.stderr).contains("sofa"));
     let balance = balance.json();
@@ -89,4 +94,18 @@ async fn every_command_answers_by_the_restored_chain_and_names_what_was_lost() {
         watch_from(device, &lost).await.fails_with(&before);
     }
     assert_eq!(shop.money().await, [800, 0, 0]);
+}
+
+#[tokio::test]
+async fn a_payment_of_money_that_was_lost_ends_as_failed() {
+    let (town, issuer) = Town::start().await;
+    let phone = town.person("phone").await;
+    town.back_up().await;
+    issuer.pay(&phone, 55, &[]).await;
+    phone.json(&["claim"]).await;
+    town.lose_every_disk().await;
+    // The account is not open, so it waits for its deadline, and for longer than its patience.
+    let limits = ["--give-up", "10", "--timeout", "5"];
+    let pay = [&["pay", &issuer.address, "50"][..], &limits].concat();
+    assert_eq!(phone.refusal(&pay).await.1["status"], "failed");
 }

@@ -9,6 +9,7 @@ mod payouts;
 mod phrases;
 mod serving;
 mod slow_links;
+mod twice;
 mod waits;
 
 use std::{fs, path::PathBuf, process::Stdio};

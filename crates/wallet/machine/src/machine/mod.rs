@@ -145,6 +145,11 @@ impl Wallet {
         self.core.progress.clock_offset_ms = Some(clock::offset(chain_ms, at));
     }
 
+    /// So much of the time that the device's clock has counted may not have passed.
+    pub fn doubt_clock(&mut self, by: Time) {
+        self.core.progress.doubt_clock(by);
+    }
+
     pub fn account(&self) -> AccountId {
         self.core.keys.account()
     }

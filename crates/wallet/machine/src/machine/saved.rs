@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tally_kernel::AccountState;
 use tally_protocol::{CheckedHeader, Genesis, LIFETIME_BLOCKS};
 
-use super::{HeldNote, Settled};
-use crate::{Failure, Generation, Keys, Order, keys::leading};
+use super::{HeldNote, Settled, clock::to_ms};
+use crate::{Failure, Generation, Keys, Order, Time, keys::leading};
 
 /// What version 1 gave an order unless it was told otherwise.
 const VERSION_1_GIVE_UP_MS: u64 = 120_000;
@@ -43,6 +43,15 @@ pub struct Progress {
     pub unlocated: Vec<(BlockMark, u64)>,
     /// Between [`Change::StartOver`] and [`Change::Reread`].
     pub rereading: bool,
+}
+
+impl Progress {
+    /// Sets the guess of the chain clock back. One that is early costs a round trip, and one that
+    /// is late would sign a deadline past the give-up time.
+    pub fn doubt_clock(&mut self, by: Time) {
+        let earlier = |offset: i64| offset.saturating_sub_unsigned(to_ms(by));
+        self.clock_offset_ms = self.clock_offset_ms.map(earlier);
+    }
 }
 
 /// Enough of a block to tell it from the one that a restored chain has at its height.

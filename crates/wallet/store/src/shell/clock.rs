@@ -19,6 +19,9 @@ const UPTIME: ClockId = ClockId::Monotonic;
 /// The two clocks drift apart by this much, in microseconds, before one counts as having been set.
 const SLACK: u64 = 1_000_000;
 
+/// The uptime gains at most one part in so many, which is twice what a cheap crystal does.
+const DRIFT: u64 = 10_000;
+
 /// The system's two clocks at one moment, in microseconds.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Reading {
@@ -45,6 +48,15 @@ pub(crate) struct Clock {
 }
 
 impl Clock {
+    /// How much of the wallet's time since `earlier` may not have passed. Only the uptime proves
+    /// that any has, since the wall clock can be set ahead.
+    pub fn doubt_since(&self, earlier: Self) -> Duration {
+        let running = self.at.uptime.checked_sub(earlier.at.uptime);
+        let running = running.unwrap_or(self.at.uptime);
+        let counted = self.time - earlier.time;
+        Duration::from_micros(counted.saturating_sub(running - running / DRIFT))
+    }
+
     /// Goes on in a new process. False if the wall clock has been set back since, so that nothing
     /// says how long the wallet was closed.
     pub fn resume(&mut self, now: Reading) -> bool {
@@ -69,6 +81,7 @@ impl Clock {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Change, OpenWallet, Progress, Seed, Store, store::tests::network};
 
     const HOUR: u64 = 3600;
     const START: u64 = 1_000_000;
@@ -95,6 +108,50 @@ mod tests {
         ] {
             let time = started().read(at(wall, uptime));
             assert_eq!(time.as_secs(), START + passed);
+        }
+    }
+
+    #[test]
+    fn only_the_uptime_proves_that_time_has_passed() {
+        for (wall, uptime, doubted) in [
+            (START + HOUR, 100 + HOUR, 0),
+            (START + HOUR, 130, HOUR - 30),
+            (START + HOUR, 20, HOUR - 20),
+            (START + 100_000, 100 + 100_000, 10),
+        ] {
+            let mut clock = started();
+            clock.resume(at(wall, uptime));
+            assert_eq!(clock.doubt_since(started()).as_secs(), doubted);
+        }
+    }
+
+    #[test]
+    fn a_wall_clock_that_was_set_ahead_does_not_move_the_guess_of_the_chain_clock() {
+        let (dir, network) = (tempfile::tempdir().unwrap(), network());
+        let (path, seed) = (dir.path().join("wallet"), Seed::from_bytes([1; 32]));
+        OpenWallet::create(&path, &network, &seed, None).unwrap();
+        let mut store = Store::open(&path, None).unwrap();
+        let mut closed = Reading::now();
+        closed.wall -= 24 * HOUR * 1_000_000;
+        store.memory.clock = Clock {
+            time: 0,
+            at: closed,
+        };
+        let progress = Progress {
+            clock_offset_ms: Some(0),
+            ..Progress::default()
+        };
+        store.apply(&[Change::Progress(progress)]).unwrap();
+        drop(store);
+        // The second run starts from what the first has saved.
+        for _ in 0..2 {
+            let mut store = Store::open(&path, None).unwrap();
+            store.resume_clock(Reading::now());
+            let offset_ms = store.load().unwrap().progress.clock_offset_ms.unwrap();
+            let guess_ms = store.memory.clock.time as i64 / 1000 + offset_ms;
+            let passed_ms = (Reading::now().uptime - closed.uptime) as i64 / 1000;
+            assert!((-10..=passed_ms + 10).contains(&guess_ms), "{guess_ms}");
+            store.apply(&[]).unwrap();
         }
     }
 

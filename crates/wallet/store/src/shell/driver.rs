@@ -25,6 +25,7 @@ use tokio::{
 use super::{
     Cores, Options, Reading,
     payouts::PayoutGuard,
+    requests::RequestGuard,
     waiters::{Consumer, Waiters},
 };
 use crate::{
@@ -58,6 +59,7 @@ pub(super) struct Driver {
     pub links: Links,
     pub waiters: Waiters,
     pub payouts: PayoutGuard,
+    pub requests: RequestGuard,
     pub give_up_after: Duration,
     patience: Duration,
     prover: Option<Arc<Prover>>,
@@ -72,11 +74,12 @@ pub(super) struct Driver {
 impl Driver {
     pub fn open(path: &Path, options: Options, links: Links) -> Result<Self, Error> {
         let mut store = Store::open(path, options.passphrase())?;
-        if !store.memory.clock.resume(Reading::now()) {
+        if !store.resume_clock(Reading::now()) {
             run_out_of_time(&mut store)?;
         }
         let saved = store.load()?;
         let payouts = PayoutGuard::resume(store.book().unfinished_payout()?, &saved.orders);
+        let requests = RequestGuard::resume(&saved.orders);
         let mut wallet = Wallet::load(links.headers.genesis(), saved);
         let device = options.device.as_ref();
         let device = device.map(|it| it.prepare(links.headers.genesis(), wallet.account()));
@@ -91,6 +94,7 @@ impl Driver {
             patience: options.patience,
             prover: prover.map(Arc::new),
             payouts,
+            requests,
             calls: HashMap::new(),
             unsaved: Vec::new(),
             held: Vec::new(),
@@ -99,7 +103,13 @@ impl Driver {
     }
 
     pub fn now(&mut self) -> Time {
-        self.store.memory.clock.read(Reading::now())
+        let clock = &mut self.store.memory.clock;
+        let earlier = *clock;
+        let now = clock.read(Reading::now());
+        let doubt = clock.doubt_since(earlier);
+        self.wallet.doubt_clock(doubt);
+        self.store.clock_doubt += doubt;
+        now
     }
 
     pub fn balance(&self) -> Result<Balance, Error> {
@@ -191,6 +201,8 @@ impl Driver {
                 }
                 Output::Event(Event::Settled(settled)) => {
                     self.payouts.inspect(&settled, &mut self.wallet);
+                    let genesis = self.links.headers.genesis();
+                    self.requests.inspect(genesis, &settled, &mut self.wallet);
                     // A new address is shown only once the file has it.
                     if settled.own && settled.orders.iter().all(|it| it.action != Action::Rotate) {
                         self.end_orders(&settled);
@@ -255,8 +267,9 @@ impl Driver {
         match event {
             Event::Settled(settled) => self.end_orders(&settled),
             Event::Failed { key, failure } => {
-                let error = match failure {
-                    Failure::KeyReused => OrderError::KeyReused(key.clone()).into(),
+                let error = match (self.requests.take_failed(&key), failure) {
+                    (Some(repeat), _) => repeat,
+                    (_, Failure::KeyReused) => OrderError::KeyReused(key.clone()).into(),
                     _ => Error::Failed(key.clone(), failure),
                 };
                 self.waiters.end(&key, Err(error));
@@ -277,14 +290,15 @@ impl Driver {
                 .drain(..)
                 .for_each(|it| _ = it.send(Ok(()))),
             Event::Setback(refusal) => self.waiters.setback(now, refusal),
-            Event::Waiting { .. } | Event::Accepted { .. } => self.waiters.progress(),
+            Event::Waiting { .. } | Event::Accepted { .. } | Event::Reread => {
+                self.waiters.progress()
+            }
             Event::LockedOut => return Err(Error::LockedOut),
             Event::Submitted { .. }
             | Event::TooSlow { .. }
             | Event::Committed { .. }
             | Event::NoteFound(_)
-            | Event::BlocksLost { .. }
-            | Event::Reread => {}
+            | Event::BlocksLost { .. } => {}
         }
         Ok(())
     }

@@ -9,12 +9,17 @@ mod options;
 mod orders;
 mod payouts;
 mod refunds;
+mod requests;
 mod unnamed;
 mod waiters;
 
 use std::{
     path::Path,
-    sync::{Arc, mpsc},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+        mpsc,
+    },
 };
 
 use tally_client::{CheckedReader, Client, Gateways};
@@ -34,6 +39,7 @@ pub(crate) use self::{
     clock::{Clock, Reading},
     cores::Cores,
     payouts::Checked,
+    requests::request_of,
     unnamed::CutOff,
 };
 use crate::{Balance, Book, Entry, Error, Event, Incoming, Keys, Seed, Store, store::Unpublished};
@@ -48,6 +54,8 @@ pub struct OpenWallet {
     events: broadcast::Sender<Event>,
     headers: Arc<HeaderChecker>,
     client: Client,
+    /// Until it has tried to, the file may hold payments whose blocks the network has lost.
+    has_caught_up: AtomicBool,
 }
 
 impl OpenWallet {
@@ -97,6 +105,7 @@ impl OpenWallet {
             events: broadcast::Sender::new(EVENT_BACKLOG),
             headers: Arc::new(HeaderChecker::new(network.genesis)),
             client: client.map_err(|why| Error::Setup(format!("{why:#}")))?,
+            has_caught_up: AtomicBool::new(false),
         };
         let (path, links) = (path.to_owned(), wallet.links());
         let (answer, opened) = oneshot::channel();
@@ -181,7 +190,16 @@ impl OpenWallet {
         })
         .await?;
         synced.await.map_err(|_| Error::Closed)??;
+        self.has_caught_up.store(true, Ordering::Relaxed);
         self.balance().await
+    }
+
+    /// With no network, the file's word stands.
+    async fn catch_up(&self) -> Result<(), Error> {
+        match self.sync().await {
+            Ok(_) | Err(Error::Unreachable(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     /// As far as the wallet has read. It does not use the network.
@@ -195,8 +213,12 @@ impl OpenWallet {
             .await
     }
 
-    /// [`Book::incoming`], after catching up if the file cannot answer.
+    /// [`Book::incoming`], after catching up the first time, and if the file cannot answer.
     pub async fn incoming(&self, cursor: u64, limit: usize) -> Result<Vec<Incoming>, Error> {
+        if !self.has_caught_up.load(Ordering::Relaxed) {
+            self.catch_up().await?;
+            self.has_caught_up.store(true, Ordering::Relaxed);
+        }
         let read = || self.read(move |book| book.incoming(cursor, limit));
         match read().await {
             Err(Error::UnknownCursor { .. } | Error::Rereading) => {

@@ -1,13 +1,13 @@
 //! Payments and other orders, each under its idempotency key.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashMap,
     time::{Duration, UNIX_EPOCH},
 };
 
 use tokio::sync::{broadcast::error::RecvError, oneshot};
 
-use super::{OpenWallet, driver::Driver};
+use super::{OpenWallet, driver::Driver, request_of};
 use crate::{Action, Commit, Error, Event, Fate, Key, Order, OrderError, Payment, Seed};
 
 /// An order that the wallet has taken. Dropping this does not cancel it.
@@ -39,12 +39,15 @@ pub struct Terms {
     pub retry_failed: bool,
     /// When the request that it pays expires, in seconds since 1970.
     pub expires: Option<u64>,
+    /// Pay it even if another key has paid the same one-time request.
+    pub again: bool,
 }
 
 impl Terms {
     pub const RETRY: Self = Self {
         retry_failed: true,
         expires: None,
+        again: false,
     };
 
     fn time_left(&self) -> Duration {
@@ -74,25 +77,32 @@ impl OpenWallet {
         orders: Vec<(Key, Action)>,
         terms: Terms,
     ) -> Result<Vec<Placed>, Error> {
-        let keys = orders.iter().map(|(key, _)| key.clone()).collect();
-        self.catch_up_on_repeats(keys).await?;
+        let keys = orders.iter().map(|(key, _)| key.clone());
+        let requests = orders.iter().filter_map(|(_, action)| request_of(action));
+        self.catch_up_on_repeats(keys.chain(requests).collect())
+            .await?;
         self.with(move |it| it.place(orders, terms)).await
     }
 
-    /// Carries out all of the orders, or none if one is not valid or the money is short. Only a
-    /// race, such as with another device, can still end in [`Error::Partly`].
+    /// Carries out all of the orders, or none if one is not valid or has failed, or the money is
+    /// short. Only a race, such as with another device, can still end in [`Error::Partly`].
     pub async fn order_all(&self, orders: Vec<(Key, Action)>) -> Result<Vec<Commit>, Error> {
         let keys: Vec<_> = orders.iter().map(|(key, _)| key.clone()).collect();
         self.sync().await?;
         let placed = self.with(|driver| {
-            driver.check_funds(&orders)?;
+            driver.check_whole(&orders)?;
             driver.place(orders, Terms::default())
         });
         let (mut commits, mut unpaid, mut cause) = (Vec::new(), Vec::new(), None);
         for (placed, key) in placed.await?.into_iter().zip(keys) {
             match placed.outcome().await {
                 Ok(commit) => commits.push(commit),
-                Err(error @ (Error::Failed(..) | Error::TakenBack(_) | Error::Refused(_))) => {
+                Err(
+                    error @ (Error::Failed(..)
+                    | Error::TakenBack(_)
+                    | Error::Refused(_)
+                    | Error::Repeat(..)),
+                ) => {
                     unpaid.push(key);
                     cause.get_or_insert(error);
                 }
@@ -149,7 +159,11 @@ impl OpenWallet {
 
     /// Returns once the order under `key` can never commit, or gives [`Error::TooLate`].
     pub async fn cancel(&self, key: Key) -> Result<(), Error> {
-        self.catch_up_on_repeats(vec![key.clone()]).await?;
+        let wanted = key.clone();
+        let is_pending = move |it: &mut Driver| Ok(it.wallet.pending(&wanted).is_some());
+        if !self.with(is_pending).await? {
+            self.catch_up().await?;
+        }
         let wanted = key.clone();
         let placed = self.with(move |driver| {
             let (answer, outcome) = oneshot::channel();
@@ -168,21 +182,18 @@ impl OpenWallet {
         });
         match placed.await?.outcome().await {
             Ok(commit) => Err(Error::TooLate(key, commit.into())),
-            Err(Error::Failed(..)) => Ok(()),
+            Err(Error::Failed(..) | Error::Repeat(..)) => Ok(()),
             Err(error) => Err(error),
         }
     }
 
-    /// What the file says of a paid key may be out of date: another device may have taken the
-    /// payment back, or the network lost its block. With no network, the file's word stands.
+    /// What the file says of a key that has ended may be out of date: another device may have paid
+    /// under it or taken the payment back, or the network lost its block.
     pub(super) async fn catch_up_on_repeats(&self, keys: Vec<Key>) -> Result<(), Error> {
-        if !self.read(move |book| book.has_committed_any(&keys)).await? {
-            return Ok(());
+        if self.read(move |book| book.has_ended_any(&keys)).await? {
+            self.catch_up().await?;
         }
-        match self.sync().await {
-            Ok(_) | Err(Error::Unreachable(_)) => Ok(()),
-            Err(error) => Err(error),
-        }
+        Ok(())
     }
 }
 
@@ -190,10 +201,20 @@ impl Driver {
     /// Checks every order before it takes any.
     pub(super) fn place(
         &mut self,
-        orders: Vec<(Key, Action)>,
+        mut orders: Vec<(Key, Action)>,
         terms: Terms,
     ) -> Result<Vec<Placed>, Error> {
+        for (key, action) in &mut orders {
+            self.match_earlier_form(key, action)?;
+        }
         let fates = self.fates(&orders, terms)?;
+        if !terms.again {
+            let is_new = |((key, _), fate): &(&(Key, Action), &Option<Fate>)| {
+                fate.is_none() && self.wallet.pending(key).is_none()
+            };
+            let new: Vec<_> = orders.iter().zip(&fates).filter(is_new).collect();
+            self.check_requests(new.into_iter().map(|(order, _)| order))?;
+        }
         if terms.time_left().is_zero() && fates.contains(&None) {
             return Err(Error::Expired);
         }
@@ -208,6 +229,9 @@ impl Driver {
                 Some(Fate::Committed(commit)) => _ = answer.send(self.repeat(&key, *commit)),
                 Some(Fate::Failed(why)) => _ = answer.send(Err(Error::Failed(key, why))),
                 Some(Fate::Pending { .. }) | None => {
+                    if !terms.again {
+                        self.requests.note(&key, &action);
+                    }
                     let order = Order {
                         key: key.clone(),
                         action,
@@ -252,13 +276,22 @@ impl Driver {
         Ok(fates)
     }
 
-    fn check_funds(&self, orders: &[(Key, Action)]) -> Result<(), Error> {
-        let (fates, mut counted) = (self.fates(orders, Terms::default())?, HashSet::new());
-        let is_new = |key| self.wallet.pending(key).is_none();
-        let new = orders.iter().zip(fates);
-        let new =
-            new.filter(|((key, _), fate)| fate.is_none() && is_new(key) && counted.insert(key));
-        let needed = new.map(|((_, action), _)| u128::from(action.cost())).sum();
-        self.balance()?.check_covers(needed)
+    /// Refuses new orders if it is known already that not all of the list can be carried out.
+    fn check_whole(&self, orders: &[(Key, Action)]) -> Result<(), Error> {
+        let (mut new, mut dead) = (HashMap::new(), None);
+        for ((key, action), fate) in orders.iter().zip(self.fates(orders, Terms::default())?) {
+            match fate {
+                None if self.wallet.pending(key).is_none() => {
+                    new.insert(key, u128::from(action.cost()));
+                }
+                Some(Fate::Committed(commit)) => dead = dead.or(self.repeat(key, *commit).err()),
+                Some(Fate::Failed(why)) => dead = dead.or(Some(Error::Failed(key.clone(), why))),
+                Some(Fate::Pending { .. }) | None => {}
+            }
+        }
+        match dead.filter(|_| !new.is_empty()) {
+            Some(why) => Err(Error::Setup(format!("nothing was paid now: {why}"))),
+            None => self.balance()?.check_covers(new.values().sum()),
+        }
     }
 }

@@ -9,6 +9,7 @@ use super::{
     OpenWallet,
     driver::Driver,
     orders::{Terms, only_outcome},
+    request_of,
 };
 use crate::{Action, Commit, Error, Key};
 
@@ -29,12 +30,11 @@ impl OpenWallet {
     /// An order with no key. Call [`answered`](Self::answered) once the user has seen the result.
     ///
     /// Until then the same order finishes this one, if it comes at once. If it comes later, or
-    /// after other orders, it gives [`Error::Repeat`] unless `again` says that it is a new one.
+    /// after other orders, it gives [`Error::Repeat`] unless `terms` say to make it again.
     pub async fn order_unnamed(
         &self,
         terms: Terms,
         action: Action,
-        again: bool,
     ) -> Result<(Key, Commit), Error> {
         let find = async || {
             let wanted = action.clone();
@@ -49,7 +49,7 @@ impl OpenWallet {
             earlier = find().await;
         }
         if let Some((key, is_repeat)) = earlier? {
-            let outcome = match (again, is_repeat) {
+            let outcome = match (terms.again, is_repeat) {
                 (true, _) => None,
                 (_, true) => Some(self.order_until_answered(&key, &action, terms).await),
                 (_, false) => Some(self.order(key.clone(), action.clone()).await),
@@ -111,7 +111,8 @@ impl OpenWallet {
         action: &Action,
         terms: Terms,
     ) -> Result<Commit, Error> {
-        self.catch_up_on_repeats(vec![key.clone()]).await?;
+        let keys = [key.clone()].into_iter().chain(request_of(action));
+        self.catch_up_on_repeats(keys.collect()).await?;
         let (key, action) = (key.clone(), action.clone());
         let placed = self.with(move |driver| {
             let placed = driver.place(vec![(key.clone(), action)], terms)?;

@@ -4,7 +4,7 @@ use std::{fs::File, path::Path, time::Duration};
 
 use borsh::BorshDeserialize;
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
-use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Row, Transaction};
+use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Row, Transaction, params};
 use tally_client::Learned;
 use tally_config::ClientFile;
 use tally_kernel::{Address, Note};
@@ -18,7 +18,10 @@ use super::{
     unpack,
     vault::Vault,
 };
-use crate::{Error, HeldNote, Key, OpenOrder, Order, PaymentProof, Progress, Time};
+use crate::{Action, Error, HeldNote, Key, OpenOrder, Order, PaymentProof, Progress, Time};
+
+/// Few enough to search by a part of their keys before each payment.
+const RECENT_ORDERS: u32 = 4096;
 
 pub struct Book {
     pub(super) connection: Connection,
@@ -166,15 +169,33 @@ impl Book {
             .collect())
     }
 
-    pub(crate) fn has_committed_any(&self, keys: &[Key]) -> Result<bool, Error> {
-        let sql = "SELECT 1 FROM orders WHERE key = ? AND committed";
-        let mut query = self.connection.prepare_cached(sql)?;
+    /// Whether one of `keys` has committed or failed, or is a request's that any key has paid.
+    pub(crate) fn has_ended_any(&self, keys: &[Key]) -> Result<bool, Error> {
         for key in keys {
-            if query.exists([key.as_str()])? {
+            let orders = self.payments_of_request(key)?;
+            if (orders.iter()).any(|it| !matches!(it.fate, Fate::Pending { .. })) {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// The order under the key `request`, and the committed ones that name that request.
+    pub(crate) fn payments_of_request(&self, request: &Key) -> Result<Vec<StoredOrder>, Error> {
+        let sql = "SELECT body FROM orders WHERE key = ?1
+            UNION ALL SELECT body FROM paid_requests JOIN orders USING (key) WHERE request = ?1";
+        self.bodies(sql, [request.as_str()])
+    }
+
+    /// A recent order for `action` whose key differs from the unused `key` only in its capitals or
+    /// in spaces around it, unless that order has failed.
+    pub fn near_miss(&self, key: &Key, action: &Action) -> Result<Option<Key>, Error> {
+        let sql = "SELECT body FROM orders WHERE place > (SELECT max(place) FROM orders) - ?
+            AND trim(key) = trim(?) COLLATE NOCASE";
+        let mut alike: Vec<StoredOrder> = self.bodies(sql, params![RECENT_ORDERS, key.as_str()])?;
+        alike.retain(|it| it.action == *action && !it.fate.has_failed());
+        let is_unused = self.order(key)?.is_none();
+        Ok(alike.pop().map(|it| it.key).filter(|_| is_unused))
     }
 
     /// Whether this account reclaimed a note that it had sent.

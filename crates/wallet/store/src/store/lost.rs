@@ -30,7 +30,8 @@ pub(super) fn set_aside(book: &Book) -> Result<(), Error> {
         "REPLACE INTO lost_orders SELECT key, body FROM orders WHERE committed;
         DELETE FROM orders WHERE committed;
         DELETE FROM transactions; DELETE FROM notes; DELETE FROM open_notes;
-        DELETE FROM consumed; DELETE FROM note_ids; DELETE FROM requests;",
+        DELETE FROM consumed; DELETE FROM note_ids; DELETE FROM requests;
+        DELETE FROM paid_requests;",
     )?)
 }
 

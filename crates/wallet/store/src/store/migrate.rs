@@ -21,6 +21,8 @@ pub(super) const OLDEST_VERSION: u32 = 3;
 pub(super) const ADDED_IN_4: [&str; 2] = [
     "CREATE TABLE note_ids (commitment BLOB PRIMARY KEY, position INTEGER NOT NULL) STRICT;
     CREATE TABLE requests (id TEXT, position INTEGER, PRIMARY KEY (id, position))
+        STRICT, WITHOUT ROWID;
+    CREATE TABLE paid_requests (request TEXT, key TEXT, PRIMARY KEY (request, key))
         STRICT, WITHOUT ROWID;",
     lost::TABLES,
 ];

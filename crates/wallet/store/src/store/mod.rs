@@ -10,7 +10,7 @@ mod rows;
 mod vault;
 mod write;
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
 use rusqlite::{Transaction, TransactionBehavior};
 use tally_config::ClientFile;
@@ -30,7 +30,10 @@ use self::{
         SAFE_WRITES, close_note, put, put_keys, put_network, put_note, put_open_order, put_settled,
     },
 };
-use crate::{Change, Error, Keys, OpenOrder, Saved, shell::CutOff};
+use crate::{
+    Change, Error, Keys, OpenOrder, Saved,
+    shell::{CutOff, Reading},
+};
 
 const VERSION: u32 = 4;
 /// "TLYW", which marks the database as a wallet.
@@ -59,6 +62,8 @@ pub struct Store {
     /// Saved with the next changes.
     pub(crate) memory: Memory,
     saved_cut_off: Vec<CutOff>,
+    /// Of the time that `memory`'s clock has counted since it was saved, what may not have passed.
+    pub(crate) clock_doubt: Duration,
     /// Last, so that it outlives the connection.
     lock: Lock,
 }
@@ -89,6 +94,7 @@ impl Store {
         Ok(Self {
             genesis: book.network()?.genesis,
             saved_cut_off: memory.cut_off.clone(),
+            clock_doubt: Duration::ZERO,
             memory,
             book,
             keys,
@@ -130,6 +136,14 @@ impl Store {
         put(&self.book.connection, "payout", &name)
     }
 
+    /// False if nothing says how long the wallet was closed.
+    pub(crate) fn resume_clock(&mut self, now: Reading) -> bool {
+        let closed = self.memory.clock;
+        let is_known = self.memory.clock.resume(now);
+        self.clock_doubt += self.memory.clock.doubt_since(closed);
+        is_known
+    }
+
     pub(crate) fn has_unsaved_memory(&self) -> bool {
         self.memory.cut_off != self.saved_cut_off
     }
@@ -155,7 +169,8 @@ impl Store {
     }
 
     pub fn load(&self) -> Result<Saved, Error> {
-        let progress = self.mark.progress.clone();
+        let mut progress = self.mark.progress.clone();
+        progress.doubt_clock(self.clock_doubt);
         let ahead = "SELECT position FROM consumed WHERE position >= ?";
         let mut ahead = self.book.connection.prepare(ahead)?;
         let ahead =
@@ -177,6 +192,7 @@ impl Store {
             return Err(Error::Storage(why.to_owned()));
         }
         let (mut keys, mut mark) = (&self.keys, self.mark.clone());
+        mark.progress.doubt_clock(self.clock_doubt);
         for change in changes {
             match change {
                 Change::Keys(new) => {
@@ -211,6 +227,7 @@ impl Store {
         }
         db.commit()?;
         (self.keys, self.mark) = (keys.clone(), mark);
+        self.clock_doubt = Duration::ZERO;
         self.saved_cut_off.clone_from(&self.memory.cut_off);
         self.lock.set_writes(self.mark.writes)
     }

@@ -9,7 +9,9 @@ use super::{
     rows::{StoredTransaction, pack},
     vault::{Cipher, Vault},
 };
-use crate::{Action, Error, HeldNote, Key, Keys, Order, PaymentRequest, Settled};
+use crate::{
+    Action, Error, HeldNote, Key, Keys, Order, PaymentRequest, Settled, shell::request_of,
+};
 
 /// Not a write-ahead log, which outlives a crash and is then replayed into whatever backup has
 /// taken the file's place. On Apple's systems only `fullfsync` empties the drive's cache. Our own
@@ -58,6 +60,10 @@ pub(super) fn put_committed(
     action: &Action,
     commit: Commit,
 ) -> Result<bool, Error> {
+    if let Some(request) = request_of(action).filter(|it| it != key) {
+        let sql = "REPLACE INTO paid_requests VALUES (?, ?)";
+        run(db, sql, [request.as_str(), key.as_str()])?;
+    }
     let body = pack(&(key, action, Fate::Committed(commit.into())));
     let sql = "INSERT INTO orders (key, committed, body) VALUES (?, 1, ?)
         ON CONFLICT (key) DO UPDATE

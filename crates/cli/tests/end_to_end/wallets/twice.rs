@@ -1,0 +1,104 @@
+//! The same payment under another key, or from another device.
+
+use serde_json::Value;
+
+use super::{Person, Town};
+
+async fn request(shop: &Person) -> String {
+    let made = shop.json(&["request", "10", "--memo", "tea"]).await;
+    made["uri"].as_str().unwrap().to_owned()
+}
+
+fn status_and_key((code, answer): &(i32, Value)) -> (i32, &str, &str) {
+    let text = |name| answer[name].as_str().unwrap();
+    (*code, text("status"), text("key"))
+}
+
+#[tokio::test]
+async fn a_one_time_request_is_paid_once_under_any_key_and_on_any_device() {
+    let (town, issuer) = Town::start().await;
+    let (phone, shop) = (town.person("phone").await, town.person("shop").await);
+    issuer.pay(&phone, 1000, &[]).await;
+    phone.json(&["claim"]).await;
+    let tablet = town.restore("tablet", &phone).await;
+
+    let uri = request(&shop).await;
+    phone.json(&["pay", &uri, "--key", "mine"]).await;
+    // The tablet has not read that payment, so it learns of it by losing the race.
+    for device in [&phone, &tablet] {
+        for options in [&[][..], &["--key", "other"], &["--key", "c", "--no-wait"]] {
+            let refused = device.refusal(&[&["pay", &uri], options].concat()).await;
+            assert_eq!(status_and_key(&refused), (5, "repeat", "mine"));
+        }
+    }
+    let scanned = request(&shop).await;
+    let key = phone.json(&["pay", &scanned]).await["key"].clone();
+    let refused = phone.refusal(&["pay", &scanned, "--key", "late"]).await;
+    assert_eq!(
+        status_and_key(&refused),
+        (5, "repeat", key.as_str().unwrap())
+    );
+    assert_eq!(shop.money().await, [0, 20, 0]);
+
+    phone.json(&["pay", &uri, "--again"]).await;
+    phone.json(&["pay", &uri, "--key", "d", "--again"]).await;
+    assert_eq!(shop.money().await, [0, 40, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_request_that_was_paid_from_its_fields_alone_is_known_when_scanned_again() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.person("shop").await;
+    let uri = request(&shop).await;
+    let key = uri.parse::<tally_wallet::PaymentRequest>().unwrap().key();
+    let key = key.unwrap().to_string();
+    issuer
+        .pay(&shop, 10, &["--key", &key, "--memo", "tea"])
+        .await;
+    let refused = issuer.refusal(&["pay", &uri]).await;
+    assert_eq!(status_and_key(&refused), (5, "repeat", key.as_str()));
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_key_that_is_typed_with_other_capitals_does_not_pay_again() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.person("shop").await;
+    issuer.pay(&shop, 9, &["--key", "invoice-17"]).await;
+    for key in ["Invoice-17", "invoice-17 "] {
+        let pay = ["pay", &shop.address, "9", "--key", key];
+        let refused = issuer.refusal(&pay).await;
+        assert_eq!(status_and_key(&refused), (5, "repeat", "invoice-17"));
+    }
+    issuer.pay(&shop, 100, &["--key", "INVOICE-17"]).await;
+    issuer
+        .pay(&shop, 9, &["--key", "Invoice-17", "--again"])
+        .await;
+    assert_eq!(shop.money().await, [0, 118, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_key_that_another_device_has_paid_is_never_called_failed_or_cancelled() {
+    let (town, issuer) = Town::start().await;
+    let (phone, shop) = (town.person("phone").await, town.person("shop").await);
+    issuer.pay(&phone, 10, &[]).await;
+    phone.json(&["claim"]).await;
+    let tablet = town.restore("tablet", &phone).await;
+    let laptop = town.restore("laptop", &phone).await;
+    let watch = town.restore("watch", &phone).await;
+    let pay = ["pay", &shop.address, "500", "--key", "rent"];
+    for device in [&phone, &laptop] {
+        assert_eq!(device.refusal(&pay).await.0, 4);
+    }
+    issuer.pay(&phone, 1000, &[]).await;
+    tablet.json(&pay).await;
+
+    assert_eq!(phone.json(&pay).await["repeat"], true);
+    for device in [&laptop, &watch] {
+        let refused = device.refusal(&["cancel", "rent"]).await;
+        assert_eq!(status_and_key(&refused), (6, "committed", "rent"));
+    }
+    town.network.finish().await;
+}

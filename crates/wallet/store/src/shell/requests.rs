@@ -1,0 +1,110 @@
+//! Keeps a one-time request from being paid a second time under another key.
+//!
+//! A payment names its request in its memo, so every device finds it in the account's history. As
+//! with [payouts](super::payouts), a device that loses a race reads the winner before it builds again.
+
+use std::collections::HashMap;
+
+use tally_protocol::Genesis;
+
+use super::driver::Driver;
+use crate::{Action, Commit, Error, Fate, Key, OpenOrder, PaymentRequest, Settled, Wallet};
+
+#[derive(Default)]
+pub(super) struct RequestGuard {
+    /// For each request, the key of the unfinished order that pays it.
+    under_way: HashMap<Key, Key>,
+    /// Orders that were stopped because another device paid their request, and what to answer.
+    outrun: HashMap<Key, Error>,
+}
+
+/// The key of the one-time request that `action` pays.
+pub(crate) fn request_of(action: &Action) -> Option<Key> {
+    match action {
+        Action::Pay(payment) => PaymentRequest::key_answered_by(payment),
+        _ => None,
+    }
+}
+
+impl RequestGuard {
+    pub fn resume(orders: &[OpenOrder]) -> Self {
+        let mut guard = Self::default();
+        for OpenOrder { order, .. } in orders {
+            guard.note(&order.key, &order.action);
+        }
+        guard
+    }
+
+    pub fn note(&mut self, key: &Key, action: &Action) {
+        let entry = request_of(action).map(|request| (request, key.clone()));
+        self.under_way.extend(entry);
+    }
+
+    /// Call this before the wallet can build on `settled`.
+    pub fn inspect(&mut self, genesis: &Genesis, settled: &Settled, wallet: &mut Wallet) {
+        for done in &settled.orders {
+            let own = request_of(&done.action).and_then(|it| self.under_way.remove(&it));
+            if let Some(own) = own.filter(|own| *own != done.key && !settled.own)
+                && wallet.cancel(&own)
+            {
+                let commit = Commit::new(genesis, settled, done);
+                let repeat = Error::Repeat(done.key.clone(), commit.into());
+                self.outrun.insert(own, repeat);
+            }
+        }
+    }
+
+    /// The order under `key` has failed. Gives the answer for it, if it was stopped as a repeat.
+    pub fn take_failed(&mut self, key: &Key) -> Option<Error> {
+        self.outrun.remove(key)
+    }
+}
+
+impl Driver {
+    /// Refuses new orders if another key has paid the request of one, or is paying it.
+    pub(super) fn check_requests<'a>(
+        &mut self,
+        orders: impl Iterator<Item = &'a (Key, Action)>,
+    ) -> Result<(), Error> {
+        let mut listed = HashMap::new();
+        for (key, action) in orders {
+            let Some(request) = request_of(action) else {
+                continue;
+            };
+            if let Some(other) = self.requests.under_way.remove(&request)
+                && self.wallet.pending(&other).is_some()
+            {
+                let why = "it is for the same request, so nothing more was sent".to_owned();
+                self.requests.under_way.insert(request, other.clone());
+                return Err(Error::Unknown(other, why));
+            }
+            for paid in self.store.book().payments_of_request(&request)? {
+                if let Fate::Committed(commit) = paid.fate {
+                    match self.repeat(&paid.key, *commit) {
+                        Ok(commit) => return Err(Error::Repeat(paid.key, commit.into())),
+                        Err(Error::TakenBack(_)) => {}
+                        Err(error) => return Err(error),
+                    }
+                }
+            }
+            if listed.insert(request, key).is_some_and(|it| it != key) {
+                let why = "two of the payments are for the same one-time request";
+                return Err(Error::Setup(why.to_owned()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Release 0.1.0 paid a request without naming it in the memo, as does an app that builds the
+    /// payment from the request's fields. That is still the same order.
+    pub(super) fn match_earlier_form(&self, key: &Key, action: &mut Action) -> Result<(), Error> {
+        if let Action::Pay(payment) = action
+            && let (memo, Some(_)) = PaymentRequest::split_memo(&payment.memo)
+            && let Some(Action::Pay(earlier)) = self.store.book().order(key)?.map(|it| it.action)
+            && earlier.memo == memo
+        {
+            (payment.memo, payment.return_address) = (earlier.memo, earlier.return_address);
+        }
+        Ok(())
+    }
+}
