@@ -13,8 +13,9 @@ pub fn block_on(most_threads: usize, work: impl Future<Output = Result<()>>) -> 
     }
     let runtime = runtime.enable_all().build()?;
     let result = runtime.block_on(work);
-    // Dropping the runtime would wait for blocking tasks, such as a read of standard input.
-    runtime.shutdown_background();
+    // Dropping the runtime would wait for blocking tasks, such as a read of standard input, and take
+    // its timers from under the home thread's tasks.
+    std::mem::forget(runtime);
     result
 }
 

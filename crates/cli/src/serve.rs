@@ -1,9 +1,10 @@
 //! Runs one server role from its folder.
 
-use std::{net::SocketAddr, path::PathBuf};
+use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
 use anyhow::{Result, ensure};
-use tally_node::{NodeFolder, Role, logs, monitor, status};
+use tally_node::{NodeFolder, Role, logs, monitor, status, threads};
+use tally_timing::PROOF;
 use tokio_util::sync::CancellationToken;
 
 use crate::process;
@@ -34,6 +35,9 @@ pub async fn run(
         exit_with_supervisor();
     }
     abort_on_panic();
+    if let Some(turn) = longest_turn(role) {
+        threads::start(turn)?;
+    }
     let shutdown = process::shutdown_token()?;
     let folder = NodeFolder::open(&args.dir)?;
     let peer = folder.peer();
@@ -62,6 +66,17 @@ pub async fn run(
     node(folder, shutdown).await?;
     tracing::info!(node = %peer, "stopped");
     Ok(())
+}
+
+/// For the roles that have a home thread. A payment waits for half a turn each time that it enters
+/// one: three times at a gateway and twice at a dispatcher. A replica's reads come in bursts already.
+fn longest_turn(role: Role) -> Option<Duration> {
+    match role {
+        Role::Gateway => Some(PROOF / 50),
+        Role::Dispatcher => Some(PROOF / 64),
+        Role::Replica => Some(Duration::ZERO),
+        _ => None,
+    }
 }
 
 /// The supervisor holds the other end of standard input, which closes however it dies.

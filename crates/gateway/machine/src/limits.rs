@@ -70,7 +70,7 @@ pub const ROUTE_STALL: Duration = part(STALL, 1, 4);
 /// `FULL_BURST` messages wait. A payment meets only the first.
 pub const POOL_SPACING: Duration = part(PROOF, 1, 200);
 pub const READ_SPACING: Duration = part(ZONE_ROUND_TRIP, 1, 2);
-pub const FULL_BURST: usize = 64;
+pub const FULL_BURST: usize = 256;
 
 // Reads, whose work is counted as the bytes of their answers.
 

@@ -10,7 +10,7 @@ use tally_gateway_machine::{
     Block, Config, Figures, Gateway, Output, Probed, Read, ReadId, Receipts, StreamId, Verdicts,
     limits::TICK,
 };
-use tally_node::NodeFolder;
+use tally_node::{NodeFolder, threads};
 use tally_pool_link::Event;
 use tally_proof::Verifier;
 use tokio::{
@@ -77,13 +77,16 @@ impl Driver {
         let (inbox, inputs) = mpsc::unbounded_channel();
         let links = || folder.tls.replica_links(&folder.config.replicas);
         let pool_inbox = inbox.clone();
+        let streams = Streams::new(folder, inbox.clone())?;
+        let home = threads::home();
+        let _links_at_home = home.enter();
         let driver = Self {
             machine,
             verifier: Arc::new(Verifier::new(folder.genesis().clone())),
             pool: PoolLink::spawn(folder, move |events| {
                 _ = pool_inbox.send(Input::Pool(events))
             })?,
-            streams: Streams::new(folder, inbox.clone())?,
+            streams,
             probes: links()?,
             reads: [links()?, links()?],
             inbox,

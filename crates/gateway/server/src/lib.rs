@@ -11,7 +11,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use tally_api::pb::tally_server::SERVICE_NAME;
 use tally_gateway_machine::{Figures, Unfit, limits::TICK};
-use tally_node::{NodeFolder, NodeStatus, serve_gateway, status};
+use tally_node::{NodeFolder, NodeStatus, serve_gateway, status, threads};
 use tally_timing::STALL;
 use tokio::{
     sync::watch,
@@ -42,7 +42,7 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     let (driver, figures) = Driver::new(&folder, metrics)?;
     let (health, drained) = (HealthReporter::new(), CancellationToken::new());
     let mut tasks = JoinSet::new();
-    tasks.spawn(driver.run(calls, shutdown.clone()));
+    tasks.spawn_on(driver.run(calls, shutdown.clone()), &threads::home());
     tasks.spawn(report_health(figures.clone(), health.clone()));
     tasks.spawn(drain(figures.clone(), shutdown, drained.clone()));
     status::publish(move || node_status(&figures.borrow()));

@@ -8,7 +8,7 @@ use tally_api::{
     pb::{self, replica_client::ReplicaClient},
 };
 use tally_gateway_machine::{Block, StreamId};
-use tally_node::NodeFolder;
+use tally_node::{NodeFolder, threads};
 use tally_protocol::HeaderChecker;
 use tokio::{
     sync::{Semaphore, mpsc},
@@ -53,22 +53,24 @@ impl Kind {
         work: impl Future<Output = Result<()>> + Send + 'static,
     ) {
         let inbox = inbox.clone();
-        self.open = Some(AbortOnDropHandle::new(tokio::spawn(async move {
-            let leader = work
-                .await
-                .err()
-                .and_then(|error| match error.downcast::<Status>() {
-                    Ok(status) => {
-                        tracing::debug!(%status, "a stream from a replica ended");
-                        Refusal::from(status).leader
-                    }
-                    Err(error) => {
-                        tracing::error!(%error, "a replica sent what does not check");
-                        None
-                    }
-                });
-            _ = inbox.send(Input::StreamEnded(stream, leader));
-        })));
+        self.open = Some(AbortOnDropHandle::new(threads::others().spawn(
+            async move {
+                let leader = work
+                    .await
+                    .err()
+                    .and_then(|error| match error.downcast::<Status>() {
+                        Ok(status) => {
+                            tracing::debug!(%status, "a stream from a replica ended");
+                            Refusal::from(status).leader
+                        }
+                        Err(error) => {
+                            tracing::error!(%error, "a replica sent what does not check");
+                            None
+                        }
+                    });
+                _ = inbox.send(Input::StreamEnded(stream, leader));
+            },
+        )));
     }
 }
 

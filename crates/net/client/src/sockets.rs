@@ -1,6 +1,7 @@
 //! Where a client gets its sockets. A benchmark or a test wraps [`System`] to delay or lose bytes.
 
 use std::{
+    any::Any,
     io,
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     task::{Context, Poll},
@@ -18,9 +19,9 @@ pub trait Sockets: Send + Sync + 'static {
     fn datagrams(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Datagrams>>>;
 }
 
-pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+pub trait Stream: Any + AsyncRead + AsyncWrite + Send + Unpin {}
 
-impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
+impl<S: Any + AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 
 /// Packets to and from one address.
 pub trait Datagrams: Send {

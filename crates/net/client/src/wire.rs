@@ -4,6 +4,7 @@
 //! see its own bytes move, as buffers on the way hold megabytes, so the receiver tells it.
 
 use std::{
+    any::Any,
     io::{self, IoSlice},
     mem::{self, MaybeUninit},
     pin::Pin,
@@ -15,6 +16,7 @@ use bytes::{Buf, Bytes};
 use tally_timing::HICCUP;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
     time::{Instant, Sleep, sleep},
 };
 use tokio_rustls::TlsStream;
@@ -55,6 +57,18 @@ impl Socket {
             write_is_blocked: false,
             watchdog: None,
         }
+    }
+
+    /// Has the current runtime watch the socket from now on, if it is the system's.
+    pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
+        if (&*self.stream as &dyn Any).is::<TcpStream>() {
+            let stream = mem::replace(&mut self.stream, Box::new(tokio::io::empty()));
+            let stream = (stream as Box<dyn Any>)
+                .downcast::<TcpStream>()
+                .expect("its type was checked");
+            self.stream = Box::new(TcpStream::from_std(stream.into_std()?)?);
+        }
+        Ok(())
     }
 
     fn moved(&mut self) {

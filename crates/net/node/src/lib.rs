@@ -16,6 +16,7 @@ pub use scrape::Scraper;
 mod server;
 pub mod status;
 pub mod testing;
+pub mod threads;
 
 pub use certificates::{CertificateAuthority, Tls};
 pub use config::{NodeConfig, ProveMode, ProverConfig};

@@ -35,7 +35,7 @@ use tonic::transport::server::Connected;
 use crate::{
     Peer, Role, Tls,
     certificates::{key_named_in, peer_named_in},
-    metrics,
+    metrics, threads,
 };
 
 /// The kernel lowers this to `net.core.somaxconn`.
@@ -199,7 +199,7 @@ impl Door {
     ) -> Result<Connection> {
         socket.set_nodelay(true)?;
         let start = Instant::now();
-        let stream = timeout(HANDSHAKE_TIMEOUT, self.secure(socket)).await??;
+        let mut stream = timeout(HANDSHAKE_TIMEOUT, self.secure(socket)).await??;
         let certificate = stream
             .get_ref()
             .1
@@ -228,7 +228,11 @@ impl Door {
             HTTP2 => (HTTP2_FILLER, IDLE_SILENCE),
             _ => (&[][..], IDLE_SILENCE),
         };
-        if !is_session {
+        let home = threads::home();
+        let _timers_at_home = is_session.then(|| home.enter());
+        if is_session {
+            stream.get_mut().0.move_to_current_runtime()?;
+        } else {
             place.merge(
                 self.places
                     .clone()

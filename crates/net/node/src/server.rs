@@ -26,6 +26,7 @@ use crate::{
     Caller, Connection, NodeFolder, Peer, Role, Tls,
     datagrams::DatagramSocket,
     listener::{self, Admit},
+    threads,
 };
 
 /// Long-lived streams never end by themselves, so a stopping server waits only this long.
@@ -188,7 +189,8 @@ fn take_sessions<H: Handler>(handler: Arc<H>, datagram_key: Option<SealingKey>) 
         }
         let limits = connection.caller().limits.clone();
         let session = serve::serve_session(handler.clone(), limits, datagram_key, connection);
-        tokio::spawn(stopped.clone().run_until_cancelled_owned(Box::pin(session)));
+        let session = threads::movable(Box::pin(session));
+        threads::home().spawn(stopped.clone().run_until_cancelled_owned(session));
         None
     })
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
-use tally_node::{NodeFolder, Tls};
+use tally_node::{NodeFolder, Tls, threads};
 use tally_pool_link::wire::{Address, FromGateway, MAX_DISPATCHERS, ToGateway};
 use tally_pool_link::{Command, Event, Lane, Output, Router, TICK, Time};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -138,7 +138,8 @@ async fn run(shared: Arc<Shared>, dialer: Dialer, mut addresses: UnboundedReceiv
             Some(to) = addresses.recv() => {
                 if let Some(known @ false) = dialled.get_mut(to.dispatcher as usize) {
                     *known = true;
-                    links.spawn(keep_connected(shared.clone(), dialer.clone(), to));
+                    let link = keep_connected(shared.clone(), dialer.clone(), to);
+                    links.spawn(threads::movable(Box::pin(link)));
                 }
             }
         }

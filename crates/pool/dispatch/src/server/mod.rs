@@ -1,12 +1,11 @@
 //! The dispatcher process: sockets, a clock and the replicas' headers around one [`Hub`].
 //!
-//! All of it runs on one thread, so a job crosses the dispatcher without waking another.
+//! All of it runs on the home thread, so a job crosses the dispatcher without waking another.
 
 mod admin;
 mod follow;
 mod links;
 mod monitor;
-mod pace;
 
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
@@ -15,7 +14,7 @@ use anyhow::Result;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tally_node::metrics::Stage;
-use tally_node::{InternalServer, NodeFolder, Role, Tls};
+use tally_node::{InternalServer, NodeFolder, Role, Tls, threads};
 use tally_pool_link::wire;
 use tally_protocol::Genesis;
 use tally_timing::STALL;
@@ -23,8 +22,8 @@ use tokio::net::TcpListener;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
-use self::pace::Pace;
 use crate::admin::pb::admin_server::AdminServer;
 use crate::hub::{Hub, LinkId, Output};
 use crate::machine::{Config, TICK, Time};
@@ -33,20 +32,11 @@ use crate::machine::{Config, TICK, Time};
 pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
     let server = Server::new(&folder.tls, folder.genesis(), &folder.ticket_key()?[..]);
     monitor::publish_status(server.shared.clone());
-    let thread = move || {
-        let pace = Mutex::new(Pace::new());
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .on_thread_park(move || pace.lock().before_sleep())
-            .build()?;
-        runtime.block_on(async {
-            let (replicas, dispatchers) = (&folder.config.replicas, &folder.config.dispatchers);
-            server
-                .serve(folder.bind()?, replicas, dispatchers, shutdown)
-                .await
-        })
-    };
-    tokio::task::spawn_blocking(thread).await?
+    let serving = threads::home().spawn(async move {
+        let (replicas, dispatchers) = (&folder.config.replicas, &folder.config.dispatchers);
+        (server.serve(folder.bind()?, replicas, dispatchers, shutdown)).await
+    });
+    AbortOnDropHandle::new(serving).await?
 }
 
 pub struct Server {

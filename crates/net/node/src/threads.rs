@@ -1,0 +1,130 @@
+//! The home thread, on which a server's busiest tasks run side by side.
+//!
+//! Waking a thread, and moving a message between two cores' caches, cost more than most messages
+//! do. So these tasks share one thread for as long as it keeps up, and it works in turns while it is
+//! busy. When it falls behind, those that are [`movable`] go to the process's other threads. See
+//! `journal/home-thread.md`.
+
+mod load;
+
+use std::{
+    future::{pending, poll_fn},
+    io,
+    pin::Pin,
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    task::Poll,
+    thread,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use tokio::{
+    runtime::{Builder, Handle},
+    time::sleep,
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use self::load::{Load, SAMPLE};
+
+static THREADS: OnceLock<Threads> = OnceLock::new();
+
+struct Threads {
+    home: Handle,
+    others: Handle,
+    load: Mutex<Load>,
+    is_crowded: AtomicBool,
+    /// What movable tasks have taken on the other threads since the last sample.
+    away_nanos: AtomicU64,
+}
+
+/// Starts the home thread, which lasts as long as the process. At its busiest it looks at its sockets
+/// once in `turn`. The current runtime has the other threads, and must never be shut down.
+pub fn start(turn: Duration) -> io::Result<()> {
+    let runtime = Builder::new_current_thread()
+        .enable_all()
+        .on_thread_park(|| {
+            let nap = THREADS.wait().load.lock().end_turn(Instant::now());
+            thread::sleep(nap);
+        })
+        .on_thread_unpark(|| THREADS.wait().load.lock().begin_turn(Instant::now()))
+        .build()?;
+    let threads = Threads {
+        home: runtime.handle().clone(),
+        others: Handle::current(),
+        load: Load::new(Instant::now(), turn).into(),
+        is_crowded: false.into(),
+        away_nanos: 0.into(),
+    };
+    (THREADS.set(threads)).map_err(|_| io::Error::other("the home thread has been started"))?;
+    runtime.spawn(THREADS.wait().watch());
+    let thread = thread::Builder::new().name("home".to_owned());
+    thread.spawn(move || runtime.block_on(pending::<()>()))?;
+    Ok(())
+}
+
+/// The home thread's runtime, or the current one in a process that has none.
+pub fn home() -> Handle {
+    (THREADS.get()).map_or_else(Handle::current, |threads| threads.home.clone())
+}
+
+/// The runtime of the other threads.
+pub fn others() -> Handle {
+    (THREADS.get()).map_or_else(Handle::current, |threads| threads.others.clone())
+}
+
+/// The home thread does not keep up alone.
+pub fn is_crowded() -> bool {
+    (THREADS.get()).is_some_and(|threads| threads.is_crowded.load(Relaxed))
+}
+
+/// For a task of the home thread: runs `work` on the others whenever home is crowded. Its sockets
+/// stay at home, and so keep to the turns.
+pub async fn movable(mut work: Pin<Box<impl Future<Output: Send> + Send + 'static>>) {
+    loop {
+        let at_home = poll_fn(|context| match is_crowded() {
+            true => Poll::Ready(false),
+            false => work.as_mut().poll(context).map(|_| true),
+        });
+        if at_home.await {
+            return;
+        }
+        let threads = THREADS.wait();
+        match AbortOnDropHandle::new(threads.others.spawn(threads.away(work))).await {
+            Ok(Some(unfinished)) => work = unfinished,
+            Ok(None) | Err(_) => return,
+        }
+    }
+}
+
+impl Threads {
+    /// Gives `work` back if home has room again before it ends.
+    async fn away<F: Future>(&self, mut work: Pin<Box<F>>) -> Option<Pin<Box<F>>> {
+        let has_ended = poll_fn(|context| {
+            if !self.is_crowded.load(Relaxed) {
+                return Poll::Ready(false);
+            }
+            let began = Instant::now();
+            let polled = work.as_mut().poll(context);
+            (self.away_nanos).fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
+            polled.map(|_| true)
+        });
+        (!has_ended.await).then_some(work)
+    }
+
+    async fn watch(&self) {
+        let crowded = crate::metrics::gauge(
+            "home_thread_crowded",
+            "1 while the thread that serves sessions does not keep up alone",
+        );
+        loop {
+            sleep(SAMPLE).await;
+            let away = Duration::from_nanos(self.away_nanos.swap(0, Relaxed));
+            let is_crowded = self.load.lock().sample(Instant::now(), away);
+            self.is_crowded.store(is_crowded, Relaxed);
+            crowded.set(is_crowded.into());
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! How busy the home thread is, and so how long it naps and whether it needs help.
+
+use std::time::{Duration, Instant};
+
+use tally_timing::HICCUP;
+
+pub(super) const SAMPLE: Duration = HICCUP.checked_div(2).unwrap();
+/// From this share of its time at work, a turn has its full length. Below, it is shorter in step.
+const FULL_TURNS_AT: f64 = 0.2;
+/// A shorter turn would gather next to nothing, so a quiet thread never naps.
+const SHORTEST_TURN: Duration = Duration::from_micros(500);
+/// It is crowded from a sample in which it all but never rested, until all the work would fit.
+const CROWDED_AT: f64 = 0.97;
+const ROOMY_AT: f64 = 0.85;
+/// The weight of each sample in the averages.
+const NEWEST: f64 = 0.2;
+
+pub(super) struct Load {
+    longest_turn: Duration,
+    turn_began: Instant,
+    turn_ended: Instant,
+    sampled: Instant,
+    /// Since the last sample.
+    rested: Duration,
+    /// The recent work of the home thread and of the tasks that left it, in threads.
+    work: f64,
+    is_crowded: bool,
+}
+
+impl Load {
+    pub fn new(now: Instant, longest_turn: Duration) -> Self {
+        Self {
+            longest_turn,
+            turn_began: now,
+            turn_ended: now,
+            sampled: now,
+            rested: Duration::ZERO,
+            work: 0.0,
+            is_crowded: false,
+        }
+    }
+
+    pub fn begin_turn(&mut self, now: Instant) {
+        self.rested += now - self.turn_ended;
+        self.turn_began = now;
+    }
+
+    /// Returns how long to nap before looking for more work.
+    pub fn end_turn(&mut self, now: Instant) -> Duration {
+        self.turn_ended = now;
+        match (self.longest_turn).mul_f64((self.work / FULL_TURNS_AT).min(1.0)) {
+            turn if turn < SHORTEST_TURN => Duration::ZERO,
+            turn => (self.turn_began + turn).duration_since(now),
+        }
+    }
+
+    /// `away` is the time that its tasks took on other threads. Returns whether it is crowded.
+    pub fn sample(&mut self, now: Instant, away: Duration) -> bool {
+        let period = now - std::mem::replace(&mut self.sampled, now);
+        let busy = 1.0 - std::mem::take(&mut self.rested).div_duration_f64(period);
+        self.work += NEWEST * (busy.max(0.0) + away.div_duration_f64(period) - self.work);
+        self.is_crowded = busy > CROWDED_AT || (self.is_crowded && self.work > ROOMY_AT);
+        self.is_crowded
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TURN: Duration = Duration::from_millis(4);
+
+    /// Works for `busy` of each sample for a second. Returns the next nap, and whether it is crowded.
+    fn run(load: &mut Load, busy: f64, away: f64) -> (Duration, bool) {
+        for _ in 0..20 {
+            let began = load.sampled;
+            load.end_turn(began + SAMPLE.mul_f64(busy));
+            load.begin_turn(began + SAMPLE);
+            load.sample(began + SAMPLE, SAMPLE.mul_f64(away));
+        }
+        (load.end_turn(load.sampled + TURN / 4), load.is_crowded)
+    }
+
+    #[test]
+    fn only_a_busy_thread_naps_and_only_for_the_rest_of_its_turn() {
+        let mut load = Load::new(Instant::now(), TURN);
+        assert_eq!(run(&mut load, 0.02, 0.0), (Duration::ZERO, false));
+        assert_eq!(run(&mut load, 0.5, 0.0), (TURN * 3 / 4, false));
+        assert_eq!(load.end_turn(load.sampled + 2 * TURN), Duration::ZERO);
+        assert_eq!(run(&mut load, 0.01, 0.0), (Duration::ZERO, false));
+    }
+
+    #[test]
+    fn tasks_leave_a_full_thread_and_return_only_when_their_work_would_fit() {
+        let mut load = Load::new(Instant::now(), TURN);
+        assert!(!run(&mut load, 0.9, 0.0).1);
+        assert!(run(&mut load, 1.0, 0.0).1);
+        assert!(run(&mut load, 0.4, 1.0).1);
+        assert!(!run(&mut load, 0.3, 0.3).1);
+    }
+}
