@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Instant};
 
 use anyhow::Result;
-use tally_api::{AccountRow, Call, ReplyBody, pb};
+use tally_api::{AccountRow, Call, ReplyBody, pb, serve::Responder};
 use tally_client::Link;
 use tally_dispatch::PoolLink;
 use tally_gateway_machine::{
@@ -237,8 +237,6 @@ impl Driver {
 
 fn hand_out(mut receipts: Receipts<Wallet>, metrics: &Metrics) {
     let waits = std::mem::take(&mut receipts.waits);
-    for (wallet, reply) in receipts.into_replies() {
-        wallet.0.reply(reply);
-    }
+    Responder::reply_all((receipts.into_replies()).map(|(wallet, reply)| (wallet.0, reply)));
     metrics.observe(&waits);
 }

@@ -1,3 +1,4 @@
+use parking_lot::Mutex;
 use tally_api::{Cause, Refusal};
 use tally_gateway_machine::{Figures, Waits};
 use tally_node::metrics::{self, Counter, Gauge, Histogram, Stage};
@@ -66,6 +67,8 @@ pub(crate) struct Metrics {
     pub busy_microseconds: Counter,
     receipt_seconds: Histogram,
     /// By `Cause` number.
+    /// Each histogram locks for each value, so threads that observe at once would keep parking.
+    observing: Mutex<()>,
     refusals: Vec<Counter>,
     counters: [(Counter, Reading); COUNTERS.len()],
     gauges: [(Gauge, Reading); GAUGES.len()],
@@ -91,6 +94,7 @@ impl Default for Metrics {
                 "receipt_seconds",
                 "From a call's arrival to its receipt",
             ),
+            observing: Mutex::new(()),
             refusals: causes.map(refusals).collect(),
             counters: COUNTERS.map(|(name, help, read)| (metrics::counter(name, help), read)),
             gauges: GAUGES.map(|(name, help, read)| (metrics::gauge(name, help), read)),
@@ -104,6 +108,7 @@ impl Metrics {
     }
 
     pub fn observe(&self, waits: &[Waits]) {
+        let _turn = self.observing.lock();
         for waits in waits {
             self.receipt_seconds.observe(waits.in_all.as_secs_f64());
             if let Some([for_batch, for_commit]) = waits.stages {

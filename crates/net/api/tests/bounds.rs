@@ -158,14 +158,9 @@ async fn a_connection_is_read_at_its_rate_and_has_only_so_many_calls_under_way()
     assert_eq!(holder.held.lock().len(), 1);
 }
 
-#[tokio::test(start_paused = true)]
-async fn large_replies_that_are_not_read_turn_into_refusals() {
-    let (holder, mut client) = session();
-    client.write_all(&message(Some(tip()), 100)).await.unwrap();
-    settle().await;
-    holder.answer_all(1 << 20);
+async fn read_replies(client: &mut DuplexStream, count: usize) -> Vec<ReplyBody> {
     let (mut reader, mut replies, mut chunk) = (Reader::default(), Vec::new(), vec![0; 1 << 16]);
-    while replies.len() < 100 {
+    while replies.len() < count {
         let length = client.read(&mut chunk).await.unwrap();
         reader.push(&chunk[..length]);
         while let Some(Frame::Message(message)) = reader.next_frame().unwrap() {
@@ -175,6 +170,38 @@ async fn large_replies_that_are_not_read_turn_into_refusals() {
             }
         }
     }
+    replies
+}
+
+#[tokio::test(start_paused = true)]
+async fn replies_that_are_given_together_reach_their_own_sessions_within_the_same_bound() {
+    let mut sessions = [session(), session()];
+    for (_, client) in &mut sessions {
+        client.write_all(&message(Some(tip()), 40)).await.unwrap();
+    }
+    settle().await;
+    let reply = |height| {
+        let json = "x".repeat(1 << 20);
+        ReplyBody::Genesis(pb::GetGenesisResponse { height, json })
+    };
+    Responder::reply_all((0..80).map(|number| {
+        let holder = &sessions[number % 2].0;
+        (holder.held.lock().pop().unwrap(), reply(number as u64 % 2))
+    }));
+    for (height, (_, client)) in (0..).zip(&mut sessions) {
+        let (replies, own) = (read_replies(client, 40).await, reply(height));
+        assert!(replies[..31].iter().all(|it| *it == own));
+        assert!((replies[31..].iter()).all(|it| matches!(it, ReplyBody::Refusal(_))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_replies_that_are_not_read_turn_into_refusals() {
+    let (holder, mut client) = session();
+    client.write_all(&message(Some(tip()), 100)).await.unwrap();
+    settle().await;
+    holder.answer_all(1 << 20);
+    let replies = read_replies(&mut client, 100).await;
     let is_refused =
         |it: &&ReplyBody| matches!(it, ReplyBody::Refusal(it) if it.cause() == Cause::Overloaded);
     assert_eq!(replies.iter().filter(is_refused).count(), 69);

@@ -135,9 +135,9 @@ impl Connection {
         }
     }
 
-    /// `body`, or a refusal if there is no room for it.
-    pub(super) fn fit_reply(&self, body: ReplyBody) -> ReplyBody {
-        let unread = self.unread.load(Relaxed) + body.encoded_len();
+    /// `body`, or a refusal if there is no room for it after `uncounted` more bytes.
+    pub(super) fn fit_reply(&self, body: ReplyBody, uncounted: usize) -> ReplyBody {
+        let unread = self.unread.load(Relaxed) + uncounted + body.encoded_len();
         if self.has_room(unread, self.port.limits.unread_bytes) {
             body
         } else {

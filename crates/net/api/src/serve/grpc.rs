@@ -100,7 +100,7 @@ impl<H: Handler> Service<H> {
         self.0.handle(vec![call]);
         let reply = reply.await.expect("a dropped responder replies too");
         waiting.1 = None;
-        let message = match connection.fit_reply(reply) {
+        let message = match connection.fit_reply(reply, 0) {
             ReplyBody::Refusal(refusal) => return Err(refusal.into()),
             reply => unary_message(&reply),
         };

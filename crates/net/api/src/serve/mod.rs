@@ -88,6 +88,10 @@ trait Route: Send + Sync {
     fn is_gone(&self, slot: Slot) -> bool;
     fn connection(&self) -> ConnectionId;
 
+    fn reply_all(&self, replies: &mut dyn Iterator<Item = (Slot, ReplyBody)>) {
+        replies.for_each(|(slot, body)| self.reply(slot, body));
+    }
+
     fn version(&self) -> u32 {
         VERSION
     }
@@ -144,6 +148,22 @@ impl Responder {
     pub fn reply(mut self, body: ReplyBody) {
         self.replied = true;
         self.route.reply(self.slot, body);
+    }
+
+    /// Locks and wakes each session once, so threads that reply side by side seldom meet.
+    pub fn reply_all(replies: impl Iterator<Item = (Self, ReplyBody)>) {
+        let mut replies: Vec<_> = replies.collect();
+        replies.sort_by_cached_key(|(responder, _)| Arc::as_ptr(&responder.route).addr());
+        let mut replies = replies.into_iter().peekable();
+        while let Some((first, _)) = replies.peek() {
+            let route = first.route.clone();
+            route.reply_all(&mut std::iter::from_fn(|| {
+                let (mut responder, body) =
+                    replies.next_if(|it| Arc::ptr_eq(&it.0.route, &route))?;
+                responder.replied = true;
+                Some((responder.slot, body))
+            }));
+        }
     }
 }
 

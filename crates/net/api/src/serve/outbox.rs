@@ -71,7 +71,10 @@ impl Outbox {
 
     /// For a call that was never begun.
     pub fn refuse(&self, id: u64, refusal: Refusal) {
-        self.change(|state| self.write(state, id, refusal.into()));
+        self.change(|state| {
+            let written = self.write(state, id, refusal.into(), 0);
+            self.connection.add_unread(written);
+        });
     }
 
     pub fn answer_ping(&self) {
@@ -140,17 +143,21 @@ impl Outbox {
         result
     }
 
-    fn write(&self, state: &mut State, id: u64, body: ReplyBody) {
-        let (before, body) = (state.filling.len(), Some(self.connection.fit_reply(body)));
+    /// Returns the bytes that the caller must add as unread before it lets go of `state`, as it must
+    /// the `uncounted` ones.
+    fn write(&self, state: &mut State, id: u64, body: ReplyBody, uncounted: usize) -> usize {
+        let body = Some(self.connection.fit_reply(body, uncounted));
+        let before = state.filling.len();
         if let Some(key) = state.datagram_key.take() {
             state.filling.datagram_key(&key);
         }
         state.filling.push(&pb::Reply { id, body });
         state.replies += 1;
-        self.connection.add_unread(state.filling.len() - before);
+        let written = state.filling.len() - before;
         if state.filling.len() >= FULL_MESSAGE_BYTES {
             self.finish_message(state);
         }
+        written
     }
 
     fn finish_message(&self, state: &mut State) {
@@ -173,11 +180,19 @@ impl Drop for Outbox {
 
 impl Route for Outbox {
     fn reply(&self, slot: Slot, body: ReplyBody) {
-        self.connection.end_call(slot.bytes);
+        self.reply_all(&mut std::iter::once((slot, body)));
+    }
+
+    fn reply_all(&self, replies: &mut dyn Iterator<Item = (Slot, ReplyBody)>) {
         self.change(|state| {
-            if state.awaited.remove(&slot) {
-                self.write(state, slot.id, body);
+            let mut written = 0;
+            for (slot, body) in replies {
+                self.connection.end_call(slot.bytes);
+                if state.awaited.remove(&slot) {
+                    written += self.write(state, slot.id, body, written);
+                }
             }
+            self.connection.add_unread(written);
         });
     }
 
