@@ -58,7 +58,7 @@ impl<Sender: Ord + Copy, Job> FairQueue<Sender, Job> {
     /// Waits for a job. `None` once the queue is closed.
     pub fn pop(&self) -> Option<Job> {
         /// With more than this left behind, a thread calls another to help.
-        const SHARED_BACKLOG: usize = 16;
+        const SHARED_BACKLOG: usize = 96;
         let mut state = self.state.lock();
         let is_idle = |state: &mut State<_, _>| state.count == 0 && !state.is_closed;
         self.filled.wait_while(&mut state, is_idle);
