@@ -94,7 +94,7 @@ class Fault:
     end: float
     nodes: list[str]
     effect: str
-    """`unwell`, `restart` if the nodes start again at the end, or `clock` for a wrong date."""
+    """`unwell`, `restart`, `clock` or `old release`, as in PROMISES.md."""
 
 
 Event = Exchange | Traffic | Attempt | Copy | Trouble | Clock

@@ -3,10 +3,11 @@
 import json
 from bisect import bisect_right
 from collections import Counter
-from dataclasses import dataclass
 
 from tally.v1 import public_pb2 as api
 
+from checks.decoded import Decoded
+from checks.faults import Faults
 from checks.findings import Check, Findings
 from checks.replay import Chain
 from protocol.encoding import ZERO, Invalid, decode, require
@@ -23,7 +24,7 @@ from protocol.headers import (
 )
 from protocol.pages import proved_page
 from protocol.transactions import MAX_LIFETIME, Intent, intent_id
-from record import UNCERTIFIED, Exchange
+from record import UNCERTIFIED
 
 STATUS_OF_CAUSE = {
     cause: status
@@ -40,34 +41,9 @@ STATUS_OF_CAUSE = {
 PASSING = ("RESOURCE_EXHAUSTED", "UNAVAILABLE")
 
 
-@dataclass(frozen=True)
-class Decoded:
-    exchange: Exchange
-    call: api.Call
-    reply: api.Reply
-    asked: str
-    answered: str | None
-    height: int | None
-    """None for a refusal or a lost connection."""
-    intent: bytes
-    """Empty unless the call was about a transaction."""
-
-    @classmethod
-    def of(cls, exchange: Exchange) -> "Decoded":
-        call, reply = api.Call.FromString(exchange.call), api.Reply.FromString(exchange.reply)
-        asked, answered = str(call.WhichOneof("body")), reply.WhichOneof("body")
-        height = getattr(reply, answered).height if answered and answered != "refusal" else None
-        intent = getattr(getattr(call, asked), "intent", b"")
-        return cls(exchange, call, reply, asked, answered, height, intent)
-
-    def __str__(self) -> str:
-        server, sent = self.exchange.server, self.exchange.sent
-        way = self.exchange.way
-        return f"{self.asked} to {server} by {way} at {sent:.3f} s, height {self.height}"
-
-
 class Answers:
-    def __init__(self, genesis: Genesis, chain: Chain, findings: Findings) -> None:
+    def __init__(self, genesis: Genesis, chain: Chain, faults: Faults, findings: Findings) -> None:
+        self.faults = faults
         self.genesis = genesis
         self.chain = chain
         self.findings = findings
@@ -104,12 +80,15 @@ class Answers:
         status, said = STATUS_OF_CAUSE.get(cause), f"{each}: {cause}, {refusal.message}"
         prove_yourself = cause == "POOL_FULL" and not refusal.ticket
         unhinted = status == "RESOURCE_EXHAUSTED" and not (refusal.retry_after_ms or prove_yourself)
-        version_1 = each.intent[:1] == b"\1"  # An upgraded gateway refuses these for good.
+        # Each release refuses the other's intents as malformed.
+        other_version = cause == "MALFORMED" and (
+            each.intent[:1] == b"\1" or self.faults.by_old_release(each)
+        )
         if unhinted or not status or each.exchange.status not in ("", status):
             self.findings.add(Check.REFUSAL_FORM, said)
         elif cause == "STALE_REFERENCE":
             self.check_stale(each)
-        elif each.exchange.honest and status not in PASSING and not version_1:
+        elif each.exchange.honest and status not in PASSING and not other_version:
             self.findings.add(Check.HONEST_NOT_REFUSED, said)
 
     def check_stale(self, each: Decoded) -> None:
@@ -234,7 +213,7 @@ class Answers:
         said = f"never {reason}" if outcome == "never" else str(outcome)
         self.seen[said] += 1
         evidence = f"{each}: {transaction.hex()}: {said}"
-        if self.chain.headers[answer.height].version > 1:
+        if self.chain.headers[answer.height].version > 1 and not self.faults.by_old_release(each):
             try:
                 self.header(each, answer.tip, answer.height)
             except Invalid as error:

@@ -5,11 +5,12 @@ from collections import Counter, defaultdict
 from dataclasses import replace
 from itertools import pairwise
 
-from checks.answers import Decoded
+from checks.decoded import Decoded
 from record import Fault, Record
 
 Spell = tuple[float, float]
 SETTLING_SECONDS = 5
+UNWELL = ("unwell", "restart", "old release")
 
 
 class Faults:
@@ -41,7 +42,11 @@ class Faults:
         }
 
     def calm(self, start: float, end: float) -> bool:
-        return not self._hit(start - SETTLING_SECONDS, end, "unwell", "restart")
+        return not self._hit(start - SETTLING_SECONDS, end, *UNWELL)
+
+    def by_old_release(self, each: Decoded) -> bool:
+        exchange = each.exchange
+        return exchange.server in self._hit(exchange.sent, exchange.ended, "old release")
 
     def most_clocks_wrong(self, start: float, end: float) -> bool:
         wrong = sum(role(node) == "replica" for node in self._hit(start, end, "clock"))
@@ -57,7 +62,7 @@ class Faults:
         spells: list[Spell] = []
         for start, end in pairwise([-math.inf, *sorted(edges), math.inf]):
             middle = (start + end) / 2
-            unwell = self._hit(middle, middle, "unwell", "restart")
+            unwell = self._hit(middle, middle, *UNWELL)
             well = Counter(role(node) for node in self._nodes if node not in unwell)
             others = all(well[each] for each in ("gateway", "dispatcher", "prover"))
             if others and 2 * well["replica"] > self._replicas:

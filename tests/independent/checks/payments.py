@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from checks.answers import Decoded
+from checks.decoded import Decoded
 from checks.findings import Check, Findings
 from checks.replay import Chain
 from protocol.encoding import decode

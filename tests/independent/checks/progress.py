@@ -4,7 +4,7 @@ import math
 from bisect import bisect_right
 from itertools import pairwise
 
-from checks.answers import Decoded
+from checks.decoded import Decoded
 from checks.faults import Faults
 from checks.findings import Check, Findings
 from checks.replay import Chain

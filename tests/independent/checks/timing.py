@@ -3,7 +3,7 @@
 import math
 from itertools import accumulate, pairwise
 
-from checks.answers import Decoded
+from checks.decoded import Decoded
 from checks.faults import Faults
 from checks.findings import Check, Findings
 from checks.replay import Chain

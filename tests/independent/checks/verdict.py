@@ -2,7 +2,8 @@
 
 from itertools import accumulate
 
-from checks.answers import Answers, Decoded
+from checks.answers import Answers
+from checks.decoded import Decoded
 from checks.faults import Faults
 from checks.findings import Check, Findings
 from checks.payments import check_payments
@@ -35,15 +36,13 @@ def check_traffic(sockets: list[Traffic], findings: Findings) -> None:
 def check_record(setting: Setting, chain: Chain, record: Record, findings: Findings) -> None:
     genesis = setting.genesis
     exchanges = [Decoded.of(exchange) for exchange in record.exchanges]
-    answers = Answers(genesis, chain, findings)
+    faults = Faults(setting.nodes, record, exchanges)
+    answers = Answers(genesis, chain, faults, findings)
     for each in exchanges:
         answers.check(each)
     findings.figures["calls"] = len(exchanges)
     findings.figures["answers"] = dict(sorted(answers.seen.items()))
-    faults, seen = (
-        Faults(setting.nodes, record, exchanges),
-        first_seen(exchanges, len(chain.headers)),
-    )
+    seen = first_seen(exchanges, len(chain.headers))
     check_timing(genesis, chain, exchanges, seen, faults, findings)
     check_payments_go_on(record.attempts, exchanges, faults, findings)
     check_jobs_go_on(genesis, chain, record.attempts, exchanges, seen, faults, findings)

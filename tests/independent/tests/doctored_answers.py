@@ -6,7 +6,7 @@ from dataclasses import replace
 from doctoring import Run, committed, expired, flagged_as
 from tally.v1 import public_pb2 as api
 
-from checks.answers import Decoded
+from checks.decoded import Decoded
 from checks.findings import Check
 from protocol.encoding import decode, uint
 from protocol.headers import Receipt

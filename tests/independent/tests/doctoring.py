@@ -7,7 +7,7 @@ from typing import Any
 
 from tally.v1 import public_pb2 as api
 
-from checks.answers import Decoded
+from checks.decoded import Decoded
 from checks.findings import Check
 from checks.replay import Chain, Committed
 from protocol.encoding import decode, uint

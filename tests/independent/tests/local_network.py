@@ -113,14 +113,18 @@ class LocalNetwork:
                 other.rename(self.folder / replica / "data")
 
     def upgrade(self, tally: str) -> None:
-        """A rolling restart onto `tally`, and then the directive."""
+        """Moves to `tally` by the steps in docs/operations.md."""
         self.tally = tally
-        for node in NODES:
-            self.restart(node)
-            if node in REPLICAS:
-                self.recover()
-        self.recover()
-        self.run("upgrade")
+        for replica in REPLICAS:
+            self.restart(replica)
+            self.recover()
+        first, rest = NODES[len(REPLICAS) :: 2], NODES[len(REPLICAS) + 1 :: 2]
+        with self.fault("old release", *rest):
+            self.restart(*first)
+            self.recover()
+            self.run("upgrade")
+            time.sleep(7)
+        self.restart(*rest)
 
     def damage(self, replica: str, rng: random.Random) -> None:
         """Flips a byte in each file of blocks, under the running replica."""
