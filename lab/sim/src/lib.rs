@@ -1,8 +1,8 @@
 //! A whole Tally network in one thread and in virtual time, with every choice drawn from a seed.
 //!
 //! First one machine limps, and payments must go on. Then comes a storm of every fault at once, and
-//! then a calm, in which every order must end and every note be claimed. An oracle checks the
-//! promises throughout.
+//! then a calm, in which every order must end and every note be claimed. Last, a machine limps
+//! again. An oracle checks the promises throughout.
 //!
 //! Every decision is made by the product's own state machines. This crate stands in for what is
 //! around them: sockets, timers and threads, and Raft, which `tally-consensus` simulates by itself.

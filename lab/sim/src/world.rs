@@ -132,7 +132,10 @@ impl World {
         while self.net.now < began + LIMP {
             for index in FUNDED {
                 if !self.devices[index].open.is_empty() {
-                    let is_late = self.net.now > tapped_at[index] + RECEIPT_WITHIN;
+                    // A twin that claims note after note can win the nonce many times in a row.
+                    let mut twins = self.devices[ACCOUNTS..].iter();
+                    let is_raced = twins.any(|it| it.account == index && it.is_watching);
+                    let is_late = self.net.now > tapped_at[index] + RECEIPT_WITHIN && !is_raced;
                     ensure!(
                         !is_late,
                         "one machine limps, and device {index} has no receipt"
@@ -142,15 +145,10 @@ impl World {
                     self.sure_order(index)?;
                 }
             }
-            for (index, it) in self
-                .devices
-                .iter()
-                .enumerate()
-                .filter(|(_, it)| it.is_watching)
-            {
+            for (index, it) in self.devices.iter().enumerate() {
                 let due_by = self.net.now.saturating_sub(RECEIPT_WITHIN);
                 let due = (self.oracle).last_note_for(it.wallet.address().mailbox(), due_by);
-                let is_late = it.last_found < due;
+                let is_late = it.is_watching && it.last_found < due;
                 ensure!(
                     !is_late,
                     "one machine limps, and device {index} has not found its note"

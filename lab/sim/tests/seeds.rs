@@ -33,6 +33,8 @@ fn the_promises_hold_through_a_storm_and_everything_settles_after_it() {
         "slow leaders that handed over",
         "streams relayed by a follower",
         "dispatchers left",
+        "jobs refused",
+        "blocks that promise a longer interval",
     ] {
         assert!(totals.contains_key(reached), "no seed reached: {reached}");
     }
