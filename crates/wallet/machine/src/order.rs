@@ -1,9 +1,14 @@
 //! What a caller asks of a wallet, and the ways it can go wrong.
 
-use std::{fmt, io, str::FromStr, sync::Arc, time::Duration};
+use std::{
+    fmt, io,
+    str::FromStr,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use curve25519_dalek::MontgomeryPoint;
+use curve25519_dalek::{MontgomeryPoint, constants::EIGHT_TORSION};
 use tally_kernel::{Address, AddressError, MAX_MEMO_BYTES};
 use tally_protocol::{AccountId, Genesis};
 
@@ -14,6 +19,14 @@ pub type Time = Duration;
 pub const MAX_KEY_BYTES: usize = 64;
 /// The most unfinished orders that a wallet holds: ten of the largest payrolls.
 pub const MAX_ORDERS: usize = 1_000_000;
+
+/// The curve's points of small order, and its twist's, which adds only -1.
+static SMALL_ORDER: LazyLock<Vec<MontgomeryPoint>> = LazyLock::new(|| {
+    let mut minus_one = [0xff; 32];
+    (minus_one[0], minus_one[31]) = (0xec, 0x7f);
+    let on_the_curve = EIGHT_TORSION[..5].iter().map(|it| it.to_montgomery());
+    on_the_curve.chain([MontgomeryPoint(minus_one)]).collect()
+});
 
 /// An idempotency key. An account carries out at most one order under each.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -113,11 +126,9 @@ impl Payment {
         }
     }
 
-    /// Refuses an address whose key has small order, so that its cofactor takes it to zero.
+    /// Refuses an address whose key has small order.
     pub fn check_sealable(&self) -> Result<(), Failure> {
-        let eight = [true, false, false, false].into_iter();
-        let cleared = MontgomeryPoint(self.to.sealing_key.0).mul_bits_be(eight);
-        (cleared.0 != [0; 32])
+        (!SMALL_ORDER.contains(&MontgomeryPoint(self.to.sealing_key.0)))
             .then_some(())
             .ok_or(Failure::UnusableAddress)
     }
@@ -218,4 +229,34 @@ pub enum Failure {
     NoNextKey,
     #[error("it was cancelled")]
     Cancelled,
+}
+
+#[cfg(test)]
+mod tests {
+    use tally_protocol::{SealingKey, hpke, testing::TestNetwork};
+
+    use super::*;
+    use crate::{Keys, Seed};
+
+    #[test]
+    fn an_address_is_refused_exactly_when_nothing_can_be_sealed_to_it() {
+        let network = TestNetwork::default().genesis.network();
+        let own = Keys::new(&Seed::from_bytes([1; 32]), &network).address();
+        let mut keys: Vec<_> = EIGHT_TORSION.map(|it| it.to_montgomery().0).into();
+        for low in 0..=u8::MAX {
+            // Small numbers, and those around the field's prime.
+            for (middle, high) in [(0, 0), (0xff, 0x7f)] {
+                let mut key = [middle; 32];
+                (key[0], key[31]) = (low, high);
+                keys.push(key);
+            }
+        }
+        for (mut key, unused_bit) in keys.into_iter().flat_map(|it| [(it, 0), (it, 0x80)]) {
+            key[31] |= unused_bit;
+            let sealing_key = SealingKey(key);
+            let payment = Payment::new(Address { sealing_key, ..own }, 1);
+            let seals = hpke::seal(&sealing_key, b"", b"", b"").is_ok();
+            assert_eq!(payment.check_sealable().is_ok(), seals, "{key:?}");
+        }
+    }
 }

@@ -43,6 +43,11 @@ impl Pending {
         }
     }
 
+    /// What decides the sets that it is in.
+    fn listing(&self) -> (Stage, Time) {
+        (self.stage, self.order.give_up_at)
+    }
+
     pub fn to_open(&self) -> OpenOrder {
         OpenOrder {
             order: self.order.clone(),
@@ -122,22 +127,28 @@ impl Orders {
         let place = self.next_place;
         self.next_place += 1;
         self.places.insert(pending.order.key.clone(), place);
+        self.list(place, pending.listing());
         self.all.insert(place, pending);
-        self.list(place);
     }
 
     pub fn update<T>(&mut self, key: &Key, change: impl FnOnce(&mut Pending) -> T) -> Option<T> {
         let place = *self.places.get(key)?;
-        self.unlist(place);
-        let result = self.all.get_mut(&place).map(change);
-        self.list(place);
-        result
+        let pending = self.all.get_mut(&place)?;
+        let before = pending.listing();
+        let result = change(pending);
+        let after = pending.listing();
+        if after != before {
+            self.unlist(place, before);
+            self.list(place, after);
+        }
+        Some(result)
     }
 
     pub fn remove(&mut self, key: &Key) -> Option<Order> {
         let place = self.places.remove(key)?;
-        self.unlist(place);
-        self.all.remove(&place).map(|pending| pending.order)
+        let pending = self.all.remove(&place)?;
+        self.unlist(place, pending.listing());
+        Some(pending.order)
     }
 
     /// Counts each order as last sent in `serial`, and gives the exposure of them all.
@@ -150,21 +161,19 @@ impl Orders {
         total
     }
 
-    fn list(&mut self, place: u64) {
-        let Pending { stage, order, .. } = &self.all[&place];
+    fn list(&mut self, place: u64, (stage, give_up_at): (Stage, Time)) {
         if matches!(stage, Stage::Doomed(_)) {
             self.doomed.insert(place);
             return;
         }
-        self.give_up_times.insert((order.give_up_at, place));
-        if *stage == Stage::Waiting {
+        self.give_up_times.insert((give_up_at, place));
+        if stage == Stage::Waiting {
             self.waiting.insert(place);
         }
     }
 
-    fn unlist(&mut self, place: u64) {
-        self.give_up_times
-            .remove(&(self.all[&place].order.give_up_at, place));
+    fn unlist(&mut self, place: u64, (_, give_up_at): (Stage, Time)) {
+        self.give_up_times.remove(&(give_up_at, place));
         self.waiting.remove(&place);
         self.doomed.remove(&place);
     }

@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use rayon::prelude::*;
 use tally_api::{Call, LedgerNote, NotesPage, Refusal};
 use tally_protocol::{BlockPath, CheckedHeader, Header, MAX_NOTES, NotePath};
 
@@ -11,6 +12,9 @@ use super::{
     notes::{Entry, Notes},
     work::{Step, unsound},
 };
+
+/// About a third of a millisecond of hashing.
+const PATHS_A_THREAD: usize = 128;
 
 /// Paths to one header. One transaction can consume only notes that share an anchor.
 pub(super) struct Paths {
@@ -135,7 +139,11 @@ pub(super) fn positions(tip: &CheckedHeader, page: &NotesPage) -> Result<Vec<u64
         let position = note.path.check(block_of(page, note)?, &note.commitment);
         position.map_err(unsound)
     };
-    page.notes.iter().map(position).collect()
+    if page.notes.len() < 2 * PATHS_A_THREAD {
+        return page.notes.iter().map(position).collect();
+    }
+    let notes = page.notes.par_iter().with_min_len(PATHS_A_THREAD);
+    notes.map(position).collect()
 }
 
 pub(super) fn block_of<'a>(page: &'a NotesPage, note: &LedgerNote) -> Result<&'a Header, Refusal> {
