@@ -5,7 +5,8 @@ use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf, sync::mpsc, thread, t
 use tally_config::ClientFile;
 use tally_protocol::testing::TestNetwork;
 use tally_wallet::{
-    Action, Book, Change, Error, Key, Keys, Limit, OpenOrder, Order, Payment, Progress, Seed, Store,
+    Action, Book, Change, Error, Key, Keys, Limit, OpenOrder, Order, Payment, Progress, Saved,
+    Seed, Store,
 };
 use tempfile::TempDir;
 
@@ -221,4 +222,96 @@ fn a_torn_write_is_undone_in_its_own_file_and_never_in_a_backup() {
             (orders, cursor)
         );
     }
+}
+
+/// Leaves the files as a crash does, once an order may have left but before the database has it.
+fn crash_after_writing_ahead(wallet: &Fixture) -> Progress {
+    let mut progress = Progress::default();
+    progress.exposure.deadline_ms = 7;
+    let changes = [
+        Change::Ordered(wallet.order()),
+        Change::Progress(progress.clone()),
+    ];
+    let mut store = Store::open(&wallet.path, None).unwrap();
+    assert!(store.write_ahead(&changes).unwrap());
+    progress
+}
+
+fn load(wallet: &Fixture) -> Saved {
+    Store::open(&wallet.path, None).unwrap().load().unwrap()
+}
+
+#[test]
+fn an_order_that_was_written_ahead_survives_a_crash_with_its_bounds() {
+    for is_read_first in [false, true] {
+        let wallet = wallet(None);
+        let progress = crash_after_writing_ahead(&wallet);
+        if is_read_first {
+            let balance = Book::open(&wallet.path).unwrap().balance().unwrap();
+            assert_eq!(balance.set_aside, 5);
+        }
+        for saved in [load(&wallet), load(&wallet)] {
+            assert_eq!(
+                (saved.orders, &saved.progress),
+                (vec![wallet.order()], &progress)
+            );
+        }
+    }
+}
+
+#[test]
+fn an_order_that_was_written_ahead_enters_no_backup_and_no_other_wallet() {
+    let (wallet, stranger) = (wallet(None), Seed::from_bytes([2; 32]));
+    let other = wallet.dir.path().join("other");
+    let keys = Keys::new(&stranger, &wallet.network.genesis.network());
+    Store::create(&other, &wallet.network, &keys, None).unwrap();
+    let backup = fs::read(&wallet.path).unwrap();
+
+    crash_after_writing_ahead(&wallet);
+    fs::copy(other, &wallet.path).unwrap();
+    assert_eq!(load(&wallet).orders, []);
+
+    fs::write(&wallet.path, &backup).unwrap();
+    Store::open(&wallet.path, None).unwrap().apply(&[]).unwrap();
+    crash_after_writing_ahead(&wallet);
+    fs::write(&wallet.path, &backup).unwrap();
+    assert_eq!(load(&wallet).orders, []);
+
+    // Without a crash, nothing is left even for the file that it was written for.
+    let mut store = Store::open(&wallet.path, None).unwrap();
+    let changes = [Change::Ordered(wallet.order())];
+    assert!(store.write_ahead(&changes).unwrap());
+    store.apply(&changes).unwrap();
+    drop(store);
+    fs::write(&wallet.path, &backup).unwrap();
+    assert_eq!(load(&wallet).orders, []);
+    let shows_memo = |file| find(&fs::read(file).unwrap(), b"a memo to look for").is_some();
+    assert!(!wallet.files().any(shows_memo));
+}
+
+#[test]
+fn a_write_ahead_that_is_torn_anywhere_counts_as_never_made() {
+    let wallet = wallet(None);
+    crash_after_writing_ahead(&wallet);
+    let lock = wallet.path.with_file_name("wallet-lock");
+    let whole = fs::read(&lock).unwrap();
+    for at in (4096..whole.len()).filter(|at| whole[*at] != 0) {
+        let mut flipped = whole.clone();
+        flipped[at] ^= 0x80;
+        for torn in [&whole[..at], &flipped] {
+            fs::write(&lock, torn).unwrap();
+            assert_eq!(load(&wallet).orders, [], "at {at}");
+        }
+    }
+}
+
+#[test]
+fn only_orders_and_their_bounds_are_written_ahead() {
+    let wallet = wallet(None);
+    let mut store = Store::open(&wallet.path, None).unwrap();
+    let changes = [
+        Change::Ordered(wallet.order()),
+        Change::Keys(wallet.keys.clone()),
+    ];
+    assert!(!store.write_ahead(&changes).unwrap());
 }

@@ -1,20 +1,22 @@
 //! The thread that owns a wallet and its file. It saves, then sends, then answers callers.
 
 use std::{
-    collections::HashMap,
-    iter, mem,
+    collections::VecDeque,
+    mem,
+    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     path::Path,
     sync::{
         Arc,
         mpsc::{Receiver, RecvTimeoutError, Sender},
     },
+    thread,
     time::Duration,
 };
 
-use tally_api::{Answer, Call, Cause, Refusal, Request, Response};
+use tally_api::{Cause, Refusal, Response};
 use tally_client::Client;
 use tally_proof::{Effort, Prover};
-use tally_protocol::HeaderChecker;
+use tally_protocol::{HeaderChecker, MAX_NOTES};
 use tally_timing::HICCUP;
 use tokio::{
     runtime::Handle,
@@ -24,22 +26,27 @@ use tokio::{
 
 use super::{
     Cores, Options, Reading,
+    exchange::{Exchange, Outputs},
     payouts::PayoutGuard,
     requests::RequestGuard,
     waiters::{Consumer, Waiters},
 };
 use crate::{
-    Action, Balance, CallId, Change, Commit, DeviceJob, Error, Event, Failure, OpenOrder,
-    OrderError, Output, Settled, Store, Time, Wallet,
+    Balance, CallId, Change, Commit, DeviceJob, Error, Event, Failure, OpenOrder, OrderError,
+    Output, Store, Time, Wallet,
 };
 
 /// While page after page of notes comes in, they are saved together this often.
 const SAVE_PAGES_EVERY: Duration = HICCUP.saturating_mul(3);
+/// So many rows take some milliseconds to write, which is worth a thread.
+const LONG_WRITE: usize = MAX_NOTES;
 
 pub(super) enum Input {
     /// A caller's job. It runs only when the file holds every outcome that the wallet knows.
     Run(Box<dyn FnOnce(&mut Driver) + Send>),
     Reply(CallId, Box<Result<Response, Refusal>>),
+    /// A long write has ended.
+    Written,
     /// The sender is dropped once the file is free.
     Close(Option<oneshot::Sender<()>>),
 }
@@ -63,16 +70,19 @@ pub(super) struct Driver {
     pub give_up_after: Duration,
     patience: Duration,
     prover: Option<Arc<Prover>>,
-    /// Those under way. Dropping one ends it at the gateway too.
-    calls: HashMap<CallId, AbortHandle>,
-    unsaved: Vec<Change>,
-    /// What waits for `unsaved`.
-    held: Vec<Output>,
-    expects_a_page: bool,
+    outputs: Outputs,
+    inputs: Receiver<Input>,
+    /// Taken from `inputs`, and not yet handled.
+    queue: VecDeque<Input>,
 }
 
 impl Driver {
-    pub fn open(path: &Path, options: Options, links: Links) -> Result<Self, Error> {
+    pub fn open(
+        path: &Path,
+        options: Options,
+        links: Links,
+        inputs: Receiver<Input>,
+    ) -> Result<Self, Error> {
         let mut store = Store::open(path, options.passphrase())?;
         if !store.resume_clock(Reading::now()) {
             run_out_of_time(&mut store)?;
@@ -95,10 +105,9 @@ impl Driver {
             prover: prover.map(Arc::new),
             payouts,
             requests,
-            calls: HashMap::new(),
-            unsaved: Vec::new(),
-            held: Vec::new(),
-            expects_a_page: false,
+            outputs: Outputs::default(),
+            inputs,
+            queue: VecDeque::new(),
         })
     }
 
@@ -118,38 +127,65 @@ impl Driver {
         Balance::of(book, wallet.account(), wallet.progress(), wallet.notes())
     }
 
-    pub fn run(mut self, inputs: Receiver<Input>) {
-        let cores = Cores::of_this_process();
+    fn parts(
+        &mut self,
+    ) -> (
+        Exchange<'_>,
+        &mut Store,
+        &Receiver<Input>,
+        &mut VecDeque<Input>,
+    ) {
+        let exchange = Exchange {
+            wallet: &mut self.wallet,
+            links: &self.links,
+            waiters: &mut self.waiters,
+            payouts: &mut self.payouts,
+            requests: &mut self.requests,
+            outputs: &mut self.outputs,
+        };
+        (exchange, &mut self.store, &self.inputs, &mut self.queue)
+    }
+
+    fn exchange(&mut self) -> Exchange<'_> {
+        self.parts().0
+    }
+
+    pub fn run(mut self) {
         let mut save_at = Time::ZERO;
         let closer = 'open: loop {
             let puts_off_saving = self.now() < save_at && self.may_put_off_saving();
             if !puts_off_saving {
-                cores.run(|| self.turn_or_stop());
+                self.turn_or_stop();
                 save_at = self.now() + SAVE_PAGES_EVERY;
             }
-            let wait = self.time_to_sleep(puts_off_saving.then_some(save_at));
-            let batch: Vec<_> = match inputs.recv_timeout(wait) {
-                Ok(first) => iter::once(first).chain(inputs.try_iter()).collect(),
-                Err(RecvTimeoutError::Timeout) => Vec::new(),
-                Err(RecvTimeoutError::Disconnected) => break None,
-            };
-            if !matches!(batch.last(), Some(Input::Reply(..))) {
+            if self.queue.is_empty() {
+                let wait = self.time_to_sleep(save_at);
+                match self.inputs.recv_timeout(wait) {
+                    Ok(first) => self.queue.push_back(first),
+                    Err(RecvTimeoutError::Timeout) => {}
+                    Err(RecvTimeoutError::Disconnected) => break None,
+                }
+            }
+            self.queue.extend(self.inputs.try_iter());
+            if !matches!(self.queue.back(), Some(Input::Reply(..))) {
                 save_at = Time::ZERO;
             }
             // One write serves all the replies that have come, and one turn all the jobs.
-            let mut has_replies = puts_off_saving;
-            for input in batch {
-                // A reply may end an order, whose key only the file remembers from then on.
-                if !matches!(input, Input::Reply(..)) && mem::take(&mut has_replies) {
-                    cores.run(|| self.turn_or_stop());
-                }
+            let mut has_replies = self.has_outputs();
+            while let Some(input) = self.queue.pop_front() {
                 match input {
+                    // A reply may end an order, whose key only the file remembers from then on.
+                    Input::Run(_) | Input::Close(_) if mem::take(&mut has_replies) => {
+                        self.queue.push_front(input);
+                        self.turn_or_stop();
+                    }
                     Input::Run(job) => job(&mut self),
                     Input::Reply(call, reply) if self.waiters.stopped.is_none() => {
-                        cores.run(|| self.reply(call, *reply));
+                        let (now, mut exchange) = (self.now(), self.exchange());
+                        Cores::of_this_process().run(|| exchange.reply(now, call, *reply));
                         has_replies = true;
                     }
-                    Input::Reply(..) => {}
+                    Input::Reply(..) | Input::Written => {}
                     Input::Close(closer) => break 'open closer,
                 }
             }
@@ -159,7 +195,7 @@ impl Driver {
             // If this fails, the next equal order is told that it may be a repeat.
             _ = self.store.apply(&[]);
         }
-        self.calls.values().for_each(AbortHandle::abort);
+        self.outputs.calls.values().for_each(AbortHandle::abort);
         drop(self);
         drop(closer);
     }
@@ -186,86 +222,107 @@ impl Driver {
         }
     }
 
-    /// Takes all that the wallet has to say, and acts on what need not wait for the disk: reads,
-    /// attempts with no order in them, which any device could make, and receipts, which a wallet
-    /// that crashes finds again in the ledger.
-    fn poll(&mut self, now: Time) {
-        let rng = &mut rand::rng();
-        while let Some(output) = self.wallet.poll_output(now, &self.links.headers, rng) {
-            match output {
-                Output::Save(change) => self.unsaved.push(change),
-                Output::Send { call, request }
-                    if !is_submission(&request) || self.holds_no_order(call) =>
-                {
-                    self.send(call, request)
-                }
-                Output::Event(Event::Settled(settled)) => {
-                    self.payouts.inspect(&settled, &mut self.wallet);
-                    let genesis = self.links.headers.genesis();
-                    self.requests.inspect(genesis, &settled, &mut self.wallet);
-                    // A new address is shown only once the file has it.
-                    if settled.own && settled.orders.iter().all(|it| it.action != Action::Rotate) {
-                        self.end_orders(&settled);
-                    }
-                    self.held.push(Output::Event(Event::Settled(settled)));
-                }
-                other => self.held.push(other),
-            }
-        }
-    }
-
-    /// Whether `call` submits an attempt that was just built, and only claims.
-    fn holds_no_order(&self, call: CallId) -> bool {
-        let id = self.wallet.attempt_of(call);
-        self.held.iter().rev().any(|output| {
-            matches!(output, Output::Event(Event::Submitted { transaction, keys })
-                if keys.is_empty() && Some(transaction.intent.id()) == id)
-        })
+    fn has_outputs(&self) -> bool {
+        !self.outputs.unsaved.is_empty() || !self.outputs.held.is_empty()
     }
 
     fn may_put_off_saving(&self) -> bool {
-        let holds_only_events = || self.held.iter().all(|it| matches!(it, Output::Event(_)));
-        self.expects_a_page && !self.unsaved.is_empty() && holds_only_events()
+        let Outputs { unsaved, held, .. } = &self.outputs;
+        let holds_only_events = || held.iter().all(|it| matches!(it, Output::Event(_)));
+        self.outputs.expects_a_page && !unsaved.is_empty() && holds_only_events()
     }
 
-    fn time_to_sleep(&mut self, save_at: Option<Time>) -> Duration {
+    fn time_to_sleep(&mut self, save_at: Time) -> Duration {
+        let save_at = match self.may_put_off_saving() {
+            true => Some(save_at),
+            false => self.has_outputs().then_some(Time::ZERO),
+        };
         let wake_at = self.wallet.wake_at().into_iter().chain(save_at).min();
         let wake_at = wake_at.filter(|_| self.waiters.stopped.is_none());
         wake_at.map_or(Duration::MAX, |at| at.saturating_sub(self.now()))
     }
 
-    /// No order leaves the process or is called failed until all is saved.
+    /// No order leaves the process or is called failed until all is saved. If a job is waiting,
+    /// nothing is left unsaved.
     fn turn(&mut self) -> Result<(), Error> {
-        let now = self.now();
-        self.poll(now);
-        if !self.unsaved.is_empty() || self.store.has_unsaved_memory() {
+        let (now, mut exchange) = (self.now(), self.exchange());
+        Cores::of_this_process().run(|| exchange.poll(now));
+        let changes = mem::take(&mut self.outputs.unsaved);
+        let mut held = mem::take(&mut self.outputs.held);
+        if !changes.is_empty() || self.store.has_unsaved_memory() {
             self.note_what_was_learned();
-            self.store.apply(&mem::take(&mut self.unsaved))?;
-        }
-        for output in mem::take(&mut self.held) {
-            match output {
-                Output::Save(_) => {}
-                Output::Send { call, request } => self.send(call, request),
-                Output::Prove(job) => self.prove(job),
-                Output::Event(event) => {
-                    _ = self.links.events.send(event.clone());
-                    self.answer(now, event)?;
+            let is_call = |it: &mut Output| matches!(it, Output::Send { .. });
+            if held.iter_mut().any(is_call) && self.store.write_ahead(&changes)? {
+                for output in held.extract_if(.., is_call) {
+                    self.release(now, output)?;
                 }
             }
+            match changes.iter().map(rows).sum::<usize>() >= LONG_WRITE && self.queue.is_empty() {
+                true => self.write_and_take_replies(&changes)?,
+                false => self.store.apply(&changes)?,
+            }
         }
-        let unwanted = self.calls.extract_if(|call, _| !self.wallet.awaits(*call));
+        for output in held {
+            self.release(now, output)?;
+        }
+        let calls = &mut self.outputs.calls;
+        let unwanted = calls.extract_if(|call, _| !self.wallet.awaits(*call));
         unwanted.for_each(|(_, task)| task.abort());
-        if self.waiters.has_claims() && !self.wallet.is_claiming() {
+        if self.waiters.has_claims() && !self.wallet.is_claiming() && !self.has_outputs() {
             self.waiters.end_claims();
         }
         self.waiters.lose_patience(now, self.patience);
         Ok(())
     }
 
+    /// What the replies lead to waits for the next write. None is taken past a waiting job.
+    fn write_and_take_replies(&mut self, changes: &[Change]) -> Result<(), Error> {
+        let (mut exchange, store, inputs, queue) = self.parts();
+        let (mut clock, links) = (store.memory.clock, exchange.links);
+        let written = thread::scope(|scope| {
+            let writer = thread::Builder::new().spawn_scoped(scope, || {
+                let written = catch_unwind(AssertUnwindSafe(|| store.apply(changes)));
+                _ = links.inputs.send(Input::Written);
+                written.unwrap_or_else(|panic| resume_unwind(panic))
+            })?;
+            for input in inputs.iter().take_while(|it| !matches!(it, Input::Written)) {
+                match input {
+                    Input::Reply(call, reply) if queue.is_empty() => {
+                        let now = clock.read(Reading::now());
+                        Cores::of_this_process().run(|| exchange.reply(now, call, *reply));
+                    }
+                    other => queue.push_back(other),
+                }
+            }
+            writer.join().unwrap_or_else(|panic| resume_unwind(panic))
+        });
+        self.store.memory.clock = clock;
+        written
+    }
+
+    fn release(&mut self, now: Time, output: Output) -> Result<(), Error> {
+        match output {
+            Output::Save(_) => {}
+            Output::Send { call, request } => self.exchange().send(call, request),
+            Output::Prove(job) => self.prove(job),
+            Output::Event(event) => {
+                _ = self.links.events.send(event.clone());
+                self.answer(now, event)?;
+            }
+        }
+        Ok(())
+    }
+
     fn answer(&mut self, now: Time, event: Event) -> Result<(), Error> {
         let account = self.wallet.account();
         match event {
-            Event::Settled(settled) => self.end_orders(&settled),
+            Event::Settled(settled) => self.waiters.end_orders(&settled, |done| {
+                let commit = Commit::new(self.links.headers.genesis(), &settled, done);
+                match settled.own {
+                    true => Ok(commit),
+                    false => self.store.book().repeat(&done.key, commit),
+                }
+            }),
             Event::Failed { key, failure } => {
                 let error = match (self.requests.take_failed(&key), failure) {
                     (Some(repeat), _) => repeat,
@@ -303,45 +360,6 @@ impl Driver {
         Ok(())
     }
 
-    /// An order whose key was used with other details has had its `Failed` already.
-    fn end_orders(&mut self, settled: &Settled) {
-        self.waiters.progress();
-        for done in &settled.orders {
-            if self.waiters.awaits(&done.key) {
-                let commit = Commit::new(self.links.headers.genesis(), settled, done);
-                let outcome = match settled.own {
-                    true => Ok(commit),
-                    false => self.repeat(&done.key, commit),
-                };
-                self.waiters.end(&done.key, outcome);
-            }
-        }
-    }
-
-    fn send(&mut self, call: CallId, request: Request) {
-        let (client, inputs) = (self.links.client.clone(), self.links.inputs.clone());
-        let task = self.links.runtime.spawn(async move {
-            let reply = client.call(request).await;
-            _ = inputs.send(Input::Reply(call, Box::new(reply)));
-        });
-        if let Some(earlier) = self.calls.insert(call, task.abort_handle()) {
-            earlier.abort();
-        }
-    }
-
-    fn reply(&mut self, call: CallId, reply: Result<Response, Refusal>) {
-        if let Ok(Response { answer, .. }) = &reply {
-            if let Answer::Notes(page) = answer {
-                self.expects_a_page = page.more;
-            }
-            self.waiters.had_reply();
-        }
-        let now = self.now();
-        self.wallet
-            .handle_reply(now, &self.links.headers, call, reply);
-        self.poll(now);
-    }
-
     fn prove(&self, job: Arc<DeviceJob>) {
         let (prover, headers) = (self.prover.clone(), self.links.headers.clone());
         let (inputs, events) = (self.links.inputs.clone(), self.links.events.clone());
@@ -357,8 +375,11 @@ impl Driver {
     }
 }
 
-fn is_submission(request: &Request) -> bool {
-    matches!(request.call, Call::Prove { .. } | Call::Submit { .. })
+fn rows(change: &Change) -> usize {
+    match change {
+        Change::Settled(it) => 1 + it.orders.len() + it.consumed.len(),
+        _ => 1,
+    }
 }
 
 /// Nothing says how long the wallet was closed, so it counts as longer than any limit.

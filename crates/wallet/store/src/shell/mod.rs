@@ -4,6 +4,7 @@ mod claims;
 mod clock;
 mod cores;
 mod driver;
+mod exchange;
 mod live;
 mod options;
 mod orders;
@@ -109,10 +110,10 @@ impl OpenWallet {
         };
         let (path, links) = (path.to_owned(), wallet.links());
         let (answer, opened) = oneshot::channel();
-        let run = move || match Driver::open(&path, options, links) {
+        let run = move || match Driver::open(&path, options, links, receiver) {
             Ok(driver) => {
                 _ = answer.send(Ok(()));
-                driver.run(receiver);
+                driver.run();
             }
             Err(error) => _ = answer.send(Err(error)),
         };

@@ -173,7 +173,7 @@ impl OpenWallet {
             }
             _ = answer.send(
                 match driver.store.book().order(&wanted)?.map(|it| it.fate) {
-                    Some(Fate::Committed(commit)) => driver.repeat(&wanted, *commit),
+                    Some(Fate::Committed(commit)) => driver.store.book().repeat(&wanted, *commit),
                     Some(Fate::Failed(why)) => Err(Error::Failed(wanted, why)),
                     _ => Err(Error::NoSuchOrder(wanted)),
                 },
@@ -226,7 +226,9 @@ impl Driver {
             let (answer, outcome) = oneshot::channel();
             outcomes.push(Placed(outcome));
             match fate {
-                Some(Fate::Committed(commit)) => _ = answer.send(self.repeat(&key, *commit)),
+                Some(Fate::Committed(commit)) => {
+                    _ = answer.send(self.store.book().repeat(&key, *commit))
+                }
                 Some(Fate::Failed(why)) => _ = answer.send(Err(Error::Failed(key, why))),
                 Some(Fate::Pending { .. }) | None => {
                     if !terms.again {
@@ -245,15 +247,6 @@ impl Driver {
             }
         }
         Ok(outcomes)
-    }
-
-    /// The answer for an order that something other than this call carried out.
-    pub(super) fn repeat(&self, key: &Key, commit: Commit) -> Result<Commit, Error> {
-        let book = self.store.book();
-        match &commit.note {
-            Some(note) if book.was_taken_back(note)? => Err(Error::TakenBack(key.clone())),
-            _ => Ok(commit.repeated()),
-        }
     }
 
     /// What the file knows of each order.
@@ -284,7 +277,9 @@ impl Driver {
                 None if self.wallet.pending(key).is_none() => {
                     new.insert(key, u128::from(action.cost()));
                 }
-                Some(Fate::Committed(commit)) => dead = dead.or(self.repeat(key, *commit).err()),
+                Some(Fate::Committed(commit)) => {
+                    dead = dead.or(self.store.book().repeat(key, *commit).err())
+                }
                 Some(Fate::Failed(why)) => dead = dead.or(Some(Error::Failed(key.clone(), why))),
                 Some(Fate::Pending { .. }) | None => {}
             }

@@ -80,7 +80,7 @@ impl Driver {
             }
             for paid in self.store.book().payments_of_request(&request)? {
                 if let Fate::Committed(commit) = paid.fate {
-                    match self.repeat(&paid.key, *commit) {
+                    match self.store.book().repeat(&paid.key, *commit) {
                         Ok(commit) => return Err(Error::Repeat(paid.key, commit.into())),
                         Err(Error::TakenBack(_)) => {}
                         Err(error) => return Err(error),

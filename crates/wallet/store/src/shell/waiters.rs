@@ -7,7 +7,7 @@ use tally_protocol::AccountId;
 use tokio::sync::oneshot;
 
 use super::{Claimed, claims::Wanted};
-use crate::{Commit, Error, HeldNote, Key, Time};
+use crate::{Commit, Done, Error, HeldNote, Key, Settled, Time};
 
 pub(super) type Answer<T> = oneshot::Sender<Result<T, Error>>;
 
@@ -41,10 +41,6 @@ impl Waiters {
         self.orders.entry(key).or_default().push(answer);
     }
 
-    pub fn awaits(&self, key: &Key) -> bool {
-        self.orders.contains_key(key)
-    }
-
     pub fn wait_for_notes(&mut self, wanted: Wanted, answer: Answer<Claimed>) {
         // A call for one note has the first right to it.
         let place = self.claims.partition_point(|it| match wanted {
@@ -60,6 +56,20 @@ impl Waiters {
                 answer,
             },
         );
+    }
+
+    /// An order whose key was used with other details has had its `Failed` already.
+    pub fn end_orders(
+        &mut self,
+        settled: &Settled,
+        outcome: impl Fn(&Done) -> Result<Commit, Error>,
+    ) {
+        self.progress();
+        for done in &settled.orders {
+            if self.orders.contains_key(&done.key) {
+                self.end(&done.key, outcome(done));
+            }
+        }
     }
 
     /// Only the first of several callers made the payment.

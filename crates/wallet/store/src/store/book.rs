@@ -11,9 +11,10 @@ use tally_kernel::{Address, Note};
 use tally_protocol::Hash;
 
 use super::{
-    APPLICATION_ID, Fate, StoredOrder, VERSION,
+    APPLICATION_ID, Commit, Fate, StoredOrder, VERSION,
     lock::{LONGEST_WAIT, Lock, beside},
     migrate::{OLDEST_VERSION, migrate},
+    outbox,
     rows::{Mark, Memory, StoredTransaction, checked},
     unpack,
     vault::Vault,
@@ -46,7 +47,7 @@ impl Book {
         }
         let book = Self { connection };
         match book.version()? {
-            VERSION => {}
+            VERSION => outbox::recover_if_free(&book, path)?,
             OLDEST_VERSION => migrate(&book, path)?,
             other => return Err(Error::UnknownVersion(other)),
         }
@@ -196,6 +197,14 @@ impl Book {
         alike.retain(|it| it.action == *action && !it.fate.has_failed());
         let is_unused = self.order(key)?.is_none();
         Ok(alike.pop().map(|it| it.key).filter(|_| is_unused))
+    }
+
+    /// The answer for an order that something other than this call carried out.
+    pub(crate) fn repeat(&self, key: &Key, commit: Commit) -> Result<Commit, Error> {
+        match &commit.note {
+            Some(note) if self.was_taken_back(note)? => Err(Error::TakenBack(key.clone())),
+            _ => Ok(commit.repeated()),
+        }
     }
 
     /// Whether this account reclaimed a note that it had sent.

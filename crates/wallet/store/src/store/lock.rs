@@ -1,7 +1,7 @@
 //! One process at a time acts for a wallet file. The system frees the lock of one that dies.
 //!
 //! The lock's file holds how many writes the wallet had, which tells a wallet that crashed in a
-//! write from an older copy that has taken its place.
+//! write from an older copy that has taken its place. The [outbox](super::outbox) follows that.
 
 use std::{
     fs::File,
@@ -26,6 +26,7 @@ pub(super) struct Lock {
     held: File,
     /// Whoever is next holds this while it waits, which lets the holder see that it should yield.
     next: File,
+    wallet: PathBuf,
 }
 
 impl Lock {
@@ -49,7 +50,20 @@ impl Lock {
         let next = lock("-next")?;
         let held = lock("-lock")?;
         unlock(&next)?;
-        Ok(Self { held, next })
+        Ok(Self {
+            held,
+            next,
+            wallet: real,
+        })
+    }
+
+    pub fn file(&self) -> &File {
+        &self.held
+    }
+
+    /// Syncing a new file does not make its name outlast a power cut.
+    pub fn sync_name(&self) -> io::Result<()> {
+        File::open(self.wallet.with_file_name("."))?.sync_all()
     }
 
     /// Never more than the wallet has had: a crash may leave it lower.

@@ -6,6 +6,7 @@ mod history;
 mod lock;
 mod lost;
 mod migrate;
+mod outbox;
 mod rows;
 mod vault;
 mod write;
@@ -31,7 +32,7 @@ use self::{
     },
 };
 use crate::{
-    Change, Error, Keys, OpenOrder, Saved,
+    Change, Error, Keys, Saved,
     shell::{CutOff, Reading},
 };
 
@@ -84,6 +85,7 @@ impl Store {
         let book = Book::open(path)?;
         let lock = Lock::take(path, LONGEST_WAIT)?;
         book.connection.execute_batch(SAFE_WRITES)?;
+        outbox::recover(&book, &lock)?;
         let mark: Mark = book.setting("mark")?;
         if mark.committed_keys != book.count_committed_keys()? {
             return Err(Error::Damaged);
@@ -151,19 +153,10 @@ impl Store {
     /// Stands in for a transaction and its receipt.
     #[cfg(test)]
     pub(crate) fn put_ended(&self, key: &crate::Key, action: &crate::Action, fate: Fate) {
-        let (db, key, action) = (&self.book.connection, key.clone(), action.clone());
-        let give_up_at = crate::Time::ZERO;
+        let db = &self.book.connection;
         match fate {
-            Fate::Committed(commit) => write::put_committed(db, &key, &action, *commit).map(drop),
-            _ => put_open_order(
-                db,
-                &crate::Order {
-                    key,
-                    action,
-                    give_up_at,
-                },
-                fate,
-            ),
+            Fate::Committed(commit) => write::put_committed(db, key, action, *commit).map(drop),
+            _ => put_open_order(db, key, action, fate),
         }
         .unwrap();
     }
@@ -187,10 +180,7 @@ impl Store {
     /// Makes all the changes durable, or none.
     pub fn apply(&mut self, changes: &[Change]) -> Result<(), Error> {
         let db = Transaction::new_unchecked(&self.book.connection, TransactionBehavior::Immediate)?;
-        if self.book.setting::<Mark>("mark")? != self.mark {
-            let why = "something else has changed it while it was open";
-            return Err(Error::Storage(why.to_owned()));
-        }
+        self.check_unchanged()?;
         let (mut keys, mut mark) = (&self.keys, self.mark.clone());
         mark.progress.doubt_clock(self.clock_doubt);
         for change in changes {
@@ -200,12 +190,13 @@ impl Store {
                     keys = new;
                 }
                 Change::Progress(progress) => mark.progress.clone_from(progress),
-                Change::Ordered(OpenOrder { order, limit }) => {
-                    let give_up_ms = order.give_up_at.as_millis().try_into().unwrap_or(u64::MAX);
-                    let limit = *limit;
-                    put_open_order(&db, order, Fate::Pending { give_up_ms, limit })?;
+                Change::Ordered(open) => {
+                    let (order, fate) = (&open.order, Fate::pending(open));
+                    put_open_order(&db, &order.key, &order.action, fate)?;
                 }
-                Change::Failed(order, why) => put_open_order(&db, order, Fate::Failed(*why))?,
+                Change::Failed(order, why) => {
+                    put_open_order(&db, &order.key, &order.action, Fate::Failed(*why))?;
+                }
                 Change::Settled(settled) => {
                     mark.committed_keys += put_settled(&db, &self.genesis, settled)?;
                 }
@@ -229,7 +220,16 @@ impl Store {
         (self.keys, self.mark) = (keys.clone(), mark);
         self.clock_doubt = Duration::ZERO;
         self.saved_cut_off.clone_from(&self.memory.cut_off);
-        self.lock.set_writes(self.mark.writes)
+        self.lock.set_writes(self.mark.writes)?;
+        outbox::wipe(&self.lock)
+    }
+
+    fn check_unchanged(&self) -> Result<(), Error> {
+        if self.book.setting::<Mark>("mark")? != self.mark {
+            let why = "something else has changed it while it was open";
+            return Err(Error::Storage(why.to_owned()));
+        }
+        Ok(())
     }
 }
 

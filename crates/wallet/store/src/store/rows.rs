@@ -5,7 +5,7 @@ use tally_kernel::Note;
 use tally_protocol::{Genesis, IntentId, Receipt, encode};
 
 use crate::{
-    Action, Done, Error, Failure, Key, Limit, Progress, Settled,
+    Action, Done, Error, Failure, Key, Limit, OpenOrder, Progress, Settled,
     shell::{Clock, CutOff},
 };
 
@@ -45,6 +45,13 @@ pub enum Fate {
 }
 
 impl Fate {
+    pub(super) fn pending(OpenOrder { order, limit }: &OpenOrder) -> Self {
+        Self::Pending {
+            give_up_ms: order.give_up_at.as_millis().try_into().unwrap_or(u64::MAX),
+            limit: *limit,
+        }
+    }
+
     pub fn has_failed(&self) -> bool {
         matches!(self, Self::Failed(_))
     }

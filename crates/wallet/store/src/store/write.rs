@@ -9,9 +9,7 @@ use super::{
     rows::{StoredTransaction, pack},
     vault::{Cipher, Vault},
 };
-use crate::{
-    Action, Error, HeldNote, Key, Keys, Order, PaymentRequest, Settled, shell::request_of,
-};
+use crate::{Action, Error, HeldNote, Key, Keys, PaymentRequest, Settled, shell::request_of};
 
 /// Not a write-ahead log, which outlives a crash and is then replayed into whatever backup has
 /// taken the file's place. On Apple's systems only `fullfsync` empties the drive's cache. Our own
@@ -45,12 +43,17 @@ pub(super) fn put_keys(db: &Connection, keys: &Keys, cipher: Option<&Cipher>) ->
 }
 
 /// An order that has not committed. It keeps its place if it has one.
-pub(super) fn put_open_order(db: &Connection, order: &Order, fate: Fate) -> Result<(), Error> {
+pub(super) fn put_open_order(
+    db: &Connection,
+    key: &Key,
+    action: &Action,
+    fate: Fate,
+) -> Result<(), Error> {
     // The same bytes as a `StoredOrder`, without copying its parts.
-    let body = pack(&(&order.key, &order.action, fate));
+    let body = pack(&(key, action, fate));
     let sql = "INSERT INTO orders (key, committed, body) VALUES (?, 0, ?)
         ON CONFLICT (key) DO UPDATE SET body = excluded.body WHERE NOT committed";
-    run(db, sql, params![order.key.as_str(), body])
+    run(db, sql, params![key.as_str(), body])
 }
 
 /// Whether the key had not committed before. Committed orders stand in the ledger's order.
