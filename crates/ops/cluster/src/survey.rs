@@ -82,7 +82,10 @@ impl Survey {
         let no_spare = self.ready(Role::Replica).count() == majority;
         let no_spare = no_spare.then(|| "there is no spare replica".to_owned());
         let quoted = |it| self.metric(it, r#"pool_expected_wait_ms{class="payment"}"#) / 1000.0;
-        let wait = self.of(Role::Dispatcher).map(quoted).fold(0.0, f64::max);
+        // Gateways send nothing to one that has no provers, whose quote grows for ever.
+        let is_staffed = |it: &&NodeReport| self.metric(it, "pool_slots") > 0.0;
+        let staffed = self.of(Role::Dispatcher).filter(is_staffed);
+        let wait = staffed.map(quoted).fold(0.0, f64::max);
         let queue =
             (wait > STALL.as_secs_f64()).then(|| format!("they wait {wait:.0} s for the pool"));
         let alarmed = self.reports.iter().filter(|it| it.status.alarm.is_some());
@@ -138,6 +141,10 @@ mod tests {
 
     /// The verdict on a network with one gateway and one dispatcher, which both report `metrics`.
     fn verdict(down: &[Peer], metrics: &str) -> String {
+        survey(down, metrics).verdict().to_string()
+    }
+
+    fn survey(down: &[Peer], metrics: &str) -> Survey {
         let [a, b, c] = [0, 1, 2].map(Peer::replica);
         let nodes = [a, b, c, Peer::gateway(0), Peer::dispatcher(0)];
         let status = |node| NodeStatus {
@@ -145,13 +152,25 @@ mod tests {
             leader: node == a,
             ..NodeStatus::default()
         };
-        let survey = Survey {
+        Survey {
             reports: nodes
                 .map(|node| NodeReport::new(node, Ok(status(node))))
                 .into(),
             readings: nodes.map(|node| (node, Reading::parse(metrics))).into(),
-        };
-        survey.verdict().to_string()
+        }
+    }
+
+    #[test]
+    fn only_a_dispatcher_with_provers_says_how_long_payments_wait() {
+        let quote = r#"tally_pool_expected_wait_ms{class="payment"} 20000"#;
+        for (slots, is_slow) in [(0, false), (1, true)] {
+            let (mut survey, node) = (survey(&[], "tally_pool_slots 4"), Peer::dispatcher(1));
+            let status = survey.reports[4].status.clone();
+            survey.reports.push(NodeReport::new(node, Ok(status)));
+            let metrics = format!("tally_pool_slots {slots}\n{quote}");
+            survey.readings.insert(node, Reading::parse(&metrics));
+            assert_eq!(survey.verdict().to_string().contains("20 s"), is_slow);
+        }
     }
 
     #[test]
