@@ -3,5 +3,6 @@
 mod datagrams;
 mod failover;
 mod hang_ups;
+mod listening;
 mod servers;
 mod slow;
