@@ -149,6 +149,8 @@ class LocalNetwork:
             self.pause(2, replica)
         # Longer than receipts may stop for, so the others have to take over.
         self.pause(7, *(f"{role}-{rng.randrange(count)}" for role, count in COUNTS.items()))
+        # Blocks stretch while the pool is silent.
+        self.pause(6, *(node for node in NODES if node.startswith("prover")))
         for role in "gateway", "dispatcher", "prover":
             self.restart(f"{role}-{rng.randrange(COUNTS[role])}")
         self.recover()
