@@ -7,7 +7,7 @@ use prost::Message;
 use tally_api::{Call, Cause, ReplyBody, pb};
 use tally_protocol::{Hash, Nullifier, Outcome};
 
-use crate::harness::{Network, outcome_of};
+use crate::harness::{Network, PATIENCE, outcome_of};
 
 const POLLERS: usize = 2000;
 
@@ -90,11 +90,66 @@ async fn every_mangled_call_is_answered_and_no_server_panics() {
     let gateway = network.gateway(0);
     gateway.connected().await;
     let replies = bodies.take(4000).map(|it| gateway.links()[0].call_raw(it));
-    let replies = tokio::time::timeout(crate::harness::PATIENCE, join_all(replies));
+    let replies = tokio::time::timeout(PATIENCE, join_all(replies));
     let is_malformed =
         |it: &ReplyBody| matches!(it, ReplyBody::Refusal(it) if it.cause() == Cause::Malformed);
     assert!(replies.await.unwrap().iter().any(is_malformed));
 
     network.pay(&mut payer, &payee, 1).await;
+    network.finish().await;
+}
+
+/// The owner signs each of these, so they get as far as their numbers allow.
+#[tokio::test]
+async fn transactions_with_every_number_at_an_end_of_its_range_stop_no_server() {
+    let network = Network::start().await;
+    let (mut payer, payee) = (network.account(), network.account());
+    let paid = network.pay(&mut payer, &payee, 1).await;
+    network.pay(&mut payer, &payee, 1).await;
+    let tip = network.tip().await;
+    let ends = |usual: u64| [0, usual, u64::MAX];
+    let mut calls = Vec::new();
+    for nonce in [0, 1, 3, 4, u64::MAX - 1, u64::MAX] {
+        for deadline in ends(tip.clock_ms + PATIENCE.as_millis() as u64) {
+            let signed = payer.tamper(payer.payment(&tip, &payee, 1), |fields, _| {
+                (fields.nonce, fields.deadline) = (nonce, deadline);
+            });
+            let intent = signed.intent.bytes();
+            for (height, ms) in ends(paid.receipt.height())
+                .into_iter()
+                .zip([1, u32::MAX, 0])
+            {
+                let (mut prove, mut submit) =
+                    (network.prove(&signed), network.submit(&signed.intent));
+                if let Call::Prove {
+                    own_proof_ms,
+                    anchor_height,
+                    patience_ms,
+                    ticket,
+                    ..
+                } = &mut prove
+                {
+                    (*own_proof_ms, *patience_ms, *anchor_height) = (ms, ms, Some(height));
+                    *ticket = vec![0xff; 33].into();
+                }
+                if let Call::Submit { reference, .. } = &mut submit {
+                    reference.height = height;
+                }
+                let outcome = Call::Outcome {
+                    intent: intent.clone(),
+                    wait_ms: ms,
+                };
+                calls.extend([prove, submit, outcome]);
+            }
+        }
+    }
+
+    let gateway = network.gateway(0);
+    gateway.connected().await;
+    let requests =
+        (calls.iter()).flat_map(|call| [0, u64::MAX].map(|at| call.clone().at_least(at)));
+    let replies = join_all(requests.map(|it| gateway.links()[0].call_raw(it.into())));
+    tokio::time::timeout(PATIENCE, replies).await.unwrap();
+    network.pay(&mut network.account(), &payee, 1).await;
     network.finish().await;
 }

@@ -93,6 +93,8 @@ impl Namespace {
         hashes: &mut [Hash],
     ) {
         let prefix = self.prefix();
+        // On every processor, though only those with lanes would mind.
+        assert!(prefix.len() + N <= 119, "a message must fit two blocks");
         let done = hash_most(prefix.len() + N, hashes, |index, message| {
             let (start, rest) = message.split_at_mut(message.len() - N);
             start.copy_from_slice(prefix);

@@ -134,3 +134,27 @@ fn compress(state: &mut [Word; 8], mut w: [Word; 16]) {
         *word += worked;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use sha2::{Digest, Sha256};
+
+    use super::*;
+
+    /// A processor without AVX-512 hashes none here.
+    #[test]
+    fn every_length_that_fits_two_blocks_hashes_as_in_the_library() {
+        for length in 0..=119 {
+            let message = |index| Vec::from_iter((0..length).map(|at| (at * 7 + index * 31) as u8));
+            let mut hashes = [Hash::ZERO; 2 * LANES + 1];
+            let done = hash_most(length, &mut hashes, |index, bytes| {
+                bytes.copy_from_slice(&message(index));
+            });
+            let has_lanes = Level::new().as_avx512().is_some();
+            assert_eq!(done, if has_lanes { 2 * LANES } else { 0 });
+            for (index, hash) in hashes[..done].iter().enumerate() {
+                assert_eq!(hash.0, *Sha256::digest(message(index)), "{length} bytes");
+            }
+        }
+    }
+}
