@@ -50,7 +50,7 @@ impl<J: Job> Dispatcher<J> {
             shown.applicant == applicant && now <= shown.come_back + self.config.ticket_life
         });
         if let Some(ticket) = &ticket {
-            self.line.leave(ticket);
+            self.turned_away.leave(ticket);
         } else if !request.moved {
             self.counters.offered[applicant.class] += 1;
             self.arrivals_of[applicant.class].since_sample += 1;
@@ -219,7 +219,7 @@ impl<J: Job> Dispatcher<J> {
             come_back: now + retry_after,
         };
         if cause == Cause::Full {
-            self.line.join(&ticket);
+            self.turned_away.join(&ticket);
         }
         Refusal {
             cause,

@@ -9,10 +9,10 @@ mod callers;
 mod census;
 mod checks;
 mod config;
-mod line;
 mod provers;
 mod queue;
 mod shares;
+mod turned_away;
 mod types;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -24,10 +24,10 @@ use smallvec::SmallVec;
 use self::attempts::Strikes;
 use self::checks::Check;
 pub use self::config::Config;
-use self::line::Line;
 use self::provers::Provers;
 use self::queue::{Queue, Rank};
 use self::shares::Shares;
+use self::turned_away::TurnedAway;
 pub use self::types::*;
 
 /// How often to call [`Dispatcher::handle_tick`]. Calling it less often only makes leases longer.
@@ -89,7 +89,7 @@ pub struct Dispatcher<J: Job> {
     check_later: VecDeque<(Time, J::Id)>,
     /// Small claims, of which one is checked for each proof that is made.
     unchecked_claims: VecDeque<J::Id>,
-    line: Line,
+    turned_away: TurnedAway,
     provers: Provers<J::Id>,
     /// Recent proofs, and when to forget each.
     proofs: HashMap<J::Id, J::Proof>,
@@ -139,7 +139,7 @@ impl<J: Job> Dispatcher<J> {
             unchecked: VecDeque::new(),
             check_later: VecDeque::new(),
             unchecked_claims: VecDeque::new(),
-            line: Line::default(),
+            turned_away: TurnedAway::default(),
             provers: Provers::new(),
             proofs: HashMap::default(),
             proof_expiries: VecDeque::new(),
@@ -167,7 +167,7 @@ impl<J: Job> Dispatcher<J> {
             slots_serving: totals.slots_serving,
             slots_busy: totals.slots_busy,
             queued: self.queue.counts(),
-            in_line: ByClass::from_fn(|class| self.line.expected(class)),
+            in_line: ByClass::from_fn(|class| self.turned_away.expected(class)),
             expected_wait: ByClass::from_fn(|class| self.expected_wait(now, class, now)),
             proof_time: self.proof_time,
         }
@@ -244,7 +244,7 @@ impl<J: Job> Dispatcher<J> {
                 self.arrivals_of[class].sample(after);
             }
             self.lapsing_payments.sample(after);
-            self.line.forget_absent(now);
+            self.turned_away.forget_absent(now);
             self.strikes.retain(|_, strikes| strikes.until > now);
         }
     }

@@ -5,12 +5,12 @@ use super::{ByClass, Class, Ticket, Time};
 /// How many were turned away from a full queue and are expected back. The tickets alone hold their
 /// places, so that those who never return cost nothing.
 #[derive(Default)]
-pub(super) struct Line {
+pub(super) struct TurnedAway {
     /// By the second of their time to come back.
     due: BTreeMap<u64, ByClass<u64>>,
 }
 
-impl Line {
+impl TurnedAway {
     pub fn expected(&self, class: Class) -> u64 {
         self.due.values().map(|due| due[class]).sum()
     }
