@@ -111,6 +111,8 @@ pub const REFUSAL_HOLD: Duration = part(STALL, 1, 4);
 pub const HELD_REFUSALS: usize = 1 << 19;
 /// A note in a page that the gateway builds: 50,000 a second. Later pages come from a replica.
 pub const NOTE_COST: Duration = Duration::from_micros(20);
+/// Every payment waits while pages are built, so a client gets at most 25,000 notes at once.
+pub const NOTE_BURST: Duration = part(STALL, 1, 4);
 
 // Health.
 

@@ -12,7 +12,7 @@ use crate::{
     Caller, Client,
     budget::Budget,
     chain::Chain,
-    limits::{BLOCKS_AHEAD, LISTENERS, LISTENERS_SWEPT, NOTE_COST, NOTES_LINGER},
+    limits::{BLOCKS_AHEAD, LISTENERS, LISTENERS_SWEPT, NOTE_BURST, NOTE_COST, NOTES_LINGER},
     outbox::{Asker, Outbox, Purpose},
     shares::Shares,
 };
@@ -43,7 +43,7 @@ impl<C> Default for Listeners<C> {
             parked: Slab::new(),
             by_tag: HashMap::default(),
             shares: Shares::new(LISTENERS),
-            work: Budget::default(),
+            work: Budget::new(NOTE_BURST),
             swept_to: 0,
             last_waited: None,
         }
@@ -69,7 +69,8 @@ impl<C: Caller> Listeners<C> {
         }
         if let Some(chain) = chain.filter(|it| asker.min_height <= it.height() + BLOCKS_AHEAD) {
             let can_answer = chain.can_answer(now, asker.min_height);
-            let is_cheap = !can_answer || self.work.is_spent(now, asker.client);
+            let holder = asker.client.holder();
+            let is_cheap = !can_answer || self.work.is_spent(now, holder);
             // With a limit of 0 it only says whether there is a note.
             let limit = if is_cheap { 0 } else { listener.limit };
             match chain.page(listener.tag, listener.from, limit) {
@@ -79,7 +80,7 @@ impl<C: Caller> Listeners<C> {
                 }
                 Some(page) if can_answer && (limit > 0 || !page.more) => {
                     if !page.notes.is_empty() {
-                        (self.work).spend(now, asker.client, NOTE_COST * page.notes.len() as u32);
+                        (self.work).spend(now, holder, NOTE_COST * page.notes.len() as u32);
                     }
                     return out.reply(listener.asker.caller, ReplyBody::Notes(page));
                 }

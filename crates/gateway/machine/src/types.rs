@@ -29,7 +29,7 @@ pub enum Client {
 }
 
 impl Client {
-    /// Anyone can make up addresses, so all datagrams hold memory as one client.
+    /// Anyone can make up addresses, so all datagrams hold memory and have pages built as one client.
     pub(crate) fn holder(self) -> Self {
         match self {
             Self::Datagram(_) => Self::Datagram(0),

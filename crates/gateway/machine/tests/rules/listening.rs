@@ -157,3 +157,30 @@ fn listeners_are_sent_away_when_the_chain_forks_with_no_word_of_a_restore() {
     assert_eq!(phone.cause(), Cause::Unavailable);
     assert_eq!(world.figures().unfit, None);
 }
+
+/// The machine builds pages on the thread that every payment crosses.
+#[test]
+fn one_connection_or_all_datagrams_get_only_a_short_burst_of_pages_built() {
+    for client in [|_| Client::Connection(66), Client::Datagram] {
+        let mut world = listened_to();
+        for _ in 0..50 {
+            pay(&mut world, &[MINE]);
+            world.run(125);
+        }
+        let ask = |number| {
+            world.client = client(number);
+            world.call(mailbox(0, 64, 0))
+        };
+        let phones: Vec<_> = (0..600).map(ask).collect();
+        world.run(0);
+        let built = phones.iter().filter(|it| !it.waits()).count();
+        assert!((1..=501).contains(&built), "{built} pages of 50 notes");
+
+        world.client = Client::Connection(1);
+        let other = world.call(mailbox(0, 64, 0));
+        world.run(0);
+        assert_eq!(page(&other).notes.len(), 50);
+        world.run(5000);
+        assert!(phones.iter().all(|it| page(it).notes.len() == 50));
+    }
+}
