@@ -12,7 +12,7 @@ use tonic::transport::Channel;
 use crate::{peers, storage};
 
 /// Longer than a replica goes on serving once it has lost its majority.
-const ASK_EVERY: Duration = Duration::from_secs(2);
+const ASK_EVERY: Duration = tally_timing::STALL;
 
 /// Sets the log aside, which leaves this replica with an empty disk as far as consensus goes.
 ///

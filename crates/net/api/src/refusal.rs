@@ -12,7 +12,7 @@ use crate::{Cause, Refusal};
 const REFUSAL_TRAILER: &str = "tally-refusal-bin";
 const RETRY_TRAILER: &str = "grpc-retry-pushback-ms";
 /// About the time that a block takes, since most causes pass with one.
-const DEFAULT_RETRY: Duration = Duration::from_millis(200);
+const DEFAULT_RETRY: Duration = tally_timing::HICCUP.saturating_mul(2);
 
 impl Cause {
     pub fn code(self) -> Code {

@@ -209,12 +209,6 @@ impl NodeFolder {
         self.tls.channels(Role::Replica, &self.config.replicas)
     }
 
-    /// A new link to each dispatcher, by index.
-    pub fn dispatcher_channels(&self) -> Result<Vec<Channel>> {
-        self.tls
-            .channels(Role::Dispatcher, &self.config.dispatchers)
-    }
-
     pub fn prover(&self) -> Result<ProverConfig> {
         self.config
             .prover
