@@ -31,6 +31,11 @@ impl World {
                 self.net.note(node, "blackouts");
                 nodes.into_iter().for_each(|node| self.crash(node, lasts));
             }
+            // Blocks stretch while the pool is silent.
+            19 if rng.random_bool(0.5) => {
+                let provers = (0..self.provers.len()).map(Node::Prover);
+                provers.for_each(|node| self.crash(node, 2 * lasts));
+            }
             3 | 4 => {
                 let (ours, theirs) = nodes.into_iter().partition(|_| rng.random_bool(0.4));
                 self.cut(ours, theirs, lasts);
