@@ -14,6 +14,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 ## Wallets
 
 - [What a wallet answers when a command may be a repeat](wallet-answers.md)
+- [Other examples of the same mistakes](second-examples.md)
 - [Bindings](wallet-bindings.md)
 - [When a wallet starts another transaction](wallet-chains.md)
 - [The wallet's file](wallet-file.md)
