@@ -14,6 +14,7 @@ mod gateway;
 mod log;
 mod network;
 mod oracle;
+mod overload;
 mod pool;
 mod replica;
 mod rogue;
@@ -21,4 +22,5 @@ mod setting;
 mod users;
 mod world;
 
+pub use overload::{Goodput, overload};
 pub use world::{Summary, run};

@@ -38,8 +38,9 @@ pub struct Setting {
 }
 
 impl Setting {
-    pub fn draw(rng: &mut impl Rng) -> Result<Self> {
-        let seeds: Vec<_> = (0..ACCOUNTS)
+    /// A `crowd` of further accounts is funded too.
+    pub fn draw(rng: &mut impl Rng, crowd: usize) -> Result<Self> {
+        let seeds: Vec<_> = (0..ACCOUNTS + crowd)
             .map(|_| Seed::from_bytes(rng.random()))
             .collect();
         let (replicas, era_size) = (pick(rng, &[3, 3, 5]), pick(rng, &[5, 30, 1 << 24]));
@@ -50,7 +51,11 @@ impl Setting {
             .genesis
             .network();
         let row = |seed: &Seed| AccountState::genesis_row(&id, seed.first_owner(), OPENING_BALANCE);
-        let funded: Vec<_> = seeds[FUNDED].iter().map(row).collect();
+        let funded: Vec<_> = seeds[FUNDED]
+            .iter()
+            .chain(&seeds[ACCOUNTS..])
+            .map(row)
+            .collect();
         let funding = tally_ledger::funding(funded.clone(), OPENING_BALANCE)?;
         let network = TestNetwork::new(replicas, adjust, |_| funding);
         Ok(Self {

@@ -82,14 +82,14 @@ impl World {
         self.order(&holders, action, patience, is_sure)
     }
 
-    fn order(
+    pub fn order(
         &mut self,
         holders: &[usize],
         action: Action,
         patience: Duration,
         is_sure: bool,
     ) -> Result<()> {
-        let account = ACCOUNT_OF_DEVICE[holders[0]];
+        let account = self.devices[holders[0]].account;
         let must_commit = is_sure && FUNDED.contains(&account);
         let rotates = (action == Action::Rotate).then_some(account);
         let key = (self.oracle).new_order(self.net.now + patience, must_commit, rotates);

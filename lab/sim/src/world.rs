@@ -70,7 +70,9 @@ pub struct World {
 
 /// Runs one seed. The error names the promise that was broken, and when.
 pub fn run(seed: u64, print_trace: bool) -> Result<Summary> {
-    let mut world = World::new(Network::new(seed, print_trace))?;
+    let mut net = Network::new(seed, print_trace);
+    let setting = Setting::draw(&mut net.rng, 0)?;
+    let mut world = World::new(net, setting)?;
     let outcome = (world.run_until(WARM_UP))
         .and_then(|()| world.pay_while_one_limps())
         .and_then(|()| world.storm())
@@ -84,8 +86,13 @@ pub fn run(seed: u64, print_trace: bool) -> Result<Summary> {
 }
 
 impl World {
-    fn new(mut net: Network) -> Result<Self> {
-        let (setting, epoch) = (Setting::draw(&mut net.rng)?, Instant::now());
+    pub fn new(mut net: Network, setting: Setting) -> Result<Self> {
+        let epoch = Instant::now();
+        let accounts = Vec::from_iter(
+            ACCOUNT_OF_DEVICE
+                .into_iter()
+                .chain(ACCOUNTS..setting.keys.len()),
+        );
         let disks: Vec<_> = (0..setting.replicas())
             .map(|_| Disk::new())
             .collect::<Result<_, _>>()?;
@@ -97,7 +104,7 @@ impl World {
             .chain((0..GATEWAYS).map(Node::Gateway))
             .chain((0..DISPATCHERS).map(Node::Dispatcher))
             .chain((0..setting.provers).map(Node::Prover))
-            .chain((0..ACCOUNT_OF_DEVICE.len()).map(Node::Device));
+            .chain((0..accounts.len()).map(Node::Device));
         nodes.for_each(|node| _ = net.machine(node));
         let mut world = Self {
             replicas: disks.iter().enumerate().map(open).collect::<Result<_>>()?,
@@ -108,9 +115,10 @@ impl World {
             provers: (0..setting.provers)
                 .map(|_| Prover::new(&mut net, &setting))
                 .collect::<Result<_>>()?,
-            devices: ACCOUNT_OF_DEVICE
-                .map(|it| Device::new(&mut net, &setting, it))
-                .into(),
+            devices: accounts
+                .iter()
+                .map(|it| Device::new(&mut net, &setting, *it))
+                .collect(),
             oracle: Oracle::new(&setting)?,
             rogue: Rogue::new(&setting),
             log: Log::default(),
@@ -160,7 +168,7 @@ impl World {
         Ok(())
     }
 
-    fn run_until(&mut self, time: Time) -> Result<()> {
+    pub fn run_until(&mut self, time: Time) -> Result<()> {
         while self.net.now < time {
             self.tick()?;
         }

@@ -2,6 +2,7 @@
 //! `-- --seed N --trace` shows one seed's every event.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use tally_sim::Summary;
 
@@ -45,4 +46,13 @@ fn a_seed_replays_exactly() {
     let (first, second) = (run(12..15), run(12..15));
     assert_eq!(first, second);
     assert_ne!(first[0].fingerprint, first[1].fingerprint);
+}
+
+#[test]
+fn a_lasting_overload_wastes_few_proofs_however_slowly_they_commit() {
+    for delays_ms in [[800, 0], [0, 300]] {
+        let [disk, link] = delays_ms.map(Duration::from_millis);
+        let goodput = tally_sim::overload(disk, link).unwrap();
+        assert!(goodput.commits >= 170, "{delays_ms:?}: {goodput:?}");
+    }
 }

@@ -10,6 +10,10 @@ use bytes::Bytes;
 use tally_protocol::Intent;
 pub use tally_protocol::Reference;
 
+/// What the pool keeps back from a job's time for its proof to be verified and ordered, beside the
+/// wait for a block.
+pub const COMMIT_MARGIN: Duration = tally_timing::HICCUP.saturating_mul(3);
+
 /// The gateway chooses it, and never uses it again.
 pub type JobId = u64;
 

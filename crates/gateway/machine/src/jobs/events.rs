@@ -164,6 +164,9 @@ impl<C: Caller> Jobs<C> {
                     self.totals.taken += u64::from(!job.is_owners);
                     self.totals.committed += 1;
                     self.fruitless_since = None;
+                    if job.witness.is_some() && job.stage == Stage::Sent {
+                        self.margin.committed(out.now - job.proof_came);
+                    }
                     receipts.waits.push(Waits {
                         in_all: out.now - job.arrived,
                         stages: job.sent.map(|at| [at - job.proof_came, out.now - at]),
@@ -196,6 +199,7 @@ impl<C: Caller> Jobs<C> {
                 self.end(chain, out, id, ending);
             }
         }
+        self.margin.block_came();
         self.marked.extend(self.early.drain(..));
         foreign
     }

@@ -9,6 +9,7 @@
 mod arrivals;
 mod events;
 mod job;
+mod margin;
 mod reviews;
 mod rules;
 mod suspects;
@@ -30,6 +31,7 @@ pub use self::verifying::{Verdicts, Verification};
 pub(crate) use self::{job::Job, reviews::Weather, table::JobId, verifying::Unverified};
 use self::{
     job::{Footing, Stage},
+    margin::Margin,
     suspects::Suspects,
     table::Table,
     verifying::Verifying,
@@ -60,6 +62,7 @@ pub(crate) struct Jobs<C> {
     queued_reviews: VecDeque<(Instant, JobId)>,
     /// Callers' waits that end before their job's next review may.
     short_waits: BinaryHeap<Reverse<(Instant, JobId)>>,
+    margin: Margin,
     suspects: Suspects,
     junk: Budget,
     /// Since when owners' jobs have waited and none has committed.
@@ -96,6 +99,7 @@ impl<C: Caller> Jobs<C> {
             reviews: VecDeque::new(),
             queued_reviews: VecDeque::new(),
             short_waits: BinaryHeap::new(),
+            margin: Margin::default(),
             suspects: Suspects::default(),
             junk: Budget::default(),
             fruitless_since: None,
@@ -190,6 +194,11 @@ impl<C: Caller> Jobs<C> {
         let Some(job) = self.remove(out, id) else {
             return;
         };
+        let is_late = job.intent.deadline <= chain.tip().clock_ms || job.patience_ends <= out.now;
+        if is_late && job.is_owners && job.witness.is_some() && job.stage >= Stage::Proving {
+            let since_proof = job.proof.as_ref().map(|_| out.now - job.proof_came);
+            self.margin.came_too_late(since_proof.unwrap_or_default());
+        }
         for waiter in job.waiters {
             // One who only asked may have been given a stranger's copy to wait on.
             if !waiter.is_sender

@@ -196,13 +196,14 @@ impl<C: Caller> Jobs<C> {
         // A phone that was told "accepted" may have left, and cannot prove it after all.
         let may_prove = witness.own_proof_ms > 0 && job.waiters.iter().any(|it| it.is_sender);
         let to_deadline = chain.time_until(now, job.intent.deadline);
+        let time_left = to_deadline.min(job.patience_ends.duration_since(now));
         out.commands.push(Command::Prove(pool::Job {
             id: pool_id(id),
             intent: (*job.intent).clone(),
             sealed_witness: witness.sealed.clone(),
             anchor_height: witness.anchor_height,
             start,
-            time_left: to_deadline.min(job.patience_ends.duration_since(now)),
+            time_left: self.margin.for_pool(time_left),
             waited: now - job.arrived,
             own_proof: may_prove.then(|| Duration::from_millis(witness.own_proof_ms.into())),
             ticket: witness.ticket.clone(),

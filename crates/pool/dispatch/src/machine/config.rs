@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use tally_timing::{HICCUP, PROOF, STALL};
+use tally_timing::{PROOF, STALL};
 
 /// The dispatcher's limits.
 #[derive(Clone, Debug)]
@@ -42,7 +42,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             proof_time: PROOF,
-            commit_margin: 3 * HICCUP,
+            commit_margin: tally_pool_link::COMMIT_MARGIN,
             lease_multiple: 3,
             max_overdue: 75 * PROOF,
             max_attempts: 3,
