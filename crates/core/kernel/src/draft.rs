@@ -1,6 +1,5 @@
 //! Builds an intent that the kernel will accept.
 
-use rayon::prelude::*;
 use tally_protocol::{
     AccountId, BlockPath, Genesis, Header, Intent, IntentFields, PublicKey, SigningKey, Supply,
 };
@@ -8,10 +7,11 @@ use tally_protocol::{
 use crate::{
     AccountState, Address, InputNote, KernelError, Note, OutputNote, Salt, Witness,
     execute::{check_output, new_balance, nullifiers},
+    map_on_cores,
 };
 
 /// Fewer notes than this are sealed sooner than other threads would wake.
-const NOTES_PER_THREAD: usize = 16;
+const NOTES_PER_THREAD: usize = 64;
 
 /// What an owner wants one transaction to do.
 #[derive(Debug, Clone)]
@@ -105,23 +105,16 @@ impl Draft {
                 .any(|input| input.path.height == block.header.height)
         });
 
-        let seal = |(note, to): &(Note, Address)| {
+        let network = genesis.network();
+        let seal = move |(note, to): &(Note, Address)| {
             check_output(&account, note)?;
-            to.check_network(&genesis.network())?;
+            to.check_network(&network)?;
             if note.recipient != to.account {
                 return Err(KernelError::Mismatch("output notes"));
             }
             Ok(note.seal(to)?)
         };
-        let sealed: Result<_, _> = if outputs.len() < 2 * NOTES_PER_THREAD {
-            outputs.iter().map(seal).collect()
-        } else {
-            outputs
-                .par_iter()
-                .with_min_len(NOTES_PER_THREAD)
-                .map(seal)
-                .collect()
-        };
+        let sealed = map_on_cores(&outputs, NOTES_PER_THREAD, seal);
         let intent = IntentFields {
             account,
             nonce: new.nonce,
@@ -130,7 +123,7 @@ impl Draft {
             deadline,
             supply,
             nullifiers: nullifiers(genesis, &account, deadline, &blocks, &inputs)?,
-            outputs: sealed?,
+            outputs: sealed.into_iter().collect::<Result<_, _>>()?,
             record,
         }
         .encode(&genesis.network())?;

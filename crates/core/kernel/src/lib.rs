@@ -3,6 +3,7 @@
 
 mod account;
 mod address;
+mod cores;
 mod draft;
 mod execute;
 mod note;
@@ -10,6 +11,7 @@ mod witness;
 
 pub use account::AccountState;
 pub use address::{Address, AddressError};
+pub use cores::map_on_cores;
 pub use draft::{Draft, SignedIntent};
 pub use execute::{Executed, KernelError, execute};
 pub use note::{MAX_MEMO_BYTES, Moment, Note, Reclaim};

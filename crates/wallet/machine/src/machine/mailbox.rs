@@ -2,9 +2,8 @@
 
 use std::{collections::BTreeSet, mem, sync::Arc};
 
-use rayon::prelude::*;
 use tally_api::{Call, LedgerNote, MAX_ITEMS, MAX_WAIT_MS, NotesPage, NullifiersAnswer, Refusal};
-use tally_kernel::Note;
+use tally_kernel::{Note, map_on_cores};
 use tally_protocol::{FIRST_VERSION, Hash};
 
 use super::{
@@ -14,8 +13,8 @@ use super::{
     work::{Step, unsound},
 };
 
-/// About a millisecond of unsealing. Less is not worth waking a thread for.
-const NOTES_A_THREAD: usize = 16;
+/// About 2 ms of unsealing. Less is not worth waking a thread for.
+const NOTES_A_THREAD: usize = 64;
 /// The longest wait that a version 1 gateway takes. After the upgrade no note would end a longer one.
 const OLD_WAIT_MS: u32 = 10_000;
 
@@ -135,7 +134,8 @@ impl Step<'_> {
             return Err(unsound("the page of notes is out of order"));
         }
         // Under the old tag, a stranger can still put anything into later blocks for free.
-        let counts = |note| block_of(&page, note).is_ok_and(|it| it.version == FIRST_VERSION);
+        let counts =
+            |note| block_of(&page.blocks, note).is_ok_and(|it| it.version == FIRST_VERSION);
         let end = page
             .notes
             .iter()
@@ -181,8 +181,8 @@ impl Step<'_> {
                 self.found(HeldNote {
                     position,
                     height: listed.path.height,
-                    time_ms: block_of(page, listed)?.time_ms,
-                    clock_ms: self.genesis().clock_at(block_of(page, listed)?),
+                    time_ms: block_of(&page.blocks, listed)?.time_ms,
+                    clock_ms: self.genesis().clock_at(block_of(&page.blocks, listed)?),
                     commitment: listed.commitment,
                     note,
                 });
@@ -204,19 +204,11 @@ impl Step<'_> {
             .newest()
             .min(self.core.kept_generation().saturating_add(1));
         let secrets: Vec<_> = (0..=newest).rev().map(|it| keys.sealing(it)).collect();
-        let open = |listed: &LedgerNote| {
-            secrets.iter().find_map(|secret| {
-                Note::open(secret, &keys.account(), &listed.commitment, &listed.sealed).ok()
-            })
-        };
-        if notes.len() < 8 * NOTES_A_THREAD {
-            return notes.iter().map(open).collect();
-        }
-        notes
-            .par_iter()
-            .with_min_len(NOTES_A_THREAD)
-            .map(open)
-            .collect()
+        let account = keys.account();
+        map_on_cores(notes, NOTES_A_THREAD, move |listed| {
+            let open = |secret| Note::open(secret, &account, &listed.commitment, &listed.sealed);
+            secrets.iter().find_map(|secret| open(secret).ok())
+        })
     }
 
     fn found(&mut self, held: HeldNote) {

@@ -2,8 +2,8 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use rayon::prelude::*;
 use tally_api::{Call, LedgerNote, NotesPage, Refusal};
+use tally_kernel::map_on_cores;
 use tally_protocol::{BlockPath, CheckedHeader, Header, MAX_NOTES, NotePath};
 
 use super::{
@@ -135,19 +135,18 @@ impl Step<'_> {
 pub(super) fn positions(tip: &CheckedHeader, page: &NotesPage) -> Result<Vec<u64>, Refusal> {
     let checked = page.blocks.iter().try_for_each(|block| block.check(tip));
     checked.map_err(unsound)?;
-    let position = |note: &LedgerNote| {
-        let position = note.path.check(block_of(page, note)?, &note.commitment);
+    let blocks = page.blocks.clone();
+    let positions = map_on_cores(&page.notes, PATHS_A_THREAD, move |note| {
+        let position = note.path.check(block_of(&blocks, note)?, &note.commitment);
         position.map_err(unsound)
-    };
-    if page.notes.len() < 2 * PATHS_A_THREAD {
-        return page.notes.iter().map(position).collect();
-    }
-    let notes = page.notes.par_iter().with_min_len(PATHS_A_THREAD);
-    notes.map(position).collect()
+    });
+    positions.into_iter().collect()
 }
 
-pub(super) fn block_of<'a>(page: &'a NotesPage, note: &LedgerNote) -> Result<&'a Header, Refusal> {
-    let blocks = &page.blocks;
+pub(super) fn block_of<'a>(
+    blocks: &'a [BlockPath],
+    note: &LedgerNote,
+) -> Result<&'a Header, Refusal> {
     let index = blocks.binary_search_by_key(&note.path.height, |block| block.header.height);
     Ok(&blocks[index.map_err(|_| unsound("a note's block is missing"))?].header)
 }
