@@ -6,6 +6,7 @@ mod losses;
 mod merchants;
 mod payments;
 mod payouts;
+mod phones;
 mod phrases;
 mod serving;
 mod slow_links;
@@ -15,6 +16,7 @@ mod waits;
 use std::{fs, path::PathBuf, process::Stdio};
 
 use serde_json::Value;
+use tally_cluster::{NetworkSpec, Shape};
 use tally_wallet::{Book, Kind, Status};
 use tempfile::TempDir;
 use tokio::{
@@ -45,7 +47,15 @@ fn repeat_of(first: &Value) -> Value {
 
 impl Town {
     async fn start() -> (Self, Person) {
-        let network = Network::start_with(|_, spec| spec.issuer = None).await;
+        Self::start_with(|_, _| {}).await
+    }
+
+    async fn start_with(adjust: impl FnOnce(&mut Shape, &mut NetworkSpec)) -> (Self, Person) {
+        let network = Network::start_with(|shape, spec| {
+            spec.issuer = None;
+            adjust(shape, spec);
+        });
+        let network = network.await;
         let key = network.dir().join("operator/secrets/issuer.key");
         let town = Self {
             network,

@@ -13,7 +13,7 @@ use crate::harness::{eventually, text};
 
 impl Town {
     /// From now on the person reaches one gateway, through this link.
-    async fn link(&self, person: &Person, conditions: Conditions) -> Proxy {
+    pub(super) async fn link(&self, person: &Person, conditions: Conditions) -> Proxy {
         let mut network = self.network.client_file();
         let proxy = Proxy::to(&network.gateways[0], conditions);
         network.gateways = vec![proxy.address.clone()];
