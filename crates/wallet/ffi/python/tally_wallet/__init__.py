@@ -2,6 +2,7 @@
 
 from typing import TYPE_CHECKING
 
+from . import _buffer
 from ._generated.tally_wallet import (
     Balance,
     Claimed,
@@ -39,6 +40,8 @@ if TYPE_CHECKING:
 
 else:
     from ._generated.tally_wallet import WalletError
+
+_buffer.install()
 
 __all__ = [
     "Balance",
