@@ -33,3 +33,9 @@ signed a deadline that was late by as much, and only the gateway's good will kep
 Reading a header whenever the two system clocks disagree would mend that, at the price of a round trip. Counting only the uptime
 mends it with none, since the uptime is still right in that case. After a reboot the uptime is only a lower bound, so the guess is
 early and the first payment may take two round trips. An early guess is safe, and a late one is not.
+
+## A network that says nothing
+
+With two gateways that took every byte and answered none, `pay --timeout 1` and `balance --timeout 1` were still waiting after 45 s. A
+call moves to the other gateway whenever one is late, so it fails only if both links die in the same moment, and the time-out ran only
+from a failed call. Now the client also tells how long it has heard no byte from any gateway, and the time-out runs on that too.

@@ -78,6 +78,12 @@ impl Client {
         self.0.memory.as_ref()?.lock().take_learned()
     }
 
+    /// For how long a phone has been owed an answer and has heard no gateway. Its calls go round
+    /// silent gateways without an end, so the caller must decide when to stop waiting.
+    pub fn silence(&self) -> Option<Duration> {
+        Some(self.0.memory.as_ref()?.lock().silent_since?.elapsed())
+    }
+
     /// The shortest to any server, which is a guess until one has answered.
     pub fn round_trip(&self) -> Duration {
         let round_trips = self.links().iter().map(Link::round_trip);

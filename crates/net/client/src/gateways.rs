@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tally_api::frames::SESSION_PROTOCOL;
 use tally_protocol::SealingKey;
 use tally_timing::{RoundTrip, SLOWEST_ROUND_TRIP};
+use tokio::time::Instant;
 
 use crate::{Dialer, GATEWAY_NAME, dial::public_tls};
 
@@ -55,6 +56,8 @@ impl Learned {
 pub(crate) struct Memory {
     learned: Learned,
     changed: bool,
+    /// When a gateway was first late, if none has been heard since.
+    pub silent_since: Option<Instant>,
     round_trip: RoundTrip,
     least_round_trip: Option<Duration>,
 }
@@ -71,6 +74,7 @@ impl Memory {
         Self {
             learned,
             changed: false,
+            silent_since: None,
             least_round_trip: None,
             round_trip: RoundTrip::guess(round_trip),
         }

@@ -106,3 +106,24 @@ async fn a_cancelled_payment_is_never_made() {
     assert_eq!(ann.money().await, [0, 0, 0]);
     town.network.finish().await;
 }
+
+#[tokio::test]
+async fn a_command_stops_waiting_for_gateways_that_take_its_bytes_and_say_nothing() {
+    let (town, issuer) = Town::start().await;
+    let gateways = town.network.nodes_of(Role::Gateway);
+    assert!(gateways.len() > 1);
+    for gateway in &gateways {
+        town.network.pause(*gateway).unwrap();
+    }
+    let pay = ["pay", &issuer.address, "5", "--key", "k", "--timeout", "1"];
+    for (command, code) in [(&pay[..], 3), (&["balance", "--timeout", "1"], 1)] {
+        let (ended_with, answer) = issuer.refusal(command).await;
+        let error = answer["error"].as_str().unwrap();
+        assert!(ended_with == code && error.ends_with("every gateway is silent"));
+    }
+    for gateway in &gateways {
+        town.network.resume(*gateway).unwrap();
+    }
+    issuer.json(&pay[..5]).await;
+    town.network.finish().await;
+}

@@ -226,6 +226,7 @@ impl Shared {
 
     /// The server has sent something, and perhaps replies. Only for the link's own task.
     fn hear(&self, replies: Vec<(u64, ReplyBody)>) {
+        self.end_silence();
         let mut state = self.state.lock();
         let (racing, answered) = state.hear(replies);
         self.publish(&state);
@@ -324,6 +325,9 @@ impl Shared {
                 Verdict::Idle | Verdict::Dead => (verdict, Vec::new(), Vec::new()),
             }
         });
+        if self.on_demand && verdict == Verdict::Late {
+            self.memory.lock().silent_since.get_or_insert(now);
+        }
         fail(failed, SILENT);
         for (errand, index) in late {
             match verdict {
@@ -334,8 +338,15 @@ impl Shared {
         verdict
     }
 
+    fn end_silence(&self) {
+        if self.on_demand {
+            self.memory.lock().silent_since = None;
+        }
+    }
+
     /// A step of the handshake has been answered.
     fn progress(&self) {
+        self.end_silence();
         let racing = self.change(|state| {
             let was_late = state.liveness.is_late;
             state.liveness.stir();

@@ -17,7 +17,7 @@ use tally_api::{Cause, Refusal, Response};
 use tally_client::Client;
 use tally_proof::{Effort, Prover};
 use tally_protocol::{HeaderChecker, MAX_NOTES};
-use tally_timing::HICCUP;
+use tally_timing::{HICCUP, STALL};
 use tokio::{
     runtime::Handle,
     sync::{broadcast, oneshot},
@@ -237,7 +237,10 @@ impl Driver {
             true => Some(save_at),
             false => self.has_outputs().then_some(Time::ZERO),
         };
-        let wake_at = self.wallet.wake_at().into_iter().chain(save_at).min();
+        // A silent network wakes nobody.
+        let look_at = (!self.waiters.is_empty()).then(|| self.now() + STALL / 4);
+        let wake_at = [self.wallet.wake_at(), save_at, look_at];
+        let wake_at = wake_at.into_iter().flatten().min();
         let wake_at = wake_at.filter(|_| self.waiters.stopped.is_none());
         wake_at.map_or(Duration::MAX, |at| at.saturating_sub(self.now()))
     }
@@ -271,7 +274,8 @@ impl Driver {
         if self.waiters.has_claims() && !self.wallet.is_claiming() && !self.has_outputs() {
             self.waiters.end_claims();
         }
-        self.waiters.lose_patience(now, self.patience);
+        let silence = self.links.client.silence();
+        self.waiters.lose_patience(now, self.patience, silence);
         Ok(())
     }
 

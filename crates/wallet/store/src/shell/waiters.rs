@@ -1,6 +1,6 @@
 //! The callers who wait for an answer, and for how long they do.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
 
 use tally_api::Refusal;
 use tally_protocol::AccountId;
@@ -16,8 +16,10 @@ pub(super) struct Waiters {
     orders: HashMap<Key, Vec<Answer<Commit>>>,
     pub syncs: Vec<Answer<()>>,
     claims: Vec<Claim>,
-    /// Since when every call has gone wrong, and how the last one did.
-    trouble: Option<(Time, Refusal)>,
+    /// Since when somebody has been waiting.
+    since: Option<Time>,
+    /// From when to when every call has gone wrong, and how the last one did.
+    trouble: Option<(Range<Time>, Refusal)>,
     /// Why the wallet has stopped for good.
     pub stopped: Option<Error>,
 }
@@ -112,8 +114,8 @@ impl Waiters {
     }
 
     pub fn setback(&mut self, now: Time, refusal: Refusal) {
-        let since = self.trouble.take().map(|(since, _)| since);
-        self.trouble = Some((since.unwrap_or(now), refusal));
+        let since = self.trouble.take().map(|(span, _)| span.start);
+        self.trouble = Some((since.unwrap_or(now)..now, refusal));
     }
 
     pub fn progress(&mut self) {
@@ -127,17 +129,30 @@ impl Waiters {
         }
     }
 
-    /// Callers stop waiting. The wallet goes on trying.
-    pub fn lose_patience(&mut self, now: Time, patience: Duration) {
-        if self.orders.is_empty() && self.syncs.is_empty() && self.claims.is_empty() {
-            self.trouble = None;
+    pub fn is_empty(&self) -> bool {
+        self.orders.is_empty() && self.syncs.is_empty() && self.claims.is_empty()
+    }
+
+    /// Callers stop waiting once calls have gone wrong for that long, or the network's `silence`
+    /// has lasted that long. The wallet goes on trying.
+    pub fn lose_patience(&mut self, now: Time, patience: Duration, silence: Option<Duration>) {
+        if self.is_empty() {
+            (self.since, self.trouble) = (None, None);
+            return;
         }
-        if let Some((_, refusal)) = self.trouble.take_if(|(since, _)| now - *since >= patience) {
-            self.fail(|key| match key {
-                Some(key) => Error::Unknown(key, refusal.to_string()),
-                None => Error::Unreachable(refusal.to_string()),
-            });
-        }
+        let waited = now - *self.since.get_or_insert(now);
+        let why = match (&self.trouble, silence) {
+            (Some((span, refusal)), _) if span.end - span.start >= patience => refusal.to_string(),
+            (_, Some(silence)) if silence.min(waited) >= patience => {
+                "every gateway is silent".to_owned()
+            }
+            _ => return,
+        };
+        (self.since, self.trouble) = (None, None);
+        self.fail(|key| match key {
+            Some(key) => Error::Unknown(key, why.clone()),
+            None => Error::Unreachable(why.clone()),
+        });
     }
 
     pub fn fail(&mut self, error: impl Fn(Option<Key>) -> Error) {
