@@ -79,6 +79,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [Block bodies: written once or twice](write-once.md)
 - [Growth: 30 million accounts and a week of notes](growth.md)
 - [Backups](backups.md)
+- [History in object storage](object-store.md)
 - [A restore that loses blocks](lost-blocks.md)
 
 ## Operating, measuring and testing

@@ -61,6 +61,7 @@ fn a_wallet_links_nothing_of_the_servers() {
         "rcgen",
         "prometheus-client",
         "axum",
+        "object_store",
     ] {
         assert!(!links("tally-ffi", library), "a wallet links {library}");
     }

@@ -6,7 +6,7 @@ use std::{
     path::Path,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
         mpsc::{self, Sender, SyncSender},
     },
     thread::{self, JoinHandle},
@@ -20,7 +20,7 @@ use tally_protocol::{
 
 use crate::{
     NewBlock, ReadError, StoredBlock,
-    mailbox::{Mailbox, Run},
+    mailbox::{self, Mailbox, Run},
     store::Store,
     upkeep::{self, Job},
 };
@@ -60,6 +60,7 @@ pub struct Archive {
     pub(crate) shared: Arc<Shared>,
     /// For fetched blocks: the writers of their entries and of their indexes.
     restorer: Mutex<(BodyWriter, BodyWriter)>,
+    pub(crate) fills: AtomicU64,
     jobs: SyncSender<Job>,
     _tidying: Sender<()>,
     /// Last, so that the threads have been told to stop when it is dropped.
@@ -86,7 +87,7 @@ impl Archive {
         let store = Store::open(dir, bodies, limits.recent_bytes)?;
         let restorer = Mutex::new((store.bodies.writer(), store.indexes.writer()));
         let shared = Arc::new(Shared {
-            mailbox: Mailbox::open(&dir.join("mailbox"), store.damage.clone())?,
+            mailbox: Mailbox::open(&dir.join(mailbox::FOLDER), store.damage.clone())?,
             store,
             limits,
             stopping: AtomicBool::new(false),
@@ -100,11 +101,12 @@ impl Archive {
             }
         })?;
         let tidier = spawn("archive-tidy", &shared, move |shared| {
-            upkeep::tidy(shared, &closed);
+            tally_files::with_remote_reads(|| upkeep::tidy(shared, &closed));
         })?;
         let archive = Self {
             shared,
             restorer,
+            fills: AtomicU64::new(0),
             jobs,
             _tidying: tidying,
             _threads: Joined(vec![writer, tidier]),
@@ -166,7 +168,10 @@ impl Archive {
             let (block, index) = StoredBlock::build(block, &store.bodies)?;
             built.push((Arc::new(block), index));
         }
-        store.write(index_writer, &built)
+        self.fills.fetch_add(1, Ordering::SeqCst);
+        let written = store.write(index_writer, &built);
+        self.fills.fetch_add(1, Ordering::SeqCst);
+        written
     }
 
     /// Returns once every block so far would outlast a loss of power.

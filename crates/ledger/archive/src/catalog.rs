@@ -16,6 +16,7 @@ use crate::{
     slots::{Slot, Slots},
 };
 
+pub const FILE: &str = "catalog";
 const HELD_VERSION: u32 = 1;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -39,7 +40,7 @@ pub struct Catalog {
 impl Catalog {
     pub fn open(dir: &Path) -> io::Result<Self> {
         Ok(Self {
-            listings: Slots::open(&dir.join("catalog"))?,
+            listings: Slots::open(&dir.join(FILE))?,
             held_path: dir.join("held"),
         })
     }
@@ -76,6 +77,12 @@ impl Catalog {
             files::finish(&file, &temporary, &self.held_path)
         };
         replace().map_err(files::naming(&self.held_path))
+    }
+
+    /// Forgets the blocks from `end` on, and lists all earlier ones as held.
+    pub fn cut_back(&self, end: u64) -> io::Result<()> {
+        self.listings.truncate(end)?;
+        self.save_held(&RangeSet::from_iter(std::iter::once(0..end)))
     }
 
     fn read_held(&self) -> io::Result<RangeSet<u64>> {

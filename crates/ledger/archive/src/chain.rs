@@ -11,6 +11,7 @@ use crate::{
     slots::{Slot, Slots},
 };
 
+pub const FILE: &str = "chain";
 /// Covers every path among the last hour's blocks.
 const CACHED_NODES: usize = 1 << 15;
 
@@ -70,6 +71,15 @@ impl ChainTree {
                 break;
             }
         }
+    }
+
+    /// Forgets every node that covers a block from `end` on.
+    pub fn cut_back(&self, end: u64) -> io::Result<()> {
+        for level in 0..=end.ilog2() + 1 {
+            self.nodes.clear(slot_of(level, end >> level))?;
+        }
+        self.nodes.truncate(slot_of(0, end))?;
+        self.nodes.sync()
     }
 
     fn node(&self, level: u32, index: u64, leaves: Leaves) -> Result<Hash, ReadError> {

@@ -59,6 +59,16 @@ impl<T: Slot> Slots<T> {
         written.map_err(files::naming(&self.path))
     }
 
+    pub fn clear(&self, number: u64) -> io::Result<()> {
+        let cleared = (self.file).write_all_at(&vec![0; Self::STRIDE], Self::offset(number));
+        cleared.map_err(files::naming(&self.path))
+    }
+
+    pub fn truncate(&self, end: u64) -> io::Result<()> {
+        let cut = self.file.set_len(Self::offset(end));
+        cut.map_err(files::naming(&self.path))
+    }
+
     pub fn sync(&self) -> io::Result<()> {
         self.file.sync_data().map_err(files::naming(&self.path))
     }

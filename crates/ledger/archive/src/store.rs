@@ -18,7 +18,12 @@ use rangemap::RangeSet;
 use tally_files::{Bodies, BodyWriter};
 use tally_protocol::Hash;
 
-use crate::{StoredBlock, catalog::Catalog, chain::ChainTree, files};
+use crate::{
+    StoredBlock,
+    catalog::Catalog,
+    chain::{self, ChainTree},
+    files,
+};
 
 /// Old blocks whose header stays in memory, at about 1 KB each.
 const CACHED_HEADERS: usize = 1 << 13;
@@ -93,12 +98,12 @@ pub struct Store {
 
 impl Store {
     pub fn open(dir: &Path, bodies: Bodies, recent_limit: usize) -> io::Result<Self> {
-        let indexes = Bodies::open(&dir.join("indexes"))?;
+        let indexes = bodies.open_alike(&dir.join("indexes"))?;
         let catalog = Catalog::open(dir)?;
         Ok(Self {
             bodies,
             indexes,
-            chain: ChainTree::open(&dir.join("chain"))?,
+            chain: ChainTree::open(&dir.join(chain::FILE))?,
             damage: Arc::default(),
             inventory: RwLock::new(Inventory {
                 on_disk: catalog.load_held()?,
@@ -232,8 +237,13 @@ impl Store {
             let listing = self.catalog.listing(height)?;
             StoredBlock::load(&listing, &self.indexes, &self.bodies).map(Arc::new)
         };
-        let block = self.old.get_or_insert_with(&height, load);
-        block.map_err(|error| self.judge(height, error))
+        // No reader waits for another's load, which may be waiting for the object store.
+        if let Some(block) = self.old.get(&height) {
+            return Ok(block);
+        }
+        let block = load().map_err(|error| self.judge(height, error))?;
+        self.old.insert(height, block.clone());
+        Ok(block)
     }
 
     /// Damage makes the block count as missing.

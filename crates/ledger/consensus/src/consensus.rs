@@ -74,6 +74,11 @@ impl Consensus {
         self.0.log.state.get().unsynced_bytes()
     }
 
+    /// The segments that the log's durable entries are in, some perhaps twice.
+    pub fn segments(&self) -> Vec<u64> {
+        self.0.log.state.get().segments()
+    }
+
     pub fn progress(&self) -> Progress {
         let log = self.0.log.state.get();
         Progress {

@@ -5,7 +5,7 @@
 //! can be read and checked alone. Each checksum also covers its page's address. All integers are
 //! little-endian.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, IoSlice, Write};
 use std::ops::Range;
@@ -16,14 +16,15 @@ use std::time::{Duration, Instant, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
-use crate::folders;
+use crate::{Remote, folders, remote};
 
 /// Names the format and its version.
 const SEGMENT_HEADER: &[u8] = b"tally bodies v1\n";
-/// A writer starts a new segment once its current one is this long.
-const SEGMENT_BYTES: u32 = 256 << 20;
+const EXTENSION: &str = ".bodies";
+/// A writer starts a new segment once its current one is this long, unless told less.
+pub const SEGMENT_BYTES: u32 = 256 << 20;
 /// A segment that fills within this is part of a flood, which would push all else out of the page
 /// cache. It leaves the cache as the next one enters, so the same memory is used again.
 const FLOOD: Duration = Duration::from_secs(5);
@@ -66,21 +67,121 @@ impl Location {
 
 /// A folder of segments. Cheap to clone. Every method blocks on the disk.
 #[derive(Clone)]
-pub struct Bodies(Arc<Folder>);
+pub struct Bodies {
+    folder: Arc<Folder>,
+    remote: Option<Arc<dyn Remote>>,
+}
 
 struct Folder {
     path: PathBuf,
+    segment_bytes: u32,
     open: RwLock<HashMap<u64, Arc<File>>>,
+    /// A segment is here from before its file exists until its last write.
+    growing: Mutex<HashSet<u64>>,
+}
+
+/// A segment on this disk.
+#[derive(Clone, Debug)]
+pub struct Segment {
+    pub id: u64,
+    pub path: PathBuf,
+    pub bytes: u64,
+    pub modified: SystemTime,
+    /// It will never change again.
+    pub is_closed: bool,
+}
+
+impl Segment {
+    /// When the segment with this id was made, rounded down to a second.
+    pub fn created(id: u64) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_secs(id >> 32)
+    }
 }
 
 impl Bodies {
     /// Opens the folder, making it if need be.
     pub fn open(path: &Path) -> io::Result<Self> {
+        Self::with_segments_of(path, SEGMENT_BYTES)
+    }
+
+    pub fn with_segments_of(path: &Path, segment_bytes: u32) -> io::Result<Self> {
         folders::create_folder(path)?;
-        Ok(Self(Arc::new(Folder {
+        let folder = Arc::new(Folder {
             path: path.to_owned(),
+            segment_bytes: segment_bytes.min(SEGMENT_BYTES),
             open: RwLock::default(),
-        })))
+            growing: Mutex::default(),
+        });
+        let remote = None;
+        Ok(Self { folder, remote })
+    }
+
+    /// The same folder, but what it lacks is read from `remote`. See [`crate::with_remote_reads`].
+    #[must_use]
+    pub fn backed_by(&self, remote: Arc<dyn Remote>) -> Self {
+        Self {
+            folder: self.folder.clone(),
+            remote: Some(remote),
+        }
+    }
+
+    /// Opens another folder, with this one's size of segment and its remote.
+    pub fn open_alike(&self, path: &Path) -> io::Result<Self> {
+        Ok(Self {
+            remote: self.remote.clone(),
+            ..Self::with_segments_of(path, self.folder.segment_bytes)?
+        })
+    }
+
+    pub fn segments(&self) -> io::Result<Vec<Segment>> {
+        let mut segments = Vec::new();
+        for entry in fs::read_dir(&self.folder.path)? {
+            let (path, name) = entry.map(|entry| (entry.path(), entry.file_name()))?;
+            let stem = name.to_str().and_then(|name| name.strip_suffix(EXTENSION));
+            let Some(id) = stem.and_then(|stem| u64::from_str_radix(stem, 16).ok()) else {
+                continue;
+            };
+            // Asked first, so that a closed segment's length is its last.
+            let is_closed = !self.folder.growing.lock().contains(&id);
+            let metadata = fs::metadata(&path)?;
+            segments.push(Segment {
+                id,
+                bytes: metadata.len(),
+                modified: metadata.modified()?,
+                path,
+                is_closed,
+            });
+        }
+        Ok(segments)
+    }
+
+    /// How much of a segment's start is whole records that pass their checksums.
+    pub fn sound_bytes(&self, segment: &Segment) -> u64 {
+        let Ok(file) = self.segment(segment.id) else {
+            return 0;
+        };
+        let (mut offset, mut length) = (SEGMENT_HEADER.len() as u64, [0; WORD_BYTES]);
+        while file.read_exact_at(&mut length, offset).is_ok() {
+            let location = Location {
+                segment: segment.id,
+                offset: offset as u32,
+                length: u32::from_le_bytes(length),
+            };
+            let end = location.body_offset() + u64::from(location.length);
+            if end > segment.bytes || self.read(location).is_err() {
+                break;
+            }
+            offset = end;
+        }
+        offset
+    }
+
+    /// Deletes a closed segment from this disk.
+    pub fn remove(&self, segment: &Segment) -> io::Result<()> {
+        fs::remove_file(&segment.path).map_err(|error| folders::naming(&segment.path, error))?;
+        // The last close frees the file's blocks, which is too slow to do under the lock.
+        let _file = self.folder.open.write().remove(&segment.id);
+        Ok(())
     }
 
     /// A writer with segments of its own, which therefore never waits for another writer.
@@ -118,14 +219,30 @@ impl Bodies {
         let start = pages.start * PAGE_BYTES;
         let mut checksums = vec![0; pages.len() * WORD_BYTES];
         let mut bytes = vec![0; location.length().min(pages.end * PAGE_BYTES) - start];
-        let file = self.segment(location.segment)?;
-        file.read_exact_at(&mut checksums, location.checksum_offset(pages.start))?;
-        file.read_exact_at(&mut bytes, location.body_offset() + start as u64)?;
+        let (checksums_at, bytes_at) = (
+            location.checksum_offset(pages.start),
+            location.body_offset() + start as u64,
+        );
+        let whose = match (self.segment(location.segment), &self.remote) {
+            (Err(error), Some(remote)) if error.kind() == io::ErrorKind::NotFound => {
+                remote::check_allowed()?;
+                remote.read_exact_at(location.segment, &mut checksums, checksums_at)?;
+                remote.read_exact_at(location.segment, &mut bytes, bytes_at)?;
+                "the store's copy of the"
+            }
+            (file, _) => {
+                let file = file?;
+                file.read_exact_at(&mut checksums, checksums_at)?;
+                file.read_exact_at(&mut bytes, bytes_at)?;
+                "the"
+            }
+        };
 
         let contents = bytes.chunks(PAGE_BYTES).zip(checksums.chunks(WORD_BYTES));
         for (page, (content, checksum)) in pages.zip(contents) {
             if location.checksum(page, content) != checksum {
-                let message = format!("the body at offset {} fails its checksum", location.offset);
+                let offset = location.offset;
+                let message = format!("{whose} body at offset {offset} fails its checksum");
                 return Err(folders::damaged(message));
             }
         }
@@ -133,7 +250,7 @@ impl Bodies {
     }
 
     fn segment(&self, id: u64) -> io::Result<Arc<File>> {
-        if let Some(file) = self.0.open.read().get(&id) {
+        if let Some(file) = self.folder.open.read().get(&id) {
             return Ok(file.clone());
         }
         let file = Arc::new(File::open(self.path(id))?);
@@ -142,7 +259,7 @@ impl Bodies {
         if header != SEGMENT_HEADER {
             return Err(folders::damaged("not a version 1 segment"));
         }
-        let mut open = self.0.open.write();
+        let mut open = self.folder.open.write();
         if open.len() >= MAX_OPEN_SEGMENTS
             && let Some(oldest) = open.keys().min().copied()
         {
@@ -153,7 +270,7 @@ impl Bodies {
     }
 
     fn path(&self, segment: u64) -> PathBuf {
-        self.0.path.join(format!("{segment:016x}.bodies"))
+        self.folder.path.join(format!("{segment:016x}{EXTENSION}"))
     }
 }
 
@@ -170,6 +287,16 @@ struct OpenSegment {
     file: File,
     length: u32,
     created: Instant,
+    _growing: Growing,
+}
+
+/// Keeps a segment from counting as closed.
+struct Growing(Arc<Folder>, u64);
+
+impl Drop for Growing {
+    fn drop(&mut self) {
+        self.0.growing.lock().remove(&self.1);
+    }
 }
 
 impl BodyWriter {
@@ -200,14 +327,14 @@ impl BodyWriter {
         if let Some(segment) = self.segment.take() {
             folders::uncache(&segment.file, u32::MAX.into());
         }
-        folders::naming(&self.bodies.0.path, error)
+        folders::naming(&self.bodies.folder.path, error)
     }
 
     fn try_append<B: AsRef<[u8]>>(&mut self, bodies: &[B]) -> io::Result<Vec<Location>> {
         let mut locations = Vec::with_capacity(bodies.len());
         for body in bodies {
             let segment = match self.segment.take() {
-                Some(segment) if segment.length < SEGMENT_BYTES => segment,
+                Some(segment) if segment.length < self.bodies.folder.segment_bytes => segment,
                 Some(full) => {
                     full.file.sync_data()?;
                     self.uncache_flooded(u32::MAX);
@@ -236,14 +363,17 @@ impl OpenSegment {
             .unwrap_or_default()
             .as_secs();
         let id = seconds << 32 | u64::from(rand::random::<u32>());
+        bodies.folder.growing.lock().insert(id);
+        let _growing = Growing(bodies.folder.clone(), id);
         let mut file = fs::File::create_new(bodies.path(id))?;
         file.write_all(SEGMENT_HEADER)?;
-        folders::sync_folder(&bodies.0.path)?;
+        folders::sync_folder(&bodies.folder.path)?;
         Ok(Self {
             id,
             file,
             length: SEGMENT_HEADER.len() as u32,
             created: Instant::now(),
+            _growing,
         })
     }
 

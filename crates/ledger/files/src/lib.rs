@@ -3,11 +3,17 @@
 mod bodies;
 mod folders;
 mod lazy_file;
+mod remote;
 
-pub use bodies::{Bodies, BodyWriter, Location};
+pub use bodies::{Bodies, BodyWriter, Location, SEGMENT_BYTES, Segment};
 pub use folders::{create_folder, damaged, is_damage, naming, sync_folder, uncache};
 pub use lazy_file::{LazyFile, MAX_OPEN_FILES};
+pub use remote::{Remote, needs_remote, with_remote_reads};
 
+/// A data folder's archive of blocks.
+pub const ARCHIVE: &str = "archive";
+/// A data folder's checkpoint.
+pub const LEDGER: &str = "ledger";
 /// In a data folder that came from a backup, until its replica has joined the others.
 pub const RESTORED_MARK: &str = "restored";
 /// A loss of blocks that was announced and that the chain does not show yet. A restore leaves it out.

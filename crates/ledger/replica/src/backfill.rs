@@ -157,7 +157,7 @@ impl Backfill {
         }
         let (this, top, start) = (self.clone(), gap.clone(), Instant::now());
         let store = move || {
-            let blocks = this.check_chain(top, fetched)?;
+            let blocks = tally_files::with_remote_reads(|| this.check_chain(top, fetched))?;
             let count = blocks.len() as u64;
             this.archive.restore(blocks).context(NotStored)?;
             anyhow::Ok(count)

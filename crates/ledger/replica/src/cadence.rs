@@ -14,9 +14,9 @@ impl Cadence {
     pub fn new(settings: Settings, replica: u32, replicas: u32) -> Self {
         let head_start = |period: u64| period / u64::from(replicas) * u64::from(replica);
         Self {
-            settings,
             blocks: head_start(settings.checkpoint_blocks),
             transactions: head_start(settings.checkpoint_transactions),
+            settings,
         }
     }
 

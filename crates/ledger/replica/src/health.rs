@@ -43,6 +43,7 @@ pub struct Health {
     /// The highest block for which this replica or a peer holds a proof.
     pub proved: watch::Sender<u64>,
     pub peers: Mutex<Peers>,
+    pub store: OnceLock<Arc<tally_history::Store>>,
     consensus: OnceLock<watch::Receiver<Status>>,
     /// In microseconds, as [`Self::now`] counts.
     fresh_until: AtomicU64,
@@ -80,6 +81,7 @@ impl Health {
             diverged: watch::Sender::new(None),
             caught_up_at: OnceLock::new(),
             peers: Mutex::new(peers),
+            store: OnceLock::new(),
             consensus: OnceLock::new(),
             fresh_until: AtomicU64::new(0),
             hold: RwLock::new(None),
@@ -178,6 +180,7 @@ impl Health {
         let alarms = [diverged, alarm, archive.latest_damage(), hold.or(stall)];
         let alarms: Vec<_> = (alarms.into_iter().flatten())
             .chain(consensus.alarms)
+            .chain(self.store.get().and_then(|store| store.alarm()))
             .collect();
         let slow: Vec<_> = (self.peers.lock().slowness.slow())
             .map(|(index, delay, by)| format!("replica-{index}: {delay} ({} ms)", by.as_millis()))

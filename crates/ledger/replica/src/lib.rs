@@ -9,7 +9,7 @@
 //! 4. `attest` signs the header and trades signatures. With a majority's, the block goes to `feed`.
 //! 5. `publish` puts it in the archive and makes it the tip that `reads` answer from.
 //!
-//! `probes` keep `health` informed, and `checkpoint` and `backfill` work behind these. What there
+//! `probes` keep `health` informed, and `checkpoint`, `backfill` and `history` work behind these. What there
 //! is to decide is in [`rules`], and in [`Answers`] for reads.
 
 mod apply;
@@ -19,6 +19,7 @@ mod cadence;
 mod checkpoint;
 mod feed;
 mod health;
+mod history;
 mod intake;
 mod leader;
 mod offers;

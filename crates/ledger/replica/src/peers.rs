@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, stream, stream::BoxStream};
 use tally_archive::Archive;
+use tally_files::with_remote_reads;
 use tally_node::NodeFolder;
 use tally_protocol::{Attestation, Hash, encode};
 use tally_timing::STALL;
@@ -104,7 +105,10 @@ impl Service {
     async fn archived_proof(&self, height: u64) -> Option<(Hash, Vec<Attestation>)> {
         let archive = self.archive.clone();
         let read = move || archive.read(height, |block| Ok(block.signed().clone()));
-        let signed = spawn_blocking(read).await.ok()?.ok()?;
+        let signed = spawn_blocking(|| with_remote_reads(read))
+            .await
+            .ok()?
+            .ok()?;
         Some((signed.header.hash(), signed.attestations))
     }
 }
@@ -142,7 +146,7 @@ impl Blocks for Service {
         let archive = self.archive.clone();
         spawn_blocking(move || {
             let send = |part| parts.blocking_send(BlockPart { part: Some(part) }).ok();
-            send_blocks(&archive, request.get_ref(), &send);
+            with_remote_reads(|| send_blocks(&archive, request.get_ref(), &send));
             drop(permit);
         });
         Ok(ReceiverStream::new(unsent).map(Ok).boxed().into())

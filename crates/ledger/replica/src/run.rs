@@ -8,6 +8,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::FutureExt;
 use tally_consensus::{CheckpointMissing, Config, Consensus};
+use tally_history::Keeper;
 use tally_node::{InternalServer, NodeFolder, Peer, Role, status};
 use tally_proof::Verifier;
 use tokio::{
@@ -25,6 +26,7 @@ use crate::{
     checkpoint::{CheckpointStore, Schedule},
     feed::Feed,
     health::{Health, Tip},
+    history,
     intake::{Intake, Proposed},
     leader::{Leader, Spell},
     offers::Offers,
@@ -124,9 +126,10 @@ async fn start(
     stages: &mut Stages,
     shutdown: &CancellationToken,
 ) -> Result<Option<Consensus>> {
-    let (settings, opened): (Settings, _) = (folder.settings()?, folder.clone());
+    let settings: Settings = folder.settings()?;
+    let opened = (folder.clone(), settings.clone());
     let began = Instant::now();
-    let storage = spawn_blocking(move || Storage::open(&opened, &settings)).await??;
+    let storage = spawn_blocking(move || Storage::open(&opened.0, &opened.1)).await??;
     let (height, after) = (storage.restored.header.height, began.elapsed());
     tracing::info!(height, ?after, "loaded the ledger");
     let (genesis, index) = (folder.genesis(), folder.config.index);
@@ -209,6 +212,27 @@ async fn start(
     stages.thread("apply", || applier.run(closed));
     for (peer, channel) in for_attestations {
         stages.task(attester.clone().gather(peer, channel));
+    }
+
+    if let Some(store) = storage.store {
+        let host = history::Host {
+            consensus: consensus.clone(),
+            health: health.clone(),
+        };
+        let keeper = Keeper::new(
+            store.clone(),
+            archive.clone(),
+            host,
+            folder,
+            &settings.store,
+        );
+        _ = health.store.set(store.clone());
+        stages.thread("store", move || keeper.run());
+        let stop = stages.stop.clone();
+        tokio::spawn(async move {
+            stop.cancelled().await;
+            store.close();
+        });
     }
 
     let (schedule, orders) = Schedule::new(settings, index, genesis.replica_count() as u32);

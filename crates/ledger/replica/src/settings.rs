@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// A checkpoint is written after this many blocks: a minute's worth.
@@ -19,6 +19,8 @@ pub struct Settings {
     /// wait for the pool, but slow phones then cannot prove for themselves in time. Turn it on
     /// only to compare the two: see `journal/closing-blocks.md`.
     pub fixed_interval: bool,
+    /// Where old blocks and backups go.
+    pub store: tally_history::Settings,
 }
 
 impl Default for Settings {
@@ -30,6 +32,7 @@ impl Default for Settings {
             recent_block_bytes: tally_archive::Limits::default().recent_bytes,
             resident_eras: tally_ledger::DEFAULT_RESIDENT_ERAS,
             fixed_interval: false,
+            store: tally_history::Settings::default(),
         }
     }
 }

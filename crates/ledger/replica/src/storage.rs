@@ -3,12 +3,15 @@
 use std::{
     fs, io,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_archive::{Archive, Limits};
 use tally_consensus::{Bodies, Position};
+pub use tally_files::{ARCHIVE, LEDGER};
+use tally_history::Store;
 use tally_ledger::{ApplyError, Checkpoint, Checkpoints, Ledger, StorageError};
 use tally_node::NodeFolder;
 use tally_protocol::{Attestation, CheckedHeader, Genesis, SignedHeader, decode};
@@ -16,9 +19,7 @@ use tally_protocol::{Attestation, CheckedHeader, Genesis, SignedHeader, decode};
 use crate::Settings;
 
 pub const BODIES: &str = "bodies";
-pub const ARCHIVE: &str = "archive";
 const LOG: &str = "log";
-pub const LEDGER: &str = "ledger";
 const DAMAGED: &str = "damaged";
 
 /// What a checkpoint holds beside the ledger's state.
@@ -57,7 +58,9 @@ impl Restored {
 }
 
 pub struct Storage {
+    /// The log's, which never reads from the store.
     pub bodies: Bodies,
+    pub store: Option<Arc<Store>>,
     pub archive: Archive,
     pub checkpoints: Checkpoints,
     pub restored: Restored,
@@ -84,15 +87,18 @@ impl Storage {
                 dir.join(LEDGER).with_extension(DAMAGED).display()
             )
         });
-        let bodies = Bodies::open(&dir.join(BODIES))?;
+        let bodies = Bodies::with_segments_of(&dir.join(BODIES), settings.store.segment_bytes())?;
+        let store = Store::of(folder, &settings.store)?;
+        let archived = (store.clone()).map_or_else(|| bodies.clone(), |it| bodies.backed_by(it));
         let limits = Limits {
             recent_bytes: settings.recent_block_bytes,
             ..Limits::default()
         };
-        let archive = Archive::open(&dir.join(ARCHIVE), bodies.clone(), folder.genesis(), limits);
+        let archive = Archive::open(&dir.join(ARCHIVE), archived, folder.genesis(), limits);
         Ok(Self {
             archive: archive.context("cannot open the archive")?,
             bodies,
+            store,
             checkpoints,
             restored,
             log_dir: dir.join(LOG),

@@ -6,11 +6,12 @@ use std::{
     time::{SystemTime, UNIX_EPOCH},
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tally_cluster::Operator;
+use tally_node::NodeFolder;
 use tally_protocol::PublicKey;
 
-use crate::{Saved, Store, check, manifest::Manifest, restore, save, warm_up};
+use crate::{Saved, Store, check, continuous, manifest::Manifest, restore, save, warm_up};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,18 +36,24 @@ enum Command {
         keep: NonZeroUsize,
     },
     /// Read every backup in a store against its checksums.
+    #[group(required = true, multiple = false)]
     Check {
+        /// A folder of saved backups.
         #[arg(long)]
-        store: PathBuf,
+        store: Option<PathBuf>,
+        /// A replica's folder: read the newest backups in its object store instead.
+        #[arg(long)]
+        dir: Option<PathBuf>,
     },
     /// Fill a stopped replica's empty data folder from a backup of any replica.
     Restore {
         /// The replica's folder.
         #[arg(long)]
         dir: PathBuf,
+        /// A folder of saved backups [default: the replica's object store]
         #[arg(long)]
-        store: PathBuf,
-        /// The backup's number [default: the newest]
+        store: Option<PathBuf>,
+        /// The backup's number, which in an object store is its height [default: the newest]
         #[arg(long)]
         backup: Option<u64>,
     },
@@ -78,9 +85,19 @@ pub async fn run(args: Args) -> Result<()> {
         } => {
             let (number, saved) = save(&dir, &Store::create(&store)?, keep)?;
             println!("Saved backup {number}: {saved}.");
+            let data = NodeFolder::inspect(&dir)?.data_dir();
+            if data.join(tally_history::MARK).exists() {
+                println!("Older blocks are only in this replica's object store: keep that too.");
+            }
         }
-        Command::Check { store } => {
-            let store = Store::open(&store)?;
+        Command::Check { dir: Some(dir), .. } => {
+            for (backup, bytes) in continuous::check(&dir)? {
+                let (height, replica, size) = (backup.height, backup.replica, megabytes(bytes));
+                println!("Backup {height}, by replica-{replica}, is whole: {size}.");
+            }
+        }
+        Command::Check { store, .. } => {
+            let store = Store::open(&store.context("give --store or --dir")?)?;
             store.newest()?;
             let now = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs();
             for number in store.numbers()? {
@@ -93,9 +110,14 @@ pub async fn run(args: Args) -> Result<()> {
             }
         }
         Command::Restore { dir, store, backup } => {
-            let store = Store::open(&store)?;
-            let number = backup.map_or_else(|| store.newest(), Ok)?;
-            let size = megabytes(restore(&store, number, &dir)?);
+            let (number, bytes) = match store.as_deref().map(Store::open).transpose()? {
+                Some(store) => {
+                    let number = backup.map_or_else(|| store.newest(), Ok)?;
+                    (number, restore(&store, number, &dir)?)
+                }
+                None => continuous::restore(&dir, backup)?,
+            };
+            let size = megabytes(bytes);
             println!(
                 "Restored backup {number}: {size}. The replica gets later blocks from the others. \
                  If most have lost their disks, they all wait for `tally backup resume`."

@@ -7,6 +7,7 @@
 extern crate anstream;
 
 mod command;
+mod continuous;
 mod manifest;
 mod restore;
 mod save;

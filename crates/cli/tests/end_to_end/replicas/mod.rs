@@ -10,6 +10,7 @@ mod offers;
 mod promises;
 mod reads;
 mod restores;
+mod store;
 
 use std::{ops::Deref, path::PathBuf};
 

@@ -29,6 +29,7 @@ use tally_protocol::{AccountId, Tag};
 
 use crate::{ReadError, files, store::DamageLog};
 
+pub const FOLDER: &str = "mailbox";
 /// Files that are merged at once.
 const MERGED_RUNS: usize = 8;
 /// A merge is worth doing if it makes even its largest run this many times longer.
@@ -41,6 +42,21 @@ pub struct Mailbox {
     /// By rising height, with no overlap. Replaced whole, so that no reader holds the lock long.
     runs: RwLock<Arc<[Arc<Run>]>>,
     damage: Arc<DamageLog>,
+}
+
+/// The finished runs in a folder, each with the height after its last.
+pub fn run_files(dir: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
+    let end_of = |path: &Path| {
+        let (stem, extension) = (path.file_stem()?.to_str()?, path.extension()?);
+        let end = stem.split_once('-')?.1.parse().ok();
+        end.filter(|_| extension == run_file::EXTENSION)
+    };
+    let mut runs = Vec::new();
+    for entry in fs::read_dir(dir)? {
+        let path = entry?.path();
+        runs.extend(end_of(&path).map(|end| (path, end)));
+    }
+    Ok(runs)
 }
 
 impl Mailbox {

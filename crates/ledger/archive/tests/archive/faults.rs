@@ -155,3 +155,30 @@ fn a_file_of_a_later_version_is_refused_and_left_alone() {
     assert_eq!(error.kind(), io::ErrorKind::Unsupported, "{error}");
     assert_eq!(fs::read(dir.path().join("archive/held")).unwrap(), held);
 }
+
+#[test]
+fn a_copy_that_is_cut_back_keeps_no_trace_of_the_blocks_after() {
+    let (whole, lost) = (tempdir().unwrap(), Chain::new(5, [25; 20]));
+    store(&lost, whole.path(), 1..lost.end());
+    for height in [4, 7, 8, 10, 15] {
+        let dir = copy(whole.path());
+        tally_archive::cut_back(&dir.path().join("archive"), height as u64).unwrap();
+        // Without its list of heights, it trusts every slot of the catalog.
+        if height % 2 == 0 {
+            fs::remove_file(dir.path().join("archive/held")).unwrap();
+        }
+        let fork = Chain::new(5, [vec![25; height], vec![9; 20 - height]].concat());
+        assert_eq!(fork.header(height as u64), lost.header(height as u64));
+        let (archive, end) = (fork.open(dir.path(), ON_DISK), fork.end());
+        assert!(
+            archive
+                .gaps(end)
+                .into_iter()
+                .eq(Some(height as u64 + 1..end))
+        );
+        fork.append(dir.path(), &archive, height as u64 + 1..end);
+        archive.sync().unwrap();
+        fork.repair_and_compare(&archive);
+        assert_eq!(archive.damage_count(), 0);
+    }
+}

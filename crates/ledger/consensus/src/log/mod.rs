@@ -122,10 +122,9 @@ impl Log {
         if let Some(purged) = recovered.purged.filter(|at| Some(*at) > resume_at) {
             return Err(CheckpointMissing(purged.index).into());
         }
-        let vote = recovered
-            .vote
-            .unwrap_or(Vote::for_nobody(0))
-            .disowned_by(me);
+        // A backup from the object store has a checkpoint and no log.
+        let unvoted = Vote::for_nobody(resume_at.map_or(0, |at| at.term));
+        let vote = recovered.vote.unwrap_or(unvoted).disowned_by(me);
         let state = LogState::new(vote, recovered.purged, recovered.entries, checkpoint);
         let log = Self {
             state: Arc::new(Watched::new(state)),

@@ -132,6 +132,22 @@ impl LogState {
         Some(self.slots[count.checked_sub(1)?].position.index)
     }
 
+    /// The segments that hold the durable payloads. Each holds a stretch of neighbours.
+    pub fn segments(&self) -> Vec<u64> {
+        let segment_at = |at: usize| Some(self.slots.get(at)?.location?.segment);
+        let (mut segments, mut at) = (Vec::new(), 0);
+        while at < self.slots.len() {
+            if let Some(segment) = segment_at(at) {
+                segments.push(segment);
+                for step in (0..=self.slots.len().ilog2()).rev().map(|bit| 1 << bit) {
+                    at += step * usize::from(segment_at(at + step) == Some(segment));
+                }
+            }
+            at += 1;
+        }
+        segments
+    }
+
     /// The last position of each term, oldest first.
     pub fn term_ends(&self) -> Vec<Position> {
         let mut ends = Vec::new();

@@ -114,3 +114,33 @@ async fn a_committed_entry_is_never_truncated() {
     log.truncate_after(Some(at(1, 0))).await.unwrap_err();
     assert_eq!(log.state.get().last(), Some(at(2, 2)));
 }
+
+#[test]
+fn the_log_names_every_segment_that_it_points_into() {
+    for seed in 0..200u64 {
+        let (mut entries, mut expected) = (Vec::new(), Vec::new());
+        for segment in [9, 2, 7, 4] {
+            for _ in 0..=(seed * segment) % 37 {
+                let index = entries.len() as u64;
+                let location = Location {
+                    segment,
+                    offset: 0,
+                    length: 1,
+                };
+                let location = Some(location).filter(|_| !(index + seed).is_multiple_of(7));
+                expected.extend(location.map(|at| at.segment));
+                entries.push((at(1, index), location));
+            }
+        }
+        let mut named = LogState::new(Vote::for_nobody(1), None, entries, None).segments();
+        named.dedup();
+        expected.dedup();
+        assert_eq!(named, expected);
+    }
+}
+
+#[test]
+fn a_checkpoint_with_no_log_starts_in_its_own_term() {
+    let (log, _) = open(&[], Some(at(6, 40)));
+    assert_eq!(log.state.get().vote, Vote::for_nobody(6));
+}

@@ -26,6 +26,8 @@ pub enum Failure {
     Ledger(StorageError),
     /// It needs more than a quick budget. [`Answers::respond`] never says so.
     Costly,
+    /// It needs the object store, and this thread may not wait for that.
+    Remote,
 }
 
 impl From<Refusal> for Failure {
@@ -44,9 +46,13 @@ impl From<ReadError> for Failure {
     fn from(error: ReadError) -> Self {
         Self::Refused(match error {
             ReadError::NotHereYet { .. } => Refusal::new(Cause::NotHereYet, error),
+            ReadError::Io(error) if tally_files::needs_remote(&error) => return Self::Remote,
             ReadError::Io(error) => {
                 tracing::warn!(%error, "cannot read the archive");
-                Refusal::new(Cause::Unavailable, "this replica cannot read its disk")
+                Refusal::new(
+                    Cause::Unavailable,
+                    "this replica cannot read its disk or its store",
+                )
             }
         })
     }

@@ -2,7 +2,8 @@
 //!
 //! A look-up in memory is answered on its connection's task. Any other read is first tried on a
 //! quick thread with a small budget, and only if that runs out on a slow one. So costly reads wait
-//! only for each other, and take no more than the slow threads. One whose caller has gone is dropped.
+//! only for each other, and take no more than the slow threads. Those that need the object store
+//! have threads of their own too. One whose caller has gone is dropped.
 
 mod answers;
 mod budget;
@@ -20,6 +21,7 @@ use tally_api::{
     serve::{ConnectionId, Handler, Incoming, Responder},
 };
 use tally_archive::Archive;
+use tally_files::with_remote_reads;
 use tally_ledger::StorageError;
 use tally_node::metrics::{self, Counter};
 use tally_protocol::{AccountId, Intent};
@@ -38,6 +40,8 @@ const MAX_WAITING_FOR_HEIGHT: usize = 1 << 16;
 /// They sleep unless the disk or a backlog holds up the one before.
 const QUICK_THREADS: usize = 4;
 const SLOW_THREADS: usize = 2;
+/// They mostly wait for the store's answers.
+const REMOTE_THREADS: usize = 16;
 /// In each queue: a second or two of quick reads.
 const MAX_QUEUED: usize = 1 << 15;
 const MAX_QUEUED_ON_A_SUBJECT: usize = 1 << 10;
@@ -54,6 +58,7 @@ pub struct Reads {
     archive: Arc<Archive>,
     quick: Arc<Queue>,
     slow: Arc<Queue>,
+    remote: Arc<Queue>,
     waiting_for_height: Arc<Semaphore>,
     damage: mpsc::Sender<StorageError>,
     served: Counter,
@@ -74,6 +79,7 @@ impl Drop for Reads {
     fn drop(&mut self) {
         self.quick.close();
         self.slow.close();
+        self.remote.close();
     }
 }
 
@@ -90,6 +96,7 @@ impl Reads {
             archive,
             quick: queue(),
             slow: queue(),
+            remote: queue(),
             waiting_for_height: Arc::new(Semaphore::new(MAX_WAITING_FOR_HEIGHT)),
             damage,
             served: metrics::counter("reads_served", "Reads answered"),
@@ -102,6 +109,12 @@ impl Reads {
             let (reads, queue) = (Arc::downgrade(&reads), queue.clone());
             let thread = thread::Builder::new().name(name.to_owned());
             thread.spawn(move || Self::work(&reads, &queue, budget))?;
+        }
+        for _ in 0..REMOTE_THREADS {
+            let (reads, queue) = (Arc::downgrade(&reads), reads.remote.clone());
+            let work = move || with_remote_reads(|| Self::work(&reads, &queue, Budget::full));
+            let thread = thread::Builder::new().name("read-remote".to_owned());
+            thread.spawn(work)?;
         }
         Ok(reads)
     }
@@ -200,6 +213,7 @@ impl Reads {
         };
         match self.answers(&tip).answer(&call.request.call, &mut budget) {
             Err(Failure::Costly) => self.queue(&self.slow, vec![call]),
+            Err(Failure::Remote) => self.queue(&self.remote, vec![call]),
             result => self.respond(call.responder, &tip, result),
         }
     }
@@ -224,7 +238,7 @@ impl Reads {
                 responder.respond(Ok(Response { height, answer }));
             }
             Err(Failure::Refused(refusal)) => self.refuse(responder, refusal),
-            Err(Failure::Costly) => self.refuse(responder, overloaded()),
+            Err(Failure::Costly | Failure::Remote) => self.refuse(responder, overloaded()),
             Err(Failure::Ledger(error)) => {
                 tracing::error!(%error, "cannot read the ledger");
                 if error.is_damage() {

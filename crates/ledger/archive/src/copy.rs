@@ -1,0 +1,53 @@
+//! What a backup needs in order to copy an archive that is being written.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    sync::atomic::Ordering,
+};
+
+use tally_files::Bodies;
+
+use crate::{
+    Archive,
+    catalog::{self, Catalog},
+    chain::{self, ChainTree},
+    mailbox,
+};
+
+/// The files that are written in place. Away from their ends they change only with
+/// [`Archive::fills`], or by gaining what can be worked out again.
+pub const IN_PLACE_FILES: [&str; 2] = [catalog::FILE, chain::FILE];
+
+/// The files other than segments that never change. A copy that lacks one is still whole.
+pub fn finished_files(dir: &Path) -> io::Result<Vec<PathBuf>> {
+    let runs = mailbox::run_files(&dir.join(mailbox::FOLDER))?;
+    Ok(runs.into_iter().map(|(path, _)| path).collect())
+}
+
+/// Makes a copy hold the blocks up to `height`, which the original had synced, and no trace of a
+/// later one: the chain may go another way from there.
+pub fn cut_back(dir: &Path, height: u64) -> io::Result<()> {
+    let (end, runs) = (height + 1, dir.join(mailbox::FOLDER));
+    Catalog::open(dir)?.cut_back(end)?;
+    ChainTree::open(&dir.join(chain::FILE))?.cut_back(end)?;
+    tally_files::create_folder(&runs)?;
+    for (path, run_end) in mailbox::run_files(&runs)? {
+        if run_end > end {
+            fs::remove_file(path)?;
+        }
+    }
+    tally_files::sync_folder(&runs)
+}
+
+impl Archive {
+    /// The segments of the entries, and of the indexes.
+    pub fn segment_folders(&self) -> [&Bodies; 2] {
+        [&self.shared.store.bodies, &self.shared.store.indexes]
+    }
+
+    /// Rises before and after each filling of a gap.
+    pub fn fills(&self) -> u64 {
+        self.fills.load(Ordering::SeqCst)
+    }
+}

@@ -1,0 +1,181 @@
+//! The thread that copies segments to the store, drops old ones from the disk, and saves backups.
+
+use std::{
+    collections::HashSet,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use tally_archive::Archive;
+use tally_files::{Bodies, Segment};
+use tally_node::{
+    NodeFolder,
+    metrics::{self, Gauge},
+};
+use tally_timing::STALL;
+
+use crate::{Settings, Store, save::Saver};
+
+const LOOK_EVERY: Duration = STALL.checked_div(2).unwrap();
+
+/// The running replica.
+pub trait Host {
+    fn height(&self) -> u64;
+    /// The segments that the log's durable entries are in.
+    fn log_segments(&self) -> Vec<u64>;
+    /// How long the log's oldest unsynced write has waited.
+    fn log_delay(&self) -> Duration;
+    /// The time of the chain's last loss of blocks, or 0. `None` while the replica does not serve.
+    fn last_loss_ms(&self) -> Option<u64>;
+}
+
+pub struct Keeper<H> {
+    store: Arc<Store>,
+    archive: Arc<Archive>,
+    host: H,
+    saver: Saver,
+    local_bytes: u64,
+    /// Segments on this disk that the store holds too.
+    copied: HashSet<u64>,
+    /// Those that differ from the store's copy, and so stay.
+    disputed: HashSet<u64>,
+    /// When the last look was, and the segments that were then closed and out of the log.
+    spare: Option<(Instant, HashSet<u64>)>,
+    on_disk: Gauge,
+}
+
+struct Found {
+    bodies: Bodies,
+    segment: Segment,
+    is_index: bool,
+}
+
+impl<H: Host> Keeper<H> {
+    pub fn new(
+        store: Arc<Store>,
+        archive: Arc<Archive>,
+        host: H,
+        folder: &NodeFolder,
+        settings: &Settings,
+    ) -> Self {
+        Self {
+            saver: Saver::new(folder),
+            store,
+            archive,
+            host,
+            local_bytes: settings.local_bytes,
+            copied: HashSet::new(),
+            disputed: HashSet::new(),
+            spare: None,
+            on_disk: metrics::gauge("store_local_bytes", "Blocks and their indexes on this disk"),
+        }
+    }
+
+    /// Returns once the store is closed. A failure loses nothing, so it is an alarm and no more.
+    pub fn run(mut self) -> Result<()> {
+        loop {
+            self.store.set_busy(true);
+            match self.look() {
+                Ok(()) => self.store.set_busy(false),
+                Err(error) => self.store.report_failure(format!("{error:#}")),
+            }
+            if !self.store.pause(LOOK_EVERY) {
+                return Ok(());
+            }
+        }
+    }
+
+    fn look(&mut self) -> Result<()> {
+        let found = self.segments()?;
+        let mut bytes: u64 = found.iter().map(|found| found.segment.bytes).sum();
+        self.on_disk.set(bytes as i64);
+        let store = self.store.clone();
+        store.recognize()?;
+        let droppable = self.droppable(&found);
+        for Found {
+            bodies, segment, ..
+        } in found.iter().filter(|it| it.segment.is_closed)
+        {
+            self.copy(segment)?;
+            if bytes <= self.local_bytes || !droppable.contains(&segment.id) {
+                continue;
+            }
+            if store.confirm_segment(bodies, segment)? {
+                // The store may have been unmounted meanwhile, and the copy made on the bare folder.
+                store.check_mark()?;
+                bodies.remove(segment)?;
+                self.copied.remove(&segment.id);
+                bytes -= segment.bytes;
+                self.on_disk.set(bytes as i64);
+            } else {
+                self.disputed.insert(segment.id);
+            }
+        }
+
+        let Some(start) = self.saver.begin(&self.archive, self.host.last_loss_ms())? else {
+            return Ok(());
+        };
+        // Listed after the checkpoint was chosen, so that these hold all of its blocks.
+        let mut growing = Vec::new();
+        for Found { segment, .. } in self.segments()? {
+            match segment.is_closed {
+                true => self.copy(&segment)?,
+                false => growing.push(segment),
+            }
+        }
+        self.saver.finish(&store, &self.archive, start, &growing)
+    }
+
+    /// Oldest first.
+    fn segments(&self) -> Result<Vec<Found>> {
+        let mut found = Vec::new();
+        for (bodies, is_index) in self
+            .archive
+            .segment_folders()
+            .into_iter()
+            .zip([false, true])
+        {
+            let segments = bodies.segments()?.into_iter();
+            found.extend(segments.map(|segment| Found {
+                bodies: bodies.clone(),
+                segment,
+                is_index,
+            }));
+        }
+        found.sort_by_key(|found| found.segment.id);
+        Ok(found)
+    }
+
+    fn copy(&mut self, segment: &Segment) -> Result<()> {
+        if !self.copied.contains(&segment.id) {
+            self.store.copy_segment(segment)?;
+            self.copied.insert(segment.id);
+        }
+        Ok(())
+    }
+
+    /// The segments that were out of the log at two looks, between which it synced all that it had.
+    /// One look would miss an entry that is still being written, and a purge that a crash undoes.
+    fn droppable(&mut self, found: &[Found]) -> HashSet<u64> {
+        let before = self.spare.take();
+        let before = before.filter(|(at, _)| at.elapsed() > self.host.log_delay());
+        let in_log = self.host.log_segments();
+        // A peer that follows the log also asks for its blocks' proofs, which are in their indexes.
+        // A replica that is being rebuilt writes the indexes of all history, and cannot keep those.
+        let log_began = in_log.iter().map(|id| Segment::created(*id)).min();
+        let log_began = log_began.filter(|_| self.archive.gaps(self.host.height()).is_empty());
+        let is_spare = |Found {
+                            segment, is_index, ..
+                        }: &&Found| {
+            segment.is_closed && !(*is_index && log_began.is_some_and(|at| segment.modified >= at))
+        };
+        let spare: HashSet<_> = (found.iter().filter(is_spare))
+            .map(|found| found.segment.id)
+            .filter(|id| !in_log.contains(id) && !self.disputed.contains(id))
+            .collect();
+        let droppable = before.map_or_else(HashSet::new, |(_, before)| &before & &spare);
+        self.spare = Some((Instant::now(), spare));
+        droppable
+    }
+}

@@ -1,0 +1,112 @@
+//! The `[settings.store]` table of a replica's `node.toml`, and the client that it describes.
+
+use std::{fs, sync::Arc};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use object_store::{ObjectStore, aws::AmazonS3Builder, local::LocalFileSystem, path::Path};
+use serde::Deserialize;
+use tally_files::SEGMENT_BYTES;
+use tally_node::{NodeFolder, files};
+
+const DEFAULT_FOLDER: &str = "object-store";
+const KEYS: &str = "secrets/store.toml";
+/// The disk's use moves by a segment at a time, so the limit is cut into at least this many.
+const SEGMENTS_IN_LIMIT: u64 = 16;
+const MIN_SEGMENT_BYTES: u64 = 4096;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// A folder, from the replica's own, or `s3://BUCKET/PREFIX`.
+    pub location: Option<String>,
+    /// For an S3 server other than Amazon's.
+    pub endpoint: Option<String>,
+    pub region: String,
+    /// How much of the newest blocks stays on the replica's disk.
+    pub local_bytes: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            location: None,
+            endpoint: None,
+            region: "us-east-1".to_owned(),
+            // Two days of an ordinary week.
+            local_bytes: 200 << 30,
+        }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Keys {
+    access_key_id: String,
+    secret_access_key: String,
+}
+
+impl Settings {
+    pub fn of(folder: &NodeFolder) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Table {
+            #[serde(default)]
+            store: Settings,
+        }
+        Ok(folder.settings::<Table>()?.store)
+    }
+
+    pub fn segment_bytes(&self) -> u32 {
+        (self.local_bytes / SEGMENTS_IN_LIMIT).clamp(MIN_SEGMENT_BYTES, SEGMENT_BYTES.into()) as u32
+    }
+
+    /// Nothing makes the default folder: on the replica's own disk it would free no room, and a
+    /// backup there would be lost with the data. It counts once the operator has put it there.
+    pub(crate) fn is_on(&self, node: &std::path::Path) -> bool {
+        self.location.is_some() || fs::symlink_metadata(node.join(DEFAULT_FOLDER)).is_ok()
+    }
+
+    /// The client, the path that all objects are under, and a name for messages. It calls nobody.
+    pub(crate) fn client(
+        &self,
+        node: &std::path::Path,
+    ) -> Result<(Arc<dyn ObjectStore>, Path, String)> {
+        let location = self.location.as_deref().unwrap_or(DEFAULT_FOLDER);
+        let Some(address) = location.strip_prefix("s3://") else {
+            ensure!(
+                !location.contains("://") && !location.is_empty(),
+                "the store's location is {location:?}, and must be a folder or s3://BUCKET/PREFIX"
+            );
+            let folder = node.join(location);
+            let root = Path::from_absolute_path(&folder)
+                .with_context(|| format!("give the store's folder {location:?} as a full path"))?;
+            ensure!(
+                !folder.starts_with(node.join("data")),
+                "the store's folder cannot be inside the data folder"
+            );
+            let client = LocalFileSystem::new().with_fsync(true);
+            return Ok((Arc::new(client), root, folder.display().to_string()));
+        };
+        let (bucket, prefix) = address.split_once('/').unwrap_or((address, ""));
+        ensure!(!bucket.is_empty(), "{location} names no bucket");
+        // The parser's own message would quote the secret.
+        let keys: Keys = toml::from_str(&files::read_text(&node.join(KEYS))?).map_err(|_| {
+            anyhow!("{KEYS} must set access_key_id and secret_access_key, each in quotes")
+        })?;
+        // With both keys given, the client looks for credentials nowhere else.
+        let mut builder = AmazonS3Builder::new()
+            .with_bucket_name(bucket)
+            .with_region(&self.region)
+            .with_access_key_id(keys.access_key_id)
+            .with_secret_access_key(keys.secret_access_key);
+        if let Some(endpoint) = &self.endpoint {
+            let is_plain = endpoint.starts_with("http://");
+            ensure!(
+                is_plain || endpoint.starts_with("https://"),
+                "the store's endpoint must start with https:// or http://"
+            );
+            builder = builder.with_endpoint(endpoint).with_allow_http(is_plain);
+        }
+        let client = builder.build().context("cannot use the store's settings")?;
+        Ok((Arc::new(client), Path::parse(prefix)?, location.to_owned()))
+    }
+}
