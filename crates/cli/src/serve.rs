@@ -69,12 +69,12 @@ pub async fn run(
 }
 
 /// For the roles that have a home thread. A payment waits for half a turn each time that it enters
-/// one: three times at a gateway and twice at a dispatcher. It never enters a replica's.
+/// one: three times at a gateway and twice at a dispatcher. A replica's reads come in bursts already.
 fn longest_turn(role: Role) -> Option<Duration> {
     match role {
         Role::Gateway => Some(PROOF / 50),
         Role::Dispatcher => Some(PROOF / 64),
-        Role::Replica => Some(PROOF / 50),
+        Role::Replica => Some(Duration::ZERO),
         _ => None,
     }
 }
