@@ -1,11 +1,15 @@
 //! The gateway's own copy of every account's nonce and commitment, from a snapshot and the feed.
 
+use std::hint::black_box;
+
 use foldhash::HashMap;
 use tally_api::AccountRow;
 use tally_protocol::{AccountId, EMPTY_COMMITMENT, Hash};
 
 /// One table of millions would stop the gateway for a tenth of a second whenever it grew.
 const TABLES: usize = 256;
+/// Rows that are looked up side by side before they are changed.
+const FETCHED: usize = 64;
 
 /// The half of an account's id that the feed carries.
 pub(crate) type AccountKey = [u8; 16];
@@ -86,7 +90,12 @@ impl Accounts {
             return false;
         }
         self.newest = self.newest.max(height);
-        for row in rows {
+        for (index, row) in rows.iter().enumerate() {
+            if index.is_multiple_of(FETCHED) {
+                for row in rows[index..].iter().take(FETCHED) {
+                    black_box(self.get(&row.account));
+                }
+            }
             let state = State::new(row.nonce(), &row.commitment);
             let table = &mut self.tables[usize::from(row.account[0])];
             let known = table.entry(row.account).or_insert(state);

@@ -12,9 +12,11 @@ impl<C: Caller> Gateway<C> {
     /// Cheaper than one at a time: their accounts are fetched from memory side by side.
     pub fn handle_calls(&mut self, now: Instant, calls: Vec<(Client, Decoded, C)>) {
         if let Some(chain) = &self.chain {
-            for intent in calls.iter().filter_map(|(_, call, _)| call.intent.as_ref()) {
-                std::hint::black_box(chain.accounts.get(&intent.slot.0));
+            let slots = (calls.iter()).filter_map(|(_, call, _)| Some(call.intent.as_ref()?.slot));
+            for (account, _) in slots.clone() {
+                std::hint::black_box(chain.accounts.get(&account));
             }
+            self.jobs.expect(slots);
         }
         for (client, call, caller) in calls {
             self.handle_call(now, client, call, caller);

@@ -82,6 +82,8 @@ impl<C: Caller> Jobs<C> {
     pub fn verified(&mut self, chain: Option<&Chain>, out: &mut Outbox<C>, verdicts: Verdicts) {
         self.verifying.finished();
         self.table.fetch(verdicts.0.iter().map(|(id, _)| *id));
+        let slots = (verdicts.0.iter()).filter_map(|(id, _)| Some(self.table.get(*id)?.slot()));
+        self.table.fetch_slots(slots);
         for (id, verdict) in verdicts.0 {
             let (Some(chain), Some(job)) = (chain, self.table.get_mut(id)) else {
                 continue;
@@ -186,14 +188,16 @@ impl<C: Caller> Jobs<C> {
             );
             if receipts.waits.len() >= RECEIPT_GROUP {
                 let full = std::mem::replace(&mut receipts, Receipts::of(block));
+                receipts.finished.reserve(RECEIPT_GROUP);
                 out.outputs.push_back(Output::Receipts(full));
             }
         }
         if !receipts.waits.is_empty() {
             out.outputs.push_back(Output::Receipts(receipts));
         }
-        for (intent, why) in &block.rejected {
-            if let Some(id) = self.table.sent(intent)
+        let rejected = self.table.sent(block.rejected.iter().map(|it| &it.0));
+        for (id, (_, why)) in rejected.into_iter().zip(&block.rejected) {
+            if let Some(id) = id.filter(|id| self.table.is_sent(*id))
                 && let Err(ending) = self.rejected(chain, out, id, *why)
             {
                 self.end(chain, out, id, ending);

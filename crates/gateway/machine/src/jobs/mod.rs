@@ -41,6 +41,7 @@ use crate::{
     budget::Budget,
     chain::Chain,
     outbox::{Asker, Outbox},
+    placed::Slot,
     turns::Turns,
 };
 
@@ -117,6 +118,11 @@ impl<C: Caller> Jobs<C> {
             proved_again: self.totals.proved_again,
             ..Figures::default()
         }
+    }
+
+    /// Readies the table for calls about these slots.
+    pub fn expect(&self, slots: impl Iterator<Item = Slot>) {
+        self.table.fetch_slots(slots);
     }
 
     pub fn poll_verification(&mut self, now: Instant, spacing: Duration) -> Option<Verification> {

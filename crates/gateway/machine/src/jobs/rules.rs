@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use prefetch_index::prefetch_index;
 use tally_api::{Call, Cause, Refusal};
 use tally_pool_link::{self as pool, Command, Start};
 use tally_proof::Batcher;
@@ -296,6 +297,7 @@ impl<C: Caller> Jobs<C> {
                     self.is_backlogged = age > LIFETIME_BLOCKS / 2;
                 }
                 batch.push(id);
+                fetch_for_batch(job);
                 self.table.set_sent(id, out.now);
                 self.set_gives(id, Footing::Sent);
             }
@@ -321,4 +323,13 @@ pub(super) fn spoiled<C>(chain: &Chain, job: &Job<C>) -> Option<Refusal> {
     let proved = job.proved.as_ref()?;
     let is_revoked = chain.revoked.contains(proved.prover());
     is_revoked.then(|| Refusal::new(Cause::RevokedKey, Rejection::RevokedProver))
+}
+
+/// Asks the processor for what the batch will copy, which no cache of this core holds.
+fn fetch_for_batch<C>(job: &Job<C>) {
+    const CACHE_LINE: usize = 64;
+    let bytes = job.intent.bytes();
+    for offset in (0..bytes.len().min(8 * CACHE_LINE)).step_by(CACHE_LINE) {
+        prefetch_index(bytes, offset);
+    }
 }

@@ -27,8 +27,11 @@ pub(crate) struct Table<C> {
     jobs: SlotMap<JobId, Job<C>>,
     /// Oldest first.
     slots: HashMap<Slot, Rivals>,
-    /// Those in `Stage::Sent`, since the feed names a rejection by id alone.
-    sent: HashMap<[u8; 16], JobId>,
+    /// Those in `Stage::Sent` and some that were, since the feed names a rejection by id alone. One
+    /// pass over this for a block costs less than two look-ups in a map for each job.
+    sent: Vec<([u8; 16], JobId)>,
+    /// Its length when the jobs that had ended were last taken out.
+    sent_kept: usize,
     allowances: [Shares<Client>; 3],
     /// Only what the owner signed counts against an account.
     owners: Shares<AccountKey>,
@@ -41,7 +44,8 @@ impl<C> Default for Table<C> {
         Self {
             jobs: SlotMap::default(),
             slots: HashMap::default(),
-            sent: HashMap::default(),
+            sent: Vec::new(),
+            sent_kept: 0,
             allowances: [WAITING_BYTES, JOB_BYTES, SUBMIT_BYTES].map(Shares::new),
             owners: Shares::new(JOB_BYTES),
             owned: 0,
@@ -88,8 +92,12 @@ impl<C> Table<C> {
         }
     }
 
+    /// The same for the jobs in these slots, and for the places of their children.
     pub fn fetch_slots(&self, slots: impl Iterator<Item = Slot>) {
-        let first = slots.filter_map(|slot| self.rivals(&slot).first().copied());
+        let first = slots.filter_map(|(account, nonce)| {
+            black_box(self.rivals(&(account, nonce.wrapping_add(1))));
+            self.rivals(&(account, nonce)).first().copied()
+        });
         self.fetch(first.collect::<Vec<_>>().into_iter());
     }
 
@@ -118,8 +126,27 @@ impl<C> Table<C> {
         after.filter_map(move |(id, job)| (job.intent.old_commitment == state).then_some(id))
     }
 
-    pub fn sent(&self, intent: &IntentId) -> Option<JobId> {
-        self.sent.get(&half_of(intent)).copied()
+    /// For each of these intents, the job that is in a batch with it.
+    pub fn sent<'a>(
+        &self,
+        intents: impl Iterator<Item = &'a IntentId> + Clone,
+    ) -> Vec<Option<JobId>> {
+        let mut found: HashMap<_, _> = intents.clone().map(|it| (half_of(it), None)).collect();
+        if found.is_empty() {
+            return Vec::new();
+        }
+        for (intent, id) in &self.sent {
+            if let Some(found) = found.get_mut(intent).filter(|_| self.is_sent(*id)) {
+                *found = Some(*id);
+            }
+        }
+        intents.map(|it| found[&half_of(it)]).collect()
+    }
+
+    pub fn is_sent(&self, id: JobId) -> bool {
+        self.jobs
+            .get(id)
+            .is_some_and(|job| job.stage == Stage::Sent)
     }
 
     pub fn has_room_for(&self, job: &Job<C>) -> bool {
@@ -182,16 +209,18 @@ impl<C> Table<C> {
     pub fn set_sent(&mut self, id: JobId, now: Instant) {
         let job = &mut self.jobs[id];
         (job.stage, job.sent) = (Stage::Sent, Some(now));
-        self.sent.insert(half_of(&job.intent.id()), id);
+        self.sent.push((half_of(&job.intent.id()), id));
         if job.witness.is_none() {
             self.charge(id, None);
+        }
+        if self.sent.len() > 2 * self.sent_kept {
+            self.sent.retain(|(_, id)| self.jobs.contains_key(*id));
+            self.sent_kept = self.sent.len();
         }
     }
 
     pub fn set_unsent(&mut self, id: JobId) {
-        let job = &mut self.jobs[id];
-        job.stage = Stage::Verified;
-        self.sent.remove(&half_of(&job.intent.id()));
+        self.jobs[id].stage = Stage::Verified;
     }
 
     pub fn remove(&mut self, id: JobId) -> Option<Job<C>> {
@@ -203,9 +232,6 @@ impl<C> Table<C> {
             if rivals.get().is_empty() {
                 rivals.remove();
             }
-        }
-        if job.stage == Stage::Sent {
-            self.sent.remove(&half_of(&job.intent.id()));
         }
         self.owned -= usize::from(job.is_owners);
         if job.is_owners && job.witness.is_some() {
