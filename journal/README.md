@@ -36,6 +36,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 ## The gateway
 
 - [What a transaction costs a gateway](gateway-costs.md)
+- [One thread for a server's messages](home-thread.md)
 - [When a gateway sends its wallets away](gateway-health.md)
 - [One table for every transaction under way](gateway-table.md)
 - [The gateway](gateway.md)

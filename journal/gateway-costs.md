@@ -30,7 +30,7 @@ A listener takes 241 bytes in the machine with the system's allocator, and 398 w
 - **Napping between polls.** We made each worker thread sleep to the next beat before it looked for I/O. At 2,400 transactions a second,
   one gateway took 416 ms of CPU a second without it, 406 with a beat of 1 ms and 362 with 2 ms. With one thread as well it woke 600 times
   a second in place of 2,800, and took 348. We had expected to halve it. The profile is flat, at 30% kernel, 10% signatures and 8% in the machine.
-  A gain inside the noise was not worth a wait on every hop.
+  A gain inside the noise was not worth a wait on every hop. That was wrong: the busy machine hid it ([home-thread.md](home-thread.md)).
 - **The machine under a lock**, called from each connection's task, was not built. It saves no wake-up, since Tokio runs a woken task next
   on the same thread, and a block of 32,000 receipts would stall every connection.
 
