@@ -97,3 +97,4 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [Running clusters on one machine](local-clusters.md)
 - [Leaving the single machine](several-machines.md)
 - [The simulation](simulation.md)
+- [Version 2 in three zones](three-zones.md)
