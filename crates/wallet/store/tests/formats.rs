@@ -229,7 +229,8 @@ fn a_number_after_an_amount_is_a_memo_where_it_cannot_be_the_amounts_end() {
         ("@1,\"1\",250", "250"),
         ("@1,1,2500", "2500"),
         ("@1,1,12 May", "12 May"),
-        ("@1,1,250\n@2,1,1000", "250"),
+        ("@1,1,25\n@2,1,1000", "25"),
+        ("@1,1,999\n@2,1,1000", "999"),
         ("@1,1,a 5\" nail", "a 5\" nail"),
     ] {
         let first = &sheet(&format!("address,amount,memo\n{rows}")).unwrap()[0];

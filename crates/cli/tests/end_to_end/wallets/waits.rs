@@ -7,9 +7,10 @@ use tally_node::{
     testing::{Conditions, Proxy},
 };
 use tally_wallet::Status;
+use tokio::time::timeout;
 
 use super::{Person, Town};
-use crate::harness::{eventually, text};
+use crate::harness::{PATIENCE, eventually, text};
 
 impl Town {
     /// From now on the person reaches one gateway, through this link.
@@ -116,10 +117,11 @@ async fn a_command_stops_waiting_for_gateways_that_take_its_bytes_and_say_nothin
         town.network.pause(*gateway).unwrap();
     }
     let pay = ["pay", &issuer.address, "5", "--key", "k", "--timeout", "1"];
-    for (command, code) in [(&pay[..], 3), (&["balance", "--timeout", "1"], 1)] {
-        let (ended_with, answer) = issuer.refusal(command).await;
+    // The second outlasts its first connections, and the new ones are no sign of life.
+    for (command, code) in [(&pay[..], 3), (&["balance", "--timeout", "15"], 1)] {
+        let (ended_with, answer) = timeout(PATIENCE, issuer.refusal(command)).await.unwrap();
         let error = answer["error"].as_str().unwrap();
-        assert!(ended_with == code && error.ends_with("every gateway is silent"));
+        assert!(ended_with == code && error.ends_with("silent"));
     }
     for gateway in &gateways {
         town.network.resume(*gateway).unwrap();

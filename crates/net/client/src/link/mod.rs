@@ -338,6 +338,7 @@ impl Shared {
         verdict
     }
 
+    /// The server itself has spoken. Its system takes connections even while it is frozen.
     fn end_silence(&self) {
         if self.on_demand {
             self.memory.lock().silent_since = None;
@@ -346,7 +347,6 @@ impl Shared {
 
     /// A step of the handshake has been answered.
     fn progress(&self) {
-        self.end_silence();
         let racing = self.change(|state| {
             let was_late = state.liveness.is_late;
             state.liveness.stir();

@@ -82,6 +82,7 @@ async fn open(link: &Shared) -> io::Result<Wire> {
             (state.is_open, state.failure) = (true, None);
             state.liveness.open(Instant::now());
         });
+        link.end_silence();
         link.progress();
         return Ok(wire);
     }
