@@ -20,6 +20,9 @@ pub struct Args {
     /// Serve no metrics or status, as when many provers share one folder on one machine.
     #[arg(long, conflicts_with = "metrics")]
     no_metrics: bool,
+    /// Answer /live and /ready here, in plain HTTP and to anyone, for an orchestrator's probes.
+    #[arg(long, value_name = "IP:PORT")]
+    probes: Option<SocketAddr>,
     /// Exit when standard input closes, so that a supervisor's death leaves nothing behind.
     #[arg(long)]
     supervised: bool,
@@ -46,6 +49,9 @@ pub async fn run(
         "{} is the folder of {peer}, not of a {role}",
         args.dir.display()
     );
+    if let Some(address) = args.probes {
+        tokio::spawn(monitor::serve_probes(tally_node::bind(address)?));
+    }
     if let Some(address) = args
         .metrics
         .or(folder.config.metrics)

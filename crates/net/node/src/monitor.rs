@@ -1,9 +1,14 @@
-//! The read-only HTTP port of every node: `/metrics` and `/status`.
+//! The read-only HTTP ports of every node: `/metrics` and `/status`, and the probes.
 
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
 use anyhow::Result;
-use axum::{Json, Router, http::header::CONTENT_TYPE, routing::get, serve::Listener};
+use axum::{
+    Json, Router,
+    http::{StatusCode, header::CONTENT_TYPE},
+    routing::get,
+    serve::Listener,
+};
 use tokio::{net::TcpListener, sync::mpsc};
 
 use crate::{
@@ -43,6 +48,18 @@ pub async fn serve_mutual_tls(listener: TcpListener, tls: &Tls) -> Result<()> {
         routes(),
     )
     .await?)
+}
+
+/// Serves for ever, to anyone, and so says nothing but whether the node runs and is ready.
+pub async fn serve_probes(listener: TcpListener) -> Result<()> {
+    let ready = async || match status::current().ready {
+        true => StatusCode::OK,
+        false => StatusCode::SERVICE_UNAVAILABLE,
+    };
+    let routes = Router::new()
+        .route("/live", get(async || StatusCode::OK))
+        .route("/ready", get(ready));
+    Ok(axum::serve(listener, routes).await?)
 }
 
 /// Keeps gauges of the room left on the disk that holds `dir` up to date, for ever.

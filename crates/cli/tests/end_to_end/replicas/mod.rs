@@ -7,6 +7,7 @@ mod history;
 mod limping;
 mod links;
 mod offers;
+mod probes;
 mod promises;
 mod reads;
 mod restores;

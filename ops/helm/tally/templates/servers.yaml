@@ -1,0 +1,63 @@
+{{- /* A set for each node, so that a pod is given no other node's keys. */}}
+{{- range $role := list "replica" "gateway" "dispatcher" }}
+{{- range $index := until (int (index $.Values $role).count) }}
+{{- $node := printf "%s-%d" $role $index }}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ $node }}
+spec:
+  selector: { app: tally, node: {{ $node }} }
+  # Replicas become ready only by reaching each other, and wallets judge a gateway for themselves.
+  publishNotReadyAddresses: true
+  {{- if eq $role "gateway" }}
+  type: {{ $.Values.gateway.serviceType }}
+  {{- if ne $.Values.gateway.serviceType "ClusterIP" }}
+  # A gateway must see each phone's own address.
+  externalTrafficPolicy: Local
+  {{- end }}
+  ports:
+    - { name: grpc, port: 7400 }
+    - { name: datagrams, port: 7400, protocol: UDP }
+  {{- else }}
+  ports:
+    - { name: grpc, port: 7400 }
+  {{- end }}
+    - { name: metrics, port: 7401 }
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ $node }}
+spec:
+  serviceName: {{ $node }}
+  replicas: 1
+  # Otherwise an upgrade of the chart would restart every node at once.
+  updateStrategy: { type: OnDelete }
+  selector:
+    matchLabels: { app: tally, node: {{ $node }} }
+  template:
+    {{- include "tally.pod" (dict "values" $.Values "role" $role "node" $node) | nindent 4 }}
+  {{- if eq $role "replica" }}
+  volumeClaimTemplates:
+    - metadata: { name: volume }
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with $.Values.replica.storageClass }}
+        storageClassName: {{ . | quote }}
+        {{- end }}
+        resources:
+          requests: { storage: {{ $.Values.replica.disk }} }
+  {{- end }}
+{{- end }}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ $role }}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: { app: tally, role: {{ $role }} }
+{{- end }}

@@ -1,0 +1,25 @@
+# An image built from ops/Dockerfile.
+image: ""
+
+# The counts of replicas, gateways and dispatchers must be those given to `tally init`.
+replica:
+  count: 5
+  resources:
+    requests: { cpu: 8, memory: 16Gi }
+  disk: 1Ti
+  storageClass: ""
+gateway:
+  count: 2
+  resources:
+    requests: { cpu: 4, memory: 8Gi }
+  # Each gateway has its own address, for TCP and UDP.
+  serviceType: LoadBalancer
+dispatcher:
+  count: 2
+  resources:
+    requests: { cpu: 2, memory: 4Gi }
+# They all run from the folder of prover-0.
+prover:
+  count: 2
+  resources:
+    requests: { cpu: 4, memory: 1Gi }
