@@ -96,5 +96,6 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [The load generator](load-generator.md)
 - [Running clusters on one machine](local-clusters.md)
 - [Leaving the single machine](several-machines.md)
+- [Reading the servers after the rewrite](server-review.md)
 - [The simulation](simulation.md)
 - [Version 2 in three zones](three-zones.md)

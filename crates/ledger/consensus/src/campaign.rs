@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tally_timing::ZONE_ROUND_TRIP;
 use tokio::time::{Instant, sleep_until};
 
 use crate::ReplicaIndex;
@@ -15,9 +16,9 @@ use crate::log::Vote;
 use crate::node::Node;
 
 /// Time for a pre-vote, a sync and a vote request between zones that are 10 ms apart.
-const TURN: Duration = Duration::from_millis(40);
+const TURN: Duration = ZONE_ROUND_TRIP.saturating_mul(4);
 /// The other followers may have heard the leader a little later, and still hold its lease.
-const LEASE_MARGIN: Duration = Duration::from_millis(10);
+const LEASE_MARGIN: Duration = ZONE_ROUND_TRIP;
 /// Waits stretch up to this factor, so that a slow disk or network can still finish an election.
 const MAX_STRETCH: u32 = 5;
 

@@ -3,6 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use tally_timing::{HICCUP, SLOWEST_BYTES_PER_SECOND, STALL};
+
 use crate::ReplicaIndex;
 
 /// The longest payload that may be proposed.
@@ -11,18 +13,16 @@ pub const MAX_PAYLOAD_BYTES: usize = 16 << 20;
 pub(crate) const BATCH_BYTES: u64 = 1 << 20;
 pub(crate) const MAX_REPLICAS: u32 = 5;
 
-pub(crate) const HEARTBEAT: Duration = Duration::from_millis(50);
+pub(crate) const HEARTBEAT: Duration = HICCUP.checked_div(2).unwrap();
 /// A follower backs its leader for this long after hearing from it: eight heartbeats, which rides
 /// out a busy machine and still leaves time to close a block within a second of the last one.
-pub(crate) const LEASE: Duration = Duration::from_millis(400);
+pub(crate) const LEASE: Duration = HEARTBEAT.saturating_mul(8);
 /// After this long without word, a leader counts as gone: every follower has had its turn.
-pub(crate) const LEADER_SILENCE: Duration = Duration::from_millis(600);
+pub(crate) const LEADER_SILENCE: Duration = HEARTBEAT.saturating_mul(12);
 /// The deadline of a small call: a poll, a vote or a heartbeat.
-pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const CALL_TIMEOUT: Duration = STALL.checked_div(2).unwrap();
 /// The deadline for a batch of entries, to which an append adds [`time_to_send`].
-pub(crate) const BATCH_TIMEOUT: Duration = Duration::from_secs(20);
-/// 64 kbit/s. A link that is slower counts as broken.
-const SLOWEST_BYTES_PER_SECOND: u64 = 8000;
+pub(crate) const BATCH_TIMEOUT: Duration = STALL.saturating_mul(10);
 
 pub(crate) fn time_to_send(bytes: usize) -> Duration {
     Duration::from_secs(bytes as u64 / SLOWEST_BYTES_PER_SECOND)

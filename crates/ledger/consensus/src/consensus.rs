@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
+use tally_timing::{STALL, ZONE_ROUND_TRIP};
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tonic::transport::Channel;
@@ -21,9 +22,9 @@ use crate::{
 };
 
 /// An ordinary election would be over by then.
-const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(1);
+const HAND_OVER_TIMEOUT: Duration = STALL.checked_div(2).unwrap();
 /// How long to wait for a better successor than the first that answers.
-const SUCCESSOR_GRACE: Duration = Duration::from_millis(20);
+const SUCCESSOR_GRACE: Duration = ZONE_ROUND_TRIP.saturating_mul(2);
 
 /// One replica of the log. Cheap to clone. It runs until [`stop`](Self::stop), or until it fails.
 #[derive(Clone)]

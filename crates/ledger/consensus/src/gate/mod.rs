@@ -13,6 +13,7 @@ mod tests;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use tally_timing::HICCUP;
 use tokio::time::Instant;
 
 use crate::config::{CALL_TIMEOUT, LEADER_SILENCE};
@@ -20,7 +21,7 @@ use crate::wire::{Report, Standing};
 use crate::{Phase, Position, ReplicaIndex};
 
 /// How often a round asks again.
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = HICCUP;
 /// A round that is not complete by then is given up, along with its ageing answers.
 const ROUND_PATIENCE: Duration = CALL_TIMEOUT.saturating_mul(2);
 /// Of five replicas, this many that are not silent can vouch for a leader in one round.

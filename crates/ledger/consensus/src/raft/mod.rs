@@ -14,6 +14,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::errors::Fatal;
 use openraft::impls::{EmptyNode, OneshotResponder, leader_id_std};
 use openraft::{Config, SnapshotPolicy};
+use tally_timing::HICCUP;
 use tokio::sync::mpsc;
 
 use self::network::Network;
@@ -42,7 +43,7 @@ openraft::declare_raft_types!(
 pub type Raft = openraft::Raft<Types, Commits>;
 
 /// The pause before a peer that failed is tried again.
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_INTERVAL: Duration = HICCUP;
 /// A leader that has lost its majority alternates between quiet and probing, this long each. One
 /// that can send but not hear would otherwise keep its followers from replacing it.
 const QUIET_PERIOD: Duration = LEASE.saturating_mul(2);
