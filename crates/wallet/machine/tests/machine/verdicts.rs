@@ -178,3 +178,16 @@ fn a_proof_from_before_a_cancel_does_not_call_a_key_failed_that_another_device_h
     world.finish(&mut [&mut phone]);
     assert_eq!(phone.outcome("k"), tablet.outcome("k"));
 }
+
+#[test]
+fn a_ticket_holder_who_will_not_be_back_finds_a_stray_copy_by_its_deadline() {
+    let mut world = World::new();
+    let mut payer = world.device(0);
+    let full = Refusal::new(Cause::PoolFull, "full").with_retry_after(25 * SECOND);
+    payer.spoil_attempts(1, move || Fate::refuse(full.clone()));
+    order(&world, &mut payer, "k", 5, 24 * SECOND);
+    world.run(1, &mut [&mut payer]);
+    world.chain.order(payer.attempts()[0].intent.clone());
+    world.run(24 * 8, &mut [&mut payer]);
+    assert!(matches!(payer.outcome("k"), Some(Ok(_))));
+}
