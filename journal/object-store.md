@@ -44,16 +44,23 @@ longer one, and cut a segment that had been dropped. Growing segments now go int
 
 ## Measured
 
-`tally bench` on the evening peak with 100,000 wallets, 3 replicas, a folder as the store and a development build, on a machine that was
-overloaded by other work. So the waits mean nothing, and only sizes and CPU time are given. CPU is that of the store's threads on all three replicas.
+`tally bench` on the evening peak at a fifth of its rate for 55 s, with 100,000 wallets, 3 replicas, a folder as the store and a development build. The limit was 8 MB, or
+about 7 s of blocks. 40% of the claims came 15 to 25 s late, when no replica held their notes. A checkpoint came every 24 blocks. The machine was overloaded by other
+work and the generator ran late in every run, so the waits are only a rough comparison. CPU is that of the store's threads on all three replicas.
 
-| Run | Limit | Blocks on one replica's disk | In its store at the end | Store's CPU | Audit |
-|---|---|---|---|---|---|
-| 2,400 transactions/s for 60 s, a checkpoint every 80 blocks, 5% of claims 25 s late | 20 MB | 19.3 to 20.5 MB from 26 s on | 60 MB | 2.5 s | Clean. No read failed |
-| 2,400 a second for 55 s, a checkpoint every 24 blocks, 40% of claims 15 to 25 s late, when their blocks had left every disk | 8 MB | 7.5 to 9.2 MB from 18 s on | 66 MB | 4.8 s | No note unclaimed. One wallet learnt its outcome 0.3 s too late, which fails the audit, and 87 reads failed. The generator was late throughout, and we did not repeat the run |
+| Store | Blocks on one replica's disk | Transactions/s | p99 wait | Longest stall | Store's CPU | Audit |
+|---|---|---|---|---|---|---|
+| None | 68 MB and growing | 3,235 | 675 ms | 63 ms | | Clean |
+| On the replicas' own disk | 7.5 to 9.2 MB from 18 s on | 2,361 | 5,259 ms | 1,303 ms | 4.8 s | **Failed**: one outcome was learnt 0.3 s too late. 87 reads failed too |
+| The same, again | 7.8 to 9.6 MB | 2,697 | 6,129 ms | 747 ms | 5.8 s | **Failed**: one outcome, 0.1 s too late |
+| In memory (tmpfs), shared | 7.6 to 9.2 MB, beside 65 MB a replica in the store | 3,320 | 749 ms | 196 ms | 3.8 s | Clean. No read failed, and no note was left unclaimed |
 
-That is 15 and 25 µs a transaction, far more than we wanted. But those limits make segments of about 1 MB, checkpoints came 6 and 20 times as often as usual, and
-the fixed costs fell on a sixth of the peak's load. To find the cost at real sizes we gave a replica four segments of 256 MiB. Copying them, reading them back twice
+We blamed the first failure on the busy machine. The control showed that to be wrong. With the store off the disk the waits were the control's again, so the cause
+is the shared disk, most likely the store's syncs and deletions in the same journal as the log's. That is one more reason not to make the default folder there.
+A gentler run on the shared disk (20 MB, three quarters of the load, a checkpoint every 80 blocks) stayed level and audited clean, with a p99 of 2.5 s.
+
+The store's threads took about 20 µs a transaction, far more than we wanted. But that limit makes segments of 0.5 MB, checkpoints came 20 times as often as usual, and
+the fixed costs fell on a fifth of the peak's load. To find the cost at real sizes we gave a replica four segments of 256 MiB. Copying them, reading them back twice
 and dropping them took 4.5 s of CPU, or 4.2 ns a byte. At about 360 bytes, a transaction costs each replica 1.5 µs. That leaves out
 the backups, and S3's signing and TLS. With no store, none of this code runs.
 
@@ -62,4 +69,5 @@ the backups, and S3's signing and TLS. With no store, none of this code runs.
 - The nullifiers, the mailbox index, the catalog and the chain tree stay on the disk.
 - Nothing scans the store. Damage is found before a drop, and when a block is read. `tally audit` reads each block from one replica.
 - Segments are never deleted from the store, even those of a replica that was replaced.
+- It has not run at the full peak, or for longer than minutes. What deleting a 256 MiB segment does to the log's syncs is not measured.
 - It has run against MinIO on loopback, and never against Amazon or over TLS.
