@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tally_proof::{Effort, Prover};
 use tally_protocol::{
     AccountId, BlockPath, DecodeError, Genesis, Hash, Header, Intent, Nullifier, ProofError,
-    Reference, Supply, Transaction, VERSION,
+    Reference, SignatureBatch, Supply, Transaction, VERSION,
 };
 
 use crate::{AddressError, InputNote, MAX_MEMO_BYTES, Moment, Note, SealError, Witness};
@@ -69,6 +69,30 @@ pub fn execute(
     reference: &Header,
     anchor_path: &[Hash],
 ) -> Result<Executed, KernelError> {
+    run(genesis, (intent, witness, reference, anchor_path), false)
+}
+
+/// The arguments of one [`execute`].
+pub type Execution<'a> = (&'a Intent, &'a Witness, &'a Header, &'a [Hash]);
+
+/// What [`execute`] gives for each, in order. Their signatures are checked together, which costs
+/// about a third as much, and one by one only if that fails.
+pub fn execute_all(genesis: &Genesis, all: &[Execution]) -> Vec<Result<Executed, KernelError>> {
+    let mut signatures = SignatureBatch::default();
+    for (intent, witness, ..) in all {
+        signatures.add(&witness.old.owner, &intent.id().into(), &witness.signature);
+    }
+    let are_signed = all.len() > 1 && signatures.all_valid();
+    all.iter()
+        .map(|&one| run(genesis, one, are_signed))
+        .collect()
+}
+
+fn run(
+    genesis: &Genesis,
+    (intent, witness, reference, anchor_path): Execution,
+    is_known_signed: bool,
+) -> Result<Executed, KernelError> {
     let Witness {
         old,
         new,
@@ -86,7 +110,7 @@ pub fn execute(
     if !old.owner.is_sound() || (new.owner != old.owner && !new.owner.is_sound()) {
         return Err(KernelError::UnsoundKey);
     }
-    if !old.owner.signed(&intent.id().into(), signature) {
+    if !is_known_signed && !old.owner.signed(&intent.id().into(), signature) {
         return Err(KernelError::NotSignedByOwner);
     }
     matches(

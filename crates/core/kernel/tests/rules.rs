@@ -147,6 +147,25 @@ fn a_prover_cannot_redirect_money_or_move_the_deadline() {
 }
 
 #[test]
+fn among_many_a_bad_signature_or_a_broken_rule_fails_alone() {
+    let (genesis, ann, bo) = cast();
+    let honest = payment(&genesis, &ann, &bo);
+    let (mut unsigned, mut richer) = (honest.witness.clone(), honest.witness.clone());
+    unsigned.signature = bo.key.sign(&honest.intent.id().into());
+    richer.new.balance += 1;
+    let (reference, path) = reference(&genesis, honest.witness.anchor.as_ref());
+    for odd in [&honest.witness, &unsigned, &richer] {
+        let witnesses = [&honest.witness, odd, &honest.witness];
+        let all = witnesses.map(|witness| (&honest.intent, witness, &reference, &path[..]));
+        let together = tally_kernel::execute_all(&genesis, &all).into_iter();
+        let together: Vec<_> = together.map(|result| result.map(drop)).collect();
+        let alone = execute(&genesis, &honest.intent, odd);
+        assert_eq!(alone.is_ok(), std::ptr::eq(odd, &honest.witness));
+        assert_eq!(together, [Ok(()), alone, Ok(())]);
+    }
+}
+
+#[test]
 fn two_equal_notes_are_both_spendable_and_one_note_only_once() {
     let (genesis, ann, _) = cast();
     let mut draft = ann.draft(&genesis, 0, &[ann.note(7), ann.note(7)]);

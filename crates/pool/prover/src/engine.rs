@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use tally_kernel::{Executed, KernelError, SealingSecret, Witness, execute};
+use tally_kernel::{Executed, KernelError, SealingSecret, Witness, execute_all};
 use tally_node::{NodeFolder, ProveMode, metrics};
 use tally_pool_link::wire::{Answer, Sealed, Task, answer};
 use tally_proof::{Effort, Prover};
@@ -85,9 +85,26 @@ impl Engine {
         self.proofs_metric.inc();
     }
 
-    /// Blocks for as long as the work takes.
-    pub fn answer(&self, mut task: Task) -> Answer {
-        let executed = self.execute(&mut task);
+    /// One answer for each task, in order. Blocks for as long as the work takes.
+    pub(crate) fn answer_all(&self, mut tasks: Vec<Task>) -> Vec<Answer> {
+        let opened: Vec<_> = tasks.iter_mut().map(|task| self.open(task)).collect();
+        let executions = opened.iter().flatten();
+        let executions: Vec<_> = executions
+            .map(|(intent, witness, reference, path)| (intent, witness, reference, &path[..]))
+            .collect();
+        let mut executed = execute_all(&self.genesis, &executions).into_iter();
+        let answer = |(task, opened): (Task, Result<_, _>)| {
+            let next = |_| executed.next().expect("each one that opened was executed");
+            self.conclude(task, opened.and_then(next))
+        };
+        tasks.into_iter().zip(opened).map(answer).collect()
+    }
+
+    pub(crate) fn answer(&self, task: Task) -> Answer {
+        self.answer_all(vec![task]).remove(0)
+    }
+
+    fn conclude(&self, task: Task, executed: Result<Executed, KernelError>) -> Answer {
         let mut answer = Answer {
             job: task.job,
             check: task.check,
@@ -109,7 +126,7 @@ impl Engine {
         answer
     }
 
-    fn execute(&self, task: &mut Task) -> Result<Executed, KernelError> {
+    fn open(&self, task: &mut Task) -> Result<(Intent, Witness, Header, Vec<Hash>), KernelError> {
         let Sealed { intent, witness } = task.sealed.take().unwrap_or_default();
         let intent = Intent::decode(&self.genesis.network(), intent)?;
         let reference: Header = decode("reference", &task.reference)?;
@@ -122,6 +139,6 @@ impl Engine {
             .map(Hash)
             .collect();
         let witness = Witness::open(&self.pool_secret, intent.id(), &witness)?;
-        execute(&self.genesis, &intent, &witness, &reference, &path)
+        Ok((intent, witness, reference, path))
     }
 }

@@ -1,6 +1,7 @@
 //! A prover node: it takes jobs from a dispatcher, runs the kernel on each witness, and proves it.
 
 mod engine;
+mod gather;
 mod host;
 mod node;
 mod nodes;

@@ -25,6 +25,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::Engine;
+use crate::gather::Gathered;
 use crate::slots::{Link, Output, Slots};
 use crate::timer::Timer;
 
@@ -82,6 +83,7 @@ struct Node {
     name: String,
     setup: Arc<Setup>,
     timer: Arc<Timer>,
+    gathered: Arc<Gathered>,
     started: Instant,
     to_dial: UnboundedSender<Address>,
     drain: CancellationToken,
@@ -97,6 +99,7 @@ struct State {
 pub(crate) async fn run(
     setup: Arc<Setup>,
     timer: Arc<Timer>,
+    gathered: Arc<Gathered>,
     name: String,
     drain: CancellationToken,
 ) {
@@ -116,6 +119,7 @@ pub(crate) async fn run(
         name,
         setup,
         timer,
+        gathered,
         started: Instant::now(),
         to_dial,
         drain,
@@ -219,42 +223,31 @@ impl Node {
                     // A link that has ended takes no answers.
                     _ = state.outboxes.get(&link).map(|it| it.send(message.into()));
                 }
-                Output::Work(link, task) => {
-                    if let Some(answer) = self.work(link, task, Instant::now() + PROOF) {
-                        state.slots.handle_done(link, answer);
-                    }
-                }
+                Output::Work(link, task) => self.work(link, task, Instant::now() + PROOF),
             }
         }
     }
 
-    /// Returns the answer if it is ready at once, as that to a bad witness or a check is.
-    fn work(self: &Arc<Self>, link: Link, task: Task, due: Instant) -> Option<Answer> {
+    fn work(self: &Arc<Self>, link: Link, task: Task, due: Instant) {
+        let node = Arc::downgrade(self);
+        let done = move |answer| _ = node.upgrade().map(|it| it.conclude(link, answer, due));
         if self.setup.engine.is_quick(&task) {
-            return self.hold(link, self.setup.engine.answer(task), due);
+            self.gathered.add(&self.setup, &self.timer, task, done);
+        } else {
+            let setup = self.setup.clone();
+            spawn_blocking(move || done(setup.engine.answer(task)));
         }
-        let (node, setup) = (Arc::downgrade(self), self.setup.clone());
-        spawn_blocking(move || {
-            let answer = setup.engine.answer(task);
-            if let Some(node) = node.upgrade()
-                && let Some(answer) = node.hold(link, answer, due)
-            {
-                node.finish(link, answer);
-            }
-        });
-        None
     }
 
-    /// Keeps a timer proof until it is due, and returns any other answer.
-    fn hold(self: &Arc<Self>, link: Link, answer: Answer, due: Instant) -> Option<Answer> {
+    /// Keeps a timer proof until it is due, and sends any other answer now.
+    fn conclude(self: &Arc<Self>, link: Link, answer: Answer, due: Instant) {
         if !(is_proof(&answer) && self.setup.engine.uses_timer()) {
-            return Some(answer);
+            return self.finish(link, answer);
         }
         let node = Arc::downgrade(self);
         self.timer.at(due, move || {
             _ = node.upgrade().map(|node| node.finish(link, answer))
         });
-        None
     }
 
     fn finish(self: &Arc<Self>, link: Link, answer: Answer) {

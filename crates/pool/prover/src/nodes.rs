@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::gather::Gathered;
 use crate::node::{self, Setup};
 use crate::timer::Timer;
 
@@ -29,6 +30,7 @@ pub struct Nodes {
 struct Thread {
     runtime: Option<Runtime>,
     timer: Arc<Timer>,
+    gathered: Arc<Gathered>,
 }
 
 impl Thread {
@@ -42,6 +44,7 @@ impl Thread {
         Ok(Self {
             runtime: Some(runtime),
             timer,
+            gathered: Arc::default(),
         })
     }
 }
@@ -84,10 +87,15 @@ impl Nodes {
         );
         let (drain, (paused, pauses)) = (CancellationToken::new(), watch::channel(false));
         let thread = self.thread_with_room()?;
-        let Thread { runtime, timer } = &self.threads[thread];
+        let Thread {
+            runtime,
+            timer,
+            gathered,
+        } = &self.threads[thread];
         let life = node::run(
             self.setup.clone(),
             timer.clone(),
+            gathered.clone(),
             name.to_owned(),
             drain.clone(),
         );
