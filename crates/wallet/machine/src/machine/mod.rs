@@ -404,6 +404,16 @@ impl Wallet {
         output
     }
 
+    /// Like [`poll_output`](Self::poll_output), but it starts nothing: it gives the saves of new
+    /// orders and what replies have led to. Those can be written while the poll builds.
+    pub fn poll_without_building(&mut self, now: Time, headers: &HeaderChecker) -> Option<Output> {
+        let mut step = self.step(now, headers)?;
+        if !step.work.locked_out {
+            step.save_orders();
+        }
+        step.work.next_output(step.core)
+    }
+
     /// When to poll again if nothing else happens.
     pub fn wake_at(&self) -> Option<Time> {
         let work = self.work.as_ref().filter(|work| !work.locked_out)?;

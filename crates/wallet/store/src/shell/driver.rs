@@ -3,20 +3,18 @@
 use std::{
     collections::VecDeque,
     mem,
-    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     path::Path,
     sync::{
         Arc,
         mpsc::{Receiver, RecvTimeoutError, Sender},
     },
-    thread,
     time::Duration,
 };
 
 use tally_api::{Cause, Refusal, Response};
 use tally_client::Client;
 use tally_proof::{Effort, Prover};
-use tally_protocol::{HeaderChecker, MAX_NOTES};
+use tally_protocol::HeaderChecker;
 use tally_timing::{HICCUP, STALL};
 use tokio::{
     runtime::Handle,
@@ -29,6 +27,7 @@ use super::{
     exchange::{Exchange, Outputs},
     payouts::PayoutGuard,
     requests::RequestGuard,
+    saving::Meanwhile,
     waiters::{Consumer, Waiters},
 };
 use crate::{
@@ -38,8 +37,6 @@ use crate::{
 
 /// While page after page of notes comes in, they are saved together this often.
 const SAVE_PAGES_EVERY: Duration = HICCUP.saturating_mul(3);
-/// So many rows take some milliseconds to write, which is worth a thread.
-const LONG_WRITE: usize = MAX_NOTES;
 
 pub(super) enum Input {
     /// A caller's job. It runs only when the file holds every outcome that the wallet knows.
@@ -70,7 +67,7 @@ pub(super) struct Driver {
     pub give_up_after: Duration,
     patience: Duration,
     prover: Option<Arc<Prover>>,
-    outputs: Outputs,
+    pub outputs: Outputs,
     inputs: Receiver<Input>,
     /// Taken from `inputs`, and not yet handled.
     queue: VecDeque<Input>,
@@ -127,7 +124,7 @@ impl Driver {
         Balance::of(book, wallet.account(), wallet.progress(), wallet.notes())
     }
 
-    fn parts(
+    pub fn parts(
         &mut self,
     ) -> (
         Exchange<'_>,
@@ -167,10 +164,16 @@ impl Driver {
                 }
             }
             self.queue.extend(self.inputs.try_iter());
-            if !matches!(self.queue.back(), Some(Input::Reply(..))) {
+            if !self.queue.iter().all(|it| matches!(it, Input::Reply(..))) || self.queue.is_empty()
+            {
                 save_at = Time::ZERO;
             }
-            // One write serves all the replies that have come, and one turn all the jobs.
+            // Jobs go first, as if the replies had come later, so that one write serves them all.
+            self.queue.make_contiguous().sort_by_key(|it| match it {
+                Input::Run(_) => 0,
+                Input::Reply(..) | Input::Written => 1,
+                Input::Close(_) => 2,
+            });
             let mut has_replies = self.has_outputs();
             while let Some(input) = self.queue.pop_front() {
                 match input {
@@ -201,7 +204,7 @@ impl Driver {
     }
 
     /// Whether there was anything new. It is saved with the next write.
-    fn note_what_was_learned(&mut self) -> bool {
+    pub fn note_what_was_learned(&mut self) -> bool {
         let Some(learned) = self.links.client.take_learned() else {
             return false;
         };
@@ -248,25 +251,15 @@ impl Driver {
     /// No order leaves the process or is called failed until all is saved. If a job is waiting,
     /// nothing is left unsaved.
     fn turn(&mut self) -> Result<(), Error> {
+        self.outputs.holds_building &= self.queue.is_empty();
         let (now, mut exchange) = (self.now(), self.exchange());
         Cores::of_this_process().run(|| exchange.poll(now));
-        let changes = mem::take(&mut self.outputs.unsaved);
-        let mut held = mem::take(&mut self.outputs.held);
-        if !changes.is_empty() || self.store.has_unsaved_memory() {
-            self.note_what_was_learned();
-            let is_call = |it: &mut Output| matches!(it, Output::Send { .. });
-            if held.iter_mut().any(is_call) && self.store.write_ahead(&changes)? {
-                for output in held.extract_if(.., is_call) {
-                    self.release(now, output)?;
-                }
-            }
-            match changes.iter().map(rows).sum::<usize>() >= LONG_WRITE && self.queue.is_empty() {
-                true => self.write_and_take_replies(&changes)?,
-                false => self.store.apply(&changes)?,
-            }
+        if mem::take(&mut self.outputs.holds_building) {
+            self.save_and_release(now, Meanwhile::Build)?;
         }
-        for output in held {
-            self.release(now, output)?;
+        match self.queue.is_empty() {
+            true => self.save_and_release(now, Meanwhile::TakeReplies)?,
+            false => self.save_and_release(now, Meanwhile::Nothing)?,
         }
         let calls = &mut self.outputs.calls;
         let unwanted = calls.extract_if(|call, _| !self.wallet.awaits(*call));
@@ -279,32 +272,7 @@ impl Driver {
         Ok(())
     }
 
-    /// What the replies lead to waits for the next write. None is taken past a waiting job.
-    fn write_and_take_replies(&mut self, changes: &[Change]) -> Result<(), Error> {
-        let (mut exchange, store, inputs, queue) = self.parts();
-        let (mut clock, links) = (store.memory.clock, exchange.links);
-        let written = thread::scope(|scope| {
-            let writer = thread::Builder::new().spawn_scoped(scope, || {
-                let written = catch_unwind(AssertUnwindSafe(|| store.apply(changes)));
-                _ = links.inputs.send(Input::Written);
-                written.unwrap_or_else(|panic| resume_unwind(panic))
-            })?;
-            for input in inputs.iter().take_while(|it| !matches!(it, Input::Written)) {
-                match input {
-                    Input::Reply(call, reply) if queue.is_empty() => {
-                        let now = clock.read(Reading::now());
-                        Cores::of_this_process().run(|| exchange.reply(now, call, *reply));
-                    }
-                    other => queue.push_back(other),
-                }
-            }
-            writer.join().unwrap_or_else(|panic| resume_unwind(panic))
-        });
-        self.store.memory.clock = clock;
-        written
-    }
-
-    fn release(&mut self, now: Time, output: Output) -> Result<(), Error> {
+    pub fn release(&mut self, now: Time, output: Output) -> Result<(), Error> {
         match output {
             Output::Save(_) => {}
             Output::Send { call, request } => self.exchange().send(call, request),
@@ -376,13 +344,6 @@ impl Driver {
             let handle = move |driver: &mut Driver| driver.wallet.handle_proof(job.id(), proof);
             _ = inputs.send(Input::Run(Box::new(handle)));
         });
-    }
-}
-
-fn rows(change: &Change) -> usize {
-    match change {
-        Change::Settled(it) => 1 + it.orders.len() + it.consumed.len(),
-        _ => 1,
     }
 }
 

@@ -22,6 +22,8 @@ pub(super) struct Outputs {
     /// Those under way. Dropping one ends it at the gateway too.
     pub calls: HashMap<CallId, AbortHandle>,
     pub expects_a_page: bool,
+    /// Many orders have come, and are not to be built until their write has begun.
+    pub holds_building: bool,
     /// The last call for a page of notes, unless that was a subscription.
     page: Option<(CallId, Call)>,
     next_page: Option<Started>,
@@ -49,7 +51,10 @@ impl Exchange<'_> {
     /// that crashes finds again in the ledger.
     pub fn poll(&mut self, now: Time) {
         let (rng, genesis) = (&mut rand::rng(), self.links.headers.genesis());
-        while let Some(output) = self.wallet.poll_output(now, &self.links.headers, rng) {
+        while let Some(output) = match self.outputs.holds_building {
+            true => self.wallet.poll_without_building(now, &self.links.headers),
+            false => self.wallet.poll_output(now, &self.links.headers, rng),
+        } {
             match output {
                 Output::Save(change) => self.outputs.unsaved.push(change),
                 Output::Send { call, request }

@@ -11,6 +11,7 @@ mod orders;
 mod payouts;
 mod refunds;
 mod requests;
+mod saving;
 mod unnamed;
 mod waiters;
 

@@ -7,7 +7,7 @@ use std::{
 
 use tokio::sync::{broadcast::error::RecvError, oneshot};
 
-use super::{OpenWallet, driver::Driver, request_of};
+use super::{OpenWallet, driver::Driver, request_of, saving::LONG_WRITE};
 use crate::{Action, Commit, Error, Event, Fate, Key, Order, OrderError, Payment, Seed};
 
 /// An order that the wallet has taken. Dropping this does not cancel it.
@@ -221,6 +221,7 @@ impl Driver {
         self.note_other_orders(&orders);
         let allowed = self.give_up_after.min(terms.time_left());
         let give_up_at = self.now().saturating_add(allowed);
+        self.outputs.holds_building |= orders.len() >= LONG_WRITE;
         let mut outcomes = Vec::with_capacity(orders.len());
         for ((key, action), fate) in orders.into_iter().zip(fates) {
             let (answer, outcome) = oneshot::channel();

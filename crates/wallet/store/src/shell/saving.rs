@@ -1,0 +1,93 @@
+//! How the driver writes what the wallet has said, so that the disk holds up as little as it can.
+
+use std::{
+    mem,
+    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
+    thread,
+};
+
+use tally_protocol::MAX_NOTES;
+
+use super::{
+    Cores, Reading,
+    driver::{Driver, Input},
+};
+use crate::{Change, Error, Output, Time};
+
+/// So many rows take some milliseconds to write, which is worth a thread.
+pub(super) const LONG_WRITE: usize = MAX_NOTES;
+
+/// What the wallet does during a write.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Meanwhile {
+    Nothing,
+    Build,
+    /// If the write is long, and only up to the first job.
+    TakeReplies,
+}
+
+impl Driver {
+    pub(super) fn save_and_release(
+        &mut self,
+        now: Time,
+        meanwhile: Meanwhile,
+    ) -> Result<(), Error> {
+        let changes = mem::take(&mut self.outputs.unsaved);
+        let mut held = mem::take(&mut self.outputs.held);
+        let is_long = changes.iter().map(rows).sum::<usize>() >= LONG_WRITE;
+        if meanwhile == Meanwhile::Build || (meanwhile == Meanwhile::TakeReplies && is_long) {
+            self.write_on_a_thread(&changes, meanwhile)?;
+        } else if !changes.is_empty() || self.store.has_unsaved_memory() {
+            self.note_what_was_learned();
+            let is_call = |it: &mut Output| matches!(it, Output::Send { .. });
+            if held.iter_mut().any(is_call) && self.store.write_ahead(&changes)? {
+                for output in held.extract_if(.., is_call) {
+                    self.release(now, output)?;
+                }
+            }
+            self.store.apply(&changes)?;
+        }
+        for output in held {
+            self.release(now, output)?;
+        }
+        Ok(())
+    }
+
+    /// What the wallet says meanwhile waits for the next write.
+    fn write_on_a_thread(&mut self, changes: &[Change], meanwhile: Meanwhile) -> Result<(), Error> {
+        self.note_what_was_learned();
+        let (mut exchange, store, inputs, queue) = self.parts();
+        let (mut clock, links) = (store.memory.clock, exchange.links);
+        let written = thread::scope(|scope| {
+            let writer = thread::Builder::new().spawn_scoped(scope, || {
+                let written = catch_unwind(AssertUnwindSafe(|| store.apply(changes)));
+                _ = links.inputs.send(Input::Written);
+                written.unwrap_or_else(|panic| resume_unwind(panic))
+            })?;
+            if meanwhile == Meanwhile::Build {
+                let now = clock.read(Reading::now());
+                Cores::of_this_process().run(|| exchange.poll(now));
+            }
+            let takes_replies = meanwhile == Meanwhile::TakeReplies;
+            for input in inputs.iter().take_while(|it| !matches!(it, Input::Written)) {
+                match input {
+                    Input::Reply(call, reply) if takes_replies && queue.is_empty() => {
+                        let now = clock.read(Reading::now());
+                        Cores::of_this_process().run(|| exchange.reply(now, call, *reply));
+                    }
+                    other => queue.push_back(other),
+                }
+            }
+            writer.join().unwrap_or_else(|panic| resume_unwind(panic))
+        });
+        self.store.memory.clock = clock;
+        written
+    }
+}
+
+fn rows(change: &Change) -> usize {
+    match change {
+        Change::Settled(it) => 1 + it.orders.len() + it.consumed.len(),
+        _ => 1,
+    }
+}
