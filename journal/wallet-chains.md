@@ -57,4 +57,4 @@ On real processes, each a single run on that machine, at a load of 60 to 110:
 | `slow-phones.toml` | None of 2,026 taps unpaid |
 
 Most of the CPU in the first three is X25519, on all cores. A page of the mailbox is asked for only once
-the last has been unsealed. Overlapping the two is the next thing to try.
+the last has been unsealed. [wallet-pipeline.md](wallet-pipeline.md) later overlapped the two.

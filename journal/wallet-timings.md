@@ -57,8 +57,9 @@ Such a payment moved 3,423 bytes: one datagram up, its answers, and a TLS hello 
 **Syncs.** A payment syncs five times before it leaves, which is one commit of the rollback journal. The receipt is given to
 the caller before its own commit, since a wallet that crashes finds it again. `synchronous = NORMAL` would save two syncs of the
 five, but SQLite does not promise that it survives a power cut, so we left it.
+[wallet-first-sync.md](wallet-first-sync.md) later brought them to one.
 
 **Saving pages of notes together** took a claim of 100,000 from 545 and 585 syncs to 65 and 80. We expected that to show in the
 time, and on this disk and at this load it did not. We kept it for phones, where we have measured nothing.
 
-`pay_many` is the slowest, and we have not profiled it. It places all its rows in one turn, so 64 transactions are sealed before the first leaves.
+[wallet-pipeline.md](wallet-pipeline.md) profiles these, and `pay_many`.
