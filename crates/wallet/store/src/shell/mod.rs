@@ -5,6 +5,7 @@ mod clock;
 mod cores;
 mod driver;
 mod exchange;
+mod expiry;
 mod live;
 mod options;
 mod orders;

@@ -81,6 +81,7 @@ impl OpenWallet {
         let requests = orders.iter().filter_map(|(_, action)| request_of(action));
         self.catch_up_on_repeats(keys.chain(requests).collect())
             .await?;
+        let terms = self.on_own_clock(terms).await?;
         self.with(move |it| it.place(orders, terms)).await
     }
 

@@ -113,6 +113,7 @@ impl OpenWallet {
     ) -> Result<Commit, Error> {
         let keys = [key.clone()].into_iter().chain(request_of(action));
         self.catch_up_on_repeats(keys.collect()).await?;
+        let terms = self.on_own_clock(terms).await?;
         let (key, action) = (key.clone(), action.clone());
         let placed = self.with(move |driver| {
             let placed = driver.place(vec![(key.clone(), action)], terms)?;
