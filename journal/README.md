@@ -14,16 +14,18 @@ An entry describes the program as it was when it was written. [The manual](../RE
 ## Wallets
 
 - [What a wallet answers when a command may be a repeat](wallet-answers.md)
-- [Other examples of the same mistakes](second-examples.md)
 - [Bindings](wallet-bindings.md)
 - [When a wallet starts another transaction](wallet-chains.md)
 - [The wallet's file](wallet-file.md)
+- [One sync before a payment leaves](wallet-first-sync.md)
 - [A wallet after a restore that lost blocks](wallet-lost-blocks.md)
 - [Paying once](wallet-payments.md)
 - [Payouts from spreadsheets](wallet-payouts.md)
+- [Why large payouts and claims were far from their floor](wallet-pipeline.md)
 - [Records, restores and rotation](wallet-records.md)
 - [The wallet's rules for version 2](wallet-rules.md)
 - [What timing the wallet found](wallet-timings.md)
+- [Other examples of the same mistakes](second-examples.md)
 
 ## Links
 
@@ -36,12 +38,13 @@ An entry describes the program as it was when it was written. [The manual](../RE
 ## The gateway
 
 - [What a transaction costs a gateway](gateway-costs.md)
-- [One thread for a server's messages](home-thread.md)
 - [When a gateway sends its wallets away](gateway-health.md)
 - [One table for every transaction under way](gateway-table.md)
 - [The gateway](gateway.md)
+- [One thread for a server's messages](home-thread.md)
 - [An overload that outlived its cause](batch-collapse.md)
 - [Outcomes that came late](late-verdicts.md)
+- [An overload in which every proof came late](late-proofs.md)
 
 ## The pool
 
@@ -80,8 +83,8 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [Block bodies: written once or twice](write-once.md)
 - [Growth: 30 million accounts and a week of notes](growth.md)
 - [Backups](backups.md)
-- [History in object storage](object-store.md)
 - [A restore that loses blocks](lost-blocks.md)
+- [History in object storage](object-store.md)
 
 ## Operating, measuring and testing
 
@@ -95,7 +98,8 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [The live page](live-page.md)
 - [The load generator](load-generator.md)
 - [Running clusters on one machine](local-clusters.md)
-- [Leaving the single machine](several-machines.md)
+- [A rolling upgrade, by the manual](rolling-upgrade-run.md)
 - [Reading the servers after the rewrite](server-review.md)
+- [Leaving the single machine](several-machines.md)
 - [The simulation](simulation.md)
 - [Version 2 in three zones](three-zones.md)

@@ -10,7 +10,7 @@ and 2,778 ms when the leader could send but not hear.
 ## What we tried
 
 Virtual time from the fault to the next commit, 10 ms round trips, syncs of 1-4 ms. These are the tests in
-`crates/consensus/src/sim/service.rs`, widened to 500 seeds (for a kill, 500 each with three and five replicas).
+`crates/ledger/consensus/src/sim/service.rs`, widened to 500 seeds (for a kill, 500 each with three and five replicas).
 
 | Version | Kill: p50 / p99 / worst | Kills over 750 ms | Deaf leader: p50 / p99 / worst |
 |---|---|---|---|

@@ -10,7 +10,7 @@ through all of them, and needs no figure for the machine's speed.
 ## What we tried
 
 The real `Admission` against a model ledger of fixed speed that is offered twice that speed for 120 s
-(`offer_twice_the_capacity` in `crates/replica/tests/rules.rs`). Each cell is the share of the time that the ledger
+(`offer_twice_the_capacity` among the replica's tests in release 0.1.0). Each cell is the share of the time that the ledger
 worked, and the longest wait for a block proof.
 
 | Rule | 1 MB/s | 10 MB/s | 50 MB/s | 200 MB/s | 300 MB/s |

@@ -12,7 +12,7 @@ they write once, and 1,200 MB/s if twice. The disk was known to manage 500-900 M
 - **Once.** The log appends payloads to segment files that are never deleted, and raft-log holds only each
   entry's position and a 16-byte location. The archive keeps locations. Purging the log drops index records only.
 
-We first compared them at the level of the log, with `crates/consensus/examples/log_throughput.rs` (edbecba): three
+We first compared them at the level of the log, with `crates/ledger/consensus/examples/log_throughput.rs` (edbecba): three
 replicas in one process, on mutual TLS and real syncs. With `--twice`, each replica's machine writes and syncs every
 payload again on a thread of its own, and an entry counts when that copy is durable. That shows the cost of the
 extra bytes and syncs. The whole ledger came later, and is at the end of the figures.
