@@ -1,6 +1,6 @@
 # A rolling upgrade, by the manual
 
-We followed [the steps](../docs/operations.md#upgrading-from-release-010) three times on one machine, from a network that
+We followed [the steps](../docs/operations.md#upgrading-from-release-010) four times on one machine, from a network that
 release 0.1.0 made and ran. It had two each of gateways, dispatchers and provers, and timer proofs.
 
 Eight wallets paid a shop under keys without a pause, and an old `watch` claimed. Two payers were killed at random moments until the
@@ -12,6 +12,7 @@ three went on until the old program gave up. One more wallet was updated too ear
 | 3 | 1,660 | 95 | 0 | 0 | 0 |
 | 5 | 1,545 | 127 | 0 | 0 | 0 |
 | 3 | 401 | 26 | 0 | 0 | 0 |
+| 3, with the mends below | 375 | 19 | 0 | 0 | 0 |
 
 The shop's history held each paid key once, and the wallets added up to the supply. In the first two runs no payment took over 2 s,
 but for the three old wallets after the upgrade. They print "this wallet speaks version 1 of the protocol: upgrade it", and exit with

@@ -25,6 +25,8 @@ differences that repeat mean anything. We did not time B's three parts apart.
 | | Claim | 3.5, 4.6 | 2.7, 1.6 | | |
 | 45 to 60 | Payout | 3.6, 3.3, 4.3 | 3.3, 3.3, 4.1 | 3.5, 3.8, 5.3 | |
 | | Claim | 3.1, 2.5, 2.4 | 1.9, 1.5, 2.6 | 2.8, 2.1, 2.9 | |
+| 27 to 40 | Payout | 3.6, 3.5, 4.1 | | 3.4, 3.7, 3.3 | 3.0, 2.8, 2.8 |
+| | Claim | 2.9, 2.8, 5.3 | | 2.0, 2.7, 2.4 | 2.0, 1.8, 1.7 |
 | 95 to 155 | Payout | 4.0, 5.7, 3.2 | | 7.4, 3.8, 4.4, 3.4 | 6.5, 3.4, 2.7, 3.1, 3.1 |
 | | Claim | 6.3, 5.3, 3.7 | | 3.9, 3.9, 3.2, 2.1 | 4.3, 3.3, 2.8, 2.4, 1.9 |
 
@@ -34,7 +36,7 @@ longer holds up the caller, and a phone has slow cores beside its fast ones.
 
 **Python.** Over half of `pay_many` was the generated bindings, which called through ctypes for each field. Gathering the
 bytes in Python took the caller's CPU for 100,000 from 3.2 s to 1.0. The call took 5.7 and 6.1 s before, 4.5 and 5.1 s after, and
-4.0 s with D. It still seals 64 transactions before the first leaves.
+4.0 and 5.1 s with D. It still seals 64 transactions before the first leaves.
 
 | Other inputs, at a load of 45 to 100 | Seconds |
 |---|---|
@@ -42,6 +44,7 @@ bytes in Python took the caller's CPU for 100,000 from 3.2 s to 1.0. The call to
 | 100,000 rows with memos of about 135 bytes (C) | Payout 4.3, claim 2.0 |
 | 1,000,000 rows (B) | Payout 59 and 1.5 GB, claim 26 and 0.5 GB |
 | A payment from those two wallets afterwards (B) | 0.4, 0.8 |
+| 1,000,000 rows (D), at a load of about 30 | Payout 23, claim 12 |
 | 20,000 payments through `serve` from 8 workers, each with 10 batches in turn (C) | 4.8 |
 
 **Wrong guesses.** We expected cheaper SQL to matter. In a model of the orders table, avoiding statement journals gained
