@@ -21,7 +21,7 @@ These were chosen by arithmetic. We built no alternative to them.
 
 ## The mailbox index: our own runs against fjall
 
-The design named fjall for indexes on disk. But this index is unusually simple. Rows are never changed or deleted,
+We had planned on fjall for indexes on disk. But this index is unusually simple. Rows are never changed or deleted,
 they arrive in order of position, nearly every reader wants only the last few seconds, and all of it can be rebuilt from
 the blocks. So each block becomes a sorted run, and neighbouring runs are merged eight at a time. Each run covers
 a stretch of the chain, and a reader skips every run before its cursor.

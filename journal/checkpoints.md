@@ -27,7 +27,7 @@ those too large to load hardly change.
 Runs form a stack. A new one takes in those above it that are at most twice its size, so sizes halve along the stack,
 and a start reads less than twice the state.
 
-We did not build a state on a key-value store. The trials for the design had fjall at 452,000 inserts/s with
+We did not build a state on a key-value store. Early trials had fjall at 452,000 inserts/s with
 stalls of 1.1 s, before any tree nodes, and the log already makes each block durable.
 
 ## Making it safe

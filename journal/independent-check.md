@@ -2,7 +2,7 @@
 
 The Rust tests share their encoding, hashes and trees with the code that they test, so they cannot see
 a mistake that both make, or a page of the docs that is wrong. `tests/independent` was written by a model
-that read the design, the docs, the `.proto` files and `--help`, and no Rust source or journal.
+that read the project's goals, the docs, the `.proto` files and `--help`, and no Rust source or journal.
 [PROMISES.md](../tests/independent/PROMISES.md) lists what it checks and what it does not.
 
 ## Choices

@@ -1,6 +1,6 @@
 # Reading the servers after the rewrite
 
-Version 2 rewrote much of every server in a short time. We then read, with fresh eyes, the log, the replica, the ledger,
+Version 2 rewrote much of every server in a short time. A model that wrote none of it then read the log, the replica, the ledger,
 the archive, the gateway, the links, the dispatcher, the prover and the kernel, looking for a broken promise or a way for one
 caller to hurt the rest. Wallets, the scaler and the tools in `lab/` were not read.
 

@@ -7,7 +7,7 @@ them, so each replica has 250 ms to look up and write 200,000 random keys, in tr
 Beside that, readers want proofs at a sealed height and a checkpoint wants one state for many seconds. Neither
 may delay a block.
 
-The libraries were out before we began. Trials for the design put nomt at 95,000 updates/s and qmdb at 353,000,
+The libraries were out before we began. Early trials put nomt at 95,000 updates/s and qmdb at 353,000,
 with their disk writes, and jmt at 18,000 in memory. We need 800,000.
 
 ## The design

@@ -1,4 +1,4 @@
-//! A made-up week at the design's size, with a lunch hour and an evening peak, and no two days alike.
+//! A made-up week at Tallyway's size, with a lunch hour and an evening peak, and no two days alike.
 
 use rand::RngExt;
 use tally_bench::draws::{Purpose, stream};
