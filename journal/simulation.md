@@ -7,7 +7,8 @@ money: a reply that arrives after a wallet has been restored, a replica that ans
 drawn from a seed. Raft is a model there (one log, and a tail that a new leader may cut), because
 `tally-consensus` simulates the real one by itself ([rejoin-gate.md](rejoin-gate.md)). The price is that
 no simulation covers the two together, nor the async shells: only the end-to-end tests and `tally bench`
-do. [deliberate-breaks.md](deliberate-breaks.md) shows what that leaves unseen.
+do. [deliberate-breaks.md](deliberate-breaks.md) shows what that leaves unseen. The rest of this page is
+about version 1's simulation; [simulating-the-machines.md](simulating-the-machines.md) has version 2's.
 
 ## The deadline, and a change that weakened it
 
