@@ -100,7 +100,7 @@ impl Engine {
         tasks.into_iter().zip(opened).map(answer).collect()
     }
 
-    pub(crate) fn answer(&self, task: Task) -> Answer {
+    pub fn answer(&self, task: Task) -> Answer {
         self.answer_all(vec![task]).remove(0)
     }
 
