@@ -117,6 +117,7 @@ impl Streams {
                     block.into(),
                     room.clone().acquire_owned().await?,
                 ));
+                threads::end_nap();
             }
             Ok(())
         });

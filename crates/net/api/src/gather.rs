@@ -4,6 +4,7 @@
 //! session still writes at once.
 
 use std::{
+    cell::Cell,
     pin::Pin,
     task::{Context, Poll, ready},
     time::Duration,
@@ -17,6 +18,15 @@ use crate::frames::FULL_MESSAGE_BYTES;
 const PAUSE: Duration = Duration::from_millis(1);
 /// This many writes in quick succession make a session busy.
 const BUSY_WRITES: u32 = 4;
+
+thread_local! {
+    static WORKS_IN_TURNS: Cell<bool> = const { Cell::new(false) };
+}
+
+/// For a thread whose own naps gather the writes. A pause there would last a whole further turn.
+pub fn never_pause_on_this_thread() {
+    WORKS_IN_TURNS.set(true);
+}
 
 #[derive(Default)]
 pub struct Gatherer {
@@ -47,7 +57,7 @@ impl Gatherer {
         } else {
             0
         };
-        if self.quick_writes >= BUSY_WRITES && bytes < FULL_MESSAGE_BYTES {
+        if self.quick_writes >= BUSY_WRITES && bytes < FULL_MESSAGE_BYTES && !WORKS_IN_TURNS.get() {
             self.pause = Some(Box::pin(sleep_until(now + PAUSE)));
             // If the last pause gathered nothing, the next must be earned anew.
             self.quick_writes = if items > 1 { BUSY_WRITES } else { 0 };

@@ -30,6 +30,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::load::{Load, SAMPLE};
 
 static THREADS: OnceLock<Threads> = OnceLock::new();
+static HOME_THREAD: OnceLock<thread::Thread> = OnceLock::new();
 
 struct Threads {
     home: Handle,
@@ -47,7 +48,7 @@ pub fn start(turn: Duration) -> io::Result<()> {
         .enable_all()
         .on_thread_park(|| {
             let nap = THREADS.wait().load.lock().end_turn(Instant::now());
-            thread::sleep(nap);
+            thread::park_timeout(nap);
         })
         .on_thread_unpark(|| THREADS.wait().load.lock().begin_turn(Instant::now()))
         .build()?;
@@ -61,7 +62,13 @@ pub fn start(turn: Duration) -> io::Result<()> {
     (THREADS.set(threads)).map_err(|_| io::Error::other("the home thread has been started"))?;
     runtime.spawn(THREADS.wait().watch());
     let thread = thread::Builder::new().name("home".to_owned());
-    thread.spawn(move || runtime.block_on(pending::<()>()))?;
+    let spawned = thread.spawn(move || {
+        if !turn.is_zero() {
+            tally_api::gather::never_pause_on_this_thread();
+        }
+        runtime.block_on(pending::<()>());
+    })?;
+    _ = HOME_THREAD.set(spawned.thread().clone());
     Ok(())
 }
 
@@ -73,6 +80,11 @@ pub fn home() -> Handle {
 /// The runtime of the other threads.
 pub fn others() -> Handle {
     (THREADS.get()).map_or_else(Handle::current, |threads| threads.others.clone())
+}
+
+/// Ends the home thread's nap, after a message that many are waiting for.
+pub fn end_nap() {
+    HOME_THREAD.get().inspect(|thread| thread.unpark());
 }
 
 /// The home thread does not keep up alone.
