@@ -10,7 +10,7 @@ quiet machine, and 267 on another after the changes in [gateway-costs.md](gatewa
 
 Each transaction brings 1.75 reads of the tip, 1.75 of an account and 0.4 of a mailbox. These are estimates, in µs.
 
-| Role | Must do | Floor | Now |
+| Role | Must do | Floor | With 4 ms turns |
 |---|---|---|---|
 | Gateway | Verify a signature by one of a thousand keys (14), take and answer five calls (5), and move about 11 KB through TLS and the kernel (6) | 25 | 61 |
 | Three replicas | Store and apply it three times (8), sync (4), and answer the reads once (7) | 19 | 70 |
@@ -50,6 +50,22 @@ One thread cannot carry a flood, and Tokio cannot change its number of threads. 
 
 The nap grows with the load, and is none below 2.5% of a core. Handshakes and datagrams never run at home, so a rush of cold phones does not hold up the turns.
 
+## How long a turn is
+
+On a quiet but slower machine (Zen 3, 40 s with a payroll, one run each), those turns took the servers from 267 to 190 µs, and the waits
+from 355 and 514 ms to 369 and 528. The targets are 370 and 530, and the waits matter more. So the shipped turns are shorter. A block
+now ends a gateway's nap, and sessions on a thread that takes turns no longer pause by themselves, which would cost a whole further turn.
+
+| Alternating, in an hour when our machine was a fifth slower | Servers, µs | p50; p99, ms |
+|---|---|---|
+| Turns of 4 and 3 ms | 199 | 361; 520 |
+| **Turns of 2.5 and 2 ms**, with those two changes | 215, 218 | 358; 519 and 356; 516 |
+
+We had hoped for 8 ms back, and got about 4. Still shorter turns would take the CPU to its own limit of 233 µs.
+
+With 4,000 payments and 100,000 reads a second, the longer turns took the gateways from 3.5 cores to 1.2. With 160,000 reads the sessions
+moved to the other threads, and the p99 stayed at 514 ms.
+
 ## Smaller changes
 
 | Change | Before | After |
@@ -74,3 +90,14 @@ The nap grows with the load, and is none below 2.5% of a core. Handshakes and da
 | Replicas' trees | 300 | One thread in place of four would save about a quarter, and delay each block by about 6 ms |
 | Gateways' verifying | 270 | Remembering provers' keys decompressed would save an eighth. `ed25519-zebra`'s batches cannot take them |
 | Replicas' reads | 330 | Two `pread` calls for each note |
+
+## Two targets that were missed
+
+Both are single runs on the quiet Zen 3 machine with 32 cores, with the longer turns and before the machine's fetches.
+
+- **The ledger alone** made 274,000 a second, and 298,000 in a longer run before the home thread. We have not shown whether that is a loss or noise.
+  A gateway's home thread was 88% busy and 23 cores were in use. A transaction took 29 µs in the gateways, 42 in the replicas and 14 in the generator, so even
+  with more gateways those cores would end near 380,000. A third of a gateway's time is signatures. Splitting the machine by account was not built, since each part
+  would still have to read every block, and a second gateway does the same.
+- **Three times the peak** collapsed to 24,000 a second. The generator and the provers took 21 cores, and no home thread passed 62%. Once jobs wait, the gateway asks for a check of
+  each, which doubles the work of a timer prover, though not of a real one. An earlier build carried 38,500 a second at a p99 of 537 ms.
