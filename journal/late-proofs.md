@@ -34,4 +34,21 @@ The pool always gets half of a job's time. Otherwise a figure from an outage cou
 | Serve the newest job first in an overload | Whoever waited longest would starve, and a quoted wait would mean nothing |
 | Keep back a fixed part of every job's time | A payment with 2 minutes of patience would lose 30 s or more of it on a calm ledger |
 
+## A guess that did not hold
+
+We also suspected that starved provers pass their leases, so that every job is proved twice. With a temporary edit we delayed their
+answers in the same overload, on 16 slots and 120 taps a second. Waste stayed under a fifth:
+
+| Added to a prover's answers | Proofs | Commits | The slots could have made |
+|---|---|---|---|
+| Nothing | 795 | 787 | 800 |
+| 500 ms | 224 | 208 | 229 |
+| 0 to 1.5 s | 167 | 155 | 168 |
+| 600 ms, from just before the count | 192 | 157 | 200 |
+| 0.5 to 2 s, on a fifth of them | 256 | 214 | 356 |
+| 1 to 3 s, on a twentieth | 222 | 203 | 533 |
+
+The last two rows show another cost, which we left: one job past its lease idles all of its prover's slots until that job is
+answered, even if the prover answers others meanwhile. We do not know that real provers are late on single jobs.
+
 The real run that showed the fault has not been repeated with this change.
