@@ -20,7 +20,7 @@ took 3 to 21% of the servers' time. Each row below is one run with 3 replicas, a
 
 The long run had no change of leader and no slow spell: its worst window was 1.17 times its p99. So the old spells are gone, but we never
 found their cause, and cannot say which change ended them. Gateways left a dispatcher 12 times in that run. They were always the two whose
-hosts took the most time, 12 and 14% against 5%, so the rule was probably right to fire.
+hosts took the most time, 11 and 13% against 5%, so the rule was probably right to fire.
 
 **The target of 600 ms was missed by the valid run.** Zones add about 70 ms to the median. Nothing prefers a near dispatcher or prover, so
 two jobs in three cross a zone on each of those two hops, before the commit, the attestation and the feed cross again. We did not split
