@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use tally_cluster::{Layout, NetworkSpec, Operator};
 use tally_node::{ClientFile, Peer, ProverConfig, Role};
 use tally_page::views::parse_account;
-use tally_protocol::{Grant, Parameters};
+use tally_protocol::{AccountId, Grant, Parameters};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -170,6 +170,13 @@ async fn revoke(operator: &mut Operator, name_or_key: &str, issued_elsewhere: bo
         line.is_some() || issued_elsewhere,
         "no credential in `tally credential list` has that key, so nothing was revoked. An account's id is not a key: its device keys are in that list"
     );
+    if line.is_none() {
+        let (_, account) = operator.reader()?.account(AccountId(key.0)).await?;
+        ensure!(
+            account.is_none() && key.is_sound(),
+            "that is an account's id or no key at all, so nothing was revoked"
+        );
+    }
     let height = operator.revoke(key).await?;
     let name = line.map_or("a key that is not in the register".to_owned(), |line| {
         line.name

@@ -9,7 +9,7 @@ use tally_kernel::Address;
 use tally_node::files;
 use tally_protocol::HeaderChecker;
 use tally_wallet::{
-    Book, Delivery, Fate, Key, PaymentProof, PaymentRequest, Reclaimable, Standing, look_up,
+    Book, Delivery, Key, PaymentProof, PaymentRequest, Reclaimable, Standing, look_up,
 };
 
 use super::{format_time, print, print_json};
@@ -38,14 +38,7 @@ pub enum Command {
 
 /// `tally wallet receipt`.
 pub fn show(wallet: &Path, key: &Key) -> Result<()> {
-    let book = Book::open(wallet)?;
-    if let Some(Fate::Committed(commit)) = book.order(key)?.map(|order| order.fate)
-        && let Some(note) = &commit.note
-        && book.was_taken_back(note)?
-    {
-        eprintln!("This payment was taken back since, so its recipient does not have it.");
-    }
-    print(book.payment_proof(key)?.to_json())
+    print(Book::open(wallet)?.payment_proof(key)?.to_json())
 }
 
 pub fn read_proof(file: &Path) -> Result<PaymentProof> {

@@ -240,6 +240,9 @@ async fn what_is_no_credential_is_not_said_to_be_revoked() {
     revoke(&account, &[])
         .await
         .fails_with("nothing was revoked");
+    revoke(&account, &["--issued-elsewhere"])
+        .await
+        .fails_with("nothing was revoked");
     let parameters = network.genesis().parameters();
     for key in [
         parameters.replicas[1],

@@ -33,11 +33,22 @@ pub fn new_phrase(rng: &mut impl CryptoRng) -> Zeroizing<String> {
 
 /// The root of all generations' keys. A device never stores it, so a thief cannot follow a rotation.
 #[derive(Clone, Zeroize, ZeroizeOnDrop)]
-pub struct Seed(Secret);
+pub struct Seed {
+    secret: Secret,
+    is_from_short_phrase: bool,
+}
 
 impl Seed {
     pub fn from_bytes(bytes: [u8; 32]) -> Self {
-        Self(bytes)
+        Self {
+            secret: bytes,
+            is_from_short_phrase: false,
+        }
+    }
+
+    /// Its phrase had under 24 words, so it may have been only part of a longer one.
+    pub fn is_from_short_phrase(&self) -> bool {
+        self.is_from_short_phrase
     }
 
     /// The first half of the phrase's BIP-39 seed. Case, spacing and numbering do not matter.
@@ -50,7 +61,10 @@ impl Seed {
             _ => PhraseError::Mistyped,
         })?;
         let seed = Zeroizing::new(words.to_seed(""));
-        Ok(Self(*seed.first_chunk().expect("a seed is 64 bytes")))
+        Ok(Self {
+            secret: *seed.first_chunk().expect("a seed is 64 bytes"),
+            is_from_short_phrase: words.word_count() < 24,
+        })
     }
 
     /// What genesis names for the issuer or a funded account. It is the same on every network.
@@ -59,7 +73,7 @@ impl Seed {
     }
 
     fn generation(&self, generation: Generation) -> Secret {
-        derive(&self.0, "generation", &[generation])
+        derive(&self.secret, "generation", &[generation])
     }
 }
 

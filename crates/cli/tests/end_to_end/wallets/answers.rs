@@ -55,6 +55,7 @@ async fn money_that_can_be_taken_back_is_marked_and_is_not_paid_once_it_has_been
     for device in [&phone, &tablet] {
         let (code, answer) = device.refusal(&loan).await;
         assert_eq!((code, answer["status"].as_str()), (4, Some("reclaimed")));
+        assert!(!device.run(&["receipt", "loan"]).await.0.status.success());
     }
     let late = shop.run(&["claim", "--receipt", &receipt]).await;
     late.fails_with("the payer has taken that payment back");

@@ -14,7 +14,7 @@ use crate::harness::{PATIENCE, Ran, TALLY, text};
 
 #[tokio::test]
 async fn a_phrase_is_read_whole_from_two_lines_and_no_wallet_outlives_an_unseen_one() {
-    let (town, _) = Town::start().await;
+    let (town, issuer) = Town::start().await;
     let wallet = |command: &str, file: &str| {
         let mut wallet = Command::new(TALLY);
         wallet.args(["wallet", command, "--network", text(town.network.dir())]);
@@ -27,6 +27,14 @@ async fn a_phrase_is_read_whole_from_two_lines_and_no_wallet_outlives_an_unseen_
     let new = wallet("new", "unseen").stdout(full_disk).spawn().unwrap();
     Ran(new.wait_with_output().await.unwrap()).fails_with("no wallet was made");
     assert!(!town.path("unseen").exists());
+
+    let half = town.device("half", &issuer);
+    let restore = ["restore", "--network", text(town.network.dir())];
+    let valid_half = format!("{}about", "abandon ".repeat(11));
+    half.typing(&valid_half, &restore)
+        .await
+        .fails_with("probably missing");
+    assert!(!town.path("half").exists());
 
     let ann = town.person("ann").await;
     let words: Vec<_> = ann.phrase.split(' ').collect();

@@ -88,6 +88,11 @@ impl OpenWallet {
         let synced = wallet.sync_with(Some(seed.clone())).await;
         wallet.close().await;
         synced?;
+        // One time in 16, the first half of a phrase is a phrase too, of an empty account.
+        if seed.is_from_short_phrase() && Book::open(&file.path())?.is_unused()? {
+            let why = "the phrase has fewer than 24 words and its account has never been used: some words are probably missing";
+            return Err(Error::Setup(why.to_owned()));
+        }
         file.publish()?;
         Self::open(path, options).await
     }

@@ -137,6 +137,9 @@ impl Book {
         let stored = self.bodies(sql, [commit.nonce])?.pop();
         let StoredTransaction { intent, receipt } = stored.ok_or(Error::Damaged)?;
         let note = commit.note.ok_or_else(missing)?;
+        if self.was_taken_back(&note)? {
+            return Err(Error::TakenBack(key.clone()));
+        }
         Ok(PaymentProof::new(intent, &receipt, &note))
     }
 
