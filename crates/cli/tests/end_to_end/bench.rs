@@ -279,12 +279,12 @@ async fn cold_phones_pay_for_their_round_trips_and_listeners_are_told_of_every_n
         told += u32::from(listens);
     }
     assert!(cold > 10 && told > 10);
-    // Without datagrams, TCP and TLS take a round trip each before the payment's own.
+    // Without datagrams, TCP takes a round trip before the payment can ride in the TLS hello.
     bench
         .measure(&["--set", "rtt_ms=[300,300]", "--block-udp"])
         .await;
     bench.assert_clean_and_all_paid();
-    assert!(bench.json("summary.json")["cold"]["p50_ms"].as_f64() >= Some(3.0 * 300.0 + 200.0));
+    assert!(bench.json("summary.json")["cold"]["p50_ms"].as_f64() >= Some(2.0 * 300.0 + 200.0));
 }
 
 #[tokio::test]
