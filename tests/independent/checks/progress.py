@@ -13,6 +13,7 @@ from protocol.transactions import intent_id
 from record import LEFT_ALONE, PULSE, Attempt
 
 PROMPT_SECONDS = 5
+ENOUGH_JOBS = 10
 
 
 def check_payments_go_on(
@@ -50,19 +51,31 @@ def check_jobs_go_on(
     faults: Faults,
     findings: Findings,
 ) -> None:
-    """After `accepted`, the client waits longer than this allows before it sends the job again."""
+    """The client waits longer than this allows before it sends such a job again."""
     unheard = {attempt.intent for attempt in attempts if attempt.scenario == LEFT_ALONE}
-    checked = 0
+    accepted_at = {
+        each.intent: each.exchange.ended
+        for each in reversed(exchanges)
+        if each.reply.outcome.HasField("accepted")
+    }
+    checked = lost = 0
     for each in exchanges:
-        if each.intent in unheard and each.asked == "get_outcome":
-            unheard.remove(each.intent)
-            due = each.exchange.ended + PROMPT_SECONDS
-            if each.reply.outcome.HasField("accepted") and faults.calm(each.exchange.sent, due):
-                checked += 1
-                done = chain.committed.get(intent_id(genesis.network, each.intent))
-                if not done or seen[done.height] > due:
+        if each.intent not in unheard:
+            continue
+        unheard.remove(each.intent)
+        due = each.exchange.ended + PROMPT_SECONDS
+        left = each.asked == "prove" and not each.answered
+        if left and faults.calm(each.exchange.sent, due):
+            checked += 1
+            done = chain.committed.get(intent_id(genesis.network, each.intent))
+            if not done or seen[done.height] > due:
+                lost += 1
+                if accepted_at.get(each.intent, math.inf) < due:
                     findings.add(Check.JOB_GOES_ON, str(each))
-    findings.figures["jobs_left_alone"] = checked
+    # Without `accepted`, one job may have been refused or never have arrived. Most cannot have.
+    if checked >= ENOUGH_JOBS and 2 * lost > checked:
+        findings.add(Check.JOB_GOES_ON, f"{lost} of {checked} jobs ended with their calls")
+    findings.figures["jobs_left_alone"] = {"checked": checked, "not_committed": lost}
 
 
 def check_subscriptions(

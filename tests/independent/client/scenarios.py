@@ -142,13 +142,11 @@ async def walk_away(home: Household, payer: Wallet, payee: Wallet) -> None:
     """It hangs up, and then only asks what has become of the job."""
     transaction = home.save(await home.build(payment(home, payer, payee, LEFT_ALONE)))
     gateway = home.rng.choice(home.caller.network.gateways)
-    await home.caller.ask(pool_job(transaction), gateway, seconds=0.05)
-    reply = await home.caller.ask(status_poll(transaction), gateway)
-    if reply.outcome.HasField("accepted"):
-        until = time.monotonic() + LEFT_ALONE_SECONDS
-        while not is_final(reply) and time.monotonic() < until:
-            await asyncio.sleep(0.3)
-            reply = await home.caller.ask(status_poll(transaction), seconds=1)
+    reply = await home.caller.ask(pool_job(transaction), gateway, seconds=0.05)
+    until = time.monotonic() + (0 if reply.HasField("refusal") else LEFT_ALONE_SECONDS)
+    while not is_final(reply) and time.monotonic() < until:
+        reply = await home.caller.ask(status_poll(transaction), gateway, seconds=1)
+        await asyncio.sleep(0.1)
     await home.settle(transaction, reply)
 
 

@@ -141,11 +141,26 @@ def a_strangers_job_is_accepted(run: Run) -> None:
 
 @flagged_as(Check.JOB_GOES_ON)
 def an_accepted_job_is_dropped(run: Run) -> None:
-    left = run.built(LEFT_ALONE)
-    with run.answer(lambda each: each.asked == "get_outcome" and each.intent in left) as each:
-        each.reply.outcome.accepted.SetInParent()
-        each.reply.outcome.height = 0
-        each.exchange.ended = each.exchange.sent = run.record.exchanges[0].sent - 6
+    early = run.record.exchanges[0].sent - 6
+    left = run.built(LEFT_ALONE) & {
+        each.call.get_outcome.intent for each in map(Decoded.of, run.record.exchanges)
+    }
+    with run.answer(lambda each: each.asked == "prove" and each.intent in left) as job:
+        job.reply.Clear()
+        job.exchange.ended = job.exchange.sent = early
+    with run.answer(lambda each: each.intent == job.intent and each.asked == "get_outcome") as each:
+        each.reply.outcome.CopyFrom(api.OutcomeResponse(accepted=api.Accepted()))
+        each.exchange.ended = each.exchange.sent = early
+
+
+@flagged_as(Check.JOB_GOES_ON)
+def jobs_end_with_their_calls(run: Run) -> None:
+    for attempt in run.record.attempts:
+        attempt.scenario = LEFT_ALONE
+    early = run.record.exchanges[0].sent - 6
+    for each in map(Decoded.of, run.record.exchanges):
+        if each.asked == "prove":
+            each.exchange.reply, each.exchange.sent, each.exchange.ended = b"", early, early
 
 
 @flagged_as(Check.SUBSCRIPTION)
