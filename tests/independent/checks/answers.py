@@ -92,13 +92,15 @@ class Answers:
             self.findings.add(Check.HONEST_NOT_REFUSED, said)
 
     def check_stale(self, each: Decoded) -> None:
-        """The header that comes with the refusal shows that no later block takes the reference."""
+        """A gateway that is behind its caller sends no header, so the caller's height counts."""
         try:
             require(each.asked == "submit", "the caller chose no reference")
-            tip = self.in_chain(each, committed_header(self.genesis, each.reply.refusal.tip))
+            reached = each.call.submit.min_height
+            if signed := each.reply.refusal.tip:
+                reached = self.in_chain(each, committed_header(self.genesis, signed)).height
             height, block = REFERENCE.unpack(each.call.submit.reference)
             known = self.chain.hashes[height : height + 1] == [block]
-            require(not known or tip.height >= height + MAX_LIFETIME, f"{height} at {tip.height}")
+            require(not known or reached >= height + MAX_LIFETIME, f"{height} at {reached}")
         except Invalid as error:
             self.findings.add(Check.STALE_IS_TRUE, f"{each}: {error}")
 
