@@ -56,7 +56,7 @@ thread for over a second, and every other phone on it waited. The pool was idle 
 | 8,000 claims over 1 s, threads sized for the rush, and claims yielding to other work | 12 ms | 360 and 525 ms | 547 ms |
 
 The three changes were made together, so we do not know each one's share. The workload was softened because no
-generator can be on time otherwise: 100,000 claims in one moment are about 14 core-seconds. The product held up: payments
+generator can be on time otherwise: 100,000 claims in one moment are about 14 core-seconds. At that size the product held up: payments
 went ahead of the claims, whose lag reached 6 s with every slot busy. A merchant's claims wait in that same line.
 
 ## Finding the ledger's limit
@@ -86,6 +86,24 @@ the timer provers. None of this is the product's servers.
 
 So half of the one and two thirds of the other is arithmetic that a real phone and a real prover do too. Wallets are now
 made during the set-up, as a real one has its keys stored. That removes one of three multiplications on the signing curve,
-about 4% by the profile, which is below what we could time. Two larger savings were left. Sharing a note's secret between its
-payer and payee would stop the generator from running the real wallet. Checking owners' signatures in batches might save a
-fifth of the provers' time, but the kernel would have to accept a signature that it had not checked itself.
+about 4% by the profile, which is below what we could time. Sharing a note's secret between its payer and payee would save more, but the generator would
+no longer run the real wallet.
+
+Two more things were tried on a quiet Zen 3, one run each:
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| A shard sleeps on the clock and not on its sockets, so replies do not wake it | 268 µs | 269 µs | No. We had guessed 10%, but a busy shard rarely sleeps |
+| A timer prover's thread gathers jobs for 10 ms, and the kernel checks their signatures together | 188 µs | 148 µs | Yes. The servers' threads changed between those runs too |
+
+That was not enough. `triple-peak.toml` takes 242 µs in the generator, 132 in the provers and 129 in the servers, which is 27 of 32 hardware
+threads, and the generator was late in 7 of its 35 seconds. Preparing each witness's key agreement with the pool during the set-up should
+save about 45 µs, and needs a way to hand a wallet such a key.
+
+## Payrolls at full size
+
+The run at a tenth of the size hid something. At full size bystanders are slowed for 2 s, to a median of 1.3 s, while the generator is at most 166 ms late.
+The provers' CPU showed that nearly every claim is checked within two seconds: a gateway asks for a check of any job that has waited a
+second, before it says "accepted", and that bypasses the dispatcher's pacing. The checks filled the threads that end the timers, and the pool made 6,635
+proofs in a second. We moved them to other threads. The proofs doubled to 13,595, and **the waits did not improve**, so that was not the cause, or not the only one.
+The gateways' and dispatchers' single threads, with 80,000 reads and claims arriving in a second, are the next suspects. We have not measured them.
