@@ -90,3 +90,14 @@ drew over three times its bytes. `protocol.md`, `links.md` and the vectors were 
 - **Slow or full disks on roles other than replicas**, which keep no data. Damaged blocks were tried only in the short run on one machine.
 - **Bad links on the phones' side.** The clients' own machines had no faults, and met loss only at a lossy gateway.
 - **History in an object store, or a restore that loses blocks.** No replica had a store. Changes of replicas and keys, and frozen accounts, are not built.
+
+## A review of the checker's own changes
+
+A second reader went through the changes that were made to the checker after the first round, and found three that are looser than they
+should be. None is mended yet, so the final runs' zero must be read with them.
+
+| Change | What it lets pass | The mend |
+|---|---|---|
+| A stale reference may be refused with no header | A gateway that never sends one | Flag it if that gateway had already answered at or above the call's `min_height` |
+| Gateways of release 0.1.0 were marked as such from the upgrade's first step | A real fault: a new replica does not hold their long polls. The mark also turns off three checks, so "old wallets keep paying" was not checked in that run | Hold those polls, or excuse only their early empty answers |
+| `JOB_GOES_ON` starts from calls that got no answer | A job whose `Prove` was itself answered `accepted` | Include those |
