@@ -65,7 +65,7 @@ enum Kind {
 
 #[derive(clap::Args)]
 struct NewNode {
-    /// Where the node will run.
+    /// Where the node will run, as HOST or HOST@ZONE.
     #[arg(long)]
     host: String,
     /// It takes the lowest ports from this one that the network does not use on that host.

@@ -14,7 +14,8 @@ pub struct Args {
     /// Where to write the network's folders.
     #[arg(long)]
     dir: PathBuf,
-    /// The host of each replica: 3 or 5. A host may be named more than once, in any list.
+    /// The host of each replica: 3 or 5. A host may be named more than once, in any list. Write
+    /// HOST@ZONE, in every list, if the machines are in several zones.
     #[arg(long, value_name = "HOSTS", value_delimiter = ',', required = true)]
     replicas: Vec<String>,
     /// The host of each gateway.

@@ -1,6 +1,6 @@
 //! `node.toml`: what a node is, where it listens and whom it dials.
 
-use std::net::SocketAddr;
+use std::{collections::BTreeMap, net::SocketAddr};
 
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +12,9 @@ pub struct NodeConfig {
     pub version: u32,
     pub role: Role,
     pub index: u32,
+    /// Nodes in one zone are near each other, and may fail together. Empty if the network has none.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub zone: String,
     /// The gRPC port of a replica, gateway or dispatcher.
     pub listen: Option<SocketAddr>,
     /// Serves `/metrics` and `/status`: over plain HTTP on loopback, else over mutual TLS.
@@ -23,6 +26,9 @@ pub struct NodeConfig {
     pub dispatchers: Vec<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub gateways: Vec<String>,
+    /// The zone of each address above that has one.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub zones: BTreeMap<String, String>,
     pub prover: Option<ProverConfig>,
     /// Settings that only this role understands: see [`NodeFolder::settings`](crate::NodeFolder).
     #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
@@ -37,11 +43,13 @@ impl NodeConfig {
             version: Self::VERSION,
             role: peer.role,
             index: peer.index,
+            zone: String::new(),
             listen: None,
             metrics: None,
             replicas: Vec::new(),
             dispatchers: Vec::new(),
             gateways: Vec::new(),
+            zones: BTreeMap::new(),
             prover: None,
             settings: toml::Table::new(),
         }
@@ -49,6 +57,11 @@ impl NodeConfig {
 
     pub fn peer(&self) -> Peer {
         Peer::new(self.role, self.index)
+    }
+
+    /// The zone of the node that this one dials at `address`. Empty if it has none.
+    pub fn zone_of(&self, address: &str) -> &str {
+        self.zones.get(address).map_or("", String::as_str)
     }
 }
 

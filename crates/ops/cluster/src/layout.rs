@@ -9,6 +9,9 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tally_node::{Peer, Role};
 
+/// Phones are told every gateway's zone.
+const MAX_ZONE_BYTES: usize = 32;
+
 /// How many nodes of each role a network has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shape {
@@ -52,20 +55,25 @@ pub struct Place {
     pub node: Peer,
     /// The name or IP address at which others reach the node.
     pub host: String,
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub zone: String,
     /// The gRPC port, for the roles that have one.
     pub port: Option<u16>,
     pub metrics_port: u16,
 }
 
 impl Place {
-    /// Takes one port from `next_port` for metrics, after one for gRPC if the role serves it.
+    /// `host` may end in `@ZONE`. Takes one port from `next_port` for metrics, after one for gRPC
+    /// if the role serves it.
     pub fn new(node: Peer, host: &str, mut next_port: impl FnMut() -> Result<u16>) -> Result<Self> {
+        let (host, zone) = split_zone(host)?;
         check_host(host)?;
         let serves = matches!(node.role, Role::Replica | Role::Gateway | Role::Dispatcher);
         let port = serves.then(&mut next_port).transpose()?;
         Ok(Self {
             node,
             host: host.to_owned(),
+            zone: zone.to_owned(),
             port,
             metrics_port: next_port()?,
         })
@@ -113,9 +121,25 @@ impl Place {
     }
 }
 
-fn check_host(host: &str) -> Result<()> {
+fn is_name(text: &str) -> bool {
     let in_name = |c: char| c.is_ascii_alphanumeric() || matches!(c, '.' | '-');
-    let valid = host.parse::<IpAddr>().is_ok() || (!host.is_empty() && host.chars().all(in_name));
+    !text.is_empty() && text.chars().all(in_name)
+}
+
+/// `HOST@ZONE` as its two parts. The zone of a plain `HOST` is empty.
+fn split_zone(text: &str) -> Result<(&str, &str)> {
+    let Some((host, zone)) = text.split_once('@') else {
+        return Ok((text, ""));
+    };
+    ensure!(
+        is_name(zone) && zone.len() <= MAX_ZONE_BYTES,
+        "{zone:?} is not a zone's name: up to {MAX_ZONE_BYTES} letters, digits, dots and dashes"
+    );
+    Ok((host, zone))
+}
+
+fn check_host(host: &str) -> Result<()> {
+    let valid = host.parse::<IpAddr>().is_ok() || is_name(host);
     ensure!(valid, "{host:?} is not a host name or an IP address");
     Ok(())
 }
@@ -146,7 +170,12 @@ impl Layout {
 
     /// Adds `node` on the lowest ports from `first_port` that `host` has free.
     pub fn add(&mut self, node: Peer, host: &str, first_port: u16) -> Result<()> {
-        let neighbours = self.0.iter().filter(|place| place.host == host);
+        let (machine, zone) = split_zone(host)?;
+        let neighbours = self.0.iter().filter(|place| place.host == machine);
+        ensure!(
+            neighbours.clone().all(|place| place.zone == zone),
+            "give {machine} the same zone wherever it is named"
+        );
         let taken: HashSet<_> = neighbours
             .flat_map(|place| place.port.into_iter().chain([place.metrics_port]))
             .collect();

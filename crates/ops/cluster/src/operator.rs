@@ -1,6 +1,6 @@
 //! The operator's folder: the authority's keys, and the list of the network's nodes.
 
-use std::{fs, path::Path};
+use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use tally_client::{CheckedReader, Client};
@@ -162,13 +162,20 @@ impl Operator {
     /// Where `node` listens and whom it dials.
     pub(crate) fn node_config(&self, node: Peer, route: &mut Option<Route>) -> Result<NodeConfig> {
         let place = self.layout.place(node)?;
+        let mut zones = BTreeMap::new();
         let mut dial = |role, needed: bool| -> Result<Vec<String>> {
             let targets = self.layout.of(role).filter(|_| needed);
-            let addresses = targets.filter_map(|target| Some((target.node, target.address()?)));
+            let addresses = targets.filter_map(|target| Some((target, target.address()?)));
             addresses
-                .map(|(target, address)| match route {
-                    Some(route) if target != node => route(node, target, &address),
-                    _ => Ok(address),
+                .map(|(target, address)| {
+                    let address = match route {
+                        Some(route) if target.node != node => route(node, target.node, &address)?,
+                        _ => address,
+                    };
+                    if !target.zone.is_empty() {
+                        zones.insert(address.clone(), target.zone.clone());
+                    }
+                    Ok(address)
                 })
                 .collect()
         };
@@ -181,6 +188,9 @@ impl Operator {
                 matches!(role, Role::Replica | Role::Gateway | Role::Dispatcher),
             )?,
             dispatchers: dial(Role::Dispatcher, role != Role::Replica)?,
+            gateways: dial(Role::Gateway, role == Role::Gateway)?,
+            zone: place.zone.clone(),
+            zones,
             ..NodeConfig::new(node)
         })
     }

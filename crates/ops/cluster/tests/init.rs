@@ -136,3 +136,23 @@ fn a_route_rewrites_each_link_but_not_the_wallets_view() {
         operator.layout().addresses(Role::Gateway)
     );
 }
+
+#[test]
+fn each_node_knows_its_zone_and_those_of_the_nodes_that_it_dials() {
+    let dir = tempfile::tempdir().unwrap();
+    let hosts = ["h0@a", "h1@b", "h2"];
+    let roles = [Role::Replica, Role::Dispatcher, Role::Gateway];
+    let nodes = roles.iter().flat_map(|&role| hosts.map(|it| (role, it)));
+    init(dir.path(), Layout::on_hosts(nodes, 7400).unwrap(), spec()).unwrap();
+    let gateway = NodeFolder::open(dir.path().join("gateway-1")).unwrap();
+    let config = &gateway.config;
+    assert_eq!(config.zone, "b");
+    for addresses in [&config.replicas, &config.dispatchers, &config.gateways] {
+        let zones: Vec<_> = addresses.iter().map(|it| config.zone_of(it)).collect();
+        assert_eq!(zones, ["a", "b", ""]);
+    }
+
+    for hosts in [["h0@a", "h0@b"], ["h0@a", "h0"], ["h0@", "h1"]] {
+        assert!(Layout::on_hosts(hosts.map(|it| (Role::Replica, it)), 7400).is_err());
+    }
+}
