@@ -9,7 +9,7 @@ use tally_api::{
 use tally_client::channel::public_channel;
 use tally_node::Peer;
 use tally_protocol::{Outcome, Receipt};
-use tally_timing::STALL;
+use tally_timing::SLOWEST_ANSWER;
 use tokio::{net::UdpSocket, time::timeout};
 
 use crate::harness::{Network, eventually};
@@ -23,7 +23,10 @@ async fn replay(gateway: &str, packets: &[Vec<u8>], key: &ReplyKey) -> Box<Recei
         }
         let (mut space, mut parts) = ([0; MAX_PACKET_BYTES], Parts::default());
         loop {
-            let length = timeout(STALL, socket.recv(&mut space)).await.ok()?.unwrap();
+            let length = timeout(SLOWEST_ANSWER, socket.recv(&mut space))
+                .await
+                .ok()?
+                .unwrap();
             let packet = Packet::decode(&space[..length]).unwrap();
             if packet.kind == Kind::Reply
                 && let Some(sealed) = parts.add(&packet)

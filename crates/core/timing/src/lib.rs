@@ -15,8 +15,19 @@ pub const PHONE_ROUND_TRIP: Duration = Duration::from_millis(200);
 pub const SLOWEST_ROUND_TRIP: Duration = Duration::from_secs(3);
 /// The rate of the worst link that must still work: 64 kbit/s.
 pub const SLOWEST_BYTES_PER_SECOND: u64 = 8_000;
-/// The longest that one fault may stop payments. Finding and leaving a sick node fits inside it.
+/// The longest that one fault may stop payments. It is a target, so only the time-outs that find a
+/// fault, and the alarms that say that the target was missed, derive from it.
 pub const STALL: Duration = Duration::from_secs(2);
+/// The longest that a well but busy server takes over a small call, or to finish what it has begun.
+pub const SLOWEST_ANSWER: Duration = Duration::from_secs(2);
+/// The longest that replicas take to choose a leader, once they have missed the old one.
+pub const ELECTION: Duration = Duration::from_secs(1);
+/// The longest that a server takes to restart and serve again, an election included.
+pub const RESTART: Duration = Duration::from_secs(10);
+/// How long a passing trouble lasts. What failed is left alone this long before it is tried again.
+pub const RETRY_PAUSE: Duration = Duration::from_secs(2);
+/// How long a figure that a peer reported, or that was measured, still says how things stand.
+pub const READING_LIFE: Duration = Duration::from_secs(1);
 /// How long a carrier's network remembers an idle TCP connection.
 pub const IDLE_CONNECTION: Duration = Duration::from_secs(300);
 
@@ -85,9 +96,10 @@ mod tests {
 
     #[test]
     fn pauses_double_up_to_the_longest_and_are_spread() {
-        let range = |failures| [0, u32::MAX].map(|draw| backoff(HICCUP, STALL, failures, draw));
+        let range =
+            |failures| [0, u32::MAX].map(|draw| backoff(HICCUP, RETRY_PAUSE, failures, draw));
         assert_eq!(range(1), [HICCUP / 2, HICCUP]);
         assert_eq!(range(3), [2 * HICCUP, 4 * HICCUP]);
-        assert_eq!(range(u32::MAX), [STALL / 2, STALL]);
+        assert_eq!(range(u32::MAX), [RETRY_PAUSE / 2, RETRY_PAUSE]);
     }
 }

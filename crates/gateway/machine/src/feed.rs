@@ -6,7 +6,7 @@
 use std::time::Instant;
 
 use tally_api::pb::FollowRequest;
-use tally_timing::STALL;
+use tally_timing::RETRY_PAUSE;
 
 use crate::{
     Caller, Output, StreamId,
@@ -68,7 +68,7 @@ impl Feed {
             self.failures += 1;
             self.follow_at = if self.failures > 1 { now + TICK } else { now };
         } else if self.accounts.take_if(|it| it.stream == stream).is_some() {
-            self.load_at = now + STALL / 2;
+            self.load_at = now + RETRY_PAUSE / 2;
         }
     }
 

@@ -3,7 +3,9 @@
 
 use std::time::Duration;
 
-use tally_timing::{HICCUP, PROOF, SLOWEST_ROUND_TRIP, STALL, ZONE_ROUND_TRIP};
+use tally_timing::{
+    HICCUP, PROOF, READING_LIFE, RESTART, RETRY_PAUSE, SLOWEST_ROUND_TRIP, STALL, ZONE_ROUND_TRIP,
+};
 
 const fn part(whole: Duration, numerator: u32, denominator: u32) -> Duration {
     let product = whole.saturating_mul(numerator);
@@ -32,9 +34,9 @@ pub const ATTEMPTS: u8 = 4;
 /// A call may name a block this far past every replica's last known height.
 pub const BLOCKS_AHEAD: u64 = 8;
 /// Each job's time-outs are looked at this often.
-pub const REVIEW_PERIOD: Duration = part(STALL, 1, 4);
+pub const REVIEW_PERIOD: Duration = part(HICCUP, 5, 1);
 /// The same for a job that is far back in the pool's queue, of which there may be half a million.
-pub const QUEUED_REVIEW_PERIOD: Duration = part(STALL, 2, 1);
+pub const QUEUED_REVIEW_PERIOD: Duration = part(REVIEW_PERIOD, 8, 1);
 /// A caller is told "accepted" in place of a wait this long, before a phone tries a second gateway.
 pub const ACCEPT_AFTER: Duration = part(STALL, 1, 2);
 /// A child waits this long for a parent that is on its way, or is with another gateway.
@@ -44,7 +46,7 @@ pub const LONGEST_JOB: Duration = Duration::from_millis(tally_api::MAX_WAIT_MS a
 
 /// Accounts whose last transaction the ledger rejected, and how long they are remembered.
 pub const SUSPECTS: usize = 1 << 20;
-pub const SUSPICION: Duration = part(STALL, 300, 1);
+pub const SUSPICION: Duration = Duration::from_secs(600);
 /// An honest wallet may lose this many races with a deadline or an expiry in a row.
 pub const FREE_REJECTIONS: u32 = 2;
 
@@ -83,7 +85,7 @@ pub const SMALL_READ: usize = 2 << 10;
 pub const NOTES_GUESS: usize = 64 << 10;
 pub const PAGE_GUESS: usize = 256 << 10;
 /// A read waits this long for a replica that can answer it.
-pub const LONGEST_READ_WAIT: Duration = part(STALL, 4, 1);
+pub const LONGEST_READ_WAIT: Duration = part(RESTART, 4, 5);
 
 // Listeners.
 
@@ -94,7 +96,7 @@ pub const LISTENERS_SWEPT: usize = 32 << 10;
 pub const RECENT_BLOCKS: usize = tally_protocol::LIFETIME_BLOCKS as usize + 4;
 pub const RECENT_NOTE_BYTES: usize = 128 << 20;
 /// The feed carries notes until nobody has listened for this long.
-pub const NOTES_LINGER: Duration = part(STALL, 15, 1);
+pub const NOTES_LINGER: Duration = part(SLOWEST_ROUND_TRIP, 10, 1);
 
 // What a client gets for nothing, each as the time that it takes to earn one back.
 
@@ -107,12 +109,12 @@ pub const REFUSAL_COST: Duration = Duration::from_millis(5);
 /// In a surge every wallet of a back end is owed one of these: 5,000 a second.
 pub const POOL_FULL_COST: Duration = Duration::from_micros(200);
 /// Past the budget, a refusal is held this long.
-pub const REFUSAL_HOLD: Duration = part(STALL, 1, 4);
+pub const REFUSAL_HOLD: Duration = part(RETRY_PAUSE, 1, 4);
 pub const HELD_REFUSALS: usize = 1 << 19;
 /// A note in a page that the gateway builds: 50,000 a second. Later pages come from a replica.
 pub const NOTE_COST: Duration = Duration::from_micros(20);
 /// Every payment waits while pages are built, so a client gets at most 25,000 notes at once.
-pub const NOTE_BURST: Duration = part(STALL, 1, 4);
+pub const NOTE_BURST: Duration = part(NOTE_COST, 25_000, 1);
 
 // Health.
 
@@ -126,11 +128,11 @@ pub const REPLICA_SLACK: Duration = part(ZONE_ROUND_TRIP, 3, 1);
 pub const GATEWAY_SLACK: Duration = part(HICCUP, 1, 2);
 pub const SLOW_FOR: Duration = part(STALL, 1, 3);
 /// How long a node must be well before it is used again. A gateway's doubles with each relapse.
-pub const PROBATION: Duration = STALL;
-pub const LONGEST_PROBATION: Duration = part(STALL, 8, 1);
+pub const PROBATION: Duration = RETRY_PAUSE;
+pub const LONGEST_PROBATION: Duration = part(PROBATION, 8, 1);
 /// No block for the interval and this long is an outage, or this gateway's own trouble.
 pub const SILENCE: Duration = part(STALL, 1, 2);
 /// An outage this long may after all be a partition that left this gateway no replica.
-pub const LONG_OUTAGE: Duration = part(STALL, 10, 1);
+pub const LONG_OUTAGE: Duration = part(RESTART, 2, 1);
 /// A tip counts as the newest for this long after a replica was no further.
-pub const FRESH_FOR: Duration = part(STALL, 1, 2);
+pub const FRESH_FOR: Duration = READING_LIFE;

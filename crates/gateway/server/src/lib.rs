@@ -12,7 +12,7 @@ use anyhow::Result;
 use tally_api::pb::tally_server::SERVICE_NAME;
 use tally_gateway_machine::{Figures, Unfit, limits::TICK};
 use tally_node::{NodeFolder, NodeStatus, serve_gateway, status, threads};
-use tally_timing::STALL;
+use tally_timing::SLOWEST_ANSWER;
 use tokio::{
     sync::watch,
     task::JoinSet,
@@ -30,7 +30,7 @@ use crate::{door::Door, driver::Driver, metrics::Metrics};
 
 const SERVING: &str = "serving";
 /// A stopping gateway gives its jobs this many stalls' time. Their wallets resend the rest.
-const DRAIN_STALLS: u32 = 5;
+const DRAIN_ANSWERS: u32 = 5;
 /// The most that a stranger may send to the health and reflection services.
 const SIDE_MESSAGE_BYTES: usize = 4096;
 
@@ -87,7 +87,7 @@ async fn drain(
 ) {
     shutdown.cancelled().await;
     let is_done = |it: &Figures| it.unfit == Some(Unfit::Draining) && it.jobs + it.reads == 0;
-    _ = timeout(DRAIN_STALLS * STALL, figures.wait_for(is_done)).await;
+    _ = timeout(DRAIN_ANSWERS * SLOWEST_ANSWER, figures.wait_for(is_done)).await;
     // The last replies must leave before the server stops.
     sleep(TICK).await;
     drained.cancel();

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tally_timing::{HICCUP, SLOWEST_BYTES_PER_SECOND, STALL};
+use tally_timing::{ELECTION, HICCUP, SLOWEST_ANSWER, SLOWEST_BYTES_PER_SECOND};
 
 use crate::ReplicaIndex;
 
@@ -20,9 +20,9 @@ pub(crate) const LEASE: Duration = HEARTBEAT.saturating_mul(8);
 /// After this long without word, a leader counts as gone: every follower has had its turn.
 pub(crate) const LEADER_SILENCE: Duration = HEARTBEAT.saturating_mul(12);
 /// The deadline of a small call: a poll, a vote or a heartbeat.
-pub(crate) const CALL_TIMEOUT: Duration = STALL.checked_div(2).unwrap();
+pub(crate) const CALL_TIMEOUT: Duration = ELECTION;
 /// The deadline for a batch of entries, to which an append adds [`time_to_send`].
-pub(crate) const BATCH_TIMEOUT: Duration = STALL.saturating_mul(10);
+pub(crate) const BATCH_TIMEOUT: Duration = SLOWEST_ANSWER.saturating_mul(10);
 
 pub(crate) fn time_to_send(bytes: usize) -> Duration {
     Duration::from_secs(bytes as u64 / SLOWEST_BYTES_PER_SECOND)

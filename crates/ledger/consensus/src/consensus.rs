@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
-use tally_timing::{STALL, ZONE_ROUND_TRIP};
+use tally_timing::{ELECTION, ZONE_ROUND_TRIP};
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tonic::transport::Channel;
@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// An ordinary election would be over by then.
-const HAND_OVER_TIMEOUT: Duration = STALL.checked_div(2).unwrap();
+const HAND_OVER_TIMEOUT: Duration = ELECTION;
 /// How long to wait for a better successor than the first that answers.
 const SUCCESSOR_GRACE: Duration = ZONE_ROUND_TRIP.saturating_mul(2);
 

@@ -13,11 +13,11 @@ use tally_node::{
     NodeFolder,
     metrics::{self, Gauge},
 };
-use tally_timing::STALL;
+use tally_timing::READING_LIFE;
 
 use crate::{Settings, Store, save::Saver};
 
-const LOOK_EVERY: Duration = STALL.checked_div(2).unwrap();
+const LOOK_EVERY: Duration = READING_LIFE;
 
 /// The running replica.
 pub trait Host {

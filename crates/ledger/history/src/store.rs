@@ -15,7 +15,7 @@ use bytes::Bytes;
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use parking_lot::Mutex;
 use tally_node::{NodeFolder, files};
-use tally_timing::STALL;
+use tally_timing::SLOWEST_ANSWER;
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
 
@@ -26,7 +26,7 @@ pub const MARK: &str = "store-mark";
 /// Every file is stored in pieces of this size.
 pub const PIECE_BYTES: u64 = 8 << 20;
 /// A store that takes longer over a piece could not keep up with the peak either.
-const CALL_TIMEOUT: Duration = STALL.saturating_mul(5);
+const CALL_TIMEOUT: Duration = SLOWEST_ANSWER.saturating_mul(5);
 /// A list comes in many pages.
 const LIST_TIMEOUT: Duration = CALL_TIMEOUT.saturating_mul(12);
 /// How long a fault stays in the alarm, so that whatever watches it sees it.

@@ -7,7 +7,7 @@ use tally_api::{
     Refusal,
     pb::{Grant, Offered, replica_client::ReplicaClient},
 };
-use tally_timing::STALL;
+use tally_timing::ELECTION;
 use tokio::{sync::watch, time::timeout};
 use tonic::{Status, Streaming, transport::Channel};
 
@@ -29,7 +29,7 @@ impl Offers {
         may_relay: bool,
     ) -> Result<Grants, Status> {
         // Waiting out an election spares the gateway a search.
-        let found = timeout(STALL / 4, self.find_leader()).await;
+        let found = timeout(ELECTION / 2, self.find_leader()).await;
         match found.ok().flatten() {
             Some(Found::Here(open)) => Ok(take(open, offers)),
             Some(Found::At(leader, term)) if may_relay => self.relay(leader, term, offers).await,

@@ -8,7 +8,7 @@ use tally_archive::Archive;
 use tally_files::with_remote_reads;
 use tally_node::NodeFolder;
 use tally_protocol::{Attestation, Hash, encode};
-use tally_timing::STALL;
+use tally_timing::SLOWEST_ANSWER;
 use tokio::{
     sync::{Semaphore, mpsc},
     task::spawn_blocking,
@@ -38,7 +38,7 @@ const FETCH_BLOCKS: usize = 1024;
 const UNSENT_PARTS: usize = 4;
 /// One for each other replica.
 const MAX_FETCHES: usize = 4;
-const PROGRESS_TIMEOUT: Duration = STALL;
+const PROGRESS_TIMEOUT: Duration = SLOWEST_ANSWER;
 
 #[derive(Clone)]
 pub struct Service {

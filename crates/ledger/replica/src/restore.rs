@@ -23,7 +23,7 @@ use tally_files::{ANNOUNCED_LOSS, RESTORED_MARK};
 use tally_ledger::View;
 use tally_node::{InternalServer, NodeFolder, NodeStatus, Peer, Role, files, status};
 use tally_protocol::{FIRST_VERSION, Header, PublicKey};
-use tally_timing::STALL;
+use tally_timing::SLOWEST_ANSWER;
 use tokio::{
     net::TcpListener,
     sync::watch,
@@ -226,7 +226,7 @@ impl Restore {
 
 async fn ask(peer: &Channel) -> Option<Disk> {
     let mut client = RestoreClient::new(peer.clone());
-    match timeout(STALL, client.get_disk(GetDiskRequest {}))
+    match timeout(SLOWEST_ANSWER, client.get_disk(GetDiskRequest {}))
         .await
         .ok()?
     {

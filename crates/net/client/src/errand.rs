@@ -8,7 +8,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tally_api::{CallBody, Cause, Refusal, ReplyBody, pb::outcome_response::Outcome};
-use tally_timing::STALL;
+use tally_timing::RETRY_PAUSE;
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
@@ -152,7 +152,7 @@ impl Errand {
                 .for_each(|it| it.is_silent = true);
             let now = Instant::now();
             if now >= progress.next_round {
-                progress.next_round = now + STALL / 2;
+                progress.next_round = now + RETRY_PAUSE / 2;
                 progress.tried.fill(false);
             }
             self.go_on(servers, progress)
@@ -257,7 +257,7 @@ impl Errand {
                         since,
                         is_silent: false,
                     });
-                    progress.next_round = since + STALL / 2;
+                    progress.next_round = since + RETRY_PAUSE / 2;
                     return true;
                 }
                 // What a server said explains more than that another is down.

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::Client;
 
 /// Outlasts an election and a replica's restart.
-const RETRY_FOR: Duration = tally_timing::STALL.saturating_mul(5);
+const RETRY_FOR: Duration = tally_timing::RESTART;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {

@@ -7,20 +7,20 @@
 
 use std::time::Duration;
 
-use tally_timing::{HICCUP, STALL};
+use tally_timing::{HICCUP, RETRY_PAUSE, SLOWEST_ANSWER};
 use tokio::time::Instant;
 
-const FIRST_REST: Duration = STALL.checked_div(2).unwrap();
-const LONGEST_REST: Duration = STALL.saturating_mul(8);
+const FIRST_REST: Duration = RETRY_PAUSE.checked_div(2).unwrap();
+const LONGEST_REST: Duration = RETRY_PAUSE.saturating_mul(8);
 /// After its rest a server gets one in `2^DOUBLINGS` of its wallets, and twice as many each step.
 const DOUBLINGS: u32 = 6;
-const STEP: Duration = STALL.checked_div(2).unwrap();
+const STEP: Duration = RETRY_PAUSE.checked_div(2).unwrap();
 /// Being left again within this time of coming back is a relapse.
 const PROBATION: Duration = LONGEST_REST.saturating_mul(2);
 /// A verdict needs this many payments, or half as many on probation.
 const WINDOW_PAYMENTS: usize = 16;
 /// And this long, so that it spans whole blocks.
-const WINDOW: Duration = STALL.checked_div(8).unwrap();
+const WINDOW: Duration = Duration::from_millis(250);
 /// Bounds a window's memory. Further payments add nothing to its median.
 const MOST_PAYMENTS: usize = 4096;
 /// An overdue payment may be copied for every this many that completed, as in gRPC's retry budget.
@@ -102,7 +102,7 @@ impl Standing {
     pub fn lost(&mut self, now: Instant, server: usize) {
         let record = &mut self.servers[server];
         if record.paid_at.is_some_and(|at| now - at < WINDOW) {
-            self.add(now, server, STALL);
+            self.add(now, server, SLOWEST_ANSWER);
         } else if record.share(now) > 0 {
             record.leave(now);
         }

@@ -21,7 +21,7 @@ use tally_client::{
     wire::{HTTP2_FILLER, Socket, Wire},
 };
 use tally_protocol::PublicKey;
-use tally_timing::{IDLE_CONNECTION, SLOWEST_ROUND_TRIP, STALL};
+use tally_timing::{IDLE_CONNECTION, SLOWEST_ANSWER, SLOWEST_ROUND_TRIP};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpSocket, TcpStream},
@@ -48,9 +48,9 @@ const HANDSHAKE_TIMEOUT: Duration = SLOWEST_ROUND_TRIP.saturating_mul(4);
 /// A client that waits for notes pings within `IDLE_CONNECTION`.
 const IDLE_SILENCE: Duration = IDLE_CONNECTION.saturating_mul(2);
 /// Longer than a node waits for its server, so that the client's side decides.
-const NODE_SILENCE: Duration = STALL.saturating_mul(2);
+const NODE_SILENCE: Duration = SLOWEST_ANSWER.saturating_mul(2);
 /// Well inside a client's patience, or a long line would serve only those who are about to hang up.
-const TURN_TIMEOUT: Duration = STALL.saturating_mul(2);
+const TURN_TIMEOUT: Duration = SLOWEST_ANSWER.saturating_mul(2);
 /// Finished handshakes that the server has not picked up yet.
 const READY_QUEUE: usize = 1024;
 /// Accepting fails when file descriptors run out, and retrying at once would spin.

@@ -14,7 +14,7 @@ use tokio_rustls::TlsConnector;
 
 use crate::{NodeStatus, Peer, Tls};
 
-const TIMEOUT: Duration = tally_timing::STALL.checked_div(2).unwrap();
+const TIMEOUT: Duration = tally_timing::SLOWEST_ANSWER.checked_div(2).unwrap();
 const MAX_ANSWER_BYTES: usize = 4 << 20;
 
 #[derive(Clone)]

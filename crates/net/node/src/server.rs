@@ -9,7 +9,7 @@ use tally_api::{
 };
 use tally_client::channel::{CONNECTION_WINDOW, HTTP2, MAX_FRAME, PING_TIMEOUT, STREAM_WINDOW};
 use tally_protocol::{SealingKey, hpke::SealingSecret};
-use tally_timing::{IDLE_CONNECTION, STALL};
+use tally_timing::{IDLE_CONNECTION, SLOWEST_ANSWER, STALL};
 use tokio::{net::TcpListener, sync::mpsc};
 use tokio_stream::{StreamExt, wrappers::ReceiverStream};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -30,7 +30,7 @@ use crate::{
 };
 
 /// Long-lived streams never end by themselves, so a stopping server waits only this long.
-const STOP_GRACE: Duration = STALL.checked_div(4).unwrap();
+const STOP_GRACE: Duration = SLOWEST_ANSWER.checked_div(4).unwrap();
 const PROTOCOLS: &[&[u8]] = &[SESSION_PROTOCOL, HTTP2];
 
 const INTERNAL_PING_AFTER: Duration = STALL.checked_div(2).unwrap();

@@ -13,15 +13,15 @@ use tally_api::{
 };
 use tally_node::Role;
 use tally_protocol::{CheckedHeader, Directive, Entry, PublicKey, VERSION};
-use tally_timing::STALL;
+use tally_timing::{RESTART, SLOWEST_ANSWER};
 use tokio::time::{sleep, timeout};
 
 use crate::{NodeReport, Operator, Orderer};
 
 /// Outlasts several elections.
-const ORDER_TIMEOUT: Duration = STALL.saturating_mul(15);
+const ORDER_TIMEOUT: Duration = RESTART.saturating_mul(3);
 /// Outlasts an election and a replica's restart.
-const READ_TIMEOUT: Duration = STALL.saturating_mul(5);
+const READ_TIMEOUT: Duration = RESTART;
 /// An upgrade counts only if it names a later block than its own.
 const UPGRADE_LEAD_BLOCKS: u64 = 4;
 
@@ -120,7 +120,7 @@ impl Operator {
             })
         };
         let replicas = self.folder().replica_channels()?;
-        let answer = timeout(STALL, select_ok(replicas.into_iter().map(ask))).await;
+        let answer = timeout(SLOWEST_ANSWER, select_ok(replicas.into_iter().map(ask))).await;
         let (standing, _) = answer
             .context("no replica answered")?
             .context("no replica answered")?;

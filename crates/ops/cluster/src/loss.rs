@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tally_api::pb::{GetDiskRequest, Loss, restore_client::RestoreClient};
 use tally_node::files;
 use tally_protocol::{Directive, Entry, PublicKey};
-use tally_timing::{HICCUP, STALL};
+use tally_timing::{HICCUP, RESTART};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::transport::Channel;
 
@@ -19,7 +19,7 @@ use crate::{Operator, Orderer};
 
 const RECORD: &str = "directives.json";
 /// Outlasts the loading of a large checkpoint, the replay of the log after it, and an election.
-const START_TIMEOUT: std::time::Duration = STALL.saturating_mul(150);
+const START_TIMEOUT: std::time::Duration = RESTART.saturating_mul(30);
 
 /// What a chain must show, whichever of its blocks are lost.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -113,7 +113,7 @@ async fn each_replica<T>(
                 "replica-{index} does not answer: start every replica, with an empty disk if need be, and run this again"
             )
         };
-        timeout(STALL * 5, keep_asking).await.map_err(silent)
+        timeout(RESTART, keep_asking).await.map_err(silent)
     };
     try_join_all(replicas.iter().enumerate().map(ask)).await
 }

@@ -7,7 +7,7 @@ use tally_api::{
     Cause, Refusal,
     pb::{OrderRequest, replica_client::ReplicaClient},
 };
-use tally_timing::{HICCUP, STALL};
+use tally_timing::{HICCUP, SLOWEST_ANSWER};
 use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
 
@@ -29,7 +29,7 @@ impl Orderer {
         loop {
             for channel in &self.0 {
                 let (mut replica, entry) = (ReplicaClient::new(channel.clone()), entry.clone());
-                let answer = timeout(STALL, replica.order(OrderRequest { entry })).await;
+                let answer = timeout(SLOWEST_ANSWER, replica.order(OrderRequest { entry })).await;
                 match answer.map(|answer| answer.map_err(Refusal::from)) {
                     Ok(Ok(_)) => return Ok(()),
                     Ok(Err(refusal)) if !refusal.cause().is_temporary() => return Err(refusal),

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tally_node::{NodeFolder, Peer, Role, Tls};
-use tally_timing::STALL;
+use tally_timing::SLOWEST_ANSWER;
 use tokio::time::timeout;
 use tonic::transport::Channel;
 
@@ -19,9 +19,9 @@ pub mod pb {
     tonic::include_proto!("tally.pool.v1");
 }
 
-const FIGURES_TIMEOUT: Duration = STALL.checked_div(2).unwrap();
+const FIGURES_TIMEOUT: Duration = SLOWEST_ANSWER.checked_div(2).unwrap();
 /// Longer than a dispatcher waits for a prover that hangs.
-const DRAIN_TIMEOUT: Duration = STALL.saturating_mul(10);
+const DRAIN_TIMEOUT: Duration = SLOWEST_ANSWER.saturating_mul(10);
 
 /// One dispatcher's view of its part of the pool.
 #[derive(Clone, Debug, PartialEq)]

@@ -13,7 +13,7 @@ use anyhow::{Result, bail, ensure};
 use bytes::{Buf, BufMut, BytesMut};
 use prost::Message;
 use tally_node::{Peer, Tls};
-use tally_timing::{HICCUP, STALL, backoff};
+use tally_timing::{HICCUP, RETRY_PAUSE, SLOWEST_ANSWER, backoff};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -22,7 +22,7 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 use tokio_util::io::poll_read_buf;
 
 /// A link on which no byte has arrived for this long is dead. Slow ones are left far sooner.
-pub const SILENCE: Duration = STALL.saturating_mul(7).checked_div(4).unwrap();
+pub const SILENCE: Duration = SLOWEST_ANSWER.saturating_mul(7).checked_div(4).unwrap();
 /// Silence is counted in beats, not by the clock, so that our own stall is not blamed on a peer.
 const SILENT_BEATS: u32 = 4;
 const BEAT: Duration = SILENCE.checked_div(SILENT_BEATS).unwrap();
@@ -225,7 +225,7 @@ impl Redial {
         };
         sleep(backoff(
             HICCUP / 2,
-            STALL / 2,
+            RETRY_PAUSE / 2,
             self.failures,
             rand::random(),
         ))

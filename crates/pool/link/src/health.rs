@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tally_protocol::LIFETIME_BLOCKS;
-use tally_timing::{STALL, ZONE_ROUND_TRIP};
+use tally_timing::{READING_LIFE, RETRY_PAUSE, STALL, ZONE_ROUND_TRIP};
 
 use crate::Time;
 use crate::wire::Status;
@@ -28,10 +28,10 @@ const LAGGING_BLOCKS: u64 = LIFETIME_BLOCKS / 6;
 /// Behind the gateway by more, its proofs would too often expire, so it gets no job at all.
 const STALE_BLOCKS: u64 = LIFETIME_BLOCKS / 2;
 /// A dispatcher has its share of the provers and the jobs this long after it is taken into use.
-const WARM_UP: Duration = STALL.checked_div(2).unwrap();
+const WARM_UP: Duration = READING_LIFE;
 /// The time out of use doubles from this for a dispatcher that is soon left again.
-const SHORTEST_REST: Duration = STALL;
-const LONGEST_REST: Duration = STALL.saturating_mul(32);
+const SHORTEST_REST: Duration = RETRY_PAUSE;
+const LONGEST_REST: Duration = RETRY_PAUSE.saturating_mul(32);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Standing {

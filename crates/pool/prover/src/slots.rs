@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use tally_pool_link::Time;
 use tally_pool_link::wire::{Answer, Offer, Task, answer, from_prover::Message};
-use tally_timing::STALL;
+use tally_timing::RETRY_PAUSE;
 
 /// A dispatcher behind a clogged link may go on calling for a while, on news that is out of date.
 /// Gateways take longer than this to use one again.
-const NO_RETURN: Duration = STALL;
+const NO_RETURN: Duration = RETRY_PAUSE;
 
 /// One connection to one dispatcher.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -35,7 +35,7 @@ use crate::{
 
 /// The connections share the thread, so a shard that is behind stops this often to serve them.
 const LONGEST_TURN_MS: Ms = 3;
-const CONNECT_TIMEOUT: Duration = tally_timing::STALL.saturating_mul(5);
+const CONNECT_TIMEOUT: Duration = tally_timing::RESTART;
 
 pub(super) enum Task {
     Wake(DeviceId),

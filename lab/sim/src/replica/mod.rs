@@ -17,7 +17,7 @@ use tally_protocol::{
 };
 use tally_replica::rules::{Clocks, Freshness, LOOK_EVERY, Quorum, Slowness, Timeline};
 use tally_replica::{AppliedBlock, Feed, Tip, summarize};
-use tally_timing::{HICCUP, STALL};
+use tally_timing::{HICCUP, SLOWEST_ANSWER};
 
 pub use self::serving::{Heard, SILENCE};
 use crate::log::{LEASE, Member};
@@ -228,7 +228,7 @@ impl World {
                 world.probe_peer(index, peer, asked_at + HICCUP);
                 Ok(())
             };
-            let link = world.net.open(node, peer_node, STALL, again);
+            let link = world.net.open(node, peer_node, SLOWEST_ANSWER, again);
             world.net.send(link, node, "", move |world| {
                 let (clock_ms, other) = (world.date_ms(peer), &world.replicas[peer]);
                 let (report, signed, tip) =

@@ -6,7 +6,7 @@ use std::time::Instant;
 use foldhash::HashMap;
 use tally_api::{Cause, Refusal};
 use tally_protocol::{IntentId, Rejection};
-use tally_timing::{STALL, backoff};
+use tally_timing::{RETRY_PAUSE, backoff};
 
 use crate::{
     accounts::AccountKey,
@@ -60,7 +60,7 @@ impl Suspects {
             };
         };
         let excess = suspect.rejections.saturating_sub(FREE_REJECTIONS);
-        let pause = backoff(STALL, SUSPICION, excess, u32::MAX);
+        let pause = backoff(RETRY_PAUSE, SUSPICION, excess, u32::MAX);
         match suspect.hopeless {
             Some((id, why)) if id == intent.id() => Standing::Refuse(refusal_for(why)),
             _ if excess > 0 && now < suspect.at + pause => {

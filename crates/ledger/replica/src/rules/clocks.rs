@@ -4,10 +4,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_protocol::CLOCK_TOLERANCE_MS;
-use tally_timing::STALL;
+use tally_timing::READING_LIFE;
 
 /// An older reading may be of a clock that has been put right since.
-const READING_LASTS: Duration = STALL;
+const READING_LASTS: Duration = READING_LIFE.saturating_mul(2);
 
 #[derive(Debug)]
 pub struct Clocks {

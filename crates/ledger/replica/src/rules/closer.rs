@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_protocol::{Close, FIRST_VERSION, LIFETIME_BLOCKS, Pace};
-use tally_timing::STALL;
+use tally_timing::READING_LIFE;
 
 use super::{Timeline, timeline::binding};
 
@@ -115,7 +115,7 @@ impl Closer {
         // The trouble may be older than this leader.
         let last = self.promises.get(&self.height).copied().unwrap_or_default();
         let wanted = match quoted {
-            Some(interval) if behind_for >= STALL => interval,
+            Some(interval) if behind_for >= 2 * READING_LIFE => interval,
             Some(interval) => interval.min(last),
             None => last.max(behind_for * WAIT_PER_SILENCE / blocks),
         };

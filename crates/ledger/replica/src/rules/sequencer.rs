@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use tally_api::pb::{Grant, Offered};
 use tally_protocol::Entry;
-use tally_timing::{HICCUP, STALL};
+use tally_timing::{HICCUP, READING_LIFE};
 
 use super::{Admission, Closer, NoCredit, PoolWait, StreamId, Timeline};
 
@@ -19,7 +19,7 @@ pub const GATHER_FOR: Duration = HICCUP.checked_div(2).unwrap();
 /// So much goes at once, which keeps the last write before a close short.
 const GATHER_BYTES: usize = 512 << 10;
 /// What a gateway reported counts for this long.
-const HINT_LASTS: Duration = STALL.checked_div(2).unwrap();
+const HINT_LASTS: Duration = READING_LIFE;
 /// The leader keeps in memory what its own ledger has not applied. One that lags has long handed
 /// over by this many blocks, if anybody is better.
 const MAX_UNAPPLIED_BLOCKS: u64 = 32;

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, fmt, ops::Index, time::Duration};
 
-use tally_timing::{HICCUP, STALL, ZONE_ROUND_TRIP};
+use tally_timing::{HICCUP, READING_LIFE, RETRY_PAUSE, SLOWEST_ANSWER, STALL, ZONE_ROUND_TRIP};
 
 /// How often [`Slowness::handle_look`] expects to be called. A later call shows a pause.
 pub const LOOK_EVERY: Duration = HICCUP.checked_div(4).unwrap();
@@ -13,7 +13,7 @@ pub const LOOK_EVERY: Duration = HICCUP.checked_div(4).unwrap();
 const SLOW_AFTER: Duration = HICCUP.saturating_mul(4);
 /// A replica that has handed over is not chosen again for this long, and twice as long each time.
 /// If it is the leader's own work that makes it slow, the lead thus soon stays where it is.
-const FIRST_REST: Duration = STALL.saturating_mul(15);
+const FIRST_REST: Duration = RETRY_PAUSE.saturating_mul(15);
 const LONGEST_REST: Duration = FIRST_REST.saturating_mul(32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -194,7 +194,9 @@ impl Slowness {
 
     fn reports(&self, now: Duration) -> impl Iterator<Item = (u32, PeerReport)> {
         self.replicas.iter().filter_map(move |(index, replica)| {
-            let (_, report) = replica.report.filter(|(at, _)| now < *at + STALL)?;
+            let (_, report) = replica
+                .report
+                .filter(|(at, _)| now < *at + 2 * READING_LIFE)?;
             Some((*index, report))
         })
     }
@@ -203,7 +205,7 @@ impl Slowness {
         let peers = self.replicas.iter().filter(|(index, _)| **index != self.me);
         let known = |peer: &Replica| peer.round_trip.max(peer.asked_at.map(|at| now - at));
         let mut trips: Vec<_> = peers
-            .map(|(_, peer)| known(peer).unwrap_or(STALL))
+            .map(|(_, peer)| known(peer).unwrap_or(SLOWEST_ANSWER))
             .collect();
         trips.sort_unstable();
         trips[self.majority - 2]

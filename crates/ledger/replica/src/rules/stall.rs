@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 /// Longer than the slowest working link takes for one message, and than an ordinary restart.
-pub const STALLED_AFTER: Duration = tally_timing::STALL.saturating_mul(15);
+pub const STALLED_AFTER: Duration = tally_timing::RESTART.saturating_mul(3);
 const KEPT_LOOKS: u32 = 30;
 
 /// Watches one job of catching up.

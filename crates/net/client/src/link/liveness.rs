@@ -4,8 +4,8 @@
 use std::{mem, time::Duration};
 
 use tally_timing::{
-    HICCUP, IDLE_CONNECTION, PHONE_ROUND_TRIP, RoundTrip, SLOWEST_BYTES_PER_SECOND,
-    SLOWEST_ROUND_TRIP, STALL, ZONE_ROUND_TRIP,
+    HICCUP, IDLE_CONNECTION, PHONE_ROUND_TRIP, READING_LIFE, RETRY_PAUSE, RoundTrip,
+    SLOWEST_BYTES_PER_SECOND, SLOWEST_ROUND_TRIP, STALL, ZONE_ROUND_TRIP,
 };
 use tokio::time::Instant;
 
@@ -14,7 +14,7 @@ const BURST_BYTES: usize = 32 << 10;
 /// A link is taken to keep up at least this part of its best recent rate, either way.
 const RATE_DROP: u32 = 8;
 /// A busy link measures its round trip this often.
-const MEASURE_EVERY: Duration = STALL;
+const MEASURE_EVERY: Duration = READING_LIFE.saturating_mul(2);
 
 /// What a link assumes until it has measured better.
 #[derive(Debug, Clone, Copy)]
@@ -35,7 +35,7 @@ impl Patience {
         slowest_bytes_per_second: SLOWEST_BYTES_PER_SECOND,
         dead_after: SLOWEST_ROUND_TRIP.saturating_mul(3),
         idle_ping: IDLE_CONNECTION.checked_div(5).unwrap().saturating_mul(4),
-        longest_retry: STALL,
+        longest_retry: RETRY_PAUSE,
     };
     pub const SERVER: Self = Self {
         round_trip: ZONE_ROUND_TRIP,
@@ -43,7 +43,7 @@ impl Patience {
         slowest_bytes_per_second: 16 * SLOWEST_BYTES_PER_SECOND,
         dead_after: STALL,
         idle_ping: STALL.checked_div(2).unwrap(),
-        longest_retry: STALL.checked_div(4).unwrap(),
+        longest_retry: RETRY_PAUSE.checked_div(4).unwrap(),
     };
 
     /// Silence is counted in checks, not by the clock, so that a client that was itself frozen

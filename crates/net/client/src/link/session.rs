@@ -15,7 +15,7 @@ use tally_api::{
     frames::{FILLER, Frame, Item, Items, PING, Reader, decode_reply},
     gather::Gatherer,
 };
-use tally_timing::{PHONE_ROUND_TRIP, STALL};
+use tally_timing::{PHONE_ROUND_TRIP, SLOWEST_ANSWER};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     time::{Instant, sleep_until},
@@ -94,7 +94,7 @@ fn head_start(link: &Shared) -> Option<Vec<u8>> {
     link.memory
         .lock()
         .known_round_trip()
-        .filter(|&it| it <= STALL)?;
+        .filter(|&it| it <= SLOWEST_ANSWER)?;
     let state = link.state.lock();
     let fits = |body: &&_| Wait::of(body) == Wait::SmallPayment && datagram::may_carry(body);
     let (key, payment) = (

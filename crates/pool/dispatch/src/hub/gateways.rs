@@ -9,14 +9,14 @@ use tally_api::MAX_SEALED_WITNESS_BYTES;
 use tally_pool_link::account_digest;
 use tally_pool_link::wire::{self, from_gateway::Message, refused, to_gateway};
 use tally_protocol::{DecodeError, Intent};
-use tally_timing::{PROOF, STALL};
+use tally_timing::{PROOF, READING_LIFE, RETRY_PAUSE};
 
 use super::job::{Call, JobKey, SharedJob};
 use super::{Hub, LinkId, Output};
 use crate::machine::{Applicant, Cause, Class, Job, Refusal, Request, Time};
 
 /// A ping that is older, or was longer on its way, says nothing about what its gateway wants now.
-const PING_LIFE: Duration = STALL.checked_div(2).unwrap();
+const PING_LIFE: Duration = READING_LIFE;
 /// Two clocks may drift apart by this much from one ping to the next.
 const DRIFT_US: i64 = 1000;
 /// A small change in the figures is reported at most this often.
@@ -183,7 +183,7 @@ impl Hub {
             return self.admit(now, request);
         }
         if self.parked.bytes + request.job.bytes() > MAX_PARKED_BYTES {
-            return self.refuse(caller, &Refusal::plain(Cause::Full, STALL / 2));
+            return self.refuse(caller, &Refusal::plain(Cause::Full, RETRY_PAUSE / 2));
         }
         let anchor = prove.anchor_height.unwrap_or(0);
         self.parked.bytes += request.job.bytes();

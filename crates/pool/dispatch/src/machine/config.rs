@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use tally_timing::{PROOF, STALL};
+use tally_timing::{PROOF, RETRY_PAUSE, SLOWEST_ANSWER};
 
 /// The dispatcher's limits.
 #[derive(Clone, Debug)]
@@ -48,12 +48,12 @@ impl Default for Config {
             max_attempts: 3,
             dead_prover_notice: crate::frames::SILENCE,
             poison_memory: 150 * PROOF,
-            proof_memory: STALL,
+            proof_memory: SLOWEST_ANSWER,
             max_bytes: 2 << 30,
             max_queued_per_account: 4096,
             max_copies: 32,
             claim_every: 50,
-            min_come_back: STALL / 4,
+            min_come_back: RETRY_PAUSE / 4,
             max_come_back: Duration::from_secs(25),
             ticket_life: Duration::from_secs(300),
         }

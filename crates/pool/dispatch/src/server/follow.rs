@@ -12,7 +12,7 @@ use tally_api::{BlockPathAnswer, BlockSummary, Call};
 use tally_client::Client;
 use tally_node::{Role, Tls};
 use tally_protocol::{BlockPath, CheckedHeader, Genesis, HeaderChecker};
-use tally_timing::STALL;
+use tally_timing::SLOWEST_ANSWER;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::timeout;
 use tonic::transport::Channel;
@@ -114,7 +114,7 @@ impl Follower<'_> {
         let asked = self
             .reads
             .ask(Call::BlockPath { block }.at_least(min_height));
-        let answer = timeout(STALL, asked)
+        let answer = timeout(SLOWEST_ANSWER, asked)
             .await
             .context("no replica gave a block's path")?;
         let BlockPathAnswer { tip, path } = answer?;

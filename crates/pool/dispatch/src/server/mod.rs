@@ -17,7 +17,7 @@ use tally_node::metrics::Stage;
 use tally_node::{InternalServer, NodeFolder, Role, Tls, threads};
 use tally_pool_link::wire;
 use tally_protocol::Genesis;
-use tally_timing::STALL;
+use tally_timing::SLOWEST_ANSWER;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
@@ -137,7 +137,7 @@ impl Server {
                 }
                 sleep(TICK).await;
             };
-            _ = timeout(STALL, finishing).await;
+            _ = timeout(SLOWEST_ANSWER, finishing).await;
             handed_over.cancel();
             std::future::pending().await
         };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tally_api::{Call, Cause, MAX_WAIT_MS, Refusal};
 use tally_protocol::{CheckedHeader, NeverReason, Outcome, Receipt, decode};
-use tally_timing::{HICCUP, STALL};
+use tally_timing::{HICCUP, RETRY_PAUSE, SLOWEST_ANSWER};
 
 use super::{
     Event, Exposure,
@@ -29,7 +29,7 @@ impl Step<'_> {
         let sealed_witness = match attempt.sealed_witness.clone().map_or_else(seal, Ok) {
             Ok(sealed) => attempt.sealed_witness.insert(sealed).clone(),
             Err(error) => {
-                self.abandon(serial, STALL);
+                self.abandon(serial, RETRY_PAUSE);
                 self.tell(Event::Setback(Refusal::new(Cause::BadWitness, error)));
                 return None;
             }
@@ -157,7 +157,7 @@ impl Step<'_> {
         let wait = (2 * expected)
             .max(waited)
             .min(own_time.unwrap_or(Duration::MAX))
-            + STALL;
+            + SLOWEST_ANSWER;
         let call = Call::Outcome {
             intent: attempt.signed.intent.bytes().clone(),
             wait_ms: millis(wait).min(MAX_WAIT_MS),
@@ -215,7 +215,14 @@ impl Step<'_> {
                 let can_switch = !self.work.chain.pool_refused && self.own_proof_time().is_some();
                 self.work.chain.pool_refused = true;
                 self.check_anchor(serial);
-                self.abandon(serial, if can_switch { Duration::ZERO } else { STALL });
+                self.abandon(
+                    serial,
+                    if can_switch {
+                        Duration::ZERO
+                    } else {
+                        RETRY_PAUSE
+                    },
+                );
             }
         }
     }

@@ -7,7 +7,7 @@ use rand::{CryptoRng, RngExt};
 use tally_api::{Cause, Refusal};
 use tally_kernel::{AccountState, Draft, InputNote, KernelError, Moment, SignedIntent};
 use tally_protocol::Supply;
-use tally_timing::STALL;
+use tally_timing::RETRY_PAUSE;
 
 use super::{
     Change, Event,
@@ -58,8 +58,8 @@ impl Step<'_> {
             Ok(signed) => self.start(plan, Arc::new(signed)),
             Err(KernelError::Seal(_)) if self.doom_unusable_addresses(&plan) => {}
             Err(error) => {
-                self.work.chain.not_before = self.now + STALL;
-                self.has_reached(self.now + STALL);
+                self.work.chain.not_before = self.now + RETRY_PAUSE;
+                self.has_reached(self.now + RETRY_PAUSE);
                 self.tell(Event::Setback(Refusal::new(Cause::BadWitness, error)));
             }
         }

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use rand::{CryptoRng, RngExt};
 use tally_api::{Call, MAX_ITEMS};
-use tally_timing::{HICCUP, SLOWEST_BYTES_PER_SECOND, SLOWEST_ROUND_TRIP, STALL, backoff};
+use tally_timing::{
+    HICCUP, RETRY_PAUSE, SLOWEST_ANSWER, SLOWEST_BYTES_PER_SECOND, SLOWEST_ROUND_TRIP, backoff,
+};
 
 use super::{CallId, chain::Serial};
 use crate::Time;
@@ -15,11 +17,11 @@ const ROUND_TRIPS: u32 = 4;
 const ITEM_BYTES: usize = 2048;
 const FIRST_PAUSE: Duration = HICCUP.checked_div(2).unwrap();
 /// A subscription that cannot be made wakes the radio ever less often, down to this.
-const LONGEST_IDLE_PAUSE: Duration = STALL.saturating_mul(30);
-/// A subscription's longest pause grows by `STALL` with so many failures in a row.
+const LONGEST_IDLE_PAUSE: Duration = RETRY_PAUSE.saturating_mul(30);
+/// A subscription's longest pause grows by `RETRY_PAUSE` with so many failures in a row.
 const FAILURES_A_STEP: u32 = 16;
 /// A server's hint is not taken beyond this.
-const LONGEST_HINT: Duration = STALL.saturating_mul(60);
+const LONGEST_HINT: Duration = RETRY_PAUSE.saturating_mul(60);
 
 /// Each lane has one question out at a time, and none waits for another's.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -86,9 +88,9 @@ impl Question {
     fn longest_pause(&self) -> Duration {
         match self.lane {
             Lane::Subscription => {
-                (STALL * (1 + self.failures / FAILURES_A_STEP)).min(LONGEST_IDLE_PAUSE)
+                (RETRY_PAUSE * (1 + self.failures / FAILURES_A_STEP)).min(LONGEST_IDLE_PAUSE)
             }
-            _ => STALL,
+            _ => RETRY_PAUSE,
         }
     }
 }
@@ -148,7 +150,7 @@ impl Calls {
         let transfer = Duration::from_millis(1000 * bytes as u64 / SLOWEST_BYTES_PER_SECOND);
         let question = &mut self.0[index];
         question.ask_at =
-            now + question.wait() + transfer + ROUND_TRIPS * SLOWEST_ROUND_TRIP + STALL;
+            now + question.wait() + transfer + ROUND_TRIPS * SLOWEST_ROUND_TRIP + SLOWEST_ANSWER;
         Some(question)
     }
 

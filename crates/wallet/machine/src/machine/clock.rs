@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tally_api::{Call, Cause, Refusal};
 use tally_protocol::{CheckedHeader, SignedHeader};
-use tally_timing::STALL;
+use tally_timing::{READING_LIFE, RETRY_PAUSE};
 
 use super::{
     BlockMark,
@@ -14,7 +14,7 @@ use super::{
 use crate::Time;
 
 /// A header this recent says what the chain clock is, and not just what it should be.
-const RECENT: Duration = STALL.saturating_mul(5);
+const RECENT: Duration = READING_LIFE.saturating_mul(10);
 /// A guess that is further than this past the last header is more likely a wrong clock, and would
 /// sign a deadline as far off.
 const LONGEST_GUESS_MS: u64 = 60 * 24 * 3_600_000;
@@ -66,7 +66,9 @@ impl Step<'_> {
         let ahead = clock_ms.saturating_sub(self.core.progress.seen_clock_ms);
         let overdue = self.chain_ms(self.core.tip_at).saturating_sub(clock_ms);
         let interval = self.genesis().shortest_interval();
-        let least = Duration::from_millis(overdue).min(STALL).max(interval);
+        let least = Duration::from_millis(overdue)
+            .min(RETRY_PAUSE)
+            .max(interval);
         last_asked.saturating_add(Duration::from_millis(ahead).max(least))
     }
 

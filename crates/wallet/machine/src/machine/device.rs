@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tally_api::{Answer, BlockPathAnswer, Call, Cause, Refusal};
 use tally_protocol::{CheckedHeader, Hash, IntentId, LIFETIME_BLOCKS, Reference};
-use tally_timing::STALL;
+use tally_timing::SLOWEST_ANSWER;
 
 use super::{
     DeviceJob, Event, Output, Proving,
@@ -185,13 +185,13 @@ impl Step<'_> {
             self.work.outputs.push_back(Output::Prove(Arc::new(job)));
             return self.tell(Event::Waiting { expected: needs });
         }
-        let done_at = (now + STALL).saturating_add(needs);
+        let done_at = (now + SLOWEST_ANSWER).saturating_add(needs);
         let worth_it = [attempt.expected_at, attempt.give_up_at]
             .iter()
             .flatten()
             .all(|at| done_at < *at);
         attempt.device = if could_fit && worth_it && attempt.expected_at.is_some() {
-            Device::Wanted(now + STALL)
+            Device::Wanted(now + SLOWEST_ANSWER)
         } else {
             Device::Nothing
         };

@@ -4,7 +4,7 @@ use std::{cmp::Ordering, mem, time::Duration};
 
 use tally_api::{Call, Cause, Refusal};
 use tally_protocol::{CheckedHeader, SignedHeader};
-use tally_timing::STALL;
+use tally_timing::SLOWEST_ANSWER;
 
 use super::{
     BlockMark, CallId, Change, Core, Event, Progress,
@@ -100,7 +100,7 @@ impl Step<'_> {
     pub fn check_after_a_gap(&mut self, question: &Question, tip: &CheckedHeader) {
         let read_at = question.sent_at.filter(|_| question.wait().is_zero());
         let found_at = self.work.checks.notes_found_at;
-        if found_at.is_some_and(|at| read_at.unwrap_or(self.now) <= at + STALL) {
+        if found_at.is_some_and(|at| read_at.unwrap_or(self.now) <= at + SLOWEST_ANSWER) {
             return;
         }
         let (progress, lag_s) = (&self.core.progress, self.lag_s(tip));
@@ -112,7 +112,7 @@ impl Step<'_> {
             false => tip.height.saturating_sub(progress.notes_block.height),
         };
         let gap_s = lag_s.saturating_sub(progress.notes_lag_s.max(self.work.checks.lag_s));
-        if u64::from(gap_s) > STALL.as_secs() + blocks.saturating_mul(usual_ms) / 1000 {
+        if u64::from(gap_s) > SLOWEST_ANSWER.as_secs() + blocks.saturating_mul(usual_ms) / 1000 {
             self.work.checks.add(progress.notes_block);
             self.work.checks.lag_s = lag_s;
         }

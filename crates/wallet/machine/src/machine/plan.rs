@@ -5,7 +5,7 @@ use std::{mem, time::Duration};
 use rand::CryptoRng;
 use tally_kernel::AccountState;
 use tally_protocol::{BULK_CLAIM_NOTES, MAX_NOTES};
-use tally_timing::STALL;
+use tally_timing::RETRY_PAUSE;
 
 use super::{
     build::Plan,
@@ -31,7 +31,7 @@ impl Step<'_> {
     pub fn plan(&mut self, rng: &mut impl CryptoRng) {
         let chain = &mut self.work.chain;
         if mem::take(&mut chain.needs_pause) && chain.setbacks > 1 {
-            let until = self.now + pause(STALL, chain.setbacks - 1, rng);
+            let until = self.now + pause(RETRY_PAUSE, chain.setbacks - 1, rng);
             chain.not_before = chain.not_before.max(until);
         }
         let has_work = !self.work.orders.is_empty() || self.core.notes.has_due();

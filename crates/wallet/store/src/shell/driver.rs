@@ -15,7 +15,7 @@ use tally_api::{Cause, Refusal, Response};
 use tally_client::Client;
 use tally_proof::{Effort, Prover};
 use tally_protocol::HeaderChecker;
-use tally_timing::{HICCUP, STALL};
+use tally_timing::{HICCUP, RETRY_PAUSE};
 use tokio::{
     runtime::Handle,
     sync::{broadcast, oneshot},
@@ -241,7 +241,7 @@ impl Driver {
             false => self.has_outputs().then_some(Time::ZERO),
         };
         // A silent network wakes nobody.
-        let look_at = (!self.waiters.is_empty()).then(|| self.now() + STALL / 4);
+        let look_at = (!self.waiters.is_empty()).then(|| self.now() + RETRY_PAUSE / 4);
         let wake_at = [self.wallet.wake_at(), save_at, look_at];
         let wake_at = wake_at.into_iter().flatten().min();
         let wake_at = wake_at.filter(|_| self.waiters.stopped.is_none());
