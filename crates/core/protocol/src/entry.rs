@@ -8,7 +8,7 @@ use crate::{
     SigningKey, decode, encode,
 };
 
-// An entry's first byte.
+// An entry's first byte. Those from 128 on are left to the replicas, for marks that no block holds.
 pub(crate) const BATCH: u8 = 1;
 const DIRECTIVE: u8 = 2;
 const VERSION_1_CLOSE: u8 = 3;
@@ -132,6 +132,8 @@ pub enum Directive {
     /// The replicas were restored at `time_ms` from a backup that lacks committed blocks. The
     /// header's `restored_ms` rises to that.
     Restored { time_ms: u64 },
+    /// The replicas keep at least this many logs, the head included. No rule of a block changes.
+    Lanes { count: u8 },
 }
 
 impl Directive {

@@ -7,7 +7,7 @@ use sha2::{Digest, Sha256};
 
 use crate::ids::byte_string;
 #[cfg(target_arch = "x86_64")]
-use crate::lanes::hash_most;
+use crate::wide_hash::hash_most;
 
 byte_string!(Hash, 32);
 
@@ -93,7 +93,7 @@ impl Namespace {
         hashes: &mut [Hash],
     ) {
         let prefix = self.prefix();
-        // On every processor, though only those with lanes would mind.
+        // On every processor, though only those with AVX-512 would mind.
         assert!(prefix.len() + N <= 119, "a message must fit two blocks");
         let done = hash_most(prefix.len() + N, hashes, |index, message| {
             let (start, rest) = message.split_at_mut(message.len() - N);

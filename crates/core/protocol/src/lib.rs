@@ -13,8 +13,6 @@ pub mod hpke;
 mod ids;
 mod intent;
 mod keys;
-#[cfg(target_arch = "x86_64")]
-mod lanes;
 pub mod list_tree;
 mod outcome;
 mod recent_chain;
@@ -22,6 +20,8 @@ pub mod sparse;
 mod state_proof;
 pub mod testing;
 mod transaction;
+#[cfg(target_arch = "x86_64")]
+mod wide_hash;
 mod wire;
 
 pub use batch::{Batch, MAX_BATCH_BYTES};

@@ -34,6 +34,12 @@ pub struct Config {
     pub index: ReplicaIndex,
     /// How many there are. It never changes.
     pub replicas: u32,
+    /// Which of the replicas' logs this is. Log 0 is served by [`Consensus::service`], and any other
+    /// by [`MoreLogs`].
+    ///
+    /// [`Consensus::service`]: crate::Consensus::service
+    /// [`MoreLogs`]: crate::MoreLogs
+    pub log: u8,
     /// Holds the log's index and checkpoints on their way in. It must be on the same file system
     /// as the machine's checkpoints.
     pub folder: PathBuf,
@@ -47,6 +53,7 @@ impl Config {
         Self {
             index,
             replicas,
+            log: 0,
             folder: folder.into(),
             retained_bytes: 1 << 30,
         }

@@ -33,7 +33,7 @@ mod wire {
 
 pub use config::{Config, MAX_PAYLOAD_BYTES};
 pub use consensus::Consensus;
-pub use grpc::Service;
+pub use grpc::{MoreLogs, Service};
 pub use log::CheckpointMissing;
 pub use machine::{Checkpoint, Committed, Machine, Position};
 pub use proposal::{Proposal, ProposeError};

@@ -54,7 +54,7 @@ impl AppliedBlock {
         self.entries.iter().filter_map(|entry| match entry {
             Entry::Directive(signed) => match signed.directive {
                 Directive::Revoke(key) => Some(key),
-                Directive::Upgrade { .. } | Directive::Restored { .. } => None,
+                _ => None,
             },
             Entry::Batch(_) | Entry::Close(_) => None,
         })

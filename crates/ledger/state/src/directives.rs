@@ -28,6 +28,8 @@ impl Directives {
             }
             // The header keeps that.
             Directive::Restored { .. } => {}
+            // The replicas keep that.
+            Directive::Lanes { .. } => {}
         }
     }
 

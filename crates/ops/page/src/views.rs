@@ -157,6 +157,7 @@ fn directive(entry: &Entry) -> Option<String> {
     Some(match signed.directive {
         Directive::Revoke(key) => format!("revoke {key}"),
         Directive::Upgrade { version, height } => format!("version {version} from block {height}"),
+        Directive::Lanes { count } => format!("keep {count} lanes"),
         Directive::Restored { time_ms } => format!("restored from a backup at {time_ms} ms"),
     })
 }

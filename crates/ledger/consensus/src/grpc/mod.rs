@@ -1,5 +1,6 @@
 //! The transport over gRPC, from both ends.
 
+mod more_logs;
 mod receive;
 mod send;
 
@@ -14,6 +15,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use tonic::transport::Channel;
 use tonic::{Request, Response, Status, Streaming};
 
+pub use self::more_logs::MoreLogs;
 use self::receive::Staging;
 pub use self::receive::clear_staging;
 use crate::config::BATCH_BYTES;
@@ -40,7 +42,8 @@ impl Peers {
         dial: impl Fn(ReplicaIndex) -> anyhow::Result<Channel>,
     ) -> anyhow::Result<Self> {
         let client = |peer| {
-            anyhow::Ok(Client::new(dial(peer)?).max_decoding_message_size(MAX_MESSAGE_BYTES))
+            let client = Client::with_origin(dial(peer)?, more_logs::origin(config.log)?);
+            anyhow::Ok(client.max_decoding_message_size(MAX_MESSAGE_BYTES))
         };
         let lanes = |peer| Ok((peer, [client(peer)?, client(peer)?, client(peer)?]));
         let clients = config.peers().map(lanes).collect::<anyhow::Result<_>>()?;

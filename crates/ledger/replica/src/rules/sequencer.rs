@@ -188,6 +188,7 @@ impl Sequencer {
             leader: self.leader,
             open_for_us: self.closer.due_at().saturating_sub(now).as_micros() as u32,
             others_delay_ms: others.filter_map(|(_, hint)| hint.delay_ms).min(),
+            ..Grant::default()
         };
         Some((id, grant))
     }

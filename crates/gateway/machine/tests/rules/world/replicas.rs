@@ -191,6 +191,7 @@ impl World {
             leader: self.leader as u32,
             others_delay_ms: self.others_delay_ms,
             open_for_us: self.closes.duration_since(self.now).as_micros() as u32,
+            ..pb::Grant::default()
         };
         let stream = offers.stream;
         self.answer_after(offers.replica, move |it, _| {
