@@ -21,7 +21,7 @@ mod operations;
 mod payments;
 mod pool;
 mod ports;
+mod releases;
 mod replicas;
 mod scaling;
-mod upgrade;
 mod wallets;
