@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use tally_timing::{
-    HICCUP, PROOF, READING_LIFE, RESTART, RETRY_PAUSE, SLOWEST_ROUND_TRIP, STALL, ZONE_ROUND_TRIP,
+    HICCUP, PROOF, READING_LIFE, RESTART, RETRY_PAUSE, SLOWEST_ANSWER, SLOWEST_ROUND_TRIP, STALL,
+    ZONE_ROUND_TRIP,
 };
 
 const fn part(whole: Duration, numerator: u32, denominator: u32) -> Duration {
@@ -47,8 +48,11 @@ pub const LONGEST_JOB: Duration = Duration::from_millis(tally_api::MAX_WAIT_MS a
 /// Accounts whose last transaction the ledger rejected, and how long they are remembered.
 pub const SUSPECTS: usize = 1 << 20;
 pub const SUSPICION: Duration = Duration::from_secs(600);
-/// An honest wallet may lose this many races with a deadline or an expiry in a row.
-pub const FREE_REJECTIONS: u32 = 2;
+/// After so many of an account's transactions in a row were late, the next needs this much time left
+/// to its deadline, and so many blocks to its proof's expiry.
+pub const CLOSE_CALLS_LOST: u32 = 3;
+pub const CLOSE_CALL: Duration = SLOWEST_ANSWER;
+pub const CLOSE_CALL_BLOCKS: u64 = 8;
 
 // Verifying and ordering.
 

@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 
-use tally_protocol::{Hash, Intent};
+use tally_protocol::{Hash, Intent, Supply};
 
 use crate::accounts::{AccountKey, key_of};
 
@@ -18,6 +18,9 @@ pub(crate) struct Placed {
     pub new_commitment: Hash,
     pub deadline: u64,
     pub version: u8,
+    pub supply: Supply,
+    /// Of the notes that it consumes, if there are any.
+    pub newest_era: Option<u32>,
     intent: Intent,
 }
 
@@ -29,6 +32,8 @@ impl From<Intent> for Placed {
             new_commitment: intent.new_commitment(),
             deadline: intent.deadline(),
             version: intent.version(),
+            supply: intent.supply(),
+            newest_era: intent.nullifiers().map(|it| it.era).max(),
             intent,
         }
     }

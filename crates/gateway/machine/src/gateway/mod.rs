@@ -66,7 +66,7 @@ impl<C: Caller> Gateway<C> {
             replicas: Replicas::new(now, genesis.replica_count()),
             feed: Feed::new(now),
             offers: Offers::new(now),
-            jobs: Jobs::new(now, credential.key, cores),
+            jobs: Jobs::new(now, genesis.clone(), credential.key, cores),
             listeners: Listeners::default(),
             fitness: Fitness::default(),
             out: Outbox::new(now),

@@ -181,18 +181,25 @@ impl<C: Caller> Jobs<C> {
     pub(super) fn join(&mut self, out: &mut Outbox<C>, id: JobId, waiter: Waiter<C>) {
         let waiters = &mut self.table[id].waiters;
         waiters.retain(|it| !it.asker.caller.is_gone());
-        if waiters.len() < CALLERS_OF_JOB {
-            let short = waiter
-                .until
-                .filter(|at| *at < out.now + QUEUED_REVIEW_PERIOD);
-            self.short_waits.extend(short.map(|at| Reverse((at, id))));
-            return waiters.push(waiter);
+        let short = (waiter.until).filter(|at| *at < out.now + QUEUED_REVIEW_PERIOD);
+        self.short_waits.extend(short.map(|at| Reverse((at, id))));
+        waiters.push(waiter);
+        if waiters.len() <= CALLERS_OF_JOB {
+            return;
         }
-        let refusal = Refusal::new(
-            Cause::Overloaded,
-            "too many callers wait for this transaction",
-        );
-        out.refuse(waiter.asker.caller, waiter.asker.client, refusal);
+        // Whoever sent the job stays ahead of onlookers, and no client crowds out another.
+        let calls_of = |client| {
+            waiters
+                .iter()
+                .filter(|it| it.asker.client == client)
+                .count()
+        };
+        let places = waiters.iter().enumerate();
+        let (last, _) = (places.max_by_key(|(_, it)| (!it.is_sender, calls_of(it.asker.client))))
+            .expect("there are many");
+        let Asker { caller, client, .. } = waiters.remove(last).asker;
+        let why = "too many callers wait for this transaction";
+        out.refuse(caller, client, Refusal::new(Cause::Overloaded, why));
     }
 
     /// "Accepted" waits for the kernel's check, so that a phone which leaves misses no refusal.

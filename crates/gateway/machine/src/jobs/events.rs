@@ -234,7 +234,7 @@ impl<C: Caller> Jobs<C> {
             }
             Rejection::Expired | Rejection::RevokedProver | Rejection::UnknownReference => {
                 if job.witness.is_none() {
-                    self.suspects.rejected(out.now, &job.intent, None);
+                    self.suspects.rejected(out.now, job.slot().0, why);
                 }
                 let refusal =
                     spoiled(chain, job).unwrap_or(Refusal::new(Cause::StaleReference, why));
@@ -242,13 +242,10 @@ impl<C: Caller> Jobs<C> {
                 self.prove_again(out, id, refusal)
             }
             Rejection::NoteSpent | Rejection::PastDeadline => {
-                self.suspects.rejected(out.now, &job.intent, None);
+                self.suspects.rejected(out.now, job.slot().0, why);
                 Err(Ending::LookUp)
             }
-            _ => {
-                self.suspects.rejected(out.now, &job.intent, Some(why));
-                Err(Ending::Refuse(refusal_for(why)))
-            }
+            _ => Err(Ending::Refuse(refusal_for(why))),
         }
     }
 }

@@ -25,7 +25,7 @@ use std::{
 use slotmap::Key;
 use tally_api::{Call, Cause, Refusal};
 use tally_pool_link::Command;
-use tally_protocol::{Intent, PublicKey};
+use tally_protocol::{Genesis, Intent, PublicKey};
 
 pub use self::verifying::{Verdicts, Verification};
 pub(crate) use self::{job::Job, reviews::Weather, table::JobId, verifying::Unverified};
@@ -46,6 +46,7 @@ use crate::{
 };
 
 pub(crate) struct Jobs<C> {
+    genesis: Genesis,
     key: PublicKey,
     table: Table<C>,
     marked: VecDeque<JobId>,
@@ -87,8 +88,9 @@ enum Ending {
 }
 
 impl<C: Caller> Jobs<C> {
-    pub fn new(now: Instant, key: PublicKey, cores: usize) -> Self {
+    pub fn new(now: Instant, genesis: Genesis, key: PublicKey, cores: usize) -> Self {
         Self {
+            genesis,
             key,
             table: Table::default(),
             marked: VecDeque::new(),

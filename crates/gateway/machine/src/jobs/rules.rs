@@ -13,7 +13,7 @@ use super::{
     Ending, JobId, Jobs,
     job::{Footing, Job, Stage},
     outcome_of, pool_id,
-    suspects::Standing,
+    suspects::{refusal_for, sure_rejection},
     table::Rivals,
 };
 use crate::{
@@ -174,13 +174,16 @@ impl<C: Caller> Jobs<C> {
             self.early.push(id);
             return Ok(());
         }
-        match self.suspects.standing(now, &job.intent) {
-            Standing::Refuse(refusal) => return Err(Ending::Refuse(refusal)),
-            Standing::Vet if !job.is_vetted && job.intent.nullifiers().len() > 0 => {
-                let call = outcome_of(&job.intent);
-                return self.ask(chain, out, id, call);
-            }
-            _ => {}
+        if let Some(why) = sure_rejection(&self.genesis, chain, &job.intent, job.is_next) {
+            return Err(Ending::Refuse(refusal_for(why)));
+        }
+        let own_proof = job.proof.as_ref().map(|(reference, _)| reference);
+        if let Some(refusal) = self.suspects.too_close(chain, &job.intent, own_proof) {
+            return Err(Ending::Refuse(refusal));
+        }
+        if !job.is_vetted && self.suspects.needs_vetting(&job.intent) {
+            let call = outcome_of(&job.intent);
+            return self.ask(chain, out, id, call);
         }
         let allowance = job.allowance();
         self.table.charge(id, Some(allowance));

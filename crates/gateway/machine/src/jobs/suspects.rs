@@ -1,31 +1,26 @@
-//! Accounts whose last transaction the ledger rejected. A rejection costs a proof and stays in the
-//! log for good, so it must not be had again for nothing. A commit clears the account.
+//! A rejection costs a proof and stays in the log for good, so it must not be had again for nothing.
+//!
+//! Others can cause one: a payer reclaims a note ahead of its claim, or someone replays a transaction
+//! just before its deadline. So no account is ever locked. After a rejection, each of its
+//! transactions is only looked at more closely for that same fault, until one commits.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use tally_api::{Cause, Refusal};
-use tally_protocol::{IntentId, Rejection};
-use tally_timing::{RETRY_PAUSE, backoff};
+use tally_protocol::{Genesis, LIFETIME_BLOCKS, Reference, Rejection, Supply};
 
 use crate::{
     accounts::AccountKey,
-    limits::{FREE_REJECTIONS, SUSPECTS, SUSPICION},
+    chain::Chain,
+    limits::{CLOSE_CALL, CLOSE_CALL_BLOCKS, CLOSE_CALLS_LOST, SUSPECTS, SUSPICION},
     placed::Placed,
 };
 
 struct Suspect {
-    rejections: u32,
     at: Instant,
-    /// An intent that no new proof would mend, and that a replica would still call pending.
-    hopeless: Option<(IntentId, Rejection)>,
-}
-
-pub(crate) enum Standing {
-    Clear,
-    /// Ask a replica before spending anything on it.
-    Vet,
-    Refuse(Refusal),
+    has_lost_a_note: bool,
+    times_late: u32,
 }
 
 #[derive(Default)]
@@ -35,16 +30,19 @@ pub(crate) struct Suspects {
 }
 
 impl Suspects {
-    pub fn rejected(&mut self, now: Instant, intent: &Placed, hopeless: Option<Rejection>) {
-        let account = intent.slot.0;
-        let earlier = self.accounts.get(&account).map(|it| it.rejections);
-        if earlier.is_some() || self.accounts.len() < SUSPECTS {
-            let suspect = Suspect {
-                rejections: earlier.unwrap_or(0) + 1,
-                at: now,
-                hopeless: hopeless.map(|why| (intent.id(), why)),
-            };
-            self.accounts.insert(account, suspect);
+    pub fn rejected(&mut self, now: Instant, account: AccountKey, why: Rejection) {
+        if self.accounts.len() >= SUSPECTS && !self.accounts.contains_key(&account) {
+            return;
+        }
+        let suspect = self.accounts.entry(account).or_insert(Suspect {
+            at: now,
+            has_lost_a_note: false,
+            times_late: 0,
+        });
+        suspect.at = now;
+        match why {
+            Rejection::NoteSpent => suspect.has_lost_a_note = true,
+            _ => suspect.times_late += 1,
         }
     }
 
@@ -52,32 +50,58 @@ impl Suspects {
         self.accounts.remove(account);
     }
 
-    pub fn standing(&self, now: Instant, intent: &Placed) -> Standing {
-        let Some(suspect) = self.accounts.get(&intent.slot.0) else {
-            return match self.accounts.len() < SUSPECTS {
-                true => Standing::Clear,
-                false => Standing::Vet,
-            };
-        };
-        let excess = suspect.rejections.saturating_sub(FREE_REJECTIONS);
-        let pause = backoff(RETRY_PAUSE, SUSPICION, excess, u32::MAX);
-        match suspect.hopeless {
-            Some((id, why)) if id == intent.id() => Standing::Refuse(refusal_for(why)),
-            _ if excess > 0 && now < suspect.at + pause => {
-                let why = "the ledger has rejected this account's last few transactions";
-                let refusal = Refusal::new(Cause::RateLimited, why);
-                Standing::Refuse(refusal.with_retry_after(suspect.at + pause - now))
-            }
-            _ => Standing::Vet,
+    /// Whether to ask a replica about its notes before spending anything on it.
+    pub fn needs_vetting(&self, intent: &Placed) -> bool {
+        let suspect = self.accounts.get(&intent.slot.0);
+        intent.newest_era.is_some()
+            && suspect.map_or(self.accounts.len() >= SUSPECTS, |it| it.has_lost_a_note)
+    }
+
+    /// Refuses what may well be late, if the account's last few transactions were.
+    pub fn too_close(
+        &self,
+        chain: &Chain,
+        intent: &Placed,
+        own_proof: Option<&Reference>,
+    ) -> Option<Refusal> {
+        (self.accounts.get(&intent.slot.0)).filter(|it| it.times_late >= CLOSE_CALLS_LOST)?;
+        let left = Duration::from_millis(intent.deadline.saturating_sub(chain.tip().clock_ms));
+        if left < CLOSE_CALL {
+            let why = "its deadline is close, and this account's last few transactions were late";
+            return Some(Refusal::new(Cause::RateLimited, why).with_retry_after(left));
         }
+        let age = chain.height().saturating_sub(own_proof?.height);
+        let why = "its proof is about to expire, and this account's last few were late";
+        (age + CLOSE_CALL_BLOCKS > LIFETIME_BLOCKS)
+            .then(|| Refusal::new(Cause::StaleReference, why))
     }
 
     pub fn tick(&mut self, now: Instant) {
         if self.next_sweep <= Some(now) {
             self.next_sweep = Some(now + SUSPICION / 10);
-            self.accounts.retain(|_, it| now < it.at + 2 * SUSPICION);
+            self.accounts.retain(|_, it| now < it.at + SUSPICION);
         }
     }
+}
+
+/// What the ledger is sure to say of an intent whose blocks the gateway has. With `is_next` it
+/// extends its account's state.
+pub(crate) fn sure_rejection(
+    genesis: &Genesis,
+    chain: &Chain,
+    intent: &Placed,
+    is_next: bool,
+) -> Option<Rejection> {
+    let tip = chain.tip();
+    if intent.newest_era > Some(genesis.era_of(tip.next_position())) {
+        return Some(Rejection::UnknownEra);
+    }
+    // Only the issuer changes the supply, so its next transaction meets the tip's.
+    let meets_tip = is_next && chain.accounts.newest() <= tip.height;
+    let breaks_supply = intent.supply != Supply::Unchanged
+        && (intent.account() != genesis.issuer_account()
+            || (meets_tip && intent.supply.apply_to(tip.supply).is_none()));
+    breaks_supply.then_some(Rejection::Supply)
 }
 
 pub(crate) fn refusal_for(why: Rejection) -> Refusal {

@@ -3,7 +3,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tally_api::{Call, Cause};
 use tally_gateway_machine::{Client, limits::RIVALS};
-use tally_protocol::{Hash, Intent, Nullifier, Output, Reference, Tag};
+use tally_protocol::{Hash, Intent, Nullifier, Output, Reference, Supply, Tag};
 
 use crate::world::{Phone, World};
 
@@ -128,23 +128,85 @@ fn a_spent_note_is_proved_and_ordered_once_whatever_the_salt() {
 }
 
 #[test]
-fn an_account_whose_transactions_keep_being_rejected_must_wait_ever_longer() {
+fn a_payer_who_keeps_reclaiming_ahead_of_a_shops_claims_does_not_hold_the_shop_up() {
     let mut world = World::new();
-    let intent = consuming(&world, &world.first(1), 9);
-    for _ in 0..3 {
-        let phone = world.submit(&intent);
-        world.run(200);
-        assert_eq!(phone.cause(), Cause::Malformed);
+    let shop = world.first(1);
+    let taking = |world: &World, intent: &Intent, note: u8| {
+        let digest = Hash([note; 32]);
+        world.changed(intent, |it| {
+            it.nullifiers = vec![Nullifier { era: 0, digest }]
+        })
+    };
+    for note in 0..20 {
+        let claim = world.prove(&taking(&world, &shop, note));
+        world.run(50);
+        world.commit_elsewhere(&taking(&world, &world.first(100 + u32::from(note)), note));
+        world.run(350);
+        assert!(claim.is_never());
+        // The same note again costs nothing.
+        let (again, proofs) = (world.rival(&shop, 1), world.pool.proofs);
+        world.prove(&taking(&world, &again, note));
+        world.run(20);
+        assert!(world.pool.proofs == proofs);
     }
-    assert_eq!(world.ledger.logged, 1);
-    for salt in 0..100 {
-        world.submit(&world.rival(&intent, salt));
-        world.run(200);
+    let payment = taking(&world, &shop, 99);
+    let phone = world.prove(&payment);
+    world.run(335);
+    world.receipt(&phone, &payment);
+}
+
+#[test]
+fn replays_that_are_timed_to_miss_their_deadline_neither_lock_an_account_nor_fill_the_log() {
+    let mut world = World::new();
+    world.client = STRANGER;
+    for _ in 0..50 {
+        let soon = world.clock_ms() + 20;
+        world.submit(&world.changed(&world.first(1), |it| it.deadline = soon));
+        world.run(125);
     }
-    assert!(
-        world.ledger.logged <= 7,
-        "{} in the log",
-        world.ledger.logged
+    // The fourth is on its way when the third is rejected.
+    assert_eq!(world.ledger.logged, 4);
+    world.client = OWNER;
+    let payment = world.first(1);
+    let phone = world.prove(&payment);
+    world.run(330);
+    world.receipt(&phone, &payment);
+}
+
+#[test]
+fn what_the_ledger_is_sure_to_reject_costs_nothing_and_locks_nobody() {
+    let mut world = World::new();
+    let payment = world.first(1);
+    let mint = world.changed(&payment, |it| it.supply = Supply::Mint(1));
+    for hopeless in [consuming(&world, &payment, 9), mint] {
+        for salt in 0..20 {
+            let attempt = world.rival(&hopeless, salt);
+            let phones = [world.submit(&attempt), world.prove(&attempt)];
+            world.run(200);
+            assert_eq!(phones.map(|it| it.cause()), [Cause::Malformed; 2]);
+        }
+    }
+    assert_eq!((world.pool.jobs_sent, world.ledger.logged), (0, 0));
+    let phone = world.prove(&payment);
+    world.run(330);
+    world.receipt(&phone, &payment);
+}
+
+#[test]
+fn onlookers_who_crowd_a_job_do_not_keep_its_owner_from_coming_back() {
+    let mut world = World::new();
+    let intent = world.first(1);
+    let first = world.prove(&intent);
+    for connection in 100..200 {
+        world.client = Client::Connection(connection);
+        world.await_outcome(&intent, 60_000);
+    }
+    world.client = Client::Connection(2);
+    let again = world.prove(&intent);
+    world.run(330);
+    assert_eq!(
+        world.receipt(&first, &intent),
+        world.receipt(&again, &intent)
     );
 }
 
