@@ -150,8 +150,8 @@ pub struct Receipts<C> {
 
 pub struct Waits {
     pub in_all: Duration,
-    /// From its proof to its batch, and from there to its block, if this gateway sent it.
-    pub stages: Option<[Duration; 2]>,
+    /// To its proof, from there to its batch, and from there to its block, if this gateway sent it.
+    pub stages: Option<[Duration; 3]>,
 }
 
 impl<C> Receipts<C> {

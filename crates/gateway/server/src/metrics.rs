@@ -66,9 +66,10 @@ const GAUGES: [(&str, &str, Reading); 8] = [
 pub(crate) struct Metrics {
     pub busy_microseconds: Counter,
     receipt_seconds: Histogram,
-    /// By `Cause` number.
+    pool_seconds: Histogram,
     /// Each histogram locks for each value, so threads that observe at once would keep parking.
     observing: Mutex<()>,
+    /// By `Cause` number.
     refusals: Vec<Counter>,
     counters: [(Counter, Reading); COUNTERS.len()],
     gauges: [(Gauge, Reading); GAUGES.len()],
@@ -94,6 +95,10 @@ impl Default for Metrics {
                 "receipt_seconds",
                 "From a call's arrival to its receipt",
             ),
+            pool_seconds: metrics::histogram(
+                "gateway_proof_seconds",
+                "From a call's arrival to its proof's",
+            ),
             observing: Mutex::new(()),
             refusals: causes.map(refusals).collect(),
             counters: COUNTERS.map(|(name, help, read)| (metrics::counter(name, help), read)),
@@ -111,7 +116,8 @@ impl Metrics {
         let _turn = self.observing.lock();
         for waits in waits {
             self.receipt_seconds.observe(waits.in_all.as_secs_f64());
-            if let Some([for_batch, for_commit]) = waits.stages {
+            if let Some([for_proof, for_batch, for_commit]) = waits.stages {
+                self.pool_seconds.observe(for_proof.as_secs_f64());
                 Stage::Batch.observe(for_batch);
                 Stage::Commit.observe(for_commit);
             }

@@ -118,7 +118,6 @@ impl<C: Caller> Gateway<C> {
         let highest = chain.height().max(self.replicas.highest().unwrap_or(0));
         let needed = call.request.min_height.max(block.unwrap_or(0));
         let (cause, why) = match (is_upgraded, is_old) {
-            // Until the upgrade, a gateway that has not been restarted still takes it.
             (false, true) => (Cause::Unavailable, UPGRADE.to_owned()),
             (false, false) => (
                 Cause::Unavailable,

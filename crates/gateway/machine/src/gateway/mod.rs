@@ -15,7 +15,7 @@ use crate::{
     chain::Chain,
     feed::Feed,
     fitness::{Fitness, Signs},
-    jobs::{Jobs, Weather},
+    jobs::{Blocks, Jobs},
     limits::{LONG_OUTAGE, POOL_SPACING, TICK},
     listeners::Listeners,
     offers::Offers,
@@ -300,17 +300,17 @@ impl<C: Caller> Gateway<C> {
             self.deliver(purpose, ReplyBody::Refusal(refusal));
         }
         if let Some(chain) = &self.chain {
-            let weather = if now <= chain.quiet_after(&self.genesis) {
-                Weather::BlocksCome
+            let blocks = if now <= chain.quiet_after(&self.genesis) {
+                Blocks::Coming
             } else if (1..self.genesis.majority()).contains(&self.replicas.reachable())
                 || now > chain.tip_came + LONG_OUTAGE
             {
-                Weather::MaybeCutOff
+                Blocks::MaybeCutOff
             } else {
-                Weather::Outage
+                Blocks::Stopped
             };
             (self.jobs).set_has_pool(chain, &mut self.out, self.fitness.has_pool(now));
-            self.jobs.tick(chain, &mut self.out, weather);
+            self.jobs.tick(chain, &mut self.out, blocks);
             self.jobs.advance(chain, &mut self.out);
             self.listeners.tick(chain, &mut self.out);
         }

@@ -9,12 +9,11 @@ use tally_api::{
     Call, Cause, Refusal, ReplyBody,
     pb::{self, outcome_response::Outcome},
 };
-use tally_pool_link::Maker;
 use tally_timing::PROOF;
 
 use super::{
     Ending, JobId, Jobs, Unverified,
-    job::{Job, Stage, Waiter, Witness},
+    job::{Job, Order, Source, Stage, Vetting, Waiter, Witness},
     look_up, no_pool, refuse,
 };
 use crate::{
@@ -41,40 +40,38 @@ impl<C: Caller> Jobs<C> {
         call: Call,
     ) {
         let (now, client) = (out.now, asker.client);
-        let (mut witness, mut given_proof, mut patience) = (None, None, LONGEST_JOB);
-        match call {
+        let (source, patience_ms) = match call {
             Call::Prove {
-                sealed_witness,
+                sealed_witness: sealed,
                 ticket,
                 own_proof_ms,
                 anchor_height,
                 patience_ms,
                 ..
             } => {
-                if patience_ms > 0 {
-                    patience = patience.min(Duration::from_millis(patience_ms.into()));
-                }
-                witness = Some(Box::new(Witness {
-                    sealed: sealed_witness,
+                let witness = Witness {
+                    sealed,
                     anchor_height,
                     ticket,
                     own_proof_ms,
-                    ready_at: None,
-                    maker: Maker::default(),
-                    check_asked: false,
-                }));
+                };
+                (Source::Witness(Box::new(witness)), patience_ms)
             }
             Call::Submit {
                 reference, proof, ..
-            } => given_proof = Some((reference, proof)),
+            } => (Source::Proof(reference, proof), 0),
             _ => unreachable!("only these two calls make jobs"),
-        }
+        };
+        let patience = match patience_ms {
+            0 => LONGEST_JOB,
+            ms => LONGEST_JOB.min(Duration::from_millis(ms.into())),
+        };
+        let mut job = Job::new(intent, source, client, [now, now + patience]);
         let waiter = Waiter {
             asker,
             is_sender: true,
-            until: witness.is_some().then(|| now + ACCEPT_AFTER),
+            until: job.witness().map(|_| now + ACCEPT_AFTER),
         };
-        let mut job = Job::new(intent, witness, given_proof, client, [now, now + patience]);
         let slot = job.slot();
 
         let copy = self.table.at(&slot).find(|(_, held)| held.covers(&job));
@@ -95,7 +92,10 @@ impl<C: Caller> Jobs<C> {
             let refusal = Refusal::new(Cause::RateLimited, "newer rivals have taken its place");
             self.end(chain, out, evicted, Ending::Refuse(refusal));
         }
-        job.unverified = unverified;
+        job.stage = Stage::Waiting {
+            vetting: Vetting::NotAsked,
+            unverified,
+        };
         job.waiters.push(waiter);
         self.insert(now, job);
     }
@@ -107,7 +107,7 @@ impl<C: Caller> Jobs<C> {
     }
 
     fn refusal_at_door(&self, now: Instant, job: &Job<C>) -> Option<Refusal> {
-        if let Some(witness) = job.witness.as_ref().filter(|_| !self.has_pool) {
+        if let Some(witness) = job.witness().filter(|_| !self.has_pool) {
             return Some(no_pool(witness.own_proof_ms));
         }
         let (cause, why) = if self.junk.is_spent(now, job.client) {
@@ -115,12 +115,12 @@ impl<C: Caller> Jobs<C> {
                 Cause::RateLimited,
                 "too many of this connection's proofs or witnesses were bad",
             )
-        } else if !self.table.has_room_for(job) && job.witness.is_some() {
+        } else if !self.table.has_room_for(job) && job.witness().is_some() {
             (
                 Cause::Overloaded,
                 "this connection or account has its share of jobs under way",
             )
-        } else if !self.table.has_room_for(job) || (self.is_backlogged && job.witness.is_some()) {
+        } else if !self.table.has_room_for(job) || (self.is_backlogged && job.witness().is_some()) {
             (Cause::Overloaded, "the ledger is taking all that it can")
         } else {
             return None;
@@ -141,10 +141,10 @@ impl<C: Caller> Jobs<C> {
             return None;
         }
         let candidates = rivals.enumerate().filter(|(_, (_, it))| {
-            it.stage < Stage::Queued && (own < RIVALS_OF_CLIENT || it.client == job.client)
+            it.order() == Order::NotYet && (own < RIVALS_OF_CLIENT || it.client == job.client)
         });
-        let evicted = candidates
-            .min_by_key(|(place, (_, it))| (it.is_owners, it.stage > Stage::Waiting, *place == 0));
+        let evicted =
+            candidates.min_by_key(|(place, (_, it))| (it.is_owners, !it.is_waiting(), *place == 0));
         evicted.map(|(_, (id, _))| id)
     }
 
@@ -175,7 +175,8 @@ impl<C: Caller> Jobs<C> {
     pub(super) fn holding(&self, intent: &Placed) -> Option<JobId> {
         let rivals = self.table.at(&intent.slot);
         let copies = rivals.filter(|(_, job)| job.intent.id() == intent.id());
-        (copies.max_by_key(|(_, job)| (job.is_owners, job.stage))).map(|(id, _)| id)
+        (copies.max_by_key(|(_, job)| (job.is_owners, job.proof().is_some(), !job.is_waiting())))
+            .map(|(id, _)| id)
     }
 
     pub(super) fn join(&mut self, out: &mut Outbox<C>, id: JobId, waiter: Waiter<C>) {
@@ -205,8 +206,7 @@ impl<C: Caller> Jobs<C> {
     /// "Accepted" waits for the kernel's check, so that a phone which leaves misses no refusal.
     pub(super) fn accept_if_queued(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) {
         let job = &self.table[id];
-        let ready_at = job.witness.as_ref().and_then(|witness| witness.ready_at);
-        if job.is_owners && job.stage <= Stage::Proving && ready_at > Some(out.now + ACCEPT_AFTER) {
+        if job.is_owners && job.ready_at() > Some(out.now + ACCEPT_AFTER) {
             self.accept(chain, out, id, |waiter| waiter.is_sender);
         }
     }
@@ -236,8 +236,9 @@ fn tell_accepted<C: Caller>(chain: &Chain, out: &mut Outbox<C>, job: &Job<C>, as
     if !job.is_owners || asker.min_height > chain.height() {
         return look_up(chain, out, asker, &job.intent);
     }
-    let ready_at = job.witness.as_ref().and_then(|witness| witness.ready_at);
-    let for_proof = ready_at.map_or(Duration::ZERO, |at| at.duration_since(out.now));
+    let for_proof = job
+        .ready_at()
+        .map_or(Duration::ZERO, |at| at.duration_since(out.now));
     let response = pb::OutcomeResponse {
         height: chain.height(),
         outcome: Some(Outcome::Accepted(pb::Accepted {

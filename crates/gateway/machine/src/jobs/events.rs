@@ -7,7 +7,7 @@ use tally_protocol::{Outcome, Rejection, Transaction};
 
 use super::{
     Ending, JobId, Jobs, Verdicts,
-    job::{Footing, Stage},
+    job::{Account, Lineage, Order, Proof, Stage, Vetting},
     look_up,
     rules::spoiled,
     suspects::refusal_for,
@@ -37,12 +37,12 @@ impl<C: Caller> Jobs<C> {
         let Some(job) = self.table.get_mut(id) else {
             return;
         };
-        let (Some(witness), Stage::Held | Stage::Proving) = (&mut job.witness, job.stage) else {
+        let Stage::Pooled { ready_at, .. } = &mut job.stage else {
             return;
         };
         match event {
             Event::Queued { wait, .. } => {
-                witness.ready_at = out.now.checked_add(wait);
+                *ready_at = out.now.checked_add(wait);
                 self.accept_if_queued(chain, out, id);
             }
             Event::Checked { .. } => {
@@ -55,15 +55,20 @@ impl<C: Caller> Jobs<C> {
                 maker,
                 ..
             } => {
-                (witness.maker, witness.ready_at, job.proof_came) = (maker, None, out.now);
                 let intent = (*job.intent).clone();
-                job.unverified = Some(Box::new((Transaction { intent, reference }, proof.clone())));
-                (job.stage, job.proof) = (Stage::Verifying, Some((reference, proof)));
+                job.stage = Stage::Verifying {
+                    proof: Proof {
+                        reference,
+                        came: out.now,
+                    },
+                    maker: Some(maker),
+                    unverified: Some(Box::new((Transaction { intent, reference }, proof))),
+                };
                 self.verifying.push_pooled(id);
             }
             Event::Refused { refusal, .. } => {
                 // The pool has forgotten it, so there is nothing to withdraw.
-                job.stage = Stage::Waiting;
+                job.stage = Stage::WAITING;
                 if refusal.cause == pool::Cause::BadWitness {
                     self.junk.spend(out.now, job.client, JUNK_COST);
                 }
@@ -88,10 +93,17 @@ impl<C: Caller> Jobs<C> {
             let (Some(chain), Some(job)) = (chain, self.table.get_mut(id)) else {
                 continue;
             };
+            let Stage::Verifying { proof, maker, .. } = job.stage else {
+                continue;
+            };
             match verdict {
                 Ok(proved) => {
                     let is_revoked = chain.revoked.contains(proved.prover());
-                    (job.stage, job.proved) = (Stage::Verified, Some(proved));
+                    job.stage = Stage::Verified {
+                        proof,
+                        proved,
+                        order: Order::NotYet,
+                    };
                     // A stolen key vouches for nobody.
                     match is_revoked {
                         true => self.marked.push_back(id),
@@ -99,8 +111,8 @@ impl<C: Caller> Jobs<C> {
                     }
                 }
                 Err(error) => {
-                    match &job.witness {
-                        Some(witness) => out.commands.push(Command::BadProof(witness.maker)),
+                    match maker {
+                        Some(maker) => out.commands.push(Command::BadProof(maker)),
                         None => self.junk.spend(out.now, job.client, JUNK_COST),
                     }
                     if let Err(ending) = self.prove_again(out, id, error.into()) {
@@ -121,7 +133,6 @@ impl<C: Caller> Jobs<C> {
         let Some(job) = self.table.get_mut(id) else {
             return;
         };
-        job.is_asking = false;
         match reply.into_response().map(|it| (it.height, it.answer)) {
             Ok((height, Answer::Account(answer))) => {
                 let account = job.intent.account();
@@ -129,11 +140,21 @@ impl<C: Caller> Jobs<C> {
                     return self.end(chain, out, id, Ending::LookUp);
                 };
                 let row = leaf.map(|it| AccountRow::new(&account, it.nonce, &it.commitment));
-                job.is_unopened = chain.accounts.merge(height, row.as_slice()) && row.is_none();
+                job.account = match chain.accounts.merge(height, row.as_slice()) && row.is_none() {
+                    true => Account::Unopened,
+                    false => Account::Unknown,
+                };
             }
-            Ok((_, Answer::Outcome(Outcome::Pending { .. }))) => job.is_vetted = true,
+            Err(refusal) if job.account == Account::Asked => {
+                return self.end(chain, out, id, Ending::Refuse(refusal));
+            }
+            // Vetting only saves a proof, so a job that cannot be vetted goes on.
+            Ok((_, Answer::Outcome(Outcome::Pending { .. }))) | Err(_) => {
+                if let Stage::Waiting { vetting, .. } = &mut job.stage {
+                    *vetting = Vetting::Over;
+                }
+            }
             Ok(_) => return self.end(chain, out, id, Ending::LookUp),
-            Err(refusal) => return self.end(chain, out, id, Ending::Refuse(refusal)),
         }
         self.marked.push_back(id);
     }
@@ -153,25 +174,31 @@ impl<C: Caller> Jobs<C> {
             let mut is_first = true;
             for id in Rivals::from_slice(self.table.rivals(&(row.account, row.nonce()))) {
                 if self.table[id].intent.id().0 != accepted.0 {
-                    self.table[id].is_next = false;
+                    self.table[id].account = Account::Unknown;
                     self.marked.push_back(id);
                     continue;
                 }
                 // Its children are marked below, with every other job of the next nonce.
-                self.table[id].gives = Footing::None;
+                self.table[id].lineage = Lineage::Broken;
                 let mut job = self.remove(out, id).expect("it was just read");
-                foreign -= usize::from(job.stage == Stage::Sent);
+                foreign -= usize::from(job.is_sent());
                 if std::mem::take(&mut is_first) {
                     self.suspects.committed(&row.account);
                     self.totals.taken += u64::from(!job.is_owners);
                     self.totals.committed += 1;
                     self.fruitless_since = None;
-                    if job.witness.is_some() && job.stage == Stage::Sent {
-                        self.margin.committed(out.now - job.proof_came);
+                    let stages = match (job.proof(), job.order()) {
+                        (Some(proof), Order::Sent(at)) => Some([job.arrived, proof.came, at]),
+                        _ => None,
+                    };
+                    if let (Some(_), Some([_, proved, _])) = (job.witness(), stages) {
+                        self.margin.committed(out.now - proved);
                     }
                     receipts.waits.push(Waits {
                         in_all: out.now - job.arrived,
-                        stages: job.sent.map(|at| [at - job.proof_came, out.now - at]),
+                        stages: stages.map(|[came, proved, sent]| {
+                            [proved - came, sent - proved, out.now - sent]
+                        }),
                     });
                 }
                 for waiter in job.waiters.drain(..) {
@@ -223,7 +250,7 @@ impl<C: Caller> Jobs<C> {
                 job.attempts += 1;
                 self.marked
                     .extend(self.table.rivals(&self.table[id].slot()));
-                self.table.set_unsent(id);
+                self.table[id].set_order(Order::NotYet);
                 Ok(())
             }
             Rejection::StaleAccount => Err(Ending::LookUp),
@@ -233,7 +260,7 @@ impl<C: Caller> Jobs<C> {
                 Ok(())
             }
             Rejection::Expired | Rejection::RevokedProver | Rejection::UnknownReference => {
-                if job.witness.is_none() {
+                if job.witness().is_none() {
                     self.suspects.rejected(out.now, job.slot().0, why);
                 }
                 let refusal =

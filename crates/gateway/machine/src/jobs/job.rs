@@ -16,29 +16,97 @@ use crate::{
     placed::{Placed, Slot},
 };
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Stage {
-    /// For a parent, a block or a replica's answer. It has cost nothing yet.
-    Waiting,
-    /// The pool checks it, and will prove it once its ancestors have passed their checks.
-    Held,
-    Proving,
-    Verifying,
-    /// It waits for its parent to be sent, or for a rival's fate.
-    Verified,
-    /// For the next batch that there is credit for.
-    Queued,
-    Sent,
+/// What the sender gave besides the intent.
+pub(crate) enum Source {
+    Witness(Box<Witness>),
+    Proof(Reference, Bytes),
 }
 
-/// What a job gives its children to stand on. It is never more than its own footing.
+pub(crate) struct Witness {
+    pub sealed: Bytes,
+    pub anchor_height: Option<u64>,
+    pub ticket: Bytes,
+    pub own_proof_ms: u32,
+}
+
+pub(crate) enum Stage {
+    /// For a parent, a block or a replica's answer. It has cost nothing yet.
+    Waiting {
+        vetting: Vetting,
+        /// The sender's own proof, made ready on its connection's core.
+        unverified: Option<Box<Unverified>>,
+    },
+    Pooled {
+        /// The pool checks it, and will prove it once its ancestors have passed their checks.
+        is_held: bool,
+        is_check_asked: bool,
+        /// When the pool said that the proof would be ready.
+        ready_at: Option<Instant>,
+    },
+    Verifying {
+        proof: Proof,
+        /// Absent if the sender proved it.
+        maker: Option<Maker>,
+        /// Until it leaves for another core.
+        unverified: Option<Box<Unverified>>,
+    },
+    Verified {
+        proof: Proof,
+        proved: Box<Proved>,
+        order: Order,
+    },
+}
+
+impl Stage {
+    pub const WAITING: Self = Self::Waiting {
+        vetting: Vetting::NotAsked,
+        unverified: None,
+    };
+}
+
+/// Whether a replica has said that a job's notes are unspent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Vetting {
+    NotAsked,
+    Asked,
+    Over,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Proof {
+    pub reference: Reference,
+    pub came: Instant,
+}
+
+/// A verified job's way into the log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Order {
+    /// It waits for its parent to be sent, or for a rival's fate.
+    NotYet,
+    /// For the next batch that there is credit for.
+    Queued,
+    Sent(Instant),
+}
+
+/// What is known of a job's account, beyond the gateway's copy of the accounts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Account {
+    Unknown,
+    /// A replica has been asked, and has not answered.
+    Asked,
+    Unopened,
+    /// The job extends its state, and no block has changed that since it was looked up.
+    Extended,
+}
+
+/// How firmly a job and its ancestors in the table lead on from the account's real state.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Footing {
-    None,
-    /// Jobs in the table lead here from the account's real state, but may be a stranger's.
+pub(crate) enum Lineage {
+    Broken,
+    /// Some of them may be a stranger's.
     Linked,
     /// All of them are the owner's.
-    Sound,
+    Owners,
     /// All of them are in batches, or this is the account's state itself.
     Sent,
 }
@@ -52,17 +120,6 @@ pub(crate) enum Allowance {
     Submits,
 }
 
-pub(crate) struct Witness {
-    pub sealed: Bytes,
-    pub anchor_height: Option<u64>,
-    pub ticket: Bytes,
-    pub own_proof_ms: u32,
-    /// When the pool said that the proof would be ready.
-    pub ready_at: Option<Instant>,
-    pub maker: Maker,
-    pub check_asked: bool,
-}
-
 pub(crate) struct Waiter<C> {
     pub asker: Asker<C>,
     /// It sent the job, rather than asked for its outcome.
@@ -73,33 +130,19 @@ pub(crate) struct Waiter<C> {
 
 pub(crate) struct Job<C> {
     pub intent: Placed,
-    /// Absent if the sender proved it.
-    pub witness: Option<Box<Witness>>,
-    pub proof: Option<(Reference, Bytes)>,
-    /// The same proof, until it leaves to be verified.
-    pub unverified: Option<Box<Unverified>>,
-    /// From `Stage::Verified` on.
-    pub proved: Option<Box<Proved>>,
+    pub source: Source,
     pub stage: Stage,
-    pub gives: Footing,
-    /// It extends the account's state itself, and no block has changed that since it was looked up.
-    pub is_next: bool,
+    pub account: Account,
+    /// What its children stand on.
+    pub lineage: Lineage,
     /// A kernel or a proof has shown that the owner signed it.
     pub is_owners: bool,
-    /// A replica has been asked about it, and has not answered.
-    pub is_asking: bool,
-    /// A replica said that its account does not exist.
-    pub is_unopened: bool,
-    /// A replica said that it can commit.
-    pub is_vetted: bool,
     /// Its callers were sent to try another gateway, and are kept if they come back.
     pub was_doubted: bool,
     pub attempts: u8,
     pub waiters: SmallVec<[Waiter<C>; 1]>,
     pub client: Client,
     pub arrived: Instant,
-    pub proof_came: Instant,
-    pub sent: Option<Instant>,
     pub patience_ends: Instant,
     pub bytes: usize,
     pub charged: Option<Allowance>,
@@ -108,43 +151,29 @@ pub(crate) struct Job<C> {
 impl<C> Job<C> {
     pub fn new(
         intent: Placed,
-        witness: Option<Box<Witness>>,
-        proof: Option<(Reference, Bytes)>,
+        source: Source,
         client: Client,
         [arrived, patience_ends]: [Instant; 2],
     ) -> Self {
-        let witness_bytes = witness.as_ref().map_or(0, |it| it.sealed.len());
+        let witness_bytes = match &source {
+            Source::Witness(witness) => witness.sealed.len(),
+            Source::Proof(..) => 0,
+        };
         Self {
             bytes: JOB_OVERHEAD_BYTES + intent.bytes().len() + witness_bytes,
             charged: None,
             intent,
-            witness,
-            proof,
-            unverified: None,
-            proved: None,
-            stage: Stage::Waiting,
-            gives: Footing::None,
-            is_next: false,
+            source,
+            stage: Stage::WAITING,
+            account: Account::Unknown,
+            lineage: Lineage::Broken,
             is_owners: false,
-            is_asking: false,
-            is_unopened: false,
-            is_vetted: false,
             was_doubted: false,
             attempts: 0,
             waiters: SmallVec::new(),
             client,
             arrived,
-            proof_came: arrived,
-            sent: None,
             patience_ends,
-        }
-    }
-
-    /// Once it has a footing.
-    pub fn allowance(&self) -> Allowance {
-        match self.witness {
-            Some(_) => Allowance::Witnesses,
-            None => Allowance::Submits,
         }
     }
 
@@ -152,17 +181,110 @@ impl<C> Job<C> {
         self.intent.slot
     }
 
+    pub fn witness(&self) -> Option<&Witness> {
+        match &self.source {
+            Source::Witness(witness) => Some(witness),
+            Source::Proof(..) => None,
+        }
+    }
+
+    /// Once it has left `Stage::Waiting`.
+    pub fn allowance(&self) -> Allowance {
+        match self.source {
+            Source::Witness(_) => Allowance::Witnesses,
+            Source::Proof(..) => Allowance::Submits,
+        }
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        matches!(self.stage, Stage::Waiting { .. })
+    }
+
+    pub fn is_pooled(&self) -> bool {
+        matches!(self.stage, Stage::Pooled { .. })
+    }
+
+    /// It has a proof, or the pool may be making one.
+    pub fn has_started(&self) -> bool {
+        !matches!(
+            self.stage,
+            Stage::Waiting { .. } | Stage::Pooled { is_held: true, .. }
+        )
+    }
+
+    pub fn is_asking(&self) -> bool {
+        self.account == Account::Asked
+            || matches!(
+                self.stage,
+                Stage::Waiting {
+                    vetting: Vetting::Asked,
+                    ..
+                }
+            )
+    }
+
+    pub fn ready_at(&self) -> Option<Instant> {
+        match self.stage {
+            Stage::Pooled { ready_at, .. } => ready_at,
+            _ => None,
+        }
+    }
+
+    pub fn proof(&self) -> Option<&Proof> {
+        match &self.stage {
+            Stage::Verifying { proof, .. } | Stage::Verified { proof, .. } => Some(proof),
+            _ => None,
+        }
+    }
+
+    pub fn reference(&self) -> Option<&Reference> {
+        match &self.source {
+            Source::Witness(_) => self.proof().map(|proof| &proof.reference),
+            Source::Proof(reference, _) => Some(reference),
+        }
+    }
+
+    pub fn proved(&self) -> Option<&Proved> {
+        match &self.stage {
+            Stage::Verified { proved, .. } => Some(proved),
+            _ => None,
+        }
+    }
+
+    pub fn order(&self) -> Order {
+        match self.stage {
+            Stage::Verified { order, .. } => order,
+            _ => Order::NotYet,
+        }
+    }
+
+    pub fn set_order(&mut self, new: Order) {
+        if let Stage::Verified { order, .. } = &mut self.stage {
+            *order = new;
+        }
+    }
+
+    pub fn is_sent(&self) -> bool {
+        matches!(self.order(), Order::Sent(_))
+    }
+
+    pub fn has_sender(&self) -> bool {
+        self.waiters.iter().any(|waiter| waiter.is_sender)
+    }
+
     /// Whether `new` asks for nothing more than this job does. Until the kernel has accepted a
     /// witness, only the same bytes do, so a stranger's witness never stands in for the owner's.
     pub fn covers(&self, new: &Self) -> bool {
         self.intent.id() == new.intent.id()
-            && match (&self.witness, &new.witness) {
-                (Some(ours), Some(theirs)) => {
+            && match (&self.source, &new.source) {
+                (Source::Witness(ours), Source::Witness(theirs)) => {
                     self.is_owners
                         || (ours.sealed == theirs.sealed
                             && ours.anchor_height == theirs.anchor_height)
                 }
-                (None, None) => self.proof == new.proof,
+                (Source::Proof(at, ours), Source::Proof(their_at, theirs)) => {
+                    (at, ours) == (their_at, theirs)
+                }
                 _ => false,
             }
     }

@@ -28,9 +28,9 @@ use tally_pool_link::Command;
 use tally_protocol::{Genesis, Intent, PublicKey};
 
 pub use self::verifying::{Verdicts, Verification};
-pub(crate) use self::{job::Job, reviews::Weather, table::JobId, verifying::Unverified};
+pub(crate) use self::{job::Job, reviews::Blocks, table::JobId, verifying::Unverified};
 use self::{
-    job::{Footing, Stage},
+    job::{Account, Lineage, Order},
     margin::Margin,
     suspects::Suspects,
     table::Table,
@@ -138,8 +138,10 @@ impl<C: Caller> Jobs<C> {
     /// After a gap in the feed, anything may have happened to any job.
     pub fn doubt_all(&mut self) {
         for id in self.table.ids() {
-            let job = &mut self.table[id];
-            (job.is_next, job.is_unopened) = (false, false);
+            let account = &mut self.table[id].account;
+            if *account != Account::Asked {
+                *account = Account::Unknown;
+            }
             self.marked.push_back(id);
         }
     }
@@ -148,8 +150,7 @@ impl<C: Caller> Jobs<C> {
     pub fn send_away(&mut self, out: &mut Outbox<C>, refusal: &Refusal, all: bool) {
         for id in self.table.ids() {
             let job = &mut self.table[id];
-            let is_promised =
-                job.stage > Stage::Proving || !job.waiters.iter().any(|it| it.is_sender);
+            let is_promised = job.proof().is_some() || !job.has_sender();
             for waiter in std::mem::take(&mut job.waiters) {
                 out.refuse_now(waiter.asker.caller, refusal.clone());
             }
@@ -169,10 +170,10 @@ impl<C: Caller> Jobs<C> {
         }
         for id in self.table.ids() {
             let job = &mut self.table[id];
-            let Some(witness) = job.witness.as_ref().filter(|_| job.stage <= Stage::Proving) else {
+            let Some(witness) = job.witness().filter(|_| job.proof().is_none()) else {
                 continue;
             };
-            if job.waiters.iter().any(|waiter| waiter.is_sender) {
+            if job.has_sender() {
                 let refusal = no_pool(witness.own_proof_ms);
                 self.end(chain, out, id, Ending::Refuse(refusal));
             } else {
@@ -186,13 +187,13 @@ impl<C: Caller> Jobs<C> {
     /// Takes a job out of the table and the pool, and marks those that depended on it.
     fn remove(&mut self, out: &mut Outbox<C>, id: JobId) -> Option<Job<C>> {
         let job = self.table.remove(id)?;
-        if matches!(job.stage, Stage::Held | Stage::Proving) {
+        if job.is_pooled() {
             out.commands.push(Command::Withdraw(pool_id(id)));
         }
-        if job.gives > Footing::None {
+        if job.lineage > Lineage::Broken {
             self.marked.extend(self.table.children(&job.intent));
         }
-        if job.stage >= Stage::Queued {
+        if job.order() != Order::NotYet {
             self.marked.extend(self.table.rivals(&job.slot()));
         }
         Some(job)
@@ -203,8 +204,8 @@ impl<C: Caller> Jobs<C> {
             return;
         };
         let is_late = job.intent.deadline <= chain.tip().clock_ms || job.patience_ends <= out.now;
-        if is_late && job.is_owners && job.witness.is_some() && job.stage >= Stage::Proving {
-            let since_proof = job.proof.as_ref().map(|_| out.now - job.proof_came);
+        if is_late && job.is_owners && job.witness().is_some() && job.has_started() {
+            let since_proof = job.proof().map(|proof| out.now - proof.came);
             self.margin.came_too_late(since_proof.unwrap_or_default());
         }
         for waiter in job.waiters {

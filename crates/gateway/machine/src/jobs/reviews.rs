@@ -4,11 +4,7 @@ use std::{cmp::Reverse, time::Instant};
 
 use tally_api::{Cause, Refusal};
 
-use super::{
-    Ending, JobId, Jobs,
-    job::{Job, Stage},
-    rules::spoiled,
-};
+use super::{Ending, JobId, Jobs, job::Job, rules::spoiled};
 use crate::{
     Caller,
     chain::Chain,
@@ -18,15 +14,15 @@ use crate::{
 
 /// What is known of the ledger while jobs wait.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Weather {
-    BlocksCome,
-    Outage,
+pub(crate) enum Blocks {
+    Coming,
+    Stopped,
     /// No blocks come, and this may be the small side of a partition.
     MaybeCutOff,
 }
 
 impl<C: Caller> Jobs<C> {
-    pub fn tick(&mut self, chain: &Chain, out: &mut Outbox<C>, weather: Weather) {
+    pub fn tick(&mut self, chain: &Chain, out: &mut Outbox<C>, blocks: Blocks) {
         let now = out.now;
         self.junk.forget_paid(now);
         self.suspects.tick(now);
@@ -41,13 +37,13 @@ impl<C: Caller> Jobs<C> {
             && at <= now + TICK
         {
             self.short_waits.pop();
-            self.review(chain, out, id, weather);
+            self.review(chain, out, id, blocks);
         }
         let is_due = |(at, _): &mut (Instant, JobId)| *at <= now;
         while let Some((_, id)) =
             (self.reviews.pop_front_if(is_due)).or_else(|| self.queued_reviews.pop_front_if(is_due))
         {
-            self.review(chain, out, id, weather);
+            self.review(chain, out, id, blocks);
             let later = now + QUEUED_REVIEW_PERIOD;
             match self.table.get(id) {
                 Some(job) if is_queued_past(job, later) => {
@@ -59,15 +55,15 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
-    fn review(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId, weather: Weather) {
+    fn review(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId, blocks: Blocks) {
         let (now, Some(job)) = (out.now, self.table.get_mut(id)) else {
             return;
         };
         job.waiters.retain(|waiter| !waiter.asker.caller.is_gone());
-        let is_orphan = job.stage == Stage::Waiting && !job.is_asking;
-        if (job.stage < Stage::Sent && now >= job.patience_ends)
+        let is_orphan = job.is_waiting() && !job.is_asking();
+        if (!job.is_sent() && now >= job.patience_ends)
             || (is_orphan
-                && (weather == Weather::BlocksCome || job.waiters.is_empty())
+                && (blocks == Blocks::Coming || job.waiters.is_empty())
                 && now >= job.arrived + ORPHAN_WAIT)
         {
             return self.end(chain, out, id, Ending::LookUp);
@@ -78,14 +74,14 @@ impl<C: Caller> Jobs<C> {
         }
         let is_owners = job.is_owners;
         // A sender that hears nothing tries a second gateway by itself. The others are told to, once.
-        if weather == Weather::MaybeCutOff && !job.was_doubted {
+        if blocks == Blocks::MaybeCutOff && !job.was_doubted {
             for waiter in job.waiters.drain_filter(|waiter| !waiter.is_sender) {
                 let why = "this gateway reaches no majority of the replicas";
                 out.refuse_now(waiter.asker.caller, Refusal::new(Cause::Unavailable, why));
                 job.was_doubted = true;
             }
         }
-        let may_accept = is_owners && weather != Weather::MaybeCutOff;
+        let may_accept = is_owners && blocks != Blocks::MaybeCutOff;
         self.accept(chain, out, id, |waiter| {
             (may_accept || !waiter.is_sender) && waiter.until.is_some_and(|at| at <= now + TICK)
         });
@@ -96,6 +92,6 @@ impl<C: Caller> Jobs<C> {
 /// Nothing is expected of it before `time`. The pool keeps to its deadline and patience by itself.
 fn is_queued_past<C>(job: &Job<C>, time: Instant) -> bool {
     job.is_owners
-        && job.witness.as_ref().and_then(|witness| witness.ready_at) > Some(time)
+        && job.ready_at() > Some(time)
         && job.waiters.iter().all(|waiter| waiter.until > Some(time))
 }

@@ -11,7 +11,7 @@ use tally_protocol::{Batch, LIFETIME_BLOCKS, MAX_BATCH_BYTES, Rejection};
 
 use super::{
     Ending, JobId, Jobs,
-    job::{Footing, Job, Stage},
+    job::{Account, Job, Lineage, Order, Proof, Source, Stage, Vetting},
     outcome_of, pool_id,
     suspects::{refusal_for, sure_rejection},
     table::Rivals,
@@ -29,7 +29,7 @@ use crate::{
 enum Ground {
     /// The account's state itself.
     Next,
-    On(Footing),
+    On(Lineage),
     /// The account has passed its nonce, or reached it in another state.
     Gone,
     /// The copy of the accounts is not whole yet.
@@ -48,7 +48,7 @@ impl<C: Caller> Jobs<C> {
     }
 
     fn let_wait(&mut self, id: JobId) -> Result<(), Ending> {
-        let waits = (self.table.get(id)).is_some_and(|job| job.stage == Stage::Waiting);
+        let waits = (self.table.get(id)).is_some_and(Job::is_waiting);
         if waits && !self.table.let_wait(id) {
             let why = "too many transactions wait for their parents";
             return Err(Ending::Refuse(Refusal::new(Cause::Overloaded, why)));
@@ -57,11 +57,12 @@ impl<C: Caller> Jobs<C> {
     }
 
     fn ground(&self, chain: &Chain, job: &Job<C>) -> Ground {
-        if job.is_next {
+        if job.account == Account::Extended {
             return Ground::Next;
         }
         let (account, nonce) = job.slot();
-        let state = (chain.accounts.get(&account)).or(job.is_unopened.then_some(State::UNOPENED));
+        let unopened = (job.account == Account::Unopened).then_some(State::UNOPENED);
+        let state = chain.accounts.get(&account).or(unopened);
         match state {
             Some(state) if nonce <= state.nonce => Ground::Gone,
             Some(state) if nonce - 1 == state.nonce => {
@@ -73,11 +74,11 @@ impl<C: Caller> Jobs<C> {
             _ => match self
                 .table
                 .parents(&job.intent)
-                .map(|(_, it)| it.gives)
+                .map(|(_, it)| it.lineage)
                 .max()
             {
-                None | Some(Footing::None) if state.is_none() => Ground::Unknown,
-                footing => Ground::On(footing.unwrap_or(Footing::None)),
+                None | Some(Lineage::Broken) if state.is_none() => Ground::Unknown,
+                parents => Ground::On(parents.unwrap_or(Lineage::Broken)),
             },
         }
     }
@@ -88,49 +89,54 @@ impl<C: Caller> Jobs<C> {
             return Err(Ending::LookUp);
         }
         let ground = self.ground(chain, job);
-        self.table[id].is_next = matches!(ground, Ground::Next);
-        let job = &self.table[id];
-        let footing = match ground {
-            Ground::Next => Footing::Sent,
+        let job = &mut self.table[id];
+        let parents = match ground {
+            Ground::Next => {
+                job.account = Account::Extended;
+                Lineage::Sent
+            }
             Ground::Unknown => {
-                return self.ask(chain, out, id, Call::Account(job.intent.account()));
+                let is_new = std::mem::replace(&mut job.account, Account::Asked) != Account::Asked;
+                let request = Call::Account(job.intent.account()).at_least(chain.height());
+                return match is_new && !out.ask(job.client, request, Purpose::Job(id)) {
+                    true => Err(Ending::Refuse(too_many_reads())),
+                    false => Ok(()),
+                };
             }
-            Ground::On(Footing::None) if job.stage == Stage::Waiting && !job.is_owners => {
-                return Ok(());
-            }
+            Ground::On(Lineage::Broken) if job.lineage == Lineage::Broken => return Ok(()),
             // A child dies with its parent.
-            Ground::Gone | Ground::On(Footing::None) => return Err(Ending::LookUp),
-            Ground::On(footing) => footing,
+            Ground::Gone | Ground::On(Lineage::Broken) => return Err(Ending::LookUp),
+            Ground::On(parents) => parents,
         };
         if let Some(refusal) = spoiled(chain, job) {
             return self.prove_again(out, id, refusal);
         }
-        match job.stage {
-            Stage::Waiting => self.start(chain, out, id, footing)?,
-            Stage::Held if footing >= Footing::Sound => {
+        let slot = job.slot();
+        match &mut job.stage {
+            Stage::Waiting { .. } => self.start(chain, out, id, parents)?,
+            Stage::Pooled { is_held, .. } if *is_held && parents >= Lineage::Owners => {
                 out.commands.push(Command::Release(pool_id(id)));
-                self.table[id].stage = Stage::Proving;
+                *is_held = false;
+            }
+            Stage::Verified { order, .. } if *order == Order::Queued && parents < Lineage::Sent => {
+                *order = Order::NotYet;
+                self.marked.extend(self.table.rivals(&slot));
             }
             // One of a nonce's rivals goes to the log, and the next only if that one fails.
-            Stage::Verified if footing == Footing::Sent && !self.table.has_sent(&job.slot()) => {
-                (self.to_send).push(&mut LastTurn::default(), job.intent.bytes().len(), id);
-                self.table[id].stage = Stage::Queued;
-            }
-            Stage::Queued if footing < Footing::Sent => {
-                self.marked.extend(self.table.rivals(&job.slot()));
-                self.table[id].stage = Stage::Verified;
+            Stage::Verified { .. } if parents == Lineage::Sent => {
+                if !self.table.has_sent(&slot) {
+                    let job = &mut self.table[id];
+                    (self.to_send).push(&mut LastTurn::default(), job.intent.bytes().len(), id);
+                    job.set_order(Order::Queued);
+                }
             }
             _ => {}
         }
-        if footing == Footing::Linked && self.table[id].stage != Stage::Waiting {
-            let parents: Vec<_> = self
-                .table
-                .parents(&self.table[id].intent)
-                .map(|it| it.0)
-                .collect();
-            parents
-                .into_iter()
-                .for_each(|parent| self.have_checked(out, parent));
+        if parents == Lineage::Linked && !self.table[id].is_waiting() {
+            let unchecked = self.table.parents(&self.table[id].intent).map(|it| it.0);
+            for parent in Rivals::from_iter(unchecked) {
+                self.have_checked(out, parent);
+            }
         }
         // Until its check, the owner's job is as easily evicted as a stranger's.
         if let rivals @ [_, _, ..] = self.table.rivals(&self.table[id].slot()) {
@@ -138,67 +144,81 @@ impl<C: Caller> Jobs<C> {
                 self.have_checked(out, rival);
             }
         }
-        self.set_gives(id, footing);
+        self.set_lineage(id, parents);
         Ok(())
     }
 
-    fn set_gives(&mut self, id: JobId, footing: Footing) {
+    fn set_lineage(&mut self, id: JobId, parents: Lineage) {
         let job = &mut self.table[id];
-        let gives = footing.min(match job.stage {
-            Stage::Sent => Footing::Sent,
-            _ if job.is_owners => Footing::Sound,
-            Stage::Waiting => Footing::None,
-            _ => Footing::Linked,
+        let lineage = parents.min(match job.stage {
+            _ if job.is_sent() => Lineage::Sent,
+            _ if job.is_owners => Lineage::Owners,
+            Stage::Waiting { .. } => Lineage::Broken,
+            _ => Lineage::Linked,
         });
-        if std::mem::replace(&mut job.gives, gives) != gives {
+        if std::mem::replace(&mut job.lineage, lineage) != lineage {
             (self.marked).extend(self.table.children(&self.table[id].intent));
         }
     }
 
-    /// The job has a footing, and nothing has been spent on it yet.
+    /// The job leads on from its account, and nothing has been spent on it yet.
     fn start(
         &mut self,
         chain: &Chain,
         out: &mut Outbox<C>,
         id: JobId,
-        footing: Footing,
+        parents: Lineage,
     ) -> Result<(), Ending> {
         let (now, job) = (out.now, &mut self.table[id]);
-        let anchor = job
-            .witness
-            .as_ref()
-            .and_then(|witness| witness.anchor_height);
-        if anchor.or(job.proof.as_ref().map(|(reference, _)| reference.height))
-            > Some(chain.height())
-        {
+        let anchor = job.witness().and_then(|witness| witness.anchor_height);
+        if anchor.or(job.reference().map(|it| it.height)) > Some(chain.height()) {
             self.early.push(id);
             return Ok(());
         }
-        if let Some(why) = sure_rejection(&self.genesis, chain, &job.intent, job.is_next) {
+        let is_next = job.account == Account::Extended;
+        if let Some(why) = sure_rejection(&self.genesis, chain, &job.intent, is_next) {
             return Err(Ending::Refuse(refusal_for(why)));
         }
-        let own_proof = job.proof.as_ref().map(|(reference, _)| reference);
-        if let Some(refusal) = self.suspects.too_close(chain, &job.intent, own_proof) {
+        if let Some(refusal) = self.suspects.too_close(chain, &job.intent, job.reference()) {
             return Err(Ending::Refuse(refusal));
         }
-        if !job.is_vetted && self.suspects.needs_vetting(&job.intent) {
-            let call = outcome_of(&job.intent);
-            return self.ask(chain, out, id, call);
-        }
-        let allowance = job.allowance();
-        self.table.charge(id, Some(allowance));
-        let job = &mut self.table[id];
-        let Some(witness) = &job.witness else {
-            job.stage = Stage::Verifying;
-            self.verifying.push_submitted(job.client, id);
+        let Stage::Waiting {
+            vetting,
+            unverified,
+        } = &mut job.stage
+        else {
             return Ok(());
         };
-        let (stage, start) = match footing {
-            Footing::Linked => (Stage::Held, Start::Held),
-            _ => (Stage::Proving, Start::Now),
+        if *vetting == Vetting::NotAsked && self.suspects.needs_vetting(&job.intent) {
+            let request = outcome_of(&job.intent).at_least(chain.height());
+            if out.ask(job.client, request, Purpose::Job(id)) {
+                *vetting = Vetting::Asked;
+            }
+        }
+        if *vetting == Vetting::Asked {
+            return Ok(());
+        }
+        let (unverified, allowance) = (unverified.take(), job.allowance());
+        self.table.charge(id, Some(allowance));
+        let job = &mut self.table[id];
+        let witness = match job.source {
+            Source::Witness(ref witness) => witness,
+            Source::Proof(reference, _) => {
+                job.stage = Stage::Verifying {
+                    proof: Proof {
+                        reference,
+                        came: job.arrived,
+                    },
+                    maker: None,
+                    unverified,
+                };
+                self.verifying.push_submitted(job.client, id);
+                return Ok(());
+            }
         };
+        let is_held = parents == Lineage::Linked;
         // A phone that was told "accepted" may have left, and cannot prove it after all.
-        let may_prove = witness.own_proof_ms > 0 && job.waiters.iter().any(|it| it.is_sender);
+        let may_prove = witness.own_proof_ms > 0 && job.has_sender();
         let to_deadline = chain.time_until(now, job.intent.deadline);
         let time_left = to_deadline.min(job.patience_ends.duration_since(now));
         out.commands.push(Command::Prove(pool::Job {
@@ -206,38 +226,25 @@ impl<C: Caller> Jobs<C> {
             intent: (*job.intent).clone(),
             sealed_witness: witness.sealed.clone(),
             anchor_height: witness.anchor_height,
-            start,
+            start: if is_held { Start::Held } else { Start::Now },
             time_left: self.margin.for_pool(time_left),
             waited: now - job.arrived,
             own_proof: may_prove.then(|| Duration::from_millis(witness.own_proof_ms.into())),
             ticket: witness.ticket.clone(),
         }));
-        job.stage = stage;
-        Ok(())
-    }
-
-    fn ask(
-        &mut self,
-        chain: &Chain,
-        out: &mut Outbox<C>,
-        id: JobId,
-        call: Call,
-    ) -> Result<(), Ending> {
-        let job = &mut self.table[id];
-        if !std::mem::replace(&mut job.is_asking, true)
-            && !out.ask(job.client, call.at_least(chain.height()), Purpose::Job(id))
-        {
-            return Err(Ending::Refuse(too_many_reads()));
-        }
+        job.stage = Stage::Pooled {
+            is_held,
+            is_check_asked: is_held,
+            ready_at: None,
+        };
         Ok(())
     }
 
     pub(super) fn have_checked(&mut self, out: &mut Outbox<C>, id: JobId) {
         let job = &mut self.table[id];
-        if let Some(witness) = &mut job.witness
-            && job.stage == Stage::Proving
+        if let Stage::Pooled { is_check_asked, .. } = &mut job.stage
             && !job.is_owners
-            && !std::mem::replace(&mut witness.check_asked, true)
+            && !std::mem::replace(is_check_asked, true)
         {
             out.commands.push(Command::Check(pool_id(id)));
         }
@@ -253,7 +260,7 @@ impl<C: Caller> Jobs<C> {
     ) -> Result<(), Ending> {
         let job = &mut self.table[id];
         job.attempts += u8::from(refusal.cause() != Cause::StaleReference);
-        if job.witness.is_none() {
+        if job.witness().is_none() {
             return Err(Ending::Refuse(refusal));
         }
         if job.attempts >= ATTEMPTS {
@@ -262,8 +269,8 @@ impl<C: Caller> Jobs<C> {
         }
         // It comes back under a new id, and its children must not miss it meanwhile.
         let mut job = self.remove(out, id).expect("it was just read");
-        (job.stage, job.proof, job.proved) = (Stage::Waiting, None, None);
-        job.gives = job.gives.min(Footing::Sound);
+        job.stage = Stage::WAITING;
+        job.lineage = job.lineage.min(Lineage::Owners);
         self.totals.proved_again += 1;
         self.insert(out.now, job);
         Ok(())
@@ -281,7 +288,11 @@ impl<C: Caller> Jobs<C> {
         let (room, mut bytes, mut batch) =
             (room.clamp(SMALLEST_FULL_BATCH_BYTES, most), 0, Vec::new());
         while let Some(id) = self.to_send.peek() {
-            let Some(job) = self.table.get(id).filter(|job| job.stage == Stage::Queued) else {
+            let Some(job) = self
+                .table
+                .get(id)
+                .filter(|job| job.order() == Order::Queued)
+            else {
                 self.to_send.pop();
                 continue;
             };
@@ -294,23 +305,21 @@ impl<C: Caller> Jobs<C> {
                 self.end(chain, out, id, Ending::LookUp);
             } else if spoiled(chain, job).is_some() {
                 self.marked.push_back(id);
-            } else if let Some((reference, _)) = &job.proof {
-                if job.witness.is_some() {
+            } else if let Some(reference) = job.reference() {
+                if job.witness().is_some() {
                     let age = chain.height().saturating_sub(reference.height);
                     self.is_backlogged = age > LIFETIME_BLOCKS / 2;
                 }
                 batch.push(id);
                 fetch_for_batch(job);
                 self.table.set_sent(id, out.now);
-                self.set_gives(id, Footing::Sent);
+                self.set_lineage(id, Lineage::Sent);
             }
             self.advance(chain, out);
         }
         self.is_backlogged &= !self.to_send.is_empty();
         // A job that was sent may still end or start again, if its parent does.
-        let sent = batch
-            .iter()
-            .filter_map(|id| self.table.get(*id)?.proved.as_deref());
+        let sent = batch.iter().filter_map(|id| self.table.get(*id)?.proved());
         let proved: Vec<_> = sent.collect();
         self.totals.folded += proved.len() as u64;
         (!proved.is_empty()).then(|| batcher.fold(proved).expect("it was gathered to fit"))
@@ -319,11 +328,11 @@ impl<C: Caller> Jobs<C> {
 
 /// Why no later block can take the job's proof, if none can.
 pub(super) fn spoiled<C>(chain: &Chain, job: &Job<C>) -> Option<Refusal> {
-    if chain.is_stale(&job.proof.as_ref()?.0) {
+    if chain.is_stale(job.reference()?) {
         let why = "its reference block is too old, or is not in this chain";
         return Some(Refusal::new(Cause::StaleReference, why));
     }
-    let proved = job.proved.as_ref()?;
+    let proved = job.proved()?;
     let is_revoked = chain.revoked.contains(proved.prover());
     is_revoked.then(|| Refusal::new(Cause::RevokedKey, Rejection::RevokedProver))
 }

@@ -7,7 +7,7 @@ use slotmap::SlotMap;
 use smallvec::SmallVec;
 use tally_protocol::IntentId;
 
-use super::job::{Allowance, Job, Stage};
+use super::job::{Allowance, Job, Order};
 use crate::{
     Client,
     accounts::AccountKey,
@@ -27,7 +27,7 @@ pub(crate) struct Table<C> {
     jobs: SlotMap<JobId, Job<C>>,
     /// Oldest first.
     slots: HashMap<Slot, Rivals>,
-    /// Those in `Stage::Sent` and some that were, since the feed names a rejection by id alone. One
+    /// Those that are sent and some that were, since the feed names a rejection by id alone. One
     /// pass over this for a block costs less than two look-ups in a map for each job.
     sent: Vec<([u8; 16], JobId)>,
     /// Its length when the jobs that had ended were last taken out.
@@ -78,14 +78,14 @@ impl<C> Table<C> {
     pub fn fetch(&self, ids: impl Iterator<Item = JobId>) {
         for job in ids.filter_map(|id| self.jobs.get(id)) {
             let (slot, id) = (&job.intent.slot, job.intent.id());
-            let proof = job.proof.as_ref().map(|(reference, _)| reference.height);
+            let proof = job.reference().map(|reference| reference.height);
             let caller = job.waiters.first().map(|waiter| waiter.asker.min_height);
             black_box((
                 slot.1,
                 id.0[0],
                 proof,
                 caller,
-                job.stage,
+                job.is_sent(),
                 job.arrived,
                 job.bytes,
             ));
@@ -111,7 +111,7 @@ impl<C> Table<C> {
 
     /// Whether one of its jobs is in a batch, or is to be in the next.
     pub fn has_sent(&self, slot: &Slot) -> bool {
-        self.at(slot).any(|(_, job)| job.stage >= Stage::Queued)
+        self.at(slot).any(|(_, job)| job.order() != Order::NotYet)
     }
 
     pub fn parents(&self, child: &Placed) -> impl Iterator<Item = (JobId, &Job<C>)> + use<'_, C> {
@@ -144,14 +144,12 @@ impl<C> Table<C> {
     }
 
     pub fn is_sent(&self, id: JobId) -> bool {
-        self.jobs
-            .get(id)
-            .is_some_and(|job| job.stage == Stage::Sent)
+        self.jobs.get(id).is_some_and(Job::is_sent)
     }
 
     pub fn has_room_for(&self, job: &Job<C>) -> bool {
         self.allowances[job.allowance() as usize].has_room(&job.client.holder(), job.bytes)
-            && (job.witness.is_none() || self.owners.has_room(&job.slot().0, job.bytes))
+            && (job.witness().is_none() || self.owners.has_room(&job.slot().0, job.bytes))
     }
 
     /// Moves the job's bytes to another allowance, whether or not that has room.
@@ -199,7 +197,7 @@ impl<C> Table<C> {
     pub fn set_owners(&mut self, id: JobId) -> bool {
         let job = &mut self.jobs[id];
         let is_news = !std::mem::replace(&mut job.is_owners, true);
-        if is_news && job.witness.is_some() {
+        if is_news && job.witness().is_some() {
             self.owners.take(job.slot().0, job.bytes);
         }
         self.owned += usize::from(is_news);
@@ -208,19 +206,15 @@ impl<C> Table<C> {
 
     pub fn set_sent(&mut self, id: JobId, now: Instant) {
         let job = &mut self.jobs[id];
-        (job.stage, job.sent) = (Stage::Sent, Some(now));
+        job.set_order(Order::Sent(now));
         self.sent.push((half_of(&job.intent.id()), id));
-        if job.witness.is_none() {
+        if job.witness().is_none() {
             self.charge(id, None);
         }
         if self.sent.len() > 2 * self.sent_kept {
             self.sent.retain(|(_, id)| self.jobs.contains_key(*id));
             self.sent_kept = self.sent.len();
         }
-    }
-
-    pub fn set_unsent(&mut self, id: JobId) {
-        self.jobs[id].stage = Stage::Verified;
     }
 
     pub fn remove(&mut self, id: JobId) -> Option<Job<C>> {
@@ -234,7 +228,7 @@ impl<C> Table<C> {
             }
         }
         self.owned -= usize::from(job.is_owners);
-        if job.is_owners && job.witness.is_some() {
+        if job.is_owners && job.witness().is_some() {
             self.owners.give_back(job.slot().0, job.bytes);
         }
         Some(job)

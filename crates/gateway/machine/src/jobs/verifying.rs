@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use tally_proof::{Proved, Verifier, VerifyError};
 use tally_protocol::Transaction;
 
-use super::{JobId, table::Table};
+use super::{JobId, job::Stage, table::Table};
 use crate::{
     Client,
     limits::VERIFY_BATCH,
@@ -99,7 +99,10 @@ impl Verifying {
             0 => self.pooled.pop_front(),
             _ => self.submitted.pop(),
         });
-        let proof = |id| Some((id, table.get_mut(id)?.unverified.take()?));
+        let proof = |id| match &mut table.get_mut(id)?.stage {
+            Stage::Verifying { unverified, .. } => Some((id, unverified.take()?)),
+            _ => None,
+        };
         let batch = ids.filter_map(proof).take(VERIFY_BATCH).collect();
         self.free_cores -= 1;
         self.next_batch[kind] = now + spacing;
