@@ -112,6 +112,9 @@ impl<C: Caller> Jobs<C> {
             return self.prove_again(out, id, refusal);
         }
         let slot = job.slot();
+        let may_send =
+            job.proved().is_some() && parents == Lineage::Sent && !self.table.has_sent(&slot);
+        let job = &mut self.table[id];
         match &mut job.stage {
             Stage::Waiting { .. } => self.start(chain, out, id, parents)?,
             Stage::Pooled { is_held, .. } if *is_held && parents >= Lineage::Owners => {
@@ -123,12 +126,9 @@ impl<C: Caller> Jobs<C> {
                 self.marked.extend(self.table.rivals(&slot));
             }
             // One of a nonce's rivals goes to the log, and the next only if that one fails.
-            Stage::Verified { .. } if parents == Lineage::Sent => {
-                if !self.table.has_sent(&slot) {
-                    let job = &mut self.table[id];
-                    (self.to_send).push(&mut LastTurn::default(), job.intent.bytes().len(), id);
-                    job.set_order(Order::Queued);
-                }
+            _ if may_send => {
+                (self.to_send).push(&mut LastTurn::default(), job.intent.bytes().len(), id);
+                job.set_order(Order::Queued);
             }
             _ => {}
         }
