@@ -4,7 +4,7 @@ use std::{
     fs,
     path::PathBuf,
     sync::Arc,
-    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -19,10 +19,11 @@ use crate::{
     generator::{Generator, Options},
     history::{Growth, History},
     output::Run,
-    parts::{self, RunName},
+    parts::{Parts, RunName},
     plan::{Part, Plan},
     record::Record,
     servers::{Servers, Settings, inflict, watch},
+    told,
     workload::{Count, Workload},
 };
 
@@ -84,15 +85,17 @@ struct Existing {
     /// Pass over this many funded accounts, which earlier runs have used.
     #[arg(long, value_name = "COUNT", default_value_t = 0, requires = "cluster")]
     skip_wallets: u32,
-    /// Run one share of the wallets, from 0/N, and leave a record in --out for --merge.
-    #[arg(long, value_name = "I/N", requires_all = ["cluster", "start_at"])]
-    part: Option<Part>,
-    /// When the schedule starts, in seconds since 1970.
-    #[arg(long, value_name = "TIME", requires = "cluster")]
-    start_at: Option<u32>,
-    /// Run nothing: audit these parts' records against the cluster, and write the results.
-    #[arg(long, value_name = "RECORDS", num_args = 1.., requires = "cluster", conflicts_with = "part")]
-    merge: Vec<PathBuf>,
+    #[command(flatten)]
+    parts: Parts,
+    /// The faults that the cluster met, which the audit and the summary then allow for. It is read
+    /// when the run has ended.
+    #[arg(
+        long,
+        value_name = "FILE",
+        requires = "cluster",
+        conflicts_with = "part"
+    )]
+    faults: Option<PathBuf>,
 }
 
 fn positive(text: &str) -> Result<f64> {
@@ -200,25 +203,16 @@ impl Args {
         let (existing, genesis) = (&self.existing, operator.genesis());
         Arc::make_mut(&mut workload).replicas = Count(genesis.replica_count() as u32);
         let name = RunName::new(genesis.network(), &workload);
-        let (plan, record) = if existing.merge.is_empty() {
-            let part = existing.part.unwrap_or(Part::WHOLE);
-            let plan = Arc::new(block_in_place(|| Plan::new(&workload, part.of)));
-            let record = self.run_part(&operator, &workload, &plan, part).await?;
-            if existing.part.is_some() {
-                println!(
-                    "{}",
-                    parts::save(&self.out, &name, part, &record)?.display()
-                );
-                return Ok(());
-            }
-            (plan, record)
-        } else {
-            let record = parts::merge(&existing.merge, &name)?;
-            (
-                Arc::new(Plan::new(&workload, existing.merge.len() as u32)),
-                record,
-            )
+        let part = existing.parts.part();
+        let plan = Arc::new(block_in_place(|| Plan::new(&workload, part.of)));
+        let play = self.run_part(&operator, &workload, &plan, part);
+        let Some(mut record) = existing.parts.gather(&self.out, name, play).await? else {
+            return Ok(());
         };
+        if let Some(file) = &existing.faults {
+            let (start, end) = (record.start_unix_ms, workload.run_end());
+            record.faults = told::read(file, operator.layout(), start, end)?;
+        }
         let findings = audit(&operator, &History::default(), &workload, &plan, &record).await?;
         self.report(&workload, &plan, &record, &findings)
     }
@@ -242,7 +236,7 @@ impl Args {
         );
         ensure!(
             workload.faults.is_empty(),
-            "faults can be inflicted only on the benchmark's own cluster: leave them out with --set 'fault=[]'"
+            "faults can be inflicted only on the benchmark's own cluster: leave them out with --set 'fault=[]', and list your own with --faults"
         );
         ensure!(
             genesis.parameters().allow_timer_proofs || !workload.generator_proves(),
@@ -253,10 +247,7 @@ impl Args {
         accounts.ensure_unused(operator, wallets).await?;
         let generator =
             Generator::prepare(operator, accounts, workload, plan, part, self.generator).await?;
-        let start = self
-            .existing
-            .start_at
-            .map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds.into()));
+        let start = self.existing.parts.start();
         let clock = Clock::starting_at(start.unwrap_or(SystemTime::now() + COUNTDOWN))?;
         let helpers = generator.pids.clone();
         let (mut record, seen) = tokio::try_join!(

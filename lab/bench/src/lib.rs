@@ -23,6 +23,7 @@ pub mod phones;
 pub mod plan;
 mod record;
 mod servers;
+mod told;
 pub mod workload;
 
 pub use accounts::Accounts;

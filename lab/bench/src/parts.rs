@@ -1,43 +1,107 @@
-//! The file in which one of several generators leaves its record, and the merging of those.
+//! A run that several generators share: the file in which each leaves its record, and the merging
+//! of those.
 
 use std::{
+    fmt::Debug,
     fs,
     path::{Path, PathBuf},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::{NetworkId, decode, encode};
 
-use crate::{plan::Part, record::Record, workload::Workload};
+use crate::plan::Part;
 
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
+
+/// What one generator saw of a run.
+pub trait Share: BorshSerialize + BorshDeserialize {
+    /// Adds another generator's.
+    fn merge(&mut self, other: Self);
+}
+
+/// For a command that also has `--cluster`.
+#[derive(clap::Args)]
+pub struct Parts {
+    /// Run one share of the load, from 0/N, and leave a record in --out for --merge.
+    #[arg(long, value_name = "I/N", requires_all = ["cluster", "start_at"])]
+    part: Option<Part>,
+    /// When the load starts, in seconds since 1970.
+    #[arg(long, value_name = "TIME", requires = "cluster")]
+    start_at: Option<u32>,
+    /// Run nothing: audit these parts' records against the cluster, and write the results.
+    #[arg(long, value_name = "RECORDS", num_args = 1.., requires = "cluster", conflicts_with = "part")]
+    merge: Vec<PathBuf>,
+}
 
 /// What the parts of one run have in common.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RunName {
     network: NetworkId,
-    workload: String,
+    load: String,
 }
 
 impl RunName {
-    pub fn new(network: NetworkId, workload: &Workload) -> Self {
+    pub fn new(network: NetworkId, load: &impl Debug) -> Self {
         Self {
             network,
-            workload: format!("{workload:?}"),
+            load: format!("{load:?}"),
         }
     }
 }
 
-pub fn save(dir: &Path, run: &RunName, part: Part, record: &Record) -> Result<PathBuf> {
-    let path = dir.join(format!("part-{}-of-{}.record", part.index, part.of));
-    let mut bytes = encode(&(VERSION, run, part, record));
-    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-    fs::write(&path, bytes).with_context(|| format!("cannot write {}", path.display()))?;
-    Ok(path)
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Label {
+    run: RunName,
+    part: Part,
+    start_at: Option<u32>,
 }
 
-fn load(path: &Path, run: &RunName) -> Result<(Part, Record)> {
+impl Parts {
+    /// The part that this command runs. When it merges, only their number counts.
+    pub fn part(&self) -> Part {
+        self.part.unwrap_or(Part {
+            index: 0,
+            of: self.merge.len().max(1) as u32,
+        })
+    }
+
+    pub fn start(&self) -> Option<SystemTime> {
+        (self.start_at).map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds.into()))
+    }
+
+    /// The whole run's record, by `play` or from the parts' files. `None` if this was one part,
+    /// whose record is then in `out`.
+    pub async fn gather<T: Share>(
+        &self,
+        out: &Path,
+        run: RunName,
+        play: impl Future<Output = Result<T>>,
+    ) -> Result<Option<T>> {
+        if !self.merge.is_empty() {
+            return merge(&self.merge, &run).map(Some);
+        }
+        let (record, start_at) = (play.await?, self.start_at);
+        let Some(part) = self.part else {
+            return Ok(Some(record));
+        };
+        let path = out.join(format!("part-{}-of-{}.record", part.index, part.of));
+        let label = Label {
+            run,
+            part,
+            start_at,
+        };
+        let mut bytes = encode(&(VERSION, label, record));
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        fs::write(&path, bytes).with_context(|| format!("cannot write {}", path.display()))?;
+        println!("{}", path.display());
+        Ok(None)
+    }
+}
+
+fn load<T: Share>(path: &Path, run: &RunName) -> Result<(Label, T)> {
     let bytes = fs::read(path)?;
     let checked = bytes
         .split_last_chunk()
@@ -46,40 +110,41 @@ fn load(path: &Path, run: &RunName) -> Result<(Part, Record)> {
     let body = body
         .strip_prefix(&VERSION.to_le_bytes())
         .context("another version of this program wrote it")?;
-    let (name, part, record): (RunName, _, _) = decode("record", body)?;
-    ensure!(name.network == run.network, "it is from another network");
+    let (label, record): (Label, T) = decode("record", body)?;
     ensure!(
-        name == *run,
+        label.run.network == run.network,
+        "it is from another network"
+    );
+    ensure!(
+        label.run == *run,
         "it is from another workload: give the same file and options as to the parts"
     );
-    Ok((part, record))
+    Ok((label, record))
 }
 
 /// Needs each part of the run exactly once.
-pub fn merge(paths: &[PathBuf], run: &RunName) -> Result<Record> {
+fn merge<T: Share>(paths: &[PathBuf], run: &RunName) -> Result<T> {
     let load = |path: &PathBuf| {
-        load(path, run).with_context(|| format!("cannot merge {}", path.display()))
+        load::<T>(path, run).with_context(|| format!("cannot merge {}", path.display()))
     };
     let mut parts: Vec<_> = paths.iter().map(load).collect::<Result<_>>()?;
-    parts.sort_by_key(|(part, _)| part.index);
+    parts.sort_by_key(|(label, _)| label.part.index);
     let of = parts.len() as u32;
-    let mut whole: Option<Record> = None;
-    for (index, (part, record)) in (0..).zip(parts) {
+    for (index, (label, _)) in (0..).zip(&parts) {
         ensure!(
-            part == Part { index, of },
+            label.part == Part { index, of },
             "give each of the run's {} records exactly once",
-            part.of
+            label.part.of
         );
-        match &mut whole {
-            Some(whole) => {
-                ensure!(
-                    whole.start_unix_ms == record.start_unix_ms,
-                    "the parts started at different times"
-                );
-                whole.merge(record);
-            }
-            None => whole = Some(record),
-        }
+        ensure!(
+            label.start_at == parts[0].0.start_at,
+            "the parts started at different times"
+        );
     }
+    let records = parts.into_iter().map(|(_, record)| record);
+    let whole = records.reduce(|mut whole, record| {
+        whole.merge(record);
+        whole
+    });
     whole.context("no record was given")
 }

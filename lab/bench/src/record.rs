@@ -8,6 +8,7 @@ use tally_node::Role;
 use tally_protocol::{Hash, IntentId, PublicKey};
 
 use crate::{
+    parts::Share,
     plan::PaymentId,
     workload::{Action, Ms, Target, WalletId},
 };
@@ -35,6 +36,8 @@ pub struct Row {
     pub receipt: Option<Ms>,
     pub failed: Option<Ms>,
     pub attempts: u32,
+    /// The payer was told "accepted".
+    pub accepted: bool,
     /// The latest of its attempts' deadlines, on the chain clock.
     pub deadline: u64,
     /// When the payer came back from the last drop that hit this payment.
@@ -182,9 +185,9 @@ pub struct Struck {
     pub action: Action,
     /// What it hit, for people.
     pub hit: String,
-    /// How many servers that is.
+    /// The gateways among them, by index.
     #[serde(skip)]
-    pub nodes: u32,
+    pub gateways: Vec<u32>,
     pub replica: Option<u32>,
     pub undone_ms: Option<Ms>,
 }
@@ -202,9 +205,9 @@ pub struct Record {
     pub faults: Vec<Struck>,
 }
 
-impl Record {
-    /// Adds another part of the same run. Only the first part watches the servers.
-    pub fn merge(&mut self, other: Self) {
+impl Share for Record {
+    /// Only the first part's view of the servers is kept.
+    fn merge(&mut self, other: Self) {
         for (ours, theirs) in self.rows.iter_mut().zip(other.rows) {
             ours.merge(theirs);
         }

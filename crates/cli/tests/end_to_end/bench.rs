@@ -12,7 +12,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tally_bench::Accounts;
 use tally_cluster::{LocalCluster, NetworkSpec, Shape};
-use tally_node::{ProveMode, ProverConfig};
+use tally_node::{ProveMode, ProverConfig, Role};
 use tempfile::TempDir;
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
@@ -73,6 +73,24 @@ impl Bench {
         } else {
             ran.success();
         }
+    }
+
+    /// A network for `--cluster`.
+    async fn start_cluster(&self) -> LocalCluster {
+        let (accounts, dir) = (Accounts::generate(), self.path("network"));
+        let spec = NetworkSpec {
+            allow_timer_proofs: true,
+            prover: ProverConfig {
+                slots: 8,
+                mode: ProveMode::Hold,
+            },
+            funded: Some(accounts.funded(1400)),
+            ..NetworkSpec::default()
+        };
+        let cluster = LocalCluster::create(Path::new(TALLY), &dir, Shape::default(), spec).unwrap();
+        accounts.save(cluster.operator()).unwrap();
+        cluster.start_all().await.unwrap();
+        cluster
     }
 
     fn read(&self, name: &str) -> String {
@@ -361,31 +379,89 @@ async fn killing_every_process_at_once_loses_no_receipted_payment() {
     );
 }
 
+/// A start time that leaves room for the set-up.
+fn soon() -> String {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap();
+    (now.as_secs() + 10).to_string()
+}
+
+#[tokio::test]
+async fn a_run_on_a_running_cluster_allows_for_the_faults_that_it_is_told_of() {
+    let _turn = turn().await;
+    let bench = Bench::new("rate = [[0, 20], [6, 20]]\ngive_up_s = 25\ncold_share = 0.2");
+    let (cluster, start) = (bench.start_cluster().await, soon());
+    let (dir, faults) = (text(cluster.dir()), bench.path("faults.toml"));
+    let from = start.parse::<u64>().unwrap() + 3;
+    let hold_every_gateway = async {
+        let wait = (UNIX_EPOCH + Duration::from_secs(from)).duration_since(SystemTime::now());
+        tokio::time::sleep(wait.unwrap_or_default()).await;
+        let gateways = cluster.nodes_of(Role::Gateway);
+        gateways.iter().for_each(|&it| cluster.pause(it).unwrap());
+        tokio::time::sleep(Duration::from_secs(8)).await;
+        gateways.iter().for_each(|&it| cluster.resume(it).unwrap());
+    };
+    let part = ["--cluster", dir, "--start-at", &start, "--part", "0/1"];
+    let (ran, ()) = tokio::join!(bench.run(&part), hold_every_gateway);
+    let record = ran.success().trim().to_owned();
+
+    let until = from + 8;
+    let fault = format!("hit = ['gateway-0', 'gateway-1']\nfrom = {from}\nuntil = {until}");
+    fs::write(&faults, format!("[[fault]]\naction = 'pause'\n{fault}")).unwrap();
+    let told = ["--faults", text(&faults), "--merge", &record];
+    bench
+        .measure(&[&["--cluster", dir], &told[..]].concat())
+        .await;
+    bench.assert_clean_and_all_paid();
+    let fault = &bench.json("summary.json")["faults"][0];
+    assert_eq!(fault["at_ms"], 3000);
+    for kind in ["ordinary_next_10s", "cold_next_10s"] {
+        assert!(fault[kind]["max_ms"].as_f64().unwrap() > 5000.0, "{fault}");
+    }
+}
+
+#[tokio::test]
+async fn phones_that_leave_once_accepted_are_paid_for() {
+    let _turn = turn().await;
+    // Twice what the pool can prove, so that it queues.
+    let bench = Bench::new("rate = [[0, 80], [3, 80]]\ngive_up_s = 20\nclaim = []");
+    let phones = ["--offline-when-accepted", "--set", "wallets=20000"];
+    bench.measure(&phones).await;
+    let summary = bench.json("summary.json");
+    assert!(summary["accepted"].as_u64().unwrap() > 20, "{summary}");
+    assert_eq!(summary["accepted_but_not_committed"], 0);
+    let payments = bench.table("payments.csv");
+    assert!(payments.iter().any(|row| row["flags"] == "dropped"));
+}
+
+#[tokio::test]
+async fn two_generators_share_the_ledgers_benchmark() {
+    let _turn = turn().await;
+    let bench = Bench::new("");
+    let (cluster, out, start) = (bench.start_cluster().await, bench.path("out"), soon());
+    let ledger = async |options: &[&str]| {
+        let load = "bench-ledger --accounts 4000 --rate 200 --seconds 3 --seed 5".split(' ');
+        let place = ["--out", text(&out), "--cluster", text(cluster.dir())];
+        let words: Vec<_> = load.chain(place).chain(options.iter().copied()).collect();
+        run(words).await.success().trim().to_owned()
+    };
+    let part = async |part| ledger(&["--start-at", &start, "--part", part]).await;
+    let (first, second) = tokio::join!(part("0/2"), part("1/2"));
+    ledger(&["--merge", &first, &second]).await;
+    let summary = bench.json("summary.json");
+    assert_eq!(summary["violations"], 0);
+    assert!(
+        summary["committed_per_s"].as_u64().unwrap() > 0,
+        "{summary}"
+    );
+}
+
 #[tokio::test]
 async fn two_generators_share_one_workload_on_a_running_cluster() {
     let _turn = turn().await;
     let bench =
         Bench::new("rate = [[0, 20], [5, 20]]\ngive_up_s = 15\ncold_share = 0.2\nlistening = 50");
-    let (accounts, dir) = (Accounts::generate(), bench.path("network"));
-    let spec = NetworkSpec {
-        allow_timer_proofs: true,
-        prover: ProverConfig {
-            slots: 8,
-            mode: ProveMode::Hold,
-        },
-        funded: Some(accounts.funded(1400)),
-        ..NetworkSpec::default()
-    };
-    let cluster = LocalCluster::create(Path::new(TALLY), &dir, Shape::default(), spec).unwrap();
-    accounts.save(cluster.operator()).unwrap();
-    cluster.start_all().await.unwrap();
-
-    let start = (SystemTime::now()
-        .duration_since(UNIX_EPOCH)
-        .unwrap()
-        .as_secs()
-        + 10)
-        .to_string();
+    let (_cluster, dir) = (bench.start_cluster().await, bench.path("network"));
+    let start = soon();
     let part = async |part| {
         let ran = bench
             .run(&[

@@ -2,8 +2,6 @@
 
 use std::{collections::HashSet, ops::Range};
 
-use tally_node::Role;
-
 use super::{BlockFacts, Fate};
 use crate::{
     record::{Record, Row, Struck},
@@ -75,21 +73,20 @@ impl<'a> Deadlines<'a> {
     }
 }
 
-/// When the workload's faults held every gateway at once. One that only limps is not held.
+/// When faults held every gateway at once. One that only limps is not held.
 fn times_without_a_gateway(record: &Record) -> Vec<Range<i64>> {
     let holds = |fault: &&Struck| {
-        fault.role.server_role() == Some(Role::Gateway)
-            && fault.nodes > 0
-            && matches!(
-                fault.action,
-                Action::Kill | Action::Pause | Action::Partition
-            )
+        let holds = matches!(
+            fault.action,
+            Action::Kill | Action::Pause | Action::Partition
+        );
+        holds && !fault.gateways.is_empty()
     };
     let faults = || record.faults.iter().filter(holds);
     let end_of = |fault: &Struck| fault.undone_ms.unwrap_or(Ms::MAX);
     let outage_from = |start: Ms| {
         let held = || faults().filter(|it| (it.at_ms..end_of(it)).contains(&start));
-        let gateways: HashSet<_> = held().map(|fault| &fault.hit).collect();
+        let gateways: HashSet<_> = held().flat_map(|fault| &fault.gateways).collect();
         let end = held().map(end_of).min().filter(|end| *end < Ms::MAX)?;
         (gateways.len() >= record.gateways as usize).then_some(start.into()..end.into())
     };

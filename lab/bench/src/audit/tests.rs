@@ -431,8 +431,8 @@ fn the_five_seconds_stop_while_faults_hold_every_gateway() {
         at_ms,
         role: Target::FrontDoor,
         action: Action::Pause,
-        hit: format!("gateway-{}", u32::from(at_ms > 16_000)),
-        nodes: 1,
+        hit: String::new(),
+        gateways: vec![u32::from(at_ms > 16_000)],
         replica: None,
         undone_ms: Some(until),
     };
@@ -444,7 +444,7 @@ fn the_five_seconds_stop_while_faults_hold_every_gateway() {
     });
     let excuse_nothing: [fn(&mut Struck); 3] = [
         |fault| fault.action = Action::Slow,
-        |fault| fault.hit = "gateway-0".to_owned(),
+        |fault| fault.gateways = vec![0],
         |fault| fault.undone_ms = None,
     ];
     for change in excuse_nothing {

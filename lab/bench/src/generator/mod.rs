@@ -47,6 +47,9 @@ pub struct Options {
     /// Lose every datagram of the cold and listening phones, as some networks do.
     #[arg(long)]
     block_udp: bool,
+    /// A phone that is told "accepted" goes offline until that payment's deadline.
+    #[arg(long)]
+    offline_when_accepted: bool,
 }
 
 /// What all shards share.

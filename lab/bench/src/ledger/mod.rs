@@ -11,13 +11,14 @@ mod sender;
 mod signer;
 mod summary;
 mod traffic;
+mod waits;
 
 use std::{
     collections::BTreeMap,
     ops::Range,
     path::PathBuf,
     sync::Arc,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -27,7 +28,9 @@ use tally_protocol::Grant;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
+    clock::Clock,
     meter::{GENERATOR, Meter},
+    parts::{Parts, RunName, Share},
     servers::Settings,
 };
 
@@ -44,10 +47,8 @@ const SEARCH: Duration = Duration::from_secs(8);
 const SET_UP: Duration = Duration::from_secs(2);
 /// What one sender offers at most, which keeps each connection inside a gateway's rate limit.
 const RATE_PER_SENDER: u64 = 45_000;
-/// What the search makes ready for on each core of the machine.
+/// What the search makes ready for on each core of a machine that runs the servers too.
 const EXPECTED_RATE_PER_CORE: u64 = 20_000;
-/// Signatures that are prepared before the run, at 64 bytes each.
-const MOST_PREPARED: u64 = 48 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -77,9 +78,12 @@ pub struct Args {
     #[arg(long)]
     data: Option<PathBuf>,
     /// Drive the running network whose operator folder this is, with newly opened accounts. It must
-    /// allow timer proofs. Several machines can do so at once.
+    /// allow timer proofs. With --part, the accounts and the rate are those of all parts together,
+    /// which need the same --seed.
     #[arg(long, conflicts_with_all = ["replicas", "gateways", "data"])]
     cluster: Option<PathBuf>,
+    #[command(flatten)]
+    parts: Parts,
 }
 
 pub async fn run(args: Args, interrupted: CancellationToken) -> Result<()> {
@@ -89,13 +93,21 @@ pub async fn run(args: Args, interrupted: CancellationToken) -> Result<()> {
         summary = start_and_measure(&args) => summary?,
         () = interrupted.cancelled() => bail!("interrupted"),
     };
+    let Some(summary) = summary else {
+        return Ok(());
+    };
     files::write_json(&args.out.join("summary.json"), &summary)?;
     println!("{summary}");
     ensure!(summary.violations == 0, "the audit found violations");
     Ok(())
 }
 
-async fn start_and_measure(args: &Args) -> Result<Summary> {
+/// `None` for one part of a run.
+async fn start_and_measure(args: &Args) -> Result<Option<Summary>> {
+    ensure!(
+        args.seed.is_some() || args.parts.part().of == 1,
+        "give every part, and the merge, the same --seed"
+    );
     let seed = args.seed.unwrap_or_else(rand::random);
     if let Some(dir) = &args.cluster {
         return measure(
@@ -145,22 +157,51 @@ async fn measure(
     operator: &Operator,
     accounts: Accounts,
     local: Option<&LocalCluster>,
-) -> Result<Summary> {
-    let key = operator.certify(Grant::Prover)?;
+) -> Result<Option<Summary>> {
+    let load = (accounts.seed, accounts.count, args.seconds, args.rate);
+    let name = RunName::new(operator.genesis().network(), &load);
+    let play = send(args, operator, accounts, local);
+    let Some(observed) = args.parts.gather(&args.out, name, play).await? else {
+        return Ok(None);
+    };
+    // The audit of a long run takes minutes.
+    let unaudited = Summary::new(&accounts, args.seconds, &observed, Vec::new());
+    eprintln!("{}/s; auditing", unaudited.committed_per_s);
+    let mut findings = check::against_chain(operator, &accounts, &observed).await?;
+    let exits = local.iter().flat_map(|cluster| cluster.unordered_exits());
+    findings.extend(exits.map(|exit| (1, exit.to_string())));
+    Ok(Some(Summary::new(
+        &accounts,
+        args.seconds,
+        &observed,
+        findings,
+    )))
+}
+
+/// Runs this machine's senders.
+async fn send(
+    args: &Args,
+    operator: &Operator,
+    accounts: Accounts,
+    local: Option<&LocalCluster>,
+) -> Result<Observed> {
+    let (key, part) = (operator.certify(Grant::Prover)?, args.parts.part());
+    let (index, parts) = (u64::from(part.index), u64::from(part.of));
     let cores = std::thread::available_parallelism()?.get() as u64;
     // An account has one transaction under way at a time.
-    let expected = (cores * EXPECTED_RATE_PER_CORE).min(args.accounts * 1000 / args.wait_ms);
-    let rate = args.rate.unwrap_or(expected);
-    let senders = rate.div_ceil(RATE_PER_SENDER).clamp(1, args.accounts);
+    let expected = match local {
+        Some(_) => cores * EXPECTED_RATE_PER_CORE,
+        None => cores * parts * RATE_PER_SENDER,
+    };
+    let rate = (args.rate).unwrap_or(expected.min(args.accounts * 1000 / args.wait_ms));
+    let senders_here = rate.div_ceil(RATE_PER_SENDER * parts);
+    let senders = (senders_here * parts).clamp(1, args.accounts);
     let (load, warm_up) = match args.rate {
         Some(rate) => (Load::Fixed(rate as f64 / senders as f64), WARM_UP),
         None => (Load::Search(Duration::from_millis(args.wait_ms)), SEARCH),
     };
-    let proofs = rate * (args.seconds + warm_up.as_secs());
-    let signers: Vec<_> = (0..senders)
-        .map(|_| Signer::new(&key, proofs.min(MOST_PREPARED) / senders))
-        .collect();
-    let start = Instant::now() + SET_UP;
+    let start = args.parts.start().unwrap_or(SystemTime::now() + SET_UP);
+    let start = Clock::starting_at(start)?.start;
     let plan = Arc::new(Plan {
         network: operator.client_file(),
         accounts,
@@ -169,27 +210,17 @@ async fn measure(
         start,
         measured: start + warm_up..start + warm_up + Duration::from_secs(args.seconds),
     });
-    let start_sender = |(index, signer)| sender::spawn(plan.clone(), index, signer);
-    let running: Vec<_> = (0..).zip(signers).map(start_sender).collect();
-    let cpu_ms = cpu_during(&plan.measured, local).await?;
-    let mut observed = Observed::default();
+    let start_sender = |index| sender::spawn(plan.clone(), index, Signer::new(&key));
+    let here = (index..senders).step_by(parts as usize);
+    let running: Vec<_> = here.map(start_sender).collect();
+    let mut observed = Observed {
+        cpu_ms: cpu_during(&plan.measured, local).await?,
+        ..Observed::default()
+    };
     for sender in running {
         observed.merge(sender.await.context("a sender died")??);
     }
-    let mut findings = check::against_chain(operator, &accounts, &observed).await?;
-    findings.extend(
-        local
-            .iter()
-            .flat_map(|cluster| cluster.unordered_exits())
-            .map(|exit| (1, exit.to_string())),
-    );
-    Ok(Summary::new(
-        &accounts,
-        args.seconds,
-        &observed,
-        cpu_ms,
-        findings,
-    ))
+    Ok(observed)
 }
 
 /// In ms, by role.

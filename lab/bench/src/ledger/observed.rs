@@ -2,20 +2,27 @@
 
 use std::collections::BTreeMap;
 
-use hdrhistogram::Histogram;
+use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::receipts::ReceiptSet;
+use super::{
+    receipts::ReceiptSet,
+    waits::{WaitCounts, grown_to},
+};
+use crate::parts::Share;
 
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Observed {
     /// In the measured seconds.
     pub offered: u64,
     pub refused: u64,
-    pub committed: u64,
     /// Those that lost a conflict.
     pub lost: u64,
     pub committed_bytes: u64,
-    /// From first submission to receipt, for what was first sent in the measured seconds.
-    pub waits_us: Histogram<u64>,
+    pub seconds: Vec<Second>,
+    /// By height: when the block's first receipt came, in ms from the first measured second.
+    pub first_receipt_ms: BTreeMap<u64, u64>,
+    /// By role, for the processes of the generators' machines.
+    pub cpu_ms: BTreeMap<String, u64>,
     /// In the whole run.
     pub expired: u64,
     pub receipts_by_height: BTreeMap<u64, ReceiptSet>,
@@ -23,22 +30,11 @@ pub(crate) struct Observed {
     pub first_wrong_answer: Option<String>,
 }
 
-impl Default for Observed {
-    fn default() -> Self {
-        const LONGEST_WAIT_US: u64 = 1 << 32;
-        Self {
-            offered: 0,
-            refused: 0,
-            committed: 0,
-            lost: 0,
-            committed_bytes: 0,
-            waits_us: Histogram::new_with_max(LONGEST_WAIT_US, 3).expect("the bounds are valid"),
-            expired: 0,
-            receipts_by_height: BTreeMap::new(),
-            wrong_answers: 0,
-            first_wrong_answer: None,
-        }
-    }
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Second {
+    pub committed: u64,
+    /// From first submission to receipt, for what was first sent in this second.
+    pub waits: WaitCounts,
 }
 
 impl Observed {
@@ -48,13 +44,29 @@ impl Observed {
             .get_or_insert_with(|| what.to_string());
     }
 
-    pub fn merge(&mut self, other: Self) {
+    pub fn second(&mut self, second: u64) -> &mut Second {
+        grown_to(&mut self.seconds, second as usize)
+    }
+}
+
+impl Share for Observed {
+    fn merge(&mut self, other: Self) {
         self.offered += other.offered;
         self.refused += other.refused;
         self.lost += other.lost;
-        self.committed += other.committed;
         self.committed_bytes += other.committed_bytes;
-        self.waits_us += other.waits_us;
+        for (second, theirs) in (0..).zip(other.seconds) {
+            let ours = self.second(second);
+            ours.committed += theirs.committed;
+            ours.waits.merge(&theirs.waits);
+        }
+        for (height, theirs) in other.first_receipt_ms {
+            let ours = self.first_receipt_ms.entry(height).or_insert(theirs);
+            *ours = theirs.min(*ours);
+        }
+        for (role, ms) in other.cpu_ms {
+            *self.cpu_ms.entry(role).or_default() += ms;
+        }
         self.expired += other.expired;
         for (height, receipts) in other.receipts_by_height {
             self.receipts_by_height

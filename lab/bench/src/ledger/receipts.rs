@@ -6,6 +6,7 @@
 use std::{collections::VecDeque, hash::BuildHasher};
 
 use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::quality::FixedState;
 use tally_protocol::{CheckedHeader, Genesis, IntentId, ListTree, Receipt, decode, encode};
 
@@ -13,7 +14,7 @@ use tally_protocol::{CheckedHeader, Genesis, IntentId, ListTree, Receipt, decode
 const REMEMBERED_HEADERS: usize = 16;
 
 /// Stands for a set of one block's receipts: equal sets give equal values in any order.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ReceiptSet {
     pub count: u64,
     sum: u64,

@@ -337,13 +337,16 @@ impl Sender {
             .or_default()
             .add(intent.id(), position);
         if measured.contains(&now) {
-            observed.committed += 1;
+            let since = now - measured.start;
+            observed.second(since.as_secs()).committed += 1;
             observed.committed_bytes += intent.bytes().len() as u64;
+            if header.height > self.tip.height {
+                (observed.first_receipt_ms).insert(header.height, since.as_millis() as u64);
+            }
         }
         if measured.contains(&first_sent) {
-            observed
-                .waits_us
-                .saturating_record(first_sent.elapsed().as_micros() as u64);
+            let second = observed.second((first_sent - measured.start).as_secs());
+            second.waits.record(first_sent.elapsed());
         }
         if header.height > self.tip.height {
             self.tip = header.clone();

@@ -1,12 +1,14 @@
 //! Signs proofs cheaply, so that the generator leaves the machine's cores to the ledger.
 //!
-//! Nearly all the cost of an Ed25519 signature is its nonce's curve point, which does not depend on
-//! the message. With random nonces those points can be made before the run. Each signature is still
-//! separate and valid, and costs a gateway as much to check as any other.
+//! Nearly all the cost of an Ed25519 signature is its nonce's curve point. Here each nonce is the
+//! last one plus a fixed step, so its point takes one addition. Each signature is still separate and
+//! valid, and costs a gateway as much to check as any other.
+//!
+//! Three such signatures give the key away. It is made for one run, and proves only on a network
+//! that accepts timer proofs, where no proof means anything.
 
 use bytes::Bytes;
 use curve25519_dalek::{EdwardsPoint, Scalar, scalar::clamp_integer};
-use rayon::prelude::*;
 use sha2::{Digest, Sha512};
 use tally_node::CertifiedKey;
 use tally_protocol::{Credential, Signature, TxId};
@@ -14,34 +16,44 @@ use tally_protocol::{Credential, Signature, TxId};
 /// Compressing points together shares one field inversion.
 const NONCES_AT_ONCE: usize = 128;
 
-/// A secret scalar and its compressed point. Using one twice would give the key away.
-struct Nonce(Scalar, [u8; 32]);
+/// A secret scalar and its point.
+#[derive(Clone, Copy)]
+struct Nonce(Scalar, EdwardsPoint);
+
+impl Nonce {
+    fn random() -> Self {
+        let scalar = Scalar::from_bytes_mod_order_wide(&rand::random());
+        Self(scalar, EdwardsPoint::mul_base(&scalar))
+    }
+}
 
 pub(crate) struct Signer {
     secret: Scalar,
     credential: Credential,
-    nonces: Vec<Nonce>,
+    last: Nonce,
+    step: Nonce,
+    /// Each with its point compressed.
+    unused: Vec<(Scalar, [u8; 32])>,
 }
 
 impl Signer {
-    /// Past `prepared` proofs it carries on at the full cost.
-    pub fn new(key: &CertifiedKey, prepared: u64) -> Self {
+    pub fn new(key: &CertifiedKey) -> Self {
         let expanded = Sha512::digest(&key.secret[..]);
         let secret = clamp_integer(*expanded.first_chunk().expect("a digest is 64 bytes"));
-        let groups = (prepared as usize).div_ceil(NONCES_AT_ONCE);
-        let nonces: Vec<_> = (0..groups).into_par_iter().map(|_| make_nonces()).collect();
         Self {
             secret: Scalar::from_bytes_mod_order(secret),
             credential: key.credential,
-            nonces: nonces.into_flattened(),
+            last: Nonce::random(),
+            step: Nonce::random(),
+            unused: Vec::new(),
         }
     }
 
     pub fn prove(&mut self, id: TxId) -> Bytes {
-        if self.nonces.is_empty() {
-            self.nonces.extend(make_nonces());
+        if self.unused.is_empty() {
+            self.make_nonces();
         }
-        let Nonce(nonce, point) = self.nonces.pop().expect("just refilled");
+        let (nonce, point) = self.unused.pop().expect("just refilled");
         tally_proof::timer_proof(self.credential, id, |digest| {
             let challenge = Sha512::digest([point, self.credential.key.0, digest.0].as_flattened());
             let response =
@@ -54,13 +66,16 @@ impl Signer {
             )
         })
     }
-}
 
-fn make_nonces() -> [Nonce; NONCES_AT_ONCE] {
-    let scalars: [_; NONCES_AT_ONCE] =
-        std::array::from_fn(|_| Scalar::from_bytes_mod_order_wide(&rand::random()));
-    let points = EdwardsPoint::compress_batch(&scalars.each_ref().map(EdwardsPoint::mul_base));
-    std::array::from_fn(|index| Nonce(scalars[index], points[index].to_bytes()))
+    fn make_nonces(&mut self) {
+        let nonces: [_; NONCES_AT_ONCE] = std::array::from_fn(|_| {
+            self.last = Nonce(self.last.0 + self.step.0, self.last.1 + self.step.1);
+            self.last
+        });
+        let points = EdwardsPoint::compress_batch(&nonces.map(|nonce| nonce.1));
+        let pairs = nonces.iter().zip(points);
+        (self.unused).extend(pairs.map(|(nonce, point)| (nonce.0, point.to_bytes())));
+    }
 }
 
 #[cfg(test)]
@@ -77,10 +92,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_proof_holds_and_has_its_own_nonce_prepared_or_not() {
+    fn every_proof_holds_and_has_its_own_nonce() {
         let (network, secret) = (TestNetwork::default(), Secret::generate());
         let credential = network.certify(Grant::Prover, &secret.signing_key());
-        let mut signer = Signer::new(&CertifiedKey { secret, credential }, 100);
+        let mut signer = Signer::new(&CertifiedKey { secret, credential });
         let fields = opening_fields(AccountId([1; 32]));
         let intent = fields.encode(&network.genesis.network()).unwrap();
         let proved = transaction(intent, &network.genesis.header());

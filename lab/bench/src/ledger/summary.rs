@@ -2,7 +2,7 @@ use std::{collections::BTreeMap, fmt};
 
 use serde::Serialize;
 
-use super::{accounts::Accounts, check::Finding, observed::Observed};
+use super::{accounts::Accounts, check::Finding, observed::Observed, waits::WaitCounts};
 
 /// `summary.json`. Rates count what happened in the measured seconds.
 #[derive(Serialize)]
@@ -12,12 +12,17 @@ pub(crate) struct Summary {
     seconds: u64,
     offered_per_s: u64,
     refused_per_s: u64,
-    committed_per_s: u64,
+    pub committed_per_s: u64,
     lost_conflicts_per_s: f64,
     /// From a transaction's first submission to its receipt.
-    p50_ms: f64,
-    p99_ms: f64,
-    max_ms: f64,
+    p50_ms: usize,
+    p99_ms: usize,
+    max_ms: usize,
+    /// The longest time between the first receipts of two blocks.
+    longest_stall_ms: u64,
+    committed_by_second: Vec<u64>,
+    /// By the second of the first submission.
+    p99_ms_by_second: Vec<usize>,
     /// Of an intent, as the ledger stores it.
     bytes_per_tx: u64,
     /// Transactions that were proved again, as their reference block had become too old.
@@ -33,25 +38,37 @@ impl Summary {
         accounts: &Accounts,
         seconds: u64,
         observed: &Observed,
-        cpu_ms: BTreeMap<String, u64>,
         findings: Vec<Finding>,
     ) -> Self {
-        let wait_ms = |quantile| observed.waits_us.value_at_quantile(quantile) as f64 / 1000.0;
+        let mut waits = WaitCounts::default();
+        (observed.seconds.iter()).for_each(|second| waits.merge(&second.waits));
+        let wait_ms = |quantile| waits.quantile_ms(quantile);
+        let by_second = || observed.seconds.iter();
+        let committed: u64 = by_second().map(|second| second.committed).sum();
+        let mut moments: Vec<_> = observed.first_receipt_ms.values().copied().collect();
+        moments.extend([0, seconds * 1000]);
+        moments.sort_unstable();
+        let stalls = moments
+            .array_windows()
+            .map(|[before, after]| after - before);
         Self {
             seed: accounts.seed,
             accounts: accounts.count,
             seconds,
             offered_per_s: observed.offered / seconds,
             refused_per_s: observed.refused / seconds,
-            committed_per_s: observed.committed / seconds,
+            committed_per_s: committed / seconds,
             lost_conflicts_per_s: observed.lost as f64 / seconds as f64,
-            cpu_us_per_tx: (cpu_ms.into_iter())
-                .map(|(role, ms)| (role, ms as f64 * 1000.0 / observed.committed.max(1) as f64))
+            cpu_us_per_tx: (observed.cpu_ms.iter())
+                .map(|(role, &ms)| (role.clone(), ms as f64 * 1000.0 / committed.max(1) as f64))
                 .collect(),
             p50_ms: wait_ms(0.5),
             p99_ms: wait_ms(0.99),
             max_ms: wait_ms(1.0),
-            bytes_per_tx: observed.committed_bytes / observed.committed.max(1),
+            longest_stall_ms: stalls.max().unwrap_or(0),
+            committed_by_second: by_second().map(|second| second.committed).collect(),
+            p99_ms_by_second: by_second().map(|it| it.waits.quantile_ms(0.99)).collect(),
+            bytes_per_tx: observed.committed_bytes / committed.max(1),
             expired: observed.expired,
             violations: findings.iter().map(|(count, _)| count).sum(),
             findings: findings.into_iter().map(|(_, what)| what).collect(),
@@ -83,8 +100,8 @@ impl fmt::Display for Summary {
         )?;
         write!(
             f,
-            "p50 {p50_ms:.0} ms, p99 {p99_ms:.0} ms, max {:.0} ms; ",
-            self.max_ms
+            "p50 {p50_ms} ms, p99 {p99_ms} ms, max {} ms, stall {} ms; ",
+            self.max_ms, self.longest_stall_ms
         )?;
         write!(
             f,

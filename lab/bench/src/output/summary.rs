@@ -40,6 +40,8 @@ pub struct Summary {
     pub late_by_the_clock: u64,
     pub taps: usize,
     pub unpaid_share: f64,
+    pub accepted: usize,
+    pub accepted_but_not_committed: usize,
     pub plateau_transactions_per_s: f64,
     pub plateau_reads_per_s: f64,
     pub reads_failed: u64,
@@ -79,6 +81,11 @@ pub struct Aftermath {
     pub longest_stall_ms: Ms,
     pub ordinary_next_10s: Option<Waits>,
     pub ordinary_rest: Option<Waits>,
+    pub cold_next_10s: Option<Waits>,
+    pub cold_rest: Option<Waits>,
+    pub notice_next_10s: Option<Waits>,
+    pub notice_rest: Option<Waits>,
+    pub unpaid_taps: usize,
     pub caught_up_after_s: Option<f64>,
 }
 
@@ -149,6 +156,7 @@ impl Summary {
         let mut receipts: Vec<Ms> = taps.iter().filter_map(|tap| tap.row.receipt).collect();
         receipts.par_sort_unstable();
         let end = workload.schedule_end();
+        let accepted = || taps.iter().filter(|tap| tap.row.accepted);
         Self {
             workload: run.name.to_owned(),
             seed: workload.seed,
@@ -161,6 +169,10 @@ impl Summary {
             taps: taps.len(),
             unpaid_share: ratio((taps.len() - receipts.len()) as f64, taps.len() as f64)
                 .unwrap_or(0.0),
+            accepted: accepted().count(),
+            accepted_but_not_committed: accepted()
+                .filter(|tap| run.findings.fates[tap.id as usize].commits == 0)
+                .count(),
             plateau_transactions_per_s: per_s(|second| second.committed),
             plateau_reads_per_s: per_s(|second| second.reads_served.into()),
             reads_failed: sum(seconds, |second| second.reads_failed.into()) as u64,
@@ -173,22 +185,9 @@ impl Summary {
                 taps.iter().filter(|tap| !after_fault(tap.at)),
             ),
             ordinary_calm: Waits::ordinary(taps.iter().filter(|tap| !is_troubled(tap.at))),
-            cold: Waits::of(
-                taps.iter()
-                    .filter(|tap| tap.is_plain(Some("cold")))
-                    .map(Tap::wait),
-            ),
-            notice: Waits::of(
-                (taps.iter())
-                    .filter(|tap| tap.is_ordinary())
-                    .filter(|tap| workload.listeners().contains(&tap.payment.payee))
-                    .map(|tap| between(tap.at, tap.row.noticed)),
-            ),
-            impatient: Waits::of(
-                taps.iter()
-                    .filter(|tap| tap.is_plain(Some("impatient")))
-                    .map(Tap::wait),
-            ),
+            cold: Waits::flagged(taps, "cold"),
+            notice: Waits::notice(taps, workload),
+            impatient: Waits::flagged(taps, "impatient"),
             all_taps: Waits::of(taps.iter().map(Tap::wait)),
             phone_claim_lag: lag(workload.phones()),
             busiest_server,
@@ -277,6 +276,11 @@ fn longest_stall(receipts: &[Ms], window: Range<Ms>, end: Ms) -> Ms {
 impl Aftermath {
     fn new(run: &Run, taps: &[Tap], receipts: &[Ms], fault: &Struck) -> Self {
         let until = fault.undone_ms.unwrap_or(fault.at_ms) + WINDOW_MS;
+        let first = within(taps, fault.at_ms..fault.at_ms + WINDOW_MS);
+        let rest = within(
+            taps,
+            fault.at_ms + WINDOW_MS..fault.undone_ms.unwrap_or(Ms::MAX),
+        );
         let caught_up = |(replica, back): (u32, Ms)| {
             let mut samples = (1..).zip(&run.record.servers).skip((back / 1000) as usize);
             let found = samples.find(|(_, servers)| {
@@ -296,11 +300,15 @@ impl Aftermath {
                 fault.at_ms..until,
                 run.workload.schedule_end(),
             ),
-            ordinary_next_10s: Waits::ordinary(within(taps, fault.at_ms..fault.at_ms + WINDOW_MS)),
-            ordinary_rest: Waits::ordinary(within(
-                taps,
-                fault.at_ms + WINDOW_MS..fault.undone_ms.unwrap_or(Ms::MAX),
-            )),
+            ordinary_next_10s: Waits::ordinary(first),
+            ordinary_rest: Waits::ordinary(rest),
+            cold_next_10s: Waits::flagged(first, "cold"),
+            cold_rest: Waits::flagged(rest, "cold"),
+            notice_next_10s: Waits::notice(first, run.workload),
+            notice_rest: Waits::notice(rest, run.workload),
+            unpaid_taps: (first.iter().chain(rest))
+                .filter(|tap| tap.row.receipt.is_none())
+                .count(),
             caught_up_after_s: fault.replica.zip(fault.undone_ms).map(caught_up),
         }
     }

@@ -54,8 +54,13 @@ impl Display for Summary {
         }
         writeln!(
             f,
-            "outcomes learnt late: {} by the clock, {} with outages excused\n",
+            "outcomes learnt late: {} by the clock, {} with outages excused",
             self.late_by_the_clock, self.violations.unresolved_payments
+        )?;
+        writeln!(
+            f,
+            "told \"accepted\": {} payments, of which {} did not commit\n",
+            self.accepted, self.accepted_but_not_committed
         )?;
         self.write_faults(f)?;
         self.write_headline(f)
@@ -137,8 +142,16 @@ impl Summary {
                 "{at:.0} s {action} {role} ({}): stall {stall}, ",
                 fault.hit
             )?;
-            let (first, rest) = (p99(after.ordinary_next_10s), p99(after.ordinary_rest));
-            write!(f, "p99 first 10 s {first}, rest {rest} ms")?;
+            write!(f, "unpaid {}, p99 of first 10 s/rest:", after.unpaid_taps)?;
+            for (kind, first, rest) in [
+                ("ordinary", after.ordinary_next_10s, after.ordinary_rest),
+                ("cold", after.cold_next_10s, after.cold_rest),
+                ("notice", after.notice_next_10s, after.notice_rest),
+            ] {
+                if first.is_some() {
+                    write!(f, " {kind} {}/{}", p99(first), p99(rest))?;
+                }
+            }
             match after.caught_up_after_s {
                 Some(seconds) => writeln!(f, ", caught up in {seconds:.1} s")?,
                 None => writeln!(f)?,

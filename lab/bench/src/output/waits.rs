@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::Serialize;
 
 use super::Tap;
-use crate::workload::Ms;
+use crate::workload::{Ms, Workload};
 
 pub fn between(from: Ms, to: Option<Ms>) -> f64 {
     to.map_or(f64::INFINITY, |to| f64::from(to) - f64::from(from))
@@ -55,6 +55,18 @@ impl Waits {
                 .filter(|tap| tap.is_ordinary())
                 .map(Tap::wait),
         )
+    }
+
+    /// Of taps that would be ordinary but for `flag`.
+    pub(super) fn flagged(taps: &[Tap], flag: &str) -> Option<Self> {
+        let taps = taps.iter().filter(|tap| tap.is_plain(Some(flag)));
+        Self::of(taps.map(Tap::wait))
+    }
+
+    pub(super) fn notice(taps: &[Tap], workload: &Workload) -> Option<Self> {
+        let listens = |tap: &&Tap| workload.listeners().contains(&tap.payment.payee);
+        let taps = taps.iter().filter(|tap| tap.is_ordinary()).filter(listens);
+        Self::of(taps.map(|tap| between(tap.at, tap.row.noticed)))
     }
 }
 

@@ -158,7 +158,10 @@ impl Faults {
             role: fault.target,
             action,
             hit,
-            nodes: victims.nodes.len() as u32,
+            gateways: match fault.target {
+                Target::FrontDoor => victims.nodes.iter().map(|node| node.index).collect(),
+                _ => Vec::new(),
+            },
             replica,
             undone_ms: until,
         })

@@ -31,6 +31,9 @@ pub enum Target {
     /// Every process at once. A file cannot name it: only `--blackouts` does.
     #[serde(skip_deserializing)]
     Everything,
+    /// The nodes that `--faults` names.
+    #[serde(skip_deserializing)]
+    Named,
 }
 
 #[derive(
@@ -54,7 +57,7 @@ impl Target {
             Self::Leader | Self::Follower => Some(Role::Replica),
             Self::FrontDoor => Some(Role::Gateway),
             Self::Coordinator => Some(Role::Dispatcher),
-            Self::Provers | Self::Everything => None,
+            Self::Provers | Self::Everything | Self::Named => None,
         }
     }
 }
