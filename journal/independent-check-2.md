@@ -2,7 +2,7 @@
 
 [The first round](independent-check.md) checked release 0.1.0. For version 2, a model again read only the design, the docs,
 the `.proto` files and `--help`. [PROMISES.md](../tests/independent/PROMISES.md) lists what is checked and what is not.
-There are 42 checks, and 61 doctored records that they must flag.
+There were then 42 checks, and 61 doctored records that they must flag.
 
 ## Choices
 
@@ -94,10 +94,42 @@ drew over three times its bytes. `protocol.md`, `links.md` and the vectors were 
 ## A review of the checker's own changes
 
 A second reader went through the changes that were made to the checker after the first round, and found three that are looser than they
-should be. None is mended yet, so the final runs' zero must be read with them.
+should be. They were mended only after the final runs, whose zero must be read with them.
 
 | Change | What it lets pass | The mend |
 |---|---|---|
 | A stale reference may be refused with no header | A gateway that never sends one | Flag it if that gateway had already answered at or above the call's `min_height` |
 | Gateways of release 0.1.0 were marked as such from the upgrade's first step | A real fault: a new replica does not hold their long polls. The mark also turns off three checks, so "old wallets keep paying" was not checked in that run | Hold those polls, or excuse only their early empty answers |
 | `JOB_GOES_ON` starts from calls that got no answer | A job whose `Prove` was itself answered `accepted` | Include those |
+
+## The mends, and what they showed
+
+Again only the design, the docs and the `.proto` files were read. The program was 447d41e, in the short run on one busy machine.
+
+| The checker let pass | Now |
+|---|---|
+| A stale refusal with no header | Flagged if that gateway had already served its own newest header at or above `min_height`. Other reads do not count, as a replica that is ahead may have answered them. `POOL_FULL` has the same rule. No real refusal was flagged, so finding 2's wording in the docs excuses no fault that we saw |
+| Anything from a gateway of 0.1.0 | Rolling upgrades now start from 447d41e, so that excuse is gone, and the client's version 1 payments with it. Finding 3 stays a fault of 447d41e, on an upgrade that it alone serves. An `old release` node now counts as well, and is excused only the three faults below |
+| A job whose own `Prove` heard `accepted` | Checked. The old client hung up after 50 ms, so it hardly ever heard one: each gateway now has a wallet that waits for it and then leaves |
+| One gateway holding its wallets | Each wallet is judged by itself |
+| A reply under another call's id | Checked in sessions, in packets and inside the seal. The client used to send id 0, which hid the first fault below |
+| Siblings | Any fault anywhere turned off `JOB_GOES_ON` and `SUBSCRIPTION`. Reads could be 3 s old where the docs say 1.5 and 2.5. A long poll could end 10% early. A `Submit` could hear `accepted`, a committed transaction `STALE_REFERENCE`, and a unary refusal could lack its trailer. A doctored record passed if the real one already broke the same check |
+
+**Each wallet's progress takes two wallets at each gateway.** One that never moves cannot be judged while its gateway is ill, as a phone
+may then go elsewhere. One that moves hides a gateway that is slow for no reason. So the first is judged while its gateway is well, and the
+second always. The second stays wherever it hears `accepted`, because a real phone may go offline on that word.
+
+Three promises fail on 447d41e:
+
+| Check | What happened |
+|---|---|
+| `REPLY_ID` | Every reply by datagram has id 0, about 2,000 a run. `public.proto` says that the call's id is repeated |
+| `REPLAY_UNANSWERED` | A recorded datagram is answered again, 33 and 35 times in two runs |
+| `ACCEPTED_OUTLIVES` | The ledger stands still, a job is accepted, and its gateway is killed: the job is lost. This is the design's new promise |
+
+The last was at first seen in only one run of three. A wallet that pays without pause nearly always has its job in the log already when the
+replicas stop, so that wallet now waits 0.8 s between jobs. The short run can still miss it by chance.
+
+The new doctored records were also judged by the checks of 447d41e. Those passed the ones for the five main rows above with no violation at all.
+Our first doctors erased receipts, which the old checks flagged for the wrong reason, so they now delay them.
+No run on separate machines has been judged by the new rules yet.

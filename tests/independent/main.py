@@ -1,4 +1,4 @@
-"""Checks a Tally network's promises from outside. PROMISES.md says how to run it."""
+"""Checks a Tally network's promises from outside. README.md says how to run it."""
 
 import argparse
 import asyncio

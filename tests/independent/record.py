@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from hashlib import sha256
 from pathlib import Path
-from typing import Any, BinaryIO, Self
+from typing import Any, BinaryIO, Self, get_args
 
 from tally.v1 import public_pb2 as api
 
@@ -17,8 +17,13 @@ from protocol.headers import Genesis, Header
 
 SETTING, FUNDED, EVENTS, BLOCKS = "setting.json", "funded.bin", "events.jsonl", "blocks.bin"
 FAULTS = "faults.jsonl"
-PULSE, LEFT_ALONE = "pulse", "left alone"
-"""Two scenarios that the checks know by name."""
+PULSE, PHONE, LEFT_ALONE = "pulse", "phone", "left alone"
+"""Three scenarios that the checks know by name."""
+ACCEPTED_ALONE_SECONDS = 20
+"""How long after sending it the client leaves an accepted job alone."""
+EFFECTS = ("unwell", "restart", "clock", "old release")
+REPLAYED = "replayed datagram"
+"""The way of a call whose very packets were sent before."""
 UNCERTIFIED = " without a certificate"
 """Ends the server's name in a call that a replica must not answer."""
 
@@ -45,6 +50,14 @@ class Traffic:
 
     server: str
     sizes: list[int]
+
+
+@dataclass
+class Stray:
+    """A reply that names no call under way on its session or socket."""
+
+    server: str
+    named: str
 
 
 @dataclass
@@ -94,11 +107,11 @@ class Fault:
     end: float
     nodes: list[str]
     effect: str
-    """`unwell`, `restart`, `clock` or `old release`, as in PROMISES.md."""
+    """One of `EFFECTS`, which README.md explains."""
 
 
-Event = Exchange | Traffic | Attempt | Copy | Trouble | Clock
-EVENT_KINDS = {kind.__name__: kind for kind in (Exchange, Traffic, Attempt, Copy, Trouble, Clock)}
+Event = Exchange | Traffic | Stray | Attempt | Copy | Trouble | Clock
+EVENT_KINDS = {kind.__name__: kind for kind in get_args(Event)}
 
 
 def block_digest(block: api.GetBlockResponse) -> bytes:
@@ -169,6 +182,7 @@ class Recorder:
 class Record:
     exchanges: list[Exchange] = field(default_factory=list)
     traffic: list[Traffic] = field(default_factory=list)
+    strays: list[Stray] = field(default_factory=list)
     attempts: list[Attempt] = field(default_factory=list)
     copies: list[Copy] = field(default_factory=list)
     troubles: list[Trouble] = field(default_factory=list)
@@ -189,6 +203,10 @@ class Record:
         record.faults = [
             Fault(**json.loads(line)) for line in (folder / FAULTS).read_text().splitlines()
         ]
+        nodes = Setting.load(folder).nodes
+        for fault in record.faults:
+            if fault.effect not in EFFECTS or fault.end < fault.start or {*fault.nodes} - {*nodes}:
+                raise SystemExit(f"{FAULTS}: {fault} has an unknown effect or node, or no length")
         return record
 
 

@@ -2,12 +2,11 @@
 
 import json
 from bisect import bisect_right
-from collections import Counter
+from collections import Counter, defaultdict
 
 from tally.v1 import public_pb2 as api
 
 from checks.decoded import Decoded
-from checks.faults import Faults
 from checks.findings import Check, Findings
 from checks.replay import Chain
 from protocol.encoding import ZERO, Invalid, decode, require
@@ -39,15 +38,23 @@ STATUS_OF_CAUSE = {
     for cause in causes.split()
 }
 PASSING = ("RESOURCE_EXHAUSTED", "UNAVAILABLE")
+ONLY_REFUSALS = {*STATUS_OF_CAUSE.values()} - {"UNAVAILABLE"}
+"""Statuses that a lost connection does not give."""
 
 
 class Answers:
-    def __init__(self, genesis: Genesis, chain: Chain, faults: Faults, findings: Findings) -> None:
-        self.faults = faults
+    def __init__(
+        self, genesis: Genesis, chain: Chain, exchanges: list[Decoded], findings: Findings
+    ) -> None:
         self.genesis = genesis
         self.chain = chain
         self.findings = findings
         self.seen: Counter[str] = Counter()
+        # Other reads may be passed on from a replica, which can be ahead of the gateway.
+        self.own_tips: defaultdict[str, list[Decoded]] = defaultdict(list)
+        for each in exchanges:
+            if each.answered == "header" and not each.call.get_header.ByteSize():
+                self.own_tips[each.exchange.server].append(each)
 
     def check(self, each: Decoded) -> None:
         if each.exchange.server.endswith(UNCERTIFIED):
@@ -58,6 +65,8 @@ class Answers:
             self.check_refusal(each)
         elif each.height is None:
             self.seen["no answer"] += 1
+            if each.exchange.status in ONLY_REFUSALS:
+                self.findings.add(Check.REFUSAL_FORM, f"{each}: a bare {each.exchange.status}")
         else:
             self.seen[each.asked] += 1
             self.seen[f"by {each.exchange.way}"] += 1
@@ -80,16 +89,30 @@ class Answers:
         status, said = STATUS_OF_CAUSE.get(cause), f"{each}: {cause}, {refusal.message}"
         prove_yourself = cause == "POOL_FULL" and not refusal.ticket
         unhinted = status == "RESOURCE_EXHAUSTED" and not (refusal.retry_after_ms or prove_yourself)
-        # Each release refuses the other's intents as malformed.
-        other_version = cause == "MALFORMED" and (
-            each.intent[:1] == b"\1" or self.faults.by_old_release(each)
-        )
         if unhinted or not status or each.exchange.status not in ("", status):
             self.findings.add(Check.REFUSAL_FORM, said)
         elif cause == "STALE_REFERENCE":
             self.check_stale(each)
-        elif each.exchange.honest and status not in PASSING and not other_version:
+        elif each.exchange.honest and status not in PASSING:
             self.findings.add(Check.HONEST_NOT_REFUSED, said)
+        if cause in ("STALE_REFERENCE", "POOL_FULL") and each.intent:
+            self.check_header_to_prove_against(each, said)
+
+    def check_header_to_prove_against(self, each: Decoded, said: str) -> None:
+        """Only a gateway that is behind its caller may leave it out."""
+        floor = getattr(each.call, each.asked).min_height
+        try:
+            if signed := each.reply.refusal.tip:
+                tip = self.in_chain(each, committed_header(self.genesis, signed))
+                require(tip.height >= floor, f"its header is from below {floor}")
+            else:
+                reached = any(
+                    earlier.exchange.ended < each.exchange.sent and (earlier.height or 0) >= floor
+                    for earlier in self.own_tips[each.exchange.server]
+                )
+                require(not reached, f"no header, though the gateway had reached {floor}")
+        except Invalid as error:
+            self.findings.add(Check.REFUSAL_FORM, f"{said}: {error}")
 
     def check_stale(self, each: Decoded) -> None:
         """A gateway that is behind its caller sends no header, so the caller's height counts."""
@@ -97,10 +120,13 @@ class Answers:
             require(each.asked == "submit", "the caller chose no reference")
             reached = each.call.submit.min_height
             if signed := each.reply.refusal.tip:
-                reached = self.in_chain(each, committed_header(self.genesis, signed)).height
+                reached = committed_header(self.genesis, signed).height
             height, block = REFERENCE.unpack(each.call.submit.reference)
             known = self.chain.hashes[height : height + 1] == [block]
             require(not known or reached >= height + MAX_LIFETIME, f"{height} at {reached}")
+            done = self.chain.committed.get(intent_id(self.genesis.network, each.intent))
+            if done and done.height <= reached and each.exchange.honest:
+                self.findings.add(Check.FIRST_RECEIPT, f"{each}: stale, but in block {done.height}")
         except Invalid as error:
             self.findings.add(Check.STALE_IS_TRUE, f"{each}: {error}")
 
@@ -215,11 +241,12 @@ class Answers:
         said = f"never {reason}" if outcome == "never" else str(outcome)
         self.seen[said] += 1
         evidence = f"{each}: {transaction.hex()}: {said}"
-        if self.chain.headers[answer.height].version > 1 and not self.faults.by_old_release(each):
-            try:
-                self.header(each, answer.tip, answer.height)
-            except Invalid as error:
-                self.findings.add(Check.READ_IS_TRUE, f"{evidence}: {error}")
+        try:
+            self.header(each, answer.tip, answer.height)
+        except Invalid as error:
+            self.findings.add(Check.READ_IS_TRUE, f"{evidence}: {error}")
+        if outcome == "accepted" and each.asked == "submit":
+            self.findings.add(Check.ACCEPTED_IS_TRUE, f"{evidence}, which no Submit may hear")
         if done and done.height <= answer.height:
             self.findings.add(Check.FIRST_RECEIPT, f"{evidence}, but it is in block {done.height}")
             if outcome != "never":

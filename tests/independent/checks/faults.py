@@ -8,9 +8,9 @@ from itertools import pairwise
 from checks.decoded import Decoded
 from record import Fault, Record
 
-Spell = tuple[float, float]
+Period = tuple[float, float]
 SETTLING_SECONDS = 5
-UNWELL = ("unwell", "restart", "old release")
+UNWELL = ("unwell", "restart")
 
 
 class Faults:
@@ -18,6 +18,7 @@ class Faults:
         self.unix_at_zero = zero = record.clocks[0].unix_at_zero
         self._nodes = nodes
         self._replicas = sum(role(node) == "replica" for node in nodes)
+        self.gateways = sum(role(node) == "gateway" for node in nodes)
         answered = defaultdict(list)
         for each in exchanges:
             if each.height is not None:
@@ -33,6 +34,9 @@ class Faults:
                     serves = min((at for at in answered[node] if at > end), default=end)
                     self.slowest_restart, end = max(self.slowest_restart, serves - end), serves
                 self._faults.append(replace(fault, start=start, end=end, nodes=[node]))
+        self._enough_well_with = {
+            node: self.enough_well(node) for node in nodes if role(node) == "gateway"
+        }
 
     def _hit(self, start: float, end: float, *effects: str) -> set[str]:
         return {
@@ -44,7 +48,16 @@ class Faults:
     def calm(self, start: float, end: float) -> bool:
         return not self._hit(start - SETTLING_SECONDS, end, *UNWELL)
 
+    def can_serve(self, gateway: str, start: float, end: float) -> bool:
+        """Whether this gateway and enough other nodes were well, and had been for a while."""
+        periods = self._enough_well_with[gateway]
+        return any(since <= start - SETTLING_SECONDS and end <= to for since, to in periods)
+
+    def gateways_hit(self, start: float, end: float) -> set[str]:
+        return {node for node in self._hit(start, end, *UNWELL) if role(node) == "gateway"}
+
     def by_old_release(self, each: Decoded) -> bool:
+        """Excuses the three faults of release 447d41e that README.md names, and nothing else."""
         exchange = each.exchange
         return exchange.server in self._hit(exchange.sent, exchange.ended, "old release")
 
@@ -56,20 +69,20 @@ class Faults:
         """A leader that has just restarted takes the time that has passed from the date."""
         return self.most_clocks_wrong(start, end) and bool(self._hit(start, end, "restart"))
 
-    def enough_well(self) -> list[Spell]:
-        """When a majority of the replicas, a gateway, a dispatcher and a prover had no fault."""
+    def enough_well(self, gateway: str = "") -> list[Period]:
+        """When most replicas, a dispatcher, a prover and this gateway, or any, had no fault."""
         edges = {edge for fault in self._faults for edge in (fault.start, fault.end)}
-        spells: list[Spell] = []
+        periods: list[Period] = []
         for start, end in pairwise([-math.inf, *sorted(edges), math.inf]):
             middle = (start + end) / 2
             unwell = self._hit(middle, middle, *UNWELL)
             well = Counter(role(node) for node in self._nodes if node not in unwell)
             others = all(well[each] for each in ("gateway", "dispatcher", "prover"))
-            if others and 2 * well["replica"] > self._replicas:
-                spells.append(
-                    (spells.pop()[0] if spells and spells[-1][1] == start else start, end)
+            if others and gateway not in unwell and 2 * well["replica"] > self._replicas:
+                periods.append(
+                    (periods.pop()[0] if periods and periods[-1][1] == start else start, end)
                 )
-        return spells
+        return periods
 
 
 def role(node: str) -> str:

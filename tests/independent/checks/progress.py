@@ -2,42 +2,86 @@
 
 import math
 from bisect import bisect_right
-from itertools import pairwise
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import pairwise, takewhile
+
+from tally.v1 import public_pb2 as api
 
 from checks.decoded import Decoded
-from checks.faults import Faults
+from checks.faults import Faults, Period
 from checks.findings import Check, Findings
 from checks.replay import Chain
+from checks.timing import CLOCK_RATE_TOLERANCE
 from protocol.headers import Genesis
-from protocol.transactions import intent_id
-from record import LEFT_ALONE, PULSE, Attempt
+from protocol.transactions import Intent, intent_id
+from record import ACCEPTED_ALONE_SECONDS, LEFT_ALONE, PHONE, PULSE, Attempt
 
 PROMPT_SECONDS = 5
+LONGEST_REST_SECONDS = 16
+"""For how long a gateway that is well again may still send wallets away."""
 ENOUGH_JOBS = 10
+
+
+def calls_by_wallet(
+    scenario: str, attempts: list[Attempt], exchanges: list[Decoded]
+) -> list[list[Decoded]]:
+    owners = {
+        each.intent: Intent.decode(each.intent).account
+        for each in attempts
+        if each.scenario == scenario
+    }
+    calls = defaultdict(list)
+    for each in exchanges:
+        if each.intent in owners:
+            calls[owners[each.intent]].append(each)
+    return list(calls.values())
+
+
+def gaps(calls: list[Decoded], marks: list[Decoded], periods: list[Period]) -> Iterator[Period]:
+    """The parts of `periods`, while the wallet was calling, that lie between two marks."""
+    first = min(each.exchange.sent for each in calls)
+    last = max(each.exchange.ended for each in calls)
+    times = sorted(each.exchange.ended for each in marks)
+    for start, end in periods:
+        start, end = max(start, first), min(end, last)
+        if start < end:
+            yield from pairwise([start, *(at for at in times if start < at < end), end])
 
 
 def check_payments_go_on(
     attempts: list[Attempt], exchanges: list[Decoded], faults: Faults, findings: Findings
 ) -> None:
-    pulses = {attempt.intent for attempt in attempts if attempt.scenario == PULSE}
-    calls = [each for each in exchanges if each.intent in pulses]
-    receipts = [each.exchange.ended for each in calls if each.reply.outcome.HasField("committed")]
-    first = min((each.exchange.sent for each in calls), default=0)
-    last = max((each.exchange.ended for each in calls), default=0)
-    longest = checked = 0.0
-    for start, end in faults.enough_well():
-        start, end = max(start, first), min(end, last)
-        if start >= end:
-            continue
-        checked += end - start
-        for sooner, later in pairwise([start, *(at for at in receipts if start < at < end), end]):
-            longest = max(longest, later - sooner)
-            if later - sooner > PROMPT_SECONDS:
-                date = sooner + faults.unix_at_zero
-                findings.add(Check.PAYMENTS_GO_ON, f"{later - sooner:.1f} s from {date:.1f}")
+    """Each wallet is judged by itself, so that one gateway's receipts excuse no other."""
+
+    def longest(check: Check, calls: list[Decoded], among: list[Period], limit: float) -> float:
+        for sooner, later in among:
+            if later - sooner > limit:
+                wallet, date = calls[0].exchange.server, sooner + faults.unix_at_zero
+                findings.add(check, f"at {wallet}: {later - sooner:.1f} s from {date:.1f}")
+        return round(max((later - sooner for sooner, later in among), default=0), 2)
+
+    def receipts(calls: list[Decoded]) -> list[Decoded]:
+        return [each for each in calls if each.reply.outcome.HasField("committed")]
+
+    phones, held, checked = {}, {}, []
+    for calls in calls_by_wallet(PHONE, attempts, exchanges):
+        waits = list(gaps(calls, receipts(calls), faults.enough_well()))
+        checked.append(sum(later - sooner for sooner, later in waits))
+        gateway = calls[0].exchange.server
+        phones[gateway] = longest(Check.PAYMENTS_GO_ON, calls, waits, PROMPT_SECONDS)
+    for calls in calls_by_wallet(PULSE, attempts, exchanges):
+        gateway = calls[0].exchange.server
+        well, paid = faults.enough_well(gateway), receipts(calls)
+        sent_away = [each for each in calls if each.reply.refusal.cause == api.Refusal.UNAVAILABLE]
+        waits = list(gaps(calls, paid + sent_away, well))
+        held[gateway] = longest(Check.GATEWAY_SERVES, calls, waits, PROMPT_SECONDS)
+        unpaid = list(gaps(calls, paid, well))
+        longest(Check.GATEWAY_SERVES, calls, unpaid, LONGEST_REST_SECONDS + PROMPT_SECONDS)
     findings.figures["payments_go_on"] = {
-        "checked_s": round(checked),
-        "longest_gap_s": round(longest, 2),
+        "checked_s": round(min(checked, default=0)),
+        "longest_gap_s": dict(sorted(phones.items())),
+        "longest_hold_s": dict(sorted(held.items())),
         "slowest_replica_restart_s": round(faults.slowest_restart, 2),
     }
 
@@ -52,30 +96,45 @@ def check_jobs_go_on(
     findings: Findings,
 ) -> None:
     """The client waits longer than this allows before it sends such a job again."""
-    unheard = {attempt.intent for attempt in attempts if attempt.scenario == LEFT_ALONE}
-    accepted_at = {
-        each.intent: each.exchange.ended
-        for each in reversed(exchanges)
-        if each.reply.outcome.HasField("accepted")
+    jobs: dict[bytes, list[Decoded]] = {
+        attempt.intent: [] for attempt in attempts if attempt.scenario == LEFT_ALONE
     }
-    checked = lost = 0
     for each in exchanges:
-        if each.intent not in unheard:
+        if each.intent in jobs:
+            jobs[each.intent].append(each)
+
+    def late(job: Decoded, due: float) -> bool:
+        done = chain.committed.get(intent_id(genesis.network, job.intent))
+        return not done or seen[done.height] > due
+
+    well = faults.enough_well()
+    counts = dict.fromkeys(["accepted", "accepted_at_a_lost_gateway", "unanswered", "lost"], 0)
+    for job, *later in filter(None, jobs.values()):
+        sent, ended = job.exchange.sent, job.exchange.ended
+        if job.asked != "prove" or job.answered == "refusal":
             continue
-        unheard.remove(each.intent)
-        due = each.exchange.ended + PROMPT_SECONDS
-        left = each.asked == "prove" and not each.answered
-        if left and faults.calm(each.exchange.sent, due):
-            checked += 1
-            done = chain.committed.get(intent_id(genesis.network, each.intent))
-            if not done or seen[done.height] > due:
-                lost += 1
-                if accepted_at.get(each.intent, math.inf) < due:
-                    findings.add(Check.JOB_GOES_ON, str(each))
+        alone = [job, *takewhile(lambda each: each.asked == "get_outcome", later)]
+        if accepted := [each for each in alone if each.reply.outcome.HasField("accepted")]:
+            since = accepted[0].exchange.ended
+            dues = ((max(start, since) + PROMPT_SECONDS, end) for start, end in well)
+            due = next((due for due, end in dues if due <= end), math.inf)
+            # It is held in two gateways' memory, so losing two may lose it.
+            hit = faults.gateways_hit(sent, due)
+            if due <= sent + ACCEPTED_ALONE_SECONDS and len(hit) <= (faults.gateways > 1):
+                bereft = job.exchange.server in hit
+                if bereft and faults.by_old_release(job):
+                    continue
+                counts["accepted_at_a_lost_gateway" if bereft else "accepted"] += 1
+                if late(job, due):
+                    findings.add(Check.ACCEPTED_OUTLIVES if bereft else Check.JOB_GOES_ON, str(job))
+        elif not job.answered and faults.calm(sent, ended + PROMPT_SECONDS):
+            counts["unanswered"] += 1
+            counts["lost"] += late(job, ended + PROMPT_SECONDS)
     # Without `accepted`, one job may have been refused or never have arrived. Most cannot have.
-    if checked >= ENOUGH_JOBS and 2 * lost > checked:
-        findings.add(Check.JOB_GOES_ON, f"{lost} of {checked} jobs ended with their calls")
-    findings.figures["jobs_left_alone"] = {"checked": checked, "not_committed": lost}
+    lost, unanswered = counts["lost"], counts["unanswered"]
+    if unanswered >= ENOUGH_JOBS and 2 * lost > unanswered:
+        findings.add(Check.JOB_GOES_ON, f"{lost} of {unanswered} jobs ended with their calls")
+    findings.figures["jobs_left_alone"] = counts
 
 
 def check_subscriptions(
@@ -86,7 +145,9 @@ def check_subscriptions(
     for each in exchanges:
         asked, answer = each.call.get_notes, each.reply.notes
         sent, ended = each.exchange.sent, each.exchange.ended
-        if not asked.wait_ms or each.answered == "refusal" or not faults.calm(sent, ended):
+        if not asked.wait_ms or each.answered == "refusal":
+            continue
+        if not faults.can_serve(each.exchange.server, sent, ended):
             continue
         checked += 1
         due = (at for at in chain.mailboxes[asked.tag] if at >= asked.from_position)
@@ -94,6 +155,6 @@ def check_subscriptions(
         empty = each.answered and not answer.notes and not answer.more
         if ended - max(came, sent) > PROMPT_SECONDS:
             findings.add(Check.SUBSCRIPTION, f"{each}, held {ended - came:.1f} s past its note")
-        elif empty and ended - sent < 0.9 * asked.wait_ms / 1000:
+        elif empty and ended - sent < (1 - CLOCK_RATE_TOLERANCE) * asked.wait_ms / 1000:
             findings.add(Check.SUBSCRIPTION, f"{each}, empty after {ended - sent:.1f} s")
     findings.figures["subscriptions"] = checked

@@ -4,14 +4,14 @@ import math
 from itertools import accumulate, pairwise
 
 from checks.decoded import Decoded
-from checks.faults import Faults
+from checks.faults import Faults, role
 from checks.findings import Check, Findings
 from checks.replay import Chain
 from protocol.headers import Genesis
 from protocol.transactions import MAX_LIFETIME, intent_id
 
-STALEST_SECONDS = 3
-"""A replica's 1.5 s and a gateway's 1 s, rounded up."""
+STALEST_SECONDS = {"replica": 1.5, "gateway": 1.5 + 1}
+"""A gateway may rely for 1 s on what a replica told it."""
 CHAIN_CLOCK_SECONDS = 2
 """How far the chain clock may stray over a run. The docs give no figure."""
 CLOCK_RATE_TOLERANCE = 0.01
@@ -35,7 +35,7 @@ def check_freshness(exchanges: list[Decoded], seen: list[float], findings: Findi
         if each.height is not None and each.height + 1 < len(seen) and not each.intent:
             age = each.exchange.sent - seen[each.height + 1]
             stalest = max(stalest, age)
-            if age > STALEST_SECONDS:
+            if age * (1 - CLOCK_RATE_TOLERANCE) > STALEST_SECONDS[role(each.exchange.server)]:
                 findings.add(Check.FRESH, f"{each}, {age:.1f} s after a later block was seen")
     findings.figures["stalest_answer_s"] = round(stalest, 2)
 

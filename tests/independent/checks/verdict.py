@@ -1,17 +1,16 @@
 """Runs every check of the client's record against a replayed chain."""
 
-from itertools import accumulate
-
 from checks.answers import Answers
 from checks.decoded import Decoded
 from checks.faults import Faults
 from checks.findings import Check, Findings
+from checks.links import check_replays, check_reply_ids, check_traffic
 from checks.payments import check_payments
 from checks.progress import check_jobs_go_on, check_payments_go_on, check_subscriptions
 from checks.replay import Chain
 from checks.timing import check_timing, first_seen
 from protocol.headers import Genesis
-from record import Copy, Record, Setting, Traffic
+from record import Copy, Record, Setting
 
 
 def check_copies(genesis: Genesis, chain: Chain, copies: list[Copy], findings: Findings) -> None:
@@ -26,18 +25,11 @@ def check_copies(genesis: Genesis, chain: Chain, copies: list[Copy], findings: F
     findings.figures["block_copies"] = len(copies)
 
 
-def check_traffic(sockets: list[Traffic], findings: Findings) -> None:
-    for each in sockets:
-        if min(accumulate(size * 3 if size > 0 else size for size in each.sizes), default=0) < 0:
-            findings.add(Check.AMPLIFICATION, f"{each.server}: {each.sizes}")
-    findings.figures["datagram_sockets"] = len(sockets)
-
-
 def check_record(setting: Setting, chain: Chain, record: Record, findings: Findings) -> None:
     genesis = setting.genesis
     exchanges = [Decoded.of(exchange) for exchange in record.exchanges]
     faults = Faults(setting.nodes, record, exchanges)
-    answers = Answers(genesis, chain, faults, findings)
+    answers = Answers(genesis, chain, exchanges, findings)
     for each in exchanges:
         answers.check(each)
     findings.figures["calls"] = len(exchanges)
@@ -48,6 +40,8 @@ def check_record(setting: Setting, chain: Chain, record: Record, findings: Findi
     check_jobs_go_on(genesis, chain, record.attempts, exchanges, seen, faults, findings)
     check_subscriptions(chain, exchanges, seen, faults, findings)
     check_traffic(record.traffic, findings)
+    check_reply_ids(exchanges, record.strays, faults, findings)
+    check_replays(exchanges, faults, findings)
     check_payments(genesis, chain, record.attempts, exchanges, findings)
     check_copies(genesis, chain, record.copies, findings)
     for trouble in record.troubles:

@@ -36,7 +36,7 @@ class Caller:
         server = server or self.rng.choice(self.network.gateways)
         call = api.Call.FromString(call.SerializeToString())
         getattr(call, str(call.WhichOneof("body"))).min_height = 0 if forgetful else self.height
-        if not isinstance(server, Gateway) or self.network.version == 1:
+        if not isinstance(server, Gateway):
             sent = time.monotonic()
             reply, status = await server.unary(call, seconds)
             return self._note(server, sent, call, reply, status, honest, "unary")
@@ -63,7 +63,8 @@ class Caller:
     ) -> api.Reply:
         sent = time.monotonic()
         reply = await send_datagram(gateway, request, seconds, self.recorder)
-        return self._note(gateway, sent, request.call, reply, "", honest, way)
+        self._note(gateway, sent, request.call, reply, "", honest, way)
+        return reply if reply.id == request.call.id else api.Reply()
 
     def _note(
         self,
@@ -96,6 +97,4 @@ class Caller:
 
     async def header(self, block: int | None = None) -> Header:
         reply = await self.insist(api.Call(get_header=api.GetHeaderRequest(block=block)))
-        header = committed_header(self.network.genesis, reply.header.header)
-        self.network.version = max(self.network.version, header.version)
-        return header
+        return committed_header(self.network.genesis, reply.header.header)

@@ -2,19 +2,24 @@
 
 import asyncio
 import os
+import time
 
 from tally.v1 import public_pb2 as api
 
 from client.caller import Caller
+from client.servers import Gateway
 from client.wallet import Plan, Transaction, Wallet, build
 from protocol.encoding import decode
 from protocol.headers import Receipt, Reference
 from protocol.pages import Page, proved_page
 from protocol.proofs import Prover
 from protocol.transactions import AccountState, Address, Note, transaction_id
-from record import Attempt
+from record import ACCEPTED_ALONE_SECONDS, Attempt
 
 MOST_OPEN_ATTEMPTS = 3
+UNANSWERED_ALONE_SECONDS = 6
+LONG_PATIENCE_MS = 3 * ACCEPTED_ALONE_SECONDS * 1000
+"""So that no job meets its deadline while it is left alone."""
 
 
 def own_proof(transaction: Transaction, reference: Reference, by: Prover | None = None) -> bytes:
@@ -113,12 +118,28 @@ class Household:
 
     async def send(self, transaction: Transaction, ticket: bytes = b"") -> api.Reply:
         """By the pool or the device's own proof. Sometimes it hangs up before any answer."""
-        if transaction.intent.version > 1 and self.rng.random() < 0.6:
+        if self.rng.random() < 0.6:
             call = pool_job(transaction, ticket)
         else:
             call = submission(transaction, await self.reference())
         seconds = self.rng.uniform(0.01, 0.5) if self.rng.random() < 0.1 else 4
         return await self.caller.ask(call, seconds=seconds)
+
+    async def leave_alone(
+        self, transaction: Transaction, gateway: Gateway, hang_up_after: float
+    ) -> api.Reply:
+        """Sends the job once, and then only asks what has become of it."""
+        sent = time.monotonic()
+        reply = await self.caller.ask(pool_job(transaction), gateway, seconds=hang_up_after)
+        until = time.monotonic() + (0 if reply.HasField("refusal") else UNANSWERED_ALONE_SECONDS)
+        while not is_final(reply) and time.monotonic() < until:
+            if reply.outcome.HasField("accepted"):
+                until = sent + ACCEPTED_ALONE_SECONDS + 1
+            await asyncio.sleep(0.1)
+            # A poll at another gateway could be what makes it take the job up.
+            quiet = self.rng.choice([gateway, *self.caller.network.replicas])
+            reply = await self.caller.ask(status_poll(transaction), quiet, seconds=1)
+        return reply
 
     async def settle(
         self, first: Transaction, reply: api.Reply | None = None, *, rebuild: bool = True

@@ -17,7 +17,7 @@ from protocol.datagrams import (
     Packet,
     Request,
 )
-from record import Recorder, Traffic
+from record import Recorder, Stray, Traffic
 
 LINGER_SECONDS = 1
 """A socket stays open this long after its call, to count whatever else is sent to it."""
@@ -31,15 +31,21 @@ def fits_datagram(call: api.Call) -> bool:
 
 
 class Receiver(asyncio.DatagramProtocol):
-    def __init__(self) -> None:
+    def __init__(self, name: bytes) -> None:
+        self.others: set[bytes] = set()
+        """The other calls that packets have named."""
+        self._name = name
         self.sizes: list[int] = []
         self.sealed = asyncio.Future[bytes]()
         """The reply, or nothing if the gateway says that none will come."""
         self._parts: defaultdict[int, dict[int, bytes]] = defaultdict(dict)
 
     def datagram_received(self, data: bytes, addr: Any) -> None:
-        self.sizes.append(-len(data))
         packet = Packet.decode(data)
+        if packet.call != self._name:
+            self.others.add(packet.call)
+            return
+        self.sizes.append(-len(data))
         if self.sealed.done():
             return
         if packet.kind == REPLY:
@@ -55,11 +61,18 @@ async def send_datagram(
     gateway: Gateway, request: Request, seconds: float, recorder: Recorder
 ) -> api.Reply:
     loop = asyncio.get_running_loop()
-    socket, receiver = await loop.create_datagram_endpoint(Receiver, remote_addr=gateway.address)
+    socket, receiver = await loop.create_datagram_endpoint(
+        lambda: Receiver(request.name), remote_addr=gateway.address
+    )
+    # A late reply may rightly reach the next socket that gets this port.
+    sent_from_here = gateway.datagram_calls[socket.get_extra_info("sockname")[1]]
+    sent_from_here.add(request.name)
 
     def close() -> None:
         socket.close()
         recorder.add(Traffic(gateway.name, receiver.sizes))
+        for name in receiver.others - sent_from_here:
+            recorder.add(Stray(gateway.name, f"datagram {name.hex()}"))
 
     loop.call_later(seconds + LINGER_SECONDS, close)
     for packet in request.packets:

@@ -7,6 +7,7 @@ import time
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
+from itertools import product
 from pathlib import Path
 
 from client import forgeries, scenarios, watchers
@@ -17,7 +18,7 @@ from client.servers import Network
 from client.wallet import Plan, Wallet
 from protocol.crypto import Signer
 from protocol.encoding import Invalid
-from record import Clock, Recorder, Setting, Trouble
+from record import Clock, Recorder, Setting, Stray, Trouble
 
 Scenario = Callable[[Household, Wallet, Wallet], Awaitable[None]]
 WEIGHTS: dict[Scenario, int] = {
@@ -51,15 +52,8 @@ WEIGHTS: dict[Scenario, int] = {
     forgeries.cheat_the_ledger: 2,
     forgeries.break_the_form: 1,
 }
-BEFORE_THE_UPGRADE: list[Scenario] = [
-    scenarios.pay,
-    scenarios.pay_revocably,
-    scenarios.claim,
-    scenarios.rotate_key,
-    scenarios.change_supply,
-]
 OPENING_BALANCE = 10**9
-MOST_HOUSEHOLDS = 480  # One mint funds every wallet.
+MOST_HOUSEHOLDS = 450  # One mint funds every wallet.
 
 
 @dataclass(frozen=True)
@@ -76,8 +70,6 @@ class Options:
 async def play(home: Household, until: float) -> None:
     for wallet in home.wallets:
         await home.claim_all(wallet)
-    while (await home.caller.header()).version == 1 and time.monotonic() < until:
-        await home.rng.choice(BEFORE_THE_UPGRADE)(home, *home.rng.sample(home.wallets, 2))
     deck = [scenario for scenario, weight in WEIGHTS.items() for _ in range(weight)]
     while time.monotonic() < until:
         home.rng.shuffle(deck)
@@ -92,9 +84,12 @@ class Run:
     def __init__(self, options: Options) -> None:
         self.options = options
         self.network = network = Network(options.network)
+        if network.genesis.header.version == 1:
+            raise SystemExit("This network began at version 1. A run needs a new network.")
         self.rng = random.Random(options.seed)
         housed = 2 * options.households
-        owners = [network.issuer, *(Signer() for _ in range(housed + len(network.gateways) - 1))]
+        self.habits = list(product(watchers.HABITS, network.gateways))
+        owners = [network.issuer, *(Signer() for _ in range(housed + len(self.habits) - 1))]
         self.wallets = [Wallet(network.genesis, network.authority, owner) for owner in owners]
         accounts = {wallet.account for wallet in self.wallets}
         mailboxes = {mailbox for wallet in self.wallets for mailbox in wallet.next_positions}
@@ -106,7 +101,7 @@ class Run:
             Household(self.caller(), self.wallets[first : first + 2])
             for first in range(0, housed, 2)
         ]
-        self.pulses = [Household(self.caller(), [wallet]) for wallet in self.wallets[housed:]]
+        self.payers = [Household(self.caller(), [wallet]) for wallet in self.wallets[housed:]]
 
     def caller(self) -> Caller:
         self.callers.append(Caller(self.network, self.recorder, random.Random(self.rng.random())))
@@ -140,8 +135,8 @@ class Run:
         until, limit = time.monotonic() + options.seconds, options.seconds + options.patience
         paying = [play(home, until) for home in self.homes]
         paying += [
-            watchers.pulse(home, gateway, until)
-            for home, gateway in zip(self.pulses, network.gateways, strict=True)
+            watchers.keep_paying(home, *habit, until)
+            for home, habit in zip(self.payers, self.habits, strict=True)
         ]
         await asyncio.gather(*(self.within(limit, "a household", each) for each in paying))
         for task in tasks:
@@ -178,5 +173,8 @@ async def run(options: Options) -> None:
             task.cancel()
         await this.reread_replicas(copier.copied)
     finally:
+        for gateway in this.network.gateways:
+            for stray in gateway.stray_ids:
+                this.recorder.add(Stray(gateway.name, f"call {stray} of a session"))
         this.recorder.close()
         await this.network.close()

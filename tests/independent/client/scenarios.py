@@ -2,22 +2,20 @@
 
 import asyncio
 import os
-import time
 from dataclasses import replace
 
 from tally.v1 import public_pb2 as api
 
-from client.household import Household, is_final, pool_job, status_poll, submission
+from client.household import LONG_PATIENCE_MS, Household, pool_job, status_poll, submission
 from client.wallet import Plan, Wallet, build
 from protocol.datagrams import Request
 from protocol.encoding import uint
 from protocol.headers import committed_header, proved_account
 from protocol.pages import Page
 from protocol.transactions import MAX_LIFETIME, Note, Reclaim
-from record import LEFT_ALONE
+from record import LEFT_ALONE, REPLAYED
 
 BULK_CLAIM_NOTES = 32
-LEFT_ALONE_SECONDS = 6
 
 
 def some(home: Household, notes: dict[int, Note], most: int) -> dict[int, Note]:
@@ -73,14 +71,13 @@ async def race_two_devices(home: Household, payer: Wallet, payee: Wallet) -> Non
 
 async def pay_revocably(home: Household, payer: Wallet, payee: Wallet) -> None:
     now, (note, address) = await home.caller.header(), home.note_for(payee)
-    moment = now.clock_ms if now.version > 1 else now.height
-    note = note._replace(reclaim=Reclaim(payer.account, moment, now.version))
+    note = note._replace(reclaim=Reclaim(payer.account, now.clock_ms, now.version))
     plan = Plan(payer, "pay", pays=[(note, address)])
     await home.settle(home.save(build(plan, payer.state, now, Page(now, [], []))), rebuild=False)
 
 
 async def race_claim_and_reclaim(home: Household, payer: Wallet, payee: Wallet) -> None:
-    """For the oldest note that can be taken back, which may be from version 1."""
+    """For the oldest note that can be taken back."""
     await pay_revocably(home, payer, payee)
     await home.read_mailbox(payee)
     now = (await home.caller.header()).clock_ms
@@ -139,15 +136,11 @@ async def pay_in_a_chain(home: Household, payer: Wallet, payee: Wallet) -> None:
 
 
 async def walk_away(home: Household, payer: Wallet, payee: Wallet) -> None:
-    """It hangs up, and then only asks what has become of the job."""
-    transaction = home.save(await home.build(payment(home, payer, payee, LEFT_ALONE)))
+    """It hangs up before any answer is due."""
+    plan = replace(payment(home, payer, payee, LEFT_ALONE), patience_ms=LONG_PATIENCE_MS)
+    transaction = home.save(await home.build(plan))
     gateway = home.rng.choice(home.caller.network.gateways)
-    reply = await home.caller.ask(pool_job(transaction), gateway, seconds=0.05)
-    until = time.monotonic() + (0 if reply.HasField("refusal") else LEFT_ALONE_SECONDS)
-    while not is_final(reply) and time.monotonic() < until:
-        reply = await home.caller.ask(status_poll(transaction), gateway, seconds=1)
-        await asyncio.sleep(0.1)
-    await home.settle(transaction, reply)
+    await home.settle(transaction, await home.leave_alone(transaction, gateway, 0.05))
 
 
 async def replay_datagram(home: Household, payer: Wallet, payee: Wallet) -> None:
@@ -158,10 +151,10 @@ async def replay_datagram(home: Household, payer: Wallet, payee: Wallet) -> None
         request = Request(gateway.datagram_key, pool_job(transaction), packets=1)
         reply, _ = await asyncio.gather(
             caller.ask_by_datagram(gateway, request, 2),
-            caller.ask_by_datagram(gateway, request, 0.5, way="replayed datagram"),
+            caller.ask_by_datagram(gateway, request, 0.5, way=REPLAYED),
         )
         await home.settle(transaction, reply)
-        await caller.ask_by_datagram(gateway, request, 1, way="replayed datagram")
+        await caller.ask_by_datagram(gateway, request, 1, way=REPLAYED)
 
 
 async def spend_twice(home: Household, wallet: Wallet, _: Wallet) -> None:

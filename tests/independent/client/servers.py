@@ -4,6 +4,7 @@ import itertools
 import json
 import socket
 import ssl
+from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
@@ -89,13 +90,18 @@ class Gateway(Server):
         self._tls = ssl.create_default_context(cadata=authority)
         self._tls.set_alpn_protocols(["tally/2"])
         self._sessions: dict[bool, Session] = {}
+        self.datagram_calls: defaultdict[int, set[bytes]] = defaultdict(set)
+        """The names of the datagram calls that were made from each local port."""
+        self.stray_ids: list[int] = []
         self._ids = itertools.count(1)
 
     async def streamed(self, call: api.Call, seconds: float, *, over_grpc: bool) -> api.Reply:
         session = self._sessions.get(over_grpc)
         if session is None or session.ended():
             session = (
-                GrpcSession(self._channel) if over_grpc else TlsSession(self.address, self._tls)
+                GrpcSession(self._channel, self.stray_ids)
+                if over_grpc
+                else TlsSession(self.address, self._tls, self.stray_ids)
             )
             self._sessions[over_grpc] = session
         call.id = next(self._ids)
@@ -139,8 +145,6 @@ class Network:
         ]
         """The replicas again, dialled with no certificate."""
         self.servers: list[Server] = [*self.gateways, *self.replicas]
-        self.version = self.genesis.header.version
-        """The highest that any header has shown."""
 
     def _secret(self, name: str) -> bytes:
         return bytes.fromhex((self.operator / f"secrets/{name}.key").read_text())

@@ -19,7 +19,8 @@ SILENCE_SECONDS = 3
 class Session(ABC):
     """When it breaks, every call on it gets an empty reply."""
 
-    def __init__(self) -> None:
+    def __init__(self, stray_ids: list[int]) -> None:
+        self._stray_ids = stray_ids
         self.datagram_key = b""
         self._outbox: asyncio.Queue[api.Calls] = asyncio.Queue()
         self._waiting: dict[int, asyncio.Future[api.Reply]] = {}
@@ -45,6 +46,10 @@ class Session(ABC):
                 async for message in self._replies():
                     self.datagram_key = message.datagram_key or self.datagram_key
                     for reply in message.replies:
+                        # A refusal of the whole session has no call to name.
+                        of_session = not reply.id and reply.HasField("refusal")
+                        if reply.id not in self._waiting and not of_session:
+                            self._stray_ids.append(reply.id)
                         self._answer(reply.id, reply)
         finally:
             self._outbox.put_nowait(api.Calls())  # Wakes the sender, so that it ends too.
@@ -66,8 +71,8 @@ class Session(ABC):
 
 
 class GrpcSession(Session):
-    def __init__(self, channel: grpc.aio.Channel) -> None:
-        super().__init__()
+    def __init__(self, channel: grpc.aio.Channel, stray_ids: list[int]) -> None:
+        super().__init__(stray_ids)
         self._method: Any = channel.stream_stream(
             "/tally.v1.Tally/Session", api.Calls.SerializeToString, api.Replies.FromString
         )
@@ -78,8 +83,8 @@ class GrpcSession(Session):
 
 
 class TlsSession(Session):
-    def __init__(self, address: tuple[str, int], tls: ssl.SSLContext) -> None:
-        super().__init__()
+    def __init__(self, address: tuple[str, int], tls: ssl.SSLContext, stray_ids: list[int]) -> None:
+        super().__init__(stray_ids)
         self._address = address
         self._tls = tls
 

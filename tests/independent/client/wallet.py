@@ -28,8 +28,7 @@ class Wallet:
         )
         self.device = Prover(genesis, authority, DEVICE_GRANT + self.account, Signer())
         self.state = AccountState(owner.public, 0, 0, bytes(16))
-        old_tag = [self.address.tag] if genesis.header.version == 1 else []
-        self.next_positions = dict.fromkeys([*old_tag, self.address.mailbox()], 0)
+        self.next_positions = {self.address.mailbox(): 0}
         """For each of its mailboxes."""
         self.found_in: dict[int, Page] = {}
         self.unclaimed: dict[int, Note] = {}
@@ -84,12 +83,12 @@ def build(plan: Plan, old: AccountState, now: Header, page: Page) -> Transaction
         nonce=new.nonce,
         old_commitment=old.commitment(account),
         new_commitment=new.commitment(account),
-        deadline=max(now.clock_ms + plan.patience_ms, 0) if now.version > 1 else 0,
+        deadline=max(now.clock_ms + plan.patience_ms, 0),
         minted=plan.minted,
         nullifiers=[note.nullifier(found.position, genesis.era_size) for note, found in inputs],
         outputs=[note.sealed_to(address, now.version) for note, address in plan.pays],
         record=os.urandom(64),
-        reference=None if now.version > 1 else now.reference(),
+        reference=None,
     )
     paths = [(note, found.path) for note, found in inputs]
     made = [(note, address.tag) for note, address in plan.pays]

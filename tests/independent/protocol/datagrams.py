@@ -3,6 +3,7 @@
 import hmac
 import os
 import struct
+import time
 from typing import NamedTuple, Self
 
 from tally.v1 import public_pb2 as api
@@ -44,15 +45,18 @@ class Request:
     """One call, padded to fill `packets` and sealed. With 0 it is as short as it can be."""
 
     def __init__(self, gateway_key: bytes, call: api.Call, packets: int) -> None:
-        self.call = call
+        self.call = api.Call.FromString(call.SerializeToString())
+        self.call.id = time.time_ns() // 10**6  # A gateway serves only fresh requests.
+        self.name = os.urandom(8)
+        """The `call` field of every packet, both ways."""
         self._context = context_for(gateway_key, b"message/tally request\0" + SUITE)
-        message = framed(api.Calls(calls=[call])).ljust(
+        message = framed(api.Calls(calls=[self.call])).ljust(
             packets * PART_SIZE - SEALING_OVERHEAD, b"\0"
         )
-        sealed, name = SUITE + self._context.seal(b"", message), os.urandom(8)
+        sealed = SUITE + self._context.seal(b"", message)
         parts = [sealed[at : at + PART_SIZE] for at in range(0, len(sealed), PART_SIZE)]
         self.packets = [
-            Packet(REQUEST, name, 0, place, len(parts), part).encode()
+            Packet(REQUEST, self.name, 0, place, len(parts), part).encode()
             for place, part in enumerate(parts)
         ]
 

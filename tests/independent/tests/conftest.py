@@ -13,7 +13,7 @@ from local_network import NODES, LocalNetwork
 
 MAIN = Path(__file__).parent.parent / "main.py"
 SEED = 1
-SECONDS = 60
+SECONDS = 70
 CALM_SECONDS = 15
 
 

@@ -8,15 +8,15 @@ from tally.v1 import public_pb2 as api
 
 from checks.decoded import Decoded
 from checks.findings import Check
+from checks.timing import first_seen
 from protocol.encoding import decode, uint
 from protocol.headers import Receipt
-from protocol.transactions import Intent
-from record import (
-    LEFT_ALONE,
-    PULSE,
-    UNCERTIFIED,
-    Fault,
-)
+from protocol.transactions import MAX_LIFETIME, Intent
+from record import REPLAYED, UNCERTIFIED, Fault, Stray
+
+
+def paid_by_own_proof(each: Decoded) -> object:
+    return committed(each) and each.call.submit.reference and not each.exchange.status
 
 
 @flagged_as(Check.RECEIPT)
@@ -95,10 +95,7 @@ def the_chain_clock_misses_an_outage(run: Run) -> None:
 
 @flagged_as(Check.STALE_IS_TRUE)
 def a_fresh_reference_is_called_stale(run: Run) -> None:
-    def paid(each: Decoded) -> object:
-        return committed(each) and each.call.submit.reference and not each.exchange.status
-
-    with run.answer(paid) as each:
+    with run.answer(paid_by_own_proof) as each:
         height = int.from_bytes(each.call.submit.reference[:8], "little")
         each.reply.refusal.cause = api.Refusal.STALE_REFERENCE
         each.reply.refusal.tip = run.blocks[height + 1].header
@@ -120,10 +117,11 @@ def a_history_ends_too_soon(run: Run) -> None:
         each.reply.transactions.ClearField("earlier_block")
 
 
-@flagged_as(Check.FIRST_RECEIPT)
-def a_replayed_datagram_is_taken_as_new(run: Run) -> None:
-    with run.answer(lambda each: committed(each) and "replayed" in each.exchange.way) as each:
-        each.reply.outcome.accepted.SetInParent()
+@flagged_as(Check.REPLAY_UNANSWERED)
+def a_replayed_datagram_is_answered(run: Run) -> None:
+    with run.answer(lambda each: committed(each) and each.exchange.way == "datagram") as each:
+        later = run.record.exchanges[-1].ended + 1
+    run.record.exchanges.append(replace(each.exchange, sent=later, ended=later, way=REPLAYED))
 
 
 @flagged_as(Check.AMPLIFICATION)
@@ -139,44 +137,63 @@ def a_strangers_job_is_accepted(run: Run) -> None:
         each.reply.outcome.accepted.SetInParent()
 
 
-@flagged_as(Check.JOB_GOES_ON)
-def an_accepted_job_is_dropped(run: Run) -> None:
-    early = run.record.exchanges[0].sent - 6
-    left = run.built(LEFT_ALONE) & {
-        each.call.get_outcome.intent for each in map(Decoded.of, run.record.exchanges)
-    }
-    with run.answer(lambda each: each.asked == "prove" and each.intent in left) as job:
-        job.reply.Clear()
-        job.exchange.ended = job.exchange.sent = early
-    with run.answer(lambda each: each.intent == job.intent and each.asked == "get_outcome") as each:
-        each.reply.outcome.CopyFrom(api.OutcomeResponse(accepted=api.Accepted()))
-        each.exchange.ended = each.exchange.sent = early
+@flagged_as(Check.ACCEPTED_IS_TRUE)
+def a_submission_is_called_accepted(run: Run) -> None:
+    with run.answer(lambda each: each.asked == "submit" and expired(each)) as each:
+        each.reply.outcome.accepted.SetInParent()
 
 
-@flagged_as(Check.JOB_GOES_ON)
-def jobs_end_with_their_calls(run: Run) -> None:
-    for attempt in run.record.attempts:
-        attempt.scenario = LEFT_ALONE
-    early = run.record.exchanges[0].sent - 6
+@flagged_as(Check.REFUSAL_FORM)
+def a_gateway_never_sends_a_header_to_prove_against(run: Run) -> None:
     for each in map(Decoded.of, run.record.exchanges):
-        if each.asked == "prove":
-            each.exchange.reply, each.exchange.sent, each.exchange.ended = b"", early, early
+        if each.reply.refusal.cause == api.Refusal.STALE_REFERENCE:
+            reference = int.from_bytes(each.call.submit.reference[:8], "little")
+            each.call.submit.min_height = reference + MAX_LIFETIME
+            each.reply.refusal.ClearField("tip")
+            each.exchange.call = each.call.SerializeToString()
+            each.exchange.reply = each.reply.SerializeToString()
 
 
-@flagged_as(Check.SUBSCRIPTION)
-def a_listener_is_told_late(run: Run) -> None:
-    with run.answer(lambda each: each.call.get_notes.wait_ms and each.reply.notes.notes) as each:
-        each.exchange.sent = run.record.exchanges[-1].ended + 10
-        each.exchange.ended = each.exchange.sent + 6
+@flagged_as(Check.REFUSAL_FORM)
+def a_refusal_comes_without_its_trailer(run: Run) -> None:
+    with run.answer(lambda each: committed(each) and each.exchange.status) as each:
+        each.reply.Clear()
+        each.exchange.status = "RESOURCE_EXHAUSTED"
 
 
-@flagged_as(Check.PAYMENTS_GO_ON)
-def receipts_stop_for_six_seconds(run: Run) -> None:
-    pulses = run.built(PULSE)
-    calls = [each for each in map(Decoded.of, run.record.exchanges) if each.intent in pulses]
-    for each in calls:
-        if each.exchange.ended < calls[0].exchange.sent + 6:
-            each.exchange.reply = b""
+@flagged_as(Check.FIRST_RECEIPT)
+def a_late_resubmission_is_called_stale(run: Run) -> None:
+    with run.answer(paid_by_own_proof) as each:
+        each.reply.refusal.cause = api.Refusal.STALE_REFERENCE
+        each.reply.refusal.tip = run.blocks[-1].header
+
+
+@flagged_as(Check.HONEST_NOT_REFUSED)
+def a_gateway_of_the_old_release_refuses_a_payment(run: Run) -> None:
+    with run.answer(paid_by_own_proof) as each:
+        each.reply.refusal.cause = api.Refusal.MALFORMED
+    run.add_fault(0, each.exchange.ended + 1, each.exchange.server, "old release")
+
+
+@flagged_as(Check.REPLY_ID)
+def a_datagram_is_answered_under_another_id(run: Run) -> None:
+    with run.answer(lambda each: committed(each) and each.exchange.way == "TLS session") as each:
+        each.exchange.way, each.reply.id = "datagram", each.call.id + 1
+
+
+@flagged_as(Check.REPLY_ID)
+def a_reply_names_no_call(run: Run) -> None:
+    run.record.strays.append(Stray("gateway-0", "call 0 of a session"))
+
+
+@flagged_as(Check.FRESH)
+def a_replica_answers_from_two_seconds_ago(run: Run) -> None:
+    def of_a_replica(each: Decoded) -> object:
+        return each.answered == "header" and each.exchange.server.startswith("replica")
+
+    seen = first_seen([*map(Decoded.of, run.record.exchanges)], len(run.blocks))
+    with run.answer(of_a_replica) as each:
+        each.exchange.sent = each.exchange.ended = seen[each.reply.header.height + 1] + 2
 
 
 @flagged_as(Check.STRANGER_REFUSED)

@@ -14,7 +14,7 @@ from protocol.encoding import decode, uint
 from protocol.headers import SignedHeader
 from protocol.proofs import BATCH, DIRECTIVE
 from protocol.transactions import Intent, intent_id
-from record import Attempt, Record, Setting
+from record import Attempt, Fault, Record, Setting
 
 UNKNOWN_KEY = bytes(32)
 
@@ -34,6 +34,10 @@ class Run:
         yield each
         each.exchange.call = each.call.SerializeToString()
         each.exchange.reply = each.reply.SerializeToString()
+
+    def add_fault(self, start: float, end: float, node: str, effect: str = "unwell") -> None:
+        zero = self.record.clocks[0].unix_at_zero
+        self.record.faults.append(Fault(start + zero, end + zero, [node], effect))
 
     def change_header(self, block: int = -1, **fields: Any) -> None:
         signed = decode(SignedHeader.read, self.blocks[block].header)

@@ -99,10 +99,15 @@ class LocalNetwork:
             time.sleep(0.5)
 
     def pause(self, seconds: float, *nodes: str) -> None:
+        with self.paused(*nodes):
+            time.sleep(seconds)
+
+    @contextmanager
+    def paused(self, *nodes: str) -> Iterator[None]:
         with self.fault("unwell", *nodes):
             for node in nodes:
                 self.running[node].send_signal(signal.SIGSTOP)
-            time.sleep(seconds)
+            yield
             for node in nodes:
                 self.running[node].send_signal(signal.SIGCONT)
 
@@ -113,18 +118,16 @@ class LocalNetwork:
                 other.rename(self.folder / replica / "data")
 
     def upgrade(self, tally: str) -> None:
-        """Moves to `tally` by the steps in docs/operations.md."""
+        """Moves to `tally` by a rolling restart."""
         self.tally = tally
-        for replica in REPLICAS:
-            self.restart(replica)
+        for node in NODES:
+            with self.fault("restart", node):
+                self.running[node].terminate()
+                self.running[node].wait()
+                self.running.pop(node).communicate()
+                self.faults.append(Fault(0, time.time(), [node], "old release"))
+                self.start(node)
             self.recover()
-        first, rest = NODES[len(REPLICAS) :: 2], NODES[len(REPLICAS) + 1 :: 2]
-        with self.fault("old release", *rest):
-            self.restart(*first)
-            self.recover()
-            self.run("upgrade")
-            time.sleep(7)
-        self.restart(*rest)
 
     def damage(self, replica: str, rng: random.Random) -> None:
         """Flips a byte in each file of blocks, under the running replica."""
@@ -139,12 +142,20 @@ class LocalNetwork:
         self.run("status", "--wait=120")
         time.sleep(1)
 
+    def lose_a_gateway_with_accepted_jobs(self, gateway: str) -> None:
+        """While the ledger stands still, the pool goes on proving and callers hear `accepted`."""
+        with self.paused(*REPLICAS):
+            time.sleep(2.5)
+            self.restart(gateway)
+        time.sleep(6)
+
     def suffer(self, rng: random.Random) -> None:
         """One fault of each kind, on targets drawn at random."""
         rolled_back, old_disk = rng.choice(REPLICAS), self.folder / "old-disk"
         with self.down(rolled_back):
             shutil.copytree(self.folder / rolled_back / "data", old_disk)
         self.recover()
+        self.lose_a_gateway_with_accepted_jobs(f"gateway-{rng.randrange(COUNTS['gateway'])}")
         for replica in rng.sample(REPLICAS, len(REPLICAS)):
             self.pause(2, replica)
         # Longer than receipts may stop for, so the others have to take over.

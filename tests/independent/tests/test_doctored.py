@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import doctored_answers  # noqa: F401
 import doctored_chains  # noqa: F401
+import doctored_progress  # noqa: F401
 import pytest
 from conftest import ShortRun
 from doctoring import DOCTORS, Doctor, Run
@@ -23,8 +24,17 @@ def original(short_run: ShortRun) -> Run:
     return Run(setting, funded, blocks, Record.load(folder), chain)
 
 
+@pytest.fixture(scope="module")
+def undoctored(original: Run) -> Findings:
+    findings = Findings()
+    check_record(original.setting, original.chain, original.record, findings)
+    return findings
+
+
 @pytest.mark.parametrize(("check", "doctor"), DOCTORS, ids=[each.__name__ for _, each in DOCTORS])
-def test_a_doctored_record_is_flagged(original: Run, check: Check, doctor: Doctor) -> None:
+def test_a_doctored_record_is_flagged(
+    original: Run, undoctored: Findings, check: Check, doctor: Doctor
+) -> None:
     blocks, record = pickle.loads(pickle.dumps((original.blocks, original.record)))
     run = replace(original, blocks=blocks, record=record)
     doctor(run)
@@ -33,7 +43,7 @@ def test_a_doctored_record_is_flagged(original: Run, check: Check, doctor: Docto
         chain = replay(run.setting, run.funded, run.blocks, findings)
     if check not in findings.counts:
         check_record(run.setting, chain, run.record, findings)
-    assert check in findings.counts
+    assert findings.counts[check] > undoctored.counts[check]
 
 
 def test_every_check_has_a_doctored_record() -> None:

@@ -1,13 +1,23 @@
 from typing import Any
 
+import pytest
 from conftest import ShortRun
 
+from checks.findings import Check, Findings
 from main import judge
 
 
-def test_the_promises_hold_through_every_local_fault(short_run: ShortRun) -> None:
-    findings = judge(short_run.record, follow=False, processes=2)
-    assert findings.violations() == {}
+@pytest.fixture(scope="module")
+def findings(short_run: ShortRun) -> Findings:
+    return judge(short_run.record, follow=False, processes=2)
+
+
+@pytest.mark.parametrize("check", Check, ids=[check.name for check in Check])
+def test_a_promise_holds_through_every_local_fault(findings: Findings, check: Check) -> None:
+    assert findings.examples[check] == [], check.value
+
+
+def test_the_run_tried_everything(short_run: ShortRun, findings: Findings) -> None:
     assert short_run.crashed == []
 
     checked: dict[str, Any] = findings.figures
@@ -15,8 +25,10 @@ def test_the_promises_hold_through_every_local_fault(short_run: ShortRun) -> Non
     assert checked["client"]["forged"]
     scenarios = {"pay", "claim", "two devices", "near expiry", "old anchor", "chain", "replayed"}
     assert scenarios <= checked["client"]["committed"].keys()
-    assert checked["payments_go_on"]["checked_s"] and checked["subscriptions"]
-    ways = {"by unary", "by gRPC session", "by TLS session", "by datagram", "by replayed datagram"}
+    assert (
+        checked["payments_go_on"]["checked_s"] and checked["subscriptions"] and checked["replays"]
+    )
+    ways = {"by unary", "by gRPC session", "by TLS session", "by datagram"}
     assert ways <= checked["answers"].keys()
     assert checked["block_times"]["checked"]
     endings = {"committed", "never EXPIRED", "never NONCE_TAKEN", "never NOTE_SPENT", "no answer"}
