@@ -21,6 +21,7 @@ mod feed;
 mod health;
 mod history;
 mod intake;
+pub mod lanes;
 mod leader;
 mod offers;
 mod peers;
