@@ -45,6 +45,7 @@ impl Gateway {
     pub fn new(epoch: Instant, net: &mut Network, setting: &Setting) -> Self {
         let key = SigningKey::from_seed(&net.rng.random());
         let config = Config {
+            index: 0,
             genesis: setting.genesis().clone(),
             credential: setting.network.certify(Grant::Gateway, &key),
             key,
@@ -205,7 +206,9 @@ impl World {
                 };
                 self.list_accounts(node, replica, take, ended(stream));
             }
-            Output::OpenOffers { stream, replica } => {
+            Output::OpenOffers {
+                stream, replica, ..
+            } => {
                 self.net.hang_up(self.gateways[index].offers.0, node);
                 let link = (self.net).open(node, Node::Replica(replica), SILENCE, ended(stream));
                 self.gateways[index].offers = (link, stream);

@@ -142,6 +142,7 @@ fn main() {
     let genesis = network.genesis.clone();
     let prover = Prover::new(&genesis, key(40), network.certify(Grant::Prover, &key(40)));
     let config = Config {
+        index: 0,
         genesis: genesis.clone(),
         key: key(30),
         credential: network.certify(Grant::Gateway, &key(30)),

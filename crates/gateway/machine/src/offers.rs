@@ -2,6 +2,9 @@
 //!
 //! A new stream begins with every unstored batch, in order. So a child never passes its parent,
 //! and a batch may be stored twice, which is harmless.
+//!
+//! While the grants say so, the stream goes to this gateway's lane in place of the head. A batch
+//! there counts as stored only once it is placed, for until then another lane could pass it.
 
 use std::{
     collections::VecDeque,
@@ -19,9 +22,12 @@ use crate::{
     replicas::Replicas,
 };
 
+const HEAD: u8 = 0;
+
 struct Stream {
     id: StreamId,
     replica: usize,
+    lane: u8,
     opened: Instant,
     heard: Instant,
     /// How many of the unstored batches it has carried.
@@ -34,7 +40,14 @@ struct Stream {
 pub(crate) struct Offers {
     stream: Option<Stream>,
     unstored: VecDeque<Bytes>,
+    /// This gateway's, which chooses its lane.
+    index: u32,
+    lanes: u32,
+    /// Its lane is left alone until then.
+    avoid_lane_until: Instant,
+    /// Of the head, and of this gateway's lane.
     leader: Option<usize>,
+    lane_leader: Option<usize>,
     /// A leader that answers probes and stored nothing is gone round until then.
     avoid_leader_until: Instant,
     /// Streams that ended or stalled since anything last went well.
@@ -48,8 +61,12 @@ pub(crate) struct Offers {
 }
 
 impl Offers {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Instant, index: u32) -> Self {
         Self {
+            index,
+            lanes: 1,
+            avoid_lane_until: now,
+            lane_leader: None,
             stream: None,
             unstored: VecDeque::new(),
             leader: None,
@@ -60,6 +77,10 @@ impl Offers {
             last_offer: now,
             last_call: now,
         }
+    }
+
+    pub fn forget(&mut self, now: Instant) {
+        *self = Self::new(now, self.index);
     }
 
     pub fn target(&self) -> Option<usize> {
@@ -100,7 +121,11 @@ impl Offers {
             self.last_call = last_call;
         }
         stream.heard = now;
-        let stored = (grant.stored.saturating_sub(stream.stored) as usize).min(stream.carried);
+        let (lane, stored) = match stream.lane {
+            HEAD => (HEAD, grant.stored),
+            lane => (lane, grant.placed),
+        };
+        let stored = (stored.saturating_sub(stream.stored) as usize).min(stream.carried);
         self.unstored.drain(..stored);
         stream.carried -= stored;
         stream.stored += stored as u64;
@@ -110,28 +135,64 @@ impl Offers {
         } else if stored > 0 {
             (self.stuck_since, self.failures) = (Some(now), 0);
         }
-        self.leader_is(now, Some(grant.leader));
+        self.lanes = grant.lanes.clamp(1, u8::MAX.into());
+        self.hear_of_leader(now, lane, Some(grant.leader));
         true
     }
 
+    fn hear_of_leader(&mut self, now: Instant, lane: u8, leader: Option<u32>) {
+        match lane {
+            HEAD => self.leader_is(now, leader),
+            _ => self.lane_leader = leader.map(|leader| leader as usize),
+        }
+    }
+
+    fn wanted_lane(&self, now: Instant) -> u8 {
+        match now < self.avoid_lane_until {
+            true => HEAD,
+            false => (self.index % self.lanes) as u8,
+        }
+    }
+
+    fn leave_lane(&mut self, now: Instant) {
+        (self.avoid_lane_until, self.lane_leader, self.failures) = (now + PROBATION, None, 0);
+    }
+
     pub fn stream_ended(&mut self, now: Instant, id: StreamId, leader: Option<u32>) {
-        if self.stream.take_if(|stream| stream.id == id).is_some() {
+        if let Some(Stream { lane, .. }) = self.stream.take_if(|stream| stream.id == id) {
             self.open_at = now + (ZONE_ROUND_TRIP * self.failures).min(HICCUP / 2);
             self.failures += 1;
             self.stuck_since.get_or_insert(now);
-            self.leader_is(now, leader);
+            self.hear_of_leader(now, lane, leader);
+            // One end may be no more than a change of the lane's leader.
+            if lane != HEAD && self.failures > 1 {
+                self.leave_lane(now);
+            }
         }
     }
 
     /// Goes to the leader while that is well, and otherwise through a follower.
     pub fn steer<C: Caller>(&mut self, replicas: &Replicas, out: &mut Outbox<C>) {
         let (now, usable) = (out.now, replicas.usable());
-        let direct =
-            (self.leader).filter(|it| usable.contains(it) && now >= self.avoid_leader_until);
+        // Two leaders may differ on whether to spread, so even a calm return is for a while.
+        let is_over = |it| self.wanted_lane(now) == HEAD || self.has_stalled(now, it);
+        if (self.stream.as_ref()).is_some_and(|it| it.lane != HEAD && is_over(it)) {
+            self.leave_lane(now);
+        }
+        let lane = self.wanted_lane(now);
+        let direct = match lane {
+            HEAD => self.leader.filter(|_| now >= self.avoid_leader_until),
+            // The replicas give each lane to the one that follows the leader of the lane before.
+            _ => (self.lane_leader).or(self
+                .leader
+                .map(|it| (it + usize::from(lane)) % replicas.count())),
+        };
+        let direct = direct.filter(|it| usable.contains(it));
         let mut working = None;
         match &self.stream {
             None if now < self.open_at => return,
             None => {}
+            Some(stream) if stream.lane != lane => {}
             Some(stream) if self.has_stalled(now, stream) => {
                 self.failures += 1;
                 if self.leader == Some(stream.replica) {
@@ -142,9 +203,11 @@ impl Offers {
                 let is_better = self.failures == 0 && direct.is_some_and(|it| it != stream.replica);
                 let is_unwell = !usable.is_empty() && !usable.contains(&stream.replica);
                 // A move sends the unstored batches twice, so it waits for a moment with none.
-                let is_free = self
-                    .stuck_since
-                    .is_none_or(|since| now >= since.max(stream.opened) + 2 * HICCUP);
+                // A busy lane has no such moment.
+                let since =
+                    (self.stuck_since).map(|it| if lane == HEAD { it } else { stream.opened });
+                let is_free =
+                    since.is_none_or(|since| now >= since.max(stream.opened) + 2 * HICCUP);
                 if !(is_free && (is_better || is_unwell)) {
                     return;
                 }
@@ -154,7 +217,7 @@ impl Offers {
         let reachable = (0..replicas.count()).filter(|it| replicas.is_reachable(*it));
         let mut routes: Vec<_> = reachable.collect();
         routes.sort_by_key(|it| {
-            let is_avoided = self.leader == Some(*it) && direct.is_none();
+            let is_avoided = lane == HEAD && self.leader == Some(*it) && direct.is_none();
             (direct != Some(*it), is_avoided, !usable.contains(it))
         });
         if routes.is_empty() {
@@ -167,13 +230,14 @@ impl Offers {
             return;
         }
         let id = out.new_stream();
-        if self.leader != Some(replica) && self.failures > 0 {
+        if lane == HEAD && self.leader != Some(replica) && self.failures > 0 {
             self.avoid_leader_until = now + PROBATION;
         }
         self.stuck_since.get_or_insert(now);
         self.stream = Some(Stream {
             id,
             replica,
+            lane,
             opened: now,
             heard: now,
             carried: 0,
@@ -184,6 +248,7 @@ impl Offers {
         out.outputs.push_back(Output::OpenOffers {
             stream: id,
             replica,
+            lane,
         });
         self.last_offer = now.checked_sub(TICK).unwrap_or(now);
     }

@@ -9,6 +9,8 @@ use tally_protocol::{Credential, Genesis, Intent, NetworkId, SigningKey, Transac
 use crate::{Read, Receipts, Trouble, Unfit, Verification, jobs::Unverified, placed::Placed};
 
 pub struct Config {
+    /// Among the gateways.
+    pub index: u32,
     pub genesis: Genesis,
     pub key: SigningKey,
     pub credential: Credential,
@@ -116,6 +118,7 @@ pub enum Output<C> {
     OpenOffers {
         stream: StreamId,
         replica: usize,
+        lane: u8,
     },
     /// On the stream that was opened last.
     Offer(pb::Offered),

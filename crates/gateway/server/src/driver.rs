@@ -67,6 +67,7 @@ impl Driver {
         metrics: Arc<Metrics>,
     ) -> Result<(Self, watch::Receiver<Figures>)> {
         let config = Config {
+            index: folder.config.index,
             genesis: folder.genesis().clone(),
             key: folder.signing_key()?,
             credential: folder.credential()?,
@@ -229,7 +230,11 @@ impl Driver {
                 request,
             } => self.streams.follow(stream, replica, request),
             Output::LoadAccounts { stream, replica } => self.streams.load_accounts(stream, replica),
-            Output::OpenOffers { stream, replica } => self.streams.open_offers(stream, replica),
+            Output::OpenOffers {
+                stream,
+                replica,
+                lane,
+            } => self.streams.open_offers(stream, replica, lane),
             Output::Offer(offered) => self.streams.offer(offered),
         }
     }

@@ -140,13 +140,16 @@ impl Streams {
         });
     }
 
-    pub fn open_offers(&mut self, stream: StreamId, replica: usize) {
+    pub fn open_offers(&mut self, stream: StreamId, replica: usize, lane: u8) {
         let (mut client, inbox) = (self.offers.client(replica), self.inbox.clone());
         let (offered, queue) = mpsc::unbounded_channel();
         self.offered = offered;
         self.offers.start(&self.inbox, stream, async move {
             let mut grants = client
-                .offer(UnboundedReceiverStream::new(queue))
+                .offer(tally_api::to_lane(
+                    lane,
+                    UnboundedReceiverStream::new(queue),
+                ))
                 .await?
                 .into_inner();
             while let Some(grant) = grants.message().await? {

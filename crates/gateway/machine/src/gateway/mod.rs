@@ -50,6 +50,7 @@ pub struct Gateway<C> {
 impl<C: Caller> Gateway<C> {
     pub fn new(now: Instant, config: Config) -> Self {
         let Config {
+            index,
             genesis,
             key,
             credential,
@@ -65,7 +66,7 @@ impl<C: Caller> Gateway<C> {
             is_asking_for_paths: false,
             replicas: Replicas::new(now, genesis.replica_count()),
             feed: Feed::new(now),
-            offers: Offers::new(now),
+            offers: Offers::new(now, index),
             jobs: Jobs::new(now, genesis.clone(), credential.key, cores),
             listeners: Listeners::default(),
             fitness: Fitness::default(),
@@ -157,7 +158,8 @@ impl<C: Caller> Gateway<C> {
         );
         self.jobs.send_away(out, &refusal, true);
         self.listeners.refuse_all(out, &refusal);
-        (self.chain, self.feed, self.offers) = (None, Feed::new(now), Offers::new(now));
+        (self.chain, self.feed) = (None, Feed::new(now));
+        self.offers.forget(now);
         self.replicas.forget_heights();
         self.judge();
     }

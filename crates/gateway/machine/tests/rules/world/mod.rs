@@ -108,6 +108,9 @@ pub struct World {
     /// Offers are lost on every route.
     pub stores_nothing: bool,
     pub credit_per_block: u64,
+    pub lanes: u32,
+    /// The lanes beside the head store batches, and no cut takes those.
+    pub places_nothing: bool,
     pub others_delay_ms: Option<u32>,
     /// Each block has a transaction of another gateway's.
     pub others_are_busy: bool,
@@ -142,6 +145,7 @@ impl World {
     pub fn starting(network: TestNetwork) -> Self {
         let (now, genesis) = (Instant::now(), network.genesis.clone());
         let config = Config {
+            index: 1,
             genesis: genesis.clone(),
             key: key(30),
             credential: network.certify(Grant::Gateway, &key(30)),
@@ -157,6 +161,8 @@ impl World {
             feed_is_frozen: false,
             stores_nothing: false,
             credit_per_block: 2 << 20,
+            lanes: 1,
+            places_nothing: false,
             others_delay_ms: Some(1),
             others_are_busy: false,
             snapshot_time: MS,
@@ -253,7 +259,11 @@ impl World {
                 replica, request, ..
             } => self.follow(replica, request),
             Output::LoadAccounts { stream, .. } => self.load_accounts(stream),
-            Output::OpenOffers { stream, replica } => self.open_offers(stream, replica),
+            Output::OpenOffers {
+                stream,
+                replica,
+                lane,
+            } => self.open_offers(stream, replica, lane),
             Output::Offer(offered) => self.offer(offered),
         }
     }

@@ -31,7 +31,9 @@ pub(super) struct Follower {
 pub(super) struct Offers {
     stream: StreamId,
     replica: usize,
+    lane: u8,
     stored: u64,
+    placed: u64,
     received: u64,
     credit: u64,
 }
@@ -138,11 +140,13 @@ impl World {
         });
     }
 
-    pub(super) fn open_offers(&mut self, stream: StreamId, replica: usize) {
+    pub(super) fn open_offers(&mut self, stream: StreamId, replica: usize, lane: u8) {
         self.offers = Some(Offers {
             stream,
             replica,
+            lane,
             stored: 0,
+            placed: 0,
             received: 0,
             credit: self.credit_per_block,
         });
@@ -168,6 +172,9 @@ impl World {
             offers.received += entry.len() as u64;
             offers.stored += 1;
             self.batches += 1;
+            if offers.lane != 0 && self.places_nothing {
+                continue;
+            }
             let network = self.ledger.network.genesis.network();
             self.ledger.store(&Batch::decode(&network, entry).unwrap());
         }
@@ -177,6 +184,9 @@ impl World {
     pub(super) fn renew_credit(&mut self) {
         if let Some(offers) = &mut self.offers {
             offers.credit = offers.credit.max(offers.received + self.credit_per_block);
+            if !self.places_nothing {
+                offers.placed = offers.stored;
+            }
         }
         self.grant();
     }
@@ -188,10 +198,11 @@ impl World {
         let grant = pb::Grant {
             stored: offers.stored,
             credit_bytes: offers.credit,
-            leader: self.leader as u32,
+            leader: (self.leader as u32 + u32::from(offers.lane)) % 3,
+            lanes: self.lanes,
+            placed: offers.placed,
             others_delay_ms: self.others_delay_ms,
             open_for_us: self.closes.duration_since(self.now).as_micros() as u32,
-            ..pb::Grant::default()
         };
         let stream = offers.stream;
         self.answer_after(offers.replica, move |it, _| {
