@@ -166,7 +166,7 @@ fn is_sound(world: &World) -> bool {
     (1..=world.committed[HEAD]).all(|block| is_safe(HEAD, block) && is_safe(LANE, block))
 }
 
-fn search_with(fault: Fault) -> Result<usize, World> {
+fn search_with(fault: Fault) -> Result<usize, String> {
     search(World::default(), |it| steps(it, fault), is_sound)
 }
 

@@ -18,11 +18,11 @@ fn search<S: Clone + Eq + Hash + Debug>(
     first: S,
     steps: impl Fn(&S) -> Vec<S>,
     sound: impl Fn(&S) -> bool,
-) -> Result<usize, S> {
+) -> Result<usize, String> {
     let (mut seen, mut open) = (HashSet::from([first.clone()]), vec![first]);
     while let Some(state) = open.pop() {
         if !sound(&state) {
-            return Err(state);
+            return Err(format!("{state:?}"));
         }
         let next = steps(&state).into_iter();
         open.extend(next.filter(|next| seen.insert(next.clone())));

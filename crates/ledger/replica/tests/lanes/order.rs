@@ -109,7 +109,7 @@ fn accepted(world: &World) -> u8 {
     order.into_iter().fold(0, judge)
 }
 
-fn search_with(fault: Fault) -> Result<usize, World> {
+fn search_with(fault: Fault) -> Result<usize, String> {
     let first = World {
         streams: vec![Stream {
             lane: 2,
