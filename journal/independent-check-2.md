@@ -133,3 +133,6 @@ replicas stop, so that wallet now waits 0.8 s between jobs. The short run can st
 The new doctored records were also judged by the checks of 447d41e. Those passed the ones for the five main rows above with no violation at all.
 Our first doctors erased receipts, which the old checks flagged for the wrong reason, so they now delay them.
 No run on separate machines has been judged by the new rules yet.
+
+**One failure is not explained.** In one short run, a leader that had installed a peer's checkpoint 4 s before was paused for 7 s. It never
+answered or logged again, in two minutes. The harness did not keep whether it had hung or died, and now reports exit codes.

@@ -139,7 +139,11 @@ class LocalNetwork:
 
     def recover(self) -> None:
         """Waits for every node, as at most a minority of the disks may be stale at once."""
-        self.run("status", "--wait=120")
+        try:
+            self.run("status", "--wait=120")
+        except subprocess.CalledProcessError as error:
+            codes = {node: process.poll() for node, process in self.running.items()}
+            raise AssertionError(f"a node is not ready; exit codes: {codes}") from error
         time.sleep(1)
 
     def lose_a_gateway_with_accepted_jobs(self, gateway: str) -> None:
