@@ -128,7 +128,8 @@ Three promises fail on 447d41e:
 | `ACCEPTED_OUTLIVES` | The ledger stands still, a job is accepted, and its gateway is killed: the job is lost. This is the design's new promise |
 
 The last was at first seen in only one run of three. A wallet that pays without pause nearly always has its job in the log already when the
-replicas stop, so that wallet now waits 0.8 s between jobs. The short run can still miss it by chance.
+replicas stop, so that wallet now waits 0.8 s between jobs. With paused replicas that gave one run of two, perhaps as their sockets still take the batch.
+With killed ones it gave two of three, so the short run can still miss it by chance.
 
 The new doctored records were also judged by the checks of 447d41e. Those passed the ones for the five main rows above with no violation at all.
 Our first doctors erased receipts, which the old checks flagged for the wrong reason, so they now delay them.

@@ -148,7 +148,7 @@ class LocalNetwork:
 
     def lose_a_gateway_with_accepted_jobs(self, gateway: str) -> None:
         """While the ledger stands still, the pool goes on proving and callers hear `accepted`."""
-        with self.paused(*REPLICAS):
+        with self.down(*REPLICAS):
             time.sleep(2.5)
             self.restart(gateway)
         time.sleep(6)
