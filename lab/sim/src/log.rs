@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::Bytes;
 use rand::prelude::*;
+use tally_consensus::{Phase, Position, Status};
 use tally_timing::HICCUP;
 
 use crate::network::{Act, Node};
@@ -15,34 +16,59 @@ use crate::setting::{Time, millis};
 use crate::world::World;
 
 /// A leader that no majority has heard for this long is one no more.
-pub const LEASE: Duration = HICCUP.saturating_mul(4);
+const LEASE: Duration = HICCUP.saturating_mul(4);
+
+/// Which of the world's logs.
+pub type LogId = usize;
+/// The log of closes and directives.
+pub const HEAD: LogId = 0;
 
 #[derive(Default)]
 pub struct Log {
     pub entries: Vec<Bytes>,
-    pub committed: usize,
-    pub term: u64,
+    committed: usize,
+    term: u64,
     pub leader: Option<usize>,
+    /// The leader has lost its majority, and nobody has replaced it. It may yet go on in its term.
+    has_lapsed: bool,
     /// How many entries each replica has told this leader that it has stored.
     acknowledged: BTreeMap<usize, usize>,
     lease_ends: Time,
+    /// By replica.
+    pub members: Vec<Member>,
 }
 
 /// One replica's part. Each number counts entries from the log's start.
 #[derive(Default)]
 pub struct Member {
-    pub stored: usize,
-    pub committed: usize,
+    stored: usize,
+    committed: usize,
+    pub delivered: usize,
     /// The length of the log when it first heard from a leader.
-    pub replays_to: Option<usize>,
-    pub leader: Option<usize>,
-    pub heard_at: Time,
+    replays_to: Option<usize>,
+    /// The leader that it last heard, with its term.
+    heard: Option<(usize, u64)>,
+    heard_at: Time,
     /// What each append brought it to, and when.
     unsynced: VecDeque<(usize, Time)>,
     is_writing: bool,
+    pub campaigns_last: bool,
+    /// The last term in which it led, and had settled all that earlier leaders left.
+    settled_term: Option<u64>,
+    /// The term of each unanswered proposal, and where it ends if it was appended.
+    proposals: VecDeque<(u64, Option<usize>)>,
+    /// What its machine was last told.
+    status: Status,
 }
 
 impl Member {
+    pub fn after(delivered: usize) -> Self {
+        Self {
+            delivered,
+            ..Self::default()
+        }
+    }
+
     pub fn disk_delay(&self, now: Time) -> Duration {
         (self.unsynced.front()).map_or(Duration::ZERO, |(_, since)| now - *since)
     }
@@ -52,103 +78,169 @@ impl Member {
     }
 }
 
+/// That of the entry with which the log is `length` long.
+fn position(length: usize) -> Position {
+    let (term, index) = (0, length as u64);
+    Position { term, index }
+}
+
+impl Log {
+    /// The next entry that is committed and on the member's own disk.
+    pub fn deliver(&mut self, index: usize) -> Option<(Position, Bytes)> {
+        let member = &mut self.members[index];
+        let ready = &self.entries[..member.committed.min(member.stored)];
+        let entry = ready.get(member.delivered)?.clone();
+        member.delivered += 1;
+        Some((position(member.delivered), entry))
+    }
+
+    /// The member's status, if it has changed. `is_settled` says so of all that was delivered.
+    pub fn poll_status(&mut self, now: Time, index: usize, is_settled: bool) -> Option<Status> {
+        let (member, leads) = (&mut self.members[index], self.leader == Some(index));
+        let has_settled = |end| is_settled && member.delivered >= end;
+        let caught_up = member.status.caught_up || member.replays_to.is_some_and(has_settled);
+        if leads && caught_up && has_settled(self.entries.len()) {
+            member.settled_term = Some(self.term);
+        }
+        let (leader, term) = match member.heard {
+            _ if leads => ((!self.has_lapsed).then_some(index), self.term),
+            Some((leader, term)) if leader != index && now <= member.heard_at + LEASE => {
+                (Some(leader), term)
+            }
+            _ => (None, member.status.term),
+        };
+        let status = Status {
+            phase: Phase::Open,
+            term,
+            leader: leader.map(|it| it as u32),
+            leading: leader == Some(index) && member.settled_term == Some(term),
+            caught_up,
+            ..Status::default()
+        };
+        (std::mem::replace(&mut member.status, status.clone()) != status).then_some(status)
+    }
+
+    pub fn is_led_by(&self, index: usize, term: u64) -> bool {
+        (self.leader, self.term) == (Some(index), term) && !self.has_lapsed
+    }
+
+    /// The member has proposed all that the log now ends with, or nothing if it does not lead `term`.
+    pub fn note_proposal(&mut self, index: usize, term: u64) {
+        let end = self.is_led_by(index, term).then_some(self.entries.len());
+        self.members[index].proposals.push_back((term, end));
+    }
+
+    /// The term of the member's oldest proposal and how far it was stored, once that is known.
+    pub fn poll_outcome(&mut self, index: usize) -> Option<(u64, Option<Position>)> {
+        let proposals = &mut self.members[index].proposals;
+        let (term, end) = *proposals.front()?;
+        let end = end.filter(|_| term == self.term);
+        (end <= Some(self.committed)).then(|| {
+            proposals.pop_front();
+            (term, end.map(position))
+        })
+    }
+}
+
 impl World {
-    pub fn hold_elections(&mut self) {
-        let (net, log, all) = (&mut self.net, &mut self.log, 0..self.replicas.len());
+    pub fn hold_elections(&mut self, id: LogId) {
+        let (net, log, all) = (&mut self.net, &mut self.logs[id], 0..self.replicas.len());
         let can_lead = |index: &usize| {
             let hears = |peer: &usize| net.connects(Node::Replica(*index), Node::Replica(*peer));
             all.clone().filter(hears).count() >= self.setting.genesis().majority()
         };
         let mut candidates: Vec<usize> = all.clone().filter(can_lead).collect();
         match log.leader {
-            Some(leader) if candidates.contains(&leader) => log.lease_ends = net.now + LEASE,
+            Some(leader) if candidates.contains(&leader) => {
+                log.lease_ends = net.now + LEASE;
+                if std::mem::take(&mut log.has_lapsed) {
+                    net.note(Node::Replica(leader), "leaders that went on in their term");
+                }
+            }
             _ if net.now < log.lease_ends => {}
+            Some(_) if candidates.is_empty() => log.has_lapsed = true,
             Some(leader) => {
                 net.note(Node::Replica(leader), "leaders deposed");
                 let kept = net.rng.random_range(log.committed..=log.entries.len());
                 log.entries.truncate(kept);
-                for member in self.replicas.iter_mut().map(|it| &mut it.member) {
+                for member in &mut log.members {
                     member.stored = member.stored.min(kept);
                     member.replays_to = member.replays_to.map(|end| end.min(kept));
                     (member.unsynced.iter_mut()).for_each(|(end, _)| *end = kept.min(*end));
                 }
-                self.begin_term(None);
+                self.begin_term(id, None);
             }
             None => {
                 candidates.shuffle(&mut net.rng);
                 let rank = |index: &usize| {
-                    let replica = &self.replicas[*index];
-                    (replica.member.received() < log.committed, replica.is_slow())
+                    let member = &log.members[*index];
+                    (member.received() < log.committed, member.campaigns_last)
                 };
                 if let Some(winner) = candidates.into_iter().min_by_key(rank) {
-                    self.begin_term(Some(winner));
+                    self.begin_term(id, Some(winner));
                 }
             }
         }
     }
 
-    pub fn begin_term(&mut self, leader: Option<usize>) {
-        let log = &mut self.log;
-        (log.term, log.leader) = (log.term + 1, leader);
-        log.lease_ends = self.net.now
-            + if leader.is_some() {
-                LEASE
-            } else {
-                Duration::ZERO
-            };
+    pub fn begin_term(&mut self, id: LogId, leader: Option<usize>) {
+        let log = &mut self.logs[id];
+        (log.term, log.leader, log.has_lapsed) = (log.term + 1, leader, false);
+        log.lease_ends = self.net.now + LEASE * u32::from(leader.is_some());
         log.acknowledged.clear();
-        self.net
-            .trace(format_args!("{leader:?} leads term {}", log.term));
+        (self.net).trace(format_args!(
+            "{leader:?} leads term {} of log {id}",
+            log.term
+        ));
     }
 
     /// Tells every replica how long the log is and how much of it is committed.
-    pub fn replicate(&mut self, leader: usize) {
-        if self.log.leader != Some(leader) {
+    pub fn replicate(&mut self, id: LogId, leader: usize) {
+        let log = &self.logs[id];
+        if !log.is_led_by(leader, log.term) {
             return;
         }
-        let (term, length, committed) = (self.log.term, self.log.entries.len(), self.log.committed);
+        let (term, length, committed) = (log.term, log.entries.len(), log.committed);
         for index in 0..self.replicas.len() {
             self.tell(leader, index, "", move |world| {
-                if world.log.term != term {
+                let (log, now) = (&mut world.logs[id], world.net.now);
+                if log.term != term {
                     return Ok(());
                 }
-                world.hear_of_leader(index, Some(leader));
-                let (member, now) = (&mut world.replicas[index].member, world.net.now);
-                (member.committed, member.heard_at) = (member.committed.max(committed), now);
+                let member = &mut log.members[index];
+                (member.heard, member.heard_at) = (Some((leader, term)), now);
+                member.committed = member.committed.max(committed);
                 member.replays_to.get_or_insert(length);
                 if length > member.received() {
                     member.unsynced.push_back((length, now));
                 }
-                world.write(index)
+                world.write(id, index)
             });
         }
     }
 
     /// Acknowledges what is stored, and starts one write for all that is not.
-    fn write(&mut self, index: usize) -> Result<()> {
-        let (member, term) = (&mut self.replicas[index].member, self.log.term);
+    fn write(&mut self, id: LogId, index: usize) -> Result<()> {
+        let log = &mut self.logs[id];
+        let (member, term) = (&mut log.members[index], log.term);
         let (stored, node) = (member.stored, Node::Replica(index));
         if !member.is_writing && !member.unsynced.is_empty() {
             member.is_writing = true;
             let (appends, delay) = (member.unsynced.len(), self.net.machine(node).disk_delay);
             let delay = delay + millis(&mut self.net.rng, 1..4);
             self.net.after(node, delay, move |world| {
-                let member = &mut world.replicas[index].member;
+                let member = &mut world.logs[id].members[index];
                 let synced = member.unsynced.drain(..appends).map(|(end, _)| end);
                 member.stored = synced.fold(member.stored, usize::max);
                 member.is_writing = false;
-                world.write(index)
+                world.write(id, index)
             });
         }
-        let is_news = self.log.acknowledged.get(&index) < Some(&stored);
-        if let Some(leader) = self
-            .log
-            .leader
-            .filter(|it| is_news && member.leader == Some(*it))
-        {
+        let is_news = log.acknowledged.get(&index) < Some(&stored);
+        if let Some((leader, _)) = member.heard.filter(|(_, heard)| is_news && *heard == term) {
             self.tell(index, leader, "has stored", move |world| {
-                if world.log.term == term {
-                    world.acknowledge(leader, index, stored);
+                if world.logs[id].term == term {
+                    world.acknowledge(id, leader, index, stored);
                 }
                 Ok(())
             });
@@ -156,17 +248,16 @@ impl World {
         Ok(())
     }
 
-    fn acknowledge(&mut self, leader: usize, index: usize, stored: usize) {
-        let known = self.log.acknowledged.entry(index).or_default();
+    fn acknowledge(&mut self, id: LogId, leader: usize, index: usize, stored: usize) {
+        let log = &mut self.logs[id];
+        let known = log.acknowledged.entry(index).or_default();
         *known = stored.max(*known);
-        let mut all = Vec::from_iter(self.log.acknowledged.values().copied());
+        let mut all = Vec::from_iter(log.acknowledged.values().copied());
         all.sort_unstable();
-        let by_majority = all
-            .into_iter()
-            .nth_back(self.setting.genesis().majority() - 1);
-        if let Some(committed) = by_majority.filter(|it| *it > self.log.committed) {
-            self.log.committed = committed;
-            self.replicate(leader);
+        let by_majority = (all.into_iter()).nth_back(self.setting.genesis().majority() - 1);
+        if let Some(committed) = by_majority.filter(|it| *it > log.committed) {
+            log.committed = committed;
+            self.replicate(id, leader);
         }
     }
 

@@ -31,6 +31,8 @@ pub struct Oracle {
     genesis: Genesis,
     /// From block 1, as first published by any replica: when, and with which links.
     chain: Vec<(Block, Time, Vec<u64>)>,
+    /// The header that was first signed at each height.
+    signed: HashMap<u64, Header>,
     auditor: Auditor,
     /// Each note's mailbox and block.
     notes: Vec<(Tag, u64)>,
@@ -60,6 +62,7 @@ impl Oracle {
         Ok(Self {
             genesis: setting.genesis().clone(),
             chain: Vec::new(),
+            signed: HashMap::new(),
             notes: Vec::new(),
             auditor: Auditor::new(setting.genesis().clone(), setting.funded.clone())?,
             committed_at: HashMap::new(),
@@ -163,6 +166,16 @@ impl Oracle {
                 "a gateway orders a transaction as often as it is sent"
             );
         }
+        Ok(())
+    }
+
+    pub fn applied(&mut self, replica: usize, header: &Header) -> Result<()> {
+        let (height, first) = (header.height, self.signed.entry(header.height));
+        let is_same = first.or_insert_with(|| header.clone()) == header;
+        ensure!(
+            is_same,
+            "P3: replica {replica} signed another block {height}"
+        );
         Ok(())
     }
 

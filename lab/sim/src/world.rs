@@ -11,7 +11,7 @@ use tally_wallet_machine::Proving;
 use crate::device::Device;
 use crate::disk::Disk;
 use crate::gateway::Gateway;
-use crate::log::Log;
+use crate::log::{Log, Member};
 use crate::network::{Act, Network, Node, Weather};
 use crate::oracle::Oracle;
 use crate::pool::{self, Prover};
@@ -57,7 +57,7 @@ pub struct World {
     pub epoch: Instant,
     pub setting: Setting,
     pub oracle: Oracle,
-    pub log: Log,
+    pub logs: Vec<Log>,
     pub replicas: Vec<Replica>,
     pub disks: Vec<Disk>,
     pub gateways: Vec<Gateway>,
@@ -121,13 +121,17 @@ impl World {
                 .collect(),
             oracle: Oracle::new(&setting)?,
             rogue: Rogue::new(&setting),
-            log: Log::default(),
+            logs: vec![Log::default()],
             repairs: Vec::new(),
             epoch,
             disks,
             setting,
             net,
         };
+        for log in &mut world.logs {
+            log.members
+                .resize_with(world.replicas.len(), Member::default);
+        }
         (world.nodes().into_iter()).try_for_each(|node| world.start(node))?;
         Ok(world)
     }
@@ -321,7 +325,7 @@ impl World {
         let due = Vec::from_iter(self.repairs.extract_if(.., |(time, _)| *time <= until));
         due.into_iter().try_for_each(|(_, repair)| repair(self))?;
         self.net.tick();
-        self.hold_elections();
+        (0..self.logs.len()).for_each(|log| self.hold_elections(log));
         Ok(())
     }
 

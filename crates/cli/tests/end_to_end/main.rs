@@ -17,6 +17,7 @@ mod links;
 mod live_page;
 mod look_ups;
 mod monitoring;
+mod offering;
 mod operations;
 mod payments;
 mod pool;

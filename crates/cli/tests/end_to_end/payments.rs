@@ -1,6 +1,5 @@
 use futures::future::join_all;
 use tally_api::Cause;
-use tally_cluster::Orderer;
 use tally_kernel::{Moment, Note, Reclaim, SignedIntent};
 use tally_node::Peer;
 use tally_proof::{Batcher, Effort, Verifier};
@@ -8,7 +7,7 @@ use tally_protocol::{
     Intent, LIFETIME_BLOCKS, NeverReason, Outcome, Transaction, testing::transaction,
 };
 
-use crate::harness::{Network, OPENING_BALANCE, PATIENCE, never, outcome_of, settle, submit_with};
+use crate::harness::{Network, OPENING_BALANCE, never, outcome_of, settle, submit_with};
 
 const RACES: usize = 20;
 
@@ -45,8 +44,7 @@ async fn order_directly(network: &Network, transactions: &[Transaction]) {
     );
     let folder = Batcher::new(network.genesis(), key, credential);
     let batch = folder.fold(&proved.collect::<Vec<_>>()).unwrap();
-    let orderer = Orderer::new(gateway.replica_channels().unwrap());
-    orderer.order(batch, PATIENCE).await.unwrap();
+    crate::offering::store(&gateway.replica_channels().unwrap(), batch).await;
 }
 
 async fn outcome(network: &Network, intent: &Intent) -> Outcome {

@@ -23,7 +23,8 @@ use tokio::{
 use tonic::{Streaming, transport::Channel};
 
 use crate::{
-    health::Health,
+    driver::Driver,
+    machine::Replica,
     wire::{
         BlockEnd, BlockPart, Entry, FetchRequest, block_part::Part, blocks_client::BlocksClient,
     },
@@ -53,7 +54,7 @@ pub struct Backfill {
     pub genesis: Genesis,
     pub verifier: Arc<Verifier>,
     pub archive: Arc<Archive>,
-    pub health: Arc<Health>,
+    pub driver: Arc<Driver>,
 }
 
 pub fn count(gaps: &[Range<u64>]) -> u64 {
@@ -68,7 +69,7 @@ impl Backfill {
         let (mut failures, mut damage_counted) = (0, 0);
         let mut unfinished = Unfinished::default();
         loop {
-            let gaps = self.archive.gaps(self.health.height() + 1);
+            let gaps = self.archive.gaps(self.driver.height() + 1);
             missing.set(count(&gaps) as i64);
             let found = self.archive.damage_count();
             damage.inc_by(found - mem::replace(&mut damage_counted, found));
@@ -79,7 +80,7 @@ impl Backfill {
                 continue;
             };
             // The leader's link is the busiest.
-            let leader = self.health.leader().map(|index| index as usize);
+            let leader = self.driver.ask(Replica::leader).map(|index| index as usize);
             peers.sort_by_key(|(index, _)| Some(*index) == leader);
             let (peer, channel) = &peers[failures % peers.len()];
             match self.fetch(channel, gap.clone(), &mut unfinished).await {

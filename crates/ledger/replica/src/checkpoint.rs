@@ -18,7 +18,7 @@ use tally_protocol::{Genesis, encode};
 use crate::{
     Settings,
     cadence::Cadence,
-    health::Tip,
+    machine::Tip,
     storage::{Bookmark, Restored},
 };
 

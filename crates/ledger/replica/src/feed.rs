@@ -9,12 +9,11 @@ use tally_api::{
     AccountRow, Cause, Refusal,
     pb::{BlockSummary, FollowRequest},
 };
-use tally_ledger::View;
-use tally_protocol::{Entry, LIFETIME_BLOCKS, PublicKey, SignedHeader, encode};
+use tally_protocol::{Entry, LIFETIME_BLOCKS, PublicKey, encode};
 use tokio::sync::watch;
 use tonic::Status;
 
-use crate::apply::AppliedBlock;
+use crate::machine::{AppliedBlock, AttestedBlock};
 
 /// Summaries kept for a subscriber that lags or comes back.
 const KEPT_BLOCKS: usize = 2 * LIFETIME_BLOCKS as usize;
@@ -51,7 +50,7 @@ pub fn summarize(block: &AppliedBlock) -> BlockSummary {
     let accepted = block.applied.transactions.leaves();
     let (mut changes, mut rejected) = (Vec::with_capacity(accepted.len()), Vec::new());
     let mut notes = Vec::new();
-    let intents = block.entries.iter().flat_map(Entry::read_intents);
+    let intents = block.closed.entries.iter().flat_map(Entry::read_intents);
     for (intent, verdict) in intents.zip(block.applied.verdicts.iter().flatten()) {
         if let Err(rejection) = verdict {
             rejected.push((intent.id(), *rejection));
@@ -76,18 +75,8 @@ fn pack(keys: impl Iterator<Item = PublicKey>) -> Bytes {
 }
 
 impl Feed {
-    pub fn send(
-        &self,
-        body: BlockSummary,
-        header: &SignedHeader,
-        view: &View,
-        leader: Option<u32>,
-    ) {
-        let summary = BlockSummary {
-            header: encode(header).into(),
-            leader,
-            ..body
-        };
+    pub fn send(&self, attested: &AttestedBlock) {
+        let (summary, view) = (attested.summary.clone(), &attested.block.view);
         self.0.send_modify(|recent| {
             if recent.summaries.is_empty() || !summary.revoked.is_empty() {
                 recent.revoked = pack(view.revoked().copied());
@@ -100,7 +89,7 @@ impl Feed {
             }
             recent.bytes += summary.encoded_len();
             recent.summaries.push_back(summary);
-            recent.newest = header.header.height;
+            recent.newest = view.height();
         });
     }
 

@@ -4,16 +4,16 @@ use std::{sync::Arc, time::Duration};
 
 use tally_consensus::Consensus;
 
-use crate::health::Health;
+use crate::driver::Driver;
 
 pub struct Host {
     pub consensus: Consensus,
-    pub health: Arc<Health>,
+    pub driver: Arc<Driver>,
 }
 
 impl tally_history::Host for Host {
     fn height(&self) -> u64 {
-        self.health.height()
+        self.driver.height()
     }
 
     fn log_segments(&self) -> Vec<u64> {
@@ -25,6 +25,6 @@ impl tally_history::Host for Host {
     }
 
     fn last_loss_ms(&self) -> Option<u64> {
-        Some(self.health.serving_tip().ok()?.header.restored_ms)
+        Some(self.driver.serving_tip().ok()?.header.restored_ms)
     }
 }

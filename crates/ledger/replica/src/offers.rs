@@ -1,128 +1,162 @@
-//! A gateway's stream of entries: the leader takes it, and a follower relays it.
+//! Carries offers from a gRPC stream to the machine or the leader, and grants back.
 
-use std::{future::ready, pin::pin, sync::Arc};
+use std::{future::ready, sync::Arc};
 
+use bytes::Bytes;
 use futures::{StreamExt, stream, stream::BoxStream};
 use tally_api::{
-    Refusal,
+    Cause, Refusal,
     pb::{Grant, Offered, replica_client::ReplicaClient},
 };
-use tally_timing::ELECTION;
-use tokio::{sync::watch, time::timeout};
+use tally_node::metrics;
+use tally_proof::Verifier;
+use tokio::sync::watch;
 use tonic::{Status, Streaming, transport::Channel};
 
-use crate::{leader::Leader, rules::StreamId};
+use crate::{
+    driver::{Driver, StreamNews},
+    machine::{Offer, Sender},
+    rules::StreamId,
+};
 
 pub type Grants = BoxStream<'static, Result<Grant, Status>>;
 
 pub struct Offers {
-    pub leader: Arc<Leader>,
+    pub driver: Arc<Driver>,
+    pub verifier: Arc<Verifier>,
     /// By index.
     pub replicas: Vec<Channel>,
 }
 
 impl Offers {
-    /// A stream that was relayed once is not relayed again.
-    pub async fn serve(
-        &self,
-        offers: Streaming<Offered>,
-        may_relay: bool,
-    ) -> Result<Grants, Status> {
-        // Waiting out an election spares the gateway a search.
-        let found = timeout(ELECTION / 2, self.find_leader()).await;
-        match found.ok().flatten() {
-            Some(Found::Here(open)) => Ok(take(open, offers)),
-            Some(Found::At(leader, term)) if may_relay => self.relay(leader, term, offers).await,
-            _ => Err(self.leader.not_leader().into()),
+    pub async fn serve(&self, offers: Streaming<Offered>, by: Sender) -> Result<Grants, Status> {
+        let mut open = self.open(by);
+        let routed = open.wait_for(|news| news.grant.is_some() || news.relay_to.is_some());
+        if let Some(leader) = routed.await?.relay_to {
+            return self.relay(open, leader, offers).await;
         }
+        open.news.mark_changed();
+        let next = async |(mut open, mut offers): (Open, _)| {
+            let grant = open.next_grant(&mut offers).await?;
+            Ok(Some((grant, (open, offers))))
+        };
+        Ok(stream::try_unfold((open, Some(offers)), next).boxed())
     }
 
-    async fn find_leader(&self) -> Option<Found> {
-        let mut status = self.leader.consensus.status();
-        loop {
-            let began = pin!(self.leader.spell.began.notified());
-            let (leader, term) = {
-                let status = status.borrow_and_update();
-                (status.leader, status.term)
-            };
-            if let Ok((id, grants)) = self.leader.open() {
-                let leader = self.leader.clone();
-                return Some(Found::Here(Open { leader, id, grants }));
-            }
-            if let Some(other) = leader.filter(|leader| *leader != self.leader.index) {
-                return Some(Found::At(other, term));
-            }
-            tokio::select! {
-                () = began => {}
-                changed = status.changed() => changed.ok()?,
-            }
+    /// Returns once a majority has stored the directive. It has a stream's credit to itself, so no
+    /// flood keeps a revocation out.
+    pub async fn order(&self, directive: Bytes) -> Result<(), Refusal> {
+        let offer = Offer::directive(&self.verifier, directive)?;
+        let mut open = self.open(Sender::Direct);
+        (open.wait_for(|news| news.grant.is_some_and(|it| it.credit_bytes > 0))).await?;
+        open.give(offer);
+        (open.wait_for(|news| news.grant.is_some_and(|it| it.stored > 0))).await?;
+        Ok(())
+    }
+
+    fn open(&self, sender: Sender) -> Open {
+        let (stream, news) = self.driver.open_stream(sender);
+        Open {
+            driver: self.driver.clone(),
+            verifier: self.verifier.clone(),
+            stream,
+            news,
+            sent: None,
         }
     }
 
     async fn relay(
         &self,
+        mut open: Open,
         leader: u32,
-        term: u64,
         offers: Streaming<Offered>,
     ) -> Result<Grants, Status> {
-        let this = self.leader.clone();
-        let mut replaced = Box::pin(async move {
-            let mut status = this.consensus.status();
-            _ = (status.wait_for(|now| (now.leader, now.term) != (Some(leader), term))).await;
-            Status::from(this.not_leader())
+        let mut ended = Box::pin(async move {
+            let ended = open.wait_for(|_| false).await;
+            Status::from(ended.err().unwrap_or_else(stopped))
         });
         let mut client = ReplicaClient::new(self.replicas[leader as usize].clone());
         let offers = offers.scan((), |(), offered| ready(offered.ok()));
         let grants = tokio::select! {
             opened = client.offer(offers) => opened?.into_inner(),
-            refusal = &mut replaced => return Err(refusal),
+            refusal = &mut ended => return Err(refusal),
         };
-        Ok(stream::select(grants, stream::once(replaced).map(Err)).boxed())
+        Ok(stream::select(grants, stream::once(ended).map(Err)).boxed())
     }
 }
 
-enum Found {
-    Here(Open),
-    /// Another replica leads this term.
-    At(u32, u64),
-}
-
+/// A stream that the machine knows of.
 struct Open {
-    leader: Arc<Leader>,
-    id: StreamId,
-    grants: watch::Receiver<Grant>,
+    driver: Arc<Driver>,
+    verifier: Arc<Verifier>,
+    stream: StreamId,
+    news: watch::Receiver<StreamNews>,
+    sent: Option<Grant>,
 }
 
 impl Drop for Open {
     fn drop(&mut self) {
-        self.leader.end(self.id);
+        self.driver.close_stream(self.stream);
     }
 }
 
 impl Open {
+    /// Fails if the stream ends first.
+    async fn wait_for(
+        &mut self,
+        holds: impl Fn(&StreamNews) -> bool,
+    ) -> Result<StreamNews, Refusal> {
+        let news = self.news.wait_for(|it| holds(it) || it.ended.is_some());
+        let news = news.await.map_err(|_| stopped())?.clone();
+        match news.ended {
+            Some(refusal) if !holds(&news) => Err(refusal),
+            _ => Ok(news),
+        }
+    }
+
+    fn give(&self, offer: Offer) {
+        (self.driver).tell(|machine, now| machine.handle_offer(now, self.stream, offer));
+    }
+
     /// Takes offers until there is a grant to send.
-    async fn next(&mut self, offers: &mut Option<Streaming<Offered>>) -> Result<Grant, Refusal> {
+    async fn next_grant(
+        &mut self,
+        offers: &mut Option<Streaming<Offered>>,
+    ) -> Result<Grant, Refusal> {
         loop {
             let offered = async { Some(offers.as_mut()?.message().await) };
             tokio::select! {
                 biased;
-                changed = self.grants.changed() => {
-                    changed.map_err(|_| self.leader.not_leader())?;
-                    return Ok(*self.grants.borrow_and_update());
+                changed = self.news.changed() => {
+                    changed.map_err(|_| stopped())?;
+                    return self.read_news();
                 }
                 Some(offered) = offered => match offered? {
-                    Some(offered) => self.leader.offer(self.id, &offered)?,
+                    Some(offered) => self.give(Offer::check(&self.verifier, offered)?),
                     None => *offers = None,
                 },
             }
         }
     }
+
+    /// The last grant goes out before the end does.
+    fn read_news(&mut self) -> Result<Grant, Refusal> {
+        let StreamNews { grant, ended, .. } = self.news.borrow_and_update().clone();
+        let is_new = std::mem::replace(&mut self.sent, grant) != grant;
+        match ended {
+            Some(_) if is_new => self.news.mark_changed(),
+            Some(refusal) => {
+                if refusal.cause() == Cause::Overloaded {
+                    metrics::counter("orders_refused", "Entries refused for lack of credit").inc();
+                }
+                return Err(refusal);
+            }
+            None => {}
+        }
+        grant.ok_or_else(stopped)
+    }
 }
 
-fn take(open: Open, offers: Streaming<Offered>) -> Grants {
-    let next = async |(mut open, mut offers): (Open, _)| {
-        let grant = open.next(&mut offers).await?;
-        Ok(Some((grant, (open, offers))))
-    };
-    stream::try_unfold((open, Some(offers)), next).boxed()
+fn stopped() -> Refusal {
+    Refusal::new(Cause::Unavailable, "this replica has stopped")
 }

@@ -1,26 +1,27 @@
-//! The `Blocks` service, which the other replicas call.
+//! Both ends of the `Blocks` service, which replicas call on each other.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream, stream::BoxStream};
 use tally_archive::Archive;
 use tally_files::with_remote_reads;
 use tally_node::NodeFolder;
-use tally_protocol::{Attestation, Hash, encode};
-use tally_timing::SLOWEST_ANSWER;
+use tally_protocol::encode;
 use tokio::{
     sync::{Semaphore, mpsc},
     task::spawn_blocking,
-    time::timeout,
+    time::{sleep, timeout},
 };
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Request, Response, Status, transport::Channel};
 
 use crate::{
-    attest::Attester,
-    health::Health,
-    probes,
+    driver::{Driver, own_date_ms},
+    machine::{
+        ATTESTATIONS_PER_STREAM, Attestations, EARLY_BLOCKS, PROBE_TIMEOUT,
+        REOPEN_ATTESTATIONS_AFTER, Replica,
+    },
     wire::{
         AttestRequest, Attested, BlockEnd, BlockPart, Entry, FetchRequest, ProgressRequest,
         ProgressResponse,
@@ -30,33 +31,24 @@ use crate::{
     },
 };
 
-/// Bounds what is read from disk for a peer that then installs a checkpoint instead.
-const ATTESTATIONS_PER_STREAM: u64 = 256;
 /// A fetch ends with the block that takes it past this.
 const FETCH_BYTES: usize = 16 << 20;
 const FETCH_BLOCKS: usize = 1024;
 const UNSENT_PARTS: usize = 4;
 /// One for each other replica.
 const MAX_FETCHES: usize = 4;
-const PROGRESS_TIMEOUT: Duration = SLOWEST_ANSWER;
 
 #[derive(Clone)]
 pub struct Service {
-    attester: Arc<Attester>,
     archive: Arc<Archive>,
-    health: Arc<Health>,
+    driver: Arc<Driver>,
     fetches: Arc<Semaphore>,
 }
 
-pub fn server(
-    attester: Arc<Attester>,
-    archive: Arc<Archive>,
-    health: Arc<Health>,
-) -> BlocksServer<Service> {
+pub fn server(archive: Arc<Archive>, driver: Arc<Driver>) -> BlocksServer<Service> {
     BlocksServer::new(Service {
-        attester,
         archive,
-        health,
+        driver,
         fetches: Arc::new(Semaphore::new(MAX_FETCHES)),
     })
 }
@@ -71,45 +63,68 @@ pub fn channels(folder: &NodeFolder) -> anyhow::Result<Vec<(usize, Channel)>> {
 /// `None` if the peer does not answer soon.
 pub async fn progress(peer: &Channel) -> Option<ProgressResponse> {
     let mut client = BlocksClient::new(peer.clone());
-    let progress = timeout(PROGRESS_TIMEOUT, client.progress(ProgressRequest {})).await;
+    let progress = timeout(PROBE_TIMEOUT, client.progress(ProgressRequest {})).await;
     Some(progress.ok()?.ok()?.into_inner())
+}
+
+/// Gathers one peer's attestations, for good.
+pub async fn gather(driver: Arc<Driver>, (peer, channel): (usize, Channel)) -> anyhow::Result<()> {
+    let mut client = BlocksClient::new(channel);
+    loop {
+        let before = driver.ask(Replica::attested);
+        if let Err(error) = read_attestations(&driver, &mut client, before + 1).await {
+            tracing::debug!(peer, "no attestations: {error:#}");
+        }
+        if driver.ask(Replica::attested) == before {
+            sleep(REOPEN_ATTESTATIONS_AFTER).await;
+        }
+    }
+}
+
+async fn read_attestations(
+    driver: &Driver,
+    client: &mut BlocksClient<Channel>,
+    from_height: u64,
+) -> anyhow::Result<()> {
+    let genesis = driver.tip.borrow().view.genesis().clone();
+    let mut stream = (client.attest(AttestRequest { from_height }).await?).into_inner();
+    while let Some(message) = stream.message().await? {
+        let is_needed = driver.tell(|machine, now| {
+            machine.handle_proved(now, message.tip);
+            message.height > machine.attested()
+        });
+        if is_needed {
+            let checked = Attestations::check(&genesis, &message)?;
+            (driver.wait_until(|it| message.height <= it.signed() + EARLY_BLOCKS)).await;
+            driver.tell(|machine, now| machine.handle_attestations(now, checked));
+        }
+    }
+    Ok(())
 }
 
 impl Service {
     /// `None` for an old block that is not here.
     async fn attested(self, height: u64) -> Option<Attested> {
-        let own = || {
-            let (hash, own) = self.attester.own(height)?;
-            Some((hash, vec![own]))
-        };
-        let mut signed = self.attester.signed();
-        let (hash, attestations) = match own() {
+        let driver = &self.driver;
+        let own = || driver.ask(|machine| machine.own_attestation(height));
+        let attestations = match own() {
             Some(own) => own,
             // After a restart the archive is ahead of the ledger.
             None => match self.archived_proof(height).await {
                 Some(proof) => proof,
                 None => {
-                    signed.wait_for(|signed| *signed >= height).await.ok()?;
+                    driver.wait_until(|it| it.signed() >= height).await;
                     own()?
                 }
             },
         };
-        Some(Attested {
-            height,
-            header_hash: encode(&hash).into(),
-            attestations: encode(&attestations).into(),
-            tip: self.attester.attested(),
-        })
+        Some(attestations.to_message(driver.ask(Replica::attested)))
     }
 
-    async fn archived_proof(&self, height: u64) -> Option<(Hash, Vec<Attestation>)> {
+    async fn archived_proof(&self, height: u64) -> Option<Attestations> {
         let archive = self.archive.clone();
-        let read = move || archive.read(height, |block| Ok(block.signed().clone()));
-        let signed = spawn_blocking(|| with_remote_reads(read))
-            .await
-            .ok()?
-            .ok()?;
-        Some((signed.header.hash(), signed.attestations))
+        let read = move || Attestations::archived(&archive, height);
+        spawn_blocking(|| with_remote_reads(read)).await.ok()?
     }
 }
 
@@ -133,7 +148,10 @@ impl Blocks for Service {
         &self,
         _: Request<ProgressRequest>,
     ) -> Result<Response<ProgressResponse>, Status> {
-        Ok(probes::answer(&self.health, &self.attester).into())
+        Ok(self
+            .driver
+            .tell(|machine, now| machine.progress(now, own_date_ms()))
+            .into())
     }
 
     async fn fetch(

@@ -1,32 +1,31 @@
-//! Archives each attested block, and makes it the tip.
+//! The archive's thread: stores each attested block, and makes it the tip.
 
 use std::sync::{Arc, mpsc};
 
 use anyhow::Result;
-use tally_archive::{Archive, NewBlock};
-use tally_ledger::View;
+use tally_archive::Archive;
 use tally_node::{
     Tls,
     metrics::{self, Counter},
 };
-use tally_protocol::{CheckedHeader, JudgedEntry, PublicKey, SignedHeader};
+use tally_protocol::PublicKey;
 
 use crate::{
-    apply::AppliedBlock,
     checkpoint::Schedule,
-    health::{Health, Tip},
+    driver::Driver,
+    machine::{AttestedBlock, Tip},
 };
 
 pub enum Event {
-    Attested(Box<SignedHeader>, Box<AppliedBlock>),
+    Attested(Box<AttestedBlock>),
     /// The state jumped ahead to a peer's checkpoint.
-    Installed(CheckedHeader, View),
+    Installed(Arc<Tip>),
     Stop,
 }
 
 pub struct Publisher {
     archive: Arc<Archive>,
-    health: Arc<Health>,
+    driver: Arc<Driver>,
     schedule: Schedule,
     /// Shuts out the nodes whose keys are revoked.
     tls: Tls,
@@ -35,11 +34,11 @@ pub struct Publisher {
 }
 
 impl Publisher {
-    pub fn new(archive: Arc<Archive>, health: Arc<Health>, schedule: Schedule, tls: Tls) -> Self {
-        refuse(&tls, health.tip.borrow().view.revoked().copied());
+    pub fn new(archive: Arc<Archive>, driver: Arc<Driver>, schedule: Schedule, tls: Tls) -> Self {
+        refuse(&tls, driver.tip.borrow().view.revoked().copied());
         Self {
             archive,
-            health,
+            driver,
             schedule,
             tls,
             committed: metrics::counter("transactions_committed", "Transactions accepted"),
@@ -50,10 +49,10 @@ impl Publisher {
     pub fn run(mut self, events: &mpsc::Receiver<Event>) -> Result<()> {
         for event in events {
             match event {
-                Event::Attested(signed, block) => self.publish(*signed, *block)?,
-                Event::Installed(header, view) => {
-                    refuse(&self.tls, view.revoked().copied());
-                    self.health.tip.send_replace(Tip::new(header, view));
+                Event::Attested(attested) => self.publish(*attested)?,
+                Event::Installed(tip) => {
+                    refuse(&self.tls, tip.view.revoked().copied());
+                    self.set_tip(tip);
                 }
                 Event::Stop => break,
             }
@@ -61,28 +60,26 @@ impl Publisher {
         Ok(())
     }
 
-    fn publish(&mut self, signed: SignedHeader, block: AppliedBlock) -> Result<()> {
-        let header = signed.check(block.view.genesis())?;
+    fn publish(&mut self, attested: AttestedBlock) -> Result<()> {
+        let (block, position) = (&attested.block, attested.block.closed.position);
         refuse(&self.tls, block.revoked());
-        let verdicts = &block.applied.verdicts;
-        let ordered = verdicts.iter().map(Vec::len).sum::<usize>() as u64;
-        let entries: Vec<_> = (block.entries.into_iter().zip(verdicts))
-            .map(|(entry, verdicts)| JudgedEntry::new(entry, verdicts.iter().map(Result::is_ok)))
-            .collect();
-        self.archive.append(NewBlock {
-            header: header.clone(),
-            entries: entries.iter().cloned().zip(block.locations).collect(),
-            transactions: block.applied.transactions,
-            notes: block.applied.notes,
-            links: block.applied.links,
-        })?;
-        let tip = Tip::new(header.clone(), block.view);
-        self.health.tip.send_replace(tip.clone());
+        let ordered = block.applied.verdicts.iter().map(Vec::len).sum::<usize>() as u64;
+        let tip = attested.archive(&self.archive)?;
+        self.set_tip(tip.clone());
 
-        self.committed.inc_by(header.transaction_count.into());
-        (self.rejected).inc_by(ordered - u64::from(header.transaction_count));
-        self.schedule.handle_block(tip, block.position, ordered);
+        let accepted = u64::from(tip.header.transaction_count);
+        self.committed.inc_by(accepted);
+        self.rejected.inc_by(ordered - accepted);
+        self.schedule.handle_block(tip, position, ordered);
         Ok(())
+    }
+
+    fn set_tip(&self, tip: Arc<Tip>) {
+        let height = tip.header.height;
+        let replaced = self.driver.tip.send_replace(tip);
+        (self.driver).tell_progress(|machine, _| machine.handle_published(height));
+        // Freeing a state takes a while, and nobody should wait for that.
+        drop(replaced);
     }
 }
 

@@ -34,7 +34,8 @@ use tokio_util::sync::CancellationToken;
 use tonic::{Code, Request, Response, Status, transport::Channel};
 
 use crate::{
-    health::{Health, stalled},
+    driver::Driver,
+    machine::{Replica, stalled},
     peers,
     rules::{LOOK_EVERY, STALLED_AFTER},
     storage,
@@ -150,14 +151,14 @@ impl Restore {
 
     /// Holds the replica while its tip does not show the last loss, and notes when its log has
     /// caught up. It never ends by itself.
-    pub async fn hold(self: Arc<Self>, health: Arc<Health>) -> Result<()> {
-        let (mut tips, mut announced) = (health.tip.subscribe(), self.disk.subscribe());
+    pub async fn hold(self: Arc<Self>, driver: Arc<Driver>) -> Result<()> {
+        let (mut tips, mut announced) = (driver.tip.subscribe(), self.disk.subscribe());
         loop {
-            if health.caught_up_at.get().is_some() && self.disk().is_lost {
+            if driver.ask(Replica::is_caught_up) && self.disk().is_lost {
                 self.set_caught_up()?;
             }
             announced.mark_unchanged();
-            self.check(&health);
+            self.check(&driver);
             tokio::select! {
                 changed = announced.changed() => changed?,
                 changed = tips.changed() => changed?,
@@ -167,8 +168,8 @@ impl Restore {
     }
 
     /// Call it once before the replica serves.
-    pub fn check(&self, health: &Health) {
-        let view = health.tip.borrow().view.clone();
+    pub fn check(&self, driver: &Driver) {
+        let view = driver.tip.borrow().view.clone();
         self.disk.send_if_modified(|(disk, loss)| {
             let is_held = !is_recorded(loss, &view);
             // The record is committed. A restart from an earlier checkpoint must not hold the
@@ -180,7 +181,7 @@ impl Restore {
                 tracing::warn!(%error, "cannot remove the announcement of a recorded loss");
             }
             (disk.is_held, disk.restored_ms) = (is_held, view.header().restored_ms);
-            health.set_hold(is_held.then_some(WHAT_TO_DO));
+            driver.tell(|machine, _| machine.handle_hold(is_held.then_some(WHAT_TO_DO)));
             false
         });
     }

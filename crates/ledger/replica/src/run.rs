@@ -1,9 +1,6 @@
 //! Starts a replica's stages, and stops them together.
 
-use std::{
-    sync::{Arc, mpsc as blocking},
-    time::Instant,
-};
+use std::{sync::Arc, time::Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::FutureExt;
@@ -12,25 +9,23 @@ use tally_history::Keeper;
 use tally_node::{InternalServer, NodeFolder, Peer, Role, status};
 use tally_proof::Verifier;
 use tokio::{
-    runtime::Handle,
-    sync::{mpsc, watch},
+    sync::mpsc,
     task::{JoinSet, spawn_blocking},
 };
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     Settings,
-    apply::{self, Applier},
-    attest::Attester,
+    apply::{Applier, Step},
     backfill::Backfill,
     checkpoint::{CheckpointStore, Schedule},
-    feed::Feed,
-    health::{Health, Tip},
+    chores::Chores,
+    driver::Driver,
     history,
-    intake::{Intake, Proposed},
-    leader::{Leader, Spell},
+    intake::Intake,
+    machine::Tip,
     offers::Offers,
-    peers, probes,
+    peers,
     publish::{Event, Publisher},
     reads::Reads,
     repair,
@@ -39,9 +34,6 @@ use crate::{
     storage::{self, Storage},
     workers::stage,
 };
-
-/// Closed blocks that may wait for the ledger. Later ones wait in the log.
-const MAX_UNAPPLIED_BLOCKS: usize = 2;
 
 /// Runs a replica until `shutdown`, and then hands over the lead if it has it.
 pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
@@ -143,31 +135,19 @@ async fn start(
 
     let (restored, archive) = (storage.restored, Arc::new(storage.archive));
     let tip = Tip::new(restored.header, restored.ledger.view().clone());
-    let health = Arc::new(Health::new(index, tip));
-    storage
-        .alarm
-        .into_iter()
-        .for_each(|a| health.raise_alarm(a));
-    restore.check(&health);
-    stages.task(restore.clone().hold(health.clone()));
+    let (driver, work) = Driver::new(index, tip);
+    if let Some(alarm) = storage.alarm {
+        driver.tell(|machine, _| machine.raise_alarm(alarm));
+    }
+    restore.check(&driver);
+    stages.task(restore.clone().hold(driver.clone()));
     let verifier = Arc::new(Verifier::new(genesis.clone()));
     let (damage, mut damaged) = mpsc::channel(1);
-    let reads = Reads::start(health.clone(), archive.clone(), damage)?;
-    let (feed, proposed) = (Arc::new(Feed::default()), Arc::new(Proposed::default()));
-    let (events, attested) = blocking::channel();
-    let attester = Attester::new(signer, health.clone(), feed.clone(), events.clone());
-    let attester = Arc::new(attester);
-    for peer in for_attestations.clone() {
-        stages.task(probes::keep_asking(health.clone(), attester.clone(), peer));
-    }
+    let reads = Reads::start(driver.clone(), archive.clone(), damage)?;
 
-    let (steps, closed) = mpsc::channel(MAX_UNAPPLIED_BLOCKS);
     let intake = Intake {
         verifier: verifier.clone(),
-        proposed: proposed.clone(),
-        health: health.clone(),
-        steps,
-        open_block: Vec::new(),
+        driver: driver.clone(),
     };
     let config = Config {
         retained_bytes: settings.retained_log_bytes,
@@ -180,44 +160,31 @@ async fn start(
     let consensus = Consensus::start(config, storage.bodies, dial, restored.checkpoint, intake);
     let consensus = consensus.await.context("cannot open the log")?;
     tracing::info!(after = ?began.elapsed(), "opened the log");
-    health.follow_consensus(consensus.status());
-
-    let looking = probes::keep_looking(index, health.clone(), feed.clone(), consensus.clone());
-    stages.task(looking);
-
-    let timeline = watch::Sender::new(apply::timeline(health.now(), restored.ledger.view()));
-    let leader = Arc::new(Leader {
-        index,
-        stretches: !settings.fixed_interval,
-        consensus: consensus.clone(),
-        verifier: verifier.clone(),
-        proposed,
-        health: health.clone(),
-        archive: archive.clone(),
-        timeline: timeline.subscribe(),
-        spell: Spell::default(),
-    });
-    stages.task(leader.clone().run());
+    let chores = Chores::new(
+        driver.clone(),
+        consensus.clone(),
+        archive.clone(),
+        for_attestations.clone(),
+    );
+    stages.task(chores.run(work.chores));
 
     let checkpoints = Arc::new(CheckpointStore::new(storage.checkpoints));
     let applier = Applier {
         ledger: restored.ledger,
         checkpoints: checkpoints.clone(),
-        attester: attester.clone(),
-        health: health.clone(),
-        timeline,
-        runtime: Handle::current(),
+        signer,
+        driver: driver.clone(),
         stop: stages.stop.clone(),
     };
-    stages.thread("apply", || applier.run(closed));
-    for (peer, channel) in for_attestations {
-        stages.task(attester.clone().gather(peer, channel));
+    stages.thread("apply", || applier.run(work.steps));
+    for peer in for_attestations {
+        stages.task(peers::gather(driver.clone(), peer));
     }
 
     if let Some(store) = storage.store {
         let host = history::Host {
             consensus: consensus.clone(),
-            health: health.clone(),
+            driver: driver.clone(),
         };
         let keeper = Keeper::new(
             store.clone(),
@@ -226,7 +193,7 @@ async fn start(
             folder,
             &settings.store,
         );
-        _ = health.store.set(store.clone());
+        _ = driver.store.set(store.clone());
         stages.thread("store", move || keeper.run());
         let stop = stages.stop.clone();
         tokio::spawn(async move {
@@ -238,14 +205,19 @@ async fn start(
     let (schedule, orders) = Schedule::new(settings, index, genesis.replica_count() as u32);
     let publisher = Publisher::new(
         archive.clone(),
-        health.clone(),
+        driver.clone(),
         schedule,
         folder.tls.clone(),
     );
-    stages.thread("publish", move || publisher.run(&attested));
-    let stop = stages.stop.clone();
+    stages.thread("publish", move || publisher.run(&work.events));
+    let (stop, steps, events) = (
+        stages.stop.clone(),
+        driver.steps.clone(),
+        driver.events.clone(),
+    );
     tokio::spawn(async move {
         stop.cancelled().await;
+        _ = steps.send(Step::Stop);
         _ = events.send(Event::Stop);
     });
     let (synced, log) = (archive.clone(), consensus.clone());
@@ -256,9 +228,9 @@ async fn start(
 
     let backfill = Backfill {
         genesis: genesis.clone(),
-        verifier,
+        verifier: verifier.clone(),
         archive: archive.clone(),
-        health: health.clone(),
+        driver: driver.clone(),
     };
     stages.task(Arc::new(backfill).run(for_blocks));
     stages.task(async move {
@@ -267,18 +239,20 @@ async fn start(
             .await
             .map_or(Ok(()), |error| Err(error.into()))
     });
-    stages.task(resign_if_diverged(health.clone(), consensus.clone()));
-    publish_status(&health, &archive);
+    publish_status(&driver, &archive);
 
     let replicas = folder.replica_channels()?;
     let service = Service {
-        offers: Offers { leader, replicas },
-        feed,
-        health: health.clone(),
+        offers: Offers {
+            driver: driver.clone(),
+            verifier,
+            replicas,
+        },
+        driver: driver.clone(),
     };
     let server = InternalServer::new(&folder.tls)
         .service(consensus.service(), &[Role::Replica])
-        .service(peers::server(attester, archive, health), &[Role::Replica])
+        .service(peers::server(archive, driver), &[Role::Replica])
         .service(service.into_server(), service::CALLERS)
         .service(restore.service(), restore::CALLERS)
         .calls(reads, service::READERS);
@@ -286,24 +260,13 @@ async fn start(
     Ok(Some(consensus))
 }
 
-/// The process stays up, to show its alarm and to go on storing the log for the others.
-async fn resign_if_diverged(health: Arc<Health>, consensus: Consensus) -> Result<()> {
-    health
-        .diverged
-        .subscribe()
-        .wait_for(Option::is_some)
-        .await?;
-    consensus.hand_over().await;
-    std::future::pending().await
-}
-
 /// Holds neither, so that a stopped replica's files are closed.
-fn publish_status(health: &Arc<Health>, archive: &Arc<tally_archive::Archive>) {
-    let (health, archive) = (Arc::downgrade(health), Arc::downgrade(archive));
+fn publish_status(driver: &Arc<Driver>, archive: &Arc<tally_archive::Archive>) {
+    let (driver, archive) = (Arc::downgrade(driver), Arc::downgrade(archive));
     status::publish(move || {
-        let running = health.upgrade().zip(archive.upgrade());
-        running.map_or_else(Default::default, |(health, archive)| {
-            health.status(&archive)
+        let running = driver.upgrade().zip(archive.upgrade());
+        running.map_or_else(Default::default, |(driver, archive)| {
+            driver.status(&archive)
         })
     });
 }

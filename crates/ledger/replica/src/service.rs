@@ -19,14 +19,14 @@ use tokio::task::spawn_blocking;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::{
-    feed::Feed,
-    health::Health,
+    driver::Driver,
+    machine::Sender,
     offers::{Grants, Offers},
 };
 
 /// A dispatcher reads the paths of old anchors.
 pub const READERS: &[Role] = &[Role::Gateway, Role::Operator, Role::Dispatcher];
-/// Who may order entries and list the accounts.
+/// Who may order directives and list the accounts.
 const CLIENTS: &[Role] = &[Role::Gateway, Role::Operator];
 /// Followers relay the gateways' entries.
 const SENDERS: &[Role] = &[Role::Gateway, Role::Operator, Role::Replica];
@@ -43,8 +43,7 @@ const ACCOUNTS_PER_PAGE: usize = (1 << 20) / size_of::<AccountRow>();
 
 pub struct Service {
     pub offers: Offers,
-    pub feed: Arc<Feed>,
-    pub health: Arc<Health>,
+    pub driver: Arc<Driver>,
 }
 
 impl Service {
@@ -64,7 +63,7 @@ impl Replica for Service {
         request: Request<OrderRequest>,
     ) -> Result<Response<OrderResponse>, Status> {
         Peer::require(&request, CLIENTS)?;
-        self.offers.leader.order(request.into_inner().entry).await?;
+        self.offers.order(request.into_inner().entry).await?;
         Ok(OrderResponse {}.into())
     }
 
@@ -72,8 +71,11 @@ impl Replica for Service {
         &self,
         request: Request<Streaming<Offered>>,
     ) -> Result<Response<Grants>, Status> {
-        let may_relay = Peer::require(&request, SENDERS)?.role != Role::Replica;
-        let grants = self.offers.serve(request.into_inner(), may_relay).await?;
+        let sender = match Peer::require(&request, SENDERS)?.role {
+            Role::Replica => Sender::Direct,
+            _ => Sender::Gateway,
+        };
+        let grants = self.offers.serve(request.into_inner(), sender).await?;
         Ok(grants.into())
     }
 
@@ -81,8 +83,8 @@ impl Replica for Service {
         &self,
         request: Request<FollowRequest>,
     ) -> Result<Response<Self::FollowStream>, Status> {
-        self.health.serving_tip()?;
-        Ok(self.feed.subscribe(request.into_inner())?.into())
+        self.driver.serving_tip()?;
+        Ok(self.driver.feed.subscribe(request.into_inner())?.into())
     }
 
     async fn accounts(
@@ -90,7 +92,7 @@ impl Replica for Service {
         request: Request<AccountsRequest>,
     ) -> Result<Response<Self::AccountsStream>, Status> {
         Peer::require(&request, CLIENTS)?;
-        let view = self.health.serving_tip()?.view.clone();
+        let view = self.driver.serving_tip()?.view.clone();
         // A page is made only when the last has been taken.
         let next = move |from: Option<AccountId>| {
             let view = view.clone();

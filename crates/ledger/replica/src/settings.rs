@@ -15,10 +15,6 @@ pub struct Settings {
     pub recent_block_bytes: usize,
     /// How many of the newest nullifier trees stay in memory.
     pub resident_eras: usize,
-    /// Keeps blocks at the shortest interval while the pool is behind. That saves about 2% of a long
-    /// wait for the pool, but slow phones then cannot prove for themselves in time. Turn it on
-    /// only to compare the two: see `journal/closing-blocks.md`.
-    pub fixed_interval: bool,
     /// Where old blocks and backups go.
     pub store: tally_history::Settings,
 }
@@ -31,7 +27,6 @@ impl Default for Settings {
             retained_log_bytes: tally_consensus::Config::new(0, 1, "").retained_bytes,
             recent_block_bytes: tally_archive::Limits::default().recent_bytes,
             resident_eras: tally_ledger::DEFAULT_RESIDENT_ERAS,
-            fixed_interval: false,
             store: tally_history::Settings::default(),
         }
     }

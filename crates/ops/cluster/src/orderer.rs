@@ -1,4 +1,4 @@
-//! Gets one entry into the log, whichever replica leads.
+//! Gets one directive into the log, whichever replica leads.
 
 use std::time::Duration;
 

@@ -15,13 +15,13 @@ pub struct Settings {
     /// The shortest time between blocks.
     #[arg(long, default_value_t = Parameters::DEFAULT_BLOCK_INTERVAL_MS)]
     block_interval_ms: u32,
-    /// Change a role's setting, in TOML: --setting replica.fixed_interval=true
+    /// Change a role's setting, in TOML: --setting replica.resident_eras=4
     #[arg(long, value_name = "ROLE.KEY=VALUE", value_parser = by_role)]
     setting: Vec<ByRole>,
 }
 
 fn by_role(text: &str) -> Result<ByRole> {
-    toml::from_str(text).context("expected ROLE.KEY=VALUE, such as replica.fixed_interval=true")
+    toml::from_str(text).context("expected ROLE.KEY=VALUE, such as replica.resident_eras=4")
 }
 
 impl Settings {

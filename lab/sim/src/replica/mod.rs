@@ -1,69 +1,56 @@
-//! A replica: the real ledger, archive, checkpoints and rules, joined as its tasks join them.
+//! A replica: the real machine, ledger, archive and checkpoints, on simulated links, log and time.
 
-mod leading;
+mod offers;
+mod peers;
 mod serving;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use tally_archive::{Archive, Limits, NewBlock};
-use tally_consensus::{Bodies, BodyWriter, Position};
+use tally_archive::{Archive, Limits};
+use tally_consensus::{Bodies, BodyWriter};
 use tally_ledger::{Checkpoint, Checkpoints, Ledger};
-use tally_protocol::{
-    Attestation, Block, CheckedHeader, Entry, Hash, JudgedEntry, SignedHeader, Tag, decode, encode,
+use tally_protocol::{Block, CheckedHeader, JudgedEntry, Tag, decode, encode};
+use tally_replica::machine::{
+    self, Attestations, AttestedBlock, ClosedBlock, EARLY_BLOCKS, Output, Permit,
 };
-use tally_replica::rules::{Clocks, Freshness, LOOK_EVERY, Quorum, Slowness, Timeline};
-use tally_replica::{AppliedBlock, Feed, Tip, summarize};
-use tally_timing::{HICCUP, SLOWEST_ANSWER};
+use tally_replica::{Feed, Tip, recall_headers, summarize};
+use tally_timing::HICCUP;
 
+use self::offers::Sink;
 pub use self::serving::{Heard, SILENCE};
-use crate::log::{LEASE, Member};
+use crate::log::HEAD;
 use crate::network::{LinkId, Node};
 use crate::oracle::Oracle;
-use crate::setting::{Setting, Time};
+use crate::setting::{Setting, Time, millis};
 use crate::world::World;
 
-/// Blocks that may be applied and not yet attested.
-const WINDOW: u64 = 8;
-/// The most blocks whose attestations come with one answer to a probe.
-const ATTESTED_AT_ONCE: u64 = 128;
 /// In real time, for the archive's own thread.
 const INDEXING_PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Replica {
-    index: usize,
-    pub member: Member,
+    machine: machine::Replica,
     pub ledger: Ledger,
+    /// What waits for the ledger's thread.
+    unapplied: VecDeque<ClosedBlock>,
     checkpoints: Checkpoints,
     /// Written, and not yet adopted.
     fresh: Option<Checkpoint>,
     pub archive: Archive,
     bodies: BodyWriter,
-    /// Entries of the log that have been taken, and those of them that await their close.
-    taken: usize,
-    open: Vec<Entry>,
-    /// It has applied all that it may have signed before its start.
-    is_caught_up: bool,
-    /// Of blocks that are not attested here yet, its own included.
-    attestations: BTreeMap<u64, Vec<(Hash, Attestation)>>,
-    /// Each block with the number of entries up to its close.
-    quorum: Quorum<(AppliedBlock, usize)>,
     pub tip: Arc<Tip>,
-    tip_taken: usize,
-    /// The highest block for which it or a peer holds a proof.
-    proved: u64,
-    timeline: Timeline,
-    freshness: Freshness,
-    slowness: Slowness,
-    clocks: Clocks,
+    /// The number of entries in the log up to the tip's close.
+    pub tip_taken: usize,
+    permit: Permit,
     feed: Feed,
     subscribers: BTreeMap<LinkId, serving::Subscriber>,
-    spell: Option<leading::Spell>,
-    /// Gateways' streams that it relays, each with its own link to the leader.
-    relays: BTreeMap<LinkId, LinkId>,
+    streams: BTreeMap<LinkId, Sink>,
+    gatherers: BTreeMap<LinkId, peers::Gatherer>,
+    /// From each peer, those that the machine cannot take yet.
+    attestations: BTreeMap<usize, VecDeque<Attestations>>,
 }
 
 impl Replica {
@@ -99,24 +86,16 @@ impl Replica {
             ..Limits::default()
         };
         Ok(Self {
-            index,
-            member: Member::default(),
+            machine: machine::Replica::new(now, index as u32, ledger.view()),
+            unapplied: VecDeque::new(),
             archive: Archive::open(&dir.join("archive"), bodies.clone(), genesis, limits)?,
             bodies: bodies.writer(),
-            taken,
-            open: Vec::new(),
-            is_caught_up: false,
-            attestations: BTreeMap::new(),
-            quorum: Quorum::new(genesis.majority(), header.height),
-            proved: header.height,
-            timeline: Timeline::new(now, genesis.clone(), (*header).clone(), Some(0)),
-            freshness: Freshness::new(genesis.majority()),
-            slowness: Slowness::new(index as u32, setting.replicas() as u32),
-            clocks: Clocks::new(genesis.majority()),
+            permit: Permit::default(),
             feed: Feed::default(),
             subscribers: BTreeMap::new(),
-            spell: None,
-            relays: BTreeMap::new(),
+            streams: BTreeMap::new(),
+            gatherers: BTreeMap::new(),
+            attestations: BTreeMap::new(),
             tip: Tip::new(header, ledger.view().clone()),
             tip_taken: taken,
             fresh: None,
@@ -127,10 +106,6 @@ impl Replica {
 
     pub fn height(&self) -> u64 {
         self.tip.header.height
-    }
-
-    pub fn is_slow(&self) -> bool {
-        (self.slowness.slow()).any(|(slow, ..)| slow as usize == self.index)
     }
 
     pub fn checkpoint_files(&self) -> Option<Vec<PathBuf>> {
@@ -155,32 +130,108 @@ impl Replica {
         Ok(())
     }
 
-    fn serves(&mut self, now: Time) -> bool {
-        self.freshness.handle_tip(self.height()) > Some(now)
-    }
-
-    fn signed(&self) -> Option<u64> {
-        self.is_caught_up.then(|| self.ledger.view().height())
+    fn serves(&self, now: Time) -> bool {
+        self.permit.check(now).is_ok()
     }
 }
 
 impl World {
     pub fn start_replica(&mut self, index: usize) {
         let node = Node::Replica(index);
-        (self.net).every(node, LOOK_EVERY, move |world| world.look(index));
+        (self.net).every(node, HICCUP / 4, move |world| world.keep_checkpoints(index));
         self.net.every(node, HICCUP / 2, move |world| {
-            world.replicate(index);
+            (0..world.logs.len()).for_each(|log| world.replicate(log, index));
             Ok(())
         });
         for peer in (0..self.replicas.len()).filter(|peer| *peer != index) {
-            self.probe_peer(index, peer, self.net.now);
+            self.gather(index, peer);
         }
     }
 
     pub fn poll_replica(&mut self, index: usize) -> Result<()> {
-        while self.take_entry(index)? || self.publish(index)? {}
+        let (now, date_ms) = (self.net.now, self.date_ms(index));
+        let disk_delay = self.logs[HEAD].members[index].disk_delay(now);
+        (self.replicas[index].machine).handle_timeout(now, disk_delay);
+        loop {
+            while let Some(output) = self.replicas[index].machine.poll_output(now, date_ms) {
+                self.carry_out_for_replica(index, output)?;
+            }
+            if !self.give_waiting_input(index)? {
+                break;
+            }
+        }
+        self.send_attestations(index);
         self.feed_subscribers(index);
-        self.lead(index)
+        let due = self.replicas[index].machine.poll_timeout();
+        self.net.wake(Node::Replica(index), due);
+        Ok(())
+    }
+
+    /// Gives the machine one input that the log or a peer has ready, if there is any.
+    fn give_waiting_input(&mut self, index: usize) -> Result<bool> {
+        let (it, log) = (&mut self.replicas[index], &mut self.logs[HEAD]);
+        let (machine, now) = (&mut it.machine, self.net.now);
+        let fits = |next: &mut Attestations| next.height <= machine.signed() + EARLY_BLOCKS;
+        if let Some(next) = (it.attestations.values_mut()).find_map(|it| it.pop_front_if(fits)) {
+            machine.handle_attestations(now, next);
+        } else if let Some(status) = log.poll_status(now, index, machine.is_settled()) {
+            machine.handle_log(now, status);
+        } else if let Some((term, stored)) = log.poll_outcome(index) {
+            machine.handle_outcome(now, term, stored);
+        } else if machine.has_room()
+            && let Some((position, bytes)) = log.deliver(index)
+        {
+            let location = it.bodies.append(std::slice::from_ref(&bytes))?[0];
+            let entry = match machine.take_checked(&bytes) {
+                Some(checked) => checked,
+                None => (self.setting.verifier.verify_entry_bytes(bytes)?).into_inner(),
+            };
+            machine.handle_committed(now, position, location, anyhow::Ok(entry));
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
+    fn carry_out_for_replica(&mut self, index: usize, output: Output) -> Result<()> {
+        let (it, node) = (&mut self.replicas[index], Node::Replica(index));
+        match output {
+            Output::Propose { term, entries } => {
+                if self.logs[HEAD].is_led_by(index, term) {
+                    for entry in entries {
+                        self.slip_in_before(index, &entry)?;
+                        self.logs[HEAD].entries.push(entry);
+                    }
+                    self.replicate(HEAD, index);
+                }
+                self.logs[HEAD].note_proposal(index, term);
+            }
+            Output::RecallHeaders { term, heights } => {
+                (it.machine).handle_recalled(term, &recall_headers(&it.archive, &heights));
+            }
+            Output::Grant(stream, grant) => {
+                self.grant(node, stream, grant);
+                self.read_stream(index, stream, Sink::Machine)?;
+            }
+            Output::Relay { stream, leader } => self.relay(index, stream, leader as usize)?,
+            Output::EndStream(stream, refusal) => self.end_stream(index, stream, Some(refusal))?,
+            Output::Apply(block) => {
+                it.unapplied.push_back(block);
+                let takes = millis(&mut self.net.rng, 0..3);
+                self.net.after(node, takes, move |it| it.apply(index));
+            }
+            Output::Attested(attested) => self.publish(index, *attested)?,
+            Output::Probe(peer) => self.probe(index, peer),
+            Output::Permit(permit) => it.permit = permit,
+            Output::EndFeeds => it.feed.end_streams(),
+            Output::Slow(is_slow) => self.logs[HEAD].members[index].campaigns_last = is_slow,
+            Output::PassLead(successor) => {
+                self.net.note(node, "slow leaders that handed over");
+                self.begin_term(HEAD, Some(successor as usize));
+            }
+            Output::Diverged => bail!("P3: replica {index} disagrees with the others"),
+        }
+        Ok(())
     }
 
     fn date_ms(&mut self, index: usize) -> u64 {
@@ -188,8 +239,8 @@ impl World {
         true_ms.saturating_add_signed(self.net.machine(Node::Replica(index)).skew_ms)
     }
 
-    fn look(&mut self, index: usize) -> Result<()> {
-        let (it, now) = (&mut self.replicas[index], self.net.now);
+    fn keep_checkpoints(&mut self, index: usize) -> Result<()> {
+        let it = &mut self.replicas[index];
         if let Some(fresh) = it.fresh.take_if(|_| self.net.chance(0.05)) {
             it.ledger.adopt(&fresh)?;
         }
@@ -199,162 +250,34 @@ impl World {
             it.fresh = Some(it.checkpoints.write(&it.tip.view, position)?);
             it.checkpoints.prune()?;
         }
-        let (serves, disk) = (it.serves(now), it.member.disk_delay(now));
-        (it.slowness).handle_look(now, disk, it.freshness.behind_for(now), serves);
-        if !serves {
-            it.feed.end_streams();
-        }
-        if now > it.member.heard_at + LEASE {
-            self.hear_of_leader(index, None);
-        }
-        if self.log.leader == Some(index)
-            && let Some(successor) = self.replicas[index].slowness.poll_successor(now)
-        {
-            self.net
-                .note(Node::Replica(index), "slow leaders that handed over");
-            self.begin_term(Some(successor as usize));
-        }
         Ok(())
     }
 
-    fn probe_peer(&mut self, index: usize, peer: usize, at: Time) {
-        let (node, peer_node) = (Node::Replica(index), Node::Replica(peer));
-        let delay = at.saturating_sub(self.net.now);
-        self.net.after(node, delay, move |world| {
-            let (it, asked_at) = (&mut world.replicas[index], world.net.now);
-            let (own, from) = (it.signed(), it.height() + 1);
-            it.slowness.handle_asked(asked_at, peer as u32);
-            let again = move |world: &mut World| {
-                world.probe_peer(index, peer, asked_at + HICCUP);
-                Ok(())
-            };
-            let link = world.net.open(node, peer_node, SLOWEST_ANSWER, again);
-            world.net.send(link, node, "", move |world| {
-                let (clock_ms, other) = (world.date_ms(peer), &world.replicas[peer]);
-                let (report, signed, tip) =
-                    (other.slowness.own_report(), other.signed(), other.height());
-                let mut attestations = other.attestations.clone();
-                for height in from..=tip.min(from + ATTESTED_AT_ONCE) {
-                    let proof = &world.oracle.block(height).signed;
-                    let hash = proof.header.hash();
-                    attestations.insert(
-                        height,
-                        proof.attestations.iter().map(|it| (hash, *it)).collect(),
-                    );
-                }
-                world.net.reply(link, peer_node, "", move |world| {
-                    let (it, now, peer) = (&mut world.replicas[index], world.net.now, peer as u32);
-                    it.proved = it.proved.max(tip);
-                    it.slowness.handle_answer(now, peer, Some(report));
-                    it.clocks.handle_reading(peer, asked_at, clock_ms);
-                    (it.freshness).handle_answer(now, peer, asked_at, [own, signed]);
-                    (attestations.into_iter())
-                        .for_each(|(height, all)| world.attested(index, height, all));
-                    again(world)
-                });
-                Ok(())
-            });
-            Ok(())
-        });
-    }
-
-    fn attested(&mut self, index: usize, height: u64, all: Vec<(Hash, Attestation)>) {
-        if height > self.replicas[index].height() {
-            let known = self.replicas[index].attestations.entry(height).or_default();
-            known.extend(all);
-            known.sort_by_key(|(_, it)| it.replica);
-            known.dedup();
-        }
-    }
-
-    /// Takes the next entry that is committed and on its own disk.
-    fn take_entry(&mut self, index: usize) -> Result<bool> {
-        let (it, now) = (&mut self.replicas[index], self.net.now);
-        it.is_caught_up |= it.member.replays_to.is_some_and(|end| it.taken >= end);
-        if it.taken >= it.member.committed.min(it.member.stored)
-            || it.ledger.view().height() >= it.height() + WINDOW
-        {
-            return Ok(false);
-        }
-        let bytes = self.log.entries[it.taken].clone();
-        it.taken += 1;
-        let close = match Entry::decode(&it.tip.header.network, bytes)? {
-            Entry::Close(close) => close,
-            entry => {
-                it.open.push(entry);
-                return Ok(true);
-            }
-        };
-        let entries = std::mem::take(&mut it.open);
-        let applied = it.ledger.apply(&entries, &close)?;
-        let view = it.ledger.view().clone();
-        let (height, hash) = (view.height(), view.header_hash());
-        (it.timeline).handle_block(now, view.header().clone(), Some(0), it.is_caught_up);
-        let own = Attestation::new(index as u8, &self.setting.network.replicas[index], &hash);
-        let block = AppliedBlock {
-            locations: it
-                .bodies
-                .append(&Vec::from_iter(entries.iter().map(Entry::to_bytes)))?,
-            entries,
-            applied,
-            view,
-            position: Position::default(),
-            seen_at: now,
-        };
-        it.quorum.handle_applied(hash, own, (block, it.taken));
-        self.attested(index, height, vec![(hash, own)]);
-        for peer in (0..self.replicas.len()).filter(|peer| *peer != index) {
-            self.net.post(
-                Node::Replica(index),
-                Node::Replica(peer),
-                "attests",
-                move |world| {
-                    world.attested(peer, height, vec![(hash, own)]);
-                    Ok(())
-                },
-            );
-        }
-        Ok(true)
-    }
-
-    /// Makes the next block the tip, if a majority has attested it.
-    fn publish(&mut self, index: usize) -> Result<bool> {
+    fn apply(&mut self, index: usize) -> Result<()> {
         let it = &mut self.replicas[index];
-        let height = it.height() + 1;
-        for (hash, attestation) in it.attestations.get(&height).into_iter().flatten() {
-            if let Some(dissent) = it.quorum.handle_attestation(height, *hash, *attestation) {
-                bail!("P3: replicas disagree: {dissent:?}");
-            }
-        }
-        let Some(((block, taken), attestations)) = it.quorum.poll_attested() else {
-            return Ok(false);
-        };
-        it.attestations.remove(&height);
-        let header = block.applied.header.clone();
-        let signed = SignedHeader {
-            header,
-            attestations,
-        };
-        let leader = it.member.leader.map(|leader| leader as u32);
-        (it.feed).send(summarize(&block), &signed, &block.view, leader);
-        let entries: Vec<_> = (block.entries.into_iter().zip(&block.applied.verdicts))
-            .map(|(entry, verdicts)| JudgedEntry::new(entry, verdicts.iter().map(Result::is_ok)))
-            .collect();
+        let closed = it.unapplied.pop_front().expect("each has its turn");
+        let block = closed.apply(&mut it.ledger)?;
+        self.oracle.applied(index, block.view.header())?;
+        let own = block.sign(index as u8, &self.setting.network.replicas[index]);
+        it.machine.handle_signed(&block, own);
+        let summary = summarize(&block);
+        it.machine.handle_applied(self.net.now, block, summary);
+        Ok(())
+    }
+
+    fn publish(&mut self, index: usize, attested: AttestedBlock) -> Result<()> {
+        let (it, block) = (&mut self.replicas[index], &attested.block);
+        it.feed.send(&attested);
+        let entries = (block.closed.entries.iter().zip(&block.applied.verdicts))
+            .map(|(entry, all)| JudgedEntry::new(entry.clone(), all.iter().map(Result::is_ok)));
         let whole = Block {
-            signed: signed.clone(),
-            entries: entries.clone(),
+            signed: attested.signed.clone(),
+            entries: entries.collect(),
         };
         (self.oracle).published(&mut self.net, Node::Replica(index), whole, &block.applied)?;
-        let header = self.setting.headers.check(signed)?;
-        it.archive.append(NewBlock {
-            header: header.clone(),
-            entries: entries.into_iter().zip(block.locations).collect(),
-            transactions: block.applied.transactions,
-            notes: block.applied.notes,
-            links: block.applied.links,
-        })?;
-        (it.tip, it.tip_taken) = (Tip::new(header, block.view), taken);
-        it.proved = it.proved.max(height);
-        Ok(true)
+        it.tip_taken = block.closed.position.index as usize;
+        it.tip = attested.archive(&it.archive)?;
+        it.machine.handle_published(it.tip.header.height);
+        Ok(())
     }
 }

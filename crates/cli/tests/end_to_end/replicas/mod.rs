@@ -18,7 +18,7 @@ use std::{ops::Deref, path::PathBuf};
 use bytes::Bytes;
 use tally_api::{Answer, Call, NotesPage, Refusal, pb::replica_client::ReplicaClient};
 use tally_client::{CheckedReader, Client};
-use tally_cluster::{LocalCluster, NetworkSpec, Orderer, Shape};
+use tally_cluster::{LocalCluster, NetworkSpec, Shape};
 use tally_node::{Peer, Role};
 use tally_proof::{Batcher, Effort, Prover, Verifier};
 use tally_protocol::{
@@ -30,7 +30,10 @@ use tempfile::TempDir;
 use tokio::sync::SemaphorePermit;
 use tonic::transport::Channel;
 
-use crate::harness::{self, PATIENCE, TALLY, eventually, outcome_of};
+use crate::{
+    harness::{self, TALLY, eventually, outcome_of},
+    offering,
+};
 
 pub const INTERVAL_MS: u32 = 50;
 pub const MERCHANT: Tag = Tag([7; 8]);
@@ -40,7 +43,7 @@ pub struct Replicas {
     cluster: LocalCluster,
     /// Asks whichever replica answers.
     pub reader: CheckedReader,
-    orderer: Orderer,
+    channels: Vec<Channel>,
     prover: Prover,
     folder: Batcher,
     verifier: Verifier,
@@ -84,7 +87,7 @@ impl Replicas {
         let client = folder.tls.replica_client(&folder.config.replicas).unwrap();
         Self {
             reader: CheckedReader::new(client, genesis.clone()),
-            orderer: Orderer::new(folder.replica_channels().unwrap()),
+            channels: folder.replica_channels().unwrap(),
             prover: harness::prover(genesis, &operator.certify(Grant::Prover).unwrap()),
             folder: Batcher::new(genesis, gateway.secret.signing_key(), gateway.credential),
             verifier: Verifier::new(genesis.clone()),
@@ -164,11 +167,7 @@ impl Replicas {
     /// Orders them in one batch that refers to the tip, which it returns.
     pub async fn order(&self, intents: &[Intent]) -> CheckedHeader {
         let tip = self.tip().await;
-        let ordered = self
-            .orderer
-            .order(self.batch(&tip, intents), PATIENCE)
-            .await;
-        ordered.unwrap();
+        offering::store(&self.channels, self.batch(&tip, intents)).await;
         tip
     }
 

@@ -19,7 +19,7 @@ async fn nothing_is_answered_before_a_majority_has_it_and_a_late_majority_revert
     let entry = replicas.batch(&replicas.tip().await, std::slice::from_ref(&intent));
 
     followers.iter().for_each(|f| replicas.pause(*f).unwrap());
-    let ordering = service.order(pb::OrderRequest { entry });
+    let ordering = crate::offering::offer(service, entry);
     let ordered = timeout(Duration::from_secs(3), ordering);
     let cut_off = async || match alone.client().ask(outcome_of(&intent).at_least(0)).await {
         Ok(Outcome::Pending { .. }) => None,

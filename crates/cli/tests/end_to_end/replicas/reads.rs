@@ -154,14 +154,20 @@ async fn only_the_leader_orders_and_only_entries_that_hold() {
     let mut forged = batch.to_vec();
     forged[200] ^= 1;
     let refusal = async |replica, entry: &[u8]| {
-        let entry = entry.to_vec().into();
+        let offered = crate::offering::offer(replicas.service(replica), entry.to_vec().into());
+        offered.await.unwrap_err()
+    };
+    let order = async |replica, entry| {
         let ordered = (replicas.service(replica).order(pb::OrderRequest { entry })).await;
         tally_api::Refusal::from(ordered.unwrap_err())
     };
 
-    let misdirected = refusal(follower, &batch).await;
+    let revocation = tally_protocol::Directive::Revoke(tally_protocol::testing::key(9).public());
+    let revocation = Entry::Directive(replicas.operator().sign(revocation).unwrap());
+    let misdirected = order(follower, revocation.to_bytes()).await;
     assert_eq!(misdirected.cause(), Cause::NotLeader);
     assert_eq!(misdirected.leader, Some(leader.index));
+    assert_eq!(order(leader, batch.clone()).await.cause(), Cause::Malformed);
     assert_eq!(refusal(leader, &forged).await.cause(), Cause::BadProof);
     let (time_ms, pace) = (1, None);
     let close = Entry::Close(Close { time_ms, pace }).to_bytes();

@@ -6,7 +6,7 @@ use tally_node::Peer;
 use tally_protocol::{CheckedHeader, Entry, Outcome};
 
 use super::{ALL, Replicas};
-use crate::harness::{PATIENCE, Ran, eventually, outcome_of, run, text};
+use crate::harness::{Ran, eventually, outcome_of, run, text};
 
 async fn backup(replicas: &Replicas, action: &str, replica: Peer) {
     let (folder, store) = (
@@ -77,10 +77,9 @@ async fn a_key_revoked_after_the_backup_never_works_again_and_the_loss_is_record
     }
     replicas.forget_heights();
     assert_waiting(&replicas, &ALL).await;
-    let thief = replicas.orderer.order(thiefs_batch, PATIENCE);
-    let (ordered, tip, resumed) = tokio::join!(thief, first_tip(&replicas), resume(&replicas));
+    let thief = crate::offering::store(&replicas.channels, thiefs_batch);
+    let ((), tip, resumed) = tokio::join!(thief, first_tip(&replicas), resume(&replicas));
     resumed.success();
-    ordered.unwrap();
     assert!(tip.restored_ms > before.time_ms);
 
     replicas.pass_blocks(3).await;

@@ -15,7 +15,7 @@ use super::{
     budget::{self, Budget},
     history::History,
 };
-use crate::health::Tip;
+use crate::machine::Tip;
 
 /// What an entry adds to a page beyond its own bytes, at most.
 const ENTRY_FRAMING_BYTES: usize = 16;

@@ -34,7 +34,10 @@ use self::{
     budget::Budget,
     fair_queue::FairQueue,
 };
-use crate::health::{Health, MAX_LAG_BLOCKS, Tip};
+use crate::{driver::Driver, machine::Tip};
+
+/// A read that asks for a block further ahead than this is sent elsewhere at once.
+const MAX_LAG_BLOCKS: u64 = 10;
 
 const MAX_WAITING_FOR_HEIGHT: usize = 1 << 16;
 /// They sleep unless the disk or a backlog holds up the one before.
@@ -54,7 +57,7 @@ const PREFETCHED_CALLS: usize = 32;
 type Queue = FairQueue<(ConnectionId, u64), Incoming>;
 
 pub struct Reads {
-    health: Arc<Health>,
+    driver: Arc<Driver>,
     archive: Arc<Archive>,
     quick: Arc<Queue>,
     slow: Arc<Queue>,
@@ -86,13 +89,13 @@ impl Drop for Reads {
 impl Reads {
     /// Damage that a read finds in the ledger's files is sent to `damage`.
     pub fn start(
-        health: Arc<Health>,
+        driver: Arc<Driver>,
         archive: Arc<Archive>,
         damage: mpsc::Sender<StorageError>,
     ) -> Result<Arc<Self>> {
         let queue = || Arc::new(Queue::new(MAX_QUEUED_ON_A_SUBJECT, MAX_QUEUED));
         let reads = Arc::new(Self {
-            health,
+            driver,
             archive,
             quick: queue(),
             slow: queue(),
@@ -130,7 +133,7 @@ impl Reads {
     /// Returns the calls that need a later block.
     fn answer_or_queue(&self, calls: Vec<Incoming>) -> Vec<Incoming> {
         let (mut early, mut queued) = (Vec::new(), Vec::new());
-        let tip = self.health.serving_tip();
+        let tip = self.driver.serving_tip();
         let mut calls = calls.into_iter();
         for number in 0.. {
             if let Ok(tip) = &tip
@@ -160,7 +163,7 @@ impl Reads {
 
     /// Replicas are normally within a few ms of each other. After a hiccup, another is the better bet.
     fn answer_at_height(self: &Arc<Self>, calls: Vec<Incoming>) {
-        let (height, this) = (self.health.height(), self.clone());
+        let (height, this) = (self.driver.height(), self.clone());
         let is_near = |call: &Incoming| needed_height(&call.request) <= height + MAX_LAG_BLOCKS;
         let (mut near, far): (Vec<_>, _) = calls.into_iter().partition(is_near);
         self.refuse_as_behind(far);
@@ -169,7 +172,7 @@ impl Reads {
             return self.refuse_as_behind(near);
         };
         tokio::spawn(async move {
-            let mut tips = this.health.tip.subscribe();
+            let mut tips = this.driver.tip.subscribe();
             let catch_up = async {
                 while let Some(needed) = near.iter().map(|it| needed_height(&it.request)).min() {
                     _ = tips.wait_for(|tip| tip.header.height >= needed).await;
@@ -207,7 +210,7 @@ impl Reads {
             return;
         }
         // It takes the tip anew, so that the queue keeps no old state alive.
-        let tip = match self.health.serving_tip() {
+        let tip = match self.driver.serving_tip() {
             Ok(tip) => tip,
             Err(refusal) => return self.refuse(call.responder, refusal),
         };
@@ -254,7 +257,7 @@ impl Reads {
         for Incoming { request, responder } in calls {
             self.refuse(
                 responder,
-                behind(self.health.height(), needed_height(&request)),
+                behind(self.driver.height(), needed_height(&request)),
             );
         }
     }

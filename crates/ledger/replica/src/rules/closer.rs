@@ -20,7 +20,7 @@ pub enum PoolWait {
     Silent,
 }
 
-/// Closes the blocks of one spell as leader, never sooner than any header has promised.
+/// Closes the blocks of one unbroken time as leader, never sooner than any header has promised.
 ///
 /// It counts from when the last leader's close was seen committed, and its own closes from their
 /// proposal, so that the time a commit takes is not added to every block.
@@ -88,7 +88,7 @@ impl Closer {
         let passed_ms = (now.as_millis() - self.closed_at.as_millis()) as u64;
         let elapsed_ms = passed_ms.saturating_add(std::mem::take(&mut self.carried_ms));
         let interval_ms = self.promise(now, pool).as_millis() as u32;
-        // A replica of version 1 cannot read a pace.
+        // A block of version 1 has no pace.
         let pace = self.is_paced().then_some(Pace {
             elapsed_ms,
             interval_ms,

@@ -1,5 +1,4 @@
-//! The replica's decisions, as state machines with no clock, socket or file of their own. Each
-//! `now` is the time since any one moment, on a monotonic clock.
+//! The rules of which the [machine](crate::machine) is made, each with no clock, socket or file.
 
 mod admission;
 mod clocks;

@@ -24,11 +24,10 @@ const HINT_LASTS: Duration = READING_LIFE;
 /// over by this many blocks, if anybody is better.
 const MAX_UNAPPLIED_BLOCKS: u64 = 32;
 
-/// One spell as leader. If a group fails to commit, drop it and end every stream.
+/// One unbroken time as leader. If a group fails to commit, drop it and end every stream.
 #[derive(Debug)]
 pub struct Sequencer {
     leader: u32,
-    stretches: bool,
     admission: Admission,
     closer: Closer,
     applied: u64,
@@ -57,11 +56,9 @@ struct Hint {
 }
 
 impl Sequencer {
-    /// Unless it `stretches`, every header promises the shortest interval.
-    pub fn new(leader: u32, timeline: &Timeline, closer: Closer, stretches: bool) -> Self {
+    pub fn new(leader: u32, timeline: &Timeline, closer: Closer) -> Self {
         Self {
             leader,
-            stretches,
             admission: Admission::new(timeline.genesis.shortest_interval(), closer.interval()),
             closer,
             applied: timeline.height(),
@@ -169,8 +166,7 @@ impl Sequencer {
         if self.close_due_at().is_some_and(|due| due <= now) {
             // The least wait, so that one gateway's bad link to the pool slows nobody else.
             let waits = self.hints(now).map(|(_, hint)| hint.pool);
-            let pool = waits.min().filter(|_| self.stretches);
-            let pool = pool.unwrap_or(PoolWait::Quoted(Duration::ZERO));
+            let pool = waits.min().unwrap_or(PoolWait::Quoted(Duration::ZERO));
             entries.push(Entry::Close(self.closer.close(now, date_ms(), pool)).to_bytes());
             (self.admission).handle_closed(now, self.closer.height(), self.closer.interval());
             self.owed.extend(self.streams.keys());

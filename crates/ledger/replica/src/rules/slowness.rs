@@ -116,11 +116,10 @@ impl Slowness {
         self.replica(peer).asked_at.get_or_insert(now);
     }
 
-    /// A peer of the last release makes no report.
-    pub fn handle_answer(&mut self, now: Duration, peer: u32, report: Option<PeerReport>) {
+    pub fn handle_answer(&mut self, now: Duration, peer: u32, report: PeerReport) {
         let peer = self.replica(peer);
         peer.round_trip = peer.asked_at.take().map(|asked_at| now - asked_at);
-        peer.report = report.map(|report| (now, report));
+        peer.report = Some((now, report));
     }
 
     /// Takes this replica's own measures, and judges every replica anew.

@@ -64,6 +64,11 @@ impl Timeline {
         self.last.height
     }
 
+    /// The last block's date.
+    pub fn date_ms(&self) -> u64 {
+        self.last.time_ms
+    }
+
     /// Blocks from before the start whose promises still bind. Each that is not handed to
     /// [`handle_promise`](Self::handle_promise) counts as having promised the longest interval.
     pub fn unknown_promises(&self) -> impl Iterator<Item = u64> {

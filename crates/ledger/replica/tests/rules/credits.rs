@@ -20,12 +20,12 @@ struct Leader {
 }
 
 impl Leader {
-    fn new(gateways: u64, stretches: bool) -> Self {
+    fn new(gateways: u64) -> Self {
         let genesis = TestNetwork::default().genesis;
         let header = genesis.header();
         let timeline = Timeline::new(ms(0), genesis, header.clone(), Some(0));
         let closer = Closer::new(ms(0), &timeline, Some(0)).unwrap();
-        let mut sequencer = Sequencer::new(0, &timeline, closer, stretches);
+        let mut sequencer = Sequencer::new(0, &timeline, closer);
         (0..gateways).for_each(|id| sequencer.handle_opened(id));
         Self {
             sequencer,
@@ -79,7 +79,7 @@ struct Outcome {
 /// Gateways offer so many bytes each millisecond to a ledger that takes `capacity`.
 fn run(capacity: impl Fn(Duration) -> usize, offers: &[usize]) -> Outcome {
     const RUN_MS: u64 = 120_000;
-    let mut leader = Leader::new(offers.len() as u64, true);
+    let mut leader = Leader::new(offers.len() as u64);
     let (mut waiting, mut sent) = (vec![0; offers.len()], vec![0; offers.len()]);
     // For each unproved block: the bytes left to apply, and when it was closed.
     let (mut closed, mut open) = (VecDeque::new(), 0);
@@ -163,7 +163,7 @@ fn shares_follow_a_sudden_slowdown_and_do_not_outlast_a_hiccup() {
 
 #[test]
 fn a_stall_makes_no_run_of_blocks_and_admits_no_more_than_their_credit() {
-    let mut leader = Leader::new(1, true);
+    let mut leader = Leader::new(1);
     let (mut closes, mut entries) = (0, 0);
     for now in (0..60_000).map(ms) {
         entries += usize::from(leader.send(now, 0).is_ok());
@@ -181,7 +181,7 @@ fn a_stall_makes_no_run_of_blocks_and_admits_no_more_than_their_credit() {
 
 #[test]
 fn the_leaders_own_disk_holds_nothing_up_while_a_majority_proves_blocks() {
-    let mut leader = Leader::new(1, true);
+    let mut leader = Leader::new(1);
     for now in (1..=24).map(|block| ms(125 * block)) {
         (0..50).for_each(|_| _ = leader.send(now, 0).unwrap());
         assert!(matches!(leader.poll(now), (50, Some(_))));
@@ -191,7 +191,7 @@ fn the_leaders_own_disk_holds_nothing_up_while_a_majority_proves_blocks() {
 
 #[test]
 fn entries_share_a_write_and_a_close_takes_along_whatever_waits() {
-    let mut leader = Leader::new(2, true);
+    let mut leader = Leader::new(2);
     leader.send(ms(10), 0).unwrap();
     leader.send(ms(20), 1).unwrap();
     assert_eq!(leader.poll(ms(20)), (0, None));
@@ -209,8 +209,8 @@ fn entries_share_a_write_and_a_close_takes_along_whatever_waits() {
 #[test]
 fn only_a_wait_that_every_gateway_sees_stretches_blocks() {
     // A gateway with no wait has stopped reporting.
-    let promise = |stretches, waits: [Option<u32>; 2]| {
-        let (mut leader, mut last) = (Leader::new(2, stretches), None);
+    let promise = |waits: [Option<u32>; 2]| {
+        let (mut leader, mut last) = (Leader::new(2), None);
         for now in (0..=5).map(|second| ms(1000 * second + 125)) {
             for (id, wait) in (0..).zip(waits) {
                 if let Some(pool_wait_ms) = wait.or((now < ms(1000)).then_some(0)) {
@@ -226,8 +226,7 @@ fn only_a_wait_that_every_gateway_sees_stretches_blocks() {
         }
         last.unwrap().pace.unwrap().interval_ms
     };
-    assert_eq!(promise(true, [Some(50_000), Some(0)]), 125);
-    assert_eq!(promise(true, [Some(50_000), Some(10_000)]), 200);
-    assert_eq!(promise(true, [Some(25_000), None]), 500);
-    assert_eq!(promise(false, [Some(50_000); 2]), 125);
+    assert_eq!(promise([Some(50_000), Some(0)]), 125);
+    assert_eq!(promise([Some(50_000), Some(10_000)]), 200);
+    assert_eq!(promise([Some(25_000), None]), 500);
 }

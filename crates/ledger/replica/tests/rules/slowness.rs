@@ -69,7 +69,11 @@ fn run(count: usize, run_ms: u64, mut ail: impl FnMut(u64, usize, bool) -> Ailme
                         *report = Some(replicas[peer].own_report());
                     }
                     (asked, answer @ Some(Some(_))) if now >= *asked + trip => {
-                        replicas[me].handle_answer(ms(now), peer as u32, answer.take().flatten());
+                        replicas[me].handle_answer(
+                            ms(now),
+                            peer as u32,
+                            answer.take().flatten().unwrap(),
+                        );
                     }
                     _ => {}
                 }

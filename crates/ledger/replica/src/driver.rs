@@ -1,0 +1,215 @@
+//! Gives the [`Replica`] machine its inputs, and carries out what it asks for.
+//!
+//! Every thread calls the machine directly, under one lock, so that no input waits for a thread
+//! switch. Under that lock an output is only ever put in a channel.
+
+use std::{
+    collections::BTreeMap,
+    pin::pin,
+    sync::{Arc, OnceLock, mpsc as blocking},
+    time::{Duration, Instant, SystemTime},
+};
+
+use parking_lot::{Mutex, RwLock};
+use tally_api::{Refusal, pb::Grant};
+use tally_archive::Archive;
+use tally_node::{
+    NodeStatus,
+    metrics::{self, Histogram},
+};
+use tokio::sync::{Notify, mpsc, watch};
+
+use crate::{
+    apply::Step,
+    backfill,
+    feed::Feed,
+    machine::{Output, Permit, Replica, Sender, Tip},
+    publish::Event,
+    rules::StreamId,
+};
+
+pub struct Driver {
+    /// What reads are answered from.
+    pub tip: watch::Sender<Arc<Tip>>,
+    pub feed: Feed,
+    pub store: OnceLock<Arc<tally_history::Store>>,
+    /// The machine bounds what is in each of these.
+    pub steps: blocking::Sender<Step>,
+    pub events: blocking::Sender<Event>,
+    chores: mpsc::UnboundedSender<Output>,
+    /// The machine is due sooner than it was.
+    pub sooner: Notify,
+    /// A block has been signed, applied or published.
+    progressed: Notify,
+    state: Mutex<State>,
+    permit: RwLock<Permit>,
+    started: Instant,
+    close_to_feed: Histogram,
+}
+
+struct State {
+    machine: Replica,
+    streams: BTreeMap<StreamId, watch::Sender<StreamNews>>,
+    streams_opened: StreamId,
+}
+
+/// The latest that the machine has said of one stream of offers.
+#[derive(Clone, Default)]
+pub struct StreamNews {
+    pub grant: Option<Grant>,
+    pub relay_to: Option<u32>,
+    pub ended: Option<Refusal>,
+}
+
+/// The other ends of the driver's channels.
+pub struct Work {
+    pub steps: blocking::Receiver<Step>,
+    pub events: blocking::Receiver<Event>,
+    pub chores: mpsc::UnboundedReceiver<Output>,
+}
+
+/// This machine's date, in ms since 1970.
+pub fn own_date_ms() -> u64 {
+    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    since_1970.as_millis() as u64
+}
+
+impl Driver {
+    pub fn new(index: u32, tip: Arc<Tip>) -> (Arc<Self>, Work) {
+        let (steps, events) = (blocking::channel(), blocking::channel());
+        let chores = mpsc::unbounded_channel();
+        let help = "From learning of a committed close to sending its block to the gateways";
+        let driver = Self {
+            state: Mutex::new(State {
+                machine: Replica::new(Duration::ZERO, index, &tip.view),
+                streams: BTreeMap::new(),
+                streams_opened: 0,
+            }),
+            tip: watch::Sender::new(tip),
+            feed: Feed::default(),
+            store: OnceLock::new(),
+            steps: steps.0,
+            events: events.0,
+            chores: chores.0,
+            sooner: Notify::new(),
+            progressed: Notify::new(),
+            permit: RwLock::default(),
+            started: Instant::now(),
+            close_to_feed: metrics::histogram("close_to_feed_seconds", help),
+        };
+        let work = Work {
+            steps: steps.1,
+            events: events.1,
+            chores: chores.1,
+        };
+        (Arc::new(driver), work)
+    }
+
+    /// Gives the machine an input.
+    pub fn tell<T>(&self, input: impl FnOnce(&mut Replica, Duration) -> T) -> T {
+        let state = &mut *self.state.lock();
+        // Read under the lock, so that time never runs back.
+        let (now, date_ms) = (self.now(), own_date_ms());
+        let due_before = state.machine.poll_timeout();
+        let result = input(&mut state.machine, now);
+        while let Some(output) = state.machine.poll_output(now, date_ms) {
+            self.carry_out(state, now, output);
+        }
+        if state.machine.poll_timeout() < due_before {
+            self.sooner.notify_one();
+        }
+        result
+    }
+
+    /// As [`Self::tell`], for a block's progress.
+    pub fn tell_progress(&self, input: impl FnOnce(&mut Replica, Duration)) {
+        self.tell(input);
+        self.progressed.notify_waiters();
+    }
+
+    pub fn ask<T>(&self, question: impl FnOnce(&Replica) -> T) -> T {
+        question(&self.state.lock().machine)
+    }
+
+    /// Waits for something that only a block's progress can bring about.
+    pub async fn wait_until(&self, holds: impl Fn(&Replica) -> bool) {
+        loop {
+            let progressed = pin!(self.progressed.notified());
+            if self.ask(&holds) {
+                return;
+            }
+            progressed.await;
+        }
+    }
+
+    fn carry_out(&self, state: &mut State, now: Duration, output: Output) {
+        let tell_stream = |stream, change: &dyn Fn(&mut StreamNews)| {
+            (state.streams.get(&stream).into_iter()).for_each(|it| it.send_modify(change));
+        };
+        match output {
+            Output::Grant(stream, grant) => tell_stream(stream, &|it| it.grant = Some(grant)),
+            Output::Relay { stream, leader } => {
+                tell_stream(stream, &|it| it.relay_to = Some(leader));
+            }
+            Output::EndStream(stream, why) => {
+                tell_stream(stream, &|it| it.ended = Some(why.clone()));
+            }
+            Output::Apply(block) => _ = self.steps.send(Step::Apply(block)),
+            Output::Attested(attested) => {
+                self.feed.send(&attested);
+                let took = now - attested.block.closed.seen_at;
+                self.close_to_feed.observe(took.as_secs_f64());
+                _ = self.events.send(Event::Attested(attested));
+            }
+            Output::Permit(permit) => *self.permit.write() = permit,
+            Output::EndFeeds => self.feed.end_streams(),
+            chore => _ = self.chores.send(chore),
+        }
+    }
+
+    /// It must be [closed](Self::close_stream).
+    pub fn open_stream(&self, sender: Sender) -> (StreamId, watch::Receiver<StreamNews>) {
+        let (stream, news) = {
+            let state = &mut *self.state.lock();
+            state.streams_opened += 1;
+            let stream = state.streams_opened;
+            (stream, state.streams.entry(stream).or_default().subscribe())
+        };
+        self.tell(|machine, now| machine.handle_opened(now, stream, sender));
+        (stream, news)
+    }
+
+    pub fn close_stream(&self, stream: StreamId) {
+        self.tell(|machine, _| machine.handle_closed(stream));
+        self.state.lock().streams.remove(&stream);
+    }
+
+    /// The machine's clock.
+    pub fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    pub fn due_at(&self) -> Instant {
+        self.started + self.ask(Replica::poll_timeout)
+    }
+
+    pub fn height(&self) -> u64 {
+        self.tip.borrow().header.height
+    }
+
+    /// The tip, if clients may be answered from it.
+    pub fn serving_tip(&self) -> Result<Arc<Tip>, Refusal> {
+        let permit = *self.permit.read();
+        let tip = self.tip.borrow().clone();
+        permit.check(self.now()).map(|()| tip)
+    }
+
+    pub fn status(&self, archive: &Archive) -> NodeStatus {
+        let missing = backfill::count(&archive.gaps(self.height() + 1));
+        let store_alarm = self.store.get().and_then(|store| store.alarm());
+        let alarms = Vec::from_iter(archive.latest_damage().into_iter().chain(store_alarm));
+        let mut status = self.tell(|machine, now| machine.status(now, missing, alarms));
+        status.details["mailbox_runs"] = serde_json::json!(archive.mailbox_runs());
+        status
+    }
+}

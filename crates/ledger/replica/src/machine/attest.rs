@@ -1,0 +1,182 @@
+//! Trades signatures of each applied block, and releases the block with its proof.
+//!
+//! Each replica asks every other for attestations from its own first unproved block. Nothing is
+//! pushed, so nothing is lost in a crash: a block that is replayed is signed and asked for again.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::{Result, ensure};
+use tally_api::pb::BlockSummary;
+use tally_archive::Archive;
+use tally_protocol::{Attestation, Genesis, Hash, SignedHeader, decode, encode};
+use tally_timing::HICCUP;
+
+use super::{AppliedBlock, AttestedBlock, Output, Replica, paced_from};
+use crate::{
+    rules::{Dissent, Quorum},
+    wire::Attested,
+};
+
+/// Bounds what is read from disk for a peer that then installs a checkpoint instead.
+pub const ATTESTATIONS_PER_STREAM: u64 = 256;
+/// The pause before a stream that brought no block nearer is opened again.
+pub const REOPEN_ATTESTATIONS_AFTER: Duration = HICCUP.checked_div(2).unwrap();
+/// A peer's attestation is taken this many blocks before the ledger signs that block itself.
+pub const EARLY_BLOCKS: u64 = 8;
+/// Own attestations kept in memory. Older blocks are in the archive, with their whole proofs.
+const REMEMBERED: usize = 256;
+
+/// Checked signatures of one header.
+#[derive(Clone, Debug)]
+pub struct Attestations {
+    pub height: u64,
+    hash: Hash,
+    all: Vec<Attestation>,
+}
+
+impl Attestations {
+    pub fn check(genesis: &Genesis, message: &Attested) -> Result<Self> {
+        let (height, hash) = (message.height, decode("header hash", &message.header_hash)?);
+        let all: Vec<Attestation> = decode("attestations", &message.attestations)?;
+        ensure!(
+            all.len() <= genesis.replica_count()
+                && all.iter().all(|one| one.attests(genesis, &hash)),
+            "an attestation of block {height} does not hold"
+        );
+        Ok(Self { height, hash, all })
+    }
+
+    /// An old block's whole proof.
+    pub fn archived(archive: &Archive, height: u64) -> Option<Self> {
+        let signed = archive.read(height, |it| Ok(it.signed().clone())).ok()?;
+        let (hash, all) = (signed.header.hash(), signed.attestations);
+        Some(Self { height, hash, all })
+    }
+
+    /// `tip` is the sender's [`Replica::attested`].
+    pub fn to_message(&self, tip: u64) -> Attested {
+        Attested {
+            height: self.height,
+            header_hash: encode(&self.hash).into(),
+            attestations: encode(&self.all).into(),
+            tip,
+        }
+    }
+}
+
+pub struct Attesting {
+    /// Of the blocks that were applied last.
+    own: BTreeMap<u64, (Hash, Attestation)>,
+    /// The last of them, or an installed checkpoint's height.
+    signed: u64,
+    /// Peers' attestations that `quorum` has yet to be given, by height and signer.
+    early: BTreeMap<(u64, u8), (Hash, Attestation)>,
+    quorum: Quorum<(AppliedBlock, BlockSummary)>,
+}
+
+impl Attesting {
+    pub fn new(majority: usize, height: u64) -> Self {
+        Self {
+            own: BTreeMap::new(),
+            signed: height,
+            early: BTreeMap::new(),
+            quorum: Quorum::new(majority, height),
+        }
+    }
+
+    pub fn jump_to(&mut self, majority: usize, height: u64) {
+        (self.quorum, self.signed) = (Quorum::new(majority, height), height);
+    }
+}
+
+impl Replica {
+    /// Peers can have the signature from now on, while the block's summary is made.
+    pub fn handle_signed(&mut self, block: &AppliedBlock, own: Attestation) {
+        let attesting = &mut self.attesting;
+        attesting.signed = block.view.height();
+        (attesting.own).insert(attesting.signed, (block.view.header_hash(), own));
+        if attesting.own.len() > REMEMBERED {
+            attesting.own.pop_first();
+        }
+    }
+
+    pub fn handle_applied(&mut self, now: Duration, block: AppliedBlock, summary: BlockSummary) {
+        let (header, from) = (block.view.header().clone(), paced_from(&block.view));
+        let (hash, own) = self.attesting.own[&header.height];
+        (self.timeline).handle_block(block.closed.seen_at, header, from, self.is_caught_up);
+        if let Some(sequencer) = &mut self.lead.sequencer {
+            sequencer.handle_applied(&self.timeline);
+        }
+        (self.attesting.quorum).handle_applied(hash, own, (block, summary));
+        self.release_blocks(now);
+    }
+
+    /// Those of a block more than [`EARLY_BLOCKS`] past [`Self::signed`] are dropped.
+    pub fn handle_attestations(&mut self, now: Duration, peers: Attestations) {
+        if peers.height <= self.signed() + EARLY_BLOCKS {
+            let keyed = |one: Attestation| ((peers.height, one.replica), (peers.hash, one));
+            (self.attesting.early).extend(peers.all.into_iter().map(keyed));
+            self.release_blocks(now);
+        }
+    }
+
+    /// This replica's attestation of a recent block.
+    pub fn own_attestation(&self, height: u64) -> Option<Attestations> {
+        let (hash, own) = *self.attesting.own.get(&height)?;
+        let all = vec![own];
+        Some(Attestations { height, hash, all })
+    }
+
+    /// The last block that this process has signed or installed.
+    pub fn signed(&self) -> u64 {
+        self.attesting.signed
+    }
+
+    /// The last block for which this replica holds a proof.
+    pub fn attested(&self) -> u64 {
+        self.attesting.quorum.attested()
+    }
+
+    fn release_blocks(&mut self, now: Duration) {
+        while let Some(first) = self.attesting.early.first_entry()
+            && first.key().0 <= self.timeline.height()
+        {
+            let ((height, _), (hash, one)) = first.remove_entry();
+            if let Some(dissent) = self.attesting.quorum.handle_attestation(height, hash, one) {
+                self.report(&dissent);
+            }
+        }
+        while let Some(((block, summary), attestations)) = self.attesting.quorum.poll_attested() {
+            self.handle_proved(now, block.view.height());
+            let (header, leader) = (block.applied.header.clone(), self.log.leader);
+            let signed = SignedHeader {
+                header,
+                attestations,
+            };
+            let summary = BlockSummary {
+                header: encode(&signed).into(),
+                leader,
+                ..summary
+            };
+            self.outputs
+                .push_back(Output::Attested(Box::new(AttestedBlock {
+                    block,
+                    signed,
+                    summary,
+                })));
+        }
+    }
+
+    fn report(&mut self, dissent: &Dissent) {
+        let (replicas, height) = (&dissent.replicas, dissent.height);
+        let what = format!("replicas {replicas:?} attested another header for block {height}");
+        if !dissent.is_majority {
+            return self.raise_alarm(what);
+        }
+        self.raise_alarm(format!(
+            "{what}, so this replica has stopped serving: empty its data"
+        ));
+        self.health.permit.has_diverged = true;
+        self.outputs.push_back(Output::Diverged);
+    }
+}

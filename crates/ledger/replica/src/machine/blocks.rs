@@ -1,0 +1,100 @@
+//! A block at each of its stages, and the work that takes it to the next.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Result;
+use tally_api::pb::BlockSummary;
+use tally_archive::{Archive, NewBlock};
+use tally_consensus::{Location, Position};
+use tally_ledger::{Applied, ApplyError, Ledger, View};
+use tally_protocol::{
+    Attestation, CheckedHeader, Close, Directive, Entry, JudgedEntry, PublicKey, SignedHeader,
+    SigningKey,
+};
+
+/// Its close is committed.
+pub struct ClosedBlock {
+    pub entries: Vec<Entry>,
+    pub locations: Vec<Location>,
+    pub close: Close,
+    /// Of its close.
+    pub position: Position,
+    /// When this replica learned that the close was committed.
+    pub seen_at: Duration,
+}
+
+/// The ledger has judged it.
+pub struct AppliedBlock {
+    pub closed: ClosedBlock,
+    pub applied: Applied,
+    /// The state after it.
+    pub view: View,
+}
+
+/// It has its block proof.
+pub struct AttestedBlock {
+    pub block: AppliedBlock,
+    pub signed: SignedHeader,
+    /// For the feed.
+    pub summary: BlockSummary,
+}
+
+/// An attested block, the state after it, and an archive that has been given it.
+pub struct Tip {
+    pub header: CheckedHeader,
+    pub view: View,
+}
+
+impl ClosedBlock {
+    pub fn apply(self, ledger: &mut Ledger) -> Result<AppliedBlock, ApplyError> {
+        Ok(AppliedBlock {
+            applied: ledger.apply(&self.entries, &self.close)?,
+            view: ledger.view().clone(),
+            closed: self,
+        })
+    }
+}
+
+impl AppliedBlock {
+    pub fn sign(&self, index: u8, key: &SigningKey) -> Attestation {
+        Attestation::new(index, key, &self.view.header_hash())
+    }
+
+    /// The keys that this block revokes.
+    pub fn revoked(&self) -> impl Iterator<Item = PublicKey> {
+        self.closed.entries.iter().filter_map(|entry| match entry {
+            Entry::Directive(signed) => match signed.directive {
+                Directive::Revoke(key) => Some(key),
+                _ => None,
+            },
+            Entry::Batch(_) | Entry::Close(_) => None,
+        })
+    }
+}
+
+impl AttestedBlock {
+    pub fn archive(self, archive: &Archive) -> Result<Arc<Tip>> {
+        let AppliedBlock {
+            closed,
+            applied,
+            view,
+        } = self.block;
+        let header = self.signed.check(view.genesis())?;
+        let entries = (closed.entries.into_iter().zip(&applied.verdicts))
+            .map(|(entry, verdicts)| JudgedEntry::new(entry, verdicts.iter().map(Result::is_ok)));
+        archive.append(NewBlock {
+            header: header.clone(),
+            entries: entries.zip(closed.locations).collect(),
+            transactions: applied.transactions,
+            notes: applied.notes,
+            links: applied.links,
+        })?;
+        Ok(Tip::new(header, view))
+    }
+}
+
+impl Tip {
+    pub fn new(header: CheckedHeader, view: View) -> Arc<Self> {
+        Arc::new(Self { header, view })
+    }
+}

@@ -1,0 +1,265 @@
+//! Asks each peer how it is doing, and acts on the answers: serves or not, and leads or hands over.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use tally_consensus::Phase;
+use tally_node::NodeStatus;
+use tally_protocol::Genesis;
+use tally_timing::{HICCUP, SLOWEST_ANSWER};
+
+use super::{Output, Permit, Replica};
+use crate::{
+    rules::{
+        Behind, Clocks, Delays, Freshness, LOOK_EVERY, PeerReport, STALLED_AFTER, Slowness, Stall,
+    },
+    wire::ProgressResponse,
+};
+
+const PROBE_EVERY: Duration = HICCUP;
+/// A probe that takes longer has failed.
+pub const PROBE_TIMEOUT: Duration = SLOWEST_ANSWER;
+
+pub struct Health {
+    pub clocks: Clocks,
+    pub permit: Permit,
+    /// The last one that the owner was given.
+    issued: Permit,
+    freshness: Freshness,
+    slowness: Slowness,
+    probes: BTreeMap<u32, Probe>,
+    look_at: Duration,
+    was_serving: bool,
+    was_slow: bool,
+    alarm: Option<String>,
+    /// Of reaching the tip, and of fetching old blocks.
+    stalls: [Stall; 2],
+}
+
+#[derive(Clone, Copy)]
+enum Probe {
+    DueAt(Duration),
+    /// With the highest block that this replica had signed by then, if it could tell.
+    SentAt(Duration, Option<u64>),
+}
+
+impl Health {
+    pub fn new(now: Duration, index: u32, genesis: &Genesis, height: u64) -> Self {
+        let replicas = genesis.replica_count() as u32;
+        let peers = (0..replicas).filter(|peer| *peer != index);
+        Self {
+            clocks: Clocks::new(genesis.majority()),
+            permit: Permit {
+                height,
+                proved: height,
+                ..Permit::default()
+            },
+            issued: Permit::default(),
+            freshness: Freshness::new(genesis.majority()),
+            slowness: Slowness::new(index, replicas),
+            probes: peers.map(|peer| (peer, Probe::DueAt(now))).collect(),
+            look_at: now + LOOK_EVERY,
+            was_serving: false,
+            was_slow: false,
+            alarm: None,
+            stalls: Default::default(),
+        }
+    }
+
+    pub fn due_at(&self) -> Duration {
+        let probes = self.probes.values().filter_map(|probe| match probe {
+            Probe::DueAt(at) => Some(*at),
+            Probe::SentAt(..) => None,
+        });
+        probes.fold(self.look_at, Ord::min)
+    }
+
+    fn confirm(&mut self) {
+        let until = self.freshness.handle_tip(self.permit.height);
+        self.permit.fresh_until = until.unwrap_or_default();
+    }
+}
+
+impl Replica {
+    /// `disk_delay` is the age of the oldest write that the log has not synced.
+    pub fn handle_timeout(&mut self, now: Duration, disk_delay: Duration) {
+        let signed = self.highest_signed();
+        for (peer, probe) in &mut self.health.probes {
+            if matches!(probe, Probe::DueAt(at) if *at <= now) {
+                *probe = Probe::SentAt(now, signed);
+                self.health.slowness.handle_asked(now, *peer);
+                self.outputs.push_back(Output::Probe(*peer));
+            }
+        }
+        if now >= self.health.look_at {
+            self.health.look_at = now + LOOK_EVERY;
+            self.look(now, disk_delay);
+        }
+    }
+
+    /// This replica's answer to a probe.
+    pub fn progress(&self, now: Duration, date_ms: u64) -> ProgressResponse {
+        let own = self.health.slowness.own_report();
+        ProgressResponse {
+            serving_tip: self.serves(now).then_some(self.height()),
+            attested: self.attested(),
+            signed: self.highest_signed(),
+            clock_ms: date_ms,
+            delays_us: own.delays.0.map(|delay| delay.as_micros() as u64).into(),
+            resting: own.is_resting,
+        }
+    }
+
+    /// `None` if the probe failed.
+    pub fn handle_progress(&mut self, now: Duration, peer: u32, answer: Option<ProgressResponse>) {
+        let health = &mut self.health;
+        let Some(&Probe::SentAt(asked_at, own)) = health.probes.get(&peer) else {
+            return;
+        };
+        (health.probes).insert(peer, Probe::DueAt(asked_at + PROBE_EVERY));
+        let Some(answer) = answer else {
+            return;
+        };
+        let delays_us = answer.delays_us.first_chunk().copied().unwrap_or_default();
+        let report = PeerReport {
+            delays: Delays(delays_us.map(Duration::from_micros)),
+            is_serving: answer.serving_tip.is_some(),
+            is_resting: answer.resting,
+        };
+        health.slowness.handle_answer(now, peer, report);
+        (health.clocks).handle_reading(peer, asked_at, answer.clock_ms);
+        (health.freshness).handle_answer(now, peer, asked_at, [own, answer.signed]);
+        health.confirm();
+        self.handle_proved(now, answer.attested);
+    }
+
+    /// This replica or a peer holds a proof of block `height`.
+    pub fn handle_proved(&mut self, now: Duration, height: u64) {
+        self.health.permit.proved = height.max(self.health.permit.proved);
+        if let Some(sequencer) = &mut self.lead.sequencer {
+            sequencer.handle_proved(now, height);
+        }
+    }
+
+    /// Reads are now answered from block `height`.
+    pub fn handle_published(&mut self, height: u64) {
+        self.health.permit.height = height;
+        self.health.confirm();
+    }
+
+    /// While there is a reason, no client is answered and no batch is taken. Blocks go on.
+    pub fn handle_hold(&mut self, reason: Option<&'static str>) {
+        self.health.permit.hold = reason;
+    }
+
+    pub fn raise_alarm(&mut self, alarm: String) {
+        tracing::error!("{alarm}");
+        if !self.health.permit.has_diverged {
+            self.health.alarm = Some(alarm);
+        }
+    }
+
+    /// The tip's.
+    pub fn height(&self) -> u64 {
+        self.health.permit.height
+    }
+
+    /// What `tally status` shows. The archive lacks `missing` blocks, and the stores have `alarms`.
+    pub fn status(&mut self, now: Duration, missing: u64, alarms: Vec<String>) -> NodeStatus {
+        let ready = self.serves(now) && self.log.leader.is_some();
+        let stall = self.stall(now, ready, missing);
+        let (log, health) = (&self.log, &self.health);
+        let state = match log.phase {
+            _ if health.permit.has_diverged => "diverged".to_owned(),
+            Phase::Open if log.leading => "leader".to_owned(),
+            Phase::Open if ready => "follower".to_owned(),
+            Phase::Open if log.leader.is_some() => "catching up".to_owned(),
+            Phase::Open => "no leader".to_owned(),
+            phase => phase.to_string(),
+        };
+        let alarms: Vec<_> = (health.alarm.clone().into_iter())
+            .chain(health.permit.hold.map(str::to_owned).or(stall))
+            .chain(log.alarms.clone())
+            .chain(alarms)
+            .collect();
+        let slow: Vec<_> = (health.slowness.slow())
+            .map(|(index, delay, by)| format!("replica-{index}: {delay} ({} ms)", by.as_millis()))
+            .collect();
+        NodeStatus {
+            ready,
+            state,
+            height: Some(self.height()),
+            leader: log.leading,
+            waiting_for: log.waiting_for.clone(),
+            alarm: (!alarms.is_empty()).then(|| alarms.join("; ")),
+            details: serde_json::json!({
+                "term": log.term,
+                "leader": log.leader,
+                "slow": slow,
+                "blocks_missing": missing,
+            }),
+            ..NodeStatus::default()
+        }
+    }
+
+    pub(super) fn renew_permit(&mut self) {
+        let permit = self.health.permit;
+        if mem::replace(&mut self.health.issued, permit) != permit {
+            self.outputs.push_back(Output::Permit(permit));
+        }
+    }
+
+    fn serves(&self, now: Duration) -> bool {
+        self.health.permit.check(now).is_ok()
+    }
+
+    /// `None` until the replay has passed all that this replica may have signed before its start.
+    fn highest_signed(&self) -> Option<u64> {
+        self.is_caught_up.then(|| self.signed())
+    }
+
+    fn look(&mut self, now: Duration, disk_delay: Duration) {
+        let (serves, health) = (self.serves(now), &mut self.health);
+        let behind_for = health.freshness.behind_for(now);
+        (health.slowness).handle_look(now, disk_delay, behind_for, serves);
+        if mem::replace(&mut health.was_serving, serves) && !serves {
+            self.outputs.push_back(Output::EndFeeds);
+        }
+        let verdict = (health.slowness.slow()).find(|(slow, ..)| *slow == self.index);
+        if mem::replace(&mut health.was_slow, verdict.is_some()) != verdict.is_some() {
+            self.outputs.push_back(Output::Slow(verdict.is_some()));
+        }
+        if let Some((_, delay, by)) = verdict.filter(|_| self.log.leading)
+            && let Some(successor) = health.slowness.poll_successor(now)
+        {
+            tracing::warn!(successor, ?by, "handing over the lead, since {delay}");
+            self.outputs.push_back(Output::PassLead(successor));
+        }
+    }
+
+    fn stall(&mut self, now: Duration, ready: bool, missing: u64) -> Option<String> {
+        let Permit { height, proved, .. } = self.health.permit;
+        let behind = |blocks, fetched_bytes| Behind {
+            blocks,
+            height,
+            fetched_bytes,
+        };
+        let lag = behind(proved.saturating_sub(height), self.log.fetched_bytes);
+        let [tip, old_blocks] = &mut self.health.stalls;
+        let tip = tip.handle_look(now, (!ready).then_some(lag));
+        let old_blocks = old_blocks.handle_look(now, (missing > 0).then(|| behind(missing, 0)));
+        let what = match (tip, old_blocks) {
+            (true, _) => format!("is not serving, at block {height}"),
+            (_, true) => format!("lacks {missing} old blocks"),
+            _ => return None,
+        };
+        Some(stalled(&what))
+    }
+}
+
+/// The alarm of a replica that `what`, and gets nowhere.
+pub fn stalled(what: &str) -> String {
+    format!(
+        "this replica {what}, and has made no progress for over {STALLED_AFTER:?}: \
+         check the other replicas, its links to them and its disk"
+    )
+}

@@ -1,0 +1,93 @@
+//! Gathers committed entries into blocks, and hands those to the ledger as it has room.
+
+use std::{collections::VecDeque, fmt::Display, mem, time::Duration};
+
+use tally_consensus::{Location, Position};
+use tally_protocol::Entry;
+
+use super::{ClosedBlock, Output, Replica};
+
+/// Blocks that may be with the ledger, or await their attestations or the archive. Each holds its
+/// entries, and the tip must stay fresh behind them.
+const MAX_UNPUBLISHED_BLOCKS: u64 = 8;
+/// Closed blocks that may wait here beyond those. Later ones wait in the log.
+const MAX_WAITING_BLOCKS: usize = 2;
+
+#[derive(Default)]
+pub struct Intake {
+    /// The last entry that the log has delivered.
+    taken: Option<Position>,
+    entries: Vec<Entry>,
+    locations: Vec<Location>,
+    waiting: VecDeque<ClosedBlock>,
+    /// The height of the last block that went to the ledger.
+    handed_out: u64,
+}
+
+impl Intake {
+    pub fn new(height: u64) -> Self {
+        Self {
+            handed_out: height,
+            ..Self::default()
+        }
+    }
+}
+
+impl Replica {
+    /// Takes the log's next entry, as [`Self::take_checked`] or a verifier gave it.
+    pub fn handle_committed(
+        &mut self,
+        now: Duration,
+        position: Position,
+        location: Location,
+        entry: Result<Entry, impl Display>,
+    ) {
+        let intake = &mut self.intake;
+        intake.taken = Some(position);
+        match entry {
+            Ok(Entry::Close(close)) => intake.waiting.push_back(ClosedBlock {
+                entries: mem::take(&mut intake.entries),
+                locations: mem::take(&mut intake.locations),
+                close,
+                position,
+                seen_at: now,
+            }),
+            Ok(entry) => {
+                intake.entries.push(entry);
+                intake.locations.push(location);
+            }
+            // Every replica leaves out the same entry, so blocks go on.
+            Err(error) => self.raise_alarm(format!(
+                "a leader ordered a bad entry as {position}, which is left out: {error}"
+            )),
+        }
+    }
+
+    /// A peer's checkpoint replaces all that the ledger has not been given yet.
+    pub fn handle_installing(&mut self) {
+        self.intake = Intake::new(self.intake.handed_out);
+    }
+
+    /// Whether the log may deliver another entry.
+    pub fn has_room(&self) -> bool {
+        self.intake.waiting.len() < MAX_WAITING_BLOCKS
+    }
+
+    /// Whether the ledger has applied every close that the log has delivered.
+    pub fn is_settled(&self) -> bool {
+        self.intake.waiting.is_empty() && self.intake.handed_out == self.timeline.height()
+    }
+
+    pub(super) fn has_settled(&self, position: Option<Position>) -> bool {
+        self.intake.taken >= position && self.is_settled()
+    }
+
+    pub(super) fn hand_out_blocks(&mut self) {
+        while self.intake.handed_out < self.height() + MAX_UNPUBLISHED_BLOCKS
+            && let Some(block) = self.intake.waiting.pop_front()
+        {
+            self.intake.handed_out += 1;
+            self.outputs.push_back(Output::Apply(block));
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Runs a [`Sequencer`] for as long as this replica leads the log.
+
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::Bytes;
+use tally_consensus::Position;
+use tally_protocol::{Entry, Header};
+
+use super::{Output, Replica};
+use crate::rules::{Closer, LOOK_EVERY, NoCredit, Sequencer, StreamId};
+
+/// The last term that this replica was elected in. It may lose the lead and regain it in that term.
+#[derive(Default)]
+pub struct Lead {
+    term: u64,
+    pub sequencer: Option<Sequencer>,
+    /// The entries that the sequencer has taken and the log has not delivered, in the log's order.
+    checked: VecDeque<Entry>,
+    is_recalling: bool,
+    /// Proposals whose outcome is still to come.
+    unanswered: usize,
+    /// The end of the last one that was stored.
+    stored: Option<Position>,
+    /// Keeps a log that says it leads and takes nothing from being asked in a tight loop.
+    resume_at: Duration,
+}
+
+impl Lead {
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
+    pub fn due_at(&self) -> Option<Duration> {
+        self.sequencer.as_ref()?.due_at()
+    }
+
+    pub fn take(&mut self, now: Duration, stream: StreamId, entry: Entry) -> Result<(), NoCredit> {
+        let sequencer = self.sequencer.as_mut().ok_or(NoCredit)?;
+        sequencer.handle_entry(now, stream, entry.to_bytes())?;
+        self.checked.push_back(entry);
+        Ok(())
+    }
+}
+
+impl Replica {
+    /// How the oldest unanswered [`Output::Propose`] of `term` ended: stored up to a position, or not.
+    pub fn handle_outcome(&mut self, now: Duration, term: u64, stored: Option<Position>) {
+        let lead = &mut self.lead;
+        if term != lead.term {
+            return;
+        }
+        lead.unanswered -= 1;
+        lead.stored = lead.stored.max(stored);
+        match (&mut lead.sequencer, stored) {
+            (Some(sequencer), Some(_)) => sequencer.handle_stored(),
+            _ => self.stop_leading(now),
+        }
+    }
+
+    /// Those of the headers that the archive has.
+    pub fn handle_recalled(&mut self, term: u64, headers: &[Header]) {
+        if term == self.lead.term {
+            headers
+                .iter()
+                .for_each(|it| self.timeline.handle_promise(it));
+            self.lead.is_recalling = false;
+        }
+    }
+
+    /// The log's next entry, if this replica has checked it as leader.
+    pub fn take_checked(&mut self, payload: &Bytes) -> Option<Entry> {
+        let is_same = |own: Bytes| std::ptr::eq(&*own, &**payload) || own == payload;
+        (self.lead.checked).pop_front_if(|next| is_same(next.to_bytes()))
+    }
+
+    pub(super) fn start_leading(&mut self, now: Duration, date_ms: u64) {
+        if !self.log.leading || self.lead.sequencer.is_some() {
+            return;
+        }
+        let term = self.log.term;
+        if self.lead.term != term {
+            let heights = Vec::from_iter(self.timeline.unknown_promises());
+            self.lead = Lead {
+                term,
+                is_recalling: !heights.is_empty(),
+                ..Lead::default()
+            };
+            if self.lead.is_recalling {
+                (self.outputs).push_back(Output::RecallHeaders { term, heights });
+            }
+        }
+        // To lead the same term again, it must know which of its closes stand.
+        let lead = &self.lead;
+        let knows_its_closes = lead.unanswered == 0 && self.has_settled(lead.stored);
+        if lead.is_recalling || !knows_its_closes || now < lead.resume_at {
+            return;
+        }
+        let majority_ms = self.health.clocks.majority_ms(now, date_ms);
+        self.lead.sequencer = Closer::new(now, &self.timeline, majority_ms)
+            .map(|closer| Sequencer::new(self.index, &self.timeline, closer));
+    }
+
+    pub(super) fn stop_leading(&mut self, now: Duration) {
+        if self.lead.sequencer.take().is_some() {
+            self.lead.checked.clear();
+            self.lead.resume_at = now + LOOK_EVERY;
+            self.end_taken_streams();
+        }
+    }
+
+    pub(super) fn sequence(&mut self, now: Duration, date_ms: u64) {
+        let Some(sequencer) = &mut self.lead.sequencer else {
+            return;
+        };
+        let agreed_ms = || (self.health.clocks).agreed_ms(now, date_ms, self.timeline.date_ms());
+        if let Some(entries) = sequencer.poll_group(now, agreed_ms) {
+            let term = self.lead.term;
+            self.lead.unanswered += 1;
+            self.outputs.push_back(Output::Propose { term, entries });
+        }
+        while let Some((stream, grant)) = sequencer.poll_grant(now) {
+            self.outputs.push_back(Output::Grant(stream, grant));
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! All that a replica decides, from a gateway's offer to an attested block.
+//!
+//! [`Replica`] does no I/O and reads no clock. Its owner calls a `handle_*` method, then
+//! [`Replica::poll_output`] until it is empty, and comes back by [`Replica::poll_timeout`]. Each `now`
+//! is the time since any one moment, on a monotonic clock. Work that needs no state of this machine
+//! is left to the owner's other threads: [`Offer::check`], [`Attestations::check`],
+//! [`ClosedBlock::apply`] and [`AttestedBlock::archive`].
+
+mod attest;
+mod blocks;
+mod health;
+mod intake;
+mod lead;
+mod permit;
+mod streams;
+
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::Bytes;
+use tally_api::{Refusal, pb::Grant};
+use tally_consensus::Status;
+use tally_ledger::View;
+use tally_protocol::{FIRST_VERSION, Genesis};
+
+use self::{attest::Attesting, health::Health, intake::Intake, lead::Lead, streams::Streams};
+pub use self::{
+    attest::{ATTESTATIONS_PER_STREAM, Attestations, EARLY_BLOCKS, REOPEN_ATTESTATIONS_AFTER},
+    blocks::{AppliedBlock, AttestedBlock, ClosedBlock, Tip},
+    health::{PROBE_TIMEOUT, stalled},
+    permit::Permit,
+    streams::{Offer, Sender},
+};
+use crate::rules::{StreamId, Timeline};
+
+/// What the machine asks of its owner, in order.
+pub enum Output {
+    /// Append to the log in `term` or not at all. Answer each with [`Replica::handle_outcome`], in order.
+    Propose {
+        term: u64,
+        entries: Vec<Bytes>,
+    },
+    /// Answer with [`Replica::handle_recalled`].
+    RecallHeaders {
+        term: u64,
+        heights: Vec<u64>,
+    },
+    /// The first one also says that this replica takes the stream's offers itself.
+    Grant(StreamId, Grant),
+    /// Join the stream to one of this replica's own to `leader`, both ways.
+    Relay {
+        stream: StreamId,
+        leader: u32,
+    },
+    EndStream(StreamId, Refusal),
+    /// Answer with [`Replica::handle_signed`] and then [`Replica::handle_applied`], in order.
+    Apply(ClosedBlock),
+    /// Send it to the feed, archive it, and answer with [`Replica::handle_published`], in order.
+    Attested(Box<AttestedBlock>),
+    /// Ask a peer for its [`Replica::progress`], and answer with [`Replica::handle_progress`].
+    Probe(u32),
+    /// Until the next one, this says whether clients may be answered.
+    Permit(Permit),
+    /// Send the feed's subscribers elsewhere.
+    EndFeeds,
+    /// Whether this replica is slow, and so stands last in elections.
+    Slow(bool),
+    PassLead(u32),
+    /// This replica's headers cannot be trusted. It must not lead again.
+    Diverged,
+}
+
+pub struct Replica {
+    index: u32,
+    genesis: Genesis,
+    /// What the log last said of itself.
+    log: Status,
+    /// The ledger has passed all that this replica may have signed before its start.
+    is_caught_up: bool,
+    /// Of the blocks that the ledger has applied.
+    timeline: Timeline,
+    streams: Streams,
+    lead: Lead,
+    intake: Intake,
+    attesting: Attesting,
+    health: Health,
+    outputs: VecDeque<Output>,
+}
+
+impl Replica {
+    /// `tip` is the ledger's state, and has its block proof.
+    pub fn new(now: Duration, index: u32, tip: &View) -> Self {
+        let (genesis, height) = (tip.genesis().clone(), tip.height());
+        Self {
+            index,
+            log: Status::default(),
+            is_caught_up: false,
+            timeline: timeline(now, tip),
+            streams: Streams::default(),
+            lead: Lead::default(),
+            intake: Intake::new(height),
+            attesting: Attesting::new(genesis.majority(), height),
+            health: Health::new(now, index, &genesis, height),
+            outputs: VecDeque::new(),
+            genesis,
+        }
+    }
+
+    /// The log says `leading` or `caught_up` only after it has seen [`Self::is_settled`].
+    pub fn handle_log(&mut self, now: Duration, log: Status) {
+        self.is_caught_up |= log.caught_up || log.leading;
+        self.log = log;
+        if !self.log.leading || self.lead.term() != self.log.term {
+            self.stop_leading(now);
+        }
+    }
+
+    /// The ledger has jumped to a peer's checkpoint, after [`Self::handle_installing`]. Blocks that
+    /// awaited their proofs are dropped, and fetched later like the rest of the gap.
+    pub fn handle_installed(&mut self, now: Duration, view: &View) {
+        self.timeline = timeline(now, view);
+        self.intake = Intake::new(view.height());
+        self.attesting
+            .jump_to(self.genesis.majority(), view.height());
+    }
+
+    /// `date_ms` is this machine's date, in ms since 1970.
+    pub fn poll_output(&mut self, now: Duration, date_ms: u64) -> Option<Output> {
+        if self.outputs.is_empty() {
+            self.start_leading(now, date_ms);
+            self.route_streams(now);
+            self.sequence(now, date_ms);
+            self.hand_out_blocks();
+            self.renew_permit();
+        }
+        self.outputs.pop_front()
+    }
+
+    /// When to call [`Self::handle_timeout`], if no input comes first.
+    pub fn poll_timeout(&self) -> Duration {
+        (self.lead.due_at().into_iter()).fold(self.health.due_at(), Ord::min)
+    }
+
+    pub fn leader(&self) -> Option<u32> {
+        self.log.leader
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.is_caught_up
+    }
+}
+
+fn timeline(now: Duration, view: &View) -> Timeline {
+    let (genesis, header) = (view.genesis().clone(), view.header().clone());
+    Timeline::new(now, genesis, header, paced_from(view))
+}
+
+fn paced_from(view: &View) -> Option<u64> {
+    match view.next_version() {
+        FIRST_VERSION => view.planned_upgrade().map(|(height, _)| height),
+        _ => Some(0),
+    }
+}
