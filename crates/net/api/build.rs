@@ -15,6 +15,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             "tally/v1/public.proto",
             "tally/v1/replica.proto",
             "tally/v1/restore.proto",
+            "tally/v1/standby.proto",
         ])?)?;
     Ok(())
 }

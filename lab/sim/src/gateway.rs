@@ -13,11 +13,12 @@ use tally_gateway_machine::{
 };
 use tally_pool_link::Router;
 use tally_protocol::{Grant, SigningKey, VERSION};
+use tally_timing::STALL;
 
 use crate::device::Question;
 use crate::network::{LinkId, Network, Node};
 use crate::replica::{Heard, SILENCE};
-use crate::setting::{DISPATCHERS, Setting, millis};
+use crate::setting::{DISPATCHERS, GATEWAYS, Setting, millis};
 use crate::world::World;
 
 pub struct Gateway {
@@ -25,6 +26,8 @@ pub struct Gateway {
     pub router: Router,
     /// By dispatcher.
     pub pool_links: BTreeMap<usize, LinkId>,
+    /// By gateway.
+    peer_links: BTreeMap<usize, LinkId>,
     feed: LinkId,
     offers: (LinkId, StreamId),
 }
@@ -50,11 +53,14 @@ impl Gateway {
             credential: setting.network.certify(Grant::Gateway, &key),
             key,
             cores: 2,
+            run: net.now.as_micros() as u64 + 1,
+            near_replicas: Vec::new(),
         };
         Self {
             machine: machine::Gateway::new(epoch + net.now, config),
             router: Router::default(),
             pool_links: BTreeMap::new(),
+            peer_links: BTreeMap::new(),
             feed: 0,
             offers: (0, 0),
         }
@@ -73,6 +79,9 @@ impl World {
                 world.gateways[index].router.handle_tick(world.net.now);
                 Ok(())
             });
+        for peer in (0..GATEWAYS).filter(|peer| *peer != index) {
+            (self.gateways[index].machine).meet(self.epoch + self.net.now, peer as u32, false);
+        }
         (0..DISPATCHERS).for_each(|to| self.dial_as_gateway(index, to));
     }
 
@@ -213,6 +222,18 @@ impl World {
                 let link = (self.net).open(node, Node::Replica(replica), SILENCE, ended(stream));
                 self.gateways[index].offers = (link, stream);
                 self.open_stream(node, replica, link);
+            }
+            Output::Bulletin(peer, bulletin) => {
+                let (peer, net) = (peer as usize, &mut self.net);
+                let link = self.gateways[index].peer_links.entry(peer).or_default();
+                if net.peer(*link, node).is_none() {
+                    *link = net.open(node, Node::Gateway(peer), STALL, |_| Ok(()));
+                }
+                net.send(*link, node, "", move |world| {
+                    world.tell_gateway(peer, |it, now| {
+                        it.handle_bulletin(now, index as u32, bulletin)
+                    })
+                });
             }
             Output::Offer(offered) => self.offer(node, self.gateways[index].offers.0, offered),
         }

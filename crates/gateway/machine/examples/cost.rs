@@ -146,6 +146,8 @@ fn main() {
         genesis: genesis.clone(),
         key: key(30),
         credential: network.certify(Grant::Gateway, &key(30)),
+        run: 1,
+        near_replicas: Vec::new(),
         cores: 1,
     };
     let mut bench = Bench {

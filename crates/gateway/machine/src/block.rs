@@ -51,6 +51,11 @@ impl Block {
             notes,
         })
     }
+
+    /// Keys that have been revoked, by this block or before it.
+    pub fn revoked(&self) -> &[PublicKey] {
+        &self.revoked
+    }
 }
 
 fn malformed(why: impl std::fmt::Display) -> DecodeError {

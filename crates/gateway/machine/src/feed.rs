@@ -1,4 +1,4 @@
-//! Keeps the stream of blocks, and the one of accounts, open to a replica that is well.
+//! Keeps the stream of blocks, and the one of accounts, open to a replica that is well and near.
 //!
 //! One replica is followed at a time, since a feed with notes is megabytes a second. Probes show
 //! within two blocks that it has fallen behind, and the next one resumes where it stopped.
@@ -11,7 +11,7 @@ use tally_timing::RETRY_PAUSE;
 use crate::{
     Caller, Output, StreamId,
     chain::Chain,
-    limits::{SILENCE, TICK},
+    limits::{LONGEST_PROBATION, SILENCE, TICK},
     outbox::Outbox,
     replicas::Replicas,
 };
@@ -32,11 +32,19 @@ pub(crate) struct Feed {
     load_at: Instant,
     /// Moves the choice on from a replica whose stream failed.
     failures: usize,
+    /// After a failure it stays where it is until then.
+    settled_until: Instant,
+    /// This gateway's, which spreads the feeds.
+    index: usize,
+    leader: Option<usize>,
 }
 
 impl Feed {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Instant, index: u32) -> Self {
         Self {
+            settled_until: now,
+            index: index as usize,
+            leader: None,
             blocks: None,
             has_notes: false,
             last_level: now,
@@ -47,6 +55,10 @@ impl Feed {
         }
     }
 
+    pub fn forget(&mut self, now: Instant) {
+        *self = Self::new(now, self.index as u32);
+    }
+
     pub fn source(&self) -> Option<usize> {
         self.blocks.map(|open| open.replica)
     }
@@ -55,7 +67,8 @@ impl Feed {
         self.accounts.is_some_and(|open| open.stream == stream)
     }
 
-    pub fn block_came(&mut self, now: Instant) {
+    pub fn block_came(&mut self, now: Instant, leader: Option<u32>) {
+        self.leader = leader.map(|it| it as usize).or(self.leader);
         (self.last_level, self.failures) = (now, 0);
     }
 
@@ -89,9 +102,21 @@ impl Feed {
         if now > self.last_level + SILENCE && self.blocks.take().is_some() {
             self.failures += 1;
         }
-        let kept = self.source().filter(|it| usable.contains(it));
+        if self.failures > 0 {
+            self.settled_until = now + LONGEST_PROBATION;
+        }
+        // The leader's link carries every body twice already.
+        let mut choices = replicas.nearest().to_vec();
+        if choices.len() > 1 {
+            choices.retain(|it| Some(*it) != self.leader);
+        }
+        let best = choices[self.index % choices.len()];
+        let may_stay =
+            |it: &usize| *it == best || (now < self.settled_until && usable.contains(it));
+        let kept = self.source().filter(may_stay);
         if (kept.is_none() || notes != self.has_notes) && now >= self.follow_at {
-            let replica = kept.unwrap_or(usable[self.failures % usable.len()]);
+            let first = usable.iter().position(|it| *it == best).unwrap_or(0);
+            let replica = kept.unwrap_or(usable[(first + self.failures) % usable.len()]);
             let stream = out.new_stream();
             let request = FollowRequest {
                 from_height: height.map(|height| height + 1),

@@ -5,11 +5,14 @@
 
 use std::time::{Duration, Instant};
 
-use tally_api::{Cause, Refusal};
+use tally_api::{Cause, Refusal, pb::bulletin::State};
+use tally_health::Health;
 use tally_pool_link::Outlook;
 use tally_timing::STALL;
 
-use crate::limits::{BLOCKS_AHEAD, GATEWAY_SLACK, LONGEST_PROBATION, PROBATION, SILENCE, SLOW_FOR};
+use crate::limits::{
+    BLOCKS_AHEAD, GATEWAY_MARGIN, GATEWAY_POLICY, LONGEST_PROBATION, SILENCE, TICK,
+};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Unfit {
@@ -71,7 +74,9 @@ pub(crate) struct Signs {
 pub(crate) struct Fitness {
     unfit: Option<Unfit>,
     is_draining: bool,
-    slowness: Slowness,
+    health: Health<Instant>,
+    /// The best other gateway's delay, and when it was heard.
+    others: Option<(Duration, Instant)>,
     pool: Outlook,
     /// Since when no prover, and no dispatcher, has been within reach.
     no_provers_since: Option<Instant>,
@@ -87,7 +92,8 @@ impl Default for Fitness {
         Self {
             unfit: Some(Unfit::Starting),
             is_draining: false,
-            slowness: Slowness::default(),
+            health: Health::default(),
+            others: None,
             pool: Outlook::default(),
             no_provers_since: None,
             no_pool_since: None,
@@ -102,12 +108,31 @@ impl Fitness {
         self.unfit
     }
 
+    /// As other gateways are told it.
+    pub fn state(&self, now: Instant) -> State {
+        match self.unfit {
+            _ if !self.has_pool(now) => State::Stuck,
+            None => State::Well,
+            Some(Unfit::Slow) => State::Slow,
+            Some(Unfit::Draining) => State::Stopping,
+            Some(_) => State::Stuck,
+        }
+    }
+
     pub fn drain(&mut self) {
         self.is_draining = true;
     }
 
-    pub fn hear_of_others(&mut self, now: Instant, delay: Option<Duration>) {
-        self.slowness.hear_of_others(now, delay);
+    /// `None` means that no other gateway takes wallets, so this one must. Only fresh word shows that
+    /// the others are spared, so this is where a rest begins.
+    pub fn hear_of_others(&mut self, now: Instant, best: Option<Duration>, own: Duration) {
+        let last = std::mem::replace(&mut self.others, best.map(|best| (best, now)));
+        if best.is_none() {
+            return self.health.recall(now);
+        }
+        let span = last.map_or(Duration::ZERO, |(_, heard)| (now - heard).min(3 * TICK));
+        let is_worse = GATEWAY_MARGIN.is_exceeded(own, best);
+        self.health.observe(now, &GATEWAY_POLICY, is_worse, span);
     }
 
     pub fn pool_is(&mut self, now: Instant, outlook: Outlook) {
@@ -155,7 +180,11 @@ impl Fitness {
 
     /// Returns the reason if the gateway has just become unfit, or has a new reason.
     pub fn judge(&mut self, now: Instant, signs: &Signs) -> Option<Unfit> {
-        self.slowness.judge(now, signs.delay);
+        let others = (self.others).filter(|(_, heard)| now < *heard + LONGEST_PROBATION);
+        let is_worse = GATEWAY_MARGIN.is_exceeded(signs.delay, others.map(|(best, _)| best));
+        if is_worse && self.health.is_resting(now) {
+            self.health.fail(now, &GATEWAY_POLICY);
+        }
         self.forget_if_stored(signs.stuck_since);
         let is_cut_off = signs.tip.is_some_and(|(height, overdue)| {
             let reaches_nobody = !signs.any_replica_serves && self.pool.height.is_none();
@@ -168,7 +197,7 @@ impl Fitness {
             (self.is_draining, Unfit::Draining),
             (signs.tip.is_none(), Unfit::Starting),
             (is_cut_off, Unfit::CutOff),
-            (self.slowness.is_slow(), Unfit::Slow),
+            (self.health.is_resting(now), Unfit::Slow),
             (signs.is_revoked, Unfit::Revoked),
             (is_passed_over, Unfit::NotStoring),
         ];
@@ -197,68 +226,5 @@ impl Fitness {
             let lasted = now.duration_since(since?);
             (lasted > grace).then_some((trouble, lasted))
         })
-    }
-}
-
-/// Compares this gateway's delay with the best of the others'.
-struct Slowness {
-    others: Option<(Duration, Instant)>,
-    worse_since: Option<Instant>,
-    /// While it is slow: when it was last seen to be.
-    last_slow: Option<Instant>,
-    recovered: Option<Instant>,
-    probation: Duration,
-}
-
-impl Default for Slowness {
-    fn default() -> Self {
-        Self {
-            others: None,
-            worse_since: None,
-            last_slow: None,
-            recovered: None,
-            probation: PROBATION,
-        }
-    }
-}
-
-impl Slowness {
-    fn is_slow(&self) -> bool {
-        self.last_slow.is_some()
-    }
-
-    /// `None` means that no other gateway takes wallets, so this one must.
-    fn hear_of_others(&mut self, now: Instant, delay: Option<Duration>) {
-        self.others = delay.map(|delay| (delay, now));
-        if delay.is_none() {
-            (self.worse_since, self.last_slow) = (None, None);
-        }
-    }
-
-    fn judge(&mut self, now: Instant, own: Duration) {
-        let Some((others, heard)) = self.others else {
-            return;
-        };
-        match self.last_slow {
-            Some(_) if own > 2 * others + GATEWAY_SLACK / 2 && now < heard + LONGEST_PROBATION => {
-                self.last_slow = Some(now);
-            }
-            Some(last) if now >= last + self.probation => {
-                (self.last_slow, self.recovered) = (None, Some(now));
-            }
-            Some(_) => {}
-            None if own <= 2 * others + GATEWAY_SLACK => self.worse_since = None,
-            // Only word that came well after the trouble began shows that the others are spared.
-            None if heard >= *self.worse_since.get_or_insert(now) + SLOW_FOR => {
-                // A narrow link looks well as soon as the wallets have left it.
-                let relapsed = (self.recovered).is_some_and(|at| now < at + LONGEST_PROBATION);
-                self.probation = match relapsed {
-                    true => (2 * self.probation).min(LONGEST_PROBATION),
-                    false => PROBATION,
-                };
-                (self.last_slow, self.worse_since) = (Some(now), None);
-            }
-            None => {}
-        }
     }
 }

@@ -18,6 +18,7 @@ pub mod limits;
 mod listeners;
 mod offers;
 mod outbox;
+mod peers;
 mod placed;
 mod reads;
 mod replicas;

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use tally_health::{Margin, Policy};
 use tally_timing::{
     HICCUP, PROOF, READING_LIFE, RESTART, RETRY_PAUSE, SLOWEST_ANSWER, SLOWEST_ROUND_TRIP, STALL,
     ZONE_ROUND_TRIP,
@@ -53,6 +54,25 @@ pub const SUSPICION: Duration = Duration::from_secs(600);
 pub const CLOSE_CALLS_LOST: u32 = 3;
 pub const CLOSE_CALL: Duration = SLOWEST_ANSWER;
 pub const CLOSE_CALL_BLOCKS: u64 = 8;
+
+// Standing by for other gateways.
+
+/// A little under two ticks, so that it is every other one.
+pub const BULLETIN_PERIOD: Duration = part(TICK, 3, 2);
+/// A peer that is silent for this long keeps no copies, and its jobs are taken up. They are a second or
+/// more from their proofs, and a false alarm costs a second copy of each in the pool's queue.
+pub const PEER_SILENCE: Duration = part(STALL, 1, 2);
+/// Other gateways' jobs: as much as a gateway's own, since each job has one copy.
+pub const DORMANT_BYTES: usize = JOB_BYTES;
+pub const DORMANT_OVERHEAD_BYTES: usize = 320;
+/// Of each peer's dormant jobs, so many are looked at in a tick: more than it can commit.
+pub const DORMANT_SWEPT: usize = 8 << 10;
+/// Copies on their way to one peer: 100 MB/s to another zone.
+pub const COPY_WINDOW: usize = 1 << 20;
+pub const BULLETIN_BYTES: usize = COPY_WINDOW / 8;
+/// A failed peer's jobs are taken up at 100,000 a second, in steps that hold no payment up for long.
+pub const TAKEN_UP_AT_ONCE: usize = 1000;
+pub const TAKE_UP_PERIOD: Duration = Duration::from_millis(10);
 
 // Verifying and ordering.
 
@@ -126,11 +146,24 @@ pub const NOTE_BURST: Duration = part(NOTE_COST, 25_000, 1);
 pub const PROBE_PERIOD: Duration = part(HICCUP, 11, 10);
 /// One pause of any length counts as no more than this.
 pub const LONGEST_SAMPLE: Duration = part(HICCUP, 4, 1);
-/// A replica is slow past twice the best one's delay and this, which allows for another zone.
-pub const REPLICA_SLACK: Duration = part(ZONE_ROUND_TRIP, 3, 1);
-/// A gateway is slow past twice the best other's delay and this, once that has lasted `SLOW_FOR`.
-pub const GATEWAY_SLACK: Duration = part(HICCUP, 1, 2);
-pub const SLOW_FOR: Duration = part(STALL, 1, 3);
+/// A link is lossy while the probes to every replica have had a spike within this long. With a fifth
+/// of the packets lost, one replica's go without for so long once in fifty times.
+pub const LOSS_MEMORY: Duration = part(PROBE_PERIOD, 18, 1);
+/// The slack allows for another zone. Leaving a replica costs little, so it needs no more evidence.
+pub const REPLICA_MARGIN: Margin = Margin::twice_plus(part(ZONE_ROUND_TRIP, 3, 1));
+pub const REPLICA_POLICY: Policy = Policy {
+    slow_after: Duration::ZERO,
+    first_rest: PROBATION,
+    longest_rest: PROBATION,
+};
+/// A gateway's delay against the best other's. A narrow link looks well as soon as the wallets have
+/// left it, so its rests grow.
+pub const GATEWAY_MARGIN: Margin = Margin::twice_plus(part(HICCUP, 1, 2));
+pub const GATEWAY_POLICY: Policy = Policy {
+    slow_after: part(STALL, 1, 3),
+    first_rest: PROBATION,
+    longest_rest: LONGEST_PROBATION,
+};
 /// How long a node must be well before it is used again. A gateway's doubles with each relapse.
 pub const PROBATION: Duration = RETRY_PAUSE;
 pub const LONGEST_PROBATION: Duration = part(PROBATION, 8, 1);

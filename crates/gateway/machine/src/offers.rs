@@ -99,6 +99,7 @@ impl Offers {
         let leader = leader.map(|leader| leader as usize);
         if leader.is_some() && leader != self.leader {
             (self.leader, self.avoid_leader_until, self.failures) = (leader, now, 0);
+            self.open_at = self.open_at.min(now);
         }
     }
 
@@ -208,7 +209,10 @@ impl Offers {
                     (self.stuck_since).map(|it| if lane == HEAD { it } else { stream.opened });
                 let is_free =
                     since.is_none_or(|since| now >= since.max(stream.opened) + 2 * HICCUP);
-                if !(is_free && (is_better || is_unwell)) {
+                // Nothing is lost by leaving a stream that has carried nothing, or whose replica is gone.
+                let is_idle = is_better && stream.credit_bytes == 0;
+                let is_dead = is_unwell && !replicas.answers(now, stream.replica);
+                if !(is_idle || is_dead || (is_free && (is_better || is_unwell))) {
                     return;
                 }
                 working = Some(stream.replica);
@@ -216,6 +220,9 @@ impl Offers {
         }
         let reachable = (0..replicas.count()).filter(|it| replicas.is_reachable(*it));
         let mut routes: Vec<_> = reachable.collect();
+        if routes.iter().any(|it| replicas.answers(now, *it)) {
+            routes.retain(|it| replicas.answers(now, *it));
+        }
         routes.sort_by_key(|it| {
             let is_avoided = lane == HEAD && self.leader == Some(*it) && direct.is_none();
             (direct != Some(*it), is_avoided, !usable.contains(it))

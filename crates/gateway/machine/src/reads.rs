@@ -284,10 +284,11 @@ pub(crate) fn too_many_reads() -> Refusal {
     Refusal::new(Cause::Overloaded, "too many reads are under way")
 }
 
-/// A usable replica in turn, or after those any that serves, since it may hold what they lack.
+/// A near replica in turn, or after those any that serves, since it may hold what they lack.
 fn choose(replicas: &Replicas, tried: u64, turn: usize) -> Option<usize> {
-    let usable = replicas.usable();
-    let in_turn = (0..usable.len()).map(|step| usable[turn.wrapping_add(step) % usable.len()]);
+    let near = replicas.nearest();
+    let in_turn = (0..near.len()).map(|step| near[turn.wrapping_add(step) % near.len()]);
+    let in_turn = in_turn.chain(replicas.usable().iter().copied());
     let others = (0..replicas.count()).filter(|replica| replicas.serves(*replica));
     in_turn.chain(others).find(|it| tried >> it & 1 == 0)
 }

@@ -3,9 +3,10 @@
 use std::time::{Duration, Instant};
 
 use tally_api::{Answer, ReplyBody};
+use tally_health::Health;
 use tally_timing::HICCUP;
 
-use crate::limits::{LONGEST_SAMPLE, PROBATION, PROBE_PERIOD, REPLICA_SLACK};
+use crate::limits::{LONGEST_SAMPLE, LOSS_MEMORY, PROBE_PERIOD, REPLICA_MARGIN, REPLICA_POLICY};
 
 /// A payment's call, its proof, its batch and its block.
 const PASSES: u32 = 4;
@@ -47,7 +48,10 @@ struct Replica {
     delay: Duration,
     /// Blocks that it lacked at its last answer, summed while it keeps lacking some.
     lag: u64,
-    barred_until: Instant,
+    health: Health<Instant>,
+    last_sample: Duration,
+    /// When a probe last took far longer than the one before, as when a packet is lost.
+    last_spike: Option<Instant>,
 }
 
 impl Replica {
@@ -73,12 +77,18 @@ pub(crate) struct Replicas {
     all: Vec<Replica>,
     /// Those to use, best first. Empty only if none serves.
     usable: Vec<usize>,
+    in_zone: Vec<usize>,
+    /// The usable ones of this gateway's zone, or all if it has none. In order of index.
+    nearest: Vec<usize>,
+    /// What spikes add to the mean round trip, while the links to all replicas have them.
+    spikes: Duration,
+    is_lossy: bool,
     /// How late this gateway's own timers run.
     lateness: Duration,
 }
 
 impl Replicas {
-    pub fn new(now: Instant, count: usize) -> Self {
+    pub fn new(now: Instant, count: usize, in_zone: Vec<usize>) -> Self {
         let replica = |_| Replica {
             due: now,
             sent: now,
@@ -87,11 +97,17 @@ impl Replicas {
             asked: now,
             delay: Duration::ZERO,
             lag: 0,
-            barred_until: now,
+            health: Health::default(),
+            last_sample: LONGEST_SAMPLE,
+            last_spike: None,
         };
         Self {
             all: (0..count).map(replica).collect(),
             usable: Vec::new(),
+            in_zone,
+            nearest: Vec::new(),
+            spikes: Duration::ZERO,
+            is_lossy: false,
             lateness: Duration::ZERO,
         }
     }
@@ -102,6 +118,16 @@ impl Replicas {
 
     pub fn usable(&self) -> &[usize] {
         &self.usable
+    }
+
+    pub fn nearest(&self) -> &[usize] {
+        &self.nearest
+    }
+
+    /// It may be behind, or have no leader, but no probe to it is overdue.
+    pub fn answers(&self, now: Instant, replica: usize) -> bool {
+        let it = &self.all[replica];
+        self.is_reachable(replica) && it.delay_at(now) <= REPLICA_MARGIN.limit(it.delay)
     }
 
     pub fn serves(&self, replica: usize) -> bool {
@@ -127,6 +153,7 @@ impl Replicas {
             }
         }
         self.usable.clear();
+        self.nearest.clear();
     }
 
     pub fn highest(&self) -> Option<u64> {
@@ -134,10 +161,11 @@ impl Replicas {
     }
 
     /// What this gateway and its link add to a payment: a round trip to the nearest replica, and
-    /// its own lateness each time that the payment passes through it.
+    /// its own lateness and its link's losses each time that the payment passes through it.
     pub fn own_delay(&self) -> Duration {
         let delays = self.all.iter().map(|replica| replica.delay);
-        delays.min().unwrap_or_default() + PASSES * self.lateness
+        let losses = self.spikes * u32::from(self.is_lossy);
+        delays.min().unwrap_or_default() + PASSES * (self.lateness + losses)
     }
 
     /// A round trip, as this gateway lives it.
@@ -180,6 +208,7 @@ impl Replicas {
     }
 
     pub fn end_probe(&mut self, now: Instant, index: usize, probed: Probed) {
+        let weight = self.count() as u32 * LOSS_MEMORY.div_duration_f32(PROBE_PERIOD) as u32;
         let replica = &mut self.all[index];
         let Some(expected) = replica.expected.take() else {
             return;
@@ -190,6 +219,11 @@ impl Replicas {
             (Probed::Unreachable, _) => sample,
             _ => (replica.delay * 3 + sample) / 4,
         };
+        let rise = sample.saturating_sub(std::mem::replace(&mut replica.last_sample, sample));
+        let is_spike = rise >= HICCUP && probed != Probed::Unreachable;
+        replica.last_spike = replica.last_spike.max(is_spike.then_some(now));
+        let spike = rise.min(2 * HICCUP) * u32::from(is_spike);
+        self.spikes = (self.spikes * (weight - 1) + spike) / weight;
         replica.lag = match probed {
             Probed::Tip { height, .. } if height < expected => {
                 replica.lag.saturating_add(expected - height)
@@ -210,16 +244,22 @@ impl Replicas {
         let best = delays.map(|it| it.delay_at(now)).min().unwrap_or_default();
         self.usable.clear();
         for (index, replica) in self.all.iter_mut().enumerate() {
-            if counts(replica) && replica.delay_at(now) <= 2 * best + REPLICA_SLACK {
+            if counts(replica) && replica.delay_at(now) <= REPLICA_MARGIN.limit(best) {
                 self.usable.push(index);
             } else {
-                replica.barred_until = now + PROBATION;
+                replica.health.fail(now, &REPLICA_POLICY);
             }
         }
-        let is_trusted = |index: &usize| self.all[*index].barred_until <= now;
+        let is_trusted = |index: &usize| !self.all[*index].health.is_resting(now);
         if self.usable.iter().any(is_trusted) {
             self.usable.retain(is_trusted);
         }
+        self.nearest.clone_from(&self.usable);
+        if self.usable.iter().any(|it| self.in_zone.contains(it)) {
+            self.nearest.retain(|it| self.in_zone.contains(it));
+        }
         self.usable.sort_by_key(|index| self.all[*index].delay);
+        let mut reachable = self.all.iter().filter(|it| it.last != Probed::Unreachable);
+        self.is_lossy = reachable.all(|it| it.last_spike.is_some_and(|at| now < at + LOSS_MEMORY));
     }
 }

@@ -4,9 +4,13 @@ use std::time::Duration;
 
 use tally_api::{Call, Refusal, ReplyBody, Request, pb};
 use tally_pool_link::Command;
-use tally_protocol::{Credential, Genesis, Intent, NetworkId, SigningKey, Transaction};
+use tally_protocol::{Credential, Genesis, Intent, NetworkId, SigningKey};
 
-use crate::{Read, Receipts, Trouble, Unfit, Verification, jobs::Unverified, placed::Placed};
+use crate::{
+    Read, Receipts, Trouble, Unfit, Verification,
+    jobs::{Unverified, unverified},
+    placed::Placed,
+};
 
 pub struct Config {
     /// Among the gateways.
@@ -16,6 +20,10 @@ pub struct Config {
     pub credential: Credential,
     /// How many verifications may run at once.
     pub cores: usize,
+    /// A random number, which tells peers that this is a new process.
+    pub run: u64,
+    /// The replicas in its own zone.
+    pub near_replicas: Vec<usize>,
 }
 
 /// The way back to whoever made a call. The machine answers each one once, unless it has gone.
@@ -71,10 +79,7 @@ impl Decoded {
                     ..
                 },
                 Some(intent),
-            ) => {
-                let intent = intent.clone();
-                Some(Box::new((Transaction { intent, reference }, proof.clone())))
-            }
+            ) => Some(unverified(intent.clone(), reference, proof.clone())),
             _ => None,
         };
         Ok(Self {
@@ -122,6 +127,8 @@ pub enum Output<C> {
     },
     /// On the stream that was opened last.
     Offer(pb::Offered),
+    /// For that peer's `handle_bulletin`. It may be lost.
+    Bulletin(u32, pb::Bulletin),
 }
 
 /// For status and metrics.
@@ -136,6 +143,12 @@ pub struct Figures {
     pub stuck_for: Duration,
     pub jobs: usize,
     pub job_bytes: usize,
+    /// Other gateways' jobs, kept in case they fail.
+    pub dormant_jobs: usize,
+    /// Nobody is told "accepted", since no other gateway takes copies.
+    pub lacks_standby: bool,
+    /// The other gateways that are silent, or send wallets away.
+    pub unwell_peers: Vec<u32>,
     pub listeners: usize,
     pub reads: usize,
     pub accounts: usize,
@@ -151,4 +164,5 @@ pub struct Figures {
     pub folded: u64,
     pub committed: u64,
     pub proved_again: u64,
+    pub taken_up: u64,
 }

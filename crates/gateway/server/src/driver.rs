@@ -10,7 +10,7 @@ use tally_gateway_machine::{
     Block, Config, Figures, Gateway, Output, Probed, Read, ReadId, Receipts, StreamId, Verdicts,
     limits::TICK,
 };
-use tally_node::{NodeFolder, threads};
+use tally_node::{NodeFolder, Tls, threads};
 use tally_pool_link::Event;
 use tally_proof::Verifier;
 use tokio::{
@@ -23,6 +23,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     door::{Calls, Wallet},
     metrics::Metrics,
+    peers::Peers,
     streams::Streams,
 };
 
@@ -42,6 +43,8 @@ pub(crate) enum Input {
     Accounts(StreamId, pb::AccountsPage, OwnedSemaphorePermit),
     AccountsLoaded(StreamId),
     Grant(StreamId, pb::Grant),
+    Roster(Vec<pb::RosterEntry>),
+    Bulletin(u32, pb::Bulletin, OwnedSemaphorePermit),
     StreamEnded(StreamId, Option<u32>),
 }
 
@@ -54,6 +57,8 @@ pub(crate) struct Driver {
     verifier: Arc<Verifier>,
     pool: PoolLink,
     streams: Streams,
+    peers: Peers,
+    tls: Tls,
     probes: Vec<Link>,
     /// By lane, then by replica.
     reads: [Vec<Link>; 2],
@@ -71,6 +76,11 @@ impl Driver {
             genesis: folder.genesis().clone(),
             key: folder.signing_key()?,
             credential: folder.credential()?,
+            run: rand::random(),
+            near_replicas: (folder.config.replicas.iter().enumerate())
+                .filter(|(_, address)| folder.config.zone_of(address) == folder.config.zone)
+                .map(|(index, _)| index)
+                .collect(),
             cores: std::thread::available_parallelism()?.get(),
         };
         let machine = Gateway::new(Instant::now(), config);
@@ -79,6 +89,7 @@ impl Driver {
         let links = || folder.tls.replica_links(&folder.config.replicas);
         let pool_inbox = inbox.clone();
         let streams = Streams::new(folder, inbox.clone())?;
+        let peers = Peers::new(folder, &inbox)?;
         let home = threads::home();
         let _links_at_home = home.enter();
         let driver = Self {
@@ -88,6 +99,8 @@ impl Driver {
                 _ = pool_inbox.send(Input::Pool(events))
             })?,
             streams,
+            peers,
+            tls: folder.tls.clone(),
             probes: links()?,
             reads: [links()?, links()?],
             inbox,
@@ -96,6 +109,10 @@ impl Driver {
             figures,
         };
         Ok((driver, watched))
+    }
+
+    pub fn inbox(&self) -> Inbox {
+        self.inbox.clone()
     }
 
     pub async fn run(
@@ -161,6 +178,7 @@ impl Driver {
             Input::Read(id, reply) => machine.handle_read(now, id, reply),
             Input::Probe(replica, probed) => machine.handle_probe(now, replica, probed),
             Input::Block(block, _room) => {
+                (block.revoked().iter()).for_each(|key| self.tls.refuse_key(*key));
                 machine.handle_block(now, *block);
                 self.flush();
             }
@@ -170,6 +188,14 @@ impl Driver {
             },
             Input::AccountsLoaded(stream) => machine.handle_accounts_loaded(stream),
             Input::Grant(stream, grant) => machine.handle_grant(now, stream, &grant),
+            Input::Roster(entries) => {
+                for entry in entries {
+                    if let Some(shares_zone) = self.peers.meet(&entry) {
+                        machine.meet(now, entry.gateway, shares_zone);
+                    }
+                }
+            }
+            Input::Bulletin(from, bulletin, _room) => machine.handle_bulletin(now, from, bulletin),
             Input::StreamEnded(stream, leader) => machine.handle_stream_ended(now, stream, leader),
         }
     }
@@ -235,6 +261,7 @@ impl Driver {
                 replica,
                 lane,
             } => self.streams.open_offers(stream, replica, lane),
+            Output::Bulletin(peer, bulletin) => self.peers.send(peer, bulletin),
             Output::Offer(offered) => self.streams.offer(offered),
         }
     }

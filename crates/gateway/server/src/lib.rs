@@ -1,9 +1,10 @@
 //! The gateway: the only server that wallets speak to. Its rules are in `tally-gateway-machine`,
-//! and this crate does their I/O. It keeps nothing that a wallet's resubmission does not rebuild.
+//! and this crate does their I/O. It keeps nothing on disk.
 
 mod door;
 mod driver;
 mod metrics;
+mod peers;
 mod streams;
 
 use std::sync::Arc;
@@ -41,6 +42,7 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     let (door, calls) = Door::new(folder.genesis().network(), metrics.clone());
     let (driver, figures) = Driver::new(&folder, metrics)?;
     let (health, drained) = (HealthReporter::new(), CancellationToken::new());
+    let standby = peers::service(driver.inbox());
     let mut tasks = JoinSet::new();
     tasks.spawn_on(driver.run(calls, shutdown.clone()), &threads::home());
     tasks.spawn(report_health(figures.clone(), health.clone()));
@@ -54,6 +56,7 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     };
     let health = HealthServer::new(HealthService::from_health_reporter(health));
     let routes = Routes::new(health.max_decoding_message_size(SIDE_MESSAGE_BYTES))
+        .add_service(standby)
         .add_service((reflection().build_v1()?).max_decoding_message_size(SIDE_MESSAGE_BYTES))
         .add_service((reflection().build_v1alpha()?).max_decoding_message_size(SIDE_MESSAGE_BYTES));
     serve_gateway(&folder, door, routes, listener, drained).await
@@ -117,6 +120,8 @@ fn node_status(figures: &Figures) -> NodeStatus {
             "trouble_seconds": figures.trouble.map(|(_, lasted)| lasted.as_secs()),
             "stuck_seconds": figures.stuck_for.as_secs(),
             "jobs": figures.jobs,
+            "dormant_jobs": figures.dormant_jobs,
+            "lacks_standby": figures.lacks_standby,
             "listeners": figures.listeners,
             "reads": figures.reads,
             "accounts_loaded": figures.accounts_loaded,

@@ -5,7 +5,12 @@ use tally_node::metrics::{self, Counter, Gauge, Histogram, Stage};
 
 type Reading = fn(&Figures) -> u64;
 
-const COUNTERS: [(&str, &str, Reading); 4] = [
+const COUNTERS: [(&str, &str, Reading); 5] = [
+    (
+        "transactions_taken_up",
+        "Jobs taken up from a gateway that failed",
+        |it| it.taken_up,
+    ),
     (
         "transactions_taken",
         "Jobs whose owner's signature or proof held",
@@ -28,7 +33,17 @@ const COUNTERS: [(&str, &str, Reading); 4] = [
     ),
 ];
 
-const GAUGES: [(&str, &str, Reading); 8] = [
+const GAUGES: [(&str, &str, Reading); 10] = [
+    (
+        "gateway_dormant_jobs",
+        "Other gateways' jobs, kept in case they fail",
+        |it| it.dormant_jobs as u64,
+    ),
+    (
+        "gateway_lacks_standby",
+        "1 while no other gateway takes copies of accepted jobs",
+        |it| it.lacks_standby.into(),
+    ),
     (
         "stuck_seconds",
         "How long payments have waited or been turned away with none completing",

@@ -5,14 +5,16 @@ use std::sync::Arc;
 use anyhow::Result;
 use tally_api::{
     BlockSummary, Refusal,
-    pb::{self, replica_client::ReplicaClient},
+    pb::{self, replica_client::ReplicaClient, tally_client::TallyClient},
 };
 use tally_gateway_machine::{Block, StreamId};
 use tally_node::{NodeFolder, threads};
 use tally_protocol::HeaderChecker;
+use tally_timing::RETRY_PAUSE;
 use tokio::{
     sync::{Semaphore, mpsc},
-    task::spawn_blocking,
+    task::{JoinSet, spawn_blocking},
+    time::sleep,
 };
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
@@ -80,18 +82,25 @@ pub(crate) struct Streams {
     blocks: Kind,
     accounts: Kind,
     offers: Kind,
+    _warming: JoinSet<()>,
     /// The credit bounds its batches, and a stream that takes nothing is soon replaced.
     offered: mpsc::UnboundedSender<pb::Offered>,
 }
 
 impl Streams {
     pub fn new(folder: &NodeFolder, inbox: Inbox) -> Result<Self> {
+        let (blocks, offers) = (Kind::new(folder)?, Kind::new(folder)?);
+        let mut warming = JoinSet::new();
+        for replica in blocks.replicas.iter().chain(&offers.replicas) {
+            warming.spawn(keep_connected(replica.clone()));
+        }
         Ok(Self {
+            _warming: warming,
             inbox,
             headers: Arc::new(HeaderChecker::new(folder.genesis().clone())),
-            blocks: Kind::new(folder)?,
+            blocks,
             accounts: Kind::new(folder)?,
-            offers: Kind::new(folder)?,
+            offers,
             offered: mpsc::unbounded_channel().0,
         })
     }
@@ -161,5 +170,14 @@ impl Streams {
 
     pub fn offer(&self, offered: pb::Offered) {
         _ = self.offered.send(offered);
+    }
+}
+
+/// A channel dials only when it is used, and a failover should not wait for a handshake.
+async fn keep_connected(replica: Channel) {
+    let mut client = TallyClient::new(replica);
+    loop {
+        _ = client.get_header(pb::GetHeaderRequest::default()).await;
+        sleep(RETRY_PAUSE).await;
     }
 }

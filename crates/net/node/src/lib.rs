@@ -11,6 +11,7 @@ pub mod logs;
 pub mod metrics;
 pub mod monitor;
 mod role;
+pub mod roster;
 mod scrape;
 pub use scrape::Scraper;
 mod server;

@@ -75,7 +75,7 @@ pub fn bind(address: SocketAddr) -> Result<TcpListener> {
 #[derive(Clone)]
 pub struct Caller {
     pub address: SocketAddr,
-    /// `None` on the public port.
+    /// `None` for a wallet.
     pub peer: Option<Peer>,
     pub(crate) limits: Arc<serve::Connection>,
 }
@@ -98,6 +98,7 @@ pub(crate) fn accept(
     let (ready, connections) = mpsc::channel(READY_QUEUE);
     let door = Door {
         config: Arc::new(tls.server_config(mutual, protocols)?),
+        for_peers: Arc::new(tls.server_config(true, protocols)?),
         port: if mutual {
             Port::for_nodes()
         } else {
@@ -121,6 +122,8 @@ pub(crate) fn accept(
 
 struct Door {
     config: Arc<ServerConfig>,
+    /// Asks for a certificate. A node names this very one in its hello, and a wallet only the role.
+    for_peers: Arc<ServerConfig>,
     port: Arc<Port>,
     places: Arc<Semaphore>,
     /// For the costly step of a handshake. Nobody holds one while waiting for the network.
@@ -186,7 +189,13 @@ impl Door {
         }
         let turn = timeout(TURN_TIMEOUT, self.turns.acquire()).await??;
         tokio::task::yield_now().await;
-        let rest = hello.into_stream(self.config.clone());
+        let is_peer = hello.client_hello().server_name() == Some(&self.tls.peer().server_name());
+        let config = if is_peer {
+            &self.for_peers
+        } else {
+            &self.config
+        };
+        let rest = hello.into_stream(config.clone());
         drop(turn);
         Ok(rest.await?)
     }

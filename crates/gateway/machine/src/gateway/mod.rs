@@ -45,16 +45,19 @@ pub struct Gateway<C> {
     out: Outbox<C>,
     pool_bursts: Bursts,
     next_tick: Instant,
+    next_take_up: Option<Instant>,
 }
 
 impl<C: Caller> Gateway<C> {
     pub fn new(now: Instant, config: Config) -> Self {
+        let jobs = Jobs::new(now, &config);
         let Config {
             index,
             genesis,
             key,
             credential,
-            cores,
+            near_replicas,
+            ..
         } = config;
         let answer = Answer::Genesis(genesis.clone());
         Self {
@@ -64,10 +67,11 @@ impl<C: Caller> Gateway<C> {
             chain: None,
             restored_ms: 0,
             is_asking_for_paths: false,
-            replicas: Replicas::new(now, genesis.replica_count()),
-            feed: Feed::new(now),
+            replicas: Replicas::new(now, genesis.replica_count(), near_replicas),
+            feed: Feed::new(now, index),
             offers: Offers::new(now, index),
-            jobs: Jobs::new(now, genesis.clone(), credential.key, cores),
+            jobs,
+            next_take_up: None,
             listeners: Listeners::default(),
             fitness: Fitness::default(),
             out: Outbox::new(now),
@@ -158,7 +162,8 @@ impl<C: Caller> Gateway<C> {
         );
         self.jobs.send_away(out, &refusal, true);
         self.listeners.refuse_all(out, &refusal);
-        (self.chain, self.feed) = (None, Feed::new(now));
+        self.chain = None;
+        self.feed.forget(now);
         self.offers.forget(now);
         self.replicas.forget_heights();
         self.judge();
@@ -205,7 +210,7 @@ impl<C: Caller> Gateway<C> {
             };
             self.is_asking_for_paths = out.ask(ITSELF, call.at_least(height), Purpose::Paths);
         }
-        self.feed.block_came(now);
+        self.feed.block_came(now, block.leader);
         self.offers.leader_is(now, block.leader);
         self.fitness
             .block_came(now, foreign > 0, self.offers.stuck_since());
@@ -239,8 +244,18 @@ impl<C: Caller> Gateway<C> {
             let others = grant
                 .others_delay_ms
                 .map(|ms| Duration::from_millis(ms.into()));
-            self.fitness.hear_of_others(now, others);
+            (self.fitness).hear_of_others(now, others, self.replicas.own_delay());
         }
+    }
+
+    /// Tells of another gateway of the network, by its index.
+    pub fn meet(&mut self, now: Instant, peer: u32, shares_zone: bool) {
+        self.jobs.peers.meet(now, peer, shares_zone);
+    }
+
+    pub fn handle_bulletin(&mut self, now: Instant, from: u32, bulletin: pb::Bulletin) {
+        self.out.now = now;
+        (self.jobs).hear_peer(self.chain.as_ref(), &mut self.out, from, bulletin);
     }
 
     /// A stream of any kind has failed or ended early. `leader` is its refusal's hint.
@@ -266,6 +281,7 @@ impl<C: Caller> Gateway<C> {
             self.offers.next_opening(),
             self.out.reads.next_burst(self.out.now),
             self.commands_held_until(),
+            self.next_take_up,
         ];
         others
             .into_iter()
@@ -283,9 +299,20 @@ impl<C: Caller> Gateway<C> {
         if self.offers.next_opening().is_some_and(|at| at <= now) {
             self.offers.steer(&self.replicas, &mut self.out);
         }
-        if now < self.next_tick {
-            return;
+        let is_tick = now >= self.next_tick;
+        if is_tick {
+            self.tick(now);
         }
+        if is_tick || self.next_take_up.is_some_and(|at| at <= now) {
+            self.next_take_up = self
+                .chain
+                .as_ref()
+                .and_then(|_| self.jobs.stand_in(&mut self.out));
+            self.advance();
+        }
+    }
+
+    fn tick(&mut self, now: Instant) {
         self.next_tick = now + TICK;
         self.replicas.judge(now);
         if let Some(chain) = &mut self.chain {
@@ -294,6 +321,8 @@ impl<C: Caller> Gateway<C> {
         self.judge();
         self.steer();
         self.out.tick();
+        let accounts = self.chain.as_ref().map(|chain| &chain.accounts);
+        (self.jobs.peers).tick(now, self.fitness.state(now), accounts);
         let unfit =
             (self.fitness.unfit()).filter(|it| it.affects_reads() && *it != Unfit::Draining);
         for (purpose, refusal) in
@@ -332,6 +361,12 @@ impl<C: Caller> Gateway<C> {
         let delay = (self.fitness.unfit().is_none()).then(|| self.replicas.own_delay());
         if let Some(offered) = self.offers.poll(now, self.fitness.pool_wait(), delay) {
             return Some(Output::Offer(offered));
+        }
+        if let Some(chain) = &self.chain {
+            self.jobs.send_copies(chain, now);
+        }
+        if let Some((peer, bulletin)) = self.jobs.peers.poll(now) {
+            return Some(Output::Bulletin(peer, bulletin));
         }
         if !self.out.commands.is_empty() && self.commands_held_until().is_none() {
             self.pool_bursts.sent(now, self.out.commands.len());

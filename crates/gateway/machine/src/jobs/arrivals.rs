@@ -5,15 +5,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tally_api::{
-    Call, Cause, Refusal, ReplyBody,
-    pb::{self, outcome_response::Outcome},
-};
-use tally_timing::PROOF;
+use tally_api::{Call, Cause, Refusal};
 
 use super::{
     Ending, JobId, Jobs, Unverified,
-    job::{Job, Order, Source, Stage, Vetting, Waiter, Witness},
+    job::{Job, Order, Promise, Source, Stage, Waiter, Witness},
     look_up, no_pool, refuse,
 };
 use crate::{
@@ -23,7 +19,6 @@ use crate::{
         ACCEPT_AFTER, CALLERS_OF_JOB, LONGEST_JOB, QUEUED_REVIEW_PERIOD, REVIEW_PERIOD, RIVALS,
         RIVALS_OF_CLIENT,
     },
-    offers::millis,
     outbox::{Asker, Outbox},
     placed::Placed,
 };
@@ -77,9 +72,14 @@ impl<C: Caller> Jobs<C> {
         let copy = self.table.at(&slot).find(|(_, held)| held.covers(&job));
         if let Some((id, _)) = copy {
             let held = &mut self.table[id];
+            // Its copy would be dropped too soon.
+            if job.patience_ends > held.patience_ends + ACCEPT_AFTER && held.is_promised() {
+                held.promise = Promise::Uncopied;
+                self.to_copy.push_back(id);
+            }
             held.patience_ends = held.patience_ends.max(job.patience_ends);
             self.join(out, id, waiter);
-            return self.accept_if_queued(chain, out, id);
+            return self.accept(chain, out, id);
         }
         // A late copy is owed its receipt, whatever is short.
         if (chain.accounts.get(&slot.0)).is_some_and(|state| slot.1 <= state.nonce) {
@@ -90,20 +90,20 @@ impl<C: Caller> Jobs<C> {
         }
         if let Some(evicted) = self.evicted_by(&job) {
             let refusal = Refusal::new(Cause::RateLimited, "newer rivals have taken its place");
-            self.end(chain, out, evicted, Ending::Refuse(refusal));
+            self.give_up(chain, out, evicted, Ending::Refuse(refusal));
         }
-        job.stage = Stage::Waiting {
-            vetting: Vetting::NotAsked,
-            unverified,
-        };
+        job.stage = Stage::waiting(unverified, None);
         job.waiters.push(waiter);
         self.insert(now, job);
     }
 
-    pub(super) fn insert(&mut self, now: Instant, job: Job<C>) {
+    pub(super) fn insert(&mut self, now: Instant, job: Job<C>) -> JobId {
+        let is_uncopied = job.promise == Promise::Uncopied;
         let id = self.table.insert(job);
+        self.to_copy.extend(is_uncopied.then_some(id));
         self.reviews.push_back((now + REVIEW_PERIOD, id));
         self.marked.push_back(id);
+        id
     }
 
     fn refusal_at_door(&self, now: Instant, job: &Job<C>) -> Option<Refusal> {
@@ -143,8 +143,14 @@ impl<C: Caller> Jobs<C> {
         let candidates = rivals.enumerate().filter(|(_, (_, it))| {
             it.order() == Order::NotYet && (own < RIVALS_OF_CLIENT || it.client == job.client)
         });
-        let evicted =
-            candidates.min_by_key(|(place, (_, it))| (it.is_owners, !it.is_waiting(), *place == 0));
+        let evicted = candidates.min_by_key(|(place, (_, it))| {
+            (
+                it.is_promised(),
+                it.is_owners,
+                !it.is_waiting(),
+                *place == 0,
+            )
+        });
         evicted.map(|(_, (id, _))| id)
     }
 
@@ -160,15 +166,15 @@ impl<C: Caller> Jobs<C> {
         let Some(id) = self.holding(intent) else {
             return look_up(chain, out, asker, intent);
         };
-        if wait.is_zero() && chain.is_newest_known(out.now) {
-            return tell_accepted(chain, out, &self.table[id], asker);
-        }
         let waiter = Waiter {
             asker,
             is_sender: false,
             until: Some(out.now + wait),
         };
         self.join(out, id, waiter);
+        if wait.is_zero() {
+            self.accept(chain, out, id);
+        }
     }
 
     /// The job of this intent that has got furthest.
@@ -202,49 +208,4 @@ impl<C: Caller> Jobs<C> {
         let why = "too many callers wait for this transaction";
         out.refuse(caller, client, Refusal::new(Cause::Overloaded, why));
     }
-
-    /// "Accepted" waits for the kernel's check, so that a phone which leaves misses no refusal.
-    pub(super) fn accept_if_queued(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) {
-        let job = &self.table[id];
-        if job.is_owners && job.ready_at() > Some(out.now + ACCEPT_AFTER) {
-            self.accept(chain, out, id, |waiter| waiter.is_sender);
-        }
-    }
-
-    pub(super) fn accept(
-        &mut self,
-        chain: &Chain,
-        out: &mut Outbox<C>,
-        id: JobId,
-        is_due: impl Fn(&Waiter<C>) -> bool,
-    ) {
-        // The answer carries the tip, which is old when this gateway has just woken from a pause.
-        if !chain.is_newest_known(out.now) {
-            return;
-        }
-        let job = &mut self.table[id];
-        for waiter in std::mem::take(&mut job.waiters) {
-            match is_due(&waiter) {
-                true => tell_accepted(chain, out, job, waiter.asker),
-                false => job.waiters.push(waiter),
-            }
-        }
-    }
-}
-
-fn tell_accepted<C: Caller>(chain: &Chain, out: &mut Outbox<C>, job: &Job<C>, asker: Asker<C>) {
-    if !job.is_owners || asker.min_height > chain.height() {
-        return look_up(chain, out, asker, &job.intent);
-    }
-    let for_proof = job
-        .ready_at()
-        .map_or(Duration::ZERO, |at| at.duration_since(out.now));
-    let response = pb::OutcomeResponse {
-        height: chain.height(),
-        outcome: Some(Outcome::Accepted(pb::Accepted {
-            expected_wait_ms: millis(for_proof.max(PROOF)),
-        })),
-        tip: chain.signed.clone(),
-    };
-    out.reply(asker.caller, ReplyBody::Outcome(response));
 }

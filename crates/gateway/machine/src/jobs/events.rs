@@ -3,15 +3,16 @@
 use slotmap::KeyData;
 use tally_api::{AccountRow, Answer, Cause, Refusal, ReplyBody};
 use tally_pool_link::{self as pool, Command, Event};
-use tally_protocol::{Outcome, Rejection, Transaction};
+use tally_protocol::{Outcome, Rejection};
 
 use super::{
     Ending, JobId, Jobs, Verdicts,
-    job::{Account, Lineage, Order, Proof, Stage, Vetting},
+    job::{Account, Lineage, Order, Promise, Proof, Source, Stage, Vetting},
     look_up,
     rules::spoiled,
     suspects::refusal_for,
     table::Rivals,
+    unverified,
 };
 use crate::{
     Block, Caller, Output, Receipts, Waits,
@@ -43,12 +44,9 @@ impl<C: Caller> Jobs<C> {
         match event {
             Event::Queued { wait, .. } => {
                 *ready_at = out.now.checked_add(wait);
-                self.accept_if_queued(chain, out, id);
+                self.accept(chain, out, id);
             }
-            Event::Checked { .. } => {
-                self.found_owners(id);
-                self.accept_if_queued(chain, out, id);
-            }
+            Event::Checked { .. } => self.found_owners(id),
             Event::Proved {
                 reference,
                 proof,
@@ -62,13 +60,16 @@ impl<C: Caller> Jobs<C> {
                         came: out.now,
                     },
                     maker: Some(maker),
-                    unverified: Some(Box::new((Transaction { intent, reference }, proof))),
+                    unverified: Some(unverified(intent, reference, proof)),
                 };
                 self.verifying.push_pooled(id);
             }
             Event::Refused { refusal, .. } => {
                 // The pool has forgotten it, so there is nothing to withdraw.
-                job.stage = Stage::WAITING;
+                job.stage = Stage::waiting(None, None);
+                if let Source::Witness(witness) = &mut job.source {
+                    witness.ticket = refusal.ticket.clone();
+                }
                 if refusal.cause == pool::Cause::BadWitness {
                     self.junk.spend(out.now, job.client, JUNK_COST);
                 }
@@ -255,7 +256,10 @@ impl<C: Caller> Jobs<C> {
             }
             Rejection::StaleAccount => Err(Ending::LookUp),
             Rejection::RevokedGateway if !chain.revoked.contains(&self.key) => Ok(()),
-            Rejection::RevokedGateway => Err(Ending::Refuse(Refusal::new(Cause::Unavailable, why))),
+            Rejection::RevokedGateway => {
+                job.promise = Promise::None;
+                Err(Ending::Refuse(Refusal::new(Cause::Unavailable, why)))
+            }
             Rejection::Expired | Rejection::RevokedProver if spoiled(chain, job).is_none() => {
                 Ok(())
             }
@@ -265,7 +269,8 @@ impl<C: Caller> Jobs<C> {
                 }
                 let refusal =
                     spoiled(chain, job).unwrap_or(Refusal::new(Cause::StaleReference, why));
-                job.attempts += u8::from(why == Rejection::UnknownReference);
+                let has_failed = why == Rejection::UnknownReference;
+                job.attempts = job.attempts.saturating_add(has_failed.into());
                 self.prove_again(out, id, refusal)
             }
             Rejection::NoteSpent | Rejection::PastDeadline => {

@@ -13,6 +13,7 @@ use crate::{
     Client,
     limits::JOB_OVERHEAD_BYTES,
     outbox::Asker,
+    peers::CopyId,
     placed::{Placed, Slot},
 };
 
@@ -35,6 +36,8 @@ pub(crate) enum Stage {
         vetting: Vetting,
         /// The sender's own proof, made ready on its connection's core.
         unverified: Option<Box<Unverified>>,
+        /// A promised job that met a passing trouble rests until then.
+        not_before: Option<Instant>,
     },
     Pooled {
         /// The pool checks it, and will prove it once its ancestors have passed their checks.
@@ -58,10 +61,22 @@ pub(crate) enum Stage {
 }
 
 impl Stage {
-    pub const WAITING: Self = Self::Waiting {
-        vetting: Vetting::NotAsked,
-        unverified: None,
-    };
+    pub fn waiting(unverified: Option<Box<Unverified>>, not_before: Option<Instant>) -> Self {
+        Self::Waiting {
+            vetting: Vetting::NotAsked,
+            unverified,
+            not_before,
+        }
+    }
+}
+
+/// Whether a phone may have left the job to the gateways.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Promise {
+    None,
+    /// It waits for a peer to take a copy.
+    Uncopied,
+    Copied(CopyId),
 }
 
 /// Whether a replica has said that a job's notes are unspent.
@@ -133,6 +148,7 @@ pub(crate) struct Job<C> {
     pub source: Source,
     pub stage: Stage,
     pub account: Account,
+    pub promise: Promise,
     /// What its children stand on.
     pub lineage: Lineage,
     /// A kernel or a proof has shown that the owner signed it.
@@ -143,6 +159,8 @@ pub(crate) struct Job<C> {
     pub waiters: SmallVec<[Waiter<C>; 1]>,
     pub client: Client,
     pub arrived: Instant,
+    /// Its place in the pool's queue: when it came to the first gateway that held it.
+    pub queued_since: Instant,
     pub patience_ends: Instant,
     pub bytes: usize,
     pub charged: Option<Allowance>,
@@ -164,7 +182,7 @@ impl<C> Job<C> {
             charged: None,
             intent,
             source,
-            stage: Stage::WAITING,
+            stage: Stage::waiting(None, None),
             account: Account::Unknown,
             lineage: Lineage::Broken,
             is_owners: false,
@@ -173,6 +191,8 @@ impl<C> Job<C> {
             waiters: SmallVec::new(),
             client,
             arrived,
+            queued_since: arrived,
+            promise: Promise::None,
             patience_ends,
         }
     }
@@ -266,6 +286,10 @@ impl<C> Job<C> {
 
     pub fn is_sent(&self) -> bool {
         matches!(self.order(), Order::Sent(_))
+    }
+
+    pub fn is_promised(&self) -> bool {
+        self.promise != Promise::None
     }
 
     pub fn has_sender(&self) -> bool {

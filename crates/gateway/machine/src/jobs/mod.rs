@@ -10,6 +10,7 @@ mod arrivals;
 mod events;
 mod job;
 mod margin;
+mod promises;
 mod reviews;
 mod rules;
 mod suspects;
@@ -28,7 +29,12 @@ use tally_pool_link::Command;
 use tally_protocol::{Genesis, Intent, PublicKey};
 
 pub use self::verifying::{Verdicts, Verification};
-pub(crate) use self::{job::Job, reviews::Blocks, table::JobId, verifying::Unverified};
+pub(crate) use self::{
+    job::Job,
+    reviews::Blocks,
+    table::JobId,
+    verifying::{Unverified, unverified},
+};
 use self::{
     job::{Account, Lineage, Order},
     margin::Margin,
@@ -37,10 +43,12 @@ use self::{
     verifying::Verifying,
 };
 use crate::{
-    Caller, Figures,
+    Caller, Config, Figures,
     budget::Budget,
     chain::Chain,
+    limits::REVIEW_PERIOD,
     outbox::{Asker, Outbox},
+    peers::Peers,
     placed::Slot,
     turns::Turns,
 };
@@ -55,6 +63,10 @@ pub(crate) struct Jobs<C> {
     verifying: Verifying,
     /// An account has one job here at a time, so accounts share the credit by bytes.
     to_send: Turns<JobId>,
+    pub peers: Peers,
+    /// Promised jobs that no peer has a copy of.
+    to_copy: VecDeque<JobId>,
+    blocks: Blocks,
     /// Proofs are growing old while they wait for credit, so more would be wasted.
     is_backlogged: bool,
     /// False while no dispatcher has been reached for a while.
@@ -78,6 +90,7 @@ struct Totals {
     folded: u64,
     committed: u64,
     proved_again: u64,
+    taken_up: u64,
 }
 
 /// How a job ends that did not commit in a block of the feed.
@@ -88,14 +101,17 @@ enum Ending {
 }
 
 impl<C: Caller> Jobs<C> {
-    pub fn new(now: Instant, genesis: Genesis, key: PublicKey, cores: usize) -> Self {
+    pub fn new(now: Instant, config: &Config) -> Self {
         Self {
-            genesis,
-            key,
+            genesis: config.genesis.clone(),
+            key: config.credential.key,
+            peers: Peers::new(config.run),
+            to_copy: VecDeque::new(),
+            blocks: Blocks::Coming,
             table: Table::default(),
             marked: VecDeque::new(),
             early: Vec::new(),
-            verifying: Verifying::new(now, cores),
+            verifying: Verifying::new(now, config.cores),
             to_send: Turns::default(),
             is_backlogged: false,
             has_pool: true,
@@ -118,6 +134,10 @@ impl<C: Caller> Jobs<C> {
             folded: self.totals.folded,
             committed: self.totals.committed,
             proved_again: self.totals.proved_again,
+            taken_up: self.totals.taken_up,
+            dormant_jobs: self.peers.dormant_jobs(),
+            lacks_standby: !self.peers.is_alone() && !self.peers.any_takes_copies(),
+            unwell_peers: self.peers.unwell(),
             ..Figures::default()
         }
     }
@@ -150,11 +170,11 @@ impl<C: Caller> Jobs<C> {
     pub fn send_away(&mut self, out: &mut Outbox<C>, refusal: &Refusal, all: bool) {
         for id in self.table.ids() {
             let job = &mut self.table[id];
-            let is_promised = job.proof().is_some() || !job.has_sender();
+            let goes_on = job.is_promised() || job.proof().is_some() || !job.has_sender();
             for waiter in std::mem::take(&mut job.waiters) {
                 out.refuse_now(waiter.asker.caller, refusal.clone());
             }
-            if all || !is_promised {
+            if all || !goes_on {
                 self.remove(out, id);
             }
         }
@@ -173,7 +193,7 @@ impl<C: Caller> Jobs<C> {
             let Some(witness) = job.witness().filter(|_| job.proof().is_none()) else {
                 continue;
             };
-            if job.has_sender() {
+            if job.has_sender() && !job.is_promised() {
                 let refusal = no_pool(witness.own_proof_ms);
                 self.end(chain, out, id, Ending::Refuse(refusal));
             } else {
@@ -199,7 +219,22 @@ impl<C: Caller> Jobs<C> {
         Some(job)
     }
 
+    /// A promised job does not end for a reason that may pass, since nobody would send it again.
     fn end(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId, ending: Ending) {
+        let is_promised = |job: &Job<C>| job.is_promised() && job.witness().is_some();
+        match &ending {
+            Ending::Refuse(refusal)
+                if refusal.cause().is_temporary()
+                    && self.table.get(id).is_some_and(is_promised) =>
+            {
+                let pause = Duration::from_millis(refusal.retry_after_ms.into()).max(REVIEW_PERIOD);
+                self.start_again(out, id, Some(out.now + pause));
+            }
+            _ => self.give_up(chain, out, id, ending),
+        }
+    }
+
+    fn give_up(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId, ending: Ending) {
         let Some(job) = self.remove(out, id) else {
             return;
         };

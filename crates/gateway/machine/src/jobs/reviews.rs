@@ -4,7 +4,11 @@ use std::{cmp::Reverse, time::Instant};
 
 use tally_api::{Cause, Refusal};
 
-use super::{Ending, JobId, Jobs, job::Job, rules::spoiled};
+use super::{
+    Ending, JobId, Jobs,
+    job::{Job, Lineage},
+    rules::spoiled,
+};
 use crate::{
     Caller,
     chain::Chain,
@@ -24,6 +28,7 @@ pub(crate) enum Blocks {
 impl<C: Caller> Jobs<C> {
     pub fn tick(&mut self, chain: &Chain, out: &mut Outbox<C>, blocks: Blocks) {
         let now = out.now;
+        self.blocks = blocks;
         self.junk.forget_paid(now);
         self.suspects.tick(now);
         self.verifying.tick();
@@ -32,18 +37,21 @@ impl<C: Caller> Jobs<C> {
         if self.to_send.len() > 2 * self.table.len() {
             self.to_send.retain(|id| self.table.get(id).is_some());
         }
+        if self.to_copy.len() > 2 * self.table.len() {
+            self.to_copy.retain(|id| self.table.get(*id).is_some());
+        }
         self.fruitless_since = (self.table.owned > 0).then(|| self.fruitless_since.unwrap_or(now));
         while let Some(&Reverse((at, id))) = self.short_waits.peek()
             && at <= now + TICK
         {
             self.short_waits.pop();
-            self.review(chain, out, id, blocks);
+            self.review(chain, out, id);
         }
         let is_due = |(at, _): &mut (Instant, JobId)| *at <= now;
         while let Some((_, id)) =
             (self.reviews.pop_front_if(is_due)).or_else(|| self.queued_reviews.pop_front_if(is_due))
         {
-            self.review(chain, out, id, blocks);
+            self.review(chain, out, id);
             let later = now + QUEUED_REVIEW_PERIOD;
             match self.table.get(id) {
                 Some(job) if is_queued_past(job, later) => {
@@ -55,36 +63,34 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
-    fn review(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId, blocks: Blocks) {
+    fn review(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) {
         let (now, Some(job)) = (out.now, self.table.get_mut(id)) else {
             return;
         };
         job.waiters.retain(|waiter| !waiter.asker.caller.is_gone());
-        let is_orphan = job.is_waiting() && !job.is_asking();
+        let waits = job.is_waiting() && !job.is_asking();
+        // Without blocks, its parent may have committed unseen.
+        let is_orphan = match job.is_promised() {
+            true => job.lineage == Lineage::Broken && self.blocks == Blocks::Coming,
+            false => self.blocks == Blocks::Coming || job.waiters.is_empty(),
+        };
         if (!job.is_sent() && now >= job.patience_ends)
-            || (is_orphan
-                && (blocks == Blocks::Coming || job.waiters.is_empty())
-                && now >= job.arrived + ORPHAN_WAIT)
+            || (waits && is_orphan && now >= job.arrived + ORPHAN_WAIT)
         {
             return self.end(chain, out, id, Ending::LookUp);
         }
-        if is_orphan || job.intent.deadline <= chain.tip().clock_ms || spoiled(chain, job).is_some()
-        {
+        if waits || job.intent.deadline <= chain.tip().clock_ms || spoiled(chain, job).is_some() {
             self.marked.push_back(id);
         }
-        let is_owners = job.is_owners;
         // A sender that hears nothing tries a second gateway by itself. The others are told to, once.
-        if blocks == Blocks::MaybeCutOff && !job.was_doubted {
+        if self.blocks == Blocks::MaybeCutOff && !job.was_doubted {
             for waiter in job.waiters.drain_filter(|waiter| !waiter.is_sender) {
                 let why = "this gateway reaches no majority of the replicas";
                 out.refuse_now(waiter.asker.caller, Refusal::new(Cause::Unavailable, why));
                 job.was_doubted = true;
             }
         }
-        let may_accept = is_owners && blocks != Blocks::MaybeCutOff;
-        self.accept(chain, out, id, |waiter| {
-            (may_accept || !waiter.is_sender) && waiter.until.is_some_and(|at| at <= now + TICK)
-        });
+        self.accept(chain, out, id);
         self.have_checked(out, id);
     }
 }

@@ -1,6 +1,6 @@
 //! What a job may do next, given its account's state and its relatives in the table.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use prefetch_index::prefetch_index;
@@ -48,7 +48,7 @@ impl<C: Caller> Jobs<C> {
     }
 
     fn let_wait(&mut self, id: JobId) -> Result<(), Ending> {
-        let waits = (self.table.get(id)).is_some_and(Job::is_waiting);
+        let waits = (self.table.get(id)).is_some_and(|it| it.is_waiting() && !it.is_promised());
         if waits && !self.table.let_wait(id) {
             let why = "too many transactions wait for their parents";
             return Err(Ending::Refuse(Refusal::new(Cause::Overloaded, why)));
@@ -87,6 +87,9 @@ impl<C: Caller> Jobs<C> {
         let job = &self.table[id];
         if job.intent.deadline <= chain.tip().clock_ms {
             return Err(Ending::LookUp);
+        }
+        if matches!(job.stage, Stage::Waiting { not_before, .. } if not_before > Some(out.now)) {
+            return Ok(());
         }
         let ground = self.ground(chain, job);
         let job = &mut self.table[id];
@@ -145,6 +148,9 @@ impl<C: Caller> Jobs<C> {
             }
         }
         self.set_lineage(id, parents);
+        if self.table[id].is_pooled() && self.table[id].is_owners {
+            self.accept(chain, out, id);
+        }
         Ok(())
     }
 
@@ -185,6 +191,7 @@ impl<C: Caller> Jobs<C> {
         let Stage::Waiting {
             vetting,
             unverified,
+            ..
         } = &mut job.stage
         else {
             return Ok(());
@@ -218,7 +225,7 @@ impl<C: Caller> Jobs<C> {
         };
         let is_held = parents == Lineage::Linked;
         // A phone that was told "accepted" may have left, and cannot prove it after all.
-        let may_prove = witness.own_proof_ms > 0 && job.has_sender();
+        let may_prove = witness.own_proof_ms > 0 && job.has_sender() && !job.is_promised();
         let to_deadline = chain.time_until(now, job.intent.deadline);
         let time_left = to_deadline.min(job.patience_ends.duration_since(now));
         out.commands.push(Command::Prove(pool::Job {
@@ -228,7 +235,7 @@ impl<C: Caller> Jobs<C> {
             anchor_height: witness.anchor_height,
             start: if is_held { Start::Held } else { Start::Now },
             time_left: self.margin.for_pool(time_left),
-            waited: now - job.arrived,
+            waited: now - job.queued_since,
             own_proof: may_prove.then(|| Duration::from_millis(witness.own_proof_ms.into())),
             ticket: witness.ticket.clone(),
         }));
@@ -259,7 +266,8 @@ impl<C: Caller> Jobs<C> {
         refusal: Refusal,
     ) -> Result<(), Ending> {
         let job = &mut self.table[id];
-        job.attempts += u8::from(refusal.cause() != Cause::StaleReference);
+        let has_failed = refusal.cause() != Cause::StaleReference;
+        job.attempts = job.attempts.saturating_add(has_failed.into());
         if job.witness().is_none() {
             return Err(Ending::Refuse(refusal));
         }
@@ -267,13 +275,25 @@ impl<C: Caller> Jobs<C> {
             let why = format!("the pool gave no usable proof: {refusal}");
             return Err(Ending::Refuse(Refusal::new(Cause::Unavailable, why)));
         }
-        // It comes back under a new id, and its children must not miss it meanwhile.
-        let mut job = self.remove(out, id).expect("it was just read");
-        job.stage = Stage::WAITING;
-        job.lineage = job.lineage.min(Lineage::Owners);
         self.totals.proved_again += 1;
-        self.insert(out.now, job);
+        self.start_again(out, id, None);
         Ok(())
+    }
+
+    /// A job with a witness comes back under a new id, and its children do not miss it meanwhile.
+    pub(super) fn start_again(
+        &mut self,
+        out: &mut Outbox<C>,
+        id: JobId,
+        not_before: Option<Instant>,
+    ) {
+        let mut job = self.remove(out, id).expect("it was just read");
+        job.stage = Stage::waiting(None, not_before);
+        job.lineage = job.lineage.min(Lineage::Owners);
+        if job.account == Account::Asked {
+            job.account = Account::Unknown;
+        }
+        self.insert(out.now, job);
     }
 
     /// The next batch, with parents before their children.

@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use foldhash::HashMap;
 use tally_proof::{Proved, Verifier, VerifyError};
-use tally_protocol::Transaction;
+use tally_protocol::{Intent, Reference, Transaction};
 
 use super::{JobId, job::Stage, table::Table};
 use crate::{
@@ -19,6 +19,10 @@ use crate::{
 
 /// A transaction and its proof.
 pub(crate) type Unverified = (Transaction, Bytes);
+
+pub(crate) fn unverified(intent: Intent, reference: Reference, proof: Bytes) -> Box<Unverified> {
+    Box::new((Transaction { intent, reference }, proof))
+}
 
 pub struct Verification(Vec<(JobId, Box<Unverified>)>);
 

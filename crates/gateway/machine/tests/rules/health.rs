@@ -1,9 +1,9 @@
 use std::time::Duration;
 
 use tally_api::{Call, Cause};
-use tally_gateway_machine::{Trouble, Unfit};
+use tally_gateway_machine::{Config, Trouble, Unfit};
 
-use crate::world::{Phone, World};
+use crate::world::{Phone, World, config};
 
 /// Pays every 50 ms for so long. Returns the longest wait for a receipt, in ms.
 pub fn keep_paying(world: &mut World, ms: u64) -> u64 {
@@ -285,4 +285,58 @@ fn a_stream_to_a_far_follower_is_given_time_to_open() {
     world.stores_nothing = false;
     world.run(2000);
     world.receipt(&phone, &intent);
+}
+
+#[test]
+fn a_gateway_that_loses_a_fifth_of_its_packets_sends_its_wallets_away_for_as_long_as_it_does() {
+    let mut world = World::new();
+    world.replicas[1].loses_one_in = Some(5);
+    assert_eq!(changes_of_mind(&mut world, 20_000, |_| {}), 0);
+    (world.replicas.iter_mut()).for_each(|it| it.loses_one_in = Some(5));
+    world.run(3000);
+    assert_eq!(world.figures().unfit, Some(Unfit::Slow));
+    assert_eq!(changes_of_mind(&mut world, 60_000, |_| {}), 0);
+    (world.replicas.iter_mut()).for_each(|it| it.loses_one_in = None);
+    assert_eq!(changes_of_mind(&mut world, 5000, |_| {}), 1);
+}
+
+#[test]
+fn batches_reach_the_next_leader_as_soon_as_it_is_elected() {
+    for election_ms in [300, 450, 700, 1500] {
+        let mut world = World::new();
+        (
+            world.replicas[0].is_cut,
+            world.makes_blocks,
+            world.stores_nothing,
+        ) = (true, false, true);
+        world.submit(&world.first(1));
+        world.run(election_ms);
+        world.change_leader(2);
+        world.run(10);
+        assert_eq!(world.ledger.logged, 1, "after {election_ms} ms");
+    }
+}
+
+#[test]
+fn feeds_come_from_the_gateways_own_zone_or_else_are_spread_over_the_followers() {
+    let source = |world: &mut World, index, near_replicas: &[usize]| {
+        world.restart_with(Config {
+            index,
+            near_replicas: near_replicas.to_vec(),
+            ..config(&world.ledger.network, 2)
+        });
+        world.run(3000);
+        world.figures().feed_from.unwrap()
+    };
+    let mut world = World::new();
+    assert_eq!(
+        [0, 1, 2, 3].map(|it| source(&mut world, it, &[])),
+        [1, 2, 1, 2]
+    );
+    assert_eq!([0, 1, 2].map(|it| source(&mut world, 0, &[it])), [0, 1, 2]);
+    world.replicas[2].is_cut = true;
+    assert!(keep_paying(&mut world, 1000) <= 500);
+    world.replicas[2].is_cut = false;
+    world.run(3000);
+    assert_eq!(world.figures().feed_from, Some(2));
 }

@@ -8,5 +8,6 @@ mod lanes;
 mod listening;
 mod payments;
 mod reads;
+mod standby;
 mod strangers;
 mod world;

@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use tally_api::{Answer, Call, Cause, Refusal, ReplyBody, Request, Response};
+use tally_api::{Answer, Call, Cause, Refusal, ReplyBody, Request, Response, pb};
 use tally_gateway_machine::{Caller, Client, Config, Decoded, Figures, Gateway, Output};
 use tally_proof::{Effort, Prover, Verifier};
 use tally_protocol::{
@@ -94,6 +94,18 @@ impl Phone {
     }
 }
 
+pub fn config(network: &TestNetwork, run: u64) -> Config {
+    Config {
+        index: 1,
+        genesis: network.genesis.clone(),
+        key: key(30),
+        credential: network.certify(Grant::Gateway, &key(30)),
+        cores: 2,
+        run,
+        near_replicas: Vec::new(),
+    }
+}
+
 type Step = Box<dyn FnOnce(&mut World)>;
 
 pub struct World {
@@ -117,6 +129,8 @@ pub struct World {
     pub snapshot_time: Duration,
     pub client: Client,
     pub version: u32,
+    /// For other gateways.
+    pub bulletins: Vec<(u32, pb::Bulletin)>,
     pub follows: usize,
     pub offer_streams: usize,
     pub verified: usize,
@@ -144,16 +158,9 @@ impl World {
 
     pub fn starting(network: TestNetwork) -> Self {
         let (now, genesis) = (Instant::now(), network.genesis.clone());
-        let config = Config {
-            index: 1,
-            genesis: genesis.clone(),
-            key: key(30),
-            credential: network.certify(Grant::Gateway, &key(30)),
-            cores: 2,
-        };
         let mut world = Self {
             now,
-            gateway: Gateway::new(now, config),
+            gateway: Gateway::new(now, config(&network, 1)),
             pool: Pool::default(),
             replicas: Default::default(),
             leader: 0,
@@ -168,6 +175,7 @@ impl World {
             snapshot_time: MS,
             client: Client::Connection(1),
             version: 2,
+            bulletins: Vec::new(),
             follows: 0,
             offer_streams: 0,
             verified: 0,
@@ -191,6 +199,16 @@ impl World {
         };
         world.after(BLOCK, Self::close_block);
         world
+    }
+
+    /// A new process, which the pool and the replicas know nothing of.
+    pub fn restart(&mut self) {
+        self.restart_with(config(&self.ledger.network, self.clock_ms()));
+    }
+
+    pub fn restart_with(&mut self, config: Config) {
+        self.gateway = Gateway::new(self.now, config);
+        (self.pool.jobs, self.follower, self.offers) = Default::default();
     }
 
     fn close_block(&mut self) {
@@ -265,6 +283,7 @@ impl World {
                 lane,
             } => self.open_offers(stream, replica, lane),
             Output::Offer(offered) => self.offer(offered),
+            Output::Bulletin(peer, bulletin) => self.bulletins.push((peer, bulletin)),
         }
     }
 

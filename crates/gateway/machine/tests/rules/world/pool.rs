@@ -10,10 +10,13 @@ use super::{GOOD_WITNESS, MS, World};
 
 #[derive(Default)]
 pub struct Pool {
-    jobs: BTreeMap<JobId, Job>,
+    pub(super) jobs: BTreeMap<JobId, Job>,
     /// How long a job queues.
     pub wait: Duration,
     pub is_unreachable: bool,
+    pub is_full: bool,
+    /// The worst place in the queue that any job has claimed.
+    pub least_waited: Option<Duration>,
     /// So many of the next proofs are forged.
     pub forgeries: usize,
     pub jobs_sent: usize,
@@ -25,7 +28,10 @@ impl World {
     pub(super) fn command(&mut self, command: Command) {
         match command {
             _ if self.pool.is_unreachable => {}
+            Command::Prove(job) if self.pool.is_full => self.refuse(job.id, Cause::Full),
             Command::Prove(job) => {
+                self.pool.least_waited =
+                    self.pool.least_waited.into_iter().chain([job.waited]).min();
                 let (id, start) = (job.id, job.start);
                 self.pool.jobs_sent += 1;
                 self.pool.jobs.insert(id, job);
@@ -62,19 +68,21 @@ impl World {
             Some(known) if known.sealed_witness == GOOD_WITNESS => {
                 self.tell(Event::Checked { job })
             }
-            Some(_) => {
-                self.pool.jobs.remove(&job);
-                let refusal = Refusal {
-                    cause: Cause::BadWitness,
-                    message: "the kernel refused it".into(),
-                    retry_after: Duration::ZERO,
-                    expected_wait: Duration::ZERO,
-                    ticket: Default::default(),
-                };
-                self.tell(Event::Refused { job, refusal });
-            }
+            Some(_) => self.refuse(job, Cause::BadWitness),
             None => {}
         }
+    }
+
+    fn refuse(&mut self, job: JobId, cause: Cause) {
+        self.pool.jobs.remove(&job);
+        let refusal = Refusal {
+            cause,
+            message: "the pool refused it".into(),
+            retry_after: Duration::ZERO,
+            expected_wait: Duration::ZERO,
+            ticket: Default::default(),
+        };
+        self.tell(Event::Refused { job, refusal });
     }
 
     fn queue(&mut self, job: JobId) {

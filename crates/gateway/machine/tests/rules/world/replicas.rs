@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use tally_api::{Cause, Refusal, ReplyBody, Response, pb};
 use tally_gateway_machine::{Block, Probed, Read, StreamId};
-use tally_protocol::Batch;
+use tally_protocol::{Batch, Namespace};
 
 use super::{MS, World};
 
 /// A link gives up on a silent replica after this long.
 const SILENCE: Duration = Duration::from_millis(400);
+const RETRANSMISSION: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Default)]
 pub struct Replica {
@@ -19,6 +20,8 @@ pub struct Replica {
     pub is_cut: bool,
     /// It has had no block since this one.
     pub stuck_at: Option<u64>,
+    /// One answer in so many comes only after a retransmission.
+    pub loses_one_in: Option<u32>,
     pub reads: usize,
 }
 
@@ -41,6 +44,10 @@ pub(super) struct Offers {
 impl World {
     fn answer_after(&mut self, replica: usize, answer: impl FnOnce(&mut Self, bool) + 'static) {
         let Replica { delay, is_cut, .. } = self.replicas[replica];
+        let draw = Namespace::AccountId.hash(&self.last_step).0[0];
+        let is_lost =
+            (self.replicas[replica].loses_one_in).is_some_and(|it| u32::from(draw) % it == 0);
+        let delay = delay + RETRANSMISSION * u32::from(is_lost);
         self.after(if is_cut { SILENCE } else { MS + delay }, move |it| {
             answer(it, !is_cut)
         });

@@ -1,0 +1,127 @@
+//! One other gateway's accepted jobs, kept in case it fails. They are not even decoded until then.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+use foldhash::HashMap;
+use tally_api::pb::JobCopy;
+use tally_protocol::Intent;
+
+use crate::{
+    accounts::{Accounts, key_of},
+    jobs::JobId,
+    limits::{DORMANT_OVERHEAD_BYTES, DORMANT_SWEPT, LONGEST_JOB},
+    placed::Slot,
+};
+
+pub(crate) struct Sleeper {
+    pub copy: JobCopy,
+    slot: Slot,
+    pub queued_since: Instant,
+    pub ends: Instant,
+    /// The job that it became, unless the table had it already.
+    pub job: Option<JobId>,
+}
+
+/// Sleepers are numbered as they come, so parents wake before their children. One stays after it
+/// has woken, since its gateway may come back.
+#[derive(Default)]
+pub(crate) struct Dormant {
+    sleepers: BTreeMap<u64, Sleeper>,
+    /// Finds a copy that is sent twice.
+    latest: HashMap<Slot, u64>,
+    next: u64,
+    /// Those below it are from a run that has ended.
+    orphans_below: u64,
+    awake_below: u64,
+    swept_below: u64,
+    bytes: usize,
+}
+
+pub(super) fn size(copy: &JobCopy) -> usize {
+    DORMANT_OVERHEAD_BYTES + copy.intent.len() + copy.sealed_witness.len() + copy.proof.len()
+}
+
+impl Dormant {
+    pub(super) fn len(&self) -> usize {
+        self.sleepers.len()
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// False if it is no job.
+    pub(super) fn keep(&mut self, now: Instant, copy: JobCopy) -> bool {
+        let Ok((account, nonce)) = Intent::peek(&copy.intent) else {
+            return false;
+        };
+        let span = |ms: u32| Duration::from_millis(ms.into()).min(LONGEST_JOB);
+        let (slot, ends) = ((key_of(&account), nonce), now + span(copy.time_left_ms));
+        let latest = (self.latest.get(&slot)).filter(|it| **it >= self.orphans_below);
+        if let Some(known) = latest.and_then(|it| self.sleepers.get_mut(it))
+            && (&known.copy.intent, &known.copy.proof) == (&copy.intent, &copy.proof)
+        {
+            known.ends = known.ends.max(ends);
+            return true;
+        }
+        self.bytes += size(&copy);
+        self.latest.insert(slot, self.next);
+        let sleeper = Sleeper {
+            queued_since: now.checked_sub(span(copy.waited_ms)).unwrap_or(now),
+            copy,
+            slot,
+            ends,
+            job: None,
+        };
+        self.sleepers.insert(self.next, sleeper);
+        self.next += 1;
+        true
+    }
+
+    pub(super) fn orphan_all(&mut self) {
+        self.orphans_below = self.next;
+    }
+
+    /// The next to be taken up: any if their gateway `is_absent`, and else only an orphan.
+    pub fn wake(&mut self, is_absent: bool) -> Option<&mut Sleeper> {
+        let (number, sleeper) = self.sleepers.range_mut(self.awake_below..).next()?;
+        (is_absent || *number < self.orphans_below).then(|| {
+            self.awake_below = number + 1;
+            sleeper
+        })
+    }
+
+    /// Their gateway is back. Gives the last that woke and is no orphan, so children come first.
+    pub fn put_back(&mut self) -> Option<&mut Sleeper> {
+        let awake = self.orphans_below.min(self.awake_below)..self.awake_below;
+        let (number, sleeper) = self.sleepers.range_mut(awake).next_back()?;
+        self.awake_below = *number;
+        Some(sleeper)
+    }
+
+    /// Drops some of those that a block has decided, or whose time is over. Nobody need tell it to.
+    pub(super) fn sweep(&mut self, now: Instant, accounts: Option<&Accounts>) {
+        let (mut over, mut resume) = (Vec::new(), 0);
+        for (count, (number, it)) in self.sleepers.range(self.swept_below..).enumerate() {
+            if count == DORMANT_SWEPT {
+                resume = *number;
+                break;
+            }
+            let state = accounts.and_then(|accounts| accounts.get(&it.slot.0));
+            if it.ends <= now || state.is_some_and(|state| state.nonce >= it.slot.1) {
+                over.push(*number);
+            }
+        }
+        self.swept_below = resume;
+        for number in over {
+            let sleeper = self.sleepers.remove(&number).expect("it was just read");
+            self.bytes -= size(&sleeper.copy);
+            if self.latest.get(&sleeper.slot) == Some(&number) {
+                self.latest.remove(&sleeper.slot);
+            }
+        }
+    }
+}

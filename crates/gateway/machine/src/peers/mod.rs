@@ -1,0 +1,291 @@
+//! The other gateways: how each is, which of this one's jobs it keeps, and which of its jobs are kept
+//! here. `standby.proto` has the messages. Nothing here depends on a link, so any of them may be lost.
+
+mod dormant;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Instant,
+};
+
+use tally_api::pb::{Bulletin, JobCopy, bulletin::State};
+use tally_health::Silence;
+
+pub(crate) use self::dormant::{Dormant, Sleeper};
+use crate::{
+    accounts::{AccountKey, Accounts},
+    jobs::JobId,
+    limits::{BULLETIN_BYTES, BULLETIN_PERIOD, COPY_WINDOW, DORMANT_BYTES, PEER_SILENCE, TICK},
+};
+
+/// Names the copy of a job that was sent to a peer. Its ancestors' went there before it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct CopyId {
+    pub peer: u32,
+    number: u64,
+}
+
+struct Peer {
+    shares_zone: bool,
+    /// Its last bulletin, without the copies. Absent while it is silent.
+    word: Option<Bulletin>,
+    silence: Silence,
+    /// For how long it has not said that it can finish its jobs, while this gateway could.
+    absence: Silence,
+    next_bulletin: Instant,
+    outgoing: Outgoing,
+    incoming: Incoming,
+}
+
+/// This gateway's copies at a peer.
+#[derive(Default)]
+struct Outgoing {
+    /// Counts those in `unsent` too.
+    sent: u64,
+    /// Copies up to this one no longer count.
+    void: u64,
+    received: u64,
+    unsent: VecDeque<JobCopy>,
+    unconfirmed: VecDeque<(u64, JobId, usize)>,
+    unconfirmed_bytes: usize,
+}
+
+/// A peer's copies here.
+#[derive(Default)]
+struct Incoming {
+    run: u64,
+    received: u64,
+    lost: u64,
+    dormant: Dormant,
+}
+
+impl Peer {
+    /// Whether it would take up the copies that it has.
+    fn stands_by(&self, run: u64) -> bool {
+        (self.word.as_ref())
+            .is_some_and(|it| it.your_run == run && matches!(it.state(), State::Well | State::Slow))
+    }
+
+    /// For new copies, lower is better. `None` if it takes none.
+    fn rank(&self, run: u64) -> Option<(bool, bool)> {
+        let word = (self.word.as_ref()).filter(|it| self.stands_by(run) && !it.is_full)?;
+        Some((self.shares_zone, word.state() == State::Slow))
+    }
+
+    fn is_absent(&self) -> bool {
+        self.absence.length() >= PEER_SILENCE
+    }
+}
+
+impl Outgoing {
+    /// False if there was nothing to void.
+    fn void_all(&mut self) -> bool {
+        let (sent, had_any) = (self.sent, self.sent > self.void);
+        *self = Self {
+            sent,
+            void: sent,
+            ..Self::default()
+        };
+        had_any
+    }
+}
+
+pub(crate) struct Peers {
+    run: u64,
+    state: State,
+    all: BTreeMap<u32, Peer>,
+    /// Copies have been voided since [`Self::take_voided`].
+    has_voided: bool,
+}
+
+impl Peers {
+    pub fn new(run: u64) -> Self {
+        Self {
+            run: run.max(1),
+            state: State::Stuck,
+            all: BTreeMap::new(),
+            has_voided: false,
+        }
+    }
+
+    pub fn meet(&mut self, now: Instant, peer: u32, shares_zone: bool) {
+        let known = self.all.entry(peer).or_insert_with(|| Peer {
+            shares_zone,
+            word: None,
+            silence: Silence::default(),
+            absence: Silence::default(),
+            next_bulletin: now,
+            outgoing: Outgoing::default(),
+            incoming: Incoming::default(),
+        });
+        known.shares_zone = shares_zone;
+    }
+
+    /// Returns the jobs whose copies it confirms.
+    pub fn hear(&mut self, now: Instant, from: u32, mut word: Bulletin) -> Vec<JobId> {
+        // Every peer that was told that there is room may have a window on its way.
+        let has_room = self.dormant_bytes() < DORMANT_BYTES + DORMANT_BYTES / 4;
+        let Some(peer) = self.all.get_mut(&from) else {
+            return Vec::new();
+        };
+        let (copies, incoming) = (std::mem::take(&mut word.copies), &mut peer.incoming);
+        if incoming.run != word.run || peer.word.is_none() || !copies.is_empty() {
+            peer.next_bulletin = now;
+        }
+        if incoming.run != word.run {
+            (incoming.run, incoming.received, incoming.lost) = (word.run, 0, 0);
+            incoming.dormant.orphan_all();
+        }
+        let before = word.sent.saturating_sub(copies.len() as u64);
+        if before > incoming.received {
+            incoming.lost = before;
+        }
+        incoming.received = incoming.received.max(word.sent);
+        for copy in copies {
+            if !(has_room && incoming.dormant.keep(now, copy)) {
+                incoming.lost = incoming.received;
+            }
+        }
+        peer.silence.end();
+        if word.state() != State::Stuck {
+            peer.absence.end();
+        }
+        let (received, lost) = (word.received, word.lost);
+        peer.word = Some(word);
+        // A later copy may rest on a lost ancestor, so none counts.
+        if !peer.stands_by(self.run) || lost > peer.outgoing.void {
+            self.has_voided |= peer.outgoing.void_all();
+            return Vec::new();
+        }
+        let outgoing = &mut peer.outgoing;
+        outgoing.received = received;
+        let mut confirmed = Vec::new();
+        while let Some((_, job, bytes)) = outgoing.unconfirmed.pop_front_if(|it| it.0 <= received) {
+            outgoing.unconfirmed_bytes -= bytes;
+            confirmed.push(job);
+        }
+        confirmed
+    }
+
+    /// Once in each `TICK`. `state` is this gateway's own.
+    pub fn tick(&mut self, now: Instant, state: State, accounts: Option<&Accounts>) {
+        let has_changed = std::mem::replace(&mut self.state, state) != state;
+        let can_take_up = self.can_take_up();
+        for peer in self.all.values_mut() {
+            if peer.silence.check(TICK) >= PEER_SILENCE && peer.word.take().is_some() {
+                self.has_voided |= peer.outgoing.void_all();
+            }
+            // When a fault has stopped every gateway, the first to recover blames no other.
+            if !can_take_up && !peer.is_absent() {
+                peer.absence.end();
+            }
+            peer.absence.check(TICK);
+            if has_changed {
+                peer.next_bulletin = now;
+            }
+            peer.incoming.dormant.sweep(now, accounts);
+        }
+    }
+
+    pub fn can_take_up(&self) -> bool {
+        matches!(self.state, State::Well | State::Slow)
+    }
+
+    /// The network has no other gateway.
+    pub fn is_alone(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub fn any_takes_copies(&self) -> bool {
+        self.all.values().any(|it| it.rank(self.run).is_some())
+    }
+
+    pub fn counts(&self, copy: CopyId) -> bool {
+        copy.number > self.all[&copy.peer].outgoing.void
+    }
+
+    pub fn is_confirmed(&self, copy: CopyId) -> bool {
+        self.counts(copy) && copy.number <= self.all[&copy.peer].outgoing.received
+    }
+
+    pub fn take_voided(&mut self) -> bool {
+        std::mem::take(&mut self.has_voided)
+    }
+
+    /// Where a copy should go now, if anywhere. `parents` is where its parent's went.
+    pub fn choose(&self, account: &AccountKey, parents: Option<u32>) -> Option<u32> {
+        let best = self.all.values().filter_map(|it| it.rank(self.run)).min()?;
+        let good = (self.all.iter()).filter(|(_, it)| it.rank(self.run) == Some(best));
+        let parents = parents.filter(|at| good.clone().any(|(peer, _)| peer == at));
+        let open = good.filter(|(peer, it)| {
+            it.outgoing.unconfirmed_bytes < COPY_WINDOW && parents.is_none_or(|at| at == **peer)
+        });
+        let turn = usize::from(account[1]).checked_rem(open.clone().count())?;
+        open.map(|(peer, _)| *peer).nth(turn)
+    }
+
+    pub fn send(&mut self, peer: u32, job: JobId, copy: JobCopy) -> CopyId {
+        let outgoing = &mut self.all.get_mut(&peer).expect("it was chosen").outgoing;
+        let (number, bytes) = (outgoing.sent + 1, dormant::size(&copy));
+        outgoing.sent = number;
+        outgoing.unsent.push_back(copy);
+        outgoing.unconfirmed.push_back((number, job, bytes));
+        outgoing.unconfirmed_bytes += bytes;
+        CopyId { peer, number }
+    }
+
+    pub fn poll(&mut self, now: Instant) -> Option<(u32, Bulletin)> {
+        let is_due = |it: &Peer| it.next_bulletin <= now || !it.outgoing.unsent.is_empty();
+        let to = *self.all.iter().find(|(_, it)| is_due(it))?.0;
+        let is_full = self.dormant_bytes() >= DORMANT_BYTES;
+        let peer = self.all.get_mut(&to)?;
+        let (mut copies, mut bytes) = (Vec::new(), 0);
+        while bytes < BULLETIN_BYTES
+            && let Some(copy) = peer.outgoing.unsent.pop_front()
+        {
+            bytes += dormant::size(&copy);
+            copies.push(copy);
+        }
+        peer.next_bulletin = now + BULLETIN_PERIOD;
+        let bulletin = Bulletin {
+            run: self.run,
+            state: self.state.into(),
+            copies,
+            sent: peer.outgoing.sent - peer.outgoing.unsent.len() as u64,
+            your_run: peer.word.as_ref().map_or(0, |it| it.run),
+            received: peer.incoming.received,
+            lost: peer.incoming.lost,
+            is_full,
+        };
+        Some((to, bulletin))
+    }
+
+    /// Each peer's dormant jobs, and whether it has stopped working on them.
+    pub fn dormant(&mut self) -> impl Iterator<Item = (&mut Dormant, bool)> {
+        self.all.values_mut().map(|peer| {
+            let is_absent = peer.is_absent();
+            (&mut peer.incoming.dormant, is_absent)
+        })
+    }
+
+    pub fn dormant_jobs(&self) -> usize {
+        self.all.values().map(|it| it.incoming.dormant.len()).sum()
+    }
+
+    fn dormant_bytes(&self) -> usize {
+        self.all
+            .values()
+            .map(|it| it.incoming.dormant.bytes())
+            .sum()
+    }
+
+    /// Those that wallets should not try: they have long been silent, or send wallets away.
+    pub fn unwell(&self) -> Vec<u32> {
+        let is_unwell = |it: &Peer| match &it.word {
+            Some(word) => word.state() != State::Well,
+            None => it.silence.length() >= PEER_SILENCE,
+        };
+        let unwell = self.all.iter().filter(|(_, it)| is_unwell(it));
+        unwell.map(|(peer, _)| *peer).collect()
+    }
+}

@@ -1,0 +1,264 @@
+//! Gateways that stand by for each other. Each has a ledger of its own here, so a commit shows which
+//! gateway did the work.
+
+use std::time::Duration;
+
+use tally_api::Cause;
+use tally_protocol::Intent;
+
+use crate::world::{GOOD_WITNESS, World};
+
+const QUEUE: Duration = Duration::from_secs(10);
+
+struct Network {
+    worlds: Vec<World>,
+    zones: Vec<u8>,
+    /// They neither run nor hear.
+    stopped: Vec<usize>,
+    /// Bulletins from the first to the second are lost.
+    cuts: Vec<(usize, usize)>,
+}
+
+impl Network {
+    fn new(zones: &[u8]) -> Self {
+        let mut network = Self {
+            worlds: zones.iter().map(|_| World::new()).collect(),
+            zones: zones.to_vec(),
+            stopped: Vec::new(),
+            cuts: Vec::new(),
+        };
+        for index in 0..zones.len() {
+            network.worlds[index].pool.wait = QUEUE;
+            network.meet(index);
+        }
+        network.run(300);
+        network
+    }
+
+    fn meet(&mut self, index: usize) {
+        let world = &mut self.worlds[index];
+        for (peer, zone) in (0..).zip(&self.zones).filter(|it| it.0 != index as u32) {
+            (world.gateway).meet(world.now, peer, *zone == self.zones[index]);
+        }
+    }
+
+    fn run(&mut self, ms: u64) {
+        for from in (0..ms.div_ceil(5)).flat_map(|_| 0..self.zones.len()) {
+            match self.stopped.contains(&from) {
+                true => self.worlds[from].freeze(5),
+                false => self.worlds[from].run(5),
+            }
+            for (to, bulletin) in std::mem::take(&mut self.worlds[from].bulletins) {
+                let (to, world) = (to as usize, &mut self.worlds[to as usize]);
+                if !self.stopped.contains(&to) && !self.cuts.contains(&(from, to)) {
+                    (world.gateway).handle_bulletin(world.now, from as u32, bulletin);
+                }
+            }
+        }
+    }
+
+    /// Through gateway 0, by phones that leave at "accepted".
+    fn accept(&mut self, intents: &[Intent]) {
+        let phones: Vec<_> = intents.iter().map(|it| self.worlds[0].prove(it)).collect();
+        self.run(100);
+        assert!(phones.iter().all(|phone| phone.is_accepted()));
+    }
+
+    fn payments(&self, count: u32) -> Vec<Intent> {
+        (0..count).map(|it| self.worlds[0].first(it)).collect()
+    }
+
+    fn committed(&self, gateway: usize, intents: &[Intent]) -> usize {
+        let ledger = &self.worlds[gateway].ledger;
+        intents.iter().filter_map(|it| ledger.height_of(it)).count()
+    }
+
+    fn dormant(&self) -> Vec<usize> {
+        (self.worlds.iter().map(|it| it.figures().dormant_jobs)).collect()
+    }
+}
+
+#[test]
+fn accepted_payments_outlive_their_gateway_and_its_zone_with_their_places() {
+    let mut network = Network::new(&[0, 0, 1, 2]);
+    let payments = network.payments(200);
+    network.accept(&payments);
+    let dormant = network.dormant();
+    assert!(
+        dormant[..2] == [0, 0] && dormant[2] + dormant[3] == 200 && dormant[2].min(dormant[3]) > 50
+    );
+    network.run(3000);
+    assert_eq!(network.worlds[2].pool.jobs_sent, 0);
+    network.stopped = vec![0, 1];
+    network.run(1400);
+    assert!(network.worlds[2].pool.least_waited > Some(Duration::from_secs(3)));
+    network.run(10_500);
+    assert_eq!(
+        network.committed(2, &payments) + network.committed(3, &payments),
+        200
+    );
+}
+
+#[test]
+fn a_calm_payment_is_never_copied() {
+    let mut network = Network::new(&[0, 1]);
+    network.worlds[0].pool.wait = Duration::ZERO;
+    let intent = network.worlds[0].first(1);
+    let phone = network.worlds[0].prove(&intent);
+    for _ in 0..80 {
+        network.run(5);
+        assert_eq!(network.dormant(), [0, 0]);
+    }
+    network.worlds[0].receipt(&phone, &intent);
+}
+
+#[test]
+fn nobody_is_told_accepted_until_a_second_gateway_has_the_job() {
+    for cut in [(0, 1), (1, 0)] {
+        let mut network = Network::new(&[0, 1]);
+        network.cuts = vec![cut];
+        let intent = network.worlds[0].first(1);
+        let phone = network.worlds[0].prove(&intent);
+        let asker = network.worlds[0].await_outcome(&intent, 500);
+        network.run(4000);
+        assert!(phone.waits() && asker.is_pending() && network.worlds[0].figures().lacks_standby);
+        network.cuts.clear();
+        network.run(600);
+        assert!(phone.is_accepted());
+    }
+}
+
+#[test]
+fn a_child_is_copied_with_ancestors_that_nobody_was_promised() {
+    let mut network = Network::new(&[0, 1, 2]);
+    let chain = network.worlds[0].chain(1, 20);
+    network.worlds[0].pool.wait = Duration::from_millis(700);
+    chain[..19]
+        .iter()
+        .for_each(|it| _ = network.worlds[0].prove(it));
+    network.run(100);
+    network.worlds[0].pool.wait = QUEUE;
+    network.accept(&chain[19..]);
+    network.stopped = vec![0];
+    network.run(12_000);
+    assert_eq!(
+        network
+            .committed(1, &chain)
+            .max(network.committed(2, &chain)),
+        20
+    );
+}
+
+#[test]
+fn copies_move_when_their_keeper_fails_and_again_when_they_are_taken_up() {
+    let mut network = Network::new(&[0, 1, 0, 0]);
+    let payments = network.payments(50);
+    network.accept(&payments);
+    assert_eq!(network.dormant(), [0, 50, 0, 0]);
+    for gateway in [1, 0, 2] {
+        network.stopped.push(gateway);
+        network.run(1500);
+    }
+    network.run(10_500);
+    assert_eq!(network.committed(3, &payments), 50);
+}
+
+#[test]
+fn a_restart_counts_as_a_loss_on_either_side_however_quick() {
+    let mut network = Network::new(&[0, 1]);
+    let payments = network.payments(50);
+    network.accept(&payments);
+    for gateway in [1, 0] {
+        network.worlds[gateway].restart();
+        network.meet(gateway);
+        network.run(900);
+    }
+    network.run(10_000);
+    assert_eq!(network.committed(1, &payments), 50);
+}
+
+#[test]
+fn a_lost_bulletin_is_noticed_and_its_copies_are_sent_again() {
+    let mut network = Network::new(&[0, 1]);
+    let payments = network.payments(2);
+    network.cuts = vec![(0, 1)];
+    let lost = network.worlds[0].prove(&payments[0]);
+    network.run(50);
+    network.cuts.clear();
+    network.accept(&payments[1..]);
+    assert!(lost.is_accepted() && network.dormant() == [0, 2]);
+}
+
+#[test]
+fn the_jobs_of_a_gateway_that_runs_but_cannot_finish_them_are_taken_up() {
+    let mut network = Network::new(&[0, 1]);
+    let payments = network.payments(5);
+    network.accept(&payments);
+    (network.worlds[0].replicas.iter_mut()).for_each(|it| it.is_cut = true);
+    network.run(14_000);
+    assert_eq!(network.committed(1, &payments), 5);
+}
+
+#[test]
+fn a_false_alarm_costs_no_proof_and_leaves_the_copies_in_place() {
+    let mut network = Network::new(&[0, 1]);
+    let chain = network.worlds[0].chain(1, 5);
+    network.accept(&chain);
+    for is_for_good in [false, true] {
+        network.stopped = vec![0];
+        network.run(1500);
+        assert_eq!(network.worlds[1].figures().jobs, 5);
+        if !is_for_good {
+            network.stopped.clear();
+            network.run(500);
+            assert_eq!(network.worlds[1].figures().jobs, 0);
+        }
+    }
+    network.run(10_500);
+    assert_eq!(
+        (network.committed(1, &chain), network.worlds[1].pool.proofs),
+        (5, 5)
+    );
+}
+
+#[test]
+fn a_copy_goes_when_its_nonce_is_decided_or_its_patience_ends() {
+    let mut network = Network::new(&[0, 1]);
+    let payments = network.payments(2);
+    network.accept(&payments[..1]);
+    network.worlds[0].prove_with(&payments[1], GOOD_WITNESS, 2000);
+    network.run(100);
+    assert_eq!(network.dormant(), [0, 2]);
+    let cancel = network.worlds[1].rival(&payments[0], 0);
+    network.worlds[1].commit_elsewhere(&cancel);
+    network.run(400);
+    assert_eq!(network.dormant(), [0, 1]);
+    network.run(1800);
+    assert_eq!(network.dormant(), [0, 0]);
+}
+
+#[test]
+fn an_accepted_job_outlasts_a_full_queue_and_its_phones_second_call() {
+    let mut network = Network::new(&[0, 1]);
+    let chain = network.worlds[0].chain(1, 3);
+    network.accept(&chain);
+    (network.stopped, network.worlds[1].pool.is_full) = (vec![0], true);
+    network.run(8000);
+    let unpromised = network.worlds[1].first(9);
+    let refused = network.worlds[1].prove(&unpromised);
+    network.run(20);
+    assert_eq!(refused.cause(), Cause::PoolFull);
+    network.worlds[1].prove(&chain[0]);
+    (
+        network.worlds[1].stores_nothing,
+        network.worlds[1].others_are_busy,
+    ) = (true, true);
+    network.worlds[1].pool.is_full = false;
+    let other = network.worlds[1].first(10);
+    network.worlds[1].submit(&other);
+    network.run(2000);
+    assert!(network.worlds[1].figures().unfit.is_some());
+    network.worlds[1].stores_nothing = false;
+    network.run(12_000);
+    assert_eq!(network.committed(1, &chain), 3);
+}

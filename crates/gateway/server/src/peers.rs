@@ -1,0 +1,152 @@
+//! The links to the other gateways, and how they are found.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use anyhow::Result;
+use tally_api::pb::{
+    Bulletin, RosterEntry, TellResponse,
+    roster_client::RosterClient,
+    standby_client::StandbyClient,
+    standby_server::{self, StandbyServer},
+};
+use tally_gateway_machine::limits::TICK;
+use tally_node::{NodeFolder, Peer, Role, Tls, roster, threads};
+use tokio::{
+    sync::{Semaphore, broadcast},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tokio_stream::{StreamExt, wrappers::BroadcastStream};
+use tokio_util::task::AbortOnDropHandle;
+use tonic::{Request, Response, Status, Streaming, transport::Channel};
+
+use crate::driver::{Inbox, Input};
+
+/// For each peer, each way. A window of copies fits, one in each. A link that is further behind loses some.
+const QUEUED_BULLETINS: usize = 4096;
+/// One with the largest job.
+const MAX_BULLETIN_BYTES: usize = 2 * tally_api::MAX_MESSAGE_BYTES;
+
+struct Outgoing {
+    address: String,
+    bulletins: broadcast::Sender<Bulletin>,
+    _task: AbortOnDropHandle<()>,
+}
+
+pub(crate) struct Peers {
+    tls: Tls,
+    zone: String,
+    /// Those that node.toml lists are dialled as it says, whatever a roster does.
+    listed: Vec<RosterEntry>,
+    links: BTreeMap<u32, Outgoing>,
+    _asking: JoinSet<()>,
+}
+
+impl Peers {
+    /// Every gateway that is found comes to the inbox, at once if node.toml lists it.
+    pub fn new(folder: &NodeFolder, inbox: &Inbox) -> Result<Self> {
+        let config = &folder.config;
+        let entry = |(gateway, address): (u32, &String)| RosterEntry {
+            gateway,
+            address: address.clone(),
+            zone: config.zone_of(address).to_owned(),
+        };
+        let listed: Vec<_> = (0..).zip(&config.gateways).map(entry).collect();
+        _ = inbox.send(Input::Roster(listed.clone()));
+        let own = RosterEntry {
+            gateway: config.index,
+            address: (config.gateways.get(config.index as usize).cloned())
+                .or(config.listen.map(|it| it.to_string()))
+                .unwrap_or_default(),
+            zone: config.zone.clone(),
+        };
+        let mut asking = JoinSet::new();
+        for replica in folder.replica_channels()? {
+            asking.spawn(keep_asking(replica, own.clone(), inbox.clone()));
+        }
+        Ok(Self {
+            tls: folder.tls.clone(),
+            zone: config.zone.clone(),
+            listed,
+            links: BTreeMap::new(),
+            _asking: asking,
+        })
+    }
+
+    /// Dials a gateway that is new or has moved, and then says whether it shares this one's zone.
+    pub fn meet(&mut self, found: &RosterEntry) -> Option<bool> {
+        let entry = self.listed.get(found.gateway as usize).unwrap_or(found);
+        let peer = Peer::gateway(entry.gateway);
+        let is_known = (self.links.get(&peer.index)).is_some_and(|it| it.address == entry.address);
+        if is_known || peer == self.tls.peer() {
+            return None;
+        }
+        let others = threads::others();
+        let _away_from_home = others.enter();
+        let channel = (self.tls.channel(peer, &entry.address))
+            .inspect_err(|error| tracing::warn!(%peer, %error, "cannot dial a gateway"));
+        let (bulletins, _) = broadcast::channel(QUEUED_BULLETINS);
+        let task = tokio::spawn(keep_telling(channel.ok()?, bulletins.clone()));
+        let link = Outgoing {
+            address: entry.address.clone(),
+            bulletins,
+            _task: AbortOnDropHandle::new(task),
+        };
+        self.links.insert(peer.index, link);
+        Some(entry.zone == self.zone)
+    }
+
+    pub fn send(&self, peer: u32, bulletin: Bulletin) {
+        (self.links.get(&peer)).inspect(|link| _ = link.bulletins.send(bulletin));
+    }
+}
+
+async fn keep_asking(replica: Channel, own: RosterEntry, inbox: Inbox) {
+    let mut client = RosterClient::new(replica);
+    loop {
+        match timeout(roster::PERIOD, client.exchange(own.clone())).await {
+            Ok(Ok(answer)) => {
+                _ = inbox.send(Input::Roster(answer.into_inner().entries));
+                sleep(roster::PERIOD).await;
+            }
+            _ => sleep(roster::PERIOD / 4).await,
+        }
+    }
+}
+
+async fn keep_telling(peer: Channel, bulletins: broadcast::Sender<Bulletin>) {
+    let mut client = StandbyClient::new(peer);
+    loop {
+        let stream = BroadcastStream::new(bulletins.subscribe()).filter_map(Result::ok);
+        if let Err(status) = client.tell(stream).await {
+            tracing::debug!(%status, "a stream to a gateway ended");
+        }
+        sleep(2 * TICK).await;
+    }
+}
+
+pub(crate) struct Standby(Inbox);
+
+pub(crate) fn service(inbox: Inbox) -> StandbyServer<Standby> {
+    StandbyServer::new(Standby(inbox)).max_decoding_message_size(MAX_BULLETIN_BYTES)
+}
+
+#[tonic::async_trait]
+impl standby_server::Standby for Standby {
+    async fn tell(
+        &self,
+        request: Request<Streaming<Bulletin>>,
+    ) -> Result<Response<TellResponse>, Status> {
+        let from = Peer::require(&request, &[Role::Gateway])?.index;
+        let (mut bulletins, room) = (
+            request.into_inner(),
+            Arc::new(Semaphore::new(QUEUED_BULLETINS)),
+        );
+        while let Some(bulletin) = bulletins.message().await?
+            && let Ok(room) = room.clone().acquire_owned().await
+        {
+            _ = self.0.send(Input::Bulletin(from, bulletin, room));
+        }
+        Ok(Response::new(TellResponse {}))
+    }
+}
