@@ -7,7 +7,7 @@ removes the header. This entry is about the other three.
 
 ## What we compared
 
-`lab/first-packets` makes 4,000 new clients, 100 a second, with round trips of [50, 200] ms. Each sends 1,000 bytes and gets 1,000 back
+`lab/first-packets` (last in commit 447d41e) makes 4,000 new clients, 100 a second, with round trips of [50, 200] ms. Each sends 1,000 bytes and gets 1,000 back
 after 215 ms and the next 125 ms block. A TUN device delays and loses every packet, TCP's included, at a 1,500-byte MTU. The clients are new
 objects in one process, so process start is left out for all. These are single runs of a development build, on 32 cores at a load
 of 40 to 80. Trust the waits to about 30 ms, and the CPU only as ratios.
