@@ -63,6 +63,15 @@ pub fn hub(index: usize, setting: &Setting) -> Hub {
     Hub::new(index as u32, setting.genesis(), config, &[9; 32])
 }
 
+/// Each dispatcher shares a zone with some provers, and with the gateway of its own number.
+fn prover_link(prover: usize, dispatcher: u32, number: u64) -> Link {
+    Link {
+        dispatcher,
+        is_near: prover % (DISPATCHERS + 1) == dispatcher as usize,
+        number,
+    }
+}
+
 impl World {
     fn redial(&mut self, node: Node, dial: impl Act) {
         let pause = millis(&mut self.net.rng, 25..500);
@@ -85,7 +94,11 @@ impl World {
                 world.close_if_lost(to, link);
                 world.net.send(link, hub_node, "", move |world| {
                     world.gateways[index].pool_links.insert(to, link);
-                    (world.gateways[index].router).handle_connected(world.net.now, to as u32);
+                    (world.gateways[index].router).handle_connected(
+                        world.net.now,
+                        to as u32,
+                        index == to,
+                    );
                     Ok(())
                 });
                 Ok(())
@@ -225,7 +238,7 @@ impl World {
                     let (dispatcher, number) = (index as u32, lane / 2);
                     if let Some(Node::Prover(to)) = self.net.peer(number, node) {
                         self.net.send(number, node, "", move |world| {
-                            world.tell_prover(to, Link { dispatcher, number }, message)
+                            world.tell_prover(to, prover_link(to, dispatcher, number), message)
                         });
                     }
                 }
@@ -251,7 +264,7 @@ impl World {
         self.redial(node, move |world| {
             let number = (world.net).open(node, Node::Dispatcher(to), SILENCE, |_| Ok(()));
             world.net.if_lost(number, node, move |world| {
-                (world.provers[index].slots).handle_closed(Link { dispatcher, number });
+                (world.provers[index].slots).handle_closed(prover_link(index, dispatcher, number));
                 world.dial_as_prover(index, to);
                 Ok(())
             });
@@ -263,7 +276,7 @@ impl World {
                 slots: *size,
                 credential: engine.credential(),
             });
-            world.send_to_hub(node, Link { dispatcher, number }, hello);
+            world.send_to_hub(node, prover_link(index, dispatcher, number), hello);
             Ok(())
         });
     }

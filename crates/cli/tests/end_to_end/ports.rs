@@ -1,7 +1,7 @@
 //! Who may call what on the ports between servers.
 
 use tally_api::pb::{OrderRequest, replica_client::ReplicaClient};
-use tally_dispatch::frames::{Dialer, exchange};
+use tally_dispatch::{dial::Dialer, frames::exchange};
 use tally_node::{Peer, Role, Tls};
 use tally_pool_link::wire::{self, from_gateway, from_prover, to_gateway, to_prover};
 use tally_protocol::encode;

@@ -5,20 +5,17 @@
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use bytes::{Buf, BufMut, BytesMut};
 use prost::Message;
-use tally_node::{Peer, Tls};
-use tally_timing::{HICCUP, RETRY_PAUSE, SLOWEST_ANSWER, backoff};
+use tally_timing::SLOWEST_ANSWER;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
-use tokio_rustls::{TlsConnector, client::TlsStream};
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
 use tokio_util::io::poll_read_buf;
 
 /// A link on which no byte has arrived for this long is dead. Slow ones are left far sooner.
@@ -174,62 +171,5 @@ impl<S: AsyncRead + AsyncWrite> Link<'_, S> {
             Poll::Pending => {}
         }
         Poll::Pending
-    }
-}
-
-/// Opens links to dispatchers as one node.
-#[derive(Clone)]
-pub struct Dialer(TlsConnector);
-
-impl Dialer {
-    pub fn new(tls: &Tls) -> Result<Self> {
-        Ok(Self(Arc::new(tls.client_config()?).into()))
-    }
-
-    pub async fn dial(&self, dispatcher: u32, address: &str) -> Result<TlsStream<TcpStream>> {
-        let name = Peer::dispatcher(dispatcher).server_name().try_into()?;
-        let dialing = async {
-            let socket = TcpStream::connect(address).await?;
-            socket.set_nodelay(true)?;
-            self.0.connect(name, socket).await
-        };
-        Ok(timeout(SILENCE, dialing).await??)
-    }
-}
-
-/// The pauses between one link's attempts to connect.
-pub struct Redial {
-    failures: u32,
-    since: Instant,
-}
-
-impl Default for Redial {
-    fn default() -> Self {
-        Self {
-            failures: 0,
-            since: Instant::now(),
-        }
-    }
-}
-
-impl Redial {
-    /// Attempts in a row that have ended soon after they began.
-    pub fn failures(&self) -> u32 {
-        self.failures
-    }
-
-    pub async fn pause(&mut self) {
-        self.failures = match self.since.elapsed() > 2 * SILENCE {
-            true => 1,
-            false => self.failures.saturating_add(1),
-        };
-        sleep(backoff(
-            HICCUP / 2,
-            RETRY_PAUSE / 2,
-            self.failures,
-            rand::random(),
-        ))
-        .await;
-        self.since = Instant::now();
     }
 }

@@ -5,6 +5,7 @@
 //! the chain, and neither does I/O. [`run`] is the process around them.
 
 pub mod admin;
+pub mod dial;
 pub mod frames;
 pub mod hub;
 mod link;

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use parking_lot::Mutex;
 use tally_node::{NodeFolder, Tls, threads};
-use tally_pool_link::wire::{Address, FromGateway, MAX_DISPATCHERS, ToGateway};
+use tally_pool_link::wire::{Address, FromGateway, ToGateway};
 use tally_pool_link::{Command, Event, Lane, Output, Router, TICK, Time};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
@@ -14,7 +14,8 @@ use tokio::time::{Instant, MissedTickBehavior, interval};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::frames::{Dialer, Redial, exchange};
+use crate::dial::{Dialer, Directory, Discovery, Redial};
+use crate::frames::exchange;
 
 /// It ends with the last of its clones.
 #[derive(Clone)]
@@ -25,13 +26,14 @@ pub struct PoolLink {
 
 struct Shared {
     started: Instant,
+    directory: Directory,
+    discovery: Discovery,
     state: Mutex<State>,
 }
 
 struct State {
     router: Router,
     open: BTreeMap<u32, Open>,
-    to_dial: UnboundedSender<Address>,
     deliver: Box<dyn FnMut(Vec<Event>) + Send>,
 }
 
@@ -48,28 +50,23 @@ impl PoolLink {
         folder: &NodeFolder,
         deliver: impl FnMut(Vec<Event>) + Send + 'static,
     ) -> Result<Self> {
-        Self::new(&folder.tls, &folder.config.dispatchers, deliver)
+        Self::new(&folder.tls, Directory::from_config(&folder.config), deliver)
     }
 
     pub fn new(
         tls: &Tls,
-        dispatchers: &[String],
+        directory: Directory,
         deliver: impl FnMut(Vec<Event>) + Send + 'static,
     ) -> Result<Self> {
-        ensure!(!dispatchers.is_empty(), "node.toml lists no dispatchers");
-        let (to_dial, addresses) = unbounded_channel();
-        for (dispatcher, address) in (0..).zip(dispatchers.iter().cloned()) {
-            to_dial.send(Address {
-                dispatcher,
-                address,
-            })?;
-        }
+        directory.check()?;
+        let (discovery, addresses) = directory.discover();
         let shared = Arc::new(Shared {
             started: Instant::now(),
+            directory,
+            discovery,
             state: Mutex::new(State {
                 router: Router::default(),
                 open: BTreeMap::new(),
-                to_dial,
                 deliver: Box::new(deliver),
             }),
         });
@@ -119,7 +116,7 @@ impl Shared {
                         .remove(&dispatcher)
                         .inspect(|open| open.reset.cancel());
                 }
-                Output::Dial(address) => _ = state.to_dial.send(address),
+                Output::Dial(address) => self.discovery.hear_of(address),
             }
         }
         if !events.is_empty() {
@@ -129,18 +126,15 @@ impl Shared {
 }
 
 async fn run(shared: Arc<Shared>, dialer: Dialer, mut addresses: UnboundedReceiver<Address>) {
-    let (mut links, mut dialled) = (JoinSet::new(), [false; MAX_DISPATCHERS as usize]);
+    let mut links = JoinSet::new();
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {
             _ = ticks.tick() => shared.with(|state, now| state.router.handle_tick(now)),
             Some(to) = addresses.recv() => {
-                if let Some(known @ false) = dialled.get_mut(to.dispatcher as usize) {
-                    *known = true;
-                    let link = keep_connected(shared.clone(), dialer.clone(), to);
-                    links.spawn(threads::movable(Box::pin(link)));
-                }
+                let link = keep_connected(shared.clone(), dialer.clone(), to);
+                links.spawn(threads::movable(Box::pin(link)));
             }
         }
     }
@@ -175,7 +169,7 @@ async fn connect(shared: &Shared, dialer: &Dialer, to: &Address) -> Result<()> {
     shared.with(|state, now| {
         let (outboxes, reset) = ([to_main, to_bulk], reset.clone());
         state.open.insert(dispatcher, Open { outboxes, reset });
-        state.router.handle_connected(now, dispatcher);
+        (state.router).handle_connected(now, dispatcher, shared.directory.is_near(to));
     });
     let handle = |messages: &mut Vec<ToGateway>| {
         shared.with(|state, now| {

@@ -7,42 +7,59 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use tally_health::{Health, Margin, Policy, Silence};
 use tally_protocol::LIFETIME_BLOCKS;
-use tally_timing::{READING_LIFE, RETRY_PAUSE, STALL, ZONE_ROUND_TRIP};
+use tally_timing::{HICCUP, READING_LIFE, RETRY_PAUSE, ZONE_ROUND_TRIP};
 
 use crate::Time;
 use crate::wire::Status;
 
-/// Rounds that a verdict looks back on.
+/// Rounds that are remembered, and that a trial lasts.
 const ROUNDS: usize = 16;
 /// How often to call [`Router::handle_tick`](crate::Router::handle_tick). It is no round number, so
 /// that pings meet every phase of a machine that stalls on a timer.
-pub const TICK: Duration = STALL.checked_div(2 * ROUNDS as u32).unwrap();
+pub const TICK: Duration = READING_LIFE.checked_div(ROUNDS as u32).unwrap();
+/// After this much silence its work goes elsewhere until it speaks, which costs a false alarm only
+/// the proofs that were in progress.
+const SILENT_AFTER: Duration = HICCUP.saturating_mul(3).checked_div(2).unwrap();
+const MARGIN: Margin = Margin::twice_plus(ZONE_ROUND_TRIP.saturating_mul(3));
 /// One hiccup makes two or three rounds late, and must not be enough.
-const LATE_TO_LEAVE: usize = 6;
-const LATE_TO_FAIL_TRIAL: usize = 2;
-/// A round is late if it takes this much over twice the best.
-const TOLERANCE: Duration = ZONE_ROUND_TRIP.saturating_mul(3);
+const IN_USE: Policy = Policy {
+    slow_after: TICK.saturating_mul(6),
+    first_rest: RETRY_PAUSE,
+    longest_rest: RETRY_PAUSE.saturating_mul(32),
+};
+const OUT_OF_USE: Policy = Policy {
+    slow_after: TICK.saturating_mul(3).checked_div(2).unwrap(),
+    ..IN_USE
+};
+/// A round in time makes up for this part of a late one. A machine that stands still for most of the
+/// time still answers two pings in five quickly.
+const AMENDS: u32 = 3;
 /// A dispatcher that is this many blocks behind another is late, however fast it answers.
 const LAGGING_BLOCKS: u64 = LIFETIME_BLOCKS / 6;
 /// Behind the gateway by more, its proofs would too often expire, so it gets no job at all.
 const STALE_BLOCKS: u64 = LIFETIME_BLOCKS / 2;
 /// A dispatcher has its share of the provers and the jobs this long after it is taken into use.
 const WARM_UP: Duration = READING_LIFE;
-/// The time out of use doubles from this for a dispatcher that is soon left again.
-const SHORTEST_REST: Duration = RETRY_PAUSE;
-const LONGEST_REST: Duration = RETRY_PAUSE.saturating_mul(32);
 
 #[derive(Clone, Copy, PartialEq)]
-enum Standing {
+enum Phase {
     InUse {
         since: Time,
     },
-    Resting {
-        until: Time,
-    },
+    Resting,
     /// Its pings carry as many bytes as its jobs would.
-    OnTrial,
+    OnTrial {
+        rounds_left: usize,
+    },
+}
+
+/// Why a dispatcher has just gone out of use.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Fault {
+    Silent,
+    Slow,
 }
 
 #[derive(Clone, Copy)]
@@ -52,27 +69,27 @@ struct Round {
     took: Option<Duration>,
 }
 
-impl Round {
-    fn is_late(&self, now: Time, best: Duration) -> bool {
-        self.took.unwrap_or(now - self.sent) > 2 * best + TOLERANCE
-    }
-}
-
 pub(crate) struct Dispatcher {
     /// Its last word on the present connection.
     pub status: Option<Status>,
+    /// It is in the gateway's zone.
+    pub is_near: bool,
     is_connected: bool,
-    standing: Standing,
-    rest: Duration,
+    phase: Phase,
+    health: Health<Time>,
+    silence: Silence,
+    is_silent: bool,
     /// The others' round trip when it was left, and until when it is held to that. They are slower
     /// with its load on top of their own, which must not make it look well.
     standard: Option<(Duration, Time)>,
     rounds: VecDeque<Round>,
+    /// The last round that has counted for or against it.
+    judged: u64,
 }
 
 impl Dispatcher {
     pub fn is_on_trial(&self) -> bool {
-        self.standing == Standing::OnTrial
+        matches!(self.phase, Phase::OnTrial { .. })
     }
 
     fn height(&self) -> Option<u64> {
@@ -85,109 +102,120 @@ impl Dispatcher {
     }
 
     fn is_in_use(&self, tip: u64) -> bool {
-        matches!(self.standing, Standing::InUse { .. }) && self.can_prove(tip)
+        matches!(self.phase, Phase::InUse { .. }) && !self.is_silent && self.can_prove(tip)
     }
 
     /// An idle dispatcher answers sooner than a loaded one, so only a loaded one is a standard.
     fn took_under_load(&self, number: u64) -> Option<Duration> {
-        let round = self.round(number)?;
+        let first = self.rounds.front()?.number;
+        let round = self.rounds.get(number.checked_sub(first)? as usize)?;
         let is_loaded =
-            matches!(self.standing, Standing::InUse { since } if since + WARM_UP <= round.sent);
+            matches!(self.phase, Phase::InUse { since } if since + WARM_UP <= round.sent);
         round.took.filter(|_| is_loaded)
     }
 
-    fn round(&self, number: u64) -> Option<&Round> {
-        let first = self.rounds.front()?.number;
-        self.rounds.get(number.checked_sub(first)? as usize)
+    fn take_into_use(&mut self, now: Time) {
+        self.health.recall(now);
+        (self.phase, self.is_silent, self.standard) = (Phase::InUse { since: now }, false, None);
     }
 
-    /// Whether it would be left again if the others were as fast as they were then.
-    fn is_below_standard(&self, now: Time) -> bool {
-        let Some((best, _)) = self.standard.filter(|(_, until)| now < *until) else {
-            return false;
-        };
-        let late = self.rounds.iter().filter(|round| round.is_late(now, best));
-        late.count() >= LATE_TO_LEAVE
-    }
-
-    fn leave(&mut self, now: Time, best: Option<Duration>) {
-        self.standard = best.map(|best| (best, now + LONGEST_REST));
-        if let Standing::InUse { since } = self.standing {
-            self.rest = match now - since < LONGEST_REST {
-                true => (self.rest * 2).clamp(SHORTEST_REST, LONGEST_REST),
-                false => SHORTEST_REST,
-            };
+    /// Counts one round. Returns whether that takes it out of use.
+    fn observe(&mut self, now: Time, is_late: bool, is_unable: bool) -> bool {
+        let span = if is_late { TICK } else { TICK / AMENDS };
+        let is_in_use = matches!(self.phase, Phase::InUse { .. });
+        let policy = if is_in_use { &IN_USE } else { &OUT_OF_USE };
+        let is_slow = self.health.evidence.observe(policy, is_late, span) || is_unable;
+        match self.phase {
+            Phase::InUse { .. } if is_slow => {
+                self.health.fail(now, policy);
+                self.phase = Phase::Resting;
+                return true;
+            }
+            _ if is_slow => {
+                // A failed trial has cost no payment anything, so the rest grows no longer.
+                (self.health.rest.iter_mut()).for_each(|it| it.until = now + it.length);
+                self.phase = Phase::Resting;
+            }
+            Phase::Resting if !self.health.is_resting(now) => {
+                self.phase = Phase::OnTrial {
+                    rounds_left: ROUNDS,
+                }
+            }
+            Phase::OnTrial { rounds_left: 1 } => self.take_into_use(now),
+            Phase::OnTrial {
+                ref mut rounds_left,
+            } => *rounds_left -= 1,
+            _ => {}
         }
-        self.standing = Standing::Resting {
-            until: now + self.rest,
-        };
+        false
     }
 }
 
 #[derive(Default)]
-pub(crate) struct Health {
-    dispatchers: BTreeMap<u32, Dispatcher>,
+pub(crate) struct Dispatchers {
+    all: BTreeMap<u32, Dispatcher>,
     /// The newest block that the gateway knows.
     pub tip: u64,
     round: u64,
 }
 
-impl Health {
+impl Dispatchers {
     pub fn connected(&self) -> impl Iterator<Item = (u32, &Dispatcher)> {
-        let all = self.dispatchers.iter();
+        let all = self.all.iter().map(|(index, it)| (*index, it));
         all.filter(|(_, it)| it.is_connected)
-            .map(|(i, it)| (*i, it))
     }
 
     pub fn in_use(&self) -> impl Iterator<Item = (u32, &Status)> + Clone {
-        let all = self.dispatchers.iter();
-        all.filter(|(_, it)| it.is_in_use(self.tip))
+        self.in_use_where(|_| true)
+    }
+
+    pub fn in_use_where(
+        &self,
+        select: fn(&Dispatcher) -> bool,
+    ) -> impl Iterator<Item = (u32, &Status)> + Clone {
+        let all = self.all.iter();
+        all.filter(move |(_, it)| select(it) && it.is_in_use(self.tip))
             .filter_map(|(index, it)| Some((*index, it.status.as_ref()?)))
     }
 
     pub fn is_in_use(&self, index: u32) -> bool {
-        (self.dispatchers.get(&index)).is_some_and(|it| it.is_in_use(self.tip))
+        (self.all.get(&index)).is_some_and(|it| it.is_in_use(self.tip))
     }
 
     pub fn status_mut(&mut self, index: u32) -> Option<&mut Status> {
-        self.dispatchers.get_mut(&index)?.status.as_mut()
+        self.all.get_mut(&index)?.status.as_mut()
     }
 
-    pub fn handle_connected(&mut self, now: Time, index: u32) {
+    pub fn handle_connected(&mut self, now: Time, index: u32, is_near: bool) {
         let new = || Dispatcher {
             status: None,
+            is_near,
             is_connected: true,
-            standing: Standing::InUse { since: now },
-            rest: Duration::ZERO,
+            phase: Phase::InUse { since: now },
+            health: Health::default(),
+            silence: Silence::default(),
+            is_silent: false,
             standard: None,
             rounds: VecDeque::new(),
+            judged: 0,
         };
-        self.dispatchers
-            .entry(index)
-            .or_insert_with(new)
-            .is_connected = true;
+        self.all.entry(index).or_insert_with(new).is_connected = true;
     }
 
     pub fn handle_lost(&mut self, now: Time, index: u32) {
-        if let Some(it) = self.dispatchers.get_mut(&index) {
-            (it.status, it.is_connected) = (None, false);
+        if let Some(it) = self.all.get_mut(&index) {
+            (it.status, it.is_connected, it.phase) = (None, false, Phase::Resting);
             it.rounds.clear();
-            if !matches!(it.standing, Standing::Resting { .. }) {
-                it.standing = Standing::Resting { until: now };
-            }
         }
         self.keep_one_in_use(now);
     }
 
     pub fn handle_status(&mut self, now: Time, index: u32, status: Status) {
-        let Some(it) = self
-            .dispatchers
-            .get_mut(&index)
-            .filter(|it| it.is_connected)
-        else {
+        let Some(it) = self.all.get_mut(&index).filter(|it| it.is_connected) else {
             return;
         };
-        it.status = Some(status);
+        it.silence.end();
+        (it.status, it.is_silent) = (Some(status), false);
         let mut rounds = it.rounds.iter_mut().rev();
         if let Some(round) = status.round.and_then(|n| rounds.find(|it| it.number == n)) {
             // A job crosses the link to a prover as well.
@@ -197,44 +225,58 @@ impl Health {
     }
 
     /// Returns the dispatchers that have just gone out of use.
-    pub fn judge(&mut self, now: Time) -> Vec<u32> {
-        let mut left = Vec::new();
+    pub fn judge(&mut self, now: Time) -> Vec<(u32, Fault)> {
+        for it in self.all.values_mut() {
+            it.silence.check(TICK);
+        }
         let indexes: Vec<_> = self.connected().map(|(index, _)| index).collect();
-        for index in indexes {
-            let late = self.late_rounds(now, index);
+        let judge = |index| Some((index, self.judge_one(now, index)?));
+        let faults = indexes.into_iter().filter_map(judge).collect();
+        self.keep_one_in_use(now);
+        faults
+    }
+
+    fn judge_one(&mut self, now: Time, index: u32) -> Option<Fault> {
+        while let Some((round, is_late)) = self.next_verdict(now, index) {
             let rounds = self.peers(index).flat_map(|it| &it.rounds);
             let best = rounds.filter_map(|round| round.took).min();
-            let it = self.dispatchers.get_mut(&index).expect("it is connected");
-            let is_stale = it.height().is_some() && !it.can_prove(self.tip);
-            let is_sound =
-                late < LATE_TO_FAIL_TRIAL && it.can_prove(self.tip) && !it.is_below_standard(now);
-            let is_proven = is_sound && it.rounds.len() == ROUNDS;
-            match it.standing {
-                Standing::InUse { .. } if is_stale || late >= LATE_TO_LEAVE => {
-                    it.leave(now, best);
-                    left.push(index);
-                }
-                Standing::Resting { until } if until <= now && is_sound => {
-                    it.standing = Standing::OnTrial;
-                    it.rounds.clear();
-                }
-                Standing::OnTrial if is_proven => it.standing = Standing::InUse { since: now },
-                Standing::OnTrial if !is_sound => {
-                    it.standing = Standing::Resting {
-                        until: now + it.rest.max(SHORTEST_REST),
-                    };
-                }
-                _ => {}
+            let it = self.all.get_mut(&index)?;
+            it.judged = round;
+            // One that is only starting has done nothing wrong.
+            let is_starting = it.height().is_none() && matches!(it.phase, Phase::InUse { .. });
+            if it.observe(now, is_late, !it.can_prove(self.tip) && !is_starting) {
+                it.standard = best.map(|best| (best, now + IN_USE.longest_rest));
+                return Some(Fault::Slow);
             }
         }
-        self.keep_one_in_use(now);
-        left
+        let another_speaks = self.peers(index).any(|it| it.silence.length().is_zero());
+        let it = self.all.get_mut(&index)?;
+        // Behind a long queue the moment that this saves is worth less than moving the queue costs.
+        let is_prompt = it.status.is_some_and(|it| it.queued <= it.slots.into());
+        let is_silent = it.silence.length() >= SILENT_AFTER && another_speaks && is_prompt;
+        (is_silent && it.is_in_use(self.tip)).then(|| {
+            it.is_silent = true;
+            Fault::Silent
+        })
+    }
+
+    /// The oldest round that has not counted yet and whether it was late, once that is known.
+    fn next_verdict(&self, now: Time, index: u32) -> Option<(u64, bool)> {
+        let (own, peers) = (&self.all[&index], self.peers(index));
+        let round = own.rounds.iter().find(|it| it.number > own.judged)?;
+        let newest = peers.clone().filter_map(Dispatcher::height).max();
+        let lags = (own.height().zip(newest)).is_some_and(|(own, it)| own + LAGGING_BLOCKS < it);
+        let standard = own.standard.filter(|(_, until)| now < *until);
+        let others = peers.filter_map(|it| it.took_under_load(round.number));
+        let others = others.chain(standard.map(|(best, _)| best));
+        let is_late = lags || MARGIN.is_exceeded(round.took.unwrap_or(now - round.sent), others);
+        (is_late || round.took.is_some()).then_some((round.number, is_late))
     }
 
     /// Notes that every connected dispatcher is pinged now, and returns the round's number.
     pub fn start_round(&mut self, now: Time) -> u64 {
         self.round += 1;
-        for it in self.dispatchers.values_mut().filter(|it| it.is_connected) {
+        for it in self.all.values_mut().filter(|it| it.is_connected) {
             if it.rounds.len() == ROUNDS {
                 it.rounds.pop_front();
             }
@@ -248,26 +290,8 @@ impl Health {
     }
 
     fn peers(&self, index: u32) -> impl Iterator<Item = &Dispatcher> + Clone {
-        let others = self
-            .dispatchers
-            .iter()
-            .filter(move |(other, _)| **other != index);
+        let others = self.all.iter().filter(move |(other, _)| **other != index);
         others.map(|(_, it)| it).filter(|it| it.is_in_use(self.tip))
-    }
-
-    fn late_rounds(&self, now: Time, index: u32) -> usize {
-        let (own, peers) = (&self.dispatchers[&index], self.peers(index));
-        let newest = peers.clone().filter_map(Dispatcher::height).max();
-        if (own.height().zip(newest)).is_some_and(|(own, newest)| own + LAGGING_BLOCKS < newest) {
-            return ROUNDS;
-        }
-        let is_late = |round: &&Round| {
-            let times = peers
-                .clone()
-                .filter_map(|it| it.took_under_load(round.number));
-            times.min().is_some_and(|best| round.is_late(now, best))
-        };
-        own.rounds.iter().filter(is_late).count()
     }
 
     /// A slow dispatcher is better than none.
@@ -275,12 +299,10 @@ impl Health {
         if self.in_use().next().is_some() {
             return;
         }
-        let able = self
-            .dispatchers
-            .values_mut()
-            .filter(|it| it.can_prove(self.tip));
-        if let Some(it) = able.min_by_key(|it| (!it.is_on_trial(), it.rest)) {
-            it.standing = Standing::InUse { since: now };
+        let able = self.all.values_mut().filter(|it| it.can_prove(self.tip));
+        let rest = |it: &Dispatcher| it.health.rest.map(|rest| rest.length);
+        if let Some(it) = able.min_by_key(|it| (it.is_silent, !it.is_on_trial(), rest(it))) {
+            it.take_into_use(now);
         }
     }
 }

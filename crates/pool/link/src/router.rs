@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tally_protocol::Hash;
 
-use crate::health::Health;
+use crate::health::{Dispatchers, Fault};
 use crate::wire::{self, WHOLE_SHARE, from_gateway::Message as Sent, to_gateway::Message as Heard};
 use crate::{
     Cause, Command, Event, Job, JobId, Maker, Outlook, Reference, Refusal, Start, Time, route,
@@ -16,6 +16,9 @@ use crate::{
 
 /// A job of more bytes would hold up those behind it for a noticeable time.
 const LARGE_JOB_BYTES: usize = 32 << 10;
+/// Jobs leave their zone before this part of its slots is taken. All gateways there count on the
+/// same free slots until their next news, and a job that has to queue costs a check.
+const ZONE_RESERVE: u32 = 32;
 const MAX_PADDING_BYTES: usize = 1 << 20;
 
 /// Each dispatcher is reached over two connections, which open and close together.
@@ -54,7 +57,7 @@ struct Tracked {
 
 #[derive(Default)]
 pub struct Router {
-    health: Health,
+    dispatchers: Dispatchers,
     jobs: BTreeMap<JobId, Tracked>,
     /// Jobs that wait for any dispatcher to be in use.
     unplaced: BTreeSet<JobId>,
@@ -96,20 +99,18 @@ impl Router {
             Command::BadProof(Maker { dispatcher, prover }) => {
                 self.send(dispatcher, Lane::Main, Sent::BadProof(prover));
             }
-            Command::Tip { height } => self.health.tip = height,
+            Command::Tip { height } => self.dispatchers.tip = height,
         }
     }
 
-    /// Both lanes are open.
-    pub fn handle_connected(&mut self, now: Time, dispatcher: u32) {
-        self.health.handle_connected(now, dispatcher);
+    /// Both lanes are open. A dispatcher is near if it is in the gateway's zone.
+    pub fn handle_connected(&mut self, now: Time, dispatcher: u32, is_near: bool) {
+        self.dispatchers.handle_connected(now, dispatcher, is_near);
     }
 
     pub fn handle_lost(&mut self, now: Time, dispatcher: u32) {
-        self.health.handle_lost(now, dispatcher);
-        let there = |it: &Tracked| it.at.is_some_and(|(at, _)| at == dispatcher);
-        let jobs = self.jobs.iter().filter(|(_, it)| there(it));
-        for id in jobs.map(|(id, _)| *id).collect::<Vec<_>>() {
+        self.dispatchers.handle_lost(now, dispatcher);
+        for id in self.jobs_at(dispatcher) {
             self.place(now, id);
         }
     }
@@ -144,28 +145,38 @@ impl Router {
                         prover: proved.prover,
                     },
                 };
+                // One that was silent may yet be first, for a job that has moved.
+                if !self.is_at(proved.job, dispatcher) {
+                    self.amend(proved.job, Sent::Withdraw(proved.job), |_| {});
+                }
                 self.end(proved.job, event);
             }
-            Some(Heard::Refused(refused)) => {
+            Some(Heard::Refused(refused)) if self.is_at(refused.job, dispatcher) => {
                 let job = refused.job;
                 let refusal = refused.into();
                 self.end(job, Event::Refused { job, refusal });
             }
-            Some(Heard::Returned(job)) => self.place(now, job),
+            Some(Heard::Returned(job)) if self.is_at(job, dispatcher) => self.place(now, job),
             Some(Heard::Status(status)) => {
-                self.health.handle_status(now, dispatcher, status);
+                self.dispatchers.handle_status(now, dispatcher, status);
                 self.place_the_waiting(now);
                 self.recall();
             }
             Some(Heard::Dispatcher(address)) => self.outputs.push_back(Output::Dial(address)),
-            None => {}
+            Some(Heard::Refused(_) | Heard::Returned(_)) | None => {}
         }
     }
 
     pub fn handle_tick(&mut self, now: Time) {
-        for dispatcher in self.health.judge(now) {
-            self.outputs.push_back(Output::Reset { dispatcher });
-            self.handle_lost(now, dispatcher);
+        for (dispatcher, fault) in self.dispatchers.judge(now) {
+            if fault == Fault::Slow {
+                self.outputs.push_back(Output::Reset { dispatcher });
+                self.handle_lost(now, dispatcher);
+            }
+            for id in self.jobs_at(dispatcher) {
+                self.amend(id, Sent::Withdraw(id), |_| {});
+                self.place(now, id);
+            }
         }
         self.place_the_waiting(now);
         self.drop_the_overdue(now);
@@ -174,9 +185,9 @@ impl Router {
     }
 
     pub fn outlook(&self) -> Outlook {
-        let serving = self.health.in_use().filter(|(_, it)| it.slots > 0);
+        let serving = self.dispatchers.in_use().filter(|(_, it)| it.slots > 0);
         let heights = self
-            .health
+            .dispatchers
             .connected()
             .filter_map(|(_, it)| it.status?.height);
         Outlook {
@@ -186,10 +197,24 @@ impl Router {
         }
     }
 
-    /// The account's own dispatcher, where its copies and rivals meet, unless that has no free slot
-    /// and another has.
+    fn is_at(&self, id: JobId, dispatcher: u32) -> bool {
+        (self.jobs.get(&id)).is_some_and(|it| it.is_at(dispatcher))
+    }
+
+    fn jobs_at(&self, dispatcher: u32) -> Vec<JobId> {
+        let there = self.jobs.iter().filter(|(_, it)| it.is_at(dispatcher));
+        there.map(|(id, _)| *id).collect()
+    }
+
+    /// One in the gateway's zone while that has room, then any with a free slot. When jobs must
+    /// wait it is the account's own, so that its copies and rivals meet whichever gateway has them.
     fn choose(&self, account: u64) -> Option<u32> {
-        let in_use = self.health.in_use();
+        let near = self.dispatchers.in_use_where(|it| it.is_near);
+        let near = near.filter(|(_, it)| it.free_slots > it.slots / ZONE_RESERVE);
+        if let Some(near) = route::choose(account, near.map(|(at, it)| (at, it.slots))) {
+            return Some(near);
+        }
+        let in_use = self.dispatchers.in_use();
         let home = route::choose(account, in_use.clone().map(|(at, it)| (at, it.slots)))
             .or_else(|| route::choose(account, in_use.clone().map(|(at, _)| (at, 1))))?;
         let with_room = in_use.filter(|(_, it)| it.free_slots > 0);
@@ -218,14 +243,18 @@ impl Router {
         if lane == Lane::Main && !prove.moved {
             self.bytes_this_round += bytes;
         }
-        if let Some(status) = self.health.status_mut(dispatcher).filter(|_| !prove.held) {
+        if let Some(status) = self
+            .dispatchers
+            .status_mut(dispatcher)
+            .filter(|_| !prove.held)
+        {
             status.free_slots = status.free_slots.saturating_sub(1);
         }
         self.send(dispatcher, lane, Sent::Prove(prove));
     }
 
     fn place_the_waiting(&mut self, now: Time) {
-        if self.health.in_use().next().is_some() {
+        if self.dispatchers.in_use().next().is_some() {
             for id in std::mem::take(&mut self.unplaced) {
                 self.place(now, id);
             }
@@ -248,7 +277,7 @@ impl Router {
 
     /// Takes jobs back from a queue while slots stand idle elsewhere, or while it has no prover.
     fn recall(&mut self) {
-        let in_use = self.health.in_use();
+        let in_use = self.dispatchers.in_use();
         let free: u32 = in_use.clone().map(|(_, it)| it.free_slots).sum();
         let any_slots = in_use.clone().any(|(_, it)| it.slots > 0);
         let queues = in_use.filter(|(_, it)| it.queued > 0);
@@ -261,7 +290,7 @@ impl Router {
             };
 
             // One recall for each report of a queue.
-            self.health
+            self.dispatchers
                 .status_mut(dispatcher)
                 .into_iter()
                 .for_each(|it| it.queued = 0);
@@ -274,11 +303,11 @@ impl Router {
     fn ping(&mut self, now: Time) {
         let sent = std::mem::take(&mut self.bytes_this_round);
         self.bytes_a_round = (7 * self.bytes_a_round + sent) / 8;
-        let round = self.health.start_round(now);
-        let in_use = self.health.in_use();
+        let round = self.dispatchers.start_round(now);
+        let in_use = self.dispatchers.in_use();
         let count = in_use.clone().count();
         let trial_bytes = (self.bytes_a_round / (count + 1)).min(MAX_PADDING_BYTES);
-        for (dispatcher, it) in self.health.connected() {
+        for (dispatcher, it) in self.dispatchers.connected() {
             let others = in_use.clone().filter(|(other, _)| *other != dispatcher);
             let others = others.map(|(dispatcher, it)| wire::Demand {
                 dispatcher,
@@ -287,7 +316,7 @@ impl Router {
             let ping = wire::Ping {
                 round,
                 sent_us: now.as_micros() as u64,
-                share: match self.health.is_in_use(dispatcher) {
+                share: match self.dispatchers.is_in_use(dispatcher) {
                     true => WHOLE_SHARE / count as u32,
                     false => 0,
                 },
@@ -333,6 +362,10 @@ impl Router {
 }
 
 impl Tracked {
+    fn is_at(&self, dispatcher: u32) -> bool {
+        self.at.is_some_and(|(at, _)| at == dispatcher)
+    }
+
     fn request(&self, now: Time) -> wire::Prove {
         let (job, here) = (&self.job, now - self.since);
         // A phone that was told to wait may have gone, so it is not told to prove after all.

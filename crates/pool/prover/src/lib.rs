@@ -22,6 +22,9 @@ pub struct ProverArgs {
     /// What the scaler calls this node. The default is the folder's, such as prover-0.
     #[arg(long, env = "TALLY_PROVER_NAME")]
     pub name: Option<String>,
+    /// The zone of this machine, if the folder is shared across zones. Its work then stays there.
+    #[arg(long, env = "TALLY_ZONE")]
+    pub zone: Option<String>,
     /// Host many nodes, as told by lines on standard input: `start`, `drain`, `kill`, `pause` or
     /// `resume`, then a name. For load tests.
     #[arg(long, conflicts_with = "name")]
@@ -38,7 +41,7 @@ pub async fn run_with(
     folder: NodeFolder,
     shutdown: CancellationToken,
 ) -> Result<()> {
-    let mut nodes = Nodes::new(Setup::from_folder(&folder)?);
+    let mut nodes = Nodes::new(Setup::from_folder(&folder, args.zone)?);
     let (setup, stopping) = (nodes.setup(), shutdown.clone());
     status::publish(move || {
         let connected = setup.serving() > 0;

@@ -11,12 +11,12 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tally_dispatch::MAX_SLOTS;
-use tally_dispatch::frames::{Dialer, Redial, SILENCE, exchange};
+use tally_dispatch::dial::{Dialer, Directory, Discovery, Redial};
+use tally_dispatch::frames::{SILENCE, exchange};
 use tally_node::{NodeFolder, Tls};
 use tally_pool_link::Time;
 use tally_pool_link::wire::{
-    Address, Answer, FromProver, Hello, MAX_DISPATCHERS, Task, ToProver, answer, from_prover,
-    to_prover::Message,
+    Address, Answer, FromProver, Hello, Task, ToProver, answer, from_prover, to_prover::Message,
 };
 use tally_timing::{HICCUP, PROOF};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
@@ -38,7 +38,7 @@ const FAILURES_TO_LOG: u32 = 5;
 pub struct Setup {
     engine: Engine,
     dialer: Dialer,
-    dispatchers: Vec<String>,
+    directory: Directory,
     pub(crate) slots: u32,
     serving: AtomicU32,
     links_opened: AtomicU64,
@@ -47,21 +47,24 @@ pub struct Setup {
 }
 
 impl Setup {
-    pub fn from_folder(folder: &NodeFolder) -> Result<Self> {
+    /// `zone` replaces the folder's.
+    pub fn from_folder(folder: &NodeFolder, zone: Option<String>) -> Result<Self> {
         let (engine, slots) = (Engine::from_folder(folder)?, folder.prover()?.slots);
-        Self::new(engine, slots, &folder.tls, &folder.config.dispatchers)
+        let mut directory = Directory::from_config(&folder.config);
+        directory.zone = zone.unwrap_or(directory.zone);
+        Self::new(engine, slots, &folder.tls, directory)
     }
 
-    pub fn new(engine: Engine, slots: u32, tls: &Tls, dispatchers: &[String]) -> Result<Self> {
+    pub fn new(engine: Engine, slots: u32, tls: &Tls, directory: Directory) -> Result<Self> {
         ensure!(
             (1..=MAX_SLOTS).contains(&slots),
             "a prover has 1 to {MAX_SLOTS} slots"
         );
-        ensure!(!dispatchers.is_empty(), "node.toml lists no dispatchers");
+        directory.check()?;
         Ok(Self {
             engine,
             dialer: Dialer::new(tls)?,
-            dispatchers: dispatchers.to_vec(),
+            directory,
             slots,
             serving: AtomicU32::new(0),
             links_opened: AtomicU64::new(0),
@@ -85,7 +88,7 @@ struct Node {
     timer: Arc<Timer>,
     gathered: Arc<Gathered>,
     started: Instant,
-    to_dial: UnboundedSender<Address>,
+    discovery: Discovery,
     drain: CancellationToken,
     state: Mutex<State>,
 }
@@ -103,14 +106,14 @@ pub(crate) async fn run(
     name: String,
     drain: CancellationToken,
 ) {
-    let (number, count) = (number_of(&name), setup.dispatchers.len() as u64);
-    let (to_dial, mut addresses) = unbounded_channel();
-    for (dispatcher, address) in (0..).zip(setup.dispatchers.iter().cloned()) {
-        _ = to_dial.send(Address {
-            dispatcher,
-            address,
-        });
+    let (number, directory) = (number_of(&name), &setup.directory);
+    let (discovery, mut addresses) = directory.discover();
+    let mut homes = Vec::from_iter(&directory.dispatchers);
+    if homes.iter().any(|it| directory.is_near(it)) {
+        homes.retain(|it| directory.is_near(it));
     }
+    let count = homes.len() as u64;
+    let home = homes[(number % count) as usize].dispatcher;
     let state = State {
         slots: Slots::new(setup.slots, number / count),
         outboxes: BTreeMap::new(),
@@ -121,23 +124,20 @@ pub(crate) async fn run(
         timer,
         gathered,
         started: Instant::now(),
-        to_dial,
+        discovery,
         drain,
         state: Mutex::new(state),
     });
-    let (mut links, mut dialled) = (FuturesUnordered::new(), [false; MAX_DISPATCHERS as usize]);
+    let mut links = FuturesUnordered::new();
     let mut draining = std::pin::pin!(node.drain.cancelled());
     loop {
         tokio::select! {
             biased;
             () = &mut draining => break,
             Some(to) = addresses.recv() => {
-                if let Some(known @ false) = dialled.get_mut(to.dispatcher as usize) {
-                    *known = true;
-                    // A head start for one spreads a new fleet evenly before any is called over.
-                    let is_home = u64::from(to.dispatcher) == number % count;
-                    links.push(node.keep_connected(to, HICCUP * u32::from(!is_home)));
-                }
+                // A head start for one spreads a new fleet evenly before any is called over.
+                let delay = HICCUP * u32::from(to.dispatcher != home);
+                links.push(node.keep_connected(to, delay));
             }
             Some(()) = links.next() => {}
         }
@@ -160,7 +160,7 @@ impl Node {
                     if let Some((watcher, local)) = self.setup.link_watcher.get().zip(local) {
                         _ = watcher.send((self.name.clone(), to.dispatcher, local.port()));
                     }
-                    self.serve_link(to.dispatcher, stream).await
+                    self.serve_link(&to, stream).await
                 }
                 Err(error) => Err(error),
             };
@@ -175,11 +175,15 @@ impl Node {
 
     async fn serve_link(
         self: &Arc<Self>,
-        dispatcher: u32,
+        to: &Address,
         stream: impl tokio::io::AsyncRead + tokio::io::AsyncWrite,
     ) -> Result<()> {
-        let number = self.setup.links_opened.fetch_add(1, Relaxed);
-        let (link, (sender, mut outbox)) = (Link { dispatcher, number }, unbounded_channel());
+        let link = Link {
+            dispatcher: to.dispatcher,
+            is_near: self.setup.directory.is_near(to),
+            number: self.setup.links_opened.fetch_add(1, Relaxed),
+        };
+        let (sender, mut outbox) = unbounded_channel();
         let hello = Hello {
             name: self.name.clone(),
             slots: self.setup.slots,
@@ -195,7 +199,7 @@ impl Node {
                         self.with(|slots, now| slots.handle_call(now, link, from))
                     }
                     Message::Echo(echo) => self.with(|slots, _| slots.handle_echo(link, echo)),
-                    Message::Dispatcher(address) => _ = self.to_dial.send(address),
+                    Message::Dispatcher(address) => self.discovery.hear_of(address),
                     Message::Refused(why) => bail!(why),
                 }
             }

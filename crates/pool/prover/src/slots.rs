@@ -18,6 +18,8 @@ const NO_RETURN: Duration = RETRY_PAUSE;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Link {
     pub dispatcher: u32,
+    /// The dispatcher is in this prover's zone.
+    pub is_near: bool,
     /// Tells it from earlier connections to the same one.
     pub number: u64,
 }
@@ -84,8 +86,11 @@ impl Slots {
         self.links.remove(&link);
         if self.serving == Some(link) {
             self.spares.clear();
-            let turn = self.seed as usize % self.links.len().max(1);
-            self.serve(self.links.keys().nth(turn).copied());
+            let mut links = Vec::from_iter(self.links.keys().copied());
+            if links.iter().any(|it| it.is_near) {
+                links.retain(|it| it.is_near);
+            }
+            self.serve(links.get(self.seed as usize % links.len().max(1)).copied());
         }
     }
 
@@ -156,6 +161,8 @@ impl Slots {
         let offer = Offer {
             serving: self.serving.map(|link| link.dispatcher),
             slots: self.slots - (self.busy - self.links[&to]),
+            is_near: to.is_near,
+            serves_near: self.serving.is_some_and(|link| link.is_near),
         };
         self.outputs
             .push_back(Output::Send(to, Message::Offer(offer)));

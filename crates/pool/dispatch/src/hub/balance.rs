@@ -2,7 +2,8 @@
 //!
 //! Every prover is connected to every dispatcher, so one that has fewer than its share of the slots
 //! calls provers over by itself. Nothing is asked of the dispatcher that loses them, which may be
-//! dead, frozen or behind a clogged link.
+//! dead, frozen or behind a clogged link. It also calls the provers of its own zone that serve
+//! another zone, up to its share. The strangers that it then has too many of are called in their turn.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,11 +11,11 @@ use std::time::Duration;
 use tally_pool_link::wire::to_prover;
 use tally_timing::HICCUP;
 
-use super::Hub;
+use super::{Hub, provers::Prover};
 use crate::machine::Time;
 
 /// Time for those who were called to say so.
-const CALL_GAP: Duration = HICCUP.saturating_mul(2);
+const CALL_TIME: Duration = HICCUP.saturating_mul(2);
 /// A shortfall under this part of the share is left to the jobs, which go by slots anyway.
 const TOLERANCE: f64 = 0.03;
 /// A prover is called if this much of it is missing. Over a half, so that it is not called back.
@@ -22,9 +23,53 @@ const WORTH_MOVING: f64 = 0.75;
 
 impl Hub {
     pub(super) fn call_provers(&mut self, now: Time) {
-        if now < self.next_balance || self.stopping {
+        let (me, demand) = (self.index, self.demand(now));
+        if self.stopping || demand.get(&me).is_none_or(|it| *it == 0) {
             return;
         }
+        let (mut slots, mut near_slots) = (BTreeMap::<u32, u64>::new(), 0.0);
+        let mut elsewhere = Vec::new();
+        for (&link, prover) in self.provers.iter().filter(|(_, it)| !it.is_leaving) {
+            let Some(serving) = prover.offer.serving else {
+                continue;
+            };
+            let is_coming = prover.called.is_some_and(|at| now < at + CALL_TIME);
+            let serving = if is_coming { me } else { serving };
+            *slots.entry(serving).or_default() += u64::from(prover.slots);
+            if serving != me {
+                elsewhere.push((link, serving, prover));
+            } else if prover.offer.is_near {
+                near_slots += f64::from(prover.slots);
+            }
+        }
+        let mut wanted = slots_to_take(me, &demand, &slots);
+        let share = share_of(me, &demand, &slots);
+        let is_stray = |it: &Prover| it.offer.is_near && !it.offer.serves_near;
+        if wanted.is_empty() {
+            elsewhere.retain(|(_, _, prover)| is_stray(prover));
+        }
+        // Those who gain by the move come first. One that did not come when called goes last.
+        elsewhere.sort_by_key(|(_, _, it)| (it.offer.serves_near, !it.offer.is_near, it.called));
+        let mut calls = Vec::new();
+        for (link, from, prover) in elsewhere {
+            let (size, left) = (f64::from(prover.slots), wanted.entry(from).or_default());
+            // Whoever calls first gets those of an unused dispatcher. They are shared out later.
+            let is_unused = demand.get(&from).is_none_or(|demand| *demand == 0);
+            let comes_home = is_stray(prover) && near_slots + WORTH_MOVING * size <= share;
+            if is_unused || comes_home || *left > WORTH_MOVING * size {
+                *left -= size;
+                near_slots += if prover.offer.is_near { size } else { 0.0 };
+                calls.push((link, from));
+            }
+        }
+        for (link, from) in calls {
+            (self.provers.entry(link)).and_modify(|it| it.called = Some(now));
+            self.tell_prover(link, to_prover::Message::ComeFrom(from));
+        }
+    }
+
+    /// How much the gateways use each dispatcher.
+    fn demand(&self, now: Time) -> BTreeMap<u32, u64> {
         let mut demand = BTreeMap::<u32, u64>::new();
         for ping in self.fresh_pings(now) {
             *demand.entry(self.index).or_default() += u64::from(ping.share);
@@ -34,32 +79,17 @@ impl Hub {
                 *known = other.demand.max(ping.share.into()).max(*known);
             }
         }
-        let mut wanted = slots_to_take(self.index, &demand, &self.slots_of);
-        if wanted.is_empty() {
-            return;
-        }
-        self.next_balance = now + CALL_GAP;
-        // In turns, since a prover that has just moved does not come.
-        let later = self.provers.range(self.last_called + 1..);
-        let mut calls = Vec::new();
-        for (&link, prover) in later.chain(self.provers.range(..=self.last_called)) {
-            let Some(from) = prover.serving else { continue };
-            let is_unused = demand.get(&from).is_none_or(|demand| *demand == 0);
-            let least = if is_unused {
-                0.0
-            } else {
-                WORTH_MOVING * f64::from(prover.slots)
-            };
-            if let Some(left) = wanted.get_mut(&from).filter(|left| **left > least) {
-                *left -= f64::from(prover.slots);
-                calls.push((link, from));
-            }
-        }
-        for (link, from) in calls {
-            self.last_called = link;
-            self.tell_prover(link, to_prover::Message::ComeFrom(from));
-        }
+        demand
     }
+}
+
+fn of(map: &BTreeMap<u32, u64>, index: u32) -> f64 {
+    map.get(&index).copied().unwrap_or(0) as f64
+}
+
+fn share_of(index: u32, demand: &BTreeMap<u32, u64>, slots: &BTreeMap<u32, u64>) -> f64 {
+    let total = |map: &BTreeMap<u32, u64>| map.values().map(|it| *it as f64).sum::<f64>();
+    total(slots) * of(demand, index) / total(demand).max(1.0)
 }
 
 /// How many slots `me` should take from each dispatcher that has more than its share.
@@ -68,20 +98,13 @@ fn slots_to_take(
     demand: &BTreeMap<u32, u64>,
     slots: &BTreeMap<u32, u64>,
 ) -> BTreeMap<u32, f64> {
-    let of = |map: &BTreeMap<u32, u64>, index| map.get(&index).copied().unwrap_or(0) as f64;
-    let total = |map: &BTreeMap<u32, u64>| map.values().map(|it| *it as f64).sum::<f64>();
-    if of(demand, me) == 0.0 {
-        return BTreeMap::new();
-    }
-    let share = |index| total(slots) * of(demand, index) / total(demand);
+    let share = |index| share_of(index, demand, slots);
     let surplus = |index| of(slots, index) - share(index);
     let givers = slots.keys().copied().filter(|index| surplus(*index) > 0.0);
     let all_surplus: f64 = givers.clone().map(surplus).sum();
     let shortfall = -surplus(me);
     givers
-        .filter(|giver| {
-            shortfall > TOLERANCE * share(me) || (shortfall > 0.0 && of(demand, *giver) == 0.0)
-        })
+        .filter(|_| shortfall > TOLERANCE * share(me))
         .map(|giver| (giver, surplus(giver) * shortfall / all_surplus))
         .collect()
 }
@@ -98,12 +121,11 @@ mod tests {
     }
 
     #[test]
-    fn a_dispatcher_takes_only_what_it_lacks_and_all_from_an_unused_one() {
+    fn a_dispatcher_takes_only_what_it_lacks() {
         assert_eq!(taken(&[1, 1], &[1980, 2020]), []);
         assert_eq!(taken(&[1, 1], &[3000, 1000]), []);
         assert_eq!(taken(&[0, 1], &[0, 4000]), []);
         assert_eq!(taken(&[3, 1], &[2000, 2000]), [(1, 1000.0)]);
-        assert_eq!(taken(&[2, 0], &[3996, 4]), [(1, 4.0)]);
         assert_eq!(taken(&[1, 1, 0], &[100, 100, 100]), [(2, 50.0)]);
         assert_eq!(taken(&[1, 1, 1], &[0, 150, 150]), [(1, 50.0), (2, 50.0)]);
     }

@@ -107,7 +107,12 @@ impl Hub {
             Some(Message::BadProof(prover)) => self.examine_proofs_of(now, prover),
             Some(Message::Ping(ping)) => {
                 let round = Some(ping.round);
+                let before = gateway.ping.as_ref().map_or(0, |(_, it)| it.others.len());
+                let has_left_one = ping.others.len() < before;
                 gateway.note_ping(now, ping);
+                if has_left_one {
+                    self.call_provers(now);
+                }
                 let status = wire::Status {
                     round,
                     ..self.status(now)

@@ -56,15 +56,11 @@ pub struct Hub {
     /// What the gateways were last told, and when.
     last_status: (Time, wire::Status),
     provers: BTreeMap<LinkId, Prover>,
-    /// The slots of the connected provers, by the dispatcher that they serve.
-    slots_of: BTreeMap<u32, u64>,
-    next_balance: Time,
-    last_called: LinkId,
     echoes: Echoes,
     /// Names that may not join, until when, and what they are told.
     barred: BTreeMap<String, (Time, &'static str)>,
     revoked: HashSet<PublicKey>,
-    others: BTreeMap<u32, String>,
+    others: BTreeMap<u32, wire::Address>,
     stopping: bool,
     outputs: VecDeque<Output>,
 }
@@ -83,9 +79,6 @@ impl Hub {
             gateways: BTreeMap::new(),
             last_status: Default::default(),
             provers: BTreeMap::new(),
-            slots_of: BTreeMap::new(),
-            next_balance: Time::ZERO,
-            last_called: 0,
             echoes: Echoes::default(),
             barred: BTreeMap::new(),
             revoked: HashSet::default(),
@@ -111,7 +104,9 @@ impl Hub {
             started_at,
             figures: self.figures(now),
             provers: self.prover_figures(),
-            dispatchers: self.others.clone(),
+            dispatchers: (self.others.values())
+                .map(|it| (it.dispatcher, it.address.clone()))
+                .collect(),
         }
     }
 
@@ -150,9 +145,9 @@ impl Hub {
 
     /// Another dispatcher has said where it is, which gateways and provers may not know.
     pub fn handle_announcement(&mut self, address: wire::Address) {
-        let (index, text) = (address.dispatcher, address.address.clone());
+        let index = address.dispatcher;
         if index < MAX_DISPATCHERS
-            && self.others.insert(index, text).as_ref() != Some(&address.address)
+            && self.others.insert(index, address.clone()).as_ref() != Some(&address)
         {
             for link in self.gateways.keys().copied().collect::<Vec<_>>() {
                 self.tell_gateway(link, to_gateway::Message::Dispatcher(address.clone()));
@@ -211,11 +206,7 @@ impl Hub {
     }
 
     fn other_dispatchers(&self) -> Vec<wire::Address> {
-        let address = |(dispatcher, address): (&u32, &String)| wire::Address {
-            dispatcher: *dispatcher,
-            address: address.clone(),
-        };
-        self.others.iter().map(address).collect()
+        self.others.values().cloned().collect()
     }
 
     fn carry_out(&mut self, now: Time) {

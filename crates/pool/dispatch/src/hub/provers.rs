@@ -26,7 +26,10 @@ pub(super) struct Prover {
     name: String,
     pub slots: u32,
     key: PublicKey,
-    pub serving: Option<u32>,
+    /// Its last word on whom it serves.
+    pub offer: wire::Offer,
+    /// When it was last called here, unless it has answered that.
+    pub called: Option<Time>,
     /// Its link is closed once it holds no job here.
     pub is_leaving: bool,
 }
@@ -208,7 +211,8 @@ impl Hub {
                 name,
                 slots,
                 key: credential.key,
-                serving: None,
+                offer: wire::Offer::default(),
+                called: None,
                 is_leaving: false,
             });
         };
@@ -216,8 +220,8 @@ impl Hub {
     }
 
     fn take_offer(&mut self, now: Time, link: LinkId, offer: wire::Offer) {
-        self.set_serving(link, offer.serving);
-        let prover = &self.provers[&link];
+        let prover = self.provers.get_mut(&link).expect("it has said hello");
+        (prover.offer, prover.called) = (offer, None);
         match offer.serving {
             None => self.release_prover(now, link),
             Some(index) if index == self.index && !prover.is_leaving => {
@@ -279,7 +283,6 @@ impl Hub {
         self.provers
             .entry(link)
             .and_modify(|it| it.is_leaving = true);
-        self.set_serving(link, None);
         match self.machine.busy_slots(link) {
             Some(_) => self.machine.handle_prover_draining(now, link),
             None => self.dismissed(link, Dismissal::Drained),
@@ -297,21 +300,7 @@ impl Hub {
     }
 
     fn forget_prover(&mut self, link: LinkId) -> Option<Prover> {
-        self.set_serving(link, None);
         self.provers.remove(&link)
-    }
-
-    fn set_serving(&mut self, link: LinkId, serving: Option<u32>) {
-        let Some(prover) = self.provers.get_mut(&link) else {
-            return;
-        };
-        let serving = serving.filter(|index| *index < wire::MAX_DISPATCHERS && !prover.is_leaving);
-        if let Some(before) = std::mem::replace(&mut prover.serving, serving) {
-            *self.slots_of.entry(before).or_default() -= u64::from(prover.slots);
-        }
-        if let Some(serving) = serving {
-            *self.slots_of.entry(serving).or_default() += u64::from(prover.slots);
-        }
     }
 
     fn provers_where(&self, select: impl Fn(&Prover) -> bool) -> Vec<LinkId> {

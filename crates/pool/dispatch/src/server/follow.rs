@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use tonic::transport::Channel;
 
 use super::Shared;
-use crate::frames::Redial;
+use crate::dial::Redial;
 
 struct Follower<'a> {
     shared: &'a Shared,

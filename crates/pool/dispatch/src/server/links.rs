@@ -8,10 +8,11 @@ use tokio::sync::mpsc::{Receiver, unbounded_channel};
 use tokio::task::JoinSet;
 
 use super::Shared;
-use crate::frames::{Dialer, Redial, exchange};
+use crate::dial::{Dialer, Redial};
+use crate::frames::exchange;
 
-/// The longest host name, and a port.
-const MAX_ADDRESS_BYTES: usize = 260;
+/// The longest host name, a port and a zone.
+const MAX_ADDRESS_BYTES: usize = 300;
 
 /// Dropping this closes every link.
 pub(super) async fn serve(shared: &Shared, mut connections: Receiver<Connection>) {
@@ -64,7 +65,7 @@ async fn serve_link(shared: Shared, peer: Peer, connection: Connection) {
                 for address in messages.drain(..) {
                     let is_own = address.dispatcher == peer.index;
                     ensure!(
-                        is_own && address.address.len() <= MAX_ADDRESS_BYTES,
+                        is_own && address.address.len() + address.zone.len() <= MAX_ADDRESS_BYTES,
                         "it gave a bad address"
                     );
                     shared.with(|hub, _| hub.handle_announcement(address));
@@ -84,26 +85,21 @@ async fn serve_link(shared: Shared, peer: Peer, connection: Connection) {
 }
 
 /// Keeps the other dispatchers told of this one's address, as they keep nothing over a restart.
-pub(super) async fn announce(tls: &Tls, dispatchers: &[String]) -> Result<()> {
-    let (dialer, dispatcher) = (Dialer::new(tls)?, tls.peer().index);
-    if let Some(address) = dispatchers.get(dispatcher as usize) {
-        let tell = async |(other, at): (u32, &String)| {
+pub(super) async fn announce(tls: &Tls, dispatchers: &[Address]) -> Result<()> {
+    let (dialer, index) = (Dialer::new(tls)?, tls.peer().index);
+    if let Some(own) = dispatchers.get(index as usize) {
+        let tell = async |other: &Address| {
             let mut redial = Redial::default();
             loop {
-                if let Ok(stream) = dialer.dial(other, at).await {
-                    let ((sender, mut outbox), address) = (unbounded_channel(), address.clone());
-                    _ = sender.send(Address {
-                        dispatcher,
-                        address,
-                    });
+                if let Ok(stream) = dialer.dial(other.dispatcher, &other.address).await {
+                    let (sender, mut outbox) = unbounded_channel();
+                    _ = sender.send(own.clone());
                     _ = exchange(stream, &mut outbox, |_: &mut Vec<Address>| Ok(())).await;
                 }
                 redial.pause().await;
             }
         };
-        let others = (0..)
-            .zip(dispatchers)
-            .filter(|(other, _)| *other != dispatcher);
+        let others = dispatchers.iter().filter(|it| it.dispatcher != index);
         join_all(others.map(tell).collect::<Vec<_>>()).await;
     }
     std::future::pending().await

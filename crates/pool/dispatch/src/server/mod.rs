@@ -25,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::admin::pb::admin_server::AdminServer;
+use crate::dial::Directory;
 use crate::hub::{Hub, LinkId, Output};
 use crate::machine::{Config, TICK, Time};
 
@@ -33,7 +34,8 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     let server = Server::new(&folder.tls, folder.genesis(), &folder.ticket_key()?[..]);
     monitor::publish_status(server.shared.clone());
     let serving = threads::home().spawn(async move {
-        let (replicas, dispatchers) = (&folder.config.replicas, &folder.config.dispatchers);
+        let replicas = &folder.config.replicas;
+        let dispatchers = &Directory::from_config(&folder.config).dispatchers;
         (server.serve(folder.bind()?, replicas, dispatchers, shutdown)).await
     });
     AbortOnDropHandle::new(serving).await?
@@ -114,7 +116,7 @@ impl Server {
         self,
         listener: TcpListener,
         replicas: &[String],
-        dispatchers: &[String],
+        dispatchers: &[wire::Address],
         shutdown: CancellationToken,
     ) -> Result<()> {
         let Self {

@@ -1,6 +1,7 @@
 //! Dispatchers that are slow but never dead, in a pool that is 85% busy.
 
 mod world;
+mod zones;
 
 use std::ops::Range;
 use std::time::Duration;

@@ -6,12 +6,12 @@ use std::time::Duration;
 use prost::Message;
 use tally_dispatch::hub::{self, Hub};
 use tally_dispatch::machine::{self, Config};
-use tally_pool_link::wire::{self, answer, from_prover, to_prover};
+use tally_pool_link::wire::{self, answer, from_gateway, from_prover, to_prover};
 use tally_pool_link::{self as link, Command, Event, Job, Lane, Router, Start, Time};
 use tally_protocol::testing::{TestNetwork, key, opening_fields};
 use tally_protocol::{AccountId, BlockPath, CheckedHeader, Grant, Namespace, encode};
 use tally_prover::slots::{self, Link, Slots};
-use tally_timing::PROOF;
+use tally_timing::{PROOF, ZONE_ROUND_TRIP};
 
 pub const GATEWAYS: usize = 3;
 const SLOTS: u32 = 4;
@@ -37,6 +37,8 @@ pub enum Fault {
     /// It answers late while it has over three quarters of the provers.
     Strained,
     CutFromTwoGateways,
+    /// It and the provers of its zone say nothing more.
+    ZoneVanishes,
 }
 
 enum ToHub {
@@ -71,6 +73,12 @@ pub struct World {
     pub waits: Vec<(Time, Option<Duration>)>,
     /// When a gateway left a dispatcher.
     pub resets: Vec<Time>,
+    /// Proofs that were started.
+    pub proofs: u64,
+    /// Jobs that crossed between zones on their way to a dispatcher, and on to a prover.
+    pub crossings: [u64; 2],
+    /// Gateway, dispatcher and prover N are in the zone N modulo this. With 0 there are no zones.
+    zones: usize,
     network: TestNetwork,
     dispatchers: Vec<Dispatcher>,
     routers: Vec<Router>,
@@ -87,6 +95,10 @@ pub struct World {
 impl World {
     /// Every prover starts at dispatcher 0.
     pub fn new(dispatchers: u32, provers: u64) -> Self {
+        Self::in_zones(0, dispatchers, provers)
+    }
+
+    pub fn in_zones(zones: usize, dispatchers: u32, provers: u64) -> Self {
         let network = TestNetwork::default();
         let dispatcher = |index| {
             let mut hub = Hub::new(index, &network.genesis, Config::default(), &[9; 32]);
@@ -106,6 +118,9 @@ impl World {
             rate: 0,
             waits: Vec::new(),
             resets: Vec::new(),
+            proofs: 0,
+            crossings: [0; 2],
+            zones,
             dispatchers: (0..dispatchers).map(dispatcher).collect(),
             network,
             routers: (0..GATEWAYS).map(|_| Router::default()).collect(),
@@ -174,6 +189,16 @@ impl World {
         }
     }
 
+    fn is_near(&self, one: usize, other: usize) -> bool {
+        self.zones > 0 && one % self.zones == other % self.zones
+    }
+
+    fn has_vanished(&self, prover: u64) -> bool {
+        let mut dispatchers = self.dispatchers.iter().enumerate();
+        dispatchers
+            .any(|(at, it)| it.fault == Fault::ZoneVanishes && self.is_near(at, prover as usize))
+    }
+
     fn is_due(&self, period: Duration, offset_ms: u32) -> bool {
         (self.now + STEP * offset_ms).as_micros() % period.as_micros() < STEP.as_micros()
     }
@@ -211,6 +236,8 @@ impl World {
                     self.drain_router(gateway);
                 }
             }
+            Happening::AtProver(link, _) | Happening::Done(link, _)
+                if self.has_vanished(link.number) => {}
             Happening::AtProver(link, message) => {
                 let prover = &mut self.provers[link.number as usize];
                 match message.message.unwrap() {
@@ -229,7 +256,8 @@ impl World {
                 self.last_link += 2;
                 self.links.insert(self.last_link, (gateway, at));
                 (0..2).for_each(|lane| self.send_to_hub(at, self.last_link + lane, ToHub::Joined));
-                self.routers[gateway].handle_connected(now, at as u32);
+                let is_near = self.is_near(gateway, at);
+                self.routers[gateway].handle_connected(now, at as u32, is_near);
             }
         }
     }
@@ -241,7 +269,9 @@ impl World {
                 hub, fault, unread, ..
             },
         ) = (self.now, &mut self.dispatchers[at]);
-        if *fault == Fault::Frozen || (*fault == Fault::Stutters && now.as_millis() % 100 < 90) {
+        if matches!(fault, Fault::Frozen | Fault::ZoneVanishes)
+            || (*fault == Fault::Stutters && now.as_millis() % 100 < 90)
+        {
             return;
         }
         for (link, input) in unread.drain(..) {
@@ -265,6 +295,7 @@ impl World {
                     let arrival = self.cross(at, 1, number, message.encoded_len());
                     let link = Link {
                         dispatcher: at as u32,
+                        is_near: self.is_near(at, number as usize),
                         number,
                     };
                     self.plan(arrival, Happening::AtProver(link, message));
@@ -284,6 +315,10 @@ impl World {
                     message,
                 } => {
                     if let Some(link) = self.main_lane(gateway, dispatcher as usize) {
+                        let is_job =
+                            matches!(message.message, Some(from_gateway::Message::Prove(_)));
+                        let is_far = !self.is_near(gateway, dispatcher as usize);
+                        self.crossings[0] += u64::from(is_job && is_far);
                         let link = link + u64::from(lane == Lane::Bulk);
                         self.send_to_hub(dispatcher as usize, link, ToHub::Gateway(message));
                     }
@@ -324,6 +359,8 @@ impl World {
                         reference_height: 0,
                         reference_hash: [0; 32][..].into(),
                     };
+                    self.proofs += u64::from(!check);
+                    self.crossings[1] += u64::from(!check && !link.is_near);
                     let takes = if check { Duration::ZERO } else { PROOF };
                     self.plan(self.now + takes, Happening::Done(link, answer));
                 }
@@ -354,6 +391,12 @@ impl World {
 
     /// When a message that enters a dispatcher's link now comes out of it.
     fn cross(&mut self, at: usize, direction: usize, link: u64, bytes: usize) -> Time {
+        let peer = self
+            .links
+            .get(&(link & !1))
+            .map_or(link as usize, |it| it.0);
+        let is_far = self.zones > 0 && !self.is_near(at, peer);
+        let between_zones = ZONE_ROUND_TRIP / 2 * u32::from(is_far);
         let dispatcher = &mut self.dispatchers[at];
         let is_strained = dispatcher.fault == Fault::Strained
             && dispatcher.hub.figures(self.now).provers_serving as usize
@@ -374,7 +417,7 @@ impl World {
             _ => self.now + ONE_WAY,
         };
         *last_arrival = arrival.max(*last_arrival);
-        *last_arrival
+        *last_arrival + between_zones
     }
 
     fn plan(&mut self, at: Time, happening: Happening) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use tally_dispatch::PoolLink;
+use tally_dispatch::{PoolLink, dial::Directory};
 use tally_node::Tls;
 use tally_pool_link::{Command, Event, Job, JobId, Outlook};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -39,7 +39,7 @@ impl Gateway {
             }
         };
         Self {
-            link: PoolLink::new(tls, dispatchers, deliver).unwrap(),
+            link: PoolLink::new(tls, Directory::without_zones(dispatchers), deliver).unwrap(),
             heard,
             last_job: AtomicU64::new(0),
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tally_dispatch::{PoolAdmin, Server};
+use tally_dispatch::{PoolAdmin, Server, dial::Directory};
 use tally_kernel::{AccountState, Draft, InputNote, Note, SealingSecret, SignedIntent};
 use tally_node::testing::{TestAuthority, loopback_listener};
 use tally_node::{Peer, ProveMode, Role};
@@ -107,7 +107,12 @@ impl Network {
         self.stops.push(stop.clone());
         (self.tasks).spawn(async move {
             server
-                .serve(listener, &[replica], &all, stop)
+                .serve(
+                    listener,
+                    &[replica],
+                    &Directory::without_zones(&all).dispatchers,
+                    stop,
+                )
                 .await
                 .unwrap()
         });
@@ -132,7 +137,8 @@ impl Network {
             ProveMode::Hold,
         );
         let tls = self.authority.identity(Peer::prover(0));
-        Nodes::new(Setup::new(engine.unwrap(), slots, &tls, &self.addresses).unwrap())
+        let directory = Directory::without_zones(&self.addresses);
+        Nodes::new(Setup::new(engine.unwrap(), slots, &tls, directory).unwrap())
     }
 
     /// A valid transaction of the account with this number.

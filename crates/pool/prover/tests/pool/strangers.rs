@@ -1,7 +1,7 @@
 //! Provers that lie, and nodes that are not what they say.
 
 use tally_dispatch::PoolAdmin;
-use tally_dispatch::frames::{Dialer, exchange};
+use tally_dispatch::{dial::Dialer, frames::exchange};
 use tally_node::Peer;
 use tally_pool_link::wire::{self, answer, from_prover, to_prover};
 use tally_pool_link::{Command, Event};
@@ -87,6 +87,7 @@ impl HandMadeProver {
         let offer = wire::Offer {
             serving: Some(0),
             slots: 1,
+            ..Default::default()
         };
         for message in [
             from_prover::Message::Hello(hello),

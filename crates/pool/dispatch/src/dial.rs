@@ -1,0 +1,137 @@
+//! Finding the dispatchers, and connecting to them.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
+use tally_node::{NodeConfig, Peer, Tls};
+use tally_pool_link::wire::{Address, MAX_DISPATCHERS};
+use tally_timing::{HICCUP, RETRY_PAUSE, backoff};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_rustls::{TlsConnector, client::TlsStream};
+
+use crate::frames::SILENCE;
+
+/// A node's zone, and the dispatchers that it knows at its start.
+#[derive(Clone)]
+pub struct Directory {
+    pub zone: String,
+    pub dispatchers: Vec<Address>,
+}
+
+impl Directory {
+    pub fn from_config(config: &NodeConfig) -> Self {
+        let mut directory = Self::without_zones(&config.dispatchers);
+        directory.zone.clone_from(&config.zone);
+        for it in &mut directory.dispatchers {
+            it.zone = config.zone_of(&it.address).to_owned();
+        }
+        directory
+    }
+
+    pub fn without_zones(addresses: &[String]) -> Self {
+        let entry = |(dispatcher, address): (u32, &String)| Address {
+            dispatcher,
+            address: address.clone(),
+            zone: String::new(),
+        };
+        Self {
+            zone: String::new(),
+            dispatchers: (0..).zip(addresses).map(entry).collect(),
+        }
+    }
+
+    pub fn is_near(&self, dispatcher: &Address) -> bool {
+        !self.zone.is_empty() && self.zone == dispatcher.zone
+    }
+
+    pub fn check(&self) -> Result<()> {
+        ensure!(
+            !self.dispatchers.is_empty(),
+            "node.toml lists no dispatchers"
+        );
+        Ok(())
+    }
+
+    /// The receiver gets each dispatcher once: those listed here, then those that are heard of.
+    pub fn discover(&self) -> (Discovery, UnboundedReceiver<Address>) {
+        let (found, addresses) = unbounded_channel();
+        let known = Mutex::new([false; MAX_DISPATCHERS as usize]);
+        let discovery = Discovery { known, found };
+        (self.dispatchers.iter()).for_each(|it| discovery.hear_of(it.clone()));
+        (discovery, addresses)
+    }
+}
+
+pub struct Discovery {
+    known: Mutex<[bool; MAX_DISPATCHERS as usize]>,
+    found: UnboundedSender<Address>,
+}
+
+impl Discovery {
+    pub fn hear_of(&self, address: Address) {
+        if let Some(known @ false) = self.known.lock().get_mut(address.dispatcher as usize) {
+            *known = true;
+            _ = self.found.send(address);
+        }
+    }
+}
+
+/// Opens links to dispatchers as one node.
+#[derive(Clone)]
+pub struct Dialer(TlsConnector);
+
+impl Dialer {
+    pub fn new(tls: &Tls) -> Result<Self> {
+        Ok(Self(Arc::new(tls.client_config()?).into()))
+    }
+
+    pub async fn dial(&self, dispatcher: u32, address: &str) -> Result<TlsStream<TcpStream>> {
+        let name = Peer::dispatcher(dispatcher).server_name().try_into()?;
+        let dialing = async {
+            let socket = TcpStream::connect(address).await?;
+            socket.set_nodelay(true)?;
+            self.0.connect(name, socket).await
+        };
+        Ok(timeout(SILENCE, dialing).await??)
+    }
+}
+
+/// The pauses between one link's attempts to connect.
+pub struct Redial {
+    failures: u32,
+    since: Instant,
+}
+
+impl Default for Redial {
+    fn default() -> Self {
+        Self {
+            failures: 0,
+            since: Instant::now(),
+        }
+    }
+}
+
+impl Redial {
+    /// Attempts in a row that have ended soon after they began.
+    pub fn failures(&self) -> u32 {
+        self.failures
+    }
+
+    pub async fn pause(&mut self) {
+        self.failures = match self.since.elapsed() > 2 * SILENCE {
+            true => 1,
+            false => self.failures.saturating_add(1),
+        };
+        sleep(backoff(
+            HICCUP / 2,
+            RETRY_PAUSE / 2,
+            self.failures,
+            rand::random(),
+        ))
+        .await;
+        self.since = Instant::now();
+    }
+}
