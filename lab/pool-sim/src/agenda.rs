@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tally_bench::workload::{Ms, WalletId};
-use tally_dispatch::machine::{ProverId, Time};
+use tally_dispatch::machine::{LinkId, Time};
 use tally_scaler::machine::NodeId;
 
 use crate::wallets::Attempt;
@@ -21,7 +21,7 @@ pub enum Event {
     /// It reaches a gateway, unless the wallet has dropped it.
     Arrives(Attempt),
     ProofDone {
-        prover: ProverId,
+        prover: LinkId,
         attempt: Attempt,
     },
     Closed {

@@ -3,60 +3,98 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use tally_dispatch::machine::{
-    ByClass, Cause, Class, Counters, Dismissal, Dispatcher, Figures, Job, Output, ProverId,
-    Refusal, Request, Task, Time,
+    ByClass, Cause, Class, Counters, Dispatcher, Figures, LinkId, Output, Request, Task, Time,
+    key_of, testing,
 };
+use tally_pool_link::Refusal;
+use tally_pool_link::wire::{answer, to_gateway, to_prover};
 
 use crate::wallets::Attempt;
 
 /// A plain queue drops a job that has less than this left: a proof, and two blocks to commit it.
 const LEAST_TIME_LEFT: Duration = Duration::from_millis(700);
+const PASSED: answer::Result = answer::Result::Proof(Bytes::new());
+
+pub enum Outcome {
+    Prove(LinkId, Attempt),
+    Check(LinkId, Attempt),
+    Queued(Attempt),
+    Proved(Attempt),
+    Refused(Attempt, Refusal),
+    Drained(LinkId),
+}
 
 pub trait Queue {
-    fn request(&mut self, now: Time, request: Request<Attempt>, repeat: bool);
-    fn prover_joined(&mut self, now: Time, prover: ProverId, slots: u32);
-    fn prover_draining(&mut self, now: Time, prover: ProverId);
-    fn prover_lost(&mut self, now: Time, prover: ProverId);
-    fn proof(&mut self, now: Time, prover: ProverId, attempt: Attempt);
+    fn request(&mut self, now: Time, request: Request, repeat: bool);
+    fn prover_joined(&mut self, now: Time, prover: LinkId, slots: u32);
+    fn prover_draining(&mut self, now: Time, prover: LinkId);
+    fn prover_lost(&mut self, now: Time, prover: LinkId);
+    fn proof(&mut self, now: Time, prover: LinkId, attempt: Attempt);
     fn tick(&mut self, now: Time);
-    fn poll(&mut self) -> Option<Output<Attempt>>;
+    fn drain(&mut self, now: Time, into: &mut Vec<Outcome>);
     fn figures(&self, now: Time) -> Figures;
     fn weight(&self) -> u32;
     fn free_slots(&self) -> u32;
     fn withdraw(&mut self, now: Time, attempt: Attempt);
-    fn checked(&mut self, _now: Time, _prover: ProverId, _attempt: Attempt) {}
+    fn checked(&mut self, _now: Time, _prover: LinkId, _attempt: Attempt) {}
     fn block_interval(&mut self, _interval: Duration) {}
 }
 
-impl Queue for Dispatcher<Attempt> {
+impl Queue for Dispatcher {
     /// It has to tell a repeat by itself.
-    fn request(&mut self, now: Time, request: Request<Attempt>, _repeat: bool) {
+    fn request(&mut self, now: Time, request: Request, _repeat: bool) {
         self.handle_request(now, request);
     }
 
-    fn prover_joined(&mut self, now: Time, prover: ProverId, slots: u32) {
-        self.handle_offer(now, prover, slots);
+    fn prover_joined(&mut self, now: Time, prover: LinkId, slots: u32) {
+        self.handle_prover_message(now, prover, testing::hello(prover, slots));
+        self.handle_prover_message(now, prover, testing::offer(slots));
     }
 
-    fn prover_draining(&mut self, now: Time, prover: ProverId) {
-        self.handle_prover_draining(now, prover);
+    fn prover_draining(&mut self, now: Time, prover: LinkId) {
+        self.handle_prover_message(now, prover, testing::offer(0));
     }
 
-    fn prover_lost(&mut self, now: Time, prover: ProverId) {
-        self.handle_prover_lost(now, prover);
+    fn prover_lost(&mut self, now: Time, prover: LinkId) {
+        self.handle_closed(now, prover);
     }
 
-    fn proof(&mut self, now: Time, prover: ProverId, attempt: Attempt) {
-        self.handle_proof(now, prover, attempt.id(), |_| ());
+    fn proof(&mut self, now: Time, prover: LinkId, attempt: Attempt) {
+        self.handle_prover_message(
+            now,
+            prover,
+            testing::answer(attempt.key(), Task::Prove, PASSED),
+        );
     }
 
     fn tick(&mut self, now: Time) {
         self.handle_tick(now);
     }
 
-    fn poll(&mut self) -> Option<Output<Attempt>> {
-        self.poll_output()
+    fn drain(&mut self, now: Time, into: &mut Vec<Outcome>) {
+        use to_gateway::Message::{Proved, Queued, Refused};
+        let outcome = |output| match output {
+            Output::ToProver(prover, message) => match message.message? {
+                to_prover::Message::Task(it) => {
+                    let attempt = Attempt::of_key(key_of(&it.job));
+                    Some([Outcome::Prove, Outcome::Check][usize::from(it.check)](
+                        prover, attempt,
+                    ))
+                }
+                _ => None,
+            },
+            Output::ToGateway(link, message) => match message.message? {
+                Queued(it) => Some(Outcome::Queued(Attempt::of_call(link, it.job))),
+                Proved(it) => Some(Outcome::Proved(Attempt::of_call(link, it.job))),
+                Refused(it) => Some(Outcome::Refused(Attempt::of_call(link, it.job), it.into())),
+                _ => None,
+            },
+            Output::Close(prover, _) => Some(Outcome::Drained(prover)),
+            Output::FetchPath { .. } | Output::Measured(_) => None,
+        };
+        into.extend(Dispatcher::drain(self, now).filter_map(outcome));
     }
 
     fn figures(&self, now: Time) -> Figures {
@@ -72,11 +110,15 @@ impl Queue for Dispatcher<Attempt> {
     }
 
     fn withdraw(&mut self, now: Time, attempt: Attempt) {
-        self.handle_withdrawal(now, attempt.id(), attempt);
+        self.handle_withdrawal(now, attempt.key(), attempt.call());
     }
 
-    fn checked(&mut self, now: Time, prover: ProverId, attempt: Attempt) {
-        self.handle_check_passed(now, prover, attempt.id());
+    fn checked(&mut self, now: Time, prover: LinkId, attempt: Attempt) {
+        self.handle_prover_message(
+            now,
+            prover,
+            testing::answer(attempt.key(), Task::Check, PASSED),
+        );
     }
 
     fn block_interval(&mut self, interval: Duration) {
@@ -112,11 +154,11 @@ pub struct PlainQueue {
     proof_time: Duration,
     /// Oldest first. In first-come order, claims wait among the payments.
     waiting: ByClass<VecDeque<Waiting>>,
-    provers: BTreeMap<ProverId, Prover>,
-    free_slots: VecDeque<ProverId>,
+    provers: BTreeMap<LinkId, Prover>,
+    free_slots: VecDeque<LinkId>,
     slots: u32,
     counters: Counters,
-    outputs: VecDeque<Output<Attempt>>,
+    outputs: Vec<Outcome>,
 }
 
 impl PlainQueue {
@@ -139,12 +181,10 @@ impl PlainQueue {
     fn refuse(&mut self, caller: Attempt, cause: Cause) {
         self.counters.refusals += 1;
         let refusal = Refusal {
-            cause,
-            retry_after: Duration::ZERO,
             expected_wait: Duration::MAX,
-            ticket: None,
+            ..cause.refusal(Duration::ZERO).into()
         };
-        self.outputs.push_back(Output::Refused { caller, refusal });
+        self.outputs.push(Outcome::Refused(caller, refusal));
     }
 
     fn fill_slots(&mut self, now: Time) {
@@ -165,29 +205,22 @@ impl PlainQueue {
             self.provers
                 .entry(prover)
                 .and_modify(|prover| prover.running.push(job));
-            self.outputs.push_back(Output::Assign {
-                prover,
-                job: job.attempt,
-                task: Task::Prove,
-            });
+            self.outputs.push(Outcome::Prove(prover, job.attempt));
         }
     }
 
-    fn dismiss_if_drained(&mut self, prover: ProverId) {
+    fn dismiss_if_drained(&mut self, prover: LinkId) {
         if self
             .provers
             .get(&prover)
             .is_some_and(|p| p.draining && p.running.is_empty())
         {
             self.provers.remove(&prover);
-            self.outputs.push_back(Output::Dismiss {
-                prover,
-                why: Dismissal::Drained,
-            });
+            self.outputs.push(Outcome::Drained(prover));
         }
     }
 
-    fn retire(&mut self, id: ProverId) {
+    fn retire(&mut self, id: LinkId) {
         if let Some(prover) = self.provers.get_mut(&id).filter(|prover| !prover.draining) {
             prover.draining = true;
             self.slots -= prover.slots;
@@ -197,7 +230,7 @@ impl PlainQueue {
 }
 
 impl Queue for PlainQueue {
-    fn request(&mut self, now: Time, request: Request<Attempt>, repeat: bool) {
+    fn request(&mut self, now: Time, request: Request, repeat: bool) {
         self.counters.offered[request.applicant.class] += u64::from(!repeat);
         let start_by = now + request.time_left.saturating_sub(LEAST_TIME_LEFT);
         let room = (self.limit.div_duration_f64(self.proof_time) * f64::from(self.slots)) as usize;
@@ -206,7 +239,7 @@ impl Queue for PlainQueue {
             Order::NewestFirst => &mut self.waiting[request.applicant.class],
         };
         waiting.push_back(Waiting {
-            attempt: request.job,
+            attempt: Attempt::of_key(request.job.key),
             start_by,
         });
         let dropped = match self.order {
@@ -220,7 +253,7 @@ impl Queue for PlainQueue {
         self.fill_slots(now);
     }
 
-    fn prover_joined(&mut self, now: Time, prover: ProverId, slots: u32) {
+    fn prover_joined(&mut self, now: Time, prover: LinkId, slots: u32) {
         self.provers.insert(
             prover,
             Prover {
@@ -235,12 +268,12 @@ impl Queue for PlainQueue {
         self.fill_slots(now);
     }
 
-    fn prover_draining(&mut self, _now: Time, prover: ProverId) {
+    fn prover_draining(&mut self, _now: Time, prover: LinkId) {
         self.retire(prover);
         self.dismiss_if_drained(prover);
     }
 
-    fn prover_lost(&mut self, now: Time, prover: ProverId) {
+    fn prover_lost(&mut self, now: Time, prover: LinkId) {
         self.retire(prover);
         for job in self
             .provers
@@ -253,18 +286,12 @@ impl Queue for PlainQueue {
         self.fill_slots(now);
     }
 
-    fn proof(&mut self, now: Time, id: ProverId, attempt: Attempt) {
+    fn proof(&mut self, now: Time, id: LinkId, attempt: Attempt) {
         let Some(prover) = self.provers.get_mut(&id) else {
             return;
         };
-        prover
-            .running
-            .retain(|job| job.attempt.id() != attempt.id());
-        self.outputs.push_back(Output::Proved {
-            caller: attempt,
-            proof: (),
-            stages: None,
-        });
+        prover.running.retain(|job| job.attempt != attempt);
+        self.outputs.push(Outcome::Proved(attempt));
         if prover.draining {
             self.dismiss_if_drained(id);
         } else {
@@ -281,8 +308,8 @@ impl Queue for PlainQueue {
         }
     }
 
-    fn poll(&mut self) -> Option<Output<Attempt>> {
-        self.outputs.pop_front()
+    fn drain(&mut self, _now: Time, into: &mut Vec<Outcome>) {
+        into.append(&mut self.outputs);
     }
 
     fn figures(&self, _now: Time) -> Figures {

@@ -5,12 +5,14 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use foldhash::HashMap;
 use rand::RngExt;
 use smallvec::SmallVec;
 use tally_bench::draws::{Purpose, Stream, Traits, stream};
 use tally_bench::workload::{Ms, WalletId, Workload, ms};
-use tally_dispatch::machine::{Applicant, Cause, Class, Job, Refusal, Request, Ticket};
+use tally_dispatch::machine::{Applicant, Call, Class, Job, JobKey, LinkId, Request};
+use tally_pool_link::{Cause, Refusal};
 
 use crate::agenda::{Agenda, Event};
 use crate::record::Record;
@@ -36,18 +38,26 @@ pub struct Attempt {
     pub wallet: WalletId,
 }
 
-impl Job for Attempt {
-    type Id = u64;
-    type Caller = Attempt;
-    type Proof = ();
-    type Fault = ();
-
-    fn id(&self) -> u64 {
-        self.turn
+/// Each wallet stands for a gateway's link of its own.
+impl Attempt {
+    pub fn call(self) -> Call {
+        Call {
+            link: self.wallet.into(),
+            job: self.turn,
+        }
     }
 
-    fn bytes(&self) -> usize {
-        JOB_BYTES
+    pub fn of_call(link: LinkId, turn: u64) -> Self {
+        let wallet = link as WalletId;
+        Self { turn, wallet }
+    }
+
+    pub fn key(self) -> JobKey {
+        JobKey::from(self.wallet) << 64 | JobKey::from(self.turn)
+    }
+
+    pub fn of_key(key: JobKey) -> Self {
+        Self::of_call((key >> 64) as u64, key as u64)
     }
 }
 
@@ -70,7 +80,7 @@ struct Step {
     payments: Times,
     claims: Times,
     stage: Stage,
-    ticket: Option<Box<Ticket>>,
+    ticket: Bytes,
     refusals: u32,
 }
 
@@ -167,7 +177,7 @@ impl<'a> Wallets<'a> {
         attempt: Attempt,
         now: Ms,
         record: &mut Record,
-    ) -> Option<(Request<Attempt>, bool)> {
+    ) -> Option<(Request, bool)> {
         let give_up = ms(self.workload.give_up_s.0);
         let (wallet, index) = self.find(attempt)?;
         let step = &mut wallet.chain[index];
@@ -181,8 +191,13 @@ impl<'a> Wallets<'a> {
         };
         record.submissions += u64::from(class == Class::Payment);
         let request = Request {
-            job: attempt,
-            caller: attempt,
+            job: Job {
+                key: attempt.key(),
+                sealed: Default::default(),
+                anchor_height: None,
+                bytes: JOB_BYTES,
+            },
+            caller: attempt.call(),
             applicant: Applicant {
                 account: account(attempt.wallet),
                 nonce: wallet.nonce + index as u64,
@@ -194,7 +209,7 @@ impl<'a> Wallets<'a> {
             waited: Duration::ZERO,
             moved: false,
             own_proof: (wallet.traits.proof_ms).map(|proof| Duration::from_millis(proof.into())),
-            ticket: step.ticket.as_deref().copied(),
+            ticket: step.ticket.clone(),
         };
         Some((request, step.refusals > 0))
     }
@@ -220,7 +235,9 @@ impl<'a> Wallets<'a> {
             return;
         };
         let (traits, step) = (wallet.traits, &mut wallet.chain[index]);
-        step.ticket = refusal.ticket.map(Box::new).or(step.ticket.take());
+        if !refusal.ticket.is_empty() {
+            step.ticket = refusal.ticket;
+        }
         (step.stage, step.refusals) = (Stage::Sent, step.refusals + 1);
         if let Some(own) =
             (traits.proof_ms).filter(|own| u128::from(*own) < refusal.expected_wait.as_millis())
@@ -354,7 +371,7 @@ impl<'a> Wallets<'a> {
             payments,
             claims: std::mem::take(&mut wallet.due),
             stage: Stage::Unsent,
-            ticket: None,
+            ticket: Bytes::new(),
             refusals: 0,
         });
         let attempt = Attempt { turn, wallet: id };

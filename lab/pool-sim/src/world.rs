@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use rand::seq::SliceRandom;
 use tally_bench::draws::{Arrivals, Purpose, Stream, stream};
 use tally_bench::workload::{Action as FaultAction, Ms, Target, Workload, ms};
-use tally_dispatch::machine::{self as dispatch, Dispatcher, Figures, Output, ProverId, Task};
+use tally_dispatch::machine::{self as dispatch, Figures, LinkId};
 use tally_scaler::machine::{
     self as scaling, Action, History, NodeId, Policy, Reading, Roster, Scaler,
 };
@@ -15,7 +15,7 @@ use tally_scaler::machine::{
 use crate::agenda::{Agenda, EPOCH, Event, time};
 use crate::kubernetes::{self, Kubernetes};
 use crate::policies::{Policies, QueueKind, ScalerKind};
-use crate::queues::{Order, PlainQueue, Queue};
+use crate::queues::{Order, Outcome, PlainQueue, Queue};
 use crate::record::Record;
 use crate::wallets::{Attempt, Wallets};
 
@@ -27,7 +27,7 @@ const DISPATCHERS: usize = 2;
 #[derive(Clone, Copy, PartialEq)]
 enum Node {
     Joining,
-    Serving(ProverId),
+    Serving(LinkId),
     /// Killed, and to be restarted.
     Down,
     Drained,
@@ -51,8 +51,8 @@ struct World<'a, Q> {
     queues: [Q; DISPATCHERS],
     controller: Controller,
     nodes: BTreeMap<NodeId, Node>,
-    connections: HashMap<ProverId, Connection>,
-    next_connection: ProverId,
+    connections: HashMap<LinkId, Connection>,
+    next_connection: LinkId,
     rng: Stream,
     record: Record,
 }
@@ -66,7 +66,7 @@ pub fn simulate(workload: &Workload, policies: &Policies, warm_up: Ms) -> Record
     };
     match policies.queue {
         QueueKind::Tally => World::new(workload, policies, warm_up, || {
-            Dispatcher::new(dispatch::Config::default())
+            dispatch::testing::dispatcher(0, dispatch::Config::default())
         })
         .run(),
         QueueKind::FirstCome => plain(Order::FirstCome),
@@ -154,7 +154,7 @@ impl<'a, Q: Queue> World<'a, Q> {
             stream(workload.seed, Purpose::TapTimes, 0),
         )
         .peekable();
-        let mut events = Vec::new();
+        let (mut events, mut outcomes) = (Vec::new(), Vec::new());
         while self.agenda.advance(&mut events) {
             let now = self.agenda.now;
             while taps.next_if(|&at| at <= now).is_some() {
@@ -176,8 +176,12 @@ impl<'a, Q: Queue> World<'a, Q> {
             if now.is_multiple_of(scaling::TICK.as_millis() as Ms) {
                 self.each_second();
             }
-            while let Some(output) = self.queues.iter_mut().find_map(Queue::poll) {
-                self.carry_out(output);
+            loop {
+                (self.queues.iter_mut()).for_each(|queue| queue.drain(time(now), &mut outcomes));
+                if outcomes.is_empty() {
+                    break;
+                }
+                outcomes.drain(..).for_each(|it| self.carry_out(it));
             }
         }
         self.wallets.record_unfinished(&mut self.record);
@@ -232,44 +236,28 @@ impl<'a, Q: Queue> World<'a, Q> {
         }
     }
 
-    fn carry_out(&mut self, output: Output<Attempt>) {
-        match output {
-            Output::Assign {
-                prover,
-                job,
-                task: Task::Prove,
-            } => self.assign(prover, job),
-            Output::Assign {
-                prover,
-                job,
-                task: Task::Check,
-            } => {
-                let now = time(self.agenda.now);
-                self.queue_of(prover).checked(now, prover, job);
+    fn carry_out(&mut self, outcome: Outcome) {
+        let now = self.agenda.now;
+        match outcome {
+            Outcome::Prove(prover, attempt) => self.assign(prover, attempt),
+            Outcome::Check(prover, attempt) => {
+                self.queue_of(prover).checked(time(now), prover, attempt)
             }
-            Output::Queued { caller, .. } => self.wallets.queued(caller),
-            Output::Checked { .. } => {}
-            Output::Proved { caller, .. } => {
-                self.wallets
-                    .prove(0, caller, Some(self.agenda.now), &mut self.agenda)
+            Outcome::Queued(attempt) => self.wallets.queued(attempt),
+            Outcome::Proved(attempt) => self.wallets.prove(0, attempt, Some(now), &mut self.agenda),
+            Outcome::Refused(attempt, refusal) => {
+                self.record.second(now).refusals += 1;
+                (self.wallets).refused(attempt, refusal, &mut self.agenda, &mut self.record);
             }
-            Output::Refused { caller, refusal } => {
-                self.record.second(self.agenda.now).refusals += 1;
-                self.wallets
-                    .refused(caller, refusal, &mut self.agenda, &mut self.record);
-            }
-            Output::Dismiss { prover, .. } => {
+            Outcome::Drained(prover) => {
                 if let Some(Connection { node, .. }) = self.connections.remove(&prover) {
                     self.drained(node);
                 }
             }
-            Output::BadWitness { .. } | Output::Returned { .. } => {
-                unreachable!("no simulated witness is bad, and none is recalled")
-            }
         }
     }
 
-    fn assign(&mut self, prover: ProverId, attempt: Attempt) {
+    fn assign(&mut self, prover: LinkId, attempt: Attempt) {
         let Some(connection) = self.connections.get_mut(&prover) else {
             return;
         };
@@ -433,7 +421,7 @@ impl<'a, Q: Queue> World<'a, Q> {
         }
     }
 
-    fn queue_of(&mut self, prover: ProverId) -> &mut Q {
+    fn queue_of(&mut self, prover: LinkId) -> &mut Q {
         &mut self.queues[prover as usize % DISPATCHERS]
     }
 }

@@ -190,7 +190,7 @@ impl World {
         match node {
             Node::Replica(index) => self.reopen_replica(index)?,
             Node::Gateway(index) => self.gateways[index] = Gateway::new(self.epoch, net, setting),
-            Node::Dispatcher(index) => self.hubs[index] = pool::hub(index, setting),
+            Node::Dispatcher(index) => self.dispatchers[index] = pool::dispatcher(index, setting),
             Node::Prover(index) => self.provers[index] = Prover::new(net, setting)?,
             Node::Device(index) => {
                 let device = &mut self.devices[index];

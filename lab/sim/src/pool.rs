@@ -1,4 +1,4 @@
-//! Joins the gateways' routers, the dispatchers' hubs and the provers' slots with links.
+//! Joins the gateways' routers, the dispatchers and the provers' slots with links.
 
 use std::time::Duration;
 
@@ -7,8 +7,7 @@ use bytes::Bytes;
 use rand::prelude::*;
 use tally_api::{Answer, BlockSummary, Call, pb::FollowRequest};
 use tally_dispatch::frames::SILENCE;
-use tally_dispatch::hub::{self, Hub};
-use tally_dispatch::machine::{Config, TICK};
+use tally_dispatch::machine::{self, Config, Dispatcher, TICK};
 use tally_kernel::SealingSecret;
 use tally_node::ProveMode;
 use tally_pool_link::wire::{self, answer, from_prover, to_prover::Message};
@@ -55,12 +54,12 @@ impl Prover {
     }
 }
 
-pub fn hub(index: usize, setting: &Setting) -> Hub {
+pub fn dispatcher(index: usize, setting: &Setting) -> Dispatcher {
     let config = Config {
         max_bytes: setting.queue_bytes,
         ..Config::default()
     };
-    Hub::new(index as u32, setting.genesis(), config, &[9; 32])
+    Dispatcher::new(index as u32, setting.genesis(), config, &[9; 32])
 }
 
 /// Each dispatcher shares a zone with some provers, and with the gateway of its own number.
@@ -78,11 +77,11 @@ impl World {
         self.net.after(node, pause, dial);
     }
 
-    /// One link carries both lanes, which the hub knows as twice its number and one more.
+    /// One link carries both lanes, which the dispatcher knows as twice its number and one more.
     pub fn dial_as_gateway(&mut self, index: usize, to: usize) {
-        let (node, hub_node) = (Node::Gateway(index), Node::Dispatcher(to));
+        let (node, far_end) = (Node::Gateway(index), Node::Dispatcher(to));
         self.redial(node, move |world| {
-            let link = world.net.open(node, hub_node, SILENCE, move |world| {
+            let link = world.net.open(node, far_end, SILENCE, move |world| {
                 if world.gateways[index].pool_links.remove(&to).is_some() {
                     (world.gateways[index].router).handle_lost(world.net.now, to as u32);
                 }
@@ -90,9 +89,10 @@ impl World {
                 Ok(())
             });
             world.net.send(link, node, "joins", move |world| {
-                (0..2).for_each(|lane| world.hubs[to].handle_gateway_joined(2 * link + lane));
+                (0..2)
+                    .for_each(|lane| world.dispatchers[to].handle_gateway_joined(2 * link + lane));
                 world.close_if_lost(to, link);
-                world.net.send(link, hub_node, "", move |world| {
+                world.net.send(link, far_end, "", move |world| {
                     world.gateways[index].pool_links.insert(to, link);
                     (world.gateways[index].router).handle_connected(
                         world.net.now,
@@ -111,7 +111,7 @@ impl World {
         self.net
             .if_lost(link, Node::Dispatcher(index), move |world| {
                 (0..2).for_each(|lane| {
-                    world.hubs[index].handle_closed(world.net.now, 2 * link + lane)
+                    world.dispatchers[index].handle_closed(world.net.now, 2 * link + lane)
                 });
                 Ok(())
             });
@@ -133,7 +133,7 @@ impl World {
                         continue;
                     };
                     self.net.send(link, node, "", move |world| {
-                        (world.hubs[to]).handle_gateway_message(
+                        (world.dispatchers[to]).handle_gateway_message(
                             world.net.now,
                             2 * link + lane as u64,
                             message,
@@ -156,7 +156,7 @@ impl World {
 
     pub fn start_dispatcher(&mut self, index: usize) {
         self.net.every(Node::Dispatcher(index), TICK, move |world| {
-            world.hubs[index].handle_tick(world.net.now);
+            world.dispatchers[index].handle_tick(world.net.now);
             Ok(())
         });
         (0..self.replicas.len()).for_each(|replica| self.follow_headers(index, replica));
@@ -165,10 +165,10 @@ impl World {
     fn follow_headers(&mut self, index: usize, replica: usize) {
         let node = Node::Dispatcher(index);
         let take = move |world: &mut World, summary: BlockSummary| {
-            let (hub, now) = (&mut world.hubs[index], world.net.now);
-            (summary.revoked.into_iter()).for_each(|key| hub.handle_revoked(now, key));
+            let (dispatcher, now) = (&mut world.dispatchers[index], world.net.now);
+            (summary.revoked.into_iter()).for_each(|key| dispatcher.handle_revoked(now, key));
             let header = world.setting.headers.check(summary.header)?;
-            if !hub.handle_header(now, &header) {
+            if !dispatcher.handle_header(now, &header) {
                 let height = header.height;
                 world.fetch_path(
                     node,
@@ -176,7 +176,12 @@ impl World {
                     height,
                     move |world, found| {
                         let start = |(before, under)| {
-                            world.hubs[index].handle_start(world.net.now, &header, &before, &under)
+                            world.dispatchers[index].handle_start(
+                                world.net.now,
+                                &header,
+                                &before,
+                                &under,
+                            )
                         };
                         Ok(found.map_or(Ok(()), start)?)
                     },
@@ -186,7 +191,7 @@ impl World {
         };
         self.redial(node, move |world| {
             let request = FollowRequest {
-                from_height: world.hubs[index].height(),
+                from_height: world.dispatchers[index].height(),
                 headers_only: true,
                 ..FollowRequest::default()
             };
@@ -220,9 +225,9 @@ impl World {
 
     pub fn poll_dispatcher(&mut self, index: usize) {
         let node = Node::Dispatcher(index);
-        for output in Vec::from_iter(self.hubs[index].drain(self.net.now)) {
+        for output in Vec::from_iter(self.dispatchers[index].drain(self.net.now)) {
             match output {
-                hub::Output::ToGateway(lane, message) => {
+                machine::Output::ToGateway(lane, message) => {
                     if let Some(Node::Gateway(to)) = self.net.peer(lane / 2, node) {
                         self.net.send(lane / 2, node, "", move |world| {
                             (world.gateways[to].router).handle_message(
@@ -234,7 +239,7 @@ impl World {
                         });
                     }
                 }
-                hub::Output::ToProver(lane, message) => {
+                machine::Output::ToProver(lane, message) => {
                     let (dispatcher, number) = (index as u32, lane / 2);
                     if let Some(Node::Prover(to)) = self.net.peer(number, node) {
                         self.net.send(number, node, "", move |world| {
@@ -242,15 +247,15 @@ impl World {
                         });
                     }
                 }
-                hub::Output::Close(lane) => self.net.hang_up(lane / 2, node),
-                hub::Output::FetchPath { block } => {
-                    let height = self.hubs[index].height().unwrap_or(block);
+                machine::Output::Close(lane, _) => self.net.hang_up(lane / 2, node),
+                machine::Output::FetchPath { block } => {
+                    let height = self.dispatchers[index].height().unwrap_or(block);
                     self.fetch_path(node, block, height, move |world, found| {
-                        world.hubs[index].handle_path(world.net.now, block, found);
+                        world.dispatchers[index].handle_path(world.net.now, block, found);
                         Ok(())
                     });
                 }
-                hub::Output::Measured(_) => {}
+                machine::Output::Measured(_) => {}
             }
         }
     }
@@ -276,16 +281,20 @@ impl World {
                 slots: *size,
                 credential: engine.credential(),
             });
-            world.send_to_hub(node, prover_link(index, dispatcher, number), hello);
+            world.send_to_dispatcher(node, prover_link(index, dispatcher, number), hello);
             Ok(())
         });
     }
 
-    fn send_to_hub(&mut self, node: Node, link: Link, message: from_prover::Message) {
+    fn send_to_dispatcher(&mut self, node: Node, link: Link, message: from_prover::Message) {
         let (to, number) = (link.dispatcher as usize, link.number);
         self.net.send(number, node, "", move |world| {
             world.close_if_lost(to, number);
-            (world.hubs[to]).handle_prover_message(world.net.now, 2 * number, message.into());
+            (world.dispatchers[to]).handle_prover_message(
+                world.net.now,
+                2 * number,
+                message.into(),
+            );
             Ok(())
         });
     }
@@ -312,7 +321,7 @@ impl World {
         while let Some(output) = self.provers[index].slots.poll_output() {
             let (it, net) = (&mut self.provers[index], &mut self.net);
             match output {
-                slots::Output::Send(link, message) => self.send_to_hub(node, link, message),
+                slots::Output::Send(link, message) => self.send_to_dispatcher(node, link, message),
                 slots::Output::Work(link, task) => {
                     let (mut answer, mut takes) = (it.engine.answer(task), Duration::ZERO);
                     if let (false, Some(answer::Result::Proof(proof))) =

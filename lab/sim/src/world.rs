@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use tally_dispatch::hub::Hub;
+use tally_dispatch::machine::Dispatcher;
 use tally_timing::{HICCUP, STALL};
 use tally_wallet_machine::Proving;
 
@@ -61,7 +61,7 @@ pub struct World {
     pub replicas: Vec<Replica>,
     pub disks: Vec<Disk>,
     pub gateways: Vec<Gateway>,
-    pub hubs: Vec<Hub>,
+    pub dispatchers: Vec<Dispatcher>,
     pub provers: Vec<Prover>,
     pub devices: Vec<Device>,
     pub rogue: Rogue,
@@ -111,7 +111,9 @@ impl World {
             gateways: (0..GATEWAYS)
                 .map(|_| Gateway::new(epoch, &mut net, &setting))
                 .collect(),
-            hubs: (0..DISPATCHERS).map(|it| pool::hub(it, &setting)).collect(),
+            dispatchers: (0..DISPATCHERS)
+                .map(|it| pool::dispatcher(it, &setting))
+                .collect(),
             provers: (0..setting.provers)
                 .map(|_| Prover::new(&mut net, &setting))
                 .collect::<Result<_>>()?,

@@ -1,13 +1,11 @@
 //! The proving pool's dispatcher, and the links that gateways ([`PoolLink`]) and the scaler
 //! ([`PoolAdmin`]) reach it by.
 //!
-//! [`machine`] decides which job gets which slot, [`hub`] joins that to the links' messages and to
-//! the chain, and neither does I/O. [`run`] is the process around them.
+//! [`machine`] decides which job gets which slot, with no I/O. [`run`] is the process around it.
 
 pub mod admin;
 pub mod dial;
 pub mod frames;
-pub mod hub;
 mod link;
 pub mod machine;
 mod server;

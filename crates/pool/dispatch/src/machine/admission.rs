@@ -6,14 +6,12 @@
 use std::time::Duration;
 
 use smallvec::smallvec;
+use tally_pool_link::wire;
+use tally_timing::RETRY_PAUSE;
 
 use super::attempts::Strikes;
-use super::checks::Check;
-use super::queue::Rank;
-use super::{
-    Applicant, Cause, Class, Dispatcher, Entry, Job, Output, Refusal, Request, Task, Ticket, Time,
-    Waiting,
-};
+use super::job::{Check, Entry, Stage};
+use super::{Applicant, Cause, Class, Dispatcher, JobKey, Request, Task, Ticket, Time};
 
 /// No place is further than this from now, which bounds the census whatever another clock says.
 pub(super) const MAX_SENIORITY: Duration = Duration::from_secs(3600);
@@ -23,32 +21,27 @@ const COME_BACK_SPREAD: f64 = 0.2;
 const CLAIMS_PART: usize = 16;
 /// Held jobs cannot be pushed out, so they may take only one part in this many.
 const HELD_PART: usize = 4;
+/// Anyone can name an anchor that never comes, so those jobs count apart.
+const MAX_PARKED_BYTES: usize = 256 << 20;
 const CLAIMS: [Class; 2] = [Class::Claim, Class::BulkClaim];
 
-impl<J: Job> Dispatcher<J> {
-    pub fn handle_request(&mut self, now: Time, request: Request<J>) {
-        let (id, caller, applicant) = (request.job.id(), request.caller, request.applicant);
-        if let Some(proof) = self.proofs.get(&id).cloned() {
-            return self.outputs.push_back(Output::Proved {
-                caller,
-                proof,
-                stages: None,
-            });
+impl Dispatcher {
+    pub fn handle_request(&mut self, now: Time, request: Request) {
+        let (key, caller, applicant) = (request.job.key, request.caller, request.applicant);
+        if let Some(made) = self.proofs.get(&key) {
+            return self.give_proof(caller, made.proved.clone());
         }
-        if self.jobs.contains_key(&id) {
+        self.note_call(caller, key);
+        if self.jobs.contains_key(&key) {
             return self.add_copy(now, request);
         }
-        if let Some(&Strikes { count, until }) = self.strikes.get(&id)
+        if let Some(&Strikes { count, until }) = self.strikes.get(&key)
             && count >= self.config.max_attempts
         {
-            return self.refuse(
-                caller,
-                Refusal::plain(Cause::GivenUp, until.saturating_sub(now)),
-            );
+            return self.refuse(caller, &Cause::GivenUp.refusal(until.saturating_sub(now)));
         }
-        let ticket = request.ticket.filter(|shown| {
-            shown.applicant == applicant && now <= shown.come_back + self.config.ticket_life
-        });
+        let ticket = (self.tickets.check(applicant, &request.ticket))
+            .filter(|shown| now <= shown.come_back + self.config.ticket_life);
         if let Some(ticket) = &ticket {
             self.turned_away.leave(ticket);
         } else if !request.moved {
@@ -58,86 +51,69 @@ impl<J: Job> Dispatcher<J> {
         let deadline = now.saturating_add(request.time_left);
         if !self.is_in_time(now, deadline) {
             self.counters.out_of_time += 1;
-            return self.refuse(caller, Refusal::plain(Cause::OutOfTime, Duration::ZERO));
+            return self.refuse(caller, &Cause::OutOfTime.refusal(Duration::ZERO));
         }
         let place = (now.saturating_sub(request.waited))
             .min(ticket.map_or(now, |ticket| ticket.place))
             .max(now.saturating_sub(MAX_SENIORITY));
+        let is_bound = self.chain.can_bind(request.job.anchor_height);
+        if !is_bound && self.parked_bytes + request.job.bytes > MAX_PARKED_BYTES {
+            return self.refuse(caller, &Cause::Full.refusal(RETRY_PAUSE / 2));
+        }
         if let Err(cause) = self.make_room(now, place, &request) {
             let refusal = self.give_ticket(now, applicant, place, cause);
-            return self.refuse(caller, refusal);
+            return self.refuse(caller, &refusal);
         }
 
         self.arrivals += 1;
-        self.bytes += request.job.bytes();
+        self.bytes += request.job.bytes;
         let entry = Entry {
             job: request.job,
             applicant,
-            class: applicant.class,
             asked: place,
-            rank: Rank {
-                place,
-                arrival: self.arrivals,
-                is_heavy: false,
-            },
+            arrival: self.arrivals,
             admitted: now,
             deadline,
-            first_started: None,
             callers: smallvec![caller],
-            waiting: Waiting::ForProver,
+            stage: Stage::Passing,
             check: Check::NotWanted,
             checks_sent: 0,
-            attempts: self.strikes.remove(&id).map_or(0, |strikes| strikes.count),
-            unanswered: 0,
+            attempts: self.strikes.remove(&key).map_or(0, |strikes| strikes.count),
         };
-        self.jobs.insert(id, Box::new(entry));
-        if request.held {
-            self.set_waiting(id, Waiting::ForRelease);
-        } else {
-            self.start_or_queue(now, id);
+        self.jobs.insert(key, Box::new(entry));
+        match (is_bound, request.held) {
+            (false, is_held) => self.park(key, is_held),
+            (true, true) => self.set_stage(key, Stage::Held),
+            (true, false) => self.start_or_queue(now, key),
         }
         if request.held || request.check {
-            self.want_check(now, id);
+            self.want_check(now, key);
         }
     }
 
-    pub(super) fn start_or_queue(&mut self, now: Time, id: J::Id) {
+    pub(super) fn start_or_queue(&mut self, now: Time, key: JobKey) {
         if let Some(prover) = self.provers.next_with_room(now, Task::Prove) {
-            return self.start_if_in_time(now, prover, id);
+            return self.start_if_in_time(now, prover, key);
         }
-        self.set_waiting(id, Waiting::InQueue);
-        match self.jobs[&id].check {
-            Check::Passed => self.charge_account(now, id),
-            _ => self.plan_check(now, id),
+        let entry = &self.jobs[&key];
+        let is_checked = entry.check == Check::Passed;
+        self.queue_at(key, entry.applicant.class, entry.asked, false);
+        match is_checked {
+            true => self.charge_account(now, key),
+            false => self.plan_check(now, key),
         }
-        self.quote(now, id);
+        self.quote(now, key);
     }
 
-    /// Tells a queued job's callers how long it will wait.
-    pub(super) fn quote(&mut self, now: Time, id: J::Id) {
-        let Some(entry) = self
-            .jobs
-            .get(&id)
-            .filter(|it| it.waiting == Waiting::InQueue)
-        else {
-            return;
-        };
-        let wait = self.wait_of(now, id);
-        let told = entry
-            .callers
-            .iter()
-            .map(|&caller| Output::Queued { caller, wait });
-        self.outputs.extend(told);
-    }
-
-    pub(super) fn wait_of(&self, now: Time, id: J::Id) -> Duration {
-        let entry = &self.jobs[&id];
-        self.expected_wait(now, entry.class, entry.rank.place)
+    /// The time to its proof, if it is queued.
+    pub(super) fn wait_of(&self, now: Time, key: JobKey) -> Option<Duration> {
+        let (class, rank) = self.jobs.get(&key)?.queued_as()?;
+        Some(self.expected_wait(now, class, rank.place))
     }
 
     /// Decides whether a job may stay, pushing out others if that makes it fit.
-    fn make_room(&mut self, now: Time, place: Time, request: &Request<J>) -> Result<(), Cause> {
-        let (class, bytes) = (request.applicant.class, request.job.bytes());
+    fn make_room(&mut self, now: Time, place: Time, request: &Request) -> Result<(), Cause> {
+        let (class, bytes) = (request.applicant.class, request.job.bytes);
         if request.held && self.held_bytes + bytes > self.config.max_bytes / HELD_PART {
             return Err(Cause::Full);
         }
@@ -147,7 +123,7 @@ impl<J: Job> Dispatcher<J> {
         if (request.own_proof).is_some_and(|own| own < self.expected_wait(now, class, place)) {
             return Err(Cause::FasterOnDevice);
         }
-        while self.bytes + bytes > self.config.max_bytes {
+        while self.bytes - self.parked_bytes + bytes > self.config.max_bytes {
             let victim = self.victim(now, class, place).ok_or(Cause::Full)?;
             self.evict(now, victim);
         }
@@ -156,10 +132,10 @@ impl<J: Job> Dispatcher<J> {
 
     /// First a job that is beyond its account's share, then one of the kind that has too much of
     /// the queue, then one of the same class that came later.
-    fn victim(&self, now: Time, class: Class, place: Time) -> Option<J::Id> {
+    fn victim(&self, now: Time, class: Class, place: Time) -> Option<JobKey> {
         let later_than = |classes, place| {
-            let (rank, id) = self.queue.last(classes)?;
-            (rank.place > place).then_some(id)
+            let (rank, key) = self.queue.last(classes)?;
+            (rank.place > place).then_some(key)
         };
         let reserve = (self.config.max_bytes / CLAIMS_PART) as u64;
         let other_kind = match (class, self.queue.bytes().all_claims() > reserve) {
@@ -169,28 +145,26 @@ impl<J: Job> Dispatcher<J> {
         };
         let own_class = [class];
         later_than(&Class::ALL, now + self.config.min_come_back)
-            .or(other_kind.map(|(_, id)| id))
+            .or(other_kind.map(|(_, key)| key))
             .or_else(|| later_than(&own_class, place))
     }
 
     /// Trades an admitted job's witness for a ticket with the same place.
-    pub(super) fn evict(&mut self, now: Time, id: J::Id) {
-        if let Some(entry) = self.remove_job(now, id) {
+    pub(super) fn evict(&mut self, now: Time, key: JobKey) {
+        if let Some(entry) = self.remove_job(now, key) {
             let refusal = self.give_ticket(now, entry.applicant, entry.asked, Cause::Full);
             for caller in entry.callers {
-                self.refuse(caller, refusal);
+                self.refuse(caller, &refusal);
             }
         }
     }
 
-    pub(super) fn drop_late(&mut self, now: Time, id: J::Id) {
-        if let Some(entry) = self.remove_job(now, id) {
-            self.counters.out_of_time += 1;
-            self.lapsing_payments.since_sample += u64::from(entry.class == Class::Payment);
-            for caller in entry.callers {
-                self.refuse(caller, Refusal::plain(Cause::OutOfTime, Duration::ZERO));
-            }
-        }
+    pub(super) fn drop_late(&mut self, now: Time, key: JobKey) {
+        let entry = &self.jobs[&key];
+        let class = entry.queued_as().map_or(entry.applicant.class, |it| it.0);
+        self.counters.out_of_time += 1;
+        self.lapsing_payments.since_sample += u64::from(class == Class::Payment);
+        self.refuse_job(now, key, &Cause::OutOfTime.refusal(Duration::ZERO));
     }
 
     fn give_ticket(
@@ -199,7 +173,7 @@ impl<J: Job> Dispatcher<J> {
         applicant: Applicant,
         place: Time,
         cause: Cause,
-    ) -> Refusal {
+    ) -> wire::Refused {
         let in_queue = self.expected_wait(now, applicant.class, place);
         let in_line = match cause {
             Cause::Full => self.time_in_line(applicant.class, place),
@@ -221,11 +195,10 @@ impl<J: Job> Dispatcher<J> {
         if cause == Cause::Full {
             self.turned_away.join(&ticket);
         }
-        Refusal {
-            cause,
-            retry_after,
-            expected_wait: in_line + in_queue,
-            ticket: Some(ticket),
+        wire::Refused {
+            expected_wait_us: (in_line + in_queue).as_micros() as u64,
+            ticket: self.tickets.sign(&ticket),
+            ..cause.refusal(retry_after)
         }
     }
 
@@ -245,7 +218,7 @@ impl<J: Job> Dispatcher<J> {
         self.proof_time + self.queueing_time(now, class, place)
     }
 
-    pub fn queueing_time(&self, now: Time, class: Class, place: Time) -> Duration {
+    pub(super) fn queueing_time(&self, now: Time, class: Class, place: Time) -> Duration {
         let ahead = self.queue.census(class).ahead_of(place) as f64;
         let lapsing = match class {
             Class::Payment => self.lapsing_payments.per_second,
@@ -272,17 +245,5 @@ impl<J: Job> Dispatcher<J> {
         let for_payments = self.arrivals_of.payments.per_second + queued.payments as f64;
         let all_claims = guaranteed.max(capacity - for_payments);
         all_claims - (queued[rival] as f64).min(all_claims / 2.0)
-    }
-}
-
-impl Refusal {
-    /// A refusal that holds no place in line.
-    pub(crate) fn plain(cause: Cause, retry_after: Duration) -> Self {
-        Self {
-            cause,
-            retry_after,
-            expected_wait: retry_after,
-            ticket: None,
-        }
     }
 }

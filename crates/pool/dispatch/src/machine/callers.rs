@@ -1,97 +1,166 @@
-//! What a caller can do about a job once it is admitted.
+//! What a caller can do about a job once it is admitted, and what it is told.
 
-use super::checks::Check;
-use super::{Cause, Class, Dispatcher, Job, Output, Refusal, Request, Time, Waiting};
+use std::time::Duration;
+
+use tally_pool_link::wire::{self, refused, to_gateway::Message};
+
+use super::job::{Check, Need, Stage};
+use super::{Call, Cause, Class, Dispatcher, JobKey, Request, Time};
 
 /// A recall looks this far down a queue for each job that it wants, since others' jobs are there too.
 const RECALL_REACH: usize = 16;
+/// No prover decides how large a reply is.
+const MAX_FAULT_BYTES: usize = 256;
 
-impl<J: Job> Dispatcher<J> {
+impl Dispatcher {
     /// A job is held until any of its callers releases it.
-    pub fn handle_release(&mut self, now: Time, id: J::Id) {
-        let Some(entry) = self
-            .jobs
-            .get(&id)
-            .filter(|it| it.waiting == Waiting::ForRelease)
-        else {
+    pub fn handle_release(&mut self, now: Time, key: JobKey) {
+        let Some(entry) = self.jobs.get_mut(&key) else {
             return;
         };
-        // Its parents may have passed their checks only after it did.
-        if entry.check == Check::Passed {
-            self.lift_claims(now, entry.applicant, entry.asked);
+        match &mut entry.stage {
+            Stage::Parked { is_held, .. } => *is_held = false,
+            Stage::Held => {
+                // Its parents may have passed their checks only after it did.
+                if entry.check == Check::Passed {
+                    self.lift_claims(now, self.jobs[&key].applicant, self.jobs[&key].asked);
+                }
+                self.start_or_queue(now, key);
+            }
+            _ => {}
         }
-        self.start_or_queue(now, id);
     }
 
     /// The job goes with its last caller.
-    pub fn handle_withdrawal(&mut self, now: Time, id: J::Id, caller: J::Caller) {
-        if let Some(entry) = self.jobs.get_mut(&id) {
+    pub fn handle_withdrawal(&mut self, now: Time, key: JobKey, caller: Call) {
+        self.forget_call(caller);
+        if let Some(entry) = self.jobs.get_mut(&key) {
             entry.callers.retain(|other| *other != caller);
             if entry.callers.is_empty() {
-                self.remove_job(now, id);
+                self.remove_job(now, key);
             }
         }
     }
 
     /// Gives back up to `limit` jobs from the front of the queue that only these callers wait for.
-    pub fn handle_recall(&mut self, now: Time, limit: usize, is_mine: impl Fn(&J::Caller) -> bool) {
+    pub fn handle_recall(&mut self, now: Time, limit: usize, is_mine: impl Fn(&Call) -> bool) {
         let reach = limit.saturating_mul(RECALL_REACH);
         let front =
             (Class::ALL.into_iter()).flat_map(|class| self.queue.in_order(class).take(reach));
-        let mine = front.filter(|id| self.jobs[id].callers.iter().all(&is_mine));
-        for id in mine.take(limit).collect::<Vec<_>>() {
-            self.give_back(now, id);
+        let mine = front.filter(|key| self.jobs[key].callers.iter().all(&is_mine));
+        for key in mine.take(limit).collect::<Vec<_>>() {
+            self.give_back(now, key);
         }
     }
 
     /// Gives the job back to its callers, unless a prover holds it and its lease still runs.
-    pub fn handle_recall_of(&mut self, now: Time, id: J::Id) {
-        if let Some(entry) = self.jobs.get_mut(&id)
-            && (entry.unanswered == 0 || entry.waiting != Waiting::ForProver)
-        {
+    pub fn handle_recall_of(&mut self, now: Time, key: JobKey) {
+        if let Some(run) = self.jobs.get_mut(&key).and_then(|it| it.run_mut()) {
+            if run.unanswered > 0 && run.needs == Need::Answer {
+                return;
+            }
             // An overdue attempt counts against the witness, should it come back.
-            entry.unanswered = 0;
-            self.give_back(now, id);
+            run.unanswered = 0;
         }
+        self.give_back(now, key);
     }
 
-    pub(super) fn give_back(&mut self, now: Time, id: J::Id) {
-        let callers = self
-            .remove_job(now, id)
-            .into_iter()
-            .flat_map(|it| it.callers);
-        self.outputs
-            .extend(callers.map(|caller| Output::Returned { caller }));
-    }
-
-    pub(super) fn add_copy(&mut self, now: Time, request: Request<J>) {
-        let (id, caller) = (request.job.id(), request.caller);
-        let entry = self.jobs.get_mut(&id).expect("the caller found the job");
+    pub(super) fn add_copy(&mut self, now: Time, request: Request) {
+        let (key, caller) = (request.job.key, request.caller);
+        let entry = self.jobs.get_mut(&key).expect("the caller found the job");
         if entry.callers.len() >= self.config.max_copies {
-            return self.refuse(
-                caller,
-                Refusal::plain(Cause::Full, self.config.min_come_back),
-            );
+            return self.refuse(caller, &Cause::Full.refusal(self.config.min_come_back));
         }
         entry.callers.push(caller);
         // Whoever sent it first must not be able to cut short the patience of its owner.
         let deadline = entry.deadline.max(now.saturating_add(request.time_left));
-        let arrival = entry.rank.arrival;
-        if self.deadlines.remove(&(entry.deadline, arrival)).is_some() {
-            self.deadlines.insert((deadline, arrival), id);
+        if (self.deadlines.remove(&(entry.deadline, entry.arrival))).is_some() {
+            self.deadlines.insert((deadline, entry.arrival), key);
         }
         entry.deadline = deadline;
-        let (waiting, class, place) = (entry.waiting, entry.class, entry.rank.place);
-        if entry.check == Check::Passed {
-            self.outputs.push_back(Output::Checked { caller });
-        } else if request.held || request.check {
-            self.want_check(now, id);
+        if request.held || request.check || entry.check == Check::Passed {
+            self.handle_check_wanted(now, key, caller);
         }
-        if waiting == Waiting::InQueue {
-            let wait = self.expected_wait(now, class, place);
-            self.outputs.push_back(Output::Queued { caller, wait });
-        } else if !request.held {
-            self.handle_release(now, id);
+        match self.wait_of(now, key) {
+            Some(wait) => self.tell_gateway(caller.link, queued(caller.job, wait)),
+            None if request.held => {}
+            None => self.handle_release(now, key),
+        }
+    }
+
+    /// Tells a queued job's callers how long it will wait.
+    pub(super) fn quote(&mut self, now: Time, key: JobKey) {
+        if let Some(wait) = self.wait_of(now, key) {
+            self.tell_callers(key, |job| queued(job, wait));
+        }
+    }
+
+    pub(super) fn tell_callers(&mut self, key: JobKey, message: impl Fn(u64) -> Message) {
+        for caller in self.jobs[&key].callers.clone() {
+            self.tell_gateway(caller.link, message(caller.job));
+        }
+    }
+
+    /// The job is its callers' again, to send elsewhere.
+    pub(super) fn give_back(&mut self, now: Time, key: JobKey) {
+        for caller in self.end_job(now, key) {
+            self.end_call(caller, Message::Returned(caller.job));
+        }
+    }
+
+    pub(super) fn refuse_job(&mut self, now: Time, key: JobKey, refusal: &wire::Refused) {
+        for caller in self.end_job(now, key) {
+            self.refuse(caller, refusal);
+        }
+    }
+
+    fn end_job(&mut self, now: Time, key: JobKey) -> impl Iterator<Item = Call> + use<> {
+        let entry = self.remove_job(now, key);
+        entry.into_iter().flat_map(|entry| entry.callers)
+    }
+
+    pub(super) fn refuse(&mut self, caller: Call, refusal: &wire::Refused) {
+        self.counters.refusals += 1;
+        let (job, refusal) = (caller.job, refusal.clone());
+        self.end_call(caller, Message::Refused(wire::Refused { job, ..refusal }));
+    }
+
+    /// Each request ends here once, unless its caller left.
+    pub(super) fn end_call(&mut self, caller: Call, message: Message) {
+        self.forget_call(caller);
+        self.tell_gateway(caller.link, message);
+    }
+}
+
+fn queued(job: u64, wait: Duration) -> Message {
+    let wait_us = wait.as_micros() as u64;
+    Message::Queued(wire::Queued { job, wait_us })
+}
+
+pub(super) fn bad_witness(fault: &str) -> wire::Refused {
+    wire::Refused {
+        cause: refused::Cause::BadWitness.into(),
+        message: fault[..fault.floor_char_boundary(MAX_FAULT_BYTES)].to_owned(),
+        ..Default::default()
+    }
+}
+
+impl Cause {
+    /// A refusal that holds no place in line.
+    pub fn refusal(self, retry_after: Duration) -> wire::Refused {
+        use refused::Cause::{BadWitness, Full, OutOfTime};
+        let (cause, message) = match self {
+            Self::Full => (Full, "the proving pool is full"),
+            Self::FasterOnDevice => (Full, "this device can prove sooner than the pool"),
+            Self::OutOfTime => (OutOfTime, "its time ran out before the pool could prove it"),
+            Self::GivenUp => (BadWitness, "several provers failed on this witness"),
+        };
+        wire::Refused {
+            cause: cause.into(),
+            message: message.to_owned(),
+            retry_after_us: retry_after.as_micros() as u64,
+            expected_wait_us: retry_after.as_micros() as u64,
+            ..Default::default()
         }
     }
 }

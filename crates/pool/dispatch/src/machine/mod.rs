@@ -1,34 +1,51 @@
-//! Which job gets which slot, with no I/O and no clock.
+//! The whole dispatcher, with no I/O and no clock: the messages of its links and the chain's
+//! headers go in, and messages come out.
 //!
-//! Feed it with the `handle_*` methods, call [`Dispatcher::handle_tick`] every [`TICK`], and drain
-//! [`Dispatcher::poll_output`] after either.
+//! Call [`Dispatcher::handle_tick`] every [`TICK`], and [`Dispatcher::drain`] after any batch of
+//! inputs.
 
 mod admission;
+mod anchors;
 mod attempts;
+mod balance;
 mod callers;
 mod census;
+mod chain;
 mod checks;
 mod config;
+mod gateways;
+mod job;
 mod provers;
 mod queue;
+mod roster;
 mod shares;
+pub mod testing;
+mod ticket;
 mod turned_away;
 mod types;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use foldhash::HashMap;
-use smallvec::SmallVec;
+use foldhash::{HashMap, HashSet};
+use tally_pool_link::wire::{self, MAX_DISPATCHERS, to_gateway, to_prover};
+use tally_proof::Verifier;
+use tally_protocol::{Genesis, PublicKey};
 
-use self::attempts::Strikes;
-use self::checks::Check;
+use self::attempts::{Made, Strikes};
+use self::chain::Chain;
 pub use self::config::Config;
+use self::gateways::Gateway;
+pub use self::job::{Call, Job, JobKey, Request, key_of};
+use self::job::{Entry, Stage};
 use self::provers::Provers;
-use self::queue::{Queue, Rank};
+use self::queue::Queue;
+use self::roster::Echoes;
 use self::shares::Shares;
+pub use self::ticket::{Ticket, TicketKey};
 use self::turned_away::TurnedAway;
 pub use self::types::*;
+use crate::Report;
 
 /// How often to call [`Dispatcher::handle_tick`]. Calling it less often only makes leases longer.
 pub const TICK: Duration = tally_timing::PROOF.checked_div(4).unwrap();
@@ -37,66 +54,57 @@ const SAMPLE_INTERVAL: Duration = TICK.saturating_mul(10);
 /// Keeps rates finite when proofs take no time, as in tests.
 const MIN_PROOF_TIME: Duration = Duration::from_millis(1);
 
-#[derive(Clone, Copy, PartialEq)]
-enum Waiting {
-    ForRelease,
-    InQueue,
-    ForRetry,
-    ForLiveProver,
-    ForProver,
-}
-
-struct Entry<J: Job> {
-    job: J,
-    applicant: Applicant,
-    /// The queue that it waits in: the applicant's, unless a payment depends on it.
-    class: Class,
-    /// When the applicant first asked.
-    asked: Time,
-    rank: Rank,
-    admitted: Time,
-    /// A commit after this is too late.
-    deadline: Time,
-    first_started: Option<Time>,
-    /// Never empty.
-    callers: SmallVec<[J::Caller; 1]>,
-    waiting: Waiting,
-    check: Check,
-    checks_sent: u8,
-    attempts: u8,
-    /// Attempts that may still bring a proof.
-    unanswered: u8,
-}
-
 /// Invariant: while any slot is free, `queue` and `retries` hold no job.
-pub struct Dispatcher<J: Job> {
+pub struct Dispatcher {
+    index: u32,
     config: Config,
-    /// Boxed, so that a table of a million jobs grows without a long pause.
-    jobs: HashMap<J::Id, Box<Entry<J>>>,
+    genesis: Genesis,
+    tickets: TicketKey,
+    verifier: Verifier,
+    chain: Chain,
+    block_interval: Duration,
+    is_stopping: bool,
+
+    /// Boxed, so that a table of a million jobs grows without a long pause. The fields below it
+    /// only index it.
+    jobs: HashMap<JobKey, Box<Entry>>,
     bytes: usize,
     held_bytes: usize,
+    parked_bytes: usize,
     arrivals: u64,
-    queue: Queue<J::Id>,
-    shares: Shares<J::Id>,
-    /// The held and queued jobs, by deadline and arrival.
-    deadlines: BTreeMap<(Time, u64), J::Id>,
+    /// By anchor and arrival.
+    parked: BTreeMap<u64, BTreeMap<u64, JobKey>>,
+    queue: Queue,
+    shares: Shares,
+    /// The jobs that have not started, by deadline and arrival.
+    deadlines: BTreeMap<(Time, u64), JobKey>,
     /// Jobs whose attempt was lost or is slow. They go before the queue.
-    retries: VecDeque<J::Id>,
-    /// Jobs with one attempt left, and when the one before failed.
-    suspects: VecDeque<(Time, J::Id)>,
-    unchecked: VecDeque<J::Id>,
+    retries: VecDeque<JobKey>,
+    /// Jobs that wait for a prover known to have been alive after that time.
+    suspects: VecDeque<(Time, JobKey)>,
+    unchecked: VecDeque<JobKey>,
     /// Jobs to check if they are still queued at that time.
-    check_later: VecDeque<(Time, J::Id)>,
+    check_later: VecDeque<(Time, JobKey)>,
     /// Small claims, of which one is checked for each proof that is made.
-    unchecked_claims: VecDeque<J::Id>,
+    unchecked_claims: VecDeque<JobKey>,
+
     turned_away: TurnedAway,
-    provers: Provers<J::Id>,
     /// Recent proofs, and when to forget each.
-    proofs: HashMap<J::Id, J::Proof>,
-    proof_expiries: VecDeque<(Time, J::Id)>,
-    strikes: HashMap<J::Id, Strikes>,
+    proofs: HashMap<JobKey, Made>,
+    proof_expiries: VecDeque<(Time, JobKey)>,
+    strikes: HashMap<JobKey, Strikes>,
+
+    gateways: BTreeMap<LinkId, Gateway>,
+    /// What the gateways were last told, and when.
+    last_status: (Time, wire::Status),
+    provers: Provers,
+    echoes: Echoes,
+    /// Names that may not join, until when, and what they are told.
+    barred: BTreeMap<String, (Time, &'static str)>,
+    revoked: HashSet<PublicKey>,
+    others: BTreeMap<u32, wire::Address>,
+
     proof_time: Duration,
-    block_interval: Duration,
     /// When a slot was last left without a job.
     last_idle: Time,
     /// When there last was a slot at all.
@@ -106,7 +114,7 @@ pub struct Dispatcher<J: Job> {
     lapsing_payments: Rate,
     last_sample: Time,
     counters: Counters,
-    outputs: VecDeque<Output<J>>,
+    outputs: Vec<Output>,
 }
 
 #[derive(Default)]
@@ -122,17 +130,27 @@ impl Rate {
     }
 }
 
-impl<J: Job> Dispatcher<J> {
-    pub fn new(config: Config) -> Self {
+impl Dispatcher {
+    /// Dispatchers with the same `ticket_key` honour each other's tickets.
+    pub fn new(index: u32, genesis: &Genesis, config: Config, ticket_key: &[u8]) -> Self {
         Self {
+            index,
             proof_time: config.proof_time.max(MIN_PROOF_TIME),
             config,
+            genesis: genesis.clone(),
+            tickets: TicketKey::new(ticket_key),
+            verifier: Verifier::new(genesis.clone()),
+            chain: Chain::default(),
+            block_interval: Duration::ZERO,
+            is_stopping: false,
             jobs: HashMap::default(),
             bytes: 0,
             held_bytes: 0,
+            parked_bytes: 0,
             arrivals: 0,
-            queue: Queue::new(),
-            shares: Shares::new(),
+            parked: BTreeMap::new(),
+            queue: Queue::default(),
+            shares: Shares::default(),
             deadlines: BTreeMap::new(),
             retries: VecDeque::new(),
             suspects: VecDeque::new(),
@@ -140,23 +158,30 @@ impl<J: Job> Dispatcher<J> {
             check_later: VecDeque::new(),
             unchecked_claims: VecDeque::new(),
             turned_away: TurnedAway::default(),
-            provers: Provers::new(),
             proofs: HashMap::default(),
             proof_expiries: VecDeque::new(),
             strikes: HashMap::default(),
-            block_interval: Duration::ZERO,
+            gateways: BTreeMap::new(),
+            last_status: Default::default(),
+            provers: Provers::default(),
+            echoes: Echoes::default(),
+            barred: BTreeMap::new(),
+            revoked: HashSet::default(),
+            others: BTreeMap::new(),
             last_idle: Time::ZERO,
             last_staffed: None,
             arrivals_of: ByClass::default(),
             lapsing_payments: Rate::default(),
             last_sample: Time::ZERO,
             counters: Counters::default(),
-            outputs: VecDeque::new(),
+            outputs: Vec::new(),
         }
     }
 
-    pub fn poll_output(&mut self) -> Option<Output<J>> {
-        self.outputs.pop_front()
+    /// Everything that the inputs so far have led to.
+    pub fn drain(&mut self, now: Time) -> impl Iterator<Item = Output> {
+        self.report_changes(now);
+        self.outputs.drain(..)
     }
 
     pub fn figures(&self, now: Time) -> Figures {
@@ -173,6 +198,16 @@ impl<J: Job> Dispatcher<J> {
         }
     }
 
+    pub fn report(&self, now: Time, started_at: Time) -> Report {
+        let others = self.others.values();
+        Report {
+            started_at,
+            figures: self.figures(now),
+            provers: self.provers.figures(),
+            dispatchers: (others.map(|it| (it.dispatcher, it.address.clone()))).collect(),
+        }
+    }
+
     pub fn slots(&self) -> u32 {
         self.provers.totals().slots_serving
     }
@@ -181,63 +216,61 @@ impl<J: Job> Dispatcher<J> {
         self.provers.totals().slots_free
     }
 
-    /// The jobs that another dispatcher might start sooner. Without a prover, that is all of them.
-    pub fn backlog(&self) -> u64 {
-        match self.slots() {
-            0 => self.jobs.len() as u64,
-            _ => self.queue.counts().total(),
-        }
-    }
-
     /// Whether every request has been answered.
     pub fn is_idle(&self) -> bool {
         self.jobs.is_empty()
     }
 
-    /// How many of a prover's slots are in use, if it serves or is still draining.
-    pub fn busy_slots(&self, prover: ProverId) -> Option<u32> {
-        self.provers.busy_slots(prover)
+    pub fn is_stopping(&self) -> bool {
+        self.is_stopping
     }
 
-    /// The proofs that late copies would get, in no order.
-    pub fn recent_proofs(&self) -> impl Iterator<Item = &J::Proof> {
-        self.proofs.values()
+    /// Finishes the proofs in progress. Its provers then move, and gateways recall the rest.
+    pub fn handle_stop(&mut self, now: Time) {
+        self.is_stopping = true;
+        self.release_provers(now, |_| true);
     }
 
-    /// Stops handing out a proof, such as one whose key has been revoked since.
-    pub fn forget_proofs(&mut self, is_void: impl Fn(&J::Proof) -> bool) {
-        self.proofs.retain(|_, proof| !is_void(proof));
+    pub fn handle_closed(&mut self, now: Time, link: LinkId) {
+        self.gateway_lost(now, link);
+        self.prover_lost(now, link);
     }
 
-    /// A proof waits up to this long for its block.
-    pub fn handle_block_interval(&mut self, interval: Duration) {
-        self.block_interval = interval;
+    /// Another dispatcher has said where it is, which gateways and provers may not know.
+    pub fn handle_announcement(&mut self, address: wire::Address) {
+        let index = address.dispatcher;
+        if index < MAX_DISPATCHERS
+            && self.others.insert(index, address.clone()).as_ref() != Some(&address)
+        {
+            for link in self.gateways.keys().copied().collect::<Vec<_>>() {
+                self.tell_gateway(link, to_gateway::Message::Dispatcher(address.clone()));
+            }
+            for link in self.provers.select(|_| true) {
+                self.tell_prover(link, to_prover::Message::Dispatcher(address.clone()));
+            }
+        }
     }
 
     pub fn handle_tick(&mut self, now: Time) {
-        while let Some((task, id)) = self.provers.pop_overdue(now, self.lease_time()) {
-            match task {
-                Task::Prove => self.retry(now, id),
-                Task::Check => self.check_again(id),
-            }
-        }
-        while let Some(prover) = self.provers.pop_hung(now, self.config.max_overdue) {
-            self.dismiss(now, prover, Dismissal::Hung);
-        }
-        while let Some((&(deadline, _), &id)) = self.deadlines.first_key_value()
+        self.watch_leases(now);
+        while let Some((&(deadline, _), &key)) = self.deadlines.first_key_value()
             && !self.is_in_time(now, deadline)
         {
-            self.drop_late(now, id);
+            self.drop_late(now, key);
         }
+        self.unpark(now, ..);
         self.check_the_waiting(now);
         self.release_suspects(now);
         self.fill_slots(now);
-        while let Some((_, id)) = self.proof_expiries.pop_front_if(|(until, _)| *until <= now) {
-            self.proofs.remove(&id);
+        self.send_echo(now);
+        self.call_provers(now);
+        while let Some((_, key)) = self.proof_expiries.pop_front_if(|(until, _)| *until <= now) {
+            self.proofs.remove(&key);
         }
         if self.slots() > 0 || self.last_staffed.is_none() {
             self.last_staffed = Some(now);
         }
+        self.barred.retain(|_, (until, _)| *until > now);
         if now >= self.last_sample + SAMPLE_INTERVAL {
             let after = now - std::mem::replace(&mut self.last_sample, now);
             for class in Class::ALL {
@@ -253,42 +286,64 @@ impl<J: Job> Dispatcher<J> {
         start + self.proof_time + self.config.commit_margin + self.block_interval <= deadline
     }
 
-    /// Every change of a job's state goes through here, which keeps the queue and its indexes true.
-    fn set_waiting(&mut self, id: J::Id, waiting: Waiting) {
-        let entry = self.jobs.get_mut(&id).expect("the job is admitted");
-        let (bytes, due) = (entry.job.bytes(), (entry.deadline, entry.rank.arrival));
-        match std::mem::replace(&mut entry.waiting, waiting) {
-            Waiting::ForRelease => {
-                self.held_bytes -= bytes;
-                self.deadlines.remove(&due);
+    /// Every change of a job's stage goes through here, which keeps the indexes true.
+    fn set_stage(&mut self, key: JobKey, stage: Stage) {
+        let entry = self.jobs.get_mut(&key).expect("the job is admitted");
+        let (bytes, arrival) = (entry.job.bytes, entry.arrival);
+        let before = std::mem::replace(&mut entry.stage, stage);
+        match before {
+            Stage::Parked { anchor, .. } => {
+                self.parked_bytes -= bytes;
+                let waiting = self.parked.entry(anchor).or_default();
+                waiting.remove(&arrival);
+                if waiting.is_empty() {
+                    self.parked.remove(&anchor);
+                }
             }
-            Waiting::InQueue => {
-                self.queue.remove(entry.class, entry.rank);
-                self.shares.remove(entry.applicant.account, id);
-                self.deadlines.remove(&due);
+            Stage::Held => self.held_bytes -= bytes,
+            Stage::Queued { class, rank } => {
+                self.queue.remove(class, rank);
+                if entry.queued_as().is_none() {
+                    self.shares.remove(entry.applicant.account, key);
+                }
             }
+            Stage::Passing | Stage::Started(_) => {}
+        }
+        match stage {
+            Stage::Parked { anchor, .. } => {
+                self.parked_bytes += bytes;
+                self.parked.entry(anchor).or_default().insert(arrival, key);
+            }
+            Stage::Held => self.held_bytes += bytes,
+            Stage::Queued { class, rank } => self.queue.push(class, rank, key, bytes),
+            Stage::Passing | Stage::Started(_) => {}
+        }
+        match [before, stage].map(|it| matches!(it, Stage::Passing | Stage::Started(_))) {
+            [true, false] => _ = self.deadlines.insert((entry.deadline, arrival), key),
+            [false, true] => _ = self.deadlines.remove(&(entry.deadline, arrival)),
             _ => {}
         }
-        match waiting {
-            Waiting::ForRelease => self.held_bytes += bytes,
-            Waiting::InQueue => self.queue.push(entry.class, entry.rank, id, bytes),
-            _ => return,
-        }
-        self.deadlines.insert(due, id);
     }
 
-    fn remove_job(&mut self, now: Time, id: J::Id) -> Option<Box<Entry<J>>> {
-        if self.jobs.get(&id)?.waiting != Waiting::ForProver {
-            self.set_waiting(id, Waiting::ForProver);
+    fn remove_job(&mut self, now: Time, key: JobKey) -> Option<Box<Entry>> {
+        if self.jobs.get(&key)?.run().is_none() {
+            self.set_stage(key, Stage::Passing);
         }
-        let entry = self.jobs.remove(&id)?;
-        self.bytes -= entry.job.bytes();
-        self.remember_strikes(now, id, entry.attempts.saturating_sub(entry.unanswered));
+        let entry = self.jobs.remove(&key)?;
+        self.bytes -= entry.job.bytes;
+        let count = entry.attempts.saturating_sub(entry.unanswered());
+        if count > 0 {
+            let until = now + self.config.poison_memory;
+            self.strikes.insert(key, Strikes { count, until });
+        }
         Some(entry)
     }
 
-    fn refuse(&mut self, caller: J::Caller, refusal: Refusal) {
-        self.counters.refusals += 1;
-        self.outputs.push_back(Output::Refused { caller, refusal });
+    fn tell_gateway(&mut self, link: LinkId, message: to_gateway::Message) {
+        self.outputs.push(Output::ToGateway(link, message.into()));
+    }
+
+    fn tell_prover(&mut self, link: LinkId, message: to_prover::Message) {
+        self.outputs.push(Output::ToProver(link, message.into()));
     }
 }

@@ -1,11 +1,15 @@
-//! The provers that serve this dispatcher, their slots and their leases.
+//! The connected provers, their slots and their leases.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Index;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use tally_health::Silence;
+use tally_pool_link::wire;
+use tally_protocol::PublicKey;
 
-use super::{ProverId, Task, Time};
+use super::{JobKey, LinkId, TICK, Task, Time};
+use crate::admin::pb::ProverFigures;
 
 /// Enough to keep a prover checking for a round trip, and few enough not to delay its proofs.
 const MAX_CHECKS: usize = 16;
@@ -14,28 +18,62 @@ const MAX_CHECKS: usize = 16;
 const TURN: Duration = Duration::from_millis(1);
 const TASKS: [Task; 2] = [Task::Prove, Task::Check];
 
-pub(super) struct Lease<Id> {
-    pub job: Id,
+pub(super) struct Lease {
+    pub job: JobKey,
     pub started: Time,
     /// When it got a slot, which for a spare job is later.
     pub in_slot_since: Time,
     overdue: bool,
 }
 
-struct Prover<Id> {
+pub(super) struct Prover {
+    pub name: String,
+    pub key: PublicKey,
+    /// All its slots, whomever they serve.
+    pub size: u32,
+    /// Its last word on whom it serves.
+    pub offer: wire::Offer,
+    /// When it was last called here, unless it has answered that.
+    pub called: Option<Time>,
+    /// Its link is closed once it holds no job here.
+    pub is_leaving: bool,
+    /// The slots that it last offered here, and whether that offer stands.
     slots: u32,
+    is_offered: bool,
     /// By task. A proof beyond `slots` is the spare.
-    leases: [Vec<Lease<Id>>; 2],
+    leases: [Vec<Lease>; 2],
     overdue: u32,
-    draining: bool,
+    silence: Silence,
     /// By task: whether it is in that rotation.
     in_rotation: [bool; 2],
 }
 
-impl<Id> Prover<Id> {
+impl Prover {
+    pub fn new(name: String, key: PublicKey, size: u32) -> Self {
+        Self {
+            name,
+            key,
+            size,
+            offer: wire::Offer::default(),
+            called: None,
+            is_leaving: false,
+            slots: 0,
+            is_offered: false,
+            leases: Default::default(),
+            overdue: 0,
+            silence: Silence::default(),
+            in_rotation: [false; 2],
+        }
+    }
+
     /// A prover that is past a lease may be frozen, so it gets nothing more until it answers.
     fn is_serving(&self) -> bool {
-        !self.draining && self.overdue == 0
+        self.is_offered && !self.is_leaving && self.overdue == 0
+    }
+
+    pub fn held(&self) -> impl Iterator<Item = (Task, JobKey)> {
+        let by_task = TASKS.into_iter().zip(&self.leases);
+        by_task.flat_map(|(task, leases)| leases.iter().map(move |it| (task, it.job)))
     }
 
     fn proofs(&self) -> u32 {
@@ -78,122 +116,173 @@ impl Totals {
     }
 }
 
-struct Timer<Id> {
+struct Timer {
     started: Time,
-    prover: ProverId,
+    prover: LinkId,
     task: Task,
-    job: Id,
+    job: JobKey,
 }
 
-pub(super) struct Provers<Id> {
-    provers: HashMap<ProverId, Prover<Id>>,
+#[derive(Default)]
+pub(super) struct Provers {
+    provers: BTreeMap<LinkId, Prover>,
     /// By task: every prover with room for one, and some that no longer have it.
-    rotations: [VecDeque<ProverId>; 2],
+    rotations: [VecDeque<LinkId>; 2],
     /// By task: who last had the turn, and since when.
-    turns: [Option<(ProverId, Time)>; 2],
+    turns: [Option<(LinkId, Time)>; 2],
     /// Leases in the order granted, which is the order they run out in. Ended ones are skipped.
-    running: VecDeque<Timer<Id>>,
-    overdue: VecDeque<Timer<Id>>,
+    running: VecDeque<Timer>,
+    overdue: VecDeque<Timer>,
     totals: Totals,
+    /// Since the last tick.
+    is_any_heard: bool,
 }
 
-impl<Id: Copy + PartialEq> Provers<Id> {
-    pub fn new() -> Self {
-        Self {
-            provers: HashMap::default(),
-            rotations: Default::default(),
-            turns: [None; 2],
-            running: VecDeque::new(),
-            overdue: VecDeque::new(),
-            totals: Totals::default(),
-        }
-    }
+impl Index<LinkId> for Provers {
+    type Output = Prover;
 
+    fn index(&self, link: LinkId) -> &Prover {
+        &self.provers[&link]
+    }
+}
+
+impl Provers {
     pub fn totals(&self) -> Totals {
         self.totals
     }
 
-    pub fn busy_slots(&self, id: ProverId) -> Option<u32> {
-        Some(self.provers.get(&id)?.totals().slots_busy)
+    pub fn all(&self) -> &BTreeMap<LinkId, Prover> {
+        &self.provers
     }
 
-    pub fn is_drained(&self, id: ProverId) -> bool {
-        let is_drained = |it: &Prover<Id>| it.draining && it.leases.iter().all(Vec::is_empty);
-        self.provers.get(&id).is_some_and(is_drained)
+    pub fn select(&self, select: impl Fn(&Prover) -> bool) -> Vec<LinkId> {
+        let selected = self.provers.iter().filter(|(_, prover)| select(prover));
+        selected.map(|(link, _)| *link).collect()
     }
 
-    pub fn offer(&mut self, id: ProverId, slots: u32) {
-        self.provers.entry(id).or_insert_with(|| Prover {
-            slots: 0,
-            leases: Default::default(),
-            overdue: 0,
-            draining: true,
-            in_rotation: [false; 2],
+    /// Those that serve here, or still hold a job.
+    pub fn figures(&self) -> Vec<ProverFigures> {
+        let figures = |prover: &Prover| ProverFigures {
+            name: prover.name.clone(),
+            slots: prover.size,
+            slots_busy: prover.totals().slots_busy,
+            draining: prover.is_leaving,
+        };
+        let is_here = |it: &&Prover| it.is_offered || it.held().next().is_some();
+        self.provers.values().filter(is_here).map(figures).collect()
+    }
+
+    pub fn is_drained(&self, link: LinkId) -> bool {
+        (self.provers.get(&link)).is_some_and(|it| it.is_leaving && it.held().next().is_none())
+    }
+
+    pub fn add(&mut self, link: LinkId, prover: Prover) {
+        self.provers.insert(link, prover);
+    }
+
+    /// Notes a sign of life. `false` if it is not here.
+    pub fn hear(&mut self, link: LinkId) -> bool {
+        self.is_any_heard = true;
+        (self.provers.get_mut(&link)).is_some_and(|prover| {
+            prover.silence.end();
+            true
+        })
+    }
+
+    /// Each proof that it answers offers that slot again.
+    pub fn take_offer(&mut self, link: LinkId, offer: wire::Offer, is_for_here: bool) {
+        self.update(link, |prover| {
+            (prover.offer, prover.called, prover.is_offered) = (offer, None, is_for_here);
+            prover.is_leaving |= offer.serving.is_none();
+            if is_for_here {
+                prover.slots = offer.slots.min(prover.size);
+            }
         });
-        self.update(id, |prover| {
-            (prover.slots, prover.draining) = (slots, false)
-        });
     }
 
-    /// Returns the jobs that it held, or `None` if it was not here.
-    pub fn remove(&mut self, id: ProverId) -> Option<Vec<(Task, Id)>> {
-        let prover = self.provers.remove(&id)?;
+    pub fn remove(&mut self, link: LinkId) -> Option<Prover> {
+        let prover = self.provers.remove(&link)?;
         self.totals.replace(prover.totals(), Totals::default());
         for rotation in &mut self.rotations {
-            rotation.retain(|other| *other != id);
+            rotation.retain(|other| *other != link);
         }
-        let held = TASKS.into_iter().zip(prover.leases);
-        let jobs =
-            |(task, leases): (_, Vec<Lease<Id>>)| leases.into_iter().map(move |it| (task, it.job));
-        Some(held.flat_map(jobs).collect())
+        Some(prover)
     }
 
-    pub fn drain(&mut self, id: ProverId) {
-        self.update(id, |prover| prover.draining = true);
+    /// Call it every tick. Returns the provers that have just become quiet, and the jobs of those
+    /// that have gone silent while another speaks. Their leases are then overdue.
+    pub fn check_silences(
+        &mut self,
+        quiet_after: Duration,
+        silent_after: Duration,
+    ) -> (Vec<LinkId>, Vec<(Task, JobKey)>) {
+        let is_any_heard = std::mem::take(&mut self.is_any_heard);
+        let (mut quiet, mut silent) = (Vec::new(), Vec::new());
+        for (&link, prover) in &mut self.provers {
+            if prover.leases.iter().all(Vec::is_empty) {
+                prover.silence.end();
+                continue;
+            }
+            let (before, length) = (prover.silence.length(), prover.silence.check(TICK));
+            if before < quiet_after && length >= quiet_after {
+                quiet.push(link);
+            } else if length >= silent_after && is_any_heard && prover.overdue == 0 {
+                silent.push(link);
+            }
+        }
+        let mut jobs = Vec::new();
+        for link in silent {
+            jobs.extend(self.provers[&link].held());
+            self.update(link, |prover| {
+                (prover.leases.iter_mut().flatten()).for_each(|lease| lease.overdue = true);
+                prover.overdue = prover.held().count() as u32;
+            });
+        }
+        (quiet, jobs)
     }
 
     /// The prover whose turn it is, if any has room.
-    pub fn next_with_room(&mut self, now: Time, task: Task) -> Option<ProverId> {
+    pub fn next_with_room(&mut self, now: Time, task: Task) -> Option<LinkId> {
         let rotation = &mut self.rotations[task as usize];
         loop {
-            let id = *rotation.front()?;
-            let prover = (self.provers.get_mut(&id)).expect("a rotation holds connected provers");
+            let link = *rotation.front()?;
+            let prover = (self.provers.get_mut(&link)).expect("a rotation holds connected provers");
             let turn = &mut self.turns[task as usize];
-            let is_over = turn.is_some_and(|(last, since)| last == id && since + TURN <= now);
+            let is_over = turn.is_some_and(|(last, since)| last == link && since + TURN <= now);
             if prover.has_room(task) && !is_over {
-                return Some(id);
+                return Some(link);
             }
             *turn = None;
             rotation.pop_front();
             match prover.has_room(task) {
-                true => rotation.push_back(id),
+                true => rotation.push_back(link),
                 false => prover.in_rotation[task as usize] = false,
             }
         }
     }
 
-    pub fn has_free_slot(&self, id: ProverId) -> bool {
-        (self.provers.get(&id)).is_some_and(|it| it.has_room(Task::Prove))
+    pub fn has_free_slot(&self, link: LinkId) -> bool {
+        (self.provers.get(&link)).is_some_and(|it| it.has_room(Task::Prove))
     }
 
-    pub fn has_room_for_spare(&self, id: ProverId) -> bool {
-        (self.provers.get(&id)).is_some_and(|it| it.proofs() == it.slots && it.is_serving())
+    pub fn has_room_for_spare(&self, link: LinkId) -> bool {
+        (self.provers.get(&link)).is_some_and(|it| it.proofs() == it.slots && it.is_serving())
     }
 
-    pub fn grant(&mut self, now: Time, id: ProverId, task: Task, job: Id) {
+    pub fn grant(&mut self, now: Time, link: LinkId, task: Task, job: JobKey) {
         let turn = &mut self.turns[task as usize];
-        if self.rotations[task as usize].front() == Some(&id)
-            && turn.is_none_or(|(last, _)| last != id)
+        if self.rotations[task as usize].front() == Some(&link)
+            && turn.is_none_or(|(last, _)| last != link)
         {
-            *turn = Some((id, now));
+            *turn = Some((link, now));
         }
         self.running.push_back(Timer {
             started: now,
-            prover: id,
+            prover: link,
             task,
             job,
         });
-        self.update(id, |prover| {
+        self.update(link, |prover| {
             prover.leases[task as usize].push(Lease {
                 job,
                 started: now,
@@ -203,8 +292,8 @@ impl<Id: Copy + PartialEq> Provers<Id> {
         });
     }
 
-    pub fn end_lease(&mut self, now: Time, id: ProverId, task: Task, job: Id) -> Option<Lease<Id>> {
-        self.update(id, |prover| {
+    pub fn end_lease(&mut self, now: Time, link: LinkId, task: Task, job: JobKey) -> Option<Lease> {
+        self.update(link, |prover| {
             let leases = &mut prover.leases[task as usize];
             let index = leases.iter().position(|lease| lease.job == job)?;
             if let Some(spare) = leases.get_mut(prover.slots as usize) {
@@ -217,48 +306,50 @@ impl<Id: Copy + PartialEq> Provers<Id> {
     }
 
     /// Marks the next lease that is older than `lease_time` as overdue, and returns its job.
-    pub fn pop_overdue(&mut self, now: Time, lease_time: Duration) -> Option<(Task, Id)> {
+    pub fn pop_overdue(&mut self, now: Time, lease_time: Duration) -> Option<(Task, JobKey)> {
         loop {
             let timer = (self.running).pop_front_if(|timer| timer.started + lease_time <= now)?;
-            if let Some(index) = self.find(&timer, false) {
+            if let Some(index) = self.find(&timer) {
                 let (task, job) = (timer.task, timer.job);
-                self.update(timer.prover, |prover| {
-                    prover.leases[task as usize][index].overdue = true;
-                    prover.overdue += 1;
-                });
+                let is_news = self.update(timer.prover, |prover| {
+                    let lease = &mut prover.leases[task as usize][index];
+                    let is_news = !std::mem::replace(&mut lease.overdue, true);
+                    prover.overdue += u32::from(is_news);
+                    is_news
+                })?;
                 self.overdue.push_back(timer);
-                return Some((task, job));
+                if is_news {
+                    return Some((task, job));
+                }
             }
         }
     }
 
     /// The next prover with a lease older than `limit`.
-    pub fn pop_hung(&mut self, now: Time, limit: Duration) -> Option<ProverId> {
+    pub fn pop_hung(&mut self, now: Time, limit: Duration) -> Option<LinkId> {
         loop {
             let timer = (self.overdue).pop_front_if(|timer| timer.started + limit <= now)?;
-            if self.find(&timer, true).is_some() {
+            if self.find(&timer).is_some() {
                 return Some(timer.prover);
             }
         }
     }
 
-    fn find(&self, timer: &Timer<Id>, overdue: bool) -> Option<usize> {
+    fn find(&self, timer: &Timer) -> Option<usize> {
         let mut leases = self.provers.get(&timer.prover)?.leases[timer.task as usize].iter();
-        leases.position(|it| {
-            (it.started, it.overdue) == (timer.started, overdue) && it.job == timer.job
-        })
+        leases.position(|it| (it.started, it.job) == (timer.started, timer.job))
     }
 
     /// Every change to a prover goes through here, which keeps the totals and the rotations true.
-    fn update<T>(&mut self, id: ProverId, change: impl FnOnce(&mut Prover<Id>) -> T) -> Option<T> {
-        let prover = self.provers.get_mut(&id)?;
+    pub fn update<T>(&mut self, link: LinkId, change: impl FnOnce(&mut Prover) -> T) -> Option<T> {
+        let prover = self.provers.get_mut(&link)?;
         let before = prover.totals();
         let result = change(prover);
         self.totals.replace(before, prover.totals());
         for task in TASKS {
             if !prover.in_rotation[task as usize] && prover.has_room(task) {
                 prover.in_rotation[task as usize] = true;
-                self.rotations[task as usize].push_back(id);
+                self.rotations[task as usize].push_back(link);
             }
         }
         Some(result)

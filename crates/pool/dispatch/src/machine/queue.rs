@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use super::census::Census;
-use super::{ByClass, Class, Time};
+use super::{ByClass, Class, JobKey, Time};
 
 /// Orders a class's queue: by place in line, then by arrival.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -13,9 +13,10 @@ pub(super) struct Rank {
 }
 
 /// Admitted jobs that wait for their first slot.
-pub(super) struct Queue<Id> {
+#[derive(Default)]
+pub(super) struct Queue {
     /// Each job with its size: the light ones, and the heavy ones.
-    jobs: ByClass<[BTreeMap<Rank, (Id, usize)>; 2]>,
+    jobs: ByClass<[BTreeMap<Rank, (JobKey, usize)>; 2]>,
     last_was_heavy: ByClass<bool>,
     census: ByClass<Census>,
     bytes: ByClass<u64>,
@@ -23,18 +24,7 @@ pub(super) struct Queue<Id> {
     last_claim_was_bulk: bool,
 }
 
-impl<Id: Copy> Queue<Id> {
-    pub fn new() -> Self {
-        Self {
-            jobs: ByClass::default(),
-            last_was_heavy: ByClass::default(),
-            census: ByClass::default(),
-            bytes: ByClass::default(),
-            payments_since_claim: 0,
-            last_claim_was_bulk: false,
-        }
-    }
-
+impl Queue {
     pub fn census(&self, class: Class) -> &Census {
         &self.census[class]
     }
@@ -47,8 +37,8 @@ impl<Id: Copy> Queue<Id> {
         self.bytes
     }
 
-    pub fn push(&mut self, class: Class, rank: Rank, id: Id, bytes: usize) {
-        self.jobs[class][usize::from(rank.is_heavy)].insert(rank, (id, bytes));
+    pub fn push(&mut self, class: Class, rank: Rank, key: JobKey, bytes: usize) {
+        self.jobs[class][usize::from(rank.is_heavy)].insert(rank, (key, bytes));
         self.census[class].add(rank.place);
         self.bytes[class] += bytes as u64;
     }
@@ -79,15 +69,15 @@ impl<Id: Copy> Queue<Id> {
     }
 
     /// The job whose turn it is.
-    pub fn next(&self, claim_every: u32) -> Option<Id> {
+    pub fn next(&self, claim_every: u32) -> Option<JobKey> {
         let class = self.next_class(claim_every);
         let [light, heavy] = self.jobs[class].each_ref().map(BTreeMap::first_key_value);
         let heavy = heavy.filter(|_| light.is_none() || !self.last_was_heavy[class]);
-        let (_, (id, _)) = light
+        let (_, (key, _)) = light
             .into_iter()
             .chain(heavy)
             .min_by_key(|(rank, _)| **rank)?;
-        Some(*id)
+        Some(*key)
     }
 
     /// A job of this class got a slot.
@@ -102,20 +92,20 @@ impl<Id: Copy> Queue<Id> {
     }
 
     /// The light jobs by place, and then the heavy ones.
-    pub fn in_order(&self, class: Class) -> impl Iterator<Item = Id> {
+    pub fn in_order(&self, class: Class) -> impl Iterator<Item = JobKey> {
         self.jobs[class]
             .iter()
             .flat_map(BTreeMap::values)
-            .map(|(id, _)| *id)
+            .map(|(key, _)| *key)
     }
 
     /// The job with the latest place in any of these classes.
-    pub fn last(&self, classes: &[Class]) -> Option<(Rank, Id)> {
+    pub fn last(&self, classes: &[Class]) -> Option<(Rank, JobKey)> {
         let lasts = classes
             .iter()
             .flat_map(|it| &self.jobs[*it])
             .filter_map(BTreeMap::last_key_value);
-        let (rank, (id, _)) = lasts.max_by_key(|(rank, _)| **rank)?;
-        Some((*rank, *id))
+        let (rank, (key, _)) = lasts.max_by_key(|(rank, _)| **rank)?;
+        Some((*rank, *key))
     }
 }

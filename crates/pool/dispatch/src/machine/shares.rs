@@ -11,8 +11,9 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 
 use super::admission::MAX_SENIORITY;
+use super::job::Stage;
 use super::queue::Rank;
-use super::{Applicant, ByClass, Class, Dispatcher, Job, Time};
+use super::{Applicant, ByClass, Class, Dispatcher, JobKey, Time};
 
 /// While others wait, one account gets at most one part in this many of its class's proofs.
 const PARTS: u32 = 16;
@@ -22,33 +23,28 @@ const LIGHT_JOBS: usize = 4;
 const BYTES_PER_PROOF: f64 = 65_536.0;
 
 #[derive(Clone, Copy)]
-struct Queued<Id> {
-    id: Id,
+struct Queued {
+    key: JobKey,
     nonce: u64,
     class: Class,
 }
 
-struct Account<Id> {
-    jobs: SmallVec<[Queued<Id>; 1]>,
+struct Account {
+    jobs: SmallVec<[Queued; 1]>,
     next_place: ByClass<Time>,
     is_heavy: bool,
 }
 
 /// The accounts that have checked jobs in the queue. Proofs from a time of plenty leave no debt.
-pub(super) struct Shares<Id> {
-    accounts: HashMap<u64, Box<Account<Id>>>,
+#[derive(Default)]
+pub(super) struct Shares {
+    accounts: HashMap<u64, Box<Account>>,
 }
 
-impl<Id: Copy + PartialEq> Shares<Id> {
-    pub fn new() -> Self {
-        Self {
-            accounts: HashMap::default(),
-        }
-    }
-
-    pub fn remove(&mut self, account: u64, id: Id) {
+impl Shares {
+    pub fn remove(&mut self, account: u64, key: JobKey) {
         if let MapEntry::Occupied(mut account) = self.accounts.entry(account)
-            && let Some(index) = account.get().jobs.iter().position(|job| job.id == id)
+            && let Some(index) = account.get().jobs.iter().position(|job| job.key == key)
         {
             let jobs = &mut account.get_mut().jobs;
             jobs.remove(index);
@@ -59,18 +55,12 @@ impl<Id: Copy + PartialEq> Shares<Id> {
         }
     }
 
-    fn jobs_of(&self, account: u64) -> &[Queued<Id>] {
+    fn jobs_of(&self, account: u64) -> &[Queued] {
         self.accounts.get(&account).map_or(&[], |it| &it.jobs)
     }
 
     /// Returns the job's place, and whether it is heavy. `cost` is the time that its class needs to serve it.
-    fn add(
-        &mut self,
-        account: u64,
-        job: Queued<Id>,
-        earliest: Time,
-        cost: Duration,
-    ) -> (Time, bool) {
+    fn add(&mut self, account: u64, job: Queued, earliest: Time, cost: Duration) -> (Time, bool) {
         let account = self.accounts.entry(account).or_insert_with(|| {
             Box::new(Account {
                 jobs: SmallVec::new(),
@@ -86,26 +76,27 @@ impl<Id: Copy + PartialEq> Shares<Id> {
     }
 }
 
-impl<J: Job> Dispatcher<J> {
+impl Dispatcher {
     /// Gives a queued job that has passed its check the place that its account can afford.
-    pub(super) fn charge_account(&mut self, now: Time, id: J::Id) {
-        let entry = &self.jobs[&id];
+    pub(super) fn charge_account(&mut self, now: Time, key: JobKey) {
+        let entry = &self.jobs[&key];
         let Applicant { account, nonce, .. } = entry.applicant;
-        let (class, asked) = (entry.class, entry.asked);
+        let (class, asked) = (entry.applicant.class, entry.asked);
         let others = self.shares.jobs_of(account);
         if others.len() >= self.config.max_queued_per_account {
-            return self.evict(now, id);
+            return self.evict(now, key);
         }
         let rivals = others.iter().filter(|other| other.nonce == nonce);
         let rival = rivals
-            .map(|other| other.id)
-            .max_by_key(|id| self.recency(*id));
-        self.take_place(now, id, class, asked);
+            .map(|other| other.key)
+            .max_by_key(|key| self.recency(*key));
+        self.take_place(now, key, class, asked);
         if let Some(rival) = rival {
-            self.settle_rivals(id, rival);
+            self.settle_rivals([key, rival]);
         }
-        if self.jobs[&id].rank.place > asked + self.config.min_come_back {
-            self.quote(now, id);
+        let place = self.jobs[&key].queued_as().map(|(_, rank)| rank.place);
+        if place > Some(asked + self.config.min_come_back) {
+            self.quote(now, key);
         }
     }
 
@@ -123,78 +114,56 @@ impl<J: Job> Dispatcher<J> {
         below.sort_by_key(|job| job.nonce);
         for rivals in below.chunk_by(|a, b| a.nonce == b.nonce) {
             // A claim that a newer job has taken along is dead weight.
-            let newest = rivals.iter().max_by_key(|job| self.recency(job.id));
+            let newest = rivals.iter().max_by_key(|job| self.recency(job.key));
             if let Some(claim) = newest.filter(|job| job.class != Class::Payment) {
-                self.shares.remove(payment.account, claim.id);
-                self.take_place(now, claim.id, Class::Payment, asked);
-                self.quote(now, claim.id);
+                self.shares.remove(payment.account, claim.key);
+                self.take_place(now, claim.key, Class::Payment, asked);
+                self.quote(now, claim.key);
             }
         }
     }
 
-    fn take_place(&mut self, now: Time, id: J::Id, class: Class, earliest: Time) {
-        let entry = &self.jobs[&id];
+    fn take_place(&mut self, now: Time, key: JobKey, class: Class, earliest: Time) {
+        let entry = &self.jobs[&key];
         let Applicant { account, nonce, .. } = entry.applicant;
-        let proofs = 1.0 + entry.job.bytes() as f64 / BYTES_PER_PROOF;
+        let proofs = 1.0 + entry.job.bytes as f64 / BYTES_PER_PROOF;
         let cost = Duration::from_secs_f64(proofs / self.service_rate(class));
         let (place, is_heavy) =
             self.shares
-                .add(account, Queued { id, nonce, class }, earliest, cost);
-        let (place, rank) = (place.min(now + MAX_SENIORITY), self.jobs[&id].rank);
-        self.move_in_queue(
-            id,
-            class,
-            Rank {
-                place,
-                is_heavy,
-                ..rank
-            },
-        );
+                .add(account, Queued { key, nonce, class }, earliest, cost);
+        self.queue_at(key, class, place.min(now + MAX_SENIORITY), is_heavy);
     }
 
     /// Only one job of a nonce can commit, and its owner wants the newest: a cancel, or a payment
     /// that takes a claim along. That one gets the earlier place and the other the later. A claim's
     /// place is not passed to a payment, or a cheap claim would reserve one ahead of other payers.
-    fn settle_rivals(&mut self, one: J::Id, other: J::Id) {
-        let (newer, older) = match self.recency(one) > self.recency(other) {
-            true => (one, other),
-            false => (other, one),
-        };
-        let [(newer_class, a), (older_class, b)] =
-            [newer, older].map(|id| (self.jobs[&id].class, self.jobs[&id].rank));
+    fn settle_rivals(&mut self, mut rivals: [JobKey; 2]) {
+        rivals.sort_by_key(|key| self.recency(*key));
+        let [older, newer] = rivals;
+        let [(older_class, a), (newer_class, b)] =
+            rivals.map(|key| self.jobs[&key].queued_as().expect("it has a share"));
+        let (earlier, later) = (a.min(b), a.max(b));
         if newer_class == older_class {
-            self.move_in_queue(
-                newer,
-                newer_class,
-                Rank {
-                    arrival: a.arrival,
-                    ..a.min(b)
-                },
-            );
+            self.queue_at(newer, newer_class, earlier.place, earlier.is_heavy);
         }
-        let place = a.max(b).place + self.proof_time;
-        self.move_in_queue(
-            older,
-            older_class,
-            Rank {
-                place,
-                arrival: b.arrival,
-                ..a.max(b)
-            },
-        );
+        let place = later.place + self.proof_time;
+        self.queue_at(older, older_class, place, later.is_heavy);
     }
 
-    fn recency(&self, id: J::Id) -> (Time, u64) {
-        let entry = &self.jobs[&id];
-        (entry.asked, entry.rank.arrival)
+    fn recency(&self, key: JobKey) -> (Time, u64) {
+        let entry = &self.jobs[&key];
+        (entry.asked, entry.arrival)
     }
 
-    fn move_in_queue(&mut self, id: J::Id, class: Class, rank: Rank) {
-        let entry = self.jobs.get_mut(&id).expect("the job is queued");
-        if (entry.class, entry.rank) != (class, rank) {
-            self.queue.remove(entry.class, entry.rank);
-            (entry.class, entry.rank) = (class, rank);
-            self.queue.push(class, entry.rank, id, entry.job.bytes());
+    pub(super) fn queue_at(&mut self, key: JobKey, class: Class, place: Time, is_heavy: bool) {
+        let entry = &self.jobs[&key];
+        let rank = Rank {
+            place,
+            arrival: entry.arrival,
+            is_heavy,
+        };
+        if entry.queued_as() != Some((class, rank)) {
+            self.set_stage(key, Stage::Queued { class, rank });
         }
     }
 }

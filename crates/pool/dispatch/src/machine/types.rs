@@ -1,33 +1,16 @@
 //! What goes into the state machine and what comes out.
 
-use std::hash::Hash;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
+use tally_pool_link::wire;
 use tally_protocol::Intent;
 
 /// Time since an epoch that all dispatchers share. It never moves backward on one of them.
 pub type Time = Duration;
 
-/// One connection of a prover. The caller chooses it, and never uses it for another connection.
-pub type ProverId = u64;
-
-/// An intent with one witness for it. The dispatcher never looks inside; clones must be cheap.
-pub trait Job: Clone {
-    /// Equal only for the same intent with the same witness, so that a stranger's witness under an
-    /// honest intent is another job.
-    type Id: Copy + Eq + Hash;
-    /// Whoever waits for the answer to one request.
-    type Caller: Copy + PartialEq;
-    type Proof: Clone;
-    /// Why a prover refused a witness.
-    type Fault: Clone;
-
-    fn id(&self) -> Self::Id;
-
-    /// The memory that the job takes.
-    fn bytes(&self) -> usize;
-}
+/// One connection. The caller chooses it, and never uses it again, even after a restart.
+pub type LinkId = u64;
 
 /// What a prover is asked to do with a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,35 +101,6 @@ pub struct Applicant {
     pub class: Class,
 }
 
-/// A place in line. The shell signs it on the way out and checks it on the way in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Ticket {
-    pub applicant: Applicant,
-    /// When the applicant first asked. Earlier places are served first.
-    pub place: Time,
-    /// When the holder was told to return. The ticket lapses some time after.
-    pub come_back: Time,
-}
-
-pub struct Request<J: Job> {
-    pub job: J,
-    pub caller: J::Caller,
-    pub applicant: Applicant,
-    /// Check it now, and prove it only once it is released.
-    pub held: bool,
-    /// Check it even if it finds a free slot.
-    pub check: bool,
-    /// How long until a commit would be too late.
-    pub time_left: Duration,
-    /// How long it has waited elsewhere.
-    pub waited: Duration,
-    /// Another dispatcher has counted it as offered.
-    pub moved: bool,
-    /// How long the phone would take to prove it, if it can.
-    pub own_proof: Option<Duration>,
-    pub ticket: Option<Ticket>,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Cause {
     /// The queue is full. Come back with the ticket.
@@ -157,15 +111,6 @@ pub enum Cause {
     OutOfTime,
     /// Several provers died or hung on this witness.
     GivenUp,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Refusal {
-    pub cause: Cause,
-    pub retry_after: Duration,
-    /// How long until the pool would have the proof, at its present size.
-    pub expected_wait: Duration,
-    pub ticket: Option<Ticket>,
 }
 
 /// Where a proved job's time went.
@@ -187,47 +132,21 @@ pub enum Dismissal {
     BadProof,
     /// It held a job far past its lease.
     Hung,
+    /// It may not serve, and has been told why.
+    Unwelcome,
 }
 
-/// Each request ends in exactly one of `Proved`, `Refused`, `BadWitness` and `Returned`, unless its
-/// caller left.
-pub enum Output<J: Job> {
-    Assign {
-        prover: ProverId,
-        job: J,
-        task: Task,
+#[derive(Debug)]
+pub enum Output {
+    ToGateway(LinkId, wire::ToGateway),
+    ToProver(LinkId, wire::ToProver),
+    /// The dispatcher has forgotten this prover: close its link after what was sent on it.
+    Close(LinkId, Dismissal),
+    /// Ask a replica for this block's path, and call `handle_path` whatever comes of it.
+    FetchPath {
+        block: u64,
     },
-    /// `wait` runs to the proof.
-    Queued {
-        caller: J::Caller,
-        wait: Duration,
-    },
-    Checked {
-        caller: J::Caller,
-    },
-    /// The job is the caller's again, to send elsewhere.
-    Returned {
-        caller: J::Caller,
-    },
-    /// `stages` is set for one caller of each proof, so that copies are measured once.
-    Proved {
-        caller: J::Caller,
-        proof: J::Proof,
-        stages: Option<Stages>,
-    },
-    Refused {
-        caller: J::Caller,
-        refusal: Refusal,
-    },
-    BadWitness {
-        caller: J::Caller,
-        fault: J::Fault,
-    },
-    /// The dispatcher has forgotten this prover.
-    Dismiss {
-        prover: ProverId,
-        why: Dismissal,
-    },
+    Measured(Stages),
 }
 
 /// Totals since the dispatcher started. Rates are differences between two readings.

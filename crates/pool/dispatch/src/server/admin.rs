@@ -16,7 +16,8 @@ impl Admin for Shared {
     ) -> Result<Response<pb::Figures>, Status> {
         let started_at = self.0.lock().started.1;
         Ok(Response::new(
-            self.with(|hub, now| hub.report(now, started_at)).into(),
+            self.with(|machine, now| machine.report(now, started_at))
+                .into(),
         ))
     }
 
@@ -26,8 +27,8 @@ impl Admin for Shared {
     ) -> Result<Response<pb::DrainReply>, Status> {
         let name = &request.get_ref().name;
         check_name(name).map_err(|error| Status::invalid_argument(error.to_string()))?;
-        self.with(|hub, now| hub.handle_drain(now, name));
-        while self.with(|hub, _| hub.has_prover(name)) {
+        self.with(|machine, now| machine.handle_drain(now, name));
+        while self.with(|machine, _| machine.has_prover(name)) {
             sleep(TICK).await;
         }
         Ok(Response::new(pb::DrainReply {}))

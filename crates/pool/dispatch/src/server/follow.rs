@@ -63,7 +63,7 @@ impl Follower<'_> {
 
     async fn follow(&self, replica: Channel) -> Result<()> {
         let request = FollowRequest {
-            from_height: self.shared.with(|hub, _| hub.height()),
+            from_height: self.shared.with(|machine, _| machine.height()),
             headers_only: true,
             ..Default::default()
         };
@@ -77,16 +77,20 @@ impl Follower<'_> {
             } = summary.try_into()?;
             for key in revoked {
                 self.tls.refuse_key(key);
-                self.shared.with(|hub, now| hub.handle_revoked(now, key));
+                self.shared
+                    .with(|machine, now| machine.handle_revoked(now, key));
             }
             let header = self.headers.check(header)?;
-            if !self.shared.with(|hub, now| hub.handle_header(now, &header)) {
+            if !self
+                .shared
+                .with(|machine, now| machine.handle_header(now, &header))
+            {
                 let before = self
                     .path(header.height.saturating_sub(1), header.height)
                     .await?;
                 let (before, under) = &before;
                 self.shared
-                    .with(|hub, now| hub.handle_start(now, &header, before, under))?;
+                    .with(|machine, now| machine.handle_start(now, &header, before, under))?;
             }
         }
         Ok(())
@@ -104,10 +108,13 @@ impl Follower<'_> {
     }
 
     async fn fetch_path(&self, block: u64) {
-        let height = self.shared.with(|hub, _| hub.height()).unwrap_or(block);
+        let height = self
+            .shared
+            .with(|machine, _| machine.height())
+            .unwrap_or(block);
         let found = self.path(block, height).await.ok();
         self.shared
-            .with(|hub, now| hub.handle_path(now, block, found));
+            .with(|machine, now| machine.handle_path(now, block, found));
     }
 
     async fn path(&self, block: u64, min_height: u64) -> Result<(BlockPath, CheckedHeader)> {

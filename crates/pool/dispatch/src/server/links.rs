@@ -35,12 +35,12 @@ async fn serve_link(shared: Shared, peer: Peer, connection: Connection) {
         Role::Gateway => {
             let (sender, mut outbox) = unbounded_channel();
             shared.0.lock().gateways.insert(link, sender);
-            shared.with(|hub, _| hub.handle_gateway_joined(link));
+            shared.with(|machine, _| machine.handle_gateway_joined(link));
             exchange(connection, &mut outbox, |messages| {
-                shared.with(|hub, now| {
+                shared.with(|machine, now| {
                     messages
                         .drain(..)
-                        .for_each(|it| hub.handle_gateway_message(now, link, it));
+                        .for_each(|it| machine.handle_gateway_message(now, link, it));
                 });
                 Ok(())
             })
@@ -50,10 +50,10 @@ async fn serve_link(shared: Shared, peer: Peer, connection: Connection) {
             let (sender, mut outbox) = unbounded_channel();
             shared.0.lock().provers.insert(link, sender);
             exchange(connection, &mut outbox, |messages| {
-                shared.with(|hub, now| {
+                shared.with(|machine, now| {
                     messages
                         .drain(..)
-                        .for_each(|it| hub.handle_prover_message(now, link, it));
+                        .for_each(|it| machine.handle_prover_message(now, link, it));
                 });
                 Ok(())
             })
@@ -68,7 +68,7 @@ async fn serve_link(shared: Shared, peer: Peer, connection: Connection) {
                         is_own && address.address.len() + address.zone.len() <= MAX_ADDRESS_BYTES,
                         "it gave a bad address"
                     );
-                    shared.with(|hub, _| hub.handle_announcement(address));
+                    shared.with(|machine, _| machine.handle_announcement(address));
                 }
                 Ok(())
             })
@@ -78,7 +78,7 @@ async fn serve_link(shared: Shared, peer: Peer, connection: Connection) {
     if let Err(error) = ended {
         tracing::debug!(%peer, error = format!("{error:#}"), "a link ended");
     }
-    shared.with(|hub, now| hub.handle_closed(now, link));
+    shared.with(|machine, now| machine.handle_closed(now, link));
     let mut state = shared.0.lock();
     state.gateways.remove(&link);
     state.provers.remove(&link);

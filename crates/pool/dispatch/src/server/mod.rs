@@ -1,4 +1,4 @@
-//! The dispatcher process: sockets, a clock and the replicas' headers around one [`Hub`].
+//! The dispatcher process: sockets, a clock and the replicas' headers around one [`Dispatcher`].
 //!
 //! All of it runs on the home thread, so a job crosses the dispatcher without waking another.
 
@@ -26,8 +26,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::admin::pb::admin_server::AdminServer;
 use crate::dial::Directory;
-use crate::hub::{Hub, LinkId, Output};
-use crate::machine::{Config, TICK, Time};
+use crate::machine::{Config, Dispatcher, LinkId, Output, TICK, Time};
 
 /// Serves until `shutdown`, then finishes the proofs in progress and sends the rest elsewhere.
 pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
@@ -52,7 +51,7 @@ pub struct Server {
 struct Shared(Arc<Mutex<State>>);
 
 struct State {
-    hub: Hub,
+    machine: Dispatcher,
     /// The wall clock is read once, so that a jump in it cannot disturb leases or the queue.
     started: (Instant, Time),
     last_link: LinkId,
@@ -62,13 +61,13 @@ struct State {
 }
 
 impl Shared {
-    /// Gives the hub some inputs, and carries out whatever comes of them.
-    fn with<T>(&self, input: impl FnOnce(&mut Hub, Time) -> T) -> T {
+    /// Gives the machine some inputs, and carries out whatever comes of them.
+    fn with<T>(&self, input: impl FnOnce(&mut Dispatcher, Time) -> T) -> T {
         let state = &mut *self.0.lock();
         let now = state.started.1 + state.started.0.elapsed();
-        let result = input(&mut state.hub, now);
-        // A send fails only on a link that is ending, which the hub then hears of.
-        for output in state.hub.drain(now) {
+        let result = input(&mut state.machine, now);
+        // A send fails only on a link that is ending, which the machine then hears of.
+        for output in state.machine.drain(now) {
             match output {
                 Output::ToGateway(link, message) => {
                     _ = state.gateways.get(&link).map(|it| it.send(message).ok())
@@ -76,7 +75,7 @@ impl Shared {
                 Output::ToProver(link, message) => {
                     _ = state.provers.get(&link).map(|it| it.send(message).ok())
                 }
-                Output::Close(link) => _ = state.provers.remove(&link),
+                Output::Close(link, _) => _ = state.provers.remove(&link),
                 Output::FetchPath { block } => _ = state.wanted_paths.send(block),
                 Output::Measured(stages) => {
                     Stage::Admission.observe(stages.admission);
@@ -95,7 +94,7 @@ impl Server {
         let started_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let (wanted, wanted_paths) = unbounded_channel();
         let state = State {
-            hub: Hub::new(tls.peer().index, genesis, Config::default(), ticket_key),
+            machine: Dispatcher::new(tls.peer().index, genesis, Config::default(), ticket_key),
             started: (Instant::now(), started_at),
             last_link: started_at.as_micros() as u64,
             gateways: HashMap::default(),
@@ -131,10 +130,10 @@ impl Server {
         let handed_over = CancellationToken::new();
         let stopping = async {
             shutdown.cancelled().await;
-            shared.with(Hub::handle_stop);
+            shared.with(Dispatcher::handle_stop);
             let finishing = async {
                 // The last answers are written meanwhile.
-                while !shared.with(|hub, _| hub.is_idle()) {
+                while !shared.with(|machine, _| machine.is_idle()) {
                     sleep(TICK).await;
                 }
                 sleep(TICK).await;
@@ -160,9 +159,9 @@ async fn keep_time(shared: &Shared) {
     let mut metrics = monitor::Metrics::new();
     loop {
         ticks.tick().await;
-        metrics.update(&shared.with(|hub, now| {
-            hub.handle_tick(now);
-            hub.figures(now)
+        metrics.update(&shared.with(|machine, now| {
+            machine.handle_tick(now);
+            machine.figures(now)
         }));
     }
 }

@@ -107,8 +107,13 @@ impl Metrics {
 
 pub(super) fn publish_status(shared: Shared) {
     status::publish(move || {
-        let (figures, stopping, height) =
-            shared.with(|hub, now| (hub.figures(now), hub.is_stopping(), hub.height()));
+        let (figures, stopping, height) = shared.with(|machine, now| {
+            (
+                machine.figures(now),
+                machine.is_stopping(),
+                machine.height(),
+            )
+        });
         let state = match (stopping, height) {
             (true, _) => "draining",
             (false, None) => "waiting for a block",

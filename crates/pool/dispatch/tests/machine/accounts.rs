@@ -6,7 +6,7 @@ use crate::pool::*;
 
 const PAYER: u64 = 77_777;
 
-fn held(request: Request<TestJob>) -> Request<TestJob> {
+fn held(request: Request) -> Request {
     Request {
         held: true,
         ..request
@@ -22,7 +22,7 @@ fn send_chain(pool: &mut Pool, account: u64, first: u64, length: u64, bytes: usi
     }
     pool.run(STEP);
     for id in first..first + length {
-        pool.input(|machine, now| machine.handle_release(now, id));
+        pool.input(|machine, now| machine.handle_release(now, id.into()));
     }
 }
 
@@ -46,7 +46,7 @@ fn a_held_job_is_checked_past_the_queue_and_takes_no_slot_until_it_is_released()
 fn a_job_that_finds_a_slot_is_checked_only_if_asked() {
     let mut pool = Pool::new(1, 2);
     (1..=2).for_each(|number| pool.ask(payment(number)));
-    pool.input(|machine, now| machine.handle_check_wanted(now, 2, 2));
+    pool.input(|machine, now| machine.handle_check_wanted(now, 2, call(2)));
     pool.run(STEP);
     assert_eq!(pool.checked, [2]);
 }
@@ -188,7 +188,7 @@ fn a_burst_of_claims_is_checked_no_faster_than_the_pool_proves() {
     // A gateway asks for a parent's check, which may come back after the child's.
     pool.ask(held(link(payment(2000), 500, 2)));
     pool.run(STEP);
-    pool.input(|machine, now| machine.handle_check_wanted(now, 500, 500));
+    pool.input(|machine, now| machine.handle_check_wanted(now, 500, call(500)));
     pool.run(STEP);
     pool.input(|machine, now| machine.handle_release(now, 2000));
     pool.run(2 * PROOF);

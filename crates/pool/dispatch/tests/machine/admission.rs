@@ -76,7 +76,7 @@ fn an_impatient_copy_does_not_cut_short_the_owners_time() {
     let mut pool = Pool::new(1, 1);
     (0..20).for_each(|number| pool.ask(payment(number)));
     pool.ask(Request {
-        caller: 51,
+        caller: call(51),
         time_left: secs(1),
         ..payment(50)
     });
@@ -95,7 +95,7 @@ fn a_ticket_keeps_its_place_with_a_rebuilt_witness_at_another_dispatcher() {
 
     other.ask(Request {
         job: payment(101).job,
-        ticket: Some(ticket),
+        ticket: signed(Some(ticket)),
         ..payment(100)
     });
     assert_eq!(
@@ -119,7 +119,7 @@ fn nobody_is_turned_away_from_a_free_slot() {
     (101..500).for_each(|number| pool.ask(payment(number)));
     pool.join(1, 43);
     pool.ask(Request {
-        ticket,
+        ticket: signed(ticket),
         ..payment(100)
     });
     pool.ask(claim(600));
@@ -136,13 +136,13 @@ fn a_stale_or_borrowed_ticket_is_worth_nothing() {
     let ticket = pool.refusal_of(payment(100)).ticket;
     keep_full(&mut pool, secs(10));
     let borrowed = pool.refusal_of(Request {
-        ticket,
+        ticket: signed(ticket),
         ..payment(101)
     });
     assert_eq!(borrowed.ticket.unwrap().place, pool.now);
     keep_full(&mut pool, Config::default().ticket_life + secs(25));
     let stale = pool.refusal_of(Request {
-        ticket,
+        ticket: signed(ticket),
         ..payment(100)
     });
     assert_eq!(stale.ticket.unwrap().place, pool.now);
@@ -159,7 +159,7 @@ fn a_ticket_from_a_clock_far_ahead_does_not_lock_its_holder_out() {
         come_back: later,
     });
     pool.ask(Request {
-        ticket,
+        ticket: signed(ticket),
         ..payment(1)
     });
     pool.run(secs(1));

@@ -29,14 +29,14 @@ fn every_request_gets_exactly_one_answer_and_only_its_own_proof() {
                     provers += 1;
                 }
                 3 => pool.kill(prover),
-                4 => pool.input(|machine, now| machine.handle_prover_draining(now, prover)),
+                4 => pool.drain(prover),
                 5 => drop(pool.frozen.insert(prover)),
                 6 => drop(pool.frozen.pop_first()),
                 7 => pool.input(|machine, now| machine.handle_bad_proof(now, prover)),
                 8 => pool.input(|machine, now| machine.handle_recall(now, 3, |_| true)),
                 9..15 => {
                     let id = caller / 2 + rng.random_range(0..40);
-                    pool.input(|machine, now| machine.handle_release(now, id));
+                    pool.input(|machine, now| machine.handle_release(now, id.into()));
                 }
                 15..35 => pool.run(ms(rng.random_range(0..200))),
                 _ => {
@@ -46,13 +46,13 @@ fn every_request_gets_exactly_one_answer_and_only_its_own_proof() {
                         3 => claim(id),
                         _ => payment(id),
                     };
-                    request.caller = caller;
+                    request.caller = call(caller);
                     request = link(request, id % 7, id / 7 % 5);
                     (request.held, request.check) = (rng.random_bool(0.2), rng.random_bool(0.2));
                     request.time_left = ms(rng.random_range(500..15_000));
                     request.own_proof = rng.random_bool(0.1).then_some(secs(1));
                     if id % 11 == 0 {
-                        request.job.witness = Witness::Bad;
+                        request = forged(request);
                     }
                     job_of.insert(caller, id);
                     pool.ask(request);

@@ -1,4 +1,6 @@
 use tally_dispatch::machine::*;
+use tally_pool_link::wire::answer::Result::{BadWitness, Declined};
+use tally_pool_link::wire::from_prover;
 
 use crate::pool::*;
 
@@ -7,12 +9,12 @@ fn copies_of_a_job_share_one_proof_even_when_they_come_late() {
     let mut pool = Pool::new(2, 2);
     pool.ask(payment(1));
     pool.ask(Request {
-        caller: 2,
+        caller: call(2),
         ..payment(1)
     });
     pool.run(secs(1));
     pool.ask(Request {
-        caller: 3,
+        caller: call(3),
         ..payment(1)
     });
     assert_eq!(
@@ -159,10 +161,8 @@ fn a_job_that_provers_decline_is_not_taken_for_poison() {
     let mut pool = Pool::new(6, 1);
     pool.ask(payment(1));
     for prover in 0..5 {
-        pool.input(|machine, now| {
-            machine.handle_prover_draining(now, prover);
-            machine.handle_declined(now, prover, Task::Prove, 1);
-        });
+        pool.drain(prover);
+        pool.say(prover, testing::answer(1, Task::Prove, Declined(true)));
     }
     pool.run(PROOF);
     assert_eq!(pool.answers, [(1, Answer::Proved(1))]);
@@ -172,8 +172,11 @@ fn a_job_that_provers_decline_is_not_taken_for_poison() {
 fn a_result_for_a_job_that_the_prover_does_not_hold_is_ignored() {
     let mut pool = Pool::new(2, 1);
     pool.ask(payment(1));
-    pool.input(|machine, now| machine.handle_proof(now, 1, 1, |_| 1));
-    pool.input(|machine, now| machine.handle_bad_witness(now, 1, Task::Prove, 1, ()));
+    pool.prove(1, 1);
+    pool.say(
+        1,
+        testing::answer(1, Task::Prove, BadWitness(String::new())),
+    );
     assert_eq!(pool.answers, []);
 }
 
@@ -181,7 +184,7 @@ fn a_result_for_a_job_that_the_prover_does_not_hold_is_ignored() {
 fn a_draining_prover_finishes_its_jobs_and_takes_no_more() {
     let mut pool = Pool::new(2, 2);
     pool.ask(payment(1));
-    pool.input(|machine, now| machine.handle_prover_draining(now, 0));
+    pool.drain(0);
     (2..6).for_each(|number| pool.ask(payment(number)));
     assert_eq!(pool.dismissed, []);
     pool.run(secs(1));
@@ -215,7 +218,7 @@ fn jobs_outlast_the_last_prover_in_their_order_or_until_their_time_runs_out() {
 fn a_recall_returns_only_its_own_jobs_from_the_front_of_the_queue() {
     let mut pool = Pool::new(1, 1);
     (0..8).for_each(|number| pool.ask(payment(number)));
-    pool.input(|machine, now| machine.handle_recall(now, 2, |caller| caller % 2 == 0));
+    pool.input(|machine, now| machine.handle_recall(now, 2, |caller| caller.job % 2 == 0));
     assert_eq!(pool.answers, [(2, Answer::Returned), (4, Answer::Returned)]);
     pool.ask(Request {
         waited: secs(1),
@@ -236,10 +239,13 @@ fn a_queued_job_is_dropped_only_when_all_its_callers_are_gone() {
     let mut pool = Pool::new(1, 1);
     (1..=3).for_each(|number| pool.ask(payment(number)));
     pool.ask(Request {
-        caller: 4,
+        caller: call(4),
         ..payment(3)
     });
-    (2..=3).for_each(|job| pool.machine.handle_withdrawal(pool.now, job, job));
+    (2..=3).for_each(|job| {
+        pool.machine
+            .handle_withdrawal(pool.now, job.into(), call(job))
+    });
     pool.run(secs(1));
     assert_eq!(
         pool.answers,
@@ -309,11 +315,32 @@ fn a_job_whose_only_prover_is_frozen_can_be_recalled_once_its_lease_is_over() {
     let mut pool = Pool::new(1, 1);
     pool.frozen.insert(0);
     let request = payment(1);
-    let id = request.job.id();
+    let id = request.job.key;
     pool.ask(request);
     for answers in [vec![], vec![(1, Answer::Returned)]] {
         pool.input(|machine, now| machine.handle_recall_of(now, id));
         assert_eq!(pool.answers, answers);
         pool.run(secs(1));
+    }
+}
+
+#[test]
+fn a_late_prover_keeps_its_job_for_the_whole_lease_only_if_it_answers_echoes() {
+    let echo = |at: Time| from_prover::Message::Echo(at.as_micros() as u64).into();
+    for (answers_echoes, moves_after) in [(false, ms(300)..=ms(370)), (true, ms(600)..=ms(660))] {
+        let mut pool = Pool::new(2, 1);
+        pool.frozen.insert(0);
+        pool.ask(payment(1));
+        let start = pool.now;
+        while pool.assigned.len() < 2 {
+            pool.run(STEP);
+            (u64::from(!answers_echoes)..2).for_each(|prover| pool.say(prover, echo(pool.now)));
+        }
+        assert_eq!(pool.assigned, [(0, 1), (1, 1)]);
+        assert!(
+            moves_after.contains(&(pool.now - start)),
+            "{:?}",
+            pool.now - start
+        );
     }
 }

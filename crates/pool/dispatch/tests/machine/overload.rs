@@ -50,7 +50,7 @@ fn rush(next_try: impl Fn(u64, &Refusal) -> Option<Duration>) -> Outcome {
             let ticket = people[caller as usize].ticket;
             pool.ask(Request {
                 job: payment(witnesses).job,
-                ticket,
+                ticket: signed(ticket),
                 ..payment(caller)
             });
         }

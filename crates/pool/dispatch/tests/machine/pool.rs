@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use bytes::{Buf, Bytes};
 use tally_dispatch::machine::*;
+use tally_pool_link::wire::answer::Result::{BadWitness, Proof};
+use tally_pool_link::wire::{self, to_gateway::Message, to_prover};
 
 pub const PROOF: Duration = ms(200);
 pub const LIFE: Duration = secs(600);
@@ -18,33 +21,15 @@ pub const fn secs(count: u64) -> Duration {
     Duration::from_secs(count)
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Witness {
-    Good,
-    Bad,
-}
+const FORGED: &[u8] = b"forged";
+const GATEWAY: LinkId = u64::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct TestJob {
-    pub id: u64,
-    pub witness: Witness,
-    pub bytes: usize,
-}
-
-impl Job for TestJob {
-    type Id = u64;
-    type Caller = u64;
-    /// The id of the job that it proves.
-    type Proof = u64;
-    type Fault = ();
-
-    fn id(&self) -> u64 {
-        self.id
-    }
-
-    fn bytes(&self) -> usize {
-        self.bytes
-    }
+pub struct Refusal {
+    pub cause: Cause,
+    pub retry_after: Duration,
+    pub expected_wait: Duration,
+    pub ticket: Option<Ticket>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -56,7 +41,7 @@ pub enum Answer {
 }
 
 pub struct Pool {
-    pub machine: Dispatcher<TestJob>,
+    pub machine: Dispatcher,
     pub now: Time,
     /// By caller, in the order given.
     pub answers: Vec<(u64, Answer)>,
@@ -64,27 +49,38 @@ pub struct Pool {
     pub quotes: Vec<(u64, Duration)>,
     pub checked: Vec<u64>,
     /// Proofs only.
-    pub assigned: Vec<(ProverId, u64)>,
-    pub dismissed: Vec<(ProverId, Dismissal)>,
+    pub assigned: Vec<(LinkId, u64)>,
+    pub dismissed: Vec<(LinkId, Dismissal)>,
     /// These provers keep their jobs and say nothing.
-    pub frozen: BTreeSet<ProverId>,
-    checks: VecDeque<(ProverId, TestJob)>,
-    slots: BTreeMap<ProverId, u32>,
-    running: VecDeque<(Time, ProverId, u64)>,
+    pub frozen: BTreeSet<LinkId>,
+    checks: VecDeque<(LinkId, wire::FromProver)>,
+    applicants: BTreeMap<u64, Applicant>,
+    slots: BTreeMap<LinkId, u32>,
+    running: VecDeque<(Time, LinkId, u64)>,
     /// Jobs that wait at a prover for a slot.
-    spares: BTreeMap<ProverId, u64>,
+    spares: BTreeMap<LinkId, u64>,
     next_tick: Time,
 }
 
+pub fn call(job: u64) -> Call {
+    Call { link: GATEWAY, job }
+}
+
+pub fn signed(ticket: Option<Ticket>) -> Bytes {
+    let sign = |ticket| TicketKey::new(testing::TICKET_KEY).sign(&ticket);
+    ticket.map(sign).unwrap_or_default()
+}
+
 /// Job, caller and account are all `number`.
-pub fn payment(number: u64) -> Request<TestJob> {
+pub fn payment(number: u64) -> Request {
     Request {
-        job: TestJob {
-            id: number,
-            witness: Witness::Good,
+        job: Job {
+            key: number.into(),
+            sealed: wire::Sealed::default(),
+            anchor_height: None,
             bytes: BYTES,
         },
-        caller: number,
+        caller: call(number),
         applicant: Applicant {
             account: number,
             nonce: 1,
@@ -96,30 +92,30 @@ pub fn payment(number: u64) -> Request<TestJob> {
         waited: Duration::ZERO,
         moved: false,
         own_proof: None,
-        ticket: None,
+        ticket: Bytes::new(),
     }
 }
 
-pub fn claim(number: u64) -> Request<TestJob> {
+pub fn claim(number: u64) -> Request {
     let mut request = payment(number);
     request.applicant.class = Class::Claim;
     request
 }
 
-pub fn bulk_claim(number: u64) -> Request<TestJob> {
+pub fn bulk_claim(number: u64) -> Request {
     let mut request = payment(number);
     request.applicant.class = Class::BulkClaim;
     request
 }
 
 /// The request as one of this account's chain.
-pub fn link(mut request: Request<TestJob>, account: u64, nonce: u64) -> Request<TestJob> {
+pub fn link(mut request: Request, account: u64, nonce: u64) -> Request {
     (request.applicant.account, request.applicant.nonce) = (account, nonce);
     request
 }
 
-pub fn forged(mut request: Request<TestJob>) -> Request<TestJob> {
-    request.job.witness = Witness::Bad;
+pub fn forged(mut request: Request) -> Request {
+    request.job.sealed.witness = FORGED.into();
     request
 }
 
@@ -143,12 +139,13 @@ impl Pool {
 
     pub fn with(config: Config, provers: u64, slots: u32) -> Self {
         let mut pool = Self {
-            machine: Dispatcher::new(config),
+            machine: testing::dispatcher(0, config),
             now: secs(1_800_000_000),
             answers: Vec::new(),
             quotes: Vec::new(),
             checked: Vec::new(),
             checks: VecDeque::new(),
+            applicants: BTreeMap::new(),
             assigned: Vec::new(),
             dismissed: Vec::new(),
             frozen: BTreeSet::new(),
@@ -157,29 +154,33 @@ impl Pool {
             spares: BTreeMap::new(),
             next_tick: Time::ZERO,
         };
+        pool.machine.handle_block_interval(Duration::ZERO);
+        pool.machine.handle_gateway_joined(GATEWAY);
         (0..provers).for_each(|prover| pool.join(prover, slots));
         pool
     }
 
-    pub fn join(&mut self, prover: ProverId, slots: u32) {
+    pub fn join(&mut self, prover: LinkId, slots: u32) {
         self.slots.insert(prover, slots);
-        self.input(|machine, now| machine.handle_offer(now, prover, slots));
+        self.say(prover, testing::hello(prover, slots));
+        self.say(prover, testing::offer(slots));
     }
 
-    pub fn kill(&mut self, prover: ProverId) {
+    pub fn kill(&mut self, prover: LinkId) {
         self.running.retain(|(_, holder, _)| *holder != prover);
         self.spares.remove(&prover);
         self.checks.retain(|(holder, _)| *holder != prover);
-        self.input(|machine, now| machine.handle_prover_lost(now, prover));
+        self.input(|machine, now| machine.handle_closed(now, prover));
     }
 
-    pub fn ask(&mut self, request: Request<TestJob>) {
+    pub fn ask(&mut self, request: Request) {
+        (self.applicants).insert(request.caller.job, request.applicant);
         self.input(|machine, now| machine.handle_request(now, request));
     }
 
     /// Asks, and expects to be refused at once.
-    pub fn refusal_of(&mut self, request: Request<TestJob>) -> Refusal {
-        let (caller, before) = (request.caller, self.answers.len());
+    pub fn refusal_of(&mut self, request: Request) -> Refusal {
+        let (caller, before) = (request.caller.job, self.answers.len());
         self.ask(request);
         match self.answers[before..] {
             [(to, Answer::Refused(refusal))] if to == caller => refusal,
@@ -209,7 +210,7 @@ impl Pool {
                 if let Some(spare) = self.spares.remove(&prover) {
                     self.running.push_back((self.now + PROOF, prover, spare));
                 }
-                self.input(|machine, now| machine.handle_proof(now, prover, id, |job| job.id));
+                self.prove(prover, id);
             }
             if self.now >= self.next_tick {
                 self.next_tick = self.now + TICK;
@@ -229,11 +230,8 @@ impl Pool {
 
     fn answer_checks(&mut self) {
         while let Some(index) = (self.checks.iter()).position(|(it, _)| !self.frozen.contains(it)) {
-            let (prover, job) = self.checks.remove(index).unwrap();
-            self.input(|machine, now| match job.witness {
-                Witness::Good => machine.handle_check_passed(now, prover, job.id),
-                Witness::Bad => machine.handle_bad_witness(now, prover, Task::Check, job.id, ()),
-            });
+            let (prover, answer) = self.checks.remove(index).unwrap();
+            self.say(prover, answer);
         }
     }
 
@@ -242,50 +240,93 @@ impl Pool {
         due.position(|(_, prover, _)| !self.frozen.contains(prover))
     }
 
-    pub fn input(&mut self, input: impl FnOnce(&mut Dispatcher<TestJob>, Time)) {
+    pub fn say(&mut self, prover: LinkId, message: wire::FromProver) {
+        self.input(|machine, now| machine.handle_prover_message(now, prover, message));
+    }
+
+    /// A proof is the number of the job that it proves.
+    pub fn prove(&mut self, prover: LinkId, job: u64) {
+        let proof = Proof(Bytes::copy_from_slice(&job.to_le_bytes()));
+        self.say(prover, testing::answer(job.into(), Task::Prove, proof));
+    }
+
+    pub fn drain(&mut self, prover: LinkId) {
+        self.say(prover, testing::offer(0));
+    }
+
+    pub fn input(&mut self, input: impl FnOnce(&mut Dispatcher, Time)) {
         input(&mut self.machine, self.now);
-        while let Some(output) = self.machine.poll_output() {
+        for output in Vec::from_iter(self.machine.drain(self.now)) {
             match output {
-                Output::Queued { caller, wait } => self.quotes.push((caller, wait)),
-                Output::Checked { caller } => self.checked.push(caller),
-                Output::Returned { caller } => self.answers.push((caller, Answer::Returned)),
-                Output::Assign {
-                    prover,
-                    job,
-                    task: Task::Check,
-                } => self.checks.push_back((prover, job)),
-                Output::Assign { prover, job, .. } => {
-                    self.assigned.push((prover, job.id));
-                    let held = self
-                        .running
-                        .iter()
-                        .filter(|(_, holder, _)| *holder == prover);
-                    let is_full = held.count() == self.slots[&prover] as usize;
-                    match job.witness {
-                        Witness::Good if is_full => {
-                            assert_eq!(self.spares.insert(prover, job.id), None)
-                        }
-                        Witness::Good => self.running.push_back((self.now + PROOF, prover, job.id)),
-                        Witness::Bad => self.machine.handle_bad_witness(
-                            self.now,
-                            prover,
-                            Task::Prove,
-                            job.id,
-                            (),
-                        ),
-                    }
-                }
-                Output::Proved { caller, proof, .. } => {
-                    self.answers.push((caller, Answer::Proved(proof)));
-                }
-                Output::Refused { caller, refusal } => {
-                    self.answers.push((caller, Answer::Refused(refusal)));
-                }
-                Output::BadWitness { caller, .. } => {
-                    self.answers.push((caller, Answer::BadWitness))
-                }
-                Output::Dismiss { prover, why } => self.dismissed.push((prover, why)),
+                Output::ToGateway(_, message) => self.hear(message.message.unwrap()),
+                Output::ToProver(prover, message) => match message.message.unwrap() {
+                    to_prover::Message::Task(task) => self.work(prover, task),
+                    to_prover::Message::Echo(_) | to_prover::Message::Refused(_) => {}
+                    other => panic!("{other:?}"),
+                },
+                // It went on talking after its link was closed.
+                Output::Close(_, Dismissal::Unwelcome) => {}
+                Output::Close(prover, why) => self.dismissed.push((prover, why)),
+                Output::FetchPath { .. } | Output::Measured(_) => {}
             }
         }
+    }
+
+    fn work(&mut self, prover: LinkId, task: wire::Task) {
+        let (key, is_forged) = (key_of(&task.job), task.sealed.unwrap().witness == FORGED);
+        let (job, refusal) = (key as u64, BadWitness(String::new()));
+        if task.check {
+            let result = if is_forged {
+                refusal
+            } else {
+                Proof(Bytes::new())
+            };
+            let answer = testing::answer(key, Task::Check, result);
+            return self.checks.push_back((prover, answer));
+        }
+        self.assigned.push((prover, job));
+        let held = self.running.iter().filter(|it| it.1 == prover).count();
+        if is_forged {
+            self.say(prover, testing::answer(key, Task::Prove, refusal));
+        } else if held == self.slots[&prover] as usize {
+            assert_eq!(self.spares.insert(prover, job), None);
+        } else {
+            self.running.push_back((self.now + PROOF, prover, job));
+        }
+    }
+
+    fn hear(&mut self, message: Message) {
+        let answer = match message {
+            Message::Queued(it) => {
+                return self
+                    .quotes
+                    .push((it.job, Duration::from_micros(it.wait_us)));
+            }
+            Message::Checked(caller) => return self.checked.push(caller),
+            Message::Returned(caller) => (caller, Answer::Returned),
+            Message::Proved(mut it) => (it.job, Answer::Proved(it.proof.get_u64_le())),
+            Message::Refused(it) => (it.job, self.read(&it)),
+            other => panic!("{other:?}"),
+        };
+        self.answers.push(answer);
+    }
+
+    fn read(&self, refused: &wire::Refused) -> Answer {
+        use Cause::*;
+        let is_named = |it: &Cause| it.refusal(Duration::ZERO).message == refused.message;
+        let Some(cause) = [Full, FasterOnDevice, OutOfTime, GivenUp]
+            .into_iter()
+            .find(is_named)
+        else {
+            assert_eq!(refused.cause(), wire::refused::Cause::BadWitness);
+            return Answer::BadWitness;
+        };
+        let applicant = self.applicants[&refused.job];
+        Answer::Refused(Refusal {
+            cause,
+            retry_after: Duration::from_micros(refused.retry_after_us),
+            expected_wait: Duration::from_micros(refused.expected_wait_us),
+            ticket: TicketKey::new(testing::TICKET_KEY).check(applicant, &refused.ticket),
+        })
     }
 }

@@ -1,15 +1,14 @@
-//! The real routers, hubs and provers' slots in virtual time, on links that can be slow.
+//! The real routers, dispatchers and provers' slots in virtual time, on links that can be slow.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use prost::Message;
-use tally_dispatch::hub::{self, Hub};
-use tally_dispatch::machine::{self, Config};
-use tally_pool_link::wire::{self, answer, from_gateway, from_prover, to_prover};
+use tally_dispatch::machine::{self, Config, Dispatcher, testing};
+use tally_pool_link::wire::{self, answer, from_gateway, to_prover};
 use tally_pool_link::{self as link, Command, Event, Job, Lane, Router, Start, Time};
-use tally_protocol::testing::{TestNetwork, key, opening_fields};
-use tally_protocol::{AccountId, BlockPath, CheckedHeader, Grant, Namespace, encode};
+use tally_protocol::testing::{TestNetwork, opening_fields};
+use tally_protocol::{AccountId, Namespace};
 use tally_prover::slots::{self, Link, Slots};
 use tally_timing::{PROOF, ZONE_ROUND_TRIP};
 
@@ -41,7 +40,7 @@ pub enum Fault {
     ZoneVanishes,
 }
 
-enum ToHub {
+enum ToDispatcher {
     Joined,
     Closed,
     Gateway(wire::FromGateway),
@@ -49,18 +48,18 @@ enum ToHub {
 }
 
 enum Happening {
-    AtHub(usize, u64, ToHub),
+    AtDispatcher(usize, u64, ToDispatcher),
     AtGateway(usize, u64, wire::ToGateway),
     AtProver(Link, wire::ToProver),
     Connected(usize, usize),
     Done(Link, wire::Answer),
 }
 
-struct Dispatcher {
-    hub: Hub,
+struct Host {
+    machine: Dispatcher,
     fault: Fault,
     /// What came while it stood still.
-    unread: VecDeque<(u64, ToHub)>,
+    unread: VecDeque<(u64, ToDispatcher)>,
     /// In, then out: when the link is free, and when the last message arrives.
     link: [(Time, Time); 2],
 }
@@ -80,7 +79,7 @@ pub struct World {
     /// Gateway, dispatcher and prover N are in the zone N modulo this. With 0 there are no zones.
     zones: usize,
     network: TestNetwork,
-    dispatchers: Vec<Dispatcher>,
+    dispatchers: Vec<Host>,
     routers: Vec<Router>,
     /// The gateway and dispatcher of each open main lane. Its bulk lane has the next number.
     links: BTreeMap<u64, (usize, usize)>,
@@ -100,19 +99,12 @@ impl World {
 
     pub fn in_zones(zones: usize, dispatchers: u32, provers: u64) -> Self {
         let network = TestNetwork::default();
-        let dispatcher = |index| {
-            let mut hub = Hub::new(index, &network.genesis, Config::default(), &[9; 32]);
-            let tip = CheckedHeader::genesis(&network.genesis);
-            let (header, path) = (network.genesis.header(), Vec::new());
-            (hub.handle_start(Time::ZERO, &tip, &BlockPath { header, path }, &tip)).unwrap();
-            Dispatcher {
-                hub,
-                fault: Fault::None,
-                unread: VecDeque::new(),
-                link: Default::default(),
-            }
+        let dispatcher = |index| Host {
+            machine: testing::dispatcher(index, Config::default()),
+            fault: Fault::None,
+            unread: VecDeque::new(),
+            link: Default::default(),
         };
-        let credential = encode(&network.certify(Grant::Prover, &key(1)));
         let mut world = Self {
             now: Time::ZERO,
             rate: 0,
@@ -134,13 +126,8 @@ impl World {
         for at in 0..dispatchers as usize {
             (0..GATEWAYS).for_each(|gateway| world.plan(STEP, Happening::Connected(gateway, at)));
             for number in 0..provers {
-                let (name, credential) = (format!("node-{number}"), credential.clone().into());
-                let hello = from_prover::Message::Hello(wire::Hello {
-                    name,
-                    slots: SLOTS,
-                    credential,
-                });
-                world.send_to_hub(at, number, ToHub::Prover(hello.into()));
+                let hello = ToDispatcher::Prover(testing::hello(number, SLOTS));
+                world.send_to_dispatcher(at, number, hello);
             }
         }
         world
@@ -160,7 +147,7 @@ impl World {
     }
 
     pub fn slots(&self) -> Vec<u32> {
-        let slots = |it: &Dispatcher| it.hub.figures(self.now).slots_serving;
+        let slots = |it: &Host| it.machine.figures(self.now).slots_serving;
         self.dispatchers.iter().map(slots).collect()
     }
 
@@ -184,7 +171,7 @@ impl World {
                 self.drain_router(gateway);
             }
             for at in 0..self.dispatchers.len() {
-                self.run_hub(at, self.is_due(machine::TICK, 5));
+                self.run_dispatcher(at, self.is_due(machine::TICK, 5));
             }
         }
     }
@@ -226,9 +213,9 @@ impl World {
     fn handle(&mut self, happening: Happening) {
         let now = self.now;
         match happening {
-            Happening::AtHub(at, link, input) => {
+            Happening::AtDispatcher(at, link, input) => {
                 self.dispatchers[at].unread.push_back((link, input));
-                self.run_hub(at, false);
+                self.run_dispatcher(at, false);
             }
             Happening::AtGateway(at, link, message) => {
                 if let Some(&(gateway, _)) = self.links.get(&(link & !1)) {
@@ -255,18 +242,23 @@ impl World {
             Happening::Connected(gateway, at) => {
                 self.last_link += 2;
                 self.links.insert(self.last_link, (gateway, at));
-                (0..2).for_each(|lane| self.send_to_hub(at, self.last_link + lane, ToHub::Joined));
+                (0..2).for_each(|lane| {
+                    self.send_to_dispatcher(at, self.last_link + lane, ToDispatcher::Joined)
+                });
                 let is_near = self.is_near(gateway, at);
                 self.routers[gateway].handle_connected(now, at as u32, is_near);
             }
         }
     }
 
-    fn run_hub(&mut self, at: usize, is_tick: bool) {
+    fn run_dispatcher(&mut self, at: usize, is_tick: bool) {
         let (
             now,
-            Dispatcher {
-                hub, fault, unread, ..
+            Host {
+                machine,
+                fault,
+                unread,
+                ..
             },
         ) = (self.now, &mut self.dispatchers[at]);
         if matches!(fault, Fault::Frozen | Fault::ZoneVanishes)
@@ -276,22 +268,24 @@ impl World {
         }
         for (link, input) in unread.drain(..) {
             match input {
-                ToHub::Joined => hub.handle_gateway_joined(link),
-                ToHub::Closed => hub.handle_closed(now, link),
-                ToHub::Gateway(message) => hub.handle_gateway_message(now, link, message),
-                ToHub::Prover(message) => hub.handle_prover_message(now, link, message),
+                ToDispatcher::Joined => machine.handle_gateway_joined(link),
+                ToDispatcher::Closed => machine.handle_closed(now, link),
+                ToDispatcher::Gateway(message) => {
+                    machine.handle_gateway_message(now, link, message)
+                }
+                ToDispatcher::Prover(message) => machine.handle_prover_message(now, link, message),
             }
         }
         if is_tick {
-            hub.handle_tick(now);
+            machine.handle_tick(now);
         }
-        for output in hub.drain(now).collect::<Vec<_>>() {
+        for output in machine.drain(now).collect::<Vec<_>>() {
             match output {
-                hub::Output::ToGateway(link, message) => {
+                machine::Output::ToGateway(link, message) => {
                     let arrival = self.cross(at, 1, link, message.encoded_len());
                     self.plan(arrival, Happening::AtGateway(at, link, message));
                 }
-                hub::Output::ToProver(number, message) => {
+                machine::Output::ToProver(number, message) => {
                     let arrival = self.cross(at, 1, number, message.encoded_len());
                     let link = Link {
                         dispatcher: at as u32,
@@ -300,7 +294,7 @@ impl World {
                     };
                     self.plan(arrival, Happening::AtProver(link, message));
                 }
-                hub::Output::Measured(_) => {}
+                machine::Output::Measured(_) => {}
                 other => panic!("{other:?}"),
             }
         }
@@ -320,7 +314,11 @@ impl World {
                         let is_far = !self.is_near(gateway, dispatcher as usize);
                         self.crossings[0] += u64::from(is_job && is_far);
                         let link = link + u64::from(lane == Lane::Bulk);
-                        self.send_to_hub(dispatcher as usize, link, ToHub::Gateway(message));
+                        self.send_to_dispatcher(
+                            dispatcher as usize,
+                            link,
+                            ToDispatcher::Gateway(message),
+                        );
                     }
                 }
                 link::Output::Reset { dispatcher } => {
@@ -345,10 +343,10 @@ impl World {
         while let Some(output) = self.provers[number as usize].poll_output() {
             match output {
                 slots::Output::Send(link, message) => {
-                    self.send_to_hub(
+                    self.send_to_dispatcher(
                         link.dispatcher as usize,
                         number,
-                        ToHub::Prover(message.into()),
+                        ToDispatcher::Prover(message.into()),
                     );
                 }
                 slots::Output::Work(link, wire::Task { job, check, .. }) => {
@@ -376,17 +374,17 @@ impl World {
     fn close(&mut self, gateway: usize, at: usize) {
         let link = self.main_lane(gateway, at).expect("it is open");
         self.links.remove(&link);
-        (0..2).for_each(|lane| self.send_to_hub(at, link + lane, ToHub::Closed));
+        (0..2).for_each(|lane| self.send_to_dispatcher(at, link + lane, ToDispatcher::Closed));
     }
 
-    fn send_to_hub(&mut self, at: usize, link: u64, input: ToHub) {
+    fn send_to_dispatcher(&mut self, at: usize, link: u64, input: ToDispatcher) {
         let bytes = match &input {
-            ToHub::Gateway(message) => message.encoded_len(),
-            ToHub::Prover(message) => message.encoded_len(),
-            ToHub::Joined | ToHub::Closed => 0,
+            ToDispatcher::Gateway(message) => message.encoded_len(),
+            ToDispatcher::Prover(message) => message.encoded_len(),
+            ToDispatcher::Joined | ToDispatcher::Closed => 0,
         };
         let arrival = self.cross(at, 0, link, bytes);
-        self.plan(arrival, Happening::AtHub(at, link, input));
+        self.plan(arrival, Happening::AtDispatcher(at, link, input));
     }
 
     /// When a message that enters a dispatcher's link now comes out of it.
@@ -399,7 +397,7 @@ impl World {
         let between_zones = ZONE_ROUND_TRIP / 2 * u32::from(is_far);
         let dispatcher = &mut self.dispatchers[at];
         let is_strained = dispatcher.fault == Fault::Strained
-            && dispatcher.hub.figures(self.now).provers_serving as usize
+            && dispatcher.machine.figures(self.now).provers_serving as usize
                 > self.provers.len() * 3 / 4;
         let (free, last_arrival) = &mut dispatcher.link[direction];
         *free = self.now.max(*free);

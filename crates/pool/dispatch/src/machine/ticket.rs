@@ -3,14 +3,24 @@
 use aws_lc_rs::{constant_time, hmac};
 use bytes::{Buf, BufMut, Bytes};
 
-use crate::machine::{Applicant, Ticket, Time};
+use crate::machine::{Applicant, Time};
 
 const VERSION: u8 = 1;
 /// The version, then the place and the time to come back, each in microseconds since 1970.
 const BODY_BYTES: usize = 17;
 const TAG_BYTES: usize = 16;
 
-pub(super) struct TicketKey(hmac::Key);
+/// A place in line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ticket {
+    pub applicant: Applicant,
+    /// When the applicant first asked. Earlier places are served first.
+    pub place: Time,
+    /// When the holder was told to return. The ticket lapses some time after.
+    pub come_back: Time,
+}
+
+pub struct TicketKey(hmac::Key);
 
 impl TicketKey {
     pub fn new(secret: &[u8]) -> Self {

@@ -11,8 +11,7 @@ use std::time::Duration;
 use tally_pool_link::wire::to_prover;
 use tally_timing::HICCUP;
 
-use super::{Hub, provers::Prover};
-use crate::machine::Time;
+use super::{Dispatcher, Time, provers::Prover};
 
 /// Time for those who were called to say so.
 const CALL_TIME: Duration = HICCUP.saturating_mul(2);
@@ -21,25 +20,25 @@ const TOLERANCE: f64 = 0.03;
 /// A prover is called if this much of it is missing. Over a half, so that it is not called back.
 const WORTH_MOVING: f64 = 0.75;
 
-impl Hub {
+impl Dispatcher {
     pub(super) fn call_provers(&mut self, now: Time) {
         let (me, demand) = (self.index, self.demand(now));
-        if self.stopping || demand.get(&me).is_none_or(|it| *it == 0) {
+        if self.is_stopping || demand.get(&me).is_none_or(|it| *it == 0) {
             return;
         }
         let (mut slots, mut near_slots) = (BTreeMap::<u32, u64>::new(), 0.0);
         let mut elsewhere = Vec::new();
-        for (&link, prover) in self.provers.iter().filter(|(_, it)| !it.is_leaving) {
+        for (&link, prover) in self.provers.all().iter().filter(|(_, it)| !it.is_leaving) {
             let Some(serving) = prover.offer.serving else {
                 continue;
             };
             let is_coming = prover.called.is_some_and(|at| now < at + CALL_TIME);
             let serving = if is_coming { me } else { serving };
-            *slots.entry(serving).or_default() += u64::from(prover.slots);
+            *slots.entry(serving).or_default() += u64::from(prover.size);
             if serving != me {
                 elsewhere.push((link, serving, prover));
             } else if prover.offer.is_near {
-                near_slots += f64::from(prover.slots);
+                near_slots += f64::from(prover.size);
             }
         }
         let mut wanted = slots_to_take(me, &demand, &slots);
@@ -52,7 +51,7 @@ impl Hub {
         elsewhere.sort_by_key(|(_, _, it)| (it.offer.serves_near, !it.offer.is_near, it.called));
         let mut calls = Vec::new();
         for (link, from, prover) in elsewhere {
-            let (size, left) = (f64::from(prover.slots), wanted.entry(from).or_default());
+            let (size, left) = (f64::from(prover.size), wanted.entry(from).or_default());
             // Whoever calls first gets those of an unused dispatcher. They are shared out later.
             let is_unused = demand.get(&from).is_none_or(|demand| *demand == 0);
             let comes_home = is_stray(prover) && near_slots + WORTH_MOVING * size <= share;
@@ -63,7 +62,7 @@ impl Hub {
             }
         }
         for (link, from) in calls {
-            (self.provers.entry(link)).and_modify(|it| it.called = Some(now));
+            self.provers.update(link, |it| it.called = Some(now));
             self.tell_prover(link, to_prover::Message::ComeFrom(from));
         }
     }

@@ -66,6 +66,10 @@ impl Chain {
         follows
     }
 
+    pub fn can_bind(&self, anchor: Option<u64>) -> bool {
+        self.bind(anchor).is_some()
+    }
+
     /// The reference's bytes and the anchor's path to it, if both are at hand.
     pub fn bind(&self, anchor: Option<u64>) -> Option<(Bytes, Vec<Hash>)> {
         let Known {
@@ -103,6 +107,6 @@ impl Chain {
             }
             self.old_paths.insert(block, (path, under.height));
         }
-        self.bind(Some(block)).is_some()
+        self.can_bind(Some(block))
     }
 }

@@ -1,0 +1,199 @@
+//! Which provers may serve, and the dispatcher's side of its links to them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tally_pool_link::wire::{self, from_prover::Message, to_prover};
+use tally_protocol::{Credential, Grant, Hash, Intent, PublicKey, Reference, Transaction, decode};
+
+use super::attempts::Made;
+use super::provers::Prover;
+use super::{Dismissal, Dispatcher, LinkId, Output, Time};
+use crate::{MAX_SLOTS, check_name};
+
+/// Long enough for the scaler to stop the node; short enough that a dead scaler idles nothing.
+const DRAIN_BAR: Duration = Duration::from_secs(60);
+const BAD_PROOF_BAR: Duration = Duration::from_secs(600);
+/// Ten times the pool that one dispatcher is sized for.
+const MAX_PROVERS: usize = 20_000;
+const REVOKED: &str = "this prover's key is revoked";
+const ECHO_SAMPLES: usize = 16;
+
+/// Round trips to the provers, taken in turn.
+#[derive(Default)]
+pub(super) struct Echoes {
+    last_asked: LinkId,
+    samples: VecDeque<Duration>,
+    usual: Duration,
+}
+
+impl Echoes {
+    /// The lower quartile, which a large job ahead of some echoes does not move.
+    pub fn usual(&self) -> Duration {
+        self.usual
+    }
+
+    fn add(&mut self, sample: Duration) {
+        self.samples.truncate(ECHO_SAMPLES - 1);
+        self.samples.push_front(sample);
+        let mut sorted = Vec::from(self.samples.clone());
+        sorted.sort_unstable();
+        self.usual = sorted[sorted.len() / 4];
+    }
+}
+
+impl Dispatcher {
+    /// A link's first message must be its hello.
+    pub fn handle_prover_message(&mut self, now: Time, link: LinkId, message: wire::FromProver) {
+        match (self.provers.hear(link), message.message) {
+            (false, Some(Message::Hello(hello))) => match self.check_hello(hello) {
+                Ok(prover) => {
+                    self.provers.add(link, prover);
+                    for address in self.others.clone().into_values() {
+                        self.tell_prover(link, to_prover::Message::Dispatcher(address));
+                    }
+                    // Its first echo tells a prover that it is welcome.
+                    self.tell_prover(link, to_prover::Message::Echo(now.as_micros() as u64));
+                }
+                Err(why) => self.turn_away(now, link, &why, Dismissal::Unwelcome),
+            },
+            (false, _) => self.dismiss(now, link, Dismissal::Unwelcome),
+            (true, Some(Message::Offer(offer))) => {
+                (self.provers).take_offer(link, offer, offer.serving == Some(self.index));
+                self.after_answer(now, link);
+            }
+            (true, Some(Message::Answer(answer))) => self.take_answer(now, link, answer),
+            (true, Some(Message::Echo(sent_us))) => {
+                let sent = Duration::from_micros(sent_us);
+                self.echoes.add(now.saturating_sub(sent));
+                self.try_suspects(now, link, sent);
+            }
+            (true, Some(Message::Hello(_)) | None) => {}
+        }
+    }
+
+    /// Gives the named prover no job for a while.
+    pub fn handle_drain(&mut self, now: Time, name: &str) {
+        self.bar(name, now + DRAIN_BAR, "this prover is being drained");
+        self.release_provers(now, |prover| prover.name == name);
+    }
+
+    pub fn has_prover(&self, name: &str) -> bool {
+        self.provers.all().values().any(|it| it.name == name)
+    }
+
+    pub fn handle_revoked(&mut self, now: Time, key: PublicKey) {
+        if self.revoked.insert(key) {
+            self.proofs.retain(|_, made| made.key != key);
+            for link in self.provers.select(|prover| prover.key == key) {
+                self.turn_away(now, link, REVOKED, Dismissal::Unwelcome);
+            }
+            self.fill_slots(now);
+        }
+    }
+
+    /// A proof of this prover's has turned out not to verify.
+    pub fn handle_bad_proof(&mut self, now: Time, link: LinkId) {
+        self.counters.bad_proofs += 1;
+        self.proofs.retain(|_, made| made.proved.prover != link);
+        if let Some(name) = self.provers.all().get(&link).map(|it| it.name.clone()) {
+            tracing::error!(prover = name, "dropped a prover for a bad proof");
+            let why = "it returned a bad proof";
+            self.bar(&name, now + BAD_PROOF_BAR, why);
+            self.turn_away(now, link, why, Dismissal::BadProof);
+            self.fill_slots(now);
+        }
+    }
+
+    /// A gateway's word alone would not do: a stolen one could then shut out every prover.
+    pub(super) fn examine_proofs_of(&mut self, now: Time, link: LinkId) {
+        let transaction = |Made { intent, proved, .. }: &Made| {
+            let intent = Intent::decode(&self.genesis.network(), intent.clone()).ok()?;
+            let hash = Hash(proved.reference_hash[..].try_into().ok()?);
+            let height = proved.reference_height;
+            let reference = Reference { height, hash };
+            Some(Transaction { intent, reference })
+        };
+        let made = self.proofs.values().filter(|it| it.proved.prover == link);
+        let made = made.filter_map(|it| Some((transaction(it)?, &it.proved.proof[..])));
+        if self.verifier.verify_all(made).iter().any(Result::is_err) {
+            self.handle_bad_proof(now, link);
+        }
+    }
+
+    /// Lets these provers finish what they hold here, and then closes their links.
+    pub(super) fn release_provers(&mut self, now: Time, select: impl Fn(&Prover) -> bool) {
+        for link in self.provers.select(select) {
+            self.provers.update(link, |it| it.is_leaving = true);
+            self.after_answer(now, link);
+        }
+    }
+
+    pub(super) fn prover_lost(&mut self, now: Time, link: LinkId) {
+        self.forget_prover(now, link);
+        self.fill_slots(now);
+    }
+
+    pub(super) fn dismiss(&mut self, now: Time, link: LinkId, why: Dismissal) {
+        if let (Some(prover), Dismissal::Hung) = (self.forget_prover(now, link), why) {
+            tracing::warn!(prover = prover.name, "dropped a prover that hung on a job");
+        }
+        self.outputs.push(Output::Close(link, why));
+    }
+
+    fn turn_away(&mut self, now: Time, link: LinkId, message: &str, why: Dismissal) {
+        self.tell_prover(link, to_prover::Message::Refused(message.to_owned()));
+        self.dismiss(now, link, why);
+    }
+
+    fn forget_prover(&mut self, now: Time, link: LinkId) -> Option<Prover> {
+        let prover = self.provers.remove(link)?;
+        for (task, key) in prover.held() {
+            self.task_failed(now, task, key);
+        }
+        Some(prover)
+    }
+
+    fn bar(&mut self, name: &str, until: Time, why: &'static str) {
+        let bar = self.barred.entry(name.to_owned()).or_insert((until, why));
+        *bar = (*bar).max((until, why));
+    }
+
+    pub(super) fn send_echo(&mut self, now: Time) {
+        let later = self.provers.all().range(self.echoes.last_asked + 1..);
+        match later.chain(self.provers.all()).next() {
+            Some((&link, _)) => {
+                self.echoes.last_asked = link;
+                self.tell_prover(link, to_prover::Message::Echo(now.as_micros() as u64));
+            }
+            None => self.echoes = Echoes::default(),
+        }
+    }
+
+    fn check_hello(&self, hello: wire::Hello) -> Result<Prover, String> {
+        let wire::Hello {
+            name,
+            slots,
+            credential,
+        } = hello;
+        check_name(&name).map_err(|error| error.to_string())?;
+        let credential: Credential =
+            decode("credential", &credential).map_err(|error| error.to_string())?;
+        let why = if !(1..=MAX_SLOTS).contains(&slots) {
+            &format!("a prover has 1 to {MAX_SLOTS} slots")
+        } else if credential.grant != Grant::Prover || !credential.is_issued_by(&self.genesis) {
+            "this network's authority did not certify this key for proving"
+        } else if self.revoked.contains(&credential.key) {
+            REVOKED
+        } else if let Some((_, why)) = self.barred.get(&name) {
+            why
+        } else if self.is_stopping {
+            "this dispatcher is stopping"
+        } else if self.provers.all().len() >= MAX_PROVERS {
+            &format!("this dispatcher has {MAX_PROVERS} provers")
+        } else {
+            return Ok(Prover::new(name, credential.key, slots));
+        };
+        Err(why.to_owned())
+    }
+}
