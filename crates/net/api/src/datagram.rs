@@ -1,15 +1,19 @@
 //! One call in a few UDP packets, sealed to a gateway's key as in RFC 9458. `docs/links.md` gives
 //! the bytes.
 
+use std::time::{Duration, SystemTime};
+
 use aws_lc_rs::{
     aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey},
     hkdf,
 };
 use bytes::Bytes;
+use prost::Message;
 use tally_protocol::{
     SealingKey,
     hpke::{self, Context, SealError, SealingSecret},
 };
+use tally_timing::SLOWEST_ROUND_TRIP;
 
 use crate::{
     CallBody, ReplyBody,
@@ -17,15 +21,25 @@ use crate::{
     pb,
 };
 
-/// Fits IPv6's smallest MTU, so no path fragments it.
+/// What is sent, as in QUIC. With its headers it fits what a link of 1,280 bytes leaves once IPv4 is
+/// translated to IPv6, so no path fragments it.
+pub const PACKET_BYTES: usize = 1200;
+/// What is accepted. Wallets of earlier releases send this much.
 pub const MAX_PACKET_BYTES: usize = 1232;
 pub const MAX_REQUEST_PACKETS: u8 = 4;
 /// A server never sends an address more than this many times what the address sent.
 pub const AMPLIFICATION: usize = 3;
+/// A request is answered only for this long after it was sealed, by the gateway's clock.
+pub const MAX_AGE: Duration = SLOWEST_ROUND_TRIP.saturating_mul(3);
+/// How far ahead of the gateway's clock a phone's may be. A gateway that has just started must send
+/// phones to a session for this long.
+pub const MAX_LEAD: Duration = Duration::from_secs(1);
 
 const MAX_REPLY_PACKETS: u8 = MAX_REQUEST_PACKETS * AMPLIFICATION as u8;
 const HEAD_BYTES: usize = 13;
-const PART_BYTES: usize = MAX_PACKET_BYTES - HEAD_BYTES;
+const PART_BYTES: usize = PACKET_BYTES - HEAD_BYTES;
+/// A probe's part, of zeros. It is as long as the condition that the answer carries.
+pub(crate) const PROBE_PART: [u8; 3] = [0; 3];
 /// The most nullifiers or positions that a datagram may ask about.
 const MAX_LISTED: usize = 8;
 
@@ -51,7 +65,7 @@ pub enum Kind {
     Reply = 3,
     /// The reply is too large for the request. Ask again, padded to `count` packets.
     Pad = 4,
-    /// This call cannot be made by datagram, or not with that key.
+    /// The call is not under way, and this request will not start it.
     UseSession = 5,
 }
 
@@ -79,7 +93,7 @@ impl<'a> Packet<'a> {
             5 => (Kind::UseSession, 1),
             _ => return None,
         };
-        (index < count && count <= most && part.len() <= PART_BYTES).then_some(Self {
+        (index < count && count <= most && bytes.len() <= MAX_PACKET_BYTES).then_some(Self {
             kind,
             call: u64::from_be_bytes(call),
             copy: u16::from_be_bytes([high, low]),
@@ -95,19 +109,56 @@ impl<'a> Packet<'a> {
         [&[self.kind as u8][..], &call, &copy, &place, self.part].concat()
     }
 
-    /// One with no part.
-    pub fn signal(kind: Kind, call: u64, copy: u16, count: u8) -> Vec<u8> {
-        let (index, part) = (0, &[][..]);
-        (Packet {
+    /// A whole message in one packet.
+    pub(crate) fn signal(kind: Kind, call: u64, copy: u16, count: u8, part: &[u8]) -> Vec<u8> {
+        let packet = Packet {
             kind,
             call,
             copy,
-            index,
+            index: 0,
             count,
             part,
-        })
-        .encode()
+        };
+        packet.encode()
     }
+
+    /// Asks whether `call` is under way. Any answer shows that the gateway is alive.
+    pub fn probe(call: u64, copy: u16) -> Vec<u8> {
+        Self::signal(Kind::Request, call, copy, 1, &PROBE_PART)
+    }
+
+    /// What a `Received` or a `UseSession` says of its gateway. Earlier releases say nothing.
+    pub fn condition(&self) -> Option<Condition> {
+        let is_signal = matches!(self.kind, Kind::Received | Kind::UseSession);
+        let &[flags, high, low] = self.part.first_chunk().filter(|_| is_signal)?;
+        Some(Condition {
+            is_turning_away: flags & 1 != 0,
+            shared_delay: Duration::from_millis(u16::from_be_bytes([high, low]).into()),
+        })
+    }
+}
+
+/// How a gateway stands, for a phone that is choosing one or wondering whether to try another.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Condition {
+    /// It refuses payments as unavailable.
+    pub is_turning_away: bool,
+    /// How much longer than usual a payment takes now at every gateway, for the pool's queue or the
+    /// ledger. A copy at another would not be quicker.
+    pub shared_delay: Duration,
+}
+
+impl Condition {
+    pub(crate) fn encode(self) -> [u8; PROBE_PART.len()] {
+        let delay = u16::try_from(self.shared_delay.as_millis()).unwrap_or(u16::MAX);
+        let [high, low] = delay.to_be_bytes();
+        [self.is_turning_away.into(), high, low]
+    }
+}
+
+/// The system's clock, since the Unix epoch.
+pub fn unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 /// The packets that carry `sealed`.
@@ -169,7 +220,7 @@ impl Parts {
 /// cheap. The sender's address may be forged, so nothing costly is done for it.
 pub fn may_carry(call: &CallBody) -> bool {
     // What `Call`, the message's prefix and sealing add.
-    const WRAPPING_BYTES: usize = 80;
+    const WRAPPING_BYTES: usize = 88;
     let is_brief = match call {
         CallBody::GetBlock(_) | CallBody::GetTransactions(_) => false,
         CallBody::GetNotes(call) => call.wait_ms == 0,
@@ -181,14 +232,36 @@ pub fn may_carry(call: &CallBody) -> bool {
     is_brief && call.encoded_len() + WRAPPING_BYTES <= usize::from(MAX_REQUEST_PACKETS) * PART_BYTES
 }
 
+/// A call, and what goes with it in a datagram.
+pub struct DatagramCall {
+    pub body: CallBody,
+    /// Since the Unix epoch, by the gateway's clock.
+    pub sealed_at: Duration,
+    pub wants_directory: bool,
+}
+
+impl From<CallBody> for DatagramCall {
+    fn from(body: CallBody) -> Self {
+        Self {
+            body,
+            sealed_at: unix_time(),
+            wants_directory: false,
+        }
+    }
+}
+
 /// Seals a call, padded to fill at least `packets`, since its size limits the reply's.
 pub fn seal_request(
     to: &SealingKey,
-    call: CallBody,
+    call: DatagramCall,
     packets: u8,
 ) -> Result<(Vec<u8>, ReplyKey), SealError> {
-    let (id, body) = (0, Some(call));
-    let mut plain = message_of(&pb::Call { id, body });
+    let call_message = pb::Call {
+        id: call.sealed_at.as_millis() as u64,
+        body: Some(call.body),
+    };
+    let ask = call.wants_directory.then(pb::Directory::default);
+    let mut plain = message_of(&call_message, ask.as_ref());
     let padded =
         (usize::from(packets) * PART_BYTES).saturating_sub(SUITE.len() + hpke::OVERHEAD_BYTES);
     plain.resize(plain.len().max(padded), 0);
@@ -199,11 +272,12 @@ pub fn seal_request(
     ))
 }
 
-/// Returns the encoded `Call`.
-pub fn open_request(secret: &SealingSecret, request: &[u8]) -> Option<(Bytes, ReplyKey)> {
+/// Returns the encoded `Call`, and whether it asks for the directory.
+pub fn open_request(secret: &SealingSecret, request: &[u8]) -> Option<(Bytes, bool, ReplyKey)> {
     let sealed = request.strip_prefix(&SUITE)?;
     let (plain, context) = secret.open(&request_info(), &[], sealed).ok()?;
-    Some((first_item(&plain)?, ReplyKey::new(&context, sealed)))
+    let (call, directory) = contents(&plain)?;
+    Some((call, directory.is_some(), ReplyKey::new(&context, sealed)))
 }
 
 /// What seals and opens the replies to one request.
@@ -220,22 +294,28 @@ impl ReplyKey {
         }
     }
 
-    /// Each reply has a fresh nonce, so replaying a request never reuses a key.
-    pub fn seal(&self, reply: ReplyBody) -> Vec<u8> {
+    /// The same for every copy of one request. Nobody who lacks its key can choose or change it.
+    pub(crate) fn fingerprint(&self) -> u64 {
+        u64::from_be_bytes(*self.secret.first_chunk().expect("it is longer"))
+    }
+
+    /// Each reply has a fresh nonce, so no two share a key.
+    pub fn seal(&self, reply: &pb::Reply, directory: Option<&pb::Directory>) -> Vec<u8> {
         let fresh: [u8; RESPONSE_NONCE_BYTES] = rand::random();
-        let (id, body) = (0, Some(reply));
-        let mut message = message_of(&pb::Reply { id, body });
+        let mut message = message_of(reply, directory);
         let (key, nonce) = self.cipher(&fresh);
         let sealed = key.seal_in_place_append_tag(nonce, Aad::empty(), &mut message);
         sealed.expect("no message nears the cipher's limit");
         [&fresh[..], &message].concat()
     }
 
-    pub fn open(&self, sealed: &[u8]) -> Option<ReplyBody> {
+    pub fn open(&self, sealed: &[u8]) -> Option<(ReplyBody, Option<pb::Directory>)> {
         let (fresh, ciphertext) = sealed.split_first_chunk()?;
         let ((key, nonce), mut message) = (self.cipher(fresh), ciphertext.to_vec());
         let message = key.open_in_place(nonce, Aad::empty(), &mut message).ok()?;
-        Some(decode_reply(first_item(message)?).ok()?.1)
+        let (reply, directory) = contents(message)?;
+        let directory = directory.and_then(|it| pb::Directory::decode(it).ok());
+        Some((decode_reply(reply).ok()?.1, directory))
     }
 
     fn cipher(&self, fresh: &[u8; RESPONSE_NONCE_BYTES]) -> (LessSafeKey, Nonce) {
@@ -260,21 +340,24 @@ fn request_info() -> Vec<u8> {
     [REQUEST_LABEL, &[0], &SUITE].concat()
 }
 
-fn message_of(item: &impl prost::Message) -> Vec<u8> {
+fn message_of(item: &impl Message, directory: Option<&pb::Directory>) -> Vec<u8> {
     let mut message = Writer::default();
     message.push(item);
+    directory.inspect(|it| message.directory(it));
     message.finish()
 }
 
-/// Whatever follows the message is padding.
-fn first_item(plain: &[u8]) -> Option<Bytes> {
+/// The one call or reply, and a directory if one follows. Whatever follows the message is padding.
+fn contents(plain: &[u8]) -> Option<(Bytes, Option<Bytes>)> {
     let mut reader = Reader::default();
     reader.push(plain);
     let Frame::Message(message) = reader.next_frame().ok()?? else {
         return None;
     };
-    match Items::of(message).next_item().ok()?? {
-        Item::Encoded(item) => Some(item),
+    let mut items = Items::of(message);
+    match (items.next_item().ok()??, items.next_item()) {
+        (Item::Encoded(item), Ok(Some(Item::Directory(it)))) => Some((item, Some(it))),
+        (Item::Encoded(item), _) => Some((item, None)),
         _ => None,
     }
 }

@@ -29,6 +29,7 @@ pub const FULL_MESSAGE_BYTES: usize = 128 << 10;
 const ITEMS_FIELD: u32 = 1;
 const CANCEL_FIELD: u32 = 2;
 const DATAGRAM_KEY_FIELD: u32 = 3;
+const DIRECTORY_FIELD: u32 = 4;
 /// The calls that hold a list: `get_nullifiers` and `get_note_paths`.
 const LIST_FIELDS: [u32; 2] = [6, 8];
 /// Holds the longest list that is allowed.
@@ -101,6 +102,11 @@ impl Writer {
         encoding::bytes::encode(DATAGRAM_KEY_FIELD, &key.0.to_vec(), self.body());
     }
 
+    /// In `Calls`, an empty one asks for it.
+    pub fn directory(&mut self, directory: &pb::Directory) {
+        encoding::message::encode(DIRECTORY_FIELD, directory, self.body());
+    }
+
     pub fn len(&self) -> usize {
         self.0.len()
     }
@@ -132,6 +138,8 @@ pub enum Item {
     Encoded(Bytes),
     Cancel(u64),
     DatagramKey(SealingKey),
+    /// An encoded `Directory`.
+    Directory(Bytes),
 }
 
 /// The contents of a `Calls` or a `Replies`, in order.
@@ -165,6 +173,7 @@ impl Items {
                 (DATAGRAM_KEY_FIELD, Value::Bytes(key)) if let Ok(key) = key[..].try_into() => {
                     return Ok(Some(Item::DatagramKey(SealingKey(key))));
                 }
+                (DIRECTORY_FIELD, Value::Bytes(it)) => return Ok(Some(Item::Directory(it))),
                 _ => {}
             }
         }

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use prost::Message;
 use tally_api::{
     Call, CallBody, Cause, MAX_CALLS_PER_SECOND, MAX_MESSAGE_BYTES, ReplyBody,
-    datagram::{self, AMPLIFICATION, Kind, Packet},
+    datagram::{self, AMPLIFICATION, DatagramCall, Kind, Packet},
     frames::{self, Frame, Item, Items, Reader, Writer},
     pb,
     serve::{self, DatagramServer, Handler, Incoming, Port, Responder},
@@ -236,7 +236,10 @@ struct Datagrams {
 impl Datagrams {
     fn new() -> Self {
         let (holder, secret) = (Arc::<Holder>::default(), SealingSecret::new(&[1; 32]));
-        let (key, server) = (secret.public(), DatagramServer::new(holder.clone(), secret));
+        let (key, server) = (
+            secret.public(),
+            DatagramServer::new(holder.clone(), secret, Duration::ZERO),
+        );
         Self {
             holder,
             server,
@@ -248,7 +251,7 @@ impl Datagrams {
         let packets: Vec<_> = datagram::split(Kind::Request, 1, 0, sealed).collect();
         packets
             .iter()
-            .for_each(|packet| self.server.handle_packet(0, packet));
+            .for_each(|packet| self.server.handle_packet(datagram::unix_time(), 0, packet));
         self.server.hand_over();
         packets.iter().map(Vec::len).sum()
     }
@@ -276,10 +279,13 @@ fn an_address_is_never_sent_over_three_times_what_it_sent() {
     let mut it = Datagrams::new();
     for call in [tip(), CallBody::Prove(Default::default())] {
         for packets in 1..=4 {
-            let (sealed, _) = datagram::seal_request(&it.key, call.clone(), packets).unwrap();
             let mut largest_answered = 0;
             for reply_bytes in (0..16_000).step_by(37) {
-                let sent = it.send(&sealed);
+                let call = DatagramCall {
+                    wants_directory: reply_bytes % 2 == 0,
+                    ..call.clone().into()
+                };
+                let sent = it.send(&datagram::seal_request(&it.key, call, packets).unwrap().0);
                 it.holder.answer_all(reply_bytes);
                 let answer = it.take();
                 let with_headers: usize = answer.iter().map(|packet| packet.len() + 48).sum();
@@ -288,7 +294,7 @@ fn an_address_is_never_sent_over_three_times_what_it_sent() {
                     largest_answered = reply_bytes;
                 }
             }
-            assert!(largest_answered > 3300 * usize::from(packets));
+            assert!(largest_answered > 3200 * usize::from(packets));
         }
     }
     let sent = it.send(&[0]);
@@ -296,29 +302,69 @@ fn an_address_is_never_sent_over_three_times_what_it_sent() {
 }
 
 #[test]
-fn a_replayed_request_is_handed_over_once_while_under_way_and_never_reuses_a_key() {
+fn a_request_is_handed_over_and_answered_once_however_often_it_is_replayed() {
     let mut it = Datagrams::new();
-    let (sealed, key) = datagram::seal_request(&it.key, tip(), 1).unwrap();
-    let replies = [(); 2].map(|()| {
+    for call in [tip(), CallBody::Prove(Default::default())] {
+        let (sealed, _) = datagram::seal_request(&it.key, call.into(), 1).unwrap();
         (0..5).for_each(|_| _ = it.send(&sealed));
         assert_eq!(it.holder.held.lock().len(), 1);
         it.holder.answer_all(10);
-        let packets = it.take();
-        assert_eq!(kinds(&packets)[4..], [Kind::Received, Kind::Reply]);
-        Packet::decode(&packets[5]).unwrap().part.to_vec()
-    });
-    assert!(replies[0][16..] != replies[1][16..]);
-    assert_eq!(
-        key.open(&replies[0]).unwrap(),
-        key.open(&replies[1]).unwrap()
-    );
+        assert_eq!(kinds(&it.take())[4..6], [Kind::Received, Kind::Reply]);
+        it.send(&sealed);
+        assert!(it.holder.held.lock().is_empty());
+        assert_eq!(kinds(&it.take()), [Kind::UseSession]);
+    }
+}
+
+/// A wallet of an earlier release gives the time as 0.
+#[test]
+fn a_request_that_may_be_a_replay_draws_the_same_packet_whatever_its_answer() {
+    let now = datagram::unix_time();
+    for (started_at, sealed_at) in [
+        (Duration::ZERO, Duration::ZERO),
+        (Duration::ZERO, now - 2 * datagram::MAX_AGE),
+        (Duration::ZERO, now + 60 * datagram::MAX_LEAD),
+        (now, now),
+    ] {
+        let mut it = Datagrams::new();
+        it.server =
+            DatagramServer::new(it.holder.clone(), SealingSecret::new(&[1; 32]), started_at);
+        let mut answers = Vec::new();
+        for (body, payments) in [(tip(), 0), (CallBody::Prove(Default::default()), 1)] {
+            let call = DatagramCall {
+                sealed_at,
+                ..body.into()
+            };
+            let (sealed, _) = datagram::seal_request(&it.key, call, 1).unwrap();
+            for reply_bytes in [10, 2000, 9000] {
+                it.send(&sealed);
+                answers.push(it.take());
+                assert_eq!(it.holder.held.lock().len(), payments);
+                it.holder.answer_all(reply_bytes);
+                assert!(it.take().is_empty());
+            }
+        }
+        assert_eq!(kinds(&answers[0]), [Kind::UseSession]);
+        assert!(answers.iter().all(|it| *it == answers[0]));
+    }
+}
+
+#[test]
+fn a_packet_fits_a_translated_link_and_a_larger_one_of_an_earlier_release_is_taken() {
+    let mut it = Datagrams::new();
+    let (sealed, _) = datagram::seal_request(&it.key, tip().into(), 1).unwrap();
+    assert!(it.send(&sealed) + 48 <= 1252);
+    let part = &[0; 1219];
+    let packet = Packet::decode(&Packet::probe(1, 0)).map(|it| Packet { part, ..it }.encode());
+    assert!(Packet::decode(&packet.unwrap()).is_some());
 }
 
 #[test]
 fn an_altered_request_or_reply_does_not_open() {
     let mut it = Datagrams::new();
-    let (sealed, key) = datagram::seal_request(&it.key, tip(), 1).unwrap();
-    let reply = key.seal(ReplyBody::Genesis(Default::default()));
+    let (sealed, key) = datagram::seal_request(&it.key, tip().into(), 1).unwrap();
+    let reply = key.seal(&Default::default(), None);
+    assert!(key.open(&reply).is_some());
     let altered =
         |bytes: &[u8], at: usize| [&bytes[..at], &[bytes[at] ^ 1], &bytes[at + 1..]].concat();
     for at in (0..60).chain([sealed.len() - 1]) {
@@ -346,7 +392,7 @@ fn nothing_costly_or_long_is_done_for_a_datagram() {
         Call::NotePaths(vec![0; 1000]),
     ] {
         it.send(
-            &datagram::seal_request(&it.key, call.at_least(0).into(), 1)
+            &datagram::seal_request(&it.key, CallBody::from(call.at_least(0)).into(), 1)
                 .unwrap()
                 .0,
         );

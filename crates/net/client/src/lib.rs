@@ -2,19 +2,22 @@
 //! session, and a [`Client`] moves between several.
 
 pub mod channel;
+mod client;
+mod delivery;
 mod dial;
-mod errand;
-mod failover;
 mod gateways;
 mod link;
+mod memory;
+mod ranking;
 mod reads;
+mod sent;
 pub mod sockets;
-mod standing;
 pub mod wire;
 
+pub use client::{Client, Connection};
 pub use dial::{Dialer, GATEWAY_NAME};
-pub use errand::Sent;
-pub use failover::Client;
-pub use gateways::{Gateways, Learned};
+pub use gateways::Gateways;
 pub use link::{Link, Patience};
+pub use memory::Learned;
 pub use reads::{CheckedReader, ReadError};
+pub use sent::Sent;

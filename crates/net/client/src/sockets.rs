@@ -1,16 +1,19 @@
 //! Where a client gets its sockets. A benchmark or a test wraps [`System`] to delay or lose bytes.
 
+mod race;
+mod segments;
+
 use std::{
     any::Any,
     io,
-    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     task::{Context, Poll},
 };
 
+pub use self::segments::Segments;
 use futures::future::BoxFuture;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    net::{TcpStream, UdpSocket, lookup_host},
+    net::{UdpSocket, lookup_host},
 };
 
 /// An address is `host:port`.
@@ -40,7 +43,7 @@ impl Sockets for System {
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
         let address = address.to_owned();
         Box::pin(async move {
-            let stream = TcpStream::connect(address).await?;
+            let stream = race::connect(race::interleave(lookup_host(address).await?)).await?;
             stream.set_nodelay(true)?;
             // What an abandoned connection has not sent yet would only hold up its successor.
             stream.set_zero_linger()?;
@@ -50,19 +53,9 @@ impl Sockets for System {
 
     fn datagrams(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Datagrams>>> {
         let address = address.to_owned();
-        Box::pin(async move {
-            // If the name has several addresses and this one is dead, TCP tries the others.
-            let server = lookup_host(address).await?.next();
-            let server = server.ok_or(io::ErrorKind::AddrNotAvailable)?;
-            let any: SocketAddr = match server {
-                SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
-                SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
-            };
-            let socket = UdpSocket::bind(any).await?;
-            socket.connect(server).await?;
-            socket.writable().await?;
-            Ok(Box::new(socket) as Box<dyn Datagrams>)
-        })
+        Box::pin(
+            async move { race::datagrams(race::interleave(lookup_host(address).await?)).await },
+        )
     }
 }
 

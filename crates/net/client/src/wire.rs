@@ -21,7 +21,7 @@ use tokio::{
 };
 use tokio_rustls::TlsStream;
 
-use crate::sockets::Stream;
+use crate::sockets::{Segments, Stream};
 
 /// An empty HTTP/2 frame of an unassigned type, which RFC 9113 has every peer ignore.
 pub const HTTP2_FILLER: &[u8] = &[0, 0, 0, 0xf0, 0, 0, 0, 0, 0];
@@ -221,6 +221,10 @@ impl Wire {
     /// The bytes that have arrived, whole records or not.
     pub fn received(&self) -> u64 {
         self.tls.get_ref().0.received
+    }
+
+    pub(crate) fn segments(&self) -> Option<Segments> {
+        Segments::of((&*self.tls.get_ref().0.stream as &dyn Any).downcast_ref()?)
     }
 
     fn fill(&mut self, context: &mut Context<'_>) -> io::Result<()> {

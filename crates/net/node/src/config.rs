@@ -63,6 +63,16 @@ impl NodeConfig {
     pub fn zone_of(&self, address: &str) -> &str {
         self.zones.get(address).map_or("", String::as_str)
     }
+
+    /// What a gateway tells phones. It is empty if the network has no zones.
+    pub fn directory(&self) -> Vec<tally_api::pb::Gateway> {
+        let gateway = |address: &String| tally_api::pb::Gateway {
+            address: address.clone(),
+            zone: self.zone_of(address).to_owned(),
+        };
+        let gateways = self.gateways.iter().filter(|_| !self.zones.is_empty());
+        gateways.map(gateway).collect()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

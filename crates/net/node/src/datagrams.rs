@@ -10,12 +10,12 @@ use std::{
 use anyhow::{Context, Result};
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use tally_api::{
-    datagram::{MAX_PACKET_BYTES, MAX_REQUEST_PACKETS},
+    datagram::{MAX_PACKET_BYTES, MAX_REQUEST_PACKETS, unix_time},
     serve::{DatagramServer, Handler},
 };
 use tokio::{io::Interest, net::UdpSocket, sync::mpsc};
 
-use crate::metrics;
+use crate::{listener::socket_for, metrics};
 
 /// About a tenth of a second of requests at the most that one core can open. The kernel lowers it
 /// to `net.core.rmem_max`.
@@ -35,7 +35,9 @@ pub(crate) struct DatagramSocket {
 impl DatagramSocket {
     pub fn bind(address: SocketAddr) -> Result<Self> {
         let bind = || {
-            let socket = std::net::UdpSocket::bind(address)?;
+            let (socket, address) = socket_for(address, socket2::Type::DGRAM)?;
+            socket.bind(&address.into())?;
+            let socket = std::net::UdpSocket::from(socket);
             let state = UdpSocketState::new((&socket).into())?;
             state.set_recv_buffer_size((&socket).into(), RECEIVE_BUFFER_BYTES)?;
             let socket = UdpSocket::from_std(socket)?;
@@ -66,14 +68,14 @@ impl DatagramSocket {
                     }
                 }
                 Some(packet) = from_hellos.recv() => {
-                    server.handle_packet(None, &packet);
+                    server.handle_packet(unix_time(), None, &packet);
                     server.hand_over();
                 }
                 count = self.receive(&mut space, &mut about) => {
                     for (bytes, about) in space.chunks(JOINED_BYTES).zip(&about).take(count) {
                         for packet in bytes[..about.len].chunks(about.stride.max(1)) {
                             received.inc();
-                            server.handle_packet(Some((about.addr, about.dst_ip)), packet);
+                            server.handle_packet(unix_time(), Some((about.addr, about.dst_ip)), packet);
                         }
                     }
                     server.hand_over();

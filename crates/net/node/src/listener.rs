@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::SocketAddr,
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::{Context as _, Result, ensure};
 use rustls::{ServerConfig, server::Acceptor};
+use socket2::{Domain, Type};
 use tally_api::{
     datagram,
     frames::{FILLER, SESSION_PROTOCOL},
@@ -24,7 +25,7 @@ use tally_protocol::PublicKey;
 use tally_timing::{IDLE_CONNECTION, SLOWEST_ANSWER, SLOWEST_ROUND_TRIP};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    net::{TcpListener, TcpSocket, TcpStream},
+    net::{TcpListener, TcpStream},
     runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     time::{Instant, timeout},
@@ -39,7 +40,7 @@ use crate::{
 };
 
 /// The kernel lowers this to `net.core.somaxconn`.
-const ACCEPT_BACKLOG: u32 = 65_535;
+const ACCEPT_BACKLOG: i32 = 65_535;
 /// Connections on one port, handshakes included. Further ones are closed at once.
 const MAX_CONNECTIONS: usize = 400_000;
 /// An HTTP/2 connection takes about this many sessions' memory, and counts as that many.
@@ -59,16 +60,31 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 /// Listens on `address`, even if a process that just died left connections there.
 pub fn bind(address: SocketAddr) -> Result<TcpListener> {
     let listen = || {
-        let socket = if address.is_ipv4() {
-            TcpSocket::new_v4()
-        } else {
-            TcpSocket::new_v6()
-        }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(ACCEPT_BACKLOG)
+        let (socket, address) = socket_for(address, Type::STREAM)?;
+        socket.set_reuse_address(true)?;
+        socket.bind(&address.into())?;
+        socket.listen(ACCEPT_BACKLOG)?;
+        TcpListener::from_std(socket.into())
     };
     listen().with_context(|| format!("cannot listen on {address}"))
+}
+
+/// `[::]` means every address of both families, or of IPv4 on a machine that has no IPv6.
+pub(crate) fn socket_for(
+    address: SocketAddr,
+    kind: Type,
+) -> io::Result<(socket2::Socket, SocketAddr)> {
+    let socket = match socket2::Socket::new(Domain::for_address(address), kind, None) {
+        Err(_) if address.ip() == Ipv6Addr::UNSPECIFIED => {
+            return socket_for((Ipv4Addr::UNSPECIFIED, address.port()).into(), kind);
+        }
+        socket => socket?,
+    };
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    socket.set_nonblocking(true)?;
+    Ok((socket, address))
 }
 
 /// Who is at the other end of a connection. Every request carries it in its extensions.

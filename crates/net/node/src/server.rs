@@ -4,12 +4,13 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use tally_api::{
+    datagram::{MAX_LEAD, unix_time},
     frames::SESSION_PROTOCOL,
     serve::{self, DatagramServer, Handler},
 };
 use tally_client::channel::{CONNECTION_WINDOW, HTTP2, MAX_FRAME, PING_TIMEOUT, STREAM_WINDOW};
 use tally_protocol::{SealingKey, hpke::SealingSecret};
-use tally_timing::{IDLE_CONNECTION, SLOWEST_ANSWER, STALL};
+use tally_timing::{HICCUP, IDLE_CONNECTION, SLOWEST_ANSWER, STALL};
 use tokio::{net::TcpListener, sync::mpsc};
 use tokio_stream::{StreamExt, wrappers::ReceiverStream};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -39,7 +40,7 @@ const INTERNAL_MAX_STREAMS: u32 = 16_384;
 const DIVERTED_QUEUE: usize = 4096;
 
 /// Just often enough that the networks on the way remember the connection.
-const PUBLIC_PING_AFTER: Duration = IDLE_CONNECTION.checked_div(5).unwrap().saturating_mul(4);
+const PUBLIC_PING_AFTER: Duration = IDLE_CONNECTION.checked_div(5).unwrap().saturating_mul(3);
 /// A head start that finds no room is dropped. Its call follows on the session.
 const HEAD_START_QUEUE: usize = 1024;
 const PUBLIC_MAX_STREAMS: u32 = 1024;
@@ -140,6 +141,8 @@ pub async fn serve_gateway<H: Handler>(
     shutdown: CancellationToken,
 ) -> Result<()> {
     let secret = folder.datagram_secret()?;
+    // Until then it answers no datagram, since its last process may have answered the same one.
+    crate::status::not_ready_for(MAX_LEAD + HICCUP);
     serve_public(&folder.tls, secret, handler, other, listener, shutdown).await
 }
 
@@ -160,7 +163,7 @@ pub async fn serve_public<H: Handler>(
     let socket = DatagramSocket::bind(listener.local_addr()?)?;
     let (head_starts, from_hellos) = mpsc::channel(HEAD_START_QUEUE);
     let datagrams = socket.serve(
-        DatagramServer::new(handler.clone(), datagram_secret),
+        DatagramServer::new(handler.clone(), datagram_secret, unix_time()),
         from_hellos,
     );
     let _datagrams = AbortOnDropHandle::new(tokio::spawn(datagrams));

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, LazyLock},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
@@ -37,6 +37,12 @@ type Source = Arc<dyn Fn() -> NodeStatus + Send + Sync>;
 
 static RUN: LazyLock<u32> = LazyLock::new(rand::random);
 static SOURCE: Mutex<Option<Source>> = Mutex::new(None);
+static READY_AT: Mutex<Option<Instant>> = Mutex::new(None);
+
+/// The node does not call itself ready for this long, whatever its role says.
+pub(crate) fn not_ready_for(time: Duration) {
+    *READY_AT.lock() = Some(Instant::now() + time);
+}
 
 /// Sets the function that answers `/status`, in place of any earlier one. It must not block.
 pub fn publish(source: impl Fn() -> NodeStatus + Send + Sync + 'static) {
@@ -53,6 +59,7 @@ pub fn current() -> NodeStatus {
         },
     };
     NodeStatus {
+        ready: status.ready && READY_AT.lock().is_none_or(|at| at < Instant::now()),
         protocol: tally_protocol::VERSION,
         run: *RUN,
         ..status

@@ -106,9 +106,10 @@ impl Place {
     pub fn listen_on(&self, port: u16) -> SocketAddr {
         let ip = match self.host.parse::<IpAddr>() {
             Ok(ip) if ip.is_loopback() => ip,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
             _ if self.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
+            Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
+            // This takes IPv4 too, and a name may have addresses of both kinds.
+            _ => Ipv6Addr::UNSPECIFIED.into(),
         };
         SocketAddr::new(ip, port)
     }

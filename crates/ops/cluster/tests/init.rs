@@ -54,7 +54,8 @@ fn each_folder_holds_only_its_own_secrets() {
 fn only_loopback_hosts_stay_on_loopback() {
     for (host, listen) in [
         ("localhost", "127.0.0.1:7400"),
-        ("db1.example", "0.0.0.0:7400"),
+        ("10.0.0.1", "0.0.0.0:7400"),
+        ("db1.example", "[::]:7400"),
     ] {
         let dir = tempfile::tempdir().unwrap();
         init(dir.path(), layout(host), spec()).unwrap();

@@ -5,6 +5,7 @@
 use std::{
     sync::Arc,
     task::{Context, Poll, Waker},
+    time::Duration,
 };
 
 use tally_api::{
@@ -49,7 +50,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     ));
 
     let (mut server, mut reply) = (
-        DatagramServer::new(Arc::new(Talker), secret),
+        DatagramServer::new(Arc::new(Talker), secret, Duration::ZERO),
         Parts::default(),
     );
     let (mut received, mut sent) = (0, 0);
@@ -59,7 +60,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             reply.add(&decoded);
         }
         received += packet.len();
-        server.handle_packet((), packet);
+        // So early that a short id is a fresh time.
+        server.handle_packet(Duration::from_secs(10), (), packet);
         server.hand_over();
         while let Poll::Ready(answers) =
             server.poll_packets(&mut Context::from_waker(Waker::noop()))

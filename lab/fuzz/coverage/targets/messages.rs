@@ -16,7 +16,7 @@ fn items(message: &[u8]) -> Option<(Vec<Bytes>, Vec<u64>)> {
         match item {
             Item::Encoded(item) => encoded.push(item),
             Item::Cancel(id) => cancels.push(id),
-            Item::DatagramKey(_) => {}
+            Item::DatagramKey(_) | Item::Directory(_) => {}
         }
     }
     Some((encoded, cancels))
@@ -28,7 +28,7 @@ libfuzzer_sys::fuzz_target!(|message: &[u8]| {
         _ = decode_call(item.clone());
         _ = decode_reply(item.clone()).map(|(_, reply)| reply.into_response());
     }
-    if let Ok(pb::Calls { calls, cancel }) = pb::Calls::decode(message) {
+    if let Ok(pb::Calls { calls, cancel, .. }) = pb::Calls::decode(message) {
         let (encoded, cancels) = ours.expect("prost reads it");
         assert_eq!((encoded.len(), cancels), (calls.len(), cancel));
         for (encoded, call) in encoded.into_iter().zip(calls) {

@@ -1,5 +1,5 @@
-//! Answers sealed datagrams. It does no I/O, and remembers a call only while it is arriving or
-//! under way, so a restart loses nothing that a repeat does not bring back.
+//! Answers sealed datagrams. It does no I/O, and a restart loses nothing that asking again does not
+//! bring back.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -14,13 +14,18 @@ use tally_protocol::hpke::SealingSecret;
 use tally_timing::SLOWEST_ROUND_TRIP;
 use tokio::sync::mpsc;
 
-use super::{CallerId, ConnectionId, Handler, Incoming, Responder, Route, Slot};
+use super::{
+    CallerId, ConnectionId, Handler, Incoming, Responder, Route, Slot, directory,
+    replays::{Freshness, Replays},
+};
 use crate::{
     Call, ReplyBody, Request,
     datagram::{
-        self, AMPLIFICATION, Kind, MAX_PACKET_BYTES, MAX_REQUEST_PACKETS, Packet, Parts, ReplyKey,
+        self, AMPLIFICATION, Kind, MAX_REQUEST_PACKETS, PACKET_BYTES, PROBE_PART, Packet, Parts,
+        ReplyKey,
     },
     frames::decode_call,
+    pb,
 };
 
 /// Further callers are sent to a session, where their address is verified.
@@ -33,6 +38,9 @@ const CALLER_WAITS: Duration = SLOWEST_ROUND_TRIP.saturating_mul(5);
 const PACKET_OVERHEAD_BYTES: usize = 48;
 /// More notes than any reply can hold. It keeps the read of a full mailbox cheap.
 const MOST_NOTES: u32 = 64;
+/// A phone takes a while to tell a lost receipt from a slow proof, so a payment's reply is sent this
+/// many times, as far as that fits.
+const PAYMENT_REPLY_COPIES: usize = 2;
 
 /// `A` is where a packet came from, and so where its answer goes.
 pub struct DatagramServer<H, A> {
@@ -40,8 +48,10 @@ pub struct DatagramServer<H, A> {
     secret: SealingSecret,
     /// The newer generation, then the older.
     arriving: [HashMap<(A, u64), Parts>; 2],
-    under_way: HashMap<CallerId, Exchange<A>>,
+    /// `None` for a payment that gets no reply.
+    under_way: HashMap<CallerId, Option<Exchange<A>>>,
     known: HashSet<(A, u64)>,
+    replays: Replays,
     calls: Vec<Incoming>,
     reply_sender: mpsc::UnboundedSender<(CallerId, ReplyBody)>,
     replies: mpsc::UnboundedReceiver<(CallerId, ReplyBody)>,
@@ -51,13 +61,16 @@ pub struct DatagramServer<H, A> {
 struct Exchange<A> {
     from: A,
     call: u64,
+    id: u64,
     key: ReplyKey,
+    wants_directory: bool,
     request_bytes: usize,
     is_payment: bool,
 }
 
 impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
-    pub fn new(handler: Arc<H>, secret: SealingSecret) -> Self {
+    /// `now` is since the Unix epoch, here and below.
+    pub fn new(handler: Arc<H>, secret: SealingSecret, now: Duration) -> Self {
         let (reply_sender, replies) = mpsc::unbounded_channel();
         Self {
             handler,
@@ -65,6 +78,7 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
             arriving: Default::default(),
             under_way: HashMap::new(),
             known: HashSet::new(),
+            replays: Replays::new(now),
             calls: Vec::new(),
             reply_sender,
             replies,
@@ -72,7 +86,7 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         }
     }
 
-    pub fn handle_packet(&mut self, from: A, bytes: &[u8]) {
+    pub fn handle_packet(&mut self, now: Duration, from: A, bytes: &[u8]) {
         let Some(packet) = Packet::decode(bytes).filter(|it| it.kind == Kind::Request) else {
             return;
         };
@@ -81,12 +95,16 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         } else {
             let request = self.join(from, &packet);
             request.map(|request| {
-                self.begin(from, &packet, &request)
+                self.begin(now, from, &packet, &request)
                     .unwrap_or(Kind::UseSession)
             })
         };
-        let signal = |kind| (from, Packet::signal(kind, packet.call, packet.copy, 1));
-        self.outgoing.extend(kind.map(signal));
+        if let Some(kind) = kind {
+            let condition = self.handler.condition().encode();
+            let part = &condition[..condition.len().min(packet.part.len())];
+            let signal = Packet::signal(kind, packet.call, packet.copy, 1, part);
+            self.outgoing.push((from, signal));
+        }
     }
 
     /// Hands the calls so far to the handler.
@@ -121,22 +139,31 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         whole
     }
 
-    fn begin(&mut self, from: A, packet: &Packet, sealed: &[u8]) -> Option<Kind> {
+    fn begin(&mut self, now: Duration, from: A, packet: &Packet, sealed: &[u8]) -> Option<Kind> {
         if self.under_way.len() >= MAX_UNDER_WAY {
             return None;
         }
-        let (call, key) = datagram::open_request(&self.secret, sealed)?;
-        let request = decode_call(call).ok()?.1;
+        let (call, wants_directory, key) = datagram::open_request(&self.secret, sealed)?;
+        let (id, request) = decode_call(call).ok()?;
         if (request.as_ref()).is_ok_and(|it| !datagram::may_carry(&it.clone().into())) {
             return None;
         }
         let is_payment = |it: &Request| matches!(it.call, Call::Prove { .. } | Call::Submit { .. });
-        let exchange = Exchange {
-            from,
-            call: packet.call,
-            key,
-            request_bytes: datagram::size_in_packets(sealed.len()).0,
-            is_payment: request.as_ref().is_ok_and(is_payment),
+        let is_payment = request.as_ref().is_ok_and(is_payment);
+        let sealed_at = Duration::from_millis(id);
+        let exchange = match self.replays.admit(now, sealed_at, key.fingerprint()) {
+            Freshness::New => Some(Exchange {
+                from,
+                call: packet.call,
+                id,
+                key,
+                wants_directory,
+                request_bytes: datagram::size_in_packets(sealed.len()).0,
+                is_payment,
+            }),
+            // Its proof is made while the phone opens a session, and nothing sent here depends on it.
+            Freshness::Unknown if is_payment => None,
+            Freshness::Unknown | Freshness::Seen => return None,
         };
         let route = Arc::new(ByDatagram {
             connection: ConnectionId(self.known.hasher().hash_one(from) | ConnectionId::DATAGRAM),
@@ -144,7 +171,8 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
             replies: self.reply_sender.clone(),
         });
         let responder = Responder::new(route, Slot::new(0, 0));
-        self.known.insert((from, packet.call));
+        let answer = exchange.as_ref().map(|_| Kind::Received);
+        self.known.extend(answer.map(|_| (from, packet.call)));
         self.under_way.insert(responder.caller(), exchange);
         match request {
             Ok(mut request) => {
@@ -158,37 +186,56 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
                 responder.refuse(refusal);
             }
         }
-        Some(Kind::Received)
+        answer
     }
 
     fn finish(&mut self, caller: CallerId, reply: ReplyBody) {
-        let Some(exchange) = self.under_way.remove(&caller) else {
+        let Some(Some(exchange)) = self.under_way.remove(&caller) else {
             return;
         };
         let (from, call) = (exchange.from, exchange.call);
         self.known.remove(&(from, call));
-        let sealed = exchange.key.seal(reply);
-        let cost = |(bytes, packets)| bytes + packets * PACKET_OVERHEAD_BYTES;
-        let reply_cost = cost(datagram::size_in_packets(sealed.len()));
+        let (id, body) = (exchange.id, Some(reply));
+        let reply = pb::Reply { id, body };
+        let sealed = exchange.key.seal(&reply, None);
         // `Received` has been sent already.
-        let signal_cost = cost(datagram::size_in_packets(1));
-        let allowance = (AMPLIFICATION * exchange.request_bytes).saturating_sub(signal_cost);
-        if reply_cost > allowance {
-            let packets = (reply_cost + signal_cost).div_ceil(AMPLIFICATION * MAX_PACKET_BYTES);
+        let signal_cost = cost(&PROBE_PART);
+        let mut allowance = (AMPLIFICATION * exchange.request_bytes).saturating_sub(signal_cost);
+        if cost(&sealed) > allowance {
+            let packets = (cost(&sealed) + signal_cost).div_ceil(AMPLIFICATION * PACKET_BYTES);
             let signal = match u8::try_from(packets) {
-                Ok(count @ ..=MAX_REQUEST_PACKETS) => Packet::signal(Kind::Pad, call, 0, count),
-                _ => Packet::signal(Kind::UseSession, call, 0, 1),
+                Ok(count @ ..=MAX_REQUEST_PACKETS) => {
+                    Packet::signal(Kind::Pad, call, 0, count, &[])
+                }
+                _ => Packet::signal(Kind::UseSession, call, 0, 1, &[]),
             };
             return self.outgoing.push((from, signal));
         }
-        // A phone cannot tell a lost receipt from a slow proof, so it would be slow to ask again.
-        let copies = 1 + usize::from(exchange.is_payment && 2 * reply_cost <= allowance);
-        let copy = rand::random();
-        for _ in 0..copies {
-            let packets = datagram::split(Kind::Reply, call, copy, &sealed);
+        let with_directory = (exchange.wants_directory)
+            .then(|| exchange.key.seal(&reply, Some(&directory(&*self.handler))));
+        let copy: u16 = rand::random();
+        let first = with_directory.iter().map(|it| (!copy, it));
+        let fitting = first
+            .chain([(copy, &sealed); PAYMENT_REPLY_COPIES])
+            .filter(|(_, it)| {
+                let left = allowance.checked_sub(cost(it));
+                left.inspect(|&left| allowance = left).is_some()
+            });
+        let most = match exchange.is_payment {
+            true => PAYMENT_REPLY_COPIES,
+            false => 1,
+        };
+        for (copy, sealed) in fitting.take(most) {
+            let packets = datagram::split(Kind::Reply, call, copy, sealed);
             self.outgoing.extend(packets.map(|packet| (from, packet)));
         }
     }
+}
+
+/// The bytes on the wire of the packets that carry `parts`.
+fn cost(parts: &[u8]) -> usize {
+    let (bytes, packets) = datagram::size_in_packets(parts.len());
+    bytes + packets * PACKET_OVERHEAD_BYTES
 }
 
 struct ByDatagram {

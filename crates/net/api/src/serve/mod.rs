@@ -5,6 +5,7 @@ mod connection;
 mod datagrams;
 mod grpc;
 mod outbox;
+mod replays;
 mod session;
 
 use std::sync::{
@@ -20,7 +21,8 @@ pub use self::{
     grpc::{Service, service},
     session::serve_session,
 };
-use crate::{Cause, Refusal, ReplyBody, Request, Response};
+pub use crate::datagram::Condition;
+use crate::{Cause, Refusal, ReplyBody, Request, Response, datagram::unix_time, pb};
 
 /// The version of the protocol that this program speaks.
 pub const VERSION: u32 = 2;
@@ -37,6 +39,23 @@ pub trait Handler: Send + Sync + 'static {
 
     /// A call was refused before it could be handed over.
     fn refused(&self, _refusal: &Refusal) {}
+
+    /// Goes out with each acknowledgement of a datagram, so it must be cheap.
+    fn condition(&self) -> Condition {
+        Condition::default()
+    }
+
+    /// The network's gateways, for phones that ask.
+    fn gateways(&self) -> Vec<pb::Gateway> {
+        Vec::new()
+    }
+}
+
+fn directory(handler: &impl Handler) -> pb::Directory {
+    pb::Directory {
+        gateways: handler.gateways(),
+        now_ms: unix_time().as_millis() as u64,
+    }
 }
 
 pub struct Incoming {

@@ -77,6 +77,14 @@ impl Outbox {
         });
     }
 
+    pub fn send_directory(&self, directory: &pb::Directory) {
+        self.change(|state| {
+            let before = state.filling.len();
+            state.filling.directory(directory);
+            self.connection.add_unread(state.filling.len() - before);
+        });
+    }
+
     pub fn answer_ping(&self) {
         self.change(|state| state.pings += 1);
     }

@@ -15,7 +15,8 @@ use tally_protocol::SealingKey;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use super::{
-    CallerId, Connection, Handler, Incoming, VERSION, connection::Arriving, outbox::Outbox,
+    CallerId, Connection, Handler, Incoming, VERSION, connection::Arriving, directory,
+    outbox::Outbox,
 };
 use crate::{
     Cause, Refusal,
@@ -35,6 +36,7 @@ pub(super) struct Session<H: Handler> {
     gone: Vec<CallerId>,
     /// Calls, cancels and pings since the last turn.
     taken: u32,
+    has_sent_directory: bool,
 }
 
 impl<H: Handler> Session<H> {
@@ -45,6 +47,7 @@ impl<H: Handler> Session<H> {
             calls: Vec::new(),
             gone: Vec::new(),
             taken: 0,
+            has_sent_directory: false,
         }
     }
 
@@ -85,7 +88,10 @@ impl<H: Handler> Session<H> {
             match item {
                 Item::Encoded(call) => self.take_call(call)?,
                 Item::Cancel(id) => self.outbox.cancel(id, &mut self.gone),
-                Item::DatagramKey(_) => {}
+                Item::Directory(_) if !mem::replace(&mut self.has_sent_directory, true) => {
+                    self.outbox.send_directory(&directory(&*self.handler));
+                }
+                Item::Directory(_) | Item::DatagramKey(_) => {}
             }
             self.count_one().await;
         }

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, future::poll_fn, io, mem, task::Poll, time::Dur
 use futures::FutureExt;
 use tally_api::{
     CallBody, Cause, ReplyBody,
-    datagram::{self, Kind, MAX_PACKET_BYTES, Packet, Parts, ReplyKey},
+    datagram::{self, DatagramCall, Kind, MAX_PACKET_BYTES, Packet, Parts, ReplyKey},
 };
 use tally_timing::{HICCUP, SLOWEST_ROUND_TRIP};
 use tokio::{
@@ -14,15 +14,18 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
-use super::{Shared, Wait, state::State};
+use super::{
+    Shared, Wait,
+    state::{NewDatagram, State},
+};
 use crate::sockets::Datagrams;
 
-/// After this many unanswered copies in a row, only the session is waited for.
+/// After this many unanswered packets in a row, no more are sent.
 const MAX_UNANSWERED: u32 = 2;
 /// `Received` is not authenticated, so no number of them keeps a call from the session.
-const MAX_COPIES: usize = 5;
-/// Each repeat may be answered anew, and with its own nonce.
-const MAX_PARTIAL_REPLIES: usize = MAX_COPIES;
+const MAX_SENDS: usize = 6;
+/// A gateway of an earlier release answers each repeat anew, and with its own nonce.
+const MAX_PARTIAL_REPLIES: usize = MAX_SENDS;
 
 /// Never returns. The link has one waker, so every exchange is polled whenever it wakes.
 pub(super) async fn run_all(link: &Shared) {
@@ -33,10 +36,7 @@ pub(super) async fn run_all(link: &Shared) {
         let new = mem::take(&mut state.new_datagrams);
         drop(state);
         if !(new.is_empty() && exchanges.is_empty()) {
-            exchanges.extend(
-                new.into_iter()
-                    .map(|(id, body)| run(link, id, body).boxed()),
-            );
+            exchanges.extend(new.into_iter().map(|call| run(link, call).boxed()));
             exchanges.retain_mut(|exchange| exchange.poll_unpin(context).is_pending());
             link.state.lock().has_datagrams = !exchanges.is_empty();
         }
@@ -45,18 +45,23 @@ pub(super) async fn run_all(link: &Shared) {
     .await
 }
 
-async fn run(link: &Shared, id: u64, body: CallBody) {
-    match ask(link, id, &body).await {
-        Ok(Some(reply)) => link.hear(vec![(id, reply)]),
-        Ok(None) | Err(_) => _ = link.change(|state| offer_to_session(state, id, &body)),
+async fn run(link: &Shared, call: NewDatagram) {
+    let has_ended = link.until(|state| (!state.flights.contains_key(&call.id)).then_some(()));
+    tokio::select! {
+        biased;
+        () = has_ended => {}
+        reply = ask(link, &call) => match reply {
+            Ok(Some(reply)) => link.hear(vec![(call.id, reply)]),
+            Ok(None) | Err(_) => _ = link.change(|state| offer_to_session(state, &call)),
+        }
     }
 }
 
 /// Returns whether a datagram could still be of use.
-fn offer_to_session(state: &mut State, id: u64, body: &CallBody) -> bool {
-    let is_wanted = state.flights.get(&id).is_some_and(|it| !it.is_written);
+fn offer_to_session(state: &mut State, call: &NewDatagram) -> bool {
+    let is_wanted = (state.flights.get(&call.id)).is_some_and(|it| !it.is_written);
     if is_wanted {
-        state.unwritten.insert(id, body.clone());
+        state.unwritten.insert(call.id, call.body.clone());
     }
     is_wanted && !state.is_open
 }
@@ -64,31 +69,58 @@ fn offer_to_session(state: &mut State, id: u64, body: &CallBody) -> bool {
 enum Outcome {
     Reply(Box<ReplyBody>),
     Pad(u8),
+    /// The gateway has finished with the request, and its reply has not come.
+    Lost,
     UseSession,
 }
 
-async fn ask(link: &Shared, id: u64, body: &CallBody) -> io::Result<Option<ReplyBody>> {
+async fn ask(link: &Shared, call: &NewDatagram) -> io::Result<Option<ReplyBody>> {
     let key = link.state.lock().key.ok_or(io::ErrorKind::NotFound)?;
     let mut socket = link.dialer.sockets.datagrams(&link.dialer.address).await?;
-    let mut packets = 1;
-    loop {
-        let sealed = datagram::seal_request(&key, body.clone(), packets);
+    if call.probes_first {
+        link.probe(&mut *socket).await?;
+        link.greet();
+    }
+    let (mut packets, mut was_lost) = (1, false);
+    while link.state.lock().begin_sending(call.id) {
+        let sealed = datagram::seal_request(&key, link.for_datagram(call.body.clone()), packets);
         let (sealed, reply_key) = sealed.map_err(io::Error::other)?;
         let exchange = Exchange {
             link,
-            id,
-            body,
-            call: rand::random(),
+            call,
+            number: rand::random(),
             sealed,
             reply_key,
         };
         match exchange.run(&mut *socket).await? {
             // Anyone can forge an address and fill the datagrams' share. A session has its own.
-            Outcome::Reply(reply) if is_overloaded(&reply) => return Ok(None),
+            Outcome::Reply(reply) if is_overloaded(&reply) => break,
             Outcome::Reply(reply) => return Ok(Some(*reply)),
             Outcome::Pad(more) if more > packets => packets = more,
-            Outcome::Pad(_) | Outcome::UseSession => return Ok(None),
+            Outcome::Lost if !mem::replace(&mut was_lost, true) => {
+                link.memory.lock().lost_reply();
+                link.change(|state| offer_to_session(state, call));
+            }
+            Outcome::Pad(_) | Outcome::Lost | Outcome::UseSession => break,
         }
+    }
+    Ok(None)
+}
+
+impl Shared {
+    pub(super) fn for_datagram(&self, body: CallBody) -> DatagramCall {
+        let memory = self.memory.lock();
+        DatagramCall {
+            body,
+            sealed_at: memory.gateway_time(),
+            wants_directory: memory.wants_directory(),
+        }
+    }
+
+    /// The gateway has answered a packet.
+    fn greet(&self) {
+        self.state.lock().liveness.is_greeted = true;
+        self.hear(Vec::new());
     }
 }
 
@@ -96,115 +128,129 @@ fn is_overloaded(reply: &ReplyBody) -> bool {
     matches!(reply, ReplyBody::Refusal(it) if matches!(it.cause(), Cause::Overloaded | Cause::RateLimited))
 }
 
+/// One sealed request, which a gateway answers once.
 struct Exchange<'a> {
     link: &'a Shared,
-    id: u64,
-    body: &'a CallBody,
-    call: u64,
+    call: &'a NewDatagram,
+    number: u64,
     sealed: Vec<u8>,
     reply_key: ReplyKey,
 }
 
 impl Exchange<'_> {
+    /// Sends the request until it is acknowledged, and then probes until it is answered.
     async fn run(&self, socket: &mut dyn Datagrams) -> io::Result<Outcome> {
-        let mut sent_at = Vec::new();
-        let (mut unanswered, mut replies) = (0, BTreeMap::<u16, Parts>::new());
+        let (mut sent_at, mut unanswered, mut has_arrived) = (Vec::new(), 0, false);
+        let mut replies = BTreeMap::<u16, Parts>::new();
         let mut space = vec![0; MAX_PACKET_BYTES];
+        let mut next_step = sleep(Duration::ZERO).boxed();
+        let (mut is_due, mut is_spent) = (true, false);
         loop {
-            for packet in
-                datagram::split(Kind::Request, self.call, sent_at.len() as u16, &self.sealed)
-            {
-                socket.send(&packet)?;
-            }
-            sent_at.push(Instant::now());
-            unanswered += 1;
-            let is_last = unanswered == MAX_UNANSWERED
-                || sent_at.len() == MAX_COPIES
-                || self.link.memory.lock().is_udp_blocked();
-            let mut overdue = self.unacknowledged(sent_at.len() == 1, is_last).boxed();
-            loop {
-                let mut packet = ReadBuf::new(&mut space);
-                tokio::select! {
-                    biased;
-                    received = poll_fn(|context| socket.poll_recv(context, &mut packet)) => received?,
-                    () = &mut overdue => break,
+            if mem::take(&mut is_due) {
+                let may_send = !is_spent && self.may_send(sent_at.len(), unanswered);
+                if !may_send && (is_spent || self.link.state.lock().is_open) {
+                    return Ok(Outcome::UseSession);
                 }
-                let Some(packet) =
-                    Packet::decode(packet.filled()).filter(|it| it.call == self.call)
-                else {
-                    continue;
+                is_spent = !may_send;
+                next_step = if may_send {
+                    self.send(socket, sent_at.len() as u16, has_arrived)?;
+                    sent_at.push(Instant::now());
+                    unanswered += 1;
+                    self.unacknowledged(sent_at.len() == 1).boxed()
+                } else {
+                    // The session is being opened, and a slow link may yet bring the reply first.
+                    sleep(2 * SLOWEST_ROUND_TRIP).boxed()
                 };
-                self.link.memory.lock().set_udp_blocked(false);
-                match packet.kind {
-                    Kind::Received
-                        if unanswered > 0
-                            && let Some(sent) = sent_at.get(usize::from(packet.copy)) =>
-                    {
-                        unanswered = 0;
-                        self.acknowledge(sent.elapsed());
-                        overdue = sleep(self.time_to_answer()).boxed();
-                    }
-                    Kind::Reply
-                        if replies.len() < MAX_PARTIAL_REPLIES
-                            || replies.contains_key(&packet.copy) =>
-                    {
-                        let whole = replies.entry(packet.copy).or_default().add(&packet);
-                        if let Some(reply) = whole.and_then(|it| self.reply_key.open(&it)) {
-                            return Ok(Outcome::Reply(reply.into()));
-                        }
-                    }
-                    Kind::Pad => return Ok(Outcome::Pad(packet.count)),
-                    Kind::UseSession => return Ok(Outcome::UseSession),
-                    _ => {}
-                }
             }
-            let is_of_use = self
-                .link
-                .change(|state| offer_to_session(state, self.id, self.body));
-            if !is_of_use || (is_last && unanswered > 0) || sent_at.len() == MAX_COPIES {
-                return Ok(Outcome::UseSession);
+            let mut packet = ReadBuf::new(&mut space);
+            tokio::select! {
+                biased;
+                received = poll_fn(|context| socket.poll_recv(context, &mut packet)) => received?,
+                () = &mut next_step => is_due = true,
+            }
+            let packet = Packet::decode(packet.filled()).filter(|it| it.call == self.number);
+            let Some(packet) = packet else { continue };
+            let sent = sent_at.get(usize::from(packet.copy));
+            if let (Kind::Received | Kind::UseSession, Some(sent)) = (packet.kind, sent) {
+                self.link.note_answer(&packet, sent.elapsed());
+                self.link.greet();
+            }
+            match packet.kind {
+                Kind::Received if unanswered > 0 && sent.is_some() => {
+                    (unanswered, has_arrived, is_spent) = (0, true, false);
+                    if !self.link.memory.lock().doubts_datagrams() {
+                        (self.link).change(|state| state.unwritten.remove(&self.call.id));
+                    }
+                    next_step = sleep(self.time_to_probe()).boxed();
+                }
+                Kind::Reply
+                    if replies.len() < MAX_PARTIAL_REPLIES
+                        || replies.contains_key(&packet.copy) =>
+                {
+                    let whole = replies.entry(packet.copy).or_default().add(&packet);
+                    if let Some(reply) = whole.and_then(|it| self.open(&it)) {
+                        return Ok(Outcome::Reply(reply.into()));
+                    }
+                }
+                Kind::Pad => return Ok(Outcome::Pad(packet.count)),
+                Kind::UseSession if packet.copy > 0 => return Ok(Outcome::Lost),
+                Kind::UseSession => return Ok(Outcome::UseSession),
+                _ => {}
             }
         }
     }
 
-    fn acknowledge(&self, round_trip: Duration) {
-        self.link.memory.lock().observe(round_trip);
-        self.link.change(|state| {
-            state.unwritten.remove(&self.id);
-            state.liveness.is_greeted = true;
-            state.datagram_heard_at = Some(Instant::now());
-        });
-        self.link.hear(Vec::new());
+    /// Offers the call to the session as well, once a packet is missing or too many have been sent.
+    fn may_send(&self, sends: usize, unanswered: u32) -> bool {
+        if unanswered == 0 && sends < MAX_SENDS {
+            return true;
+        }
+        let is_of_use = self.link.change(|state| offer_to_session(state, self.call));
+        let is_blocked = self.link.memory.lock().is_udp_blocked();
+        is_of_use && !is_blocked && unanswered < MAX_UNANSWERED && sends < MAX_SENDS
     }
 
-    /// Returns when the copy just sent must have been lost.
+    fn send(&self, socket: &mut dyn Datagrams, copy: u16, has_arrived: bool) -> io::Result<()> {
+        if has_arrived {
+            return socket.send(&Packet::probe(self.number, copy));
+        }
+        datagram::split(Kind::Request, self.number, copy, &self.sealed)
+            .try_for_each(|packet| socket.send(&packet))
+    }
+
+    fn open(&self, sealed: &[u8]) -> Option<ReplyBody> {
+        let (reply, directory) = self.reply_key.open(sealed)?;
+        let mut memory = self.link.memory.lock();
+        memory.got_reply(sealed.len());
+        memory.set_udp_blocked(false);
+        if let Some(directory) = directory {
+            memory.learn_directory(directory);
+        }
+        Some(reply)
+    }
+
+    /// Returns when the packet just sent must have been lost.
     ///
     /// A cold phone's stored round trip may be from another network, so it goes by the TCP
     /// connection that it opens beside its first copy. A slow link then costs no repeat.
-    async fn unacknowledged(&self, is_first: bool, is_last: bool) {
+    async fn unacknowledged(&self, is_first: bool) {
         let (link, sent) = (self.link, Instant::now());
-        let is_settled = |state: &State| state.is_open || !state.unwritten.contains_key(&self.id);
-        let measured = || link.memory.lock().round_trip().smoothed();
-        let round_trip = if is_last {
-            2 * SLOWEST_ROUND_TRIP
-        } else if is_first {
-            let connected = link.until(|state| {
-                (is_settled(state) || state.connected_in.is_some()).then_some(state.connected_in)
-            });
-            connected.await.unwrap_or_else(measured)
-        } else {
-            measured()
-        };
+        let is_settled =
+            |state: &State| state.is_open || !state.unwritten.contains_key(&self.call.id);
+        let connected = link.until(|state| {
+            (!is_first || is_settled(state) || state.connected_in.is_some())
+                .then_some(state.connected_in.filter(|_| is_first))
+        });
+        let connected_in = connected.await;
+        let round_trip = connected_in.unwrap_or_else(|| link.memory.lock().round_trip().smoothed());
         sleep_until(sent + round_trip + round_trip / 8 + HICCUP / 10).await;
     }
 
-    /// From the acknowledgement. A calm payment takes a proof and a block, which is within `quiet`.
-    fn time_to_answer(&self) -> Duration {
-        let round_trip = self.link.memory.lock().round_trip().smoothed();
-        round_trip / 4
-            + match Wait::of(self.body) {
-                Wait::SmallPayment => self.link.patience.quiet,
-                _ => HICCUP / 2,
-            }
+    /// From an acknowledgement.
+    fn time_to_probe(&self) -> Duration {
+        match Wait::of(&self.call.body) {
+            Wait::SmallPayment => self.link.patience.quiet,
+            _ => self.link.memory.lock().round_trip().smoothed() / 4 + HICCUP / 2,
+        }
     }
 }

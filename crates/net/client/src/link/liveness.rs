@@ -1,8 +1,9 @@
 //! Decides when to ping a server, when it is late and when it is dead. Late is cheap, since a call
 //! is then only copied elsewhere. Dead loses whatever has been sent, so it takes far longer.
 
-use std::{mem, time::Duration};
+use std::time::Duration;
 
+use tally_health::{Margin, Silence};
 use tally_timing::{
     HICCUP, IDLE_CONNECTION, PHONE_ROUND_TRIP, READING_LIFE, RETRY_PAUSE, RoundTrip,
     SLOWEST_BYTES_PER_SECOND, SLOWEST_ROUND_TRIP, STALL, ZONE_ROUND_TRIP,
@@ -11,17 +12,28 @@ use tokio::time::Instant;
 
 /// What a proxy or a radio may pass on in one piece: two TLS records.
 const BURST_BYTES: usize = 32 << 10;
-/// A link is taken to keep up at least this part of its best recent rate, either way.
-const RATE_DROP: u32 = 8;
+/// A call of up to one packet takes no longer than a ping.
+const PACKET_BYTES: usize = 1500;
+/// A link is taken to move, in this time, at least the most that lately came between two checks.
+const BURST_TIME: Duration = Duration::from_secs(1);
 /// A busy link measures its round trip this often.
 const MEASURE_EVERY: Duration = READING_LIFE.saturating_mul(2);
+/// How long after its round trip a payer still waits for an answer that is due at once. It can be
+/// this short because the copy goes only to a gateway that has answered meanwhile.
+pub(super) const HEDGE: Margin = Margin {
+    eighths: 10,
+    slack: Duration::from_millis(25),
+};
+/// A late connection that holds nothing but long waits costs one handshake to replace.
+const REPLACE_AFTER: Duration = HICCUP.saturating_mul(4);
 
 /// What a link assumes until it has measured better.
 #[derive(Debug, Clone, Copy)]
 pub struct Patience {
     pub(crate) round_trip: Duration,
-    /// A server that owes an answer is pinged after this much silence, beyond the round trip.
+    /// A server that owes an answer is pinged after this much silence.
     pub(super) quiet: Duration,
+    pub(super) check_period: Duration,
     slowest_bytes_per_second: u64,
     dead_after: Duration,
     pub(super) idle_ping: Duration,
@@ -29,28 +41,44 @@ pub struct Patience {
 }
 
 impl Patience {
-    pub const WALLET: Self = Self {
+    pub const PHONE: Self = Self {
         round_trip: PHONE_ROUND_TRIP,
-        quiet: STALL.checked_div(4).unwrap(),
+        // Most calm payments then need one ping, and none needs two.
+        quiet: Duration::from_millis(250),
+        check_period: HICCUP.checked_div(4).unwrap(),
         slowest_bytes_per_second: SLOWEST_BYTES_PER_SECOND,
         dead_after: SLOWEST_ROUND_TRIP.saturating_mul(3),
-        idle_ping: IDLE_CONNECTION.checked_div(5).unwrap().saturating_mul(4),
+        // Well inside the four minutes for which a common load balancer remembers a connection.
+        idle_ping: IDLE_CONNECTION.checked_div(5).unwrap().saturating_mul(3),
         longest_retry: RETRY_PAUSE,
+    };
+    pub const BACK_END: Self = Self {
+        // A busy link brings receipts with every block, and then needs no ping.
+        quiet: Duration::from_millis(150),
+        idle_ping: STALL.checked_div(2).unwrap(),
+        ..Self::PHONE
     };
     pub const SERVER: Self = Self {
         round_trip: ZONE_ROUND_TRIP,
-        quiet: HICCUP.saturating_mul(2),
+        quiet: HICCUP.saturating_mul(3),
+        check_period: HICCUP.checked_div(2).unwrap(),
         slowest_bytes_per_second: 16 * SLOWEST_BYTES_PER_SECOND,
         dead_after: STALL,
         idle_ping: STALL.checked_div(2).unwrap(),
         longest_retry: RETRY_PAUSE.checked_div(4).unwrap(),
     };
+}
 
-    /// Silence is counted in checks, not by the clock, so that a client that was itself frozen
-    /// does not blame the server.
-    pub(super) fn check_period(&self) -> Duration {
-        self.quiet / 4
-    }
+/// Who waits for what the server owes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Urgency {
+    /// A phone's payment, or a call by datagram.
+    Payer,
+    Usual,
+    /// A phone with nothing but long waits, whose user is watching.
+    Listener,
+    /// The same while nobody watches. Its radio may take seconds to wake.
+    Background,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -83,8 +111,9 @@ pub(super) struct Liveness {
     /// The handshake is done, or a datagram acknowledged. Until then an answer is due at once.
     pub is_greeted: bool,
     last_heard: Heard,
-    silence: Duration,
-    stirred: bool,
+    silence: Silence,
+    /// How long the silence was when an answer became due at once.
+    asked_at: Option<Duration>,
     /// Something has been written since the server was last heard.
     has_written: bool,
     /// Of the calls written since the last whole message came.
@@ -103,8 +132,8 @@ impl Liveness {
             is_late: false,
             is_greeted: false,
             last_heard: Heard::Message,
-            silence: Duration::ZERO,
-            stirred: false,
+            silence: Silence::default(),
+            asked_at: None,
             has_written: false,
             largest_call: 0,
             bytes_this_check: 0,
@@ -116,7 +145,8 @@ impl Liveness {
 
     /// Any sign of life.
     pub fn stir(&mut self) {
-        (self.stirred, self.is_late, self.has_written) = (true, false, false);
+        self.silence.end();
+        (self.asked_at, self.is_late, self.has_written) = (None, false, false);
     }
 
     pub fn wrote_call(&mut self, bytes: usize) {
@@ -144,6 +174,7 @@ impl Liveness {
         if self.ping == Ping::None {
             self.ping = Ping::Wanted;
         }
+        self.asked_at.get_or_insert(self.silence.length());
     }
 
     /// Whether to write a ping now.
@@ -168,38 +199,40 @@ impl Liveness {
         (self.is_greeted, self.measured_at) = (true, Some(now));
     }
 
-    /// Call it once a check period, until it says `Idle`.
-    pub fn check(&mut self, now: Instant, is_owed: bool, round_trip: RoundTrip) -> Verdict {
-        let patience = self.patience;
-        let stirred = mem::take(&mut self.stirred);
-        self.silence = if stirred || !is_owed {
-            Duration::ZERO
-        } else {
-            self.silence + patience.check_period()
-        };
-        if stirred {
+    /// Call it once a check period, until it says `Idle`. `owed` is `None` if nothing is.
+    pub fn check(&mut self, now: Instant, owed: Option<Urgency>, round_trip: RoundTrip) -> Verdict {
+        if self.bytes_this_check > 0 {
             let faded = self.most_bytes_in_a_check * 7 / 8;
-            self.most_bytes_in_a_check = faded.max(mem::take(&mut self.bytes_this_check));
+            self.most_bytes_in_a_check = faded.max(std::mem::take(&mut self.bytes_this_check));
         }
-        if !is_owed {
-            self.is_late = false;
+        let Some(urgency) = owed else {
+            (self.silence, self.asked_at, self.is_late) = (Silence::default(), None, false);
             return Verdict::Idle;
-        }
-        let ping_after = match self.is_greeted {
-            true => patience.quiet + round_trip.smoothed(),
-            false => Duration::ZERO,
         };
-        let is_stale = |measured_at| stirred && now - measured_at > MEASURE_EVERY;
-        if (self.measured_at).is_some_and(|at| self.silence >= ping_after || is_stale(at)) {
-            self.want_ping();
+        let silence = self.silence.check(self.patience.check_period);
+        let is_stale = |measured_at| silence.is_zero() && now - measured_at > MEASURE_EVERY;
+        if !self.is_greeted {
+            self.asked_at = Some(Duration::ZERO);
+        } else if silence >= self.patience.quiet || self.measured_at.is_some_and(is_stale) {
+            match self.measured_at {
+                Some(_) => self.want_ping(),
+                // A call by datagram sends its own probes.
+                None => _ = self.asked_at.get_or_insert(silence),
+            }
         }
-        let late_after =
-            ping_after + patience.quiet / 2 + round_trip.late_after() + self.burst_time();
-        self.is_late = self.silence >= late_after;
-        match self.is_late {
-            true if self.silence >= late_after + patience.dead_after => Verdict::Dead,
-            true => Verdict::Late,
-            false => Verdict::Waiting,
+        let (answer_time, dead_after) = match urgency {
+            Urgency::Payer => (HEDGE.limit(round_trip.smoothed()), self.patience.dead_after),
+            Urgency::Usual => (round_trip.late_after(), self.patience.dead_after),
+            Urgency::Listener => (round_trip.late_after(), REPLACE_AFTER),
+            Urgency::Background => (round_trip.late_after() + SLOWEST_ROUND_TRIP, REPLACE_AFTER),
+        };
+        let due = (self.asked_at).map(|asked_at| asked_at + answer_time + self.burst_time());
+        let overdue_by = due.and_then(|due| silence.checked_sub(due));
+        self.is_late = overdue_by.is_some();
+        match overdue_by {
+            Some(time) if time >= dead_after.max(answer_time / 2) => Verdict::Dead,
+            Some(_) => Verdict::Late,
+            None => Verdict::Waiting,
         }
     }
 
@@ -207,10 +240,10 @@ impl Liveness {
     fn burst_time(&self) -> Duration {
         let bytes = match self.last_heard {
             Heard::PartOfAMessage => BURST_BYTES,
+            Heard::Message | Heard::Filler if self.largest_call <= PACKET_BYTES => 0,
             Heard::Message | Heard::Filler => self.largest_call.min(BURST_BYTES),
         };
-        let period = self.patience.check_period() * RATE_DROP;
-        let measured = self.most_bytes_in_a_check as f64 / period.as_secs_f64();
+        let measured = self.most_bytes_in_a_check as f64 / BURST_TIME.as_secs_f64();
         let rate = measured.max(self.patience.slowest_bytes_per_second as f64);
         Duration::from_secs_f64(bytes as f64 / rate)
     }

@@ -3,8 +3,10 @@
 
 mod exchange;
 mod liveness;
+mod probe;
 mod session;
 mod state;
+mod watch;
 
 use std::{
     future::poll_fn,
@@ -24,13 +26,19 @@ use tally_timing::{HICCUP, backoff};
 use tokio::{
     runtime::Handle,
     sync::Notify,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep_until},
 };
 
 pub use self::liveness::Patience;
-pub(crate) use self::state::{Caller, Wait};
-use self::{liveness::Verdict, state::State};
-use crate::{Dialer, Learned, Sent, gateways::Memory};
+use self::{
+    liveness::HEDGE,
+    state::{LINGER, Outlook, State},
+};
+pub(crate) use self::{
+    probe::Scout,
+    state::{Caller, Wait},
+};
+use crate::{Dialer, Learned, Sent, memory::Memory, sockets::Segments};
 
 const FIRST_RETRY: Duration = HICCUP.checked_div(2).unwrap();
 const UNREACHABLE: &str = "no server can be reached";
@@ -66,7 +74,7 @@ impl Link {
     /// Keeps a session open, and starts connecting in the background. Call it inside a Tokio
     /// runtime.
     pub fn new(dialer: Dialer, patience: Patience) -> Self {
-        let memory = Memory::new(Learned::default(), patience.round_trip);
+        let memory = Memory::new(Learned::default(), patience.round_trip, None);
         let link = Self::build(dialer, patience, false, Arc::new(memory.into()), None);
         link.shared().start(&mut link.shared().state.lock());
         link
@@ -77,7 +85,7 @@ impl Link {
         memory: Arc<Mutex<Memory>>,
         key: Option<SealingKey>,
     ) -> Self {
-        Self::build(dialer, Patience::WALLET, true, memory, key)
+        Self::build(dialer, Patience::PHONE, true, memory, key)
     }
 
     fn build(
@@ -131,6 +139,12 @@ impl Link {
         self.shared().state.lock().flights.len()
     }
 
+    /// Of the present session, as of when it last heard the server, or up to 50 ms before. They
+    /// stay zero for a phone, and on a system that does not count them.
+    pub fn segments(&self) -> Segments {
+        self.shared().state.lock().segments
+    }
+
     pub fn round_trip(&self) -> Duration {
         self.shared().memory.lock().round_trip().smoothed()
     }
@@ -168,6 +182,27 @@ impl Shared {
         }
     }
 
+    /// It answered a datagram within the time that another has been given to, and takes payments.
+    pub fn has_just_answered(&self) -> bool {
+        let time = HEDGE.limit(self.memory.lock().round_trip().smoothed()) + HICCUP / 2;
+        let state = self.state.lock();
+        !state.is_turning_away && (state.datagram_heard_at).is_some_and(|at| at.elapsed() <= time)
+    }
+
+    pub fn was_heard_within(&self, time: Duration) -> bool {
+        (self.state.lock().heard_at).is_some_and(|at| at.elapsed() < time)
+    }
+
+    /// On a session, or lately by datagram.
+    pub fn is_answering(&self) -> bool {
+        self.up.load(Relaxed)
+            || (self.on_demand && self.is_promising() && self.was_heard_within(LINGER))
+    }
+
+    pub fn has_sent(&self, id: u64) -> bool {
+        (self.state.lock().flights.get(&id)).is_some_and(|it| it.is_sent)
+    }
+
     /// It never calls `caller` before it returns.
     #[expect(
         clippy::result_large_err,
@@ -178,13 +213,19 @@ impl Shared {
         body: CallBody,
         caller: Caller,
     ) -> Result<u64, (Caller, Refusal)> {
-        let now = Instant::now();
+        let (now, on_demand) = (Instant::now(), self.on_demand);
+        let doubts_datagrams = on_demand && self.memory.lock().doubts_datagrams();
+        let outlook = Outlook {
+            on_demand,
+            doubts_datagrams,
+            has_just_answered: on_demand && self.has_just_answered(),
+        };
         self.change(|state| {
             if let Err(refusal) = state.admit(now, &body, &caller, self.on_demand) {
                 return Err((caller, refusal));
             }
             self.start(state);
-            Ok(state.add(now, body, caller))
+            Ok(state.add(now, body, caller, outlook))
         })
     }
 
@@ -234,8 +275,8 @@ impl Shared {
         for (caller, reply) in answered {
             caller.answer(reply);
         }
-        for (errand, index) in racing {
-            errand.heard_from(index);
+        for (delivery, index) in racing {
+            delivery.heard_from(index);
         }
     }
 
@@ -270,74 +311,6 @@ impl Shared {
         }
     }
 
-    /// Returns why the link has failed, or nothing once it is no longer needed.
-    async fn watch(&self) -> Option<String> {
-        let unneeded = self.until(|state| (self.on_demand && state.is_useless()).then_some(()));
-        let checks = async {
-            loop {
-                self.idle().await?;
-                loop {
-                    sleep(self.patience.check_period()).await;
-                    match self.check() {
-                        Verdict::Idle => break,
-                        Verdict::Dead => return Some(SILENT.to_owned()),
-                        Verdict::Waiting | Verdict::Late => {}
-                    }
-                }
-            }
-        };
-        tokio::select! {
-            biased;
-            () = unneeded => None,
-            failure = checks => failure,
-        }
-    }
-
-    /// Sleeps until the server owes an answer, or returns nothing if it is time to hang up.
-    async fn idle(&self) -> Option<()> {
-        loop {
-            let plan = |state: &State| state.idle_time(self.on_demand);
-            let time = plan(&self.state.lock());
-            let stirred = self
-                .until(|state| (state.is_owed() || plan(state) != time).then(|| state.is_owed()));
-            tokio::select! {
-                biased;
-                is_owed = stirred => if is_owed { return Some(()) },
-                () = sleep(time) => self.change(|state| state.end_idling(self.on_demand))?,
-            }
-        }
-    }
-
-    fn check(&self) -> Verdict {
-        let (now, round_trip) = (Instant::now(), self.memory.lock().round_trip());
-        // An overloaded server is slow to answer pings too, which must not excuse it. A phone's
-        // round trip does change.
-        let on_the_way = match self.memory.lock().least_round_trip() {
-            Some(least) if !self.on_demand => 2 * least,
-            _ => round_trip.late_after(),
-        };
-        let (verdict, late, failed) = self.change(|state| {
-            let is_owed = state.is_owed();
-            let verdict = state.liveness.check(now, is_owed, round_trip);
-            match verdict {
-                Verdict::Late => (verdict, state.errands(), state.give_up_direct_calls()),
-                Verdict::Waiting => (verdict, state.overdue(now, on_the_way), Vec::new()),
-                Verdict::Idle | Verdict::Dead => (verdict, Vec::new(), Vec::new()),
-            }
-        });
-        if self.on_demand && verdict == Verdict::Late {
-            self.memory.lock().silent_since.get_or_insert(now);
-        }
-        fail(failed, SILENT);
-        for (errand, index) in late {
-            match verdict {
-                Verdict::Late => errand.silent_on(index),
-                _ => errand.overdue_on(index),
-            }
-        }
-        verdict
-    }
-
     /// The server itself has spoken. Its system takes connections even while it is frozen.
     fn end_silence(&self) {
         if self.on_demand {
@@ -355,10 +328,10 @@ impl Shared {
             } else {
                 Vec::new()
             };
-            state.errands_among(racing)
+            state.deliveries_among(racing)
         });
-        for (errand, index) in racing {
-            errand.heard_from(index);
+        for (delivery, index) in racing {
+            delivery.heard_from(index);
         }
     }
 }

@@ -10,12 +10,14 @@ use std::{
     time::Duration,
 };
 
+use prost::Message;
 use tally_api::{
     Refusal, ReplyBody, datagram,
     frames::{FILLER, Frame, Item, Items, PING, Reader, decode_reply},
     gather::Gatherer,
+    pb,
 };
-use tally_timing::{PHONE_ROUND_TRIP, SLOWEST_ANSWER};
+use tally_timing::{HICCUP, PHONE_ROUND_TRIP, SLOWEST_ANSWER};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     time::{Instant, sleep_until},
@@ -39,6 +41,7 @@ pub(super) async fn run(link: &Shared) -> io::Error {
     let mut session = Session {
         link,
         heard: wire.received(),
+        counted_at: Instant::now(),
         wire,
         reader: Reader::default(),
         writing: Vec::new(),
@@ -59,27 +62,38 @@ async fn open(link: &Shared) -> io::Result<Wire> {
         let start = Instant::now();
         let stream = link.dialer.connect().await?;
         let acknowledged_by = start + time_for_a_datagram(link, start.elapsed());
-        link.progress();
-        if link.state.lock().has_datagrams && !link.memory.lock().is_udp_blocked() {
+        if link.state.lock().has_datagrams && !link.memory.lock().doubts_datagrams() {
             tokio::select! {
                 biased;
                 () = link.until(|state| (!is_needed(state)).then_some(())) => continue,
                 () = sleep_until(acknowledged_by) => {}
             }
         }
-        let start = Instant::now();
+        // A frozen gateway's system still takes connections. That is no sign of life to a phone
+        // whose datagrams get through to others.
+        let udp_works = || {
+            link.memory
+                .lock()
+                .datagram_heard_at
+                .is_some_and(|at| at > start)
+        };
+        if !(udp_works() && link.state.lock().has_datagrams) {
+            link.progress();
+        }
+        let connected = Instant::now();
         let wire = link
             .dialer
             .secure(stream, FILLER, &head_start(link).unwrap_or_default())
             .await?;
-        link.memory.lock().observe(start.elapsed());
+        link.memory.lock().observe(connected.elapsed());
         let is_unanswered =
             |state: &State| state.has_datagrams && state.datagram_heard_at.is_none();
-        if is_unanswered(&link.state.lock()) {
+        if !udp_works() && is_unanswered(&link.state.lock()) {
             link.memory.lock().set_udp_blocked(true);
         }
         link.change(|state| {
             (state.is_open, state.failure) = (true, None);
+            state.wants_directory = link.on_demand;
             state.liveness.open(Instant::now());
         });
         link.end_silence();
@@ -98,11 +112,17 @@ fn head_start(link: &Shared) -> Option<Vec<u8>> {
     let state = link.state.lock();
     let fits = |body: &&_| Wait::of(body) == Wait::SmallPayment && datagram::may_carry(body);
     let (key, payment) = (
-        state.key.filter(|_| state.has_datagrams)?,
+        state
+            .key
+            .filter(|_| state.has_datagrams && !state.liveness.is_greeted)?,
         state.unwritten.values().find(fits)?.clone(),
     );
     drop(state);
-    Some(datagram::seal_request(&key, payment, 0).ok()?.0)
+    Some(
+        datagram::seal_request(&key, link.for_datagram(payment), 0)
+            .ok()?
+            .0,
+    )
 }
 
 /// How long a datagram that was sent beside a TCP connection may take to be acknowledged.
@@ -126,6 +146,7 @@ struct Session<'a> {
     wire: Wire,
     /// What the wire had received when the link was last told.
     heard: u64,
+    counted_at: Instant,
     reader: Reader,
     writing: Vec<u8>,
     written: usize,
@@ -193,9 +214,17 @@ impl Session<'_> {
                 .lock()
                 .liveness
                 .read(self.heard - before, last);
+            self.count_segments();
             self.link.hear(replies);
         }
         read.map(Ok)
+    }
+
+    fn count_segments(&mut self) {
+        if !self.link.on_demand && self.counted_at.elapsed() >= HICCUP / 2 {
+            self.counted_at = Instant::now();
+            self.link.state.lock().segments = self.wire.segments().unwrap_or_default();
+        }
     }
 
     /// Returns the replies, and what came last.
@@ -220,7 +249,10 @@ impl Session<'_> {
                             link.memory.lock().learn_key(&link.dialer.address, key);
                         }
                     }
-                    Item::DatagramKey(_) | Item::Cancel(_) => {}
+                    Item::Directory(it) if let Ok(directory) = pb::Directory::decode(&it[..]) => {
+                        link.memory.lock().learn_directory(directory);
+                    }
+                    Item::Directory(_) | Item::DatagramKey(_) | Item::Cancel(_) => {}
                 }
             }
         }

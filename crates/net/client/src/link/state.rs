@@ -8,11 +8,14 @@ use tally_api::{
     pb,
 };
 use tally_protocol::SealingKey;
-use tally_timing::{HICCUP, SLOWEST_ROUND_TRIP, STALL};
+use tally_timing::{READING_LIFE, SLOWEST_ROUND_TRIP, STALL};
 use tokio::{task::AbortHandle, time::Instant};
 
-use super::{Patience, SILENT, liveness::Liveness};
-use crate::errand::Errand;
+use super::{
+    Patience, SILENT,
+    liveness::{Liveness, Urgency},
+};
+use crate::{delivery::Delivery, ranking::OVERDUE, sent::Done, sockets::Segments};
 
 const MAX_CALLS_IN_FLIGHT: usize = 1 << 18;
 /// With more calls than this at once, a session costs less than their key agreements.
@@ -20,34 +23,36 @@ const MAX_DATAGRAMS_AT_ONCE: usize = 4;
 /// The same for calls that follow each other within a second.
 const MAX_DATAGRAMS_IN_A_ROW: u32 = 16;
 /// A phone keeps an unused session, or its trust that UDP gets through, for this long.
-const LINGER: Duration = SLOWEST_ROUND_TRIP.saturating_mul(10);
-/// A well gateway answers a payment within half a stall, if only with "accepted".
-const PAYMENT_TIME: Duration = STALL.checked_div(2).unwrap().saturating_add(HICCUP);
+pub(super) const LINGER: Duration = SLOWEST_ROUND_TRIP.saturating_mul(10);
+/// A phone that expects money pings this often. Its second subscription covers a gateway's failure,
+/// so this is for a router that forgets both.
+const EXPECTING_PING: Duration = Duration::from_secs(4);
+/// The same while it waits for a payment's outcome, which it does at one gateway only.
+const OUTCOME_PING: Duration = STALL.checked_div(2).unwrap();
 /// A larger payment is not worth sending twice.
 const SMALL_PAYMENT_BYTES: usize = 8 << 10;
 
-type Done = Box<dyn FnOnce(ReplyBody) + Send>;
 /// With the link's index among its client's.
-type OnErrand = (Arc<Errand>, usize);
+pub(crate) type Carried = (Arc<Delivery>, usize);
 
 pub(crate) enum Caller {
     Direct(Done),
     /// `true` if it has a copy on a silent link, and must be told when this one is heard.
-    Errand(OnErrand, bool),
+    Delivery(Carried, bool),
 }
 
 impl Caller {
     pub fn answer(self, reply: ReplyBody) {
         match self {
             Self::Direct(done) => done(reply),
-            Self::Errand((errand, index), _) => errand.answer_from(index, reply),
+            Self::Delivery((delivery, index), _) => delivery.answer_from(index, reply),
         }
     }
 
-    fn errand(&self) -> Option<OnErrand> {
+    fn delivery(&self) -> Option<Carried> {
         match self {
             Self::Direct(_) => None,
-            Self::Errand(errand, _) => Some(errand.clone()),
+            Self::Delivery(delivery, _) => Some(delivery.clone()),
         }
     }
 }
@@ -84,6 +89,21 @@ pub(super) struct Flight {
     since: Instant,
     /// It has gone out on the session.
     pub is_written: bool,
+    /// It has gone out, on the session or in a datagram.
+    pub is_sent: bool,
+}
+
+pub(super) struct NewDatagram {
+    pub id: u64,
+    pub body: CallBody,
+    pub probes_first: bool,
+}
+
+/// What the link's owner knows as it adds a call.
+pub(super) struct Outlook {
+    pub on_demand: bool,
+    pub doubts_datagrams: bool,
+    pub has_just_answered: bool,
 }
 
 pub(super) struct State {
@@ -97,6 +117,7 @@ pub(super) struct State {
     /// The session will look for new calls in a moment, and need not be woken for them.
     pub is_gathering: bool,
     pub failure: Option<String>,
+    pub segments: Segments,
     pub failures: u32,
     pub retry_at: Instant,
 
@@ -107,17 +128,25 @@ pub(super) struct State {
     /// For the session. A link connects only while there are some.
     pub unwritten: BTreeMap<u64, CallBody>,
     cancels: Vec<u64>,
-    /// Flights whose errands want to know when the server is next heard.
+    /// Flights whose deliveries want to know when the server is next heard.
     pub racing: Vec<u64>,
     /// No earlier flight can still become overdue.
-    first_in_time: u64,
+    pub first_in_time: u64,
     idle_ping: Duration,
+    pub expects_money: bool,
+    /// The phone woke, and this server has not been heard since.
+    pub is_doubted: bool,
+    pub heard_at: Option<Instant>,
+    /// The session's next message asks for the directory.
+    pub wants_directory: bool,
 
     pub key: Option<SealingKey>,
-    pub new_datagrams: Vec<(u64, CallBody)>,
+    pub new_datagrams: Vec<NewDatagram>,
     pub has_datagrams: bool,
     datagrams_in_a_row: u32,
     pub datagram_heard_at: Option<Instant>,
+    /// As its last datagram said.
+    pub is_turning_away: bool,
     /// How long the TCP connection that is being opened took, if that was a round trip to the server.
     pub connected_in: Option<Duration>,
 }
@@ -133,6 +162,7 @@ impl State {
             is_writing: false,
             is_gathering: false,
             failure: None,
+            segments: Segments::default(),
             failures: 0,
             retry_at: Instant::now(),
             last_id: 0,
@@ -143,11 +173,16 @@ impl State {
             racing: Vec::new(),
             first_in_time: 0,
             idle_ping: patience.idle_ping,
+            expects_money: false,
+            is_doubted: false,
+            heard_at: None,
+            wants_directory: false,
             key,
             new_datagrams: Vec::new(),
             has_datagrams: false,
             datagrams_in_a_row: 0,
             datagram_heard_at: None,
+            is_turning_away: false,
             connected_in: None,
         }
     }
@@ -183,10 +218,10 @@ impl State {
         }
     }
 
-    pub fn add(&mut self, now: Instant, body: CallBody, caller: Caller) -> u64 {
+    pub fn add(&mut self, now: Instant, body: CallBody, caller: Caller, outlook: Outlook) -> u64 {
         self.last_id += 1;
         let (id, wait) = (self.last_id, Wait::of(&body));
-        let is_racing = matches!(caller, Caller::Errand(_, true));
+        let is_racing = matches!(caller, Caller::Delivery(_, true));
         if is_racing {
             self.racing.push(id);
         }
@@ -196,30 +231,46 @@ impl State {
             wait,
             since: now,
             is_written: false,
+            is_sent: false,
         };
         self.flights.insert(id, flight);
 
         let heard_within = |time| self.datagram_heard_at.is_some_and(|at| now - at < time);
         let udp_works = heard_within(LINGER);
-        if !heard_within(STALL / 2) {
+        if !heard_within(READING_LIFE) {
             self.datagrams_in_a_row = 0;
         }
-        // The silence that a racing call flees may be the phone's own slow link. By TCP, its bytes
-        // go out only if this server answers first.
         let by_datagram = !self.is_open
-            && !is_racing
             && self.key.is_some()
             && self.datagrams_in_a_row < MAX_DATAGRAMS_IN_A_ROW
             && self.flights.len() <= MAX_DATAGRAMS_AT_ONCE
             && datagram::may_carry(&body);
+        // The silence that a racing call flees may be the phone's own slow link, so its bytes go out
+        // only once this server has answered.
+        let probes_first = is_racing && !outlook.has_just_answered;
         if by_datagram {
             self.datagrams_in_a_row += 1;
-            self.new_datagrams.push((id, body.clone()));
+            self.new_datagrams.push(NewDatagram {
+                id,
+                body: body.clone(),
+                probes_first,
+            });
         }
-        if !(by_datagram && udp_works) {
+        if !by_datagram || !udp_works || probes_first || outlook.doubts_datagrams {
             self.unwritten.insert(id, body);
         }
+        let is_fresh = self.heard_at.is_some_and(|at| now - at < READING_LIFE);
+        if outlook.on_demand && wait == Wait::SmallPayment && self.is_open && !is_fresh {
+            // A session has no acknowledgement, so the answer to this stands for one.
+            self.liveness.want_ping();
+        }
         id
+    }
+
+    /// Returns whether a datagram should carry this call.
+    pub fn begin_sending(&mut self, id: u64) -> bool {
+        let flight = self.flights.get_mut(&id).filter(|it| !it.is_written);
+        flight.map(|it| it.is_sent = true).is_some()
     }
 
     pub fn cancel(&mut self, id: u64) -> Option<Caller> {
@@ -243,7 +294,9 @@ impl State {
         while bytes < FULL_MESSAGE_BYTES
             && let Some((id, body)) = self.unwritten.pop_first()
         {
-            self.flights.entry(id).and_modify(|it| it.is_written = true);
+            self.flights
+                .entry(id)
+                .and_modify(|it| (it.is_written, it.is_sent) = (true, true));
             let length = body.encoded_len();
             self.liveness.wrote_call(length);
             bytes += length;
@@ -253,21 +306,26 @@ impl State {
             });
         }
         let cancels = mem::take(&mut self.cancels);
+        let wants_directory = mem::take(&mut self.wants_directory);
         (!calls.is_empty() || !cancels.is_empty()).then_some(move || {
             let mut message = Writer::default();
             calls.iter().for_each(|call| message.push(call));
             message.cancel(&cancels);
+            if wants_directory {
+                message.directory(&pb::Directory::default());
+            }
             message.finish()
         })
     }
 
-    /// Returns the errands that wanted to know, and the callers with their replies.
+    /// Returns the deliveries that wanted to know, and the callers with their replies.
     pub fn hear(
         &mut self,
         replies: Vec<(u64, ReplyBody)>,
-    ) -> (Vec<OnErrand>, Vec<(Caller, ReplyBody)>) {
+    ) -> (Vec<Carried>, Vec<(Caller, ReplyBody)>) {
         self.liveness.stir();
         (self.failure, self.failures) = (None, 0);
+        (self.heard_at, self.is_doubted) = (Some(Instant::now()), false);
         let mut answered = Vec::with_capacity(replies.len());
         for (id, reply) in replies {
             let Some(flight) = self.remove(id) else {
@@ -276,23 +334,23 @@ impl State {
             let has_notes = matches!(&reply, ReplyBody::Notes(page) if !page.notes.is_empty());
             if flight.wait == Wait::Subscription && has_notes {
                 // Its radio is awake, and more notes are likely. A busy shop finds a dead gateway soon.
-                self.idle_ping = self.patience.idle_ping.min(STALL);
+                self.idle_ping = self.patience.idle_ping.min(EXPECTING_PING);
             }
             answered.push((flight.caller, reply));
         }
         let racing = mem::take(&mut self.racing);
-        (self.errands_among(racing), answered)
+        (self.deliveries_among(racing), answered)
     }
 
-    pub fn errands_among(&self, ids: Vec<u64>) -> Vec<OnErrand> {
-        let errand = |id| self.flights.get(&id)?.caller.errand();
-        ids.into_iter().filter_map(errand).collect()
+    pub fn deliveries_among(&self, ids: Vec<u64>) -> Vec<Carried> {
+        let delivery = |id| self.flights.get(&id)?.caller.delivery();
+        ids.into_iter().filter_map(delivery).collect()
     }
 
     /// All of them, which are then racing.
-    pub fn errands(&mut self) -> Vec<OnErrand> {
+    pub fn deliveries(&mut self) -> Vec<Carried> {
         self.racing = self.flights.keys().copied().collect();
-        self.errands_among(self.racing.clone())
+        self.deliveries_among(self.racing.clone())
     }
 
     pub fn give_up_direct_calls(&mut self) -> Vec<Caller> {
@@ -304,33 +362,62 @@ impl State {
         ids.into_iter().filter_map(|id| self.cancel(id)).collect()
     }
 
-    /// Small payments that a live server has held for too long, each once. Time in which the link
-    /// was busy with a large message does not count.
-    pub fn overdue(&mut self, now: Instant, on_the_way: Duration) -> Vec<OnErrand> {
-        let excused = self.liveness.is_in_transfer() || !self.liveness.is_greeted;
-        let mut overdue = Vec::new();
-        for (&id, flight) in self.flights.range_mut(self.first_in_time..) {
-            if excused {
-                flight.since = now.min(flight.since + self.patience.check_period());
-            } else if now - flight.since < PAYMENT_TIME + on_the_way {
-                break;
-            } else {
-                self.first_in_time = id + 1;
-                overdue.extend(
-                    flight
-                        .caller
-                        .errand()
-                        .filter(|_| flight.wait == Wait::SmallPayment),
-                );
-            }
-        }
-        overdue
+    pub fn subscriptions(&self) -> Vec<Carried> {
+        let flights = self.flights.values();
+        let subscriptions = flights.filter(|it| it.wait == Wait::Subscription);
+        subscriptions
+            .filter_map(|it| it.caller.delivery())
+            .collect()
     }
 
-    pub fn is_owed(&self) -> bool {
-        self.waiting[Wait::Read as usize] + self.waiting[Wait::SmallPayment as usize] > 0
-            || !self.is_open
-            || self.liveness.expects_a_sign()
+    /// Time in which a phone's link is being opened, or is busy with a large message of its own,
+    /// does not count against its payments.
+    pub fn excuse_payments(&mut self, now: Instant) {
+        let is_busy = self.liveness.is_in_transfer() && self.waiting[Wait::Read as usize] > 0;
+        if is_busy || !self.liveness.is_greeted {
+            for (_, flight) in self.flights.range_mut(self.first_in_time..) {
+                flight.since = now.min(flight.since + self.patience.check_period);
+            }
+        }
+    }
+
+    /// The first small payment from `first_in_time` on, if a live server has held it for too long.
+    pub fn next_overdue(
+        &mut self,
+        now: Instant,
+        on_the_way: Duration,
+    ) -> Option<(Carried, Duration)> {
+        for (&id, flight) in self.flights.range(self.first_in_time..) {
+            self.first_in_time = id;
+            let held = (now - flight.since).saturating_sub(on_the_way);
+            if held < OVERDUE {
+                break;
+            }
+            if flight.wait == Wait::SmallPayment
+                && let Some(delivery) = flight.caller.delivery()
+            {
+                return Some((delivery, held));
+            }
+        }
+        None
+    }
+
+    /// `None` if the server owes nothing.
+    pub fn owed(&self, on_demand: bool) -> Option<Urgency> {
+        let has = |wait| self.waiting[wait as usize] > 0;
+        let has_call = has(Wait::Read) || has(Wait::SmallPayment);
+        let is_watched = self.expects_money || self.is_doubted || has(Wait::Outcome);
+        if !has_call && self.is_open && !self.liveness.expects_a_sign() {
+            None
+        } else if on_demand && (has(Wait::SmallPayment) || (has_call && !self.is_open)) {
+            Some(Urgency::Payer)
+        } else if !on_demand || has_call || !self.is_open || self.liveness.is_in_transfer() {
+            Some(Urgency::Usual)
+        } else if is_watched {
+            Some(Urgency::Listener)
+        } else {
+            Some(Urgency::Background)
+        }
     }
 
     /// No call is in flight, and the next would be better off on a new connection.
@@ -347,7 +434,9 @@ impl State {
         if on_demand && self.flights.is_empty() {
             LINGER
         } else if self.waiting[Wait::Outcome as usize] > 0 {
-            self.idle_ping.min(STALL)
+            self.idle_ping.min(OUTCOME_PING)
+        } else if self.expects_money {
+            self.idle_ping.min(EXPECTING_PING)
         } else {
             self.idle_ping
         }
@@ -369,7 +458,8 @@ impl State {
             // Any flight was added since the link found itself idle, and has not gone out.
             return Vec::new();
         };
-        (self.failure, self.datagram_heard_at) = (Some(failure.to_owned()), None);
+        self.failure = Some(failure.to_owned());
+        (self.heard_at, self.datagram_heard_at) = (None, None);
         self.failures = self.failures.saturating_add(1);
         self.waiting = [0; 4];
         self.unwritten.clear();

@@ -3,7 +3,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
-use tally_api::{Call, datagram::MAX_PACKET_BYTES};
+use tally_api::{Call, datagram::PACKET_BYTES};
 use tally_client::{
     Client, Gateways, Learned,
     sockets::{Datagrams, Sockets, Stream, System},
@@ -48,7 +48,7 @@ async fn a_call_and_a_reply_of_several_packets_each_fit_the_mtu() {
     let traffic = proxy.traffic();
     assert!(traffic.datagrams_up.len() == 4 && traffic.datagrams_down.len() > 8);
     let mut packets = traffic.datagrams_up.iter().chain(&traffic.datagrams_down);
-    assert!(packets.all(|packet| packet.len() <= MAX_PACKET_BYTES));
+    assert!(packets.all(|packet| packet.len() <= PACKET_BYTES));
 }
 
 #[tokio::test]
@@ -208,7 +208,9 @@ async fn a_phone_calls_one_gateway_only() {
     for _ in 0..40 {
         assert_eq!(send(&phone, payment(900)).await, receipt(9));
     }
-    assert_eq!(second.traffic().bytes(), 0);
+    assert!(network.servers[1].calls.lock().is_empty());
+    // A probe and its answer.
+    assert_eq!(second.traffic().bytes(), 32);
 }
 
 /// The clock is paused only between exchanges, so that the network always has time to answer.
@@ -231,11 +233,11 @@ async fn a_subscribed_phone_is_silent_for_minutes_and_needs_under_200_kb_a_day()
     })
     .await;
     let start = skip(0).await;
-    assert_eq!(skip(220).await, start);
+    assert_eq!(skip(160).await, start);
     let ping = skip(20).await - start;
 
     // A ping, its answer and an acknowledgement, each with IPv6 and TCP headers. Every hour brings
     // an empty page and a new call.
-    let day = (24 * 15) * (ping + 3 * 72) + 24 * 2000;
+    let day = (24 * 20) * (ping + 3 * 72) + 24 * 2000;
     assert!(ping > 0 && day < 200_000, "a ping takes {ping} bytes");
 }

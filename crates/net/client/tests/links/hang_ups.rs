@@ -105,6 +105,6 @@ fn calls_of(bodies: impl IntoIterator<Item = CallBody>) -> pb::Calls {
     };
     pb::Calls {
         calls: bodies.into_iter().map(call).collect(),
-        cancel: Vec::new(),
+        ..Default::default()
     }
 }

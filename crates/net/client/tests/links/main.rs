@@ -4,5 +4,6 @@ mod datagrams;
 mod failover;
 mod hang_ups;
 mod listening;
+mod one_failure;
 mod servers;
 mod slow;

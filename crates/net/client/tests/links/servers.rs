@@ -7,7 +7,8 @@ use std::{
 
 use parking_lot::Mutex;
 use tally_api::{
-    Answer, Call, CallBody, Cause, MAX_WAIT_MS, Refusal, ReplyBody, Request, Response, pb,
+    Answer, Call, CallBody, Cause, MAX_WAIT_MS, Refusal, ReplyBody, Request, Response, datagram,
+    pb,
     serve::{CallerId, Handler, Incoming, Responder},
 };
 use tally_client::{Client, Gateways, Learned};
@@ -40,6 +41,7 @@ pub struct Server {
     pub calls: Mutex<Vec<(Request, bool)>>,
     pub held: Mutex<Vec<Responder>>,
     pub gone: Mutex<Vec<CallerId>>,
+    pub directory: Mutex<Vec<pb::Gateway>>,
 }
 
 impl Server {
@@ -49,6 +51,7 @@ impl Server {
             calls: Mutex::default(),
             held: Mutex::default(),
             gone: Mutex::default(),
+            directory: Mutex::default(),
         })
     }
 
@@ -124,6 +127,10 @@ impl Handler for Server {
         }
     }
 
+    fn gateways(&self) -> Vec<pb::Gateway> {
+        self.directory.lock().clone()
+    }
+
     fn gone(self: &Arc<Self>, callers: Vec<CallerId>) {
         self.gone.lock().extend(callers);
     }
@@ -178,8 +185,9 @@ impl Network {
                 .build();
             std::thread::spawn(|| runtime.unwrap().block_on(serving).unwrap());
         }
-        // Once a server has shaken hands, it listens for datagrams too.
+        // Once a server has shaken hands, it listens for datagrams too, and soon answers them.
         network.back_end().await;
+        tokio::time::sleep(datagram::MAX_LEAD).await;
         network
     }
 

@@ -4,7 +4,10 @@ use std::{
     collections::{HashMap, hash_map::Entry},
     io,
     net::{Ipv4Addr, SocketAddr},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -34,6 +37,8 @@ pub struct Conditions {
     /// The datagrams to lose on the way to the server, counted from 0.
     pub lose_up: Vec<usize>,
     pub lose_down: Vec<usize>,
+    /// Larger datagrams are lost on the way back.
+    pub largest_down: Option<usize>,
 }
 
 /// What has entered the link.
@@ -64,6 +69,9 @@ struct Link {
     /// Up, then down.
     busy_until: [Mutex<Instant>; 2],
     traffic: Mutex<Traffic>,
+    /// TCP connections from before this are silent.
+    forgotten_at: Mutex<Option<Instant>>,
+    has_vanished: AtomicBool,
 }
 
 const UP: usize = 0;
@@ -79,6 +87,8 @@ impl Proxy {
             conditions,
             busy_until: [UP, DOWN].map(|_| Instant::now().into()),
             traffic: Mutex::default(),
+            forgotten_at: Mutex::default(),
+            has_vanished: false.into(),
         });
         let mut tasks = JoinSet::new();
         tasks.spawn(link.clone().relay_tcp(listener, server));
@@ -88,6 +98,16 @@ impl Proxy {
             link,
             _tasks: tasks,
         }
+    }
+
+    /// From now on nothing passes, and nothing is closed.
+    pub fn vanish(&self) {
+        self.link.has_vanished.store(true, Relaxed);
+    }
+
+    /// The same for the TCP connections that are open now, as when a router forgets them.
+    pub fn forget_connections(&self) {
+        *self.link.forgotten_at.lock() = Some(Instant::now());
     }
 
     pub fn traffic(&self) -> Traffic {
@@ -159,12 +179,15 @@ impl Link {
             }
             Ok(())
         };
+        let opened_at = Instant::now();
         let deliver = async move {
             while let Some((arrival, segment)) = flying.recv().await {
                 if arrival > Instant::now() {
                     sleep_until(arrival).await;
                 }
-                to.write_all(&segment).await?;
+                if !self.has_vanished.load(Relaxed) && *self.forgotten_at.lock() < Some(opened_at) {
+                    to.write_all(&segment).await?;
+                }
             }
             Ok(())
         };
@@ -202,7 +225,10 @@ impl Link {
             UP => (&mut traffic.datagrams_up, &conditions.lose_up),
             _ => (&mut traffic.datagrams_down, &conditions.lose_down),
         };
-        if !conditions.blocks_udp && !lost.contains(&seen.len()) {
+        let is_too_large =
+            direction == DOWN && conditions.largest_down.is_some_and(|it| packet.len() > it);
+        let is_cut = conditions.blocks_udp || self.has_vanished.load(Relaxed);
+        if !is_cut && !is_too_large && !lost.contains(&seen.len()) {
             let (socket, packet) = (socket.clone(), packet.to_vec());
             let arrival = self.arrival(direction, packet.len());
             tokio::spawn(async move {

@@ -4,11 +4,16 @@ use super::*;
 
 const RATE: u64 = 2000;
 const CALM_MS: u64 = 215;
+const START: Duration = Duration::from_secs(1_000_000);
+
+fn ranking(servers: usize) -> Ranking {
+    Ranking::new(START, SHORT_RESTS, vec![None; servers])
+}
 
 /// Pays at `RATE` for `seconds` through three servers. `extra_ms` is given the second, the server
 /// and its share of the last 200 payments. Returns each server's share of each second.
 fn shares(seconds: u64, extra_ms: impl Fn(u64, usize, f64) -> u64) -> Vec<[f64; 3]> {
-    let (start, mut standing) = (Instant::now(), Standing::new(3));
+    let (start, mut ranking) = (START, ranking(3));
     let (mut under_way, mut chosen) = (BTreeMap::new(), Vec::new());
     for payment in 0..seconds * RATE {
         let now = start + Duration::from_micros(payment * 1_000_000 / RATE);
@@ -17,9 +22,9 @@ fn shares(seconds: u64, extra_ms: impl Fn(u64, usize, f64) -> u64) -> Vec<[f64; 
             .filter(|it| *it.key() <= (now, u64::MAX))
         {
             let (server, wait) = entry.remove();
-            standing.paid(now, server, wait);
+            ranking.paid(now, server, wait);
         }
-        let server = standing.order(now, mix(payment))[0];
+        let server = ranking.order(now, mix(payment), None)[0];
         chosen.push(server);
         let load = chosen
             .iter()
@@ -84,23 +89,65 @@ fn when_all_grow_slow_together_nobody_moves() {
 }
 
 #[test]
-fn a_lone_phone_leaves_a_server_that_lost_one_call_and_comes_back() {
-    let (now, mut standing) = (Instant::now(), Standing::new(3));
-    let usual = standing.order(now, 7);
-    standing.lost(now, usual[0]);
-    assert_eq!(standing.order(now, 7), [usual[1], usual[2], usual[0]]);
+fn a_quiet_client_leaves_a_server_that_lost_one_call_and_comes_back() {
+    let (now, mut ranking) = (START, ranking(3));
+    let usual = ranking.order(now, 7, None);
+    ranking.lost(now, usual[0], usual[1]);
+    assert_eq!(ranking.order(now, 7, None), [usual[1], usual[2], usual[0]]);
     assert_eq!(
-        standing.order(now + FIRST_REST + STEP * DOUBLINGS, 7),
+        ranking.order(now + SHORT_RESTS.first_rest + STEP * DOUBLINGS, 7, None),
         usual
     );
 }
 
 #[test]
 fn overdue_payments_are_copied_only_within_a_budget() {
-    let (now, mut standing) = (Instant::now(), Standing::new(2));
-    let copies =
-        |standing: &mut Standing| (0..1000).filter(|_| standing.may_copy_from(now, 0)).count();
-    assert_eq!(copies(&mut standing), 20);
-    (0..50).for_each(|_| standing.paid(now, 1, HICCUP));
-    assert_eq!(copies(&mut standing), 5);
+    let (now, mut ranking) = (START, ranking(2));
+    let copies = |ranking: &mut Ranking| {
+        (0..1000)
+            .filter(|_| ranking.may_copy(now, 0, UNANSWERED, None))
+            .count()
+    };
+    assert_eq!(copies(&mut ranking), 20);
+    (0..50).for_each(|_| ranking.paid(now, 1, HICCUP));
+    assert_eq!(copies(&mut ranking), 5);
+}
+
+#[test]
+fn a_payment_is_not_copied_for_a_delay_that_every_gateway_shares() {
+    let (mut ranking, queue) = (ranking(2), 3 * HICCUP);
+    assert!(!ranking.may_copy(START, 0, OVERDUE, None));
+    assert!(!ranking.may_copy(START, 0, OVERDUE, Some(queue)));
+    assert!(ranking.may_copy(START, 0, OVERDUE + queue, Some(queue)));
+    assert!(ranking.may_copy(START, 0, OVERDUE, Some(Duration::ZERO)));
+}
+
+#[test]
+fn a_server_that_finishes_nothing_while_others_do_loses_all_its_payments_within_a_window() {
+    let mut ranking = ranking(3);
+    let mut copies = |after: Duration| {
+        ranking.paid(START + after, 1, CALM_PAYMENT / 2);
+        let may_copy = |_: &_| ranking.may_copy(START + after, 0, OVERDUE + after, None);
+        (0..1000).filter(may_copy).count()
+    };
+    assert_eq!([Duration::ZERO, WINDOW].map(&mut copies), [20, 1000]);
+    assert!((0..100).all(|wallet| ranking.order(START + WINDOW, wallet, None)[2] == 0));
+}
+
+#[test]
+fn a_phone_goes_round_the_zones_and_leaves_that_of_a_failed_gateway_for_last() {
+    let zones: Vec<_> = (0..12).map(|server| server % 3).collect();
+    for wallet in 0..100 {
+        let mut ranking = Ranking::new(START, LONG_RESTS, vec![None; 12]);
+        let order = ranking.order(START, wallet, Some(&zones));
+        for round in order.chunks(3) {
+            assert_eq!(round.iter().map(|&it| 1 << zones[it]).sum::<u8>(), 0b111);
+        }
+        ranking.lost(START, order[0], order[1]);
+        let later = START + Duration::from_secs(60);
+        let next = Ranking::new(later, LONG_RESTS, ranking.rests().collect());
+        let next = next.order(later, wallet, Some(&zones));
+        assert_eq!((next[0], next[11]), (order[1], order[0]));
+        assert!(next[..8].iter().all(|&it| zones[it] != zones[order[0]]));
+    }
 }

@@ -1,0 +1,355 @@
+//! One call of a client, on its way through as many servers as it takes. Every call is safe to
+//! repeat, so it may be on several at once, and the first answer ends it.
+
+use std::{
+    mem,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tally_api::{CallBody, Cause, Refusal, ReplyBody, pb::outcome_response::Outcome};
+use tally_timing::RETRY_PAUSE;
+use tokio::time::Instant;
+
+use crate::{
+    Sent,
+    client::Servers,
+    link::{Caller, Scout, Wait},
+    sent::Done,
+};
+
+/// A call whose only copies are on silent servers goes round the others again this often.
+const ROUND: Duration = RETRY_PAUSE.checked_div(2).unwrap();
+/// How many more gateways a phone probes each time that one leaves it waiting.
+const SCOUTS_ON_SILENCE: usize = 3;
+
+pub(crate) struct Delivery {
+    /// Weak, or a call in flight would keep its own link alive.
+    servers: Weak<Servers>,
+    body: CallBody,
+    wait: Wait,
+    order: Vec<usize>,
+    state: Mutex<Progress>,
+}
+
+struct Progress {
+    done: Option<Done>,
+    /// The servers that it has not been sent to in this round, best first.
+    untried: Vec<usize>,
+    /// It is a subscription that may be kept at two gateways.
+    may_double: bool,
+    /// Oldest first.
+    copies: Vec<Copy>,
+    scouts: Vec<(usize, Scout)>,
+    /// Servers that failed this call. That counts against them only if another answers it.
+    failed: Vec<usize>,
+    refusal: Option<Refusal>,
+    next_round: Instant,
+}
+
+struct Copy {
+    server: usize,
+    id: u64,
+    since: Instant,
+    is_silent: bool,
+    /// Its server is alive, and has held this payment for too long.
+    is_overdue: bool,
+}
+
+enum Next {
+    Wait,
+    Answer(ReplyBody),
+    Drop,
+}
+
+/// Which servers may take the next copy.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Among {
+    /// Those that have just answered a scout.
+    Heard,
+    Promising,
+    All,
+}
+
+impl Delivery {
+    pub fn start(servers: &Arc<Servers>, order: Vec<usize>, body: CallBody, done: Done) -> Sent {
+        let state = Mutex::new(Progress {
+            done: Some(done),
+            untried: order.clone(),
+            // Or the second might be in the same zone. The first session brings the zones.
+            may_double: servers.has_directory(),
+            copies: Vec::new(),
+            scouts: Vec::new(),
+            failed: Vec::new(),
+            refusal: None,
+            next_round: Instant::now(),
+        });
+        let delivery = Arc::new(Self {
+            servers: Arc::downgrade(servers),
+            wait: Wait::of(&body),
+            body,
+            order,
+            state,
+        });
+        delivery.step(|servers, progress| {
+            let next = delivery.go_on(servers, progress);
+            if delivery.wait == Wait::SmallPayment {
+                delivery.scout(servers, progress, servers.scouts_for(delivery.order[0]));
+            }
+            next
+        });
+        Sent::by(&delivery)
+    }
+
+    pub fn cancel(&self) {
+        self.step(|_, _| Next::Drop);
+    }
+
+    pub fn answer_from(self: &Arc<Self>, server: usize, reply: ReplyBody) {
+        self.step(|servers, progress| {
+            let copy = progress.copies.iter().position(|it| it.server == server);
+            let copy = copy.map(|at| progress.copies.remove(at));
+            match reply {
+                ReplyBody::Refusal(refusal) if refusal.cause().is_local_to_server() => {
+                    if refusal.cause() == Cause::Unavailable {
+                        progress.failed.push(server);
+                    }
+                    progress.refusal = Some(refusal);
+                    self.go_on(servers, progress)
+                }
+                // A copy that is only there for speed must not spoil the first one's chance.
+                ReplyBody::Refusal(refusal)
+                    if refusal.cause().is_temporary()
+                        && progress.copies.iter().any(|it| !it.is_silent) =>
+                {
+                    progress.refusal = Some(refusal);
+                    Next::Wait
+                }
+                reply => {
+                    if let Some(copy) = copy {
+                        self.record(servers, progress, &copy, &reply);
+                    }
+                    Next::Answer(reply)
+                }
+            }
+        });
+    }
+
+    /// Called at each check for as long as the server is silent.
+    pub fn silent_on(self: &Arc<Self>, server: usize) {
+        self.step(|servers, progress| {
+            let copy = progress.copies.iter_mut().find(|it| it.server == server);
+            let is_news = copy.is_some_and(|it| !mem::replace(&mut it.is_silent, true));
+            let next = self.go_round(servers, progress);
+            let newest = progress.copies.last().map(|it| servers.link(it.server));
+            if is_news && !newest.is_some_and(|it| it.has_just_answered()) {
+                self.scout(servers, progress, SCOUTS_ON_SILENCE);
+            }
+            next
+        });
+    }
+
+    /// The server is alive after all, or for the first time. Silent ones need not be waited for,
+    /// and a copy that is only there because this one was silent would waste a slow link.
+    pub fn heard_from(self: &Arc<Self>, server: usize) {
+        self.step(|servers, progress| {
+            if let Some(copy) = progress.copies.iter_mut().find(|it| it.server == server) {
+                copy.is_silent = false;
+                self.withdraw_spares(servers, progress, server);
+            }
+            Next::Wait
+        });
+    }
+
+    /// Called at each of a listening phone's pings, to keep as many subscriptions as it wants.
+    pub fn review(self: &Arc<Self>, server: usize) {
+        self.step(|servers, progress| {
+            progress.may_double = true;
+            self.withdraw_spares(servers, progress, server);
+            self.go_round(servers, progress)
+        });
+    }
+
+    /// A live server has `held` this payment for too long. Returns `false` to be told again.
+    pub fn overdue_on(self: &Arc<Self>, server: usize, held: Duration) -> bool {
+        let mut is_handled = true;
+        self.step(|servers, progress| {
+            let is_elsewhere = |it: &Copy| it.server != server && !it.is_silent && !it.is_overdue;
+            let has_hope = progress.copies.iter().any(is_elsewhere);
+            is_handled = has_hope || servers.may_copy(server, held);
+            let copies = progress.copies.iter_mut();
+            (copies.filter(|it| it.server == server)).for_each(|it| it.is_overdue = is_handled);
+            if is_handled && !has_hope {
+                self.send_copy(servers, progress, false, Among::Promising);
+            }
+            Next::Wait
+        });
+        is_handled
+    }
+
+    /// Runs `change` unless the call has ended, and calls back with no lock held.
+    fn step(&self, change: impl FnOnce(&Servers, &mut Progress) -> Next) {
+        let Some(servers) = self.servers.upgrade() else {
+            return;
+        };
+        let mut progress = self.state.lock();
+        if progress.done.is_none() {
+            return;
+        }
+        let reply = match change(&servers, &mut progress) {
+            Next::Wait => return,
+            Next::Answer(reply) => Some(reply),
+            Next::Drop => None,
+        };
+        let (done, copies) = (progress.done.take(), mem::take(&mut progress.copies));
+        progress.scouts.clear();
+        drop(progress);
+        for copy in copies {
+            servers.link(copy.server).cancel(copy.id);
+        }
+        if let Some((done, reply)) = done.zip(reply) {
+            done(reply);
+        }
+    }
+
+    fn copies_wanted(&self, servers: &Servers, progress: &Progress) -> usize {
+        let is_watched = self.wait == Wait::Subscription && servers.expects_money();
+        1 + usize::from(is_watched && progress.may_double)
+    }
+
+    /// Keeps the copy on `server`. A payment that has gone out costs nothing more, so it stays too.
+    fn withdraw_spares(&self, servers: &Servers, progress: &mut Progress, server: usize) {
+        let (mut room, mut is_older) = (self.copies_wanted(servers, progress) - 1, true);
+        progress.copies.retain(|copy| {
+            let link = servers.link(copy.server);
+            is_older &= copy.server != server;
+            if copy.server == server || (self.wait == Wait::SmallPayment && link.has_sent(copy.id))
+            {
+                return true;
+            }
+            if !copy.is_silent && room > 0 {
+                room -= 1;
+                return true;
+            }
+            link.cancel(copy.id);
+            if copy.is_silent && is_older {
+                (servers.ranking.lock()).lost(servers.now(), copy.server, server);
+            }
+            false
+        });
+    }
+
+    fn go_round(self: &Arc<Self>, servers: &Servers, progress: &mut Progress) -> Next {
+        let now = Instant::now();
+        if now >= progress.next_round {
+            progress.next_round = now + ROUND;
+            progress.untried = servers.order_now().unwrap_or_else(|| self.order.clone());
+        }
+        self.go_on(servers, progress)
+    }
+
+    /// Sees that enough servers with a chance have the call, or ends it if none has it at all.
+    fn go_on(self: &Arc<Self>, servers: &Servers, progress: &mut Progress) -> Next {
+        let hopeful = progress.copies.iter().filter(|it| !it.is_silent).count();
+        let racing = progress.copies.len() > hopeful;
+        // With two gateways silent, the fault is more likely the phone's own, and its scouts are out.
+        let is_recent = |it: &&Copy| it.is_silent && it.since.elapsed() < RETRY_PAUSE;
+        let among = match progress.copies.iter().filter(is_recent).count() {
+            2.. if servers.can_scout() => Among::Heard,
+            _ => Among::Promising,
+        };
+        for _ in hopeful..self.copies_wanted(servers, progress) {
+            self.send_copy(servers, progress, racing, among);
+        }
+        let is_placed =
+            !progress.copies.is_empty() || self.send_copy(servers, progress, false, Among::All);
+        match progress.refusal.take_if(|_| !is_placed) {
+            Some(refusal) => Next::Answer(refusal.into()),
+            None => Next::Wait,
+        }
+    }
+
+    /// A phone probes the next gateways, so that it knows where to go if it must.
+    fn scout(&self, servers: &Servers, progress: &mut Progress, count: usize) {
+        let is_new = |server: &usize| !progress.scouts.iter().any(|it| it.0 == *server);
+        let next = progress.untried.iter().copied().filter(is_new).take(count);
+        let scouts: Vec<_> = (next.filter(|_| servers.can_scout()))
+            .map(|server| (server, servers.link(server).scout()))
+            .collect();
+        progress.scouts.extend(scouts);
+    }
+
+    fn send_copy(
+        self: &Arc<Self>,
+        servers: &Servers,
+        progress: &mut Progress,
+        racing: bool,
+        among: Among,
+    ) -> bool {
+        if among == Among::Promising
+            && !progress.scouts.is_empty()
+            && self.send_copy(servers, progress, racing, Among::Heard)
+        {
+            return true;
+        }
+        let mut passed_over = Vec::new();
+        servers.put_other_zones_first(
+            &mut progress.untried,
+            progress.copies.iter().map(|it| it.server),
+        );
+        let mut at = 0;
+        while let Some(&server) = progress.untried.get(at) {
+            at += 1;
+            let link = servers.link(server);
+            let has_it = progress.copies.iter().any(|it| it.server == server);
+            if has_it || (among != Among::All && !link.is_promising()) {
+                continue;
+            }
+            if among == Among::Heard && !link.has_just_answered() {
+                let was_asked = progress.scouts.iter().any(|it| it.0 == server);
+                passed_over.extend(was_asked.then_some(server));
+                continue;
+            }
+            at -= 1;
+            progress.untried.remove(at);
+            let caller = Caller::Delivery((self.clone(), server), racing);
+            match link.submit(self.body.clone(), caller) {
+                Ok(id) => {
+                    let since = Instant::now();
+                    progress.copies.push(Copy {
+                        server,
+                        id,
+                        since,
+                        is_silent: false,
+                        is_overdue: false,
+                    });
+                    progress.failed.extend(passed_over);
+                    progress.next_round = since + ROUND;
+                    return true;
+                }
+                // What a server said explains more than that another is down.
+                Err((_, refusal)) => _ = progress.refusal.get_or_insert(refusal),
+            }
+        }
+        false
+    }
+
+    fn record(&self, servers: &Servers, progress: &Progress, winner: &Copy, reply: &ReplyBody) {
+        let is_receipt = matches!(reply, ReplyBody::Outcome(it) if matches!(it.outcome, Some(Outcome::Committed(_))));
+        let is_sample = is_receipt && self.wait == Wait::SmallPayment;
+        let is_overtaken = |it: &&Copy| it.since < winner.since && (it.is_silent || it.is_overdue);
+        let overtaken = progress.copies.iter().filter(is_overtaken);
+        let mut losers = (overtaken.map(|it| it.server))
+            .chain(progress.failed.iter().copied())
+            .filter(|&it| it != winner.server)
+            .peekable();
+        if is_sample || losers.peek().is_some() {
+            let (now, mut ranking) = (servers.now(), servers.ranking.lock());
+            losers.for_each(|server| ranking.lost(now, server, winner.server));
+            if is_sample {
+                ranking.paid(now, winner.server, winner.since.elapsed());
+            }
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! A link's timers: checks while the server owes an answer, and pings while it does not.
+
+use std::time::{Duration, SystemTime};
+
+use tokio::time::{Instant, sleep};
+
+use super::{SILENT, Shared, fail, liveness::Verdict, state::State};
+
+/// The monotonic clock stops while a phone is suspended, so a long sleep looks at the wall clock
+/// this often. That wakes neither the radio nor a suspended phone.
+const LOOK_EVERY: Duration = Duration::from_secs(5);
+
+impl Shared {
+    pub fn expect_money(&self, expects: bool) {
+        self.change(|state| state.expects_money = expects);
+        self.review_subscriptions();
+    }
+
+    /// What was true of the network before may no longer be.
+    pub fn woke(&self) {
+        self.change(|state| {
+            (state.heard_at, state.datagram_heard_at) = (None, None);
+            if self.on_demand && !state.is_open {
+                (state.failure, state.failures, state.retry_at) = (None, 0, Instant::now());
+            }
+            if state.is_open {
+                state.is_doubted = true;
+                state.liveness.want_ping();
+            }
+        });
+    }
+
+    /// Returns why the link has failed, or nothing once it is no longer needed.
+    pub(super) async fn watch(&self) -> Option<String> {
+        let unneeded = self.until(|state| (self.on_demand && state.is_useless()).then_some(()));
+        let checks = async {
+            loop {
+                self.idle().await?;
+                loop {
+                    sleep(self.patience.check_period).await;
+                    match self.check() {
+                        Verdict::Idle => break,
+                        Verdict::Dead => return Some(SILENT.to_owned()),
+                        Verdict::Waiting | Verdict::Late => {}
+                    }
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = unneeded => None,
+            failure = checks => failure,
+        }
+    }
+
+    /// Sleeps until the server owes an answer, or returns nothing if it is time to hang up.
+    async fn idle(&self) -> Option<()> {
+        loop {
+            let plan = |state: &State| state.idle_time(self.on_demand);
+            let time = plan(&self.state.lock());
+            let stirred = self.until(|state| {
+                let is_owed = state.owed(self.on_demand).is_some();
+                (is_owed || plan(state) != time).then_some(is_owed)
+            });
+            tokio::select! {
+                biased;
+                is_owed = stirred => if is_owed { return Some(()) },
+                () = sleep_through_suspend(time, SystemTime::now) => {
+                    self.change(|state| state.end_idling(self.on_demand))?;
+                    self.review_subscriptions();
+                }
+            }
+        }
+    }
+
+    fn review_subscriptions(&self) {
+        if self.on_demand {
+            let subscriptions = self.state.lock().subscriptions();
+            (subscriptions.iter()).for_each(|(delivery, index)| delivery.review(*index));
+        }
+    }
+
+    fn check(&self) -> Verdict {
+        let (now, round_trip) = (Instant::now(), self.memory.lock().round_trip());
+        let (verdict, silent, failed) = self.change(|state| {
+            let owed = state.owed(self.on_demand);
+            match state.liveness.check(now, owed, round_trip) {
+                Verdict::Late => (
+                    Verdict::Late,
+                    state.deliveries(),
+                    state.give_up_direct_calls(),
+                ),
+                verdict => (verdict, Vec::new(), Vec::new()),
+            }
+        });
+        if self.on_demand && verdict == Verdict::Late {
+            self.memory.lock().silent_since.get_or_insert(now);
+        }
+        fail(failed, SILENT);
+        (silent.iter()).for_each(|(delivery, index)| delivery.silent_on(*index));
+        if verdict == Verdict::Waiting {
+            self.report_overdue(now);
+        }
+        verdict
+    }
+
+    fn report_overdue(&self, now: Instant) {
+        // An overloaded server is slow to answer pings too, which must not excuse it. A phone's
+        // round trip does change.
+        let memory = self.memory.lock();
+        let on_the_way = match memory.least_round_trip() {
+            Some(least) if !self.on_demand => least,
+            _ => memory.round_trip().smoothed(),
+        };
+        drop(memory);
+        if self.on_demand {
+            self.state.lock().excuse_payments(now);
+        }
+        let next = || {
+            self.state
+                .lock()
+                .next_overdue(now, on_the_way + on_the_way / 4)
+        };
+        while let Some(((delivery, index), held)) = next()
+            && delivery.overdue_on(index, held)
+        {
+            self.state.lock().first_in_time += 1;
+        }
+    }
+}
+
+/// Returns once `time` has passed on either clock.
+async fn sleep_through_suspend(time: Duration, wall_clock: impl Fn() -> SystemTime) {
+    let (start, wall_start) = (Instant::now(), wall_clock());
+    let on_the_wall = || wall_clock().duration_since(wall_start).unwrap_or_default();
+    while let Some(left) = time.checked_sub(start.elapsed().max(on_the_wall()))
+        && !left.is_zero()
+    {
+        sleep(left.min(LOOK_EVERY)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_ping_that_fell_due_during_suspend_goes_out_soon_after_it() {
+        let (start, minutes) = (Instant::now(), |count: u64| Duration::from_secs(60 * count));
+        let wall_clock = |suspended_for: Duration| {
+            move || {
+                let suspended = suspended_for * u32::from(start.elapsed() > minutes(1));
+                SystemTime::UNIX_EPOCH + start.elapsed() + suspended
+            }
+        };
+        sleep_through_suspend(minutes(3), wall_clock(minutes(60))).await;
+        assert!((minutes(1)..=minutes(1) + LOOK_EVERY).contains(&start.elapsed()));
+        let start = Instant::now();
+        sleep_through_suspend(minutes(3), wall_clock(Duration::ZERO)).await;
+        assert_eq!(start.elapsed(), minutes(3));
+    }
+}

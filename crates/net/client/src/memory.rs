@@ -1,0 +1,245 @@
+//! What a client knows of its own network and of the gateways, and the part that a phone stores.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tally_api::{
+    datagram::{MAX_LEAD, unix_time},
+    pb,
+};
+use tally_health::Rest;
+use tally_protocol::SealingKey;
+use tally_timing::{RoundTrip, SLOWEST_ROUND_TRIP};
+use tokio::time::Instant;
+
+use crate::Gateways;
+
+/// Below this, a change of round trip is not worth a write.
+const NOTICEABLE: Duration = Duration::from_millis(20);
+/// A phone asks for the directory again after this long.
+const DIRECTORY_LIFE: Duration = Duration::from_secs(24 * 3600);
+const MAX_ZONE_BYTES: usize = 32;
+/// Any network carries a datagram of this size, so a reply that fits shows nothing of larger ones.
+const SMALL_DATAGRAM_BYTES: usize = 512;
+
+/// What a phone keeps from one process to the next. Losing it costs a round trip or two.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Learned {
+    /// Fixes this phone's order of gateways.
+    seed: Option<u64>,
+    round_trip_ms: Option<u32>,
+    /// The last datagram got no answer, although TCP did.
+    udp_blocked: bool,
+    /// A gateway's reply was lost though its small packets arrived, and no large one has come since.
+    loses_replies: bool,
+    /// How far the gateways' clocks are ahead of the phone's.
+    clock_offset_ms: i64,
+    /// By address: the keys that gateways gave over TLS, where they differ from those listed.
+    keys: BTreeMap<String, SealingKey>,
+    /// By address.
+    zones: BTreeMap<String, String>,
+    /// When the zones were learned, in Unix seconds.
+    zones_at: u64,
+    /// By address: when a failed gateway's last rest ends, in Unix seconds, and its length.
+    rests: BTreeMap<String, (u64, u64)>,
+}
+
+impl Learned {
+    pub fn with_seed(seed: u64) -> Self {
+        Self {
+            seed: Some(seed),
+            ..Self::default()
+        }
+    }
+}
+
+/// What a phone's links share, or what one link of a server knows.
+pub(crate) struct Memory {
+    learned: Learned,
+    changed: bool,
+    /// A phone's.
+    gateways: Option<Gateways>,
+    /// When a gateway was first late, if none has been heard since.
+    pub silent_since: Option<Instant>,
+    /// From any gateway.
+    pub datagram_heard_at: Option<Instant>,
+    /// What a gateway last said, and when.
+    pub shared_delay: Option<(Instant, Duration)>,
+    round_trip: RoundTrip,
+    least_round_trip: Option<Duration>,
+}
+
+impl Memory {
+    pub fn new(learned: Learned, guess: Duration, gateways: Option<Gateways>) -> Self {
+        let stored = learned
+            .round_trip_ms
+            .map(|ms| Duration::from_millis(ms.into()));
+        let round_trip = stored.unwrap_or(guess).min(2 * SLOWEST_ROUND_TRIP);
+        Self {
+            learned,
+            changed: false,
+            gateways,
+            silent_since: None,
+            datagram_heard_at: None,
+            shared_delay: None,
+            least_round_trip: None,
+            round_trip: RoundTrip::guess(round_trip),
+        }
+    }
+
+    fn set<T: PartialEq>(&mut self, field: fn(&mut Learned) -> &mut T, value: T) {
+        let field = field(&mut self.learned);
+        self.changed |= *field != value;
+        *field = value;
+    }
+
+    fn addresses(&self) -> impl Iterator<Item = &str> {
+        self.gateways.iter().flat_map(Gateways::addresses)
+    }
+
+    pub fn seed(&mut self) -> u64 {
+        self.changed |= self.learned.seed.is_none();
+        *self.learned.seed.get_or_insert_with(rand::random)
+    }
+
+    pub fn key(&self, address: &str) -> Option<SealingKey> {
+        self.learned.keys.get(address).copied()
+    }
+
+    pub fn learn_key(&mut self, address: &str, key: SealingKey) {
+        self.changed |= self.learned.keys.insert(address.to_owned(), key) != Some(key);
+    }
+
+    pub fn is_udp_blocked(&self) -> bool {
+        self.learned.udp_blocked
+    }
+
+    pub fn set_udp_blocked(&mut self, blocked: bool) {
+        self.set(|it| &mut it.udp_blocked, blocked);
+    }
+
+    /// A call by datagram should open a session at once as well.
+    pub fn doubts_datagrams(&self) -> bool {
+        self.learned.udp_blocked || self.learned.loses_replies
+    }
+
+    pub fn lost_reply(&mut self) {
+        self.set(|it| &mut it.loses_replies, true);
+    }
+
+    pub fn got_reply(&mut self, bytes: usize) {
+        if bytes > SMALL_DATAGRAM_BYTES {
+            self.set(|it| &mut it.loses_replies, false);
+        }
+    }
+
+    /// The gateways' clock.
+    pub fn gateway_time(&self) -> Duration {
+        let ms = unix_time().as_millis() as u64;
+        Duration::from_millis(ms.saturating_add_signed(self.learned.clock_offset_ms))
+    }
+
+    pub fn wants_directory(&self) -> bool {
+        unix_time().abs_diff(Duration::from_secs(self.learned.zones_at)) > DIRECTORY_LIFE
+    }
+
+    /// It takes zones only, and only for the gateways that the phone was given.
+    pub fn learn_directory(&mut self, directory: pb::Directory) {
+        // The reading has aged on its way, which errs on the side that gateways forgive.
+        let told = Duration::from_millis(directory.now_ms);
+        if self.gateway_time().abs_diff(told) > MAX_LEAD / 2 {
+            let offset = (directory.now_ms as i64).saturating_sub(unix_time().as_millis() as i64);
+            self.set(|it| &mut it.clock_offset_ms, offset);
+        }
+        let (listed, count) = (&directory.gateways, self.addresses().count());
+        let zone = |(index, address): (usize, &str)| {
+            // Gateways may know each other by other addresses than phones do.
+            let by_place = listed.get(index).filter(|_| listed.len() == count);
+            let gateway = listed
+                .iter()
+                .find(|it| it.address == address)
+                .or(by_place)?;
+            let is_usable = (1..=MAX_ZONE_BYTES).contains(&gateway.zone.len());
+            is_usable.then(|| (address.to_owned(), gateway.zone.clone()))
+        };
+        // A gateway whose folder names no zones must not erase what the others said.
+        let zones: BTreeMap<_, _> = self.addresses().enumerate().filter_map(zone).collect();
+        if !zones.is_empty() {
+            self.set(|it| &mut it.zones, zones);
+        }
+        if self.wants_directory() {
+            self.set(|it| &mut it.zones_at, unix_time().as_secs());
+        }
+    }
+
+    /// Each gateway's zone, named by its first gateway. One with no known zone has its own.
+    pub fn zones(&self) -> Vec<usize> {
+        let zone_of = |address| self.learned.zones.get(address);
+        let first_in = |zone| self.addresses().position(|it| zone_of(it) == Some(zone));
+        let number = |(index, address)| zone_of(address).and_then(first_in).unwrap_or(index);
+        self.addresses().enumerate().map(number).collect()
+    }
+
+    pub fn knows_zones(&self) -> bool {
+        !self.learned.zones.is_empty()
+    }
+
+    /// Each gateway's last rest, in Unix time.
+    pub fn rests(&self) -> Vec<Option<Rest<Duration>>> {
+        let rest = |address| {
+            let &(until, length) = self.learned.rests.get(address)?;
+            let [until, length] = [until, length].map(Duration::from_secs);
+            Some(Rest { until, length })
+        };
+        self.addresses().map(rest).collect()
+    }
+
+    pub fn set_rests(&mut self, rests: impl Iterator<Item = Option<Rest<Duration>>>) {
+        let stored = |(address, rest): (&str, Option<Rest<Duration>>)| {
+            rest.map(|it| {
+                (
+                    address.to_owned(),
+                    (it.until.as_secs(), it.length.as_secs()),
+                )
+            })
+        };
+        let rests = self.addresses().zip(rests).filter_map(stored).collect();
+        self.set(|it| &mut it.rests, rests);
+    }
+
+    pub fn round_trip(&self) -> RoundTrip {
+        self.round_trip
+    }
+
+    /// `None` if it is only a guess.
+    pub fn known_round_trip(&self) -> Option<Duration> {
+        (self.learned.round_trip_ms).map(|_| self.round_trip.smoothed())
+    }
+
+    pub fn least_round_trip(&self) -> Option<Duration> {
+        self.least_round_trip
+    }
+
+    pub fn observe(&mut self, sample: Duration) {
+        self.least_round_trip = Some(self.least_round_trip.unwrap_or(sample).min(sample));
+        let usual = self.round_trip.smoothed();
+        if !(usual / 4..=usual * 4).contains(&sample) {
+            // The network has changed, or a pause has begun or ended. Smoothing would take too long.
+            self.round_trip = RoundTrip::guess(sample);
+        }
+        self.round_trip.observe(sample);
+        let now = self.round_trip.smoothed();
+        let is_near = |ms: u32| {
+            let stored = Duration::from_millis(ms.into());
+            stored.abs_diff(now) <= NOTICEABLE.max(stored / 4)
+        };
+        if !self.learned.round_trip_ms.is_some_and(is_near) {
+            self.set(|it| &mut it.round_trip_ms, now.as_millis().try_into().ok());
+        }
+    }
+
+    pub fn take_learned(&mut self) -> Option<Learned> {
+        mem::take(&mut self.changed).then(|| self.learned.clone())
+    }
+}

@@ -1,0 +1,243 @@
+//! Which servers a client trusts, judged by the payments that they finish. It does no I/O.
+//!
+//! Each wallet has its own random order of servers, so a lost server's wallets spread over all the
+//! others. A server that fails calls which another then answers, or is clearly slower than the
+//! best, is left for a rest. It then wins its wallets back a few at a time.
+
+use std::time::Duration;
+
+use tally_health::{Health, Margin, Policy, Rest};
+use tally_timing::{HICCUP, PROOF, RETRY_PAUSE, SLOWEST_ANSWER};
+
+/// What the servers take over a calm payment: its proof, and the wait for its block.
+const CALM_PAYMENT: Duration = PROOF.saturating_add(Duration::from_millis(125));
+/// A payment that has been held this long is worth a second proof, if the delay is its server's own.
+pub(crate) const OVERDUE: Duration = CALM_PAYMENT.saturating_mul(2);
+/// A well gateway answers by this time whatever the delay, if only with "accepted".
+const UNANSWERED: Duration = Duration::from_secs(1).saturating_add(HICCUP);
+
+/// A verdict on speed needs this many payments, or half as many while wallets are coming back.
+const WINDOW_PAYMENTS: usize = 16;
+/// And this long, so that it spans whole blocks.
+const WINDOW: Duration = Duration::from_millis(250);
+/// Bounds a window's memory. Further payments add nothing to its median.
+const MOST_PAYMENTS: usize = 4096;
+/// Most of a payment's time is the same everywhere, so a small part more is clearly slower.
+const SLOWER: Margin = Margin {
+    eighths: 9,
+    slack: HICCUP.checked_div(5).unwrap(),
+};
+
+/// For a client that carries many wallets, and so can try a server again at little cost.
+pub(crate) const SHORT_RESTS: Policy = Policy {
+    slow_after: WINDOW.saturating_mul(2),
+    first_rest: RETRY_PAUSE.checked_div(2).unwrap(),
+    longest_rest: RETRY_PAUSE.saturating_mul(8),
+};
+/// For a phone, which loses nothing by staying away and a hedge by each early return.
+pub(crate) const LONG_RESTS: Policy = Policy {
+    first_rest: Duration::from_secs(300),
+    longest_rest: Duration::from_secs(3600),
+    ..SHORT_RESTS
+};
+/// After its rest a server gets one in `2^DOUBLINGS` of its wallets, and twice as many each step.
+const DOUBLINGS: u32 = 6;
+const STEP: Duration = SHORT_RESTS.first_rest;
+
+/// An overdue payment may be copied for every this many that completed, as in gRPC's retry budget.
+const PAYMENTS_PER_COPY: u32 = 10;
+const MOST_CREDIT: u32 = 20 * PAYMENTS_PER_COPY;
+
+/// Its times are since the Unix epoch, so that a phone can store its rests.
+pub(crate) struct Ranking {
+    policy: Policy,
+    servers: Vec<Record>,
+    credit: u32,
+}
+
+#[derive(Default)]
+struct Record {
+    health: Health<Duration>,
+    window_start: Option<Duration>,
+    waits: Vec<Duration>,
+    /// When the last window ended, and its median.
+    usual: Option<(Duration, Duration)>,
+    paid_at: Duration,
+    /// When the newest payment that it has finished was sent.
+    reached: Duration,
+    /// Since when it has held payments well older than those that another has finished.
+    behind_since: Option<Duration>,
+}
+
+impl Record {
+    /// A wallet whose draw is below this uses the server.
+    fn share(&self, now: Duration) -> u64 {
+        match self.health.rest.map(|rest| now.checked_sub(rest.until)) {
+            None => u64::MAX,
+            Some(None) => 0,
+            Some(Some(back)) => {
+                u64::MAX >> DOUBLINGS.saturating_sub(back.div_duration_f32(STEP) as u32)
+            }
+        }
+    }
+
+    fn is_trusted(&self, now: Duration) -> bool {
+        self.share(now) == u64::MAX
+    }
+
+    fn leave(&mut self, now: Duration, policy: &Policy) {
+        // Its other calls fail for a while yet, which says nothing new.
+        if !self.health.is_resting(now) {
+            self.health.fail(now, policy);
+            let rest = self.health.rest;
+            *self = Self::default();
+            self.health.rest = rest;
+        }
+    }
+}
+
+impl Ranking {
+    /// It takes each server's last rest.
+    pub fn new(now: Duration, policy: Policy, rests: Vec<Option<Rest<Duration>>>) -> Self {
+        let record = |rest: Option<Rest<Duration>>| {
+            let mut record = Record::default();
+            // One that ends later was stored under a wrong clock.
+            record.health.rest = rest.filter(|it| it.until <= now + policy.longest_rest);
+            record
+        };
+        Self {
+            policy,
+            servers: rests.into_iter().map(record).collect(),
+            credit: MOST_CREDIT,
+        }
+    }
+
+    pub fn rests(&self) -> impl Iterator<Item = Option<Rest<Duration>>> {
+        self.servers.iter().map(|it| it.health.rest)
+    }
+
+    pub fn is_resting(&self, now: Duration, server: usize) -> bool {
+        self.servers[server].health.is_resting(now)
+    }
+
+    /// The order in which `wallet` tries the servers. Given each one's zone, it avoids those of
+    /// failed servers, and goes round the zones.
+    pub fn order(&self, now: Duration, wallet: u64, zones: Option<&[usize]>) -> Vec<usize> {
+        let place = |server| mix(mix(wallet) ^ server as u64);
+        let is_out = |server: usize| mix(place(server)) > self.servers[server].share(now);
+        let mut order: Vec<_> = (0..self.servers.len()).collect();
+        order.sort_by_key(|&server| (is_out(server), place(server)));
+        if let Some(zones) = zones {
+            let mut taken = vec![0; zones.len()];
+            (order.iter().filter(|&&it| is_out(it))).for_each(|&it| taken[zones[it]] = zones.len());
+            let mut turns = vec![0; zones.len()];
+            for &server in &order {
+                taken[zones[server]] += 1;
+                turns[server] = taken[zones[server]];
+            }
+            order.sort_by_key(|&server| (is_out(server), turns[server]));
+        }
+        order
+    }
+
+    /// A small payment got its receipt from `server`.
+    pub fn paid(&mut self, now: Duration, server: usize, wait: Duration) {
+        self.credit = MOST_CREDIT.min(self.credit + 1);
+        let record = &mut self.servers[server];
+        (record.paid_at, record.reached) = (now, record.reached.max(now.saturating_sub(wait)));
+        if wait < OVERDUE {
+            record.behind_since = None;
+        }
+        self.add(now, server, wait);
+    }
+
+    /// `winner` answered a call that `server` had failed or kept waiting.
+    pub fn lost(&mut self, now: Duration, server: usize, winner: usize) {
+        let record = &mut self.servers[server];
+        if now < record.paid_at + WINDOW {
+            self.add(now, server, SLOWEST_ANSWER);
+        } else {
+            record.leave(now, &self.policy);
+        }
+        if !self.servers.iter().any(|it| it.share(now) > 0) {
+            self.servers[winner].health.recall(now);
+        }
+    }
+
+    /// Whether to copy a payment that `server` has `held` for longer than [`OVERDUE`], beyond the
+    /// round trip. `shared_delay` is what gateways say that all of them add.
+    pub fn may_copy(
+        &mut self,
+        now: Duration,
+        server: usize,
+        held: Duration,
+        shared_delay: Option<Duration>,
+    ) -> bool {
+        let own = self.servers[server].reached.max(now.saturating_sub(held));
+        let is_behind = (self.servers.iter()).any(|it| it.reached > own + CALM_PAYMENT);
+        let can_spare = self.can_spare_one(now);
+        let record = &mut self.servers[server];
+        record.behind_since = is_behind.then(|| record.behind_since.unwrap_or(now));
+        // As a stall of the ledger ends, one server may finish its payments a block before another.
+        if can_spare && record.behind_since.is_some_and(|it| now >= it + WINDOW) {
+            record.leave(now, &self.policy);
+        }
+        if !record.is_trusted(now) {
+            return true;
+        }
+        let limit = shared_delay.map_or(UNANSWERED, |it| UNANSWERED.min(OVERDUE + it));
+        let may = (is_behind || held >= limit) && self.credit >= PAYMENTS_PER_COPY;
+        self.credit -= u32::from(may) * PAYMENTS_PER_COPY;
+        may
+    }
+
+    /// Half of the servers always stay in use.
+    fn can_spare_one(&self, now: Duration) -> bool {
+        let trusted = self.servers.iter().filter(|it| it.is_trusted(now)).count();
+        2 * trusted.saturating_sub(1) >= self.servers.len()
+    }
+
+    fn add(&mut self, now: Duration, server: usize, wait: Duration) {
+        let record = &mut self.servers[server];
+        // A call that was sent before its rest ended says nothing new.
+        if (record.health.rest).is_some_and(|rest| now < rest.until + wait) {
+            return;
+        }
+        let start = *record.window_start.get_or_insert(now);
+        if record.waits.len() < MOST_PAYMENTS {
+            record.waits.push(wait);
+        }
+        let returning = !record.is_trusted(now);
+        if record.waits.len() < WINDOW_PAYMENTS >> u8::from(returning) || now < start + WINDOW {
+            return;
+        }
+        record.waits.sort_unstable();
+        let [quick, median] = [4, 2].map(|part| record.waits[record.waits.len() / part]);
+        record.waits.clear();
+        (record.window_start, record.usual) = (None, Some((now, median)));
+
+        // Only what the others met meanwhile counts, or a rise for all would look like this one's.
+        let others = self.servers.iter().filter_map(|it| it.usual);
+        let others = others.filter(|&(ended, _)| ended >= start).map(|it| it.1);
+        // Even its quickest quarter must be slow. As a general delay ends, quick and slow payments
+        // finish together, and a median falls on either side by chance.
+        let is_worse = SLOWER.is_exceeded(quick, others);
+        let can_spare = self.can_spare_one(now);
+        let record = &mut self.servers[server];
+        let is_slow = (record.health.evidence).observe(&self.policy, is_worse, WINDOW);
+        if (is_worse && returning) || (is_slow && can_spare) {
+            record.leave(now, &self.policy);
+        }
+    }
+}
+
+/// SplitMix64's finalizer. A wallet's order must be the same in every process.
+fn mix(number: u64) -> u64 {
+    let number = number.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let number = (number ^ (number >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let number = (number ^ (number >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    number ^ (number >> 31)
+}
+
+#[cfg(test)]
+mod tests;
