@@ -45,13 +45,8 @@ impl Witness {
 
     /// Seals the witness to the pool, for this one job.
     pub fn seal(&self, genesis: &Genesis, id: IntentId) -> Result<Bytes, SealError> {
-        hpke::seal(
-            &genesis.parameters().pool,
-            SEALED_WITNESS,
-            &id.0,
-            &encode(self),
-        )
-        .map(|(sealed, _)| sealed.into())
+        hpke::seal(&genesis.keys().pool, SEALED_WITNESS, &id.0, &encode(self))
+            .map(|(sealed, _)| sealed.into())
     }
 
     pub fn open(

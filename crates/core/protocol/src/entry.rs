@@ -1,11 +1,13 @@
 //! What the replicas put in order.
 
+use std::{fmt, sync::Arc};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Batch, DecodeError, Genesis, Hash, Header, Intent, Namespace, NetworkId, PublicKey, Signature,
-    SigningKey, decode, encode,
+    AccountId, Batch, Charter, Control, DecodeError, Genesis, Hash, Header, Intent, Namespace,
+    NetworkId, PublicKey, Signature, SigningKey, decode, encode,
 };
 
 // An entry's first byte. Those from 128 on are left to the replicas, for marks that no block holds.
@@ -123,7 +125,7 @@ pub fn entries_hash<'a>(network: &NetworkId, entries: impl IntoIterator<Item = &
 }
 
 /// An order from the network's authority. Ordering one twice changes nothing.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Directive {
     /// From this point of the log, nothing that the key proved or folded is accepted.
     Revoke(PublicKey),
@@ -134,13 +136,43 @@ pub enum Directive {
     Restored { time_ms: u64 },
     /// The replicas keep at least this many logs, the head included. No rule of a block changes.
     Lanes { count: u8 },
+    /// The network's keys from here on, if it may follow the charter in force.
+    Charter(Arc<Charter>),
+    /// It counts only if `serial` is above every earlier one, so nobody can repeat an old order.
+    Control { serial: u64, control: Control },
+    /// These accounts may open.
+    Permit(Vec<AccountId>),
+}
+
+impl fmt::Display for Directive {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Revoke(key) => write!(f, "revoke {key}"),
+            Self::Upgrade { version, height } => write!(f, "version {version} from block {height}"),
+            Self::Restored { time_ms } => write!(f, "restored from a backup at {time_ms} ms"),
+            Self::Lanes { count } => write!(f, "keep {count} lanes"),
+            Self::Charter(charter) => {
+                let (serial, replicas) = (charter.serial, charter.replicas.len());
+                write!(f, "charter {serial}, with {replicas} replicas")
+            }
+            Self::Control { control, .. } => control.fmt(f),
+            Self::Permit(accounts) => {
+                f.write_str("permit")?;
+                accounts.iter().try_for_each(|it| write!(f, " {it}"))
+            }
+        }
+    }
 }
 
 impl Directive {
+    /// How many kinds this program reads. A node says so in its status, as one that is handed a
+    /// kind that it cannot read must stop.
+    pub const KINDS: u8 = 7;
+
     pub fn sign(self, network: &NetworkId, authority: &SigningKey) -> SignedDirective {
         SignedDirective {
-            directive: self,
             signature: authority.sign(&self.digest(network)),
+            directive: self,
         }
     }
 
@@ -149,7 +181,7 @@ impl Directive {
     }
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignedDirective {
     pub directive: Directive,
     pub signature: Signature,

@@ -1,13 +1,15 @@
 //! What a network starts from. Whoever holds this can check every answer of that network.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, DecodeError, FIRST_VERSION, Hash, Header, ListTree, Namespace, NetworkId, PublicKey,
-    SealingKey, VERSION, entries_hash, era_leaf,
+    AccountId, Attestation, Charter, CharterError, DecodeError, FIRST_VERSION, Hash, Header,
+    ListTree, Member, Namespace, NetworkId, PublicKey, Quorum, SealingKey, Signature,
+    SignedCharter, VERSION, entries_hash, era_leaf,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -85,14 +87,27 @@ pub enum GenesisError {
     SupplyOverflow,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+/// The root of trust, and the newest charter that has been shown under it. Clones share that
+/// charter, so what one part of a process learns, all its parts follow.
+#[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(try_from = "GenesisFile")]
 pub struct Genesis {
     parameters: Parameters,
     funding: Funding,
     #[serde(skip)]
     network: NetworkId,
+    /// Charter 0 has no signature.
+    #[serde(skip)]
+    newest: Arc<RwLock<(Arc<Charter>, Option<Signature>)>>,
 }
+
+impl PartialEq for Genesis {
+    fn eq(&self, other: &Self) -> bool {
+        (self.network, &self.funding) == (other.network, &other.funding)
+    }
+}
+
+impl Eq for Genesis {}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -145,6 +160,7 @@ impl Genesis {
             .ok_or(GenesisError::SupplyOverflow)?;
         Ok(Self {
             network: parameters.network(),
+            newest: Arc::new(RwLock::new((Charter::first(&parameters).into(), None))),
             parameters,
             funding,
         })
@@ -162,12 +178,68 @@ impl Genesis {
         self.network
     }
 
+    /// A copy that knows charter 0 alone, and learns apart from this one.
+    pub fn afresh(&self) -> Self {
+        Self::new(self.parameters.clone(), self.funding.clone()).expect("it was valid before")
+    }
+
+    /// Charter 0.
+    pub fn first_charter(&self) -> Charter {
+        Charter::first(&self.parameters)
+    }
+
+    /// The newest charter known. The ledger's rules never read it: they follow the log.
+    pub fn keys(&self) -> Arc<Charter> {
+        self.newest.read().0.clone()
+    }
+
+    /// The same, to pass on. `None` while it is charter 0.
+    pub fn charter(&self) -> Option<SignedCharter> {
+        let (charter, signature) = self.newest.read().clone();
+        signature.map(|signature| SignedCharter { charter, signature })
+    }
+
+    pub fn charter_serial(&self) -> u32 {
+        self.newest.read().0.serial
+    }
+
+    /// Follows `signed` from now on, if it is newer, and says whether it was. It may come from anyone.
+    pub fn adopt(&self, signed: &SignedCharter) -> Result<bool, CharterError> {
+        if signed.serial <= self.charter_serial() {
+            return Ok(false);
+        }
+        if !signed.to_directive().is_issued_by(self) {
+            return Err(CharterError("this network's authority did not sign it"));
+        }
+        signed.check_follows(&self.first_charter())?;
+        let mut newest = self.newest.write();
+        let is_newer = signed.serial > newest.0.serial;
+        if is_newer {
+            *newest = (signed.charter.clone(), Some(signed.signature));
+        }
+        Ok(is_newer)
+    }
+
     pub fn issuer_account(&self) -> AccountId {
-        AccountId::derive(&self.network, &self.parameters.issuer)
+        AccountId::derive(&self.network, &self.keys().issuer)
+    }
+
+    pub fn replicas(&self) -> Vec<Member> {
+        self.keys().replicas.clone()
+    }
+
+    /// See [`Charter::key_number`].
+    pub fn key_number(&self, key: &PublicKey) -> Option<u8> {
+        self.keys().key_number(key)
+    }
+
+    /// See [`Charter::quorum`].
+    pub fn quorum(&self, attestations: &[Attestation]) -> Option<Quorum> {
+        self.keys().quorum(attestations)
     }
 
     pub fn replica_count(&self) -> usize {
-        self.parameters.replicas.len()
+        self.newest.read().0.replicas.len()
     }
 
     pub fn majority(&self) -> usize {

@@ -136,6 +136,7 @@ impl Header {
 /// One replica's signature over a header's hash.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct Attestation {
+    /// The key's place in the charter's `replica_keys`.
     pub replica: u8,
     pub signature: Signature,
 }
@@ -149,7 +150,8 @@ impl Attestation {
     }
 
     pub fn attests(&self, genesis: &Genesis, header_hash: &Hash) -> bool {
-        let key = genesis.parameters().replicas.get(usize::from(self.replica));
+        let charter = genesis.keys();
+        let key = charter.replica_keys.get(usize::from(self.replica));
         key.is_some_and(|key| key.signed(header_hash, &self.signature))
     }
 }
@@ -188,7 +190,7 @@ impl SignedHeader {
         let proved = if header.height == 0 {
             *header == genesis.header()
         } else {
-            attestations.len() >= genesis.majority()
+            genesis.keys().is_proof(attestations, header.height)
                 && attestations.is_sorted_by(|a, b| a.replica < b.replica)
                 && attestations
                     .iter()

@@ -4,6 +4,8 @@
 
 mod batch;
 mod block;
+mod charter;
+mod control;
 mod credential;
 mod entry;
 mod genesis;
@@ -26,6 +28,11 @@ mod wire;
 
 pub use batch::{Batch, MAX_BATCH_BYTES};
 pub use block::{Block, BlockError, JudgedEntry};
+pub use charter::{
+    Charter, CharterError, KeySet, ListedGateway, MAX_CHARTER_BYTES, MAX_REPLICAS, MIN_REPLICAS,
+    Member, Quorum, Retired, SignedCharter,
+};
+pub use control::Control;
 pub use credential::{Credential, Grant};
 pub use entry::{Close, Directive, Entry, Pace, SignedDirective, entries_hash};
 pub use genesis::{FundedAccount, Funding, Genesis, GenesisError, Parameters};

@@ -160,4 +160,10 @@ pub enum Rejection {
     PastDeadline,
     #[error("its version is not the block's")]
     WrongVersion,
+    #[error("the operator has frozen this account")]
+    Frozen,
+    #[error("it would take the supply above the ceiling that the operator has set")]
+    OverCeiling,
+    #[error("this account needs a permit from the operator before it can open")]
+    NoPermit,
 }

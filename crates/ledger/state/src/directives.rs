@@ -3,20 +3,35 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_protocol::{Directive, Header, PublicKey};
+use tally_protocol::{
+    AccountId, Directive, Genesis, Header, PublicKey, SignedCharter, SignedDirective,
+};
+
+use crate::Controls;
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Directives {
     revoked: BTreeSet<PublicKey>,
     /// Each height with the version that starts there, in log order.
     upgrades: Vec<(u64, u8)>,
+    #[borsh(skip)]
+    pub appendix: Appendix,
+}
+
+/// Follows a checkpoint's manifest, and only if it is in use. Until then a program that knows none
+/// of this can read the checkpoint.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Appendix {
+    pub charter: Option<SignedCharter>,
+    pub controls: Controls,
 }
 
 impl Directives {
     /// Takes a directive that is ordered into block `height`. An upgrade counts only if it names a
     /// later block, as no order can change the rules of a block already begun.
-    pub fn obey(&mut self, directive: Directive, height: u64) {
-        match directive {
+    pub fn obey(&mut self, genesis: &Genesis, signed: &SignedDirective, height: u64) {
+        let Appendix { charter, controls } = &mut self.appendix;
+        match signed.directive {
             Directive::Revoke(key) => _ = self.revoked.insert(key),
             Directive::Upgrade {
                 version,
@@ -30,7 +45,28 @@ impl Directives {
             Directive::Restored { .. } => {}
             // The replicas keep that.
             Directive::Lanes { .. } => {}
+            Directive::Charter(ref next) => {
+                let follows = match charter {
+                    Some(earlier) => next.check_follows(earlier),
+                    None => next.check_follows(&genesis.first_charter()),
+                };
+                if follows.is_ok() {
+                    *charter = signed.to_charter();
+                }
+            }
+            Directive::Control { serial, control } => controls.obey(serial, control),
+            Directive::Permit(ref accounts) => {
+                accounts
+                    .iter()
+                    .for_each(|it| controls.permits.insert_mut(*it));
+            }
         }
+    }
+
+    pub fn issuer(&self, genesis: &Genesis) -> AccountId {
+        let named = self.appendix.charter.as_ref().map(|it| &it.issuer);
+        let key = named.unwrap_or(&genesis.parameters().issuer);
+        AccountId::derive(&genesis.network(), key)
     }
 
     pub fn revoked(&self) -> impl Iterator<Item = &PublicKey> {

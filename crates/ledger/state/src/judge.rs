@@ -61,7 +61,7 @@ impl<'a> Judge<'a> {
             height: parent.summary.header.height + 1,
             version,
             clock_ms,
-            issuer: parent.genesis.issuer_account(),
+            issuer: parent.summary.directives.issuer(&parent.genesis),
             accounts: accounts?,
             nullifiers: nullifiers?,
             directives: parent.summary.directives.clone(),
@@ -81,7 +81,10 @@ impl<'a> Judge<'a> {
                 if let Directive::Restored { time_ms } = signed.directive {
                     self.restored_ms = self.restored_ms.max(time_ms);
                 }
-                Arc::make_mut(&mut self.directives).obey(signed.directive, self.height);
+                let (genesis, directives) =
+                    (&self.parent.genesis, Arc::make_mut(&mut self.directives));
+                directives.obey(genesis, signed, self.height);
+                self.issuer = directives.issuer(genesis);
             }
             Entry::Directive(_) | Entry::Close(_) => {}
         }
@@ -142,7 +145,12 @@ impl<'a> Judge<'a> {
         if change != Supply::Unchanged && intent.account() != self.issuer {
             return Err(Rejection::Supply);
         }
-        self.supply = change.apply_to(self.supply).ok_or(Rejection::Supply)?;
+        let supply = change.apply_to(self.supply).ok_or(Rejection::Supply)?;
+        // Until the first control there is nothing to look up.
+        if self.directives.appendix.controls.serial != 0 {
+            self.pass_controls(intent.account(), &current, supply)?;
+        }
+        self.supply = supply;
 
         self.links.push(current.height);
         let (commitment, nonce) = (intent.new_commitment(), intent.nonce());
@@ -166,6 +174,26 @@ impl<'a> Judge<'a> {
                     height,
                 },
             );
+        }
+        Ok(())
+    }
+
+    /// The last check, since passing it uses up a permit.
+    fn pass_controls(&mut self, account: AccountId, current: &AccountLeaf, supply: u64) -> Verdict {
+        let controls = &self.directives.appendix.controls;
+        if controls.frozen.contains(&account) {
+            return Err(Rejection::Frozen);
+        }
+        if supply > self.supply && controls.ceiling.is_some_and(|ceiling| supply > ceiling) {
+            return Err(Rejection::OverCeiling);
+        }
+        if current.commitment == EMPTY_COMMITMENT && current.nonce == 0 {
+            if controls.permits.contains(&account) {
+                let controls = &mut Arc::make_mut(&mut self.directives).appendix.controls;
+                controls.permits.remove_mut(&account);
+            } else if controls.requires_permits && account != self.issuer {
+                return Err(Rejection::NoPermit);
+            }
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::Header;
 
 use crate::StorageError;
+use crate::directives::Appendix;
 use crate::file::{FileInfo, FileReader, FileWriter, sync_dir};
 use crate::tree::{Run, SavedPages};
 use crate::view::Summary;
@@ -21,6 +22,23 @@ pub(crate) struct Manifest {
     pub position: Vec<u8>,
     pub accounts: Vec<Run>,
     pub eras: Vec<SavedEra>,
+}
+
+impl Manifest {
+    fn to_bytes(&self) -> Vec<u8> {
+        match &self.summary.directives.appendix {
+            unused if *unused == Appendix::default() => tally_protocol::encode(self),
+            appendix => tally_protocol::encode(&(self, appendix)),
+        }
+    }
+
+    fn from_bytes(mut bytes: &[u8]) -> std::io::Result<Self> {
+        let mut manifest = Self::deserialize(&mut bytes)?;
+        if !bytes.is_empty() {
+            Arc::make_mut(&mut manifest.summary.directives).appendix = borsh::from_slice(bytes)?;
+        }
+        Ok(manifest)
+    }
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -105,7 +123,7 @@ impl Checkpoint {
             manifest.summary.header.version.into(),
             None,
         )?;
-        out.append(|bytes| bytes.extend(tally_protocol::encode(&manifest)))?;
+        out.append(|bytes| bytes.extend(manifest.to_bytes()))?;
         let file = out.finish(EXTENSION)?;
         sync_dir(dir)?;
         Ok(Self {
@@ -134,7 +152,7 @@ impl Checkpoint {
         let mut reader = FileReader::open(dir, &file)?;
         let body = reader.next(usize::MAX)?;
         reader.finish()?;
-        let manifest = borsh::from_slice(&body)
+        let manifest = Manifest::from_bytes(&body)
             .map_err(|_| StorageError::damaged(&path, "it is not a manifest"))?;
         Ok(Some(Self {
             dir: dir.to_owned(),

@@ -10,14 +10,14 @@ use tally_protocol::list_tree::Frontier;
 use tally_protocol::sparse::SparseProof;
 use tally_protocol::{
     AccountId, AccountLeaf, AccountProof, Genesis, Hash, Header, Intent, LIFETIME_BLOCKS, ListTree,
-    NeverReason, Nullifier, NullifierProof, PublicKey, era_leaf,
+    NeverReason, Nullifier, NullifierProof, PublicKey, SignedCharter, era_leaf,
 };
 
 use crate::directives::Directives;
 use crate::judge::current_state;
 use crate::leaves::{Account, Spent};
 use crate::tree::Tree;
-use crate::{StorageError, workers};
+use crate::{Controls, StorageError, workers};
 
 /// The whole state after one block. It never changes, and cloning it is cheap.
 ///
@@ -89,6 +89,15 @@ impl View {
     /// The height at which an upgrade that is ordered will begin, and its version.
     pub fn planned_upgrade(&self) -> Option<(u64, u8)> {
         self.0.summary.directives.planned_upgrade(self.header())
+    }
+
+    /// The charter in force, unless that is charter 0.
+    pub fn charter(&self) -> Option<&SignedCharter> {
+        self.0.summary.directives.appendix.charter.as_ref()
+    }
+
+    pub fn controls(&self) -> &Controls {
+        &self.0.summary.directives.appendix.controls
     }
 
     pub fn is_revoked(&self, key: &PublicKey) -> bool {

@@ -6,8 +6,7 @@ use serde_json::Value;
 use tally_client::CheckedReader;
 use tally_kernel::Address;
 use tally_protocol::{
-    AccountId, AccountLeaf, Directive, Entry, Hash, Header, Intent, IntentId, NetworkId, Nullifier,
-    Supply,
+    AccountId, AccountLeaf, Entry, Hash, Header, Intent, IntentId, NetworkId, Nullifier, Supply,
 };
 
 #[derive(Serialize)]
@@ -154,10 +153,5 @@ fn directive(entry: &Entry) -> Option<String> {
     let Entry::Directive(signed) = entry else {
         return None;
     };
-    Some(match signed.directive {
-        Directive::Revoke(key) => format!("revoke {key}"),
-        Directive::Upgrade { version, height } => format!("version {version} from block {height}"),
-        Directive::Lanes { count } => format!("keep {count} lanes"),
-        Directive::Restored { time_ms } => format!("restored from a backup at {time_ms} ms"),
-    })
+    Some(signed.directive.to_string())
 }

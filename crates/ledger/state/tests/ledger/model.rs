@@ -95,7 +95,7 @@ impl Model {
                     Directive::Upgrade { height, .. } => {
                         self.upgrade_at = self.upgrade_at.min(height)
                     }
-                    Directive::Restored { .. } | Directive::Lanes { .. } => {}
+                    _ => {}
                 },
                 Entry::Close(_) => {}
             }
