@@ -69,6 +69,7 @@ impl Device {
             device: self.id.number(),
             life: self.connection,
             rtt_ms: self.traits.rtt_ms,
+            expects_money: self.traits.presence == Presence::Listening,
         }
     }
 }

@@ -34,6 +34,7 @@ pub(crate) struct Connection {
     pub device: u64,
     pub life: u32,
     pub rtt_ms: Ms,
+    pub expects_money: bool,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -62,6 +62,7 @@ async fn obey(orders: pipe::Receiver, news: UnboundedSender<News>) -> Result<()>
                         let learned = stored.get(&on.device).cloned();
                         let learned = learned.unwrap_or_else(|| Learned::with_seed(on.device));
                         let client = Client::phone_over(&gateways, learned, sockets);
+                        client.expect_money(on.expects_money);
                         place.insert((client, JoinSet::new()))
                     }
                 };
