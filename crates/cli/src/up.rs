@@ -8,18 +8,20 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use tally_cluster::{LocalCluster, Operator, Shape};
-use tally_node::{ClientFile, Peer, Role, SecretName};
+use tally_node::{ClientFile, Peer, Role, SecretName, files};
 use tally_scaler::{LocalPool, LocalPoolSpec};
+use tokio::net::TcpListener;
 
 use crate::{init::NetworkArgs, process};
 
 /// Every node of the pool runs from this one folder.
 const POOL: Peer = Peer::prover(0);
+const PAGE_PORT: &str = "page-port";
 const WATCH_PERIOD: Duration = Duration::from_millis(250);
-/// The state of a replica that waits for `tally backup resume`.
-const RESTORED: &str = "restored";
+/// In the alarm of a replica that waits for that command.
+const RESUME: &str = "tally backup resume";
 /// Keeps a node that cannot start from flooding the terminal.
 const RESTART_GAP: Duration = Duration::from_secs(10);
 
@@ -40,7 +42,7 @@ pub struct Args {
     /// Open the gateways to other machines, which reach this one by this name or address.
     #[arg(long, value_name = "HOST")]
     public_host: Option<String>,
-    /// Where to serve the live page [default: a free port on loopback]
+    /// Where to serve the live page [default: its last port on loopback, or else a free one]
     #[arg(long, value_name = "IP:PORT")]
     page: Option<SocketAddr>,
     #[command(flatten)]
@@ -53,8 +55,9 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let shutdown = process::shutdown_token()?;
     let _lock = lock(&args.dir)?;
-    let page = tally_node::bind(args.page.unwrap_or((Ipv4Addr::LOCALHOST, 0).into()))?;
+    let named_page = args.page.map(tally_node::bind).transpose()?;
     let cluster = open_or_create(&args)?;
+    let page = named_page.map_or_else(|| bind_page(&args.dir), Ok)?;
     expose_gateways(&cluster, args.public_host.as_deref())?;
     let pool = start_pool(&args, &cluster).await?;
     let serve = async {
@@ -78,7 +81,7 @@ async fn start(cluster: &LocalCluster, dir: &Path) -> Result<()> {
     let is_waiting = async || {
         for replica in cluster.nodes_of(Role::Replica) {
             let status = cluster.status(replica).await;
-            if status.is_ok_and(|it| it.state == RESTORED) {
+            if status.is_ok_and(|it| it.alarm.is_some_and(|alarm| alarm.contains(RESUME))) {
                 return true;
             }
         }
@@ -94,12 +97,24 @@ async fn start(cluster: &LocalCluster, dir: &Path) -> Result<()> {
         () = found_waiting => {}
     }
     let (tally, dir) = (program(), quote(dir));
-    println!("Most replicas have restored or empty disks. To go on without the blocks that they");
-    println!("lack, run this in another terminal:\n\n  {tally} backup resume --dir {dir}\n");
+    println!("Most replicas have restored, old or empty disks. To go on without the blocks that");
+    println!("they lack, run this in another terminal:\n\n  {tally} backup resume --dir {dir}\n");
     while is_waiting().await {
         tokio::time::sleep(WATCH_PERIOD).await;
     }
     cluster.start_all().await
+}
+
+/// An open page, or a bookmark, then works after a restart.
+fn bind_page(dir: &Path) -> Result<TcpListener> {
+    let (noted, on) = (dir.join(PAGE_PORT), |port| {
+        (Ipv4Addr::LOCALHOST, port).into()
+    });
+    let last = files::read_text(&noted).and_then(|text| Ok(text.trim().parse()?));
+    let listener = last.and_then(|port| tally_node::bind(on(port)));
+    let listener = listener.or_else(|_| tally_node::bind(on(0)))?;
+    files::write_public(&noted, format!("{}\n", listener.local_addr()?.port()))?;
+    Ok(listener)
 }
 
 fn lock(dir: &Path) -> Result<File> {
@@ -163,7 +178,7 @@ async fn start_pool(args: &Args, cluster: &LocalCluster) -> Result<LocalPool> {
     LocalPool::start(LocalPoolSpec {
         program: std::env::current_exe()?,
         prover_dir: cluster.folder_path(POOL),
-        log: cluster.dir().join("logs").join("provers.log"),
+        log: pool_log(cluster),
         scaler_dir: scaler.map(|scaler| cluster.folder_path(scaler)),
         min: args.provers,
         at_start: args.provers,
@@ -179,27 +194,38 @@ async fn keep_running(cluster: &LocalCluster, pool: &LocalPool) -> Result<()> {
     let mut restarted = HashMap::<Peer, Instant>::new();
     loop {
         tokio::time::sleep(WATCH_PERIOD).await;
-        if let Some(failure) = pool.failure() {
-            return Err(anyhow!(failure).context("see logs/provers.log"));
-        }
-        for node in cluster
-            .nodes()
-            .into_iter()
-            .filter(|&node| cluster.pid(node).is_none())
-        {
-            if restarted
-                .get(&node)
-                .is_none_or(|at| at.elapsed() > RESTART_GAP)
-            {
-                println!(
-                    "{node} ended, and is starting again. See {}.",
-                    cluster.log_path(node).display()
-                );
-                cluster.start(node)?;
-                restarted.insert(node, Instant::now());
+        let ended = cluster.nodes().into_iter();
+        let ended = ended.filter(|&node| cluster.pid(node).is_none());
+        for node in ended.chain(pool.failure().map(|_| POOL)) {
+            if (restarted.get(&node)).is_some_and(|at| at.elapsed() < RESTART_GAP) {
+                continue;
+            }
+            restarted.insert(node, Instant::now());
+            let (name, log, started) = match node {
+                POOL => (
+                    "The provers' process".to_owned(),
+                    pool_log(cluster),
+                    pool.restart_all(),
+                ),
+                _ => (
+                    node.to_string(),
+                    cluster.log_path(node),
+                    cluster.start(node),
+                ),
+            };
+            match started {
+                Ok(()) => println!(
+                    "{name} ended, and is starting again. See {}.",
+                    log.display()
+                ),
+                Err(error) => println!("{name} ended, and cannot start again yet: {error:#}"),
             }
         }
     }
+}
+
+fn pool_log(cluster: &LocalCluster) -> PathBuf {
+    cluster.dir().join("logs").join("provers.log")
 }
 
 fn quote(path: &Path) -> String {

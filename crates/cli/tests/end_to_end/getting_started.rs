@@ -296,3 +296,24 @@ async fn up_says_how_to_go_on_after_a_restore_and_waits_for_that() {
         }
     }
 }
+
+#[tokio::test]
+async fn up_outlives_its_provers_and_keeps_its_pages_port() {
+    let (_turn, dir) = (turn().await, tempfile::tempdir().unwrap());
+    let up = Up::start(dir.path()).await;
+    let parent = up.child.id().unwrap().to_string();
+    let provers = shell(&format!("pgrep --parent {parent} --full 'prover --host'")).await;
+    let provers = Pid::from_raw(provers.trim().parse().unwrap()).unwrap();
+    rustix::process::kill_process(provers, Signal::KILL).unwrap();
+    for command in &up.commands {
+        shell(command).await;
+    }
+    let (page, _ports) = (
+        up.page.clone(),
+        LocalCluster::open(TALLY.as_ref(), dir.path()),
+    );
+    up.ctrl_c().await;
+    let up = Up::start(dir.path()).await;
+    assert_eq!(up.page, page);
+    up.ctrl_c().await;
+}

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Write};
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, ChildStdin, Command, Stdio};
 use std::sync::Arc;
@@ -39,6 +40,8 @@ impl Host {
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(log)
+            // Ctrl-C then reaches only its owner, which stops it in turn.
+            .process_group(0)
             .spawn()
             .with_context(|| format!("cannot run {}", program.display()))?;
         let commands = process.stdin.take().expect("it is piped");

@@ -70,6 +70,7 @@ enum State {
 
 struct Nodes {
     host: Host,
+    spawn_host: Box<dyn Fn() -> Result<Host> + Send>,
     states: BTreeMap<NodeId, State>,
     join_delay: RangeInclusive<Duration>,
     rng: Xoshiro256PlusPlus,
@@ -104,8 +105,11 @@ impl LocalPool {
         }
         let log = File::options().create(true).append(true).open(&spec.log);
         let log = log.with_context(|| format!("cannot open {}", spec.log.display()))?;
+        let spawn_host =
+            move || Host::spawn(&spec.program, &spec.prover_dir, log.try_clone()?.into());
         let mut nodes = Nodes {
-            host: Host::spawn(&spec.program, &spec.prover_dir, log.into())?,
+            host: spawn_host()?,
+            spawn_host: Box::new(spawn_host),
             states: BTreeMap::new(),
             join_delay: spec.join_delay,
             rng: Xoshiro256PlusPlus::seed_from_u64(spec.seed),
@@ -197,6 +201,14 @@ impl LocalPool {
         let mut nodes = self.nodes.lock();
         (!nodes.stopping && nodes.host.has_exited())
             .then(|| "the provers' process ended by itself".to_owned())
+    }
+
+    /// Starts the nodes that were serving in a new process, after a [`Self::failure`].
+    pub fn restart_all(&self) -> Result<()> {
+        let nodes = &mut *self.nodes.lock();
+        nodes.host = (nodes.spawn_host)()?;
+        let running = nodes.select(|state| matches!(state, State::Serving | State::Paused));
+        running.into_iter().try_for_each(|id| nodes.serve(id))
     }
 
     /// Lets every node finish its jobs, and waits for their process to end.
@@ -294,9 +306,7 @@ async fn join_when_due(nodes: Arc<Mutex<Nodes>>) {
         let (mut nodes, now) = (nodes.lock(), Instant::now());
         let due = nodes.select(|state| matches!(state, State::Joining { until } if until <= now));
         // An error means that the host has exited, which `failure` reports.
-        if due.into_iter().try_for_each(|id| nodes.serve(id)).is_err() {
-            return;
-        }
+        _ = due.into_iter().try_for_each(|id| nodes.serve(id));
     }
 }
 
