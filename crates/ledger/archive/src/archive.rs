@@ -20,6 +20,7 @@ use tally_protocol::{
 
 use crate::{
     NewBlock, ReadError, StoredBlock,
+    links::Passed,
     mailbox::{self, Mailbox, Run},
     store::Store,
     upkeep::{self, Job},
@@ -61,6 +62,7 @@ pub struct Archive {
     /// For fetched blocks: the writers of their entries and of their indexes.
     restorer: Mutex<(BodyWriter, BodyWriter)>,
     pub(crate) fills: AtomicU64,
+    pub(crate) passed: Passed,
     jobs: SyncSender<Job>,
     _tidying: Sender<()>,
     /// Last, so that the threads have been told to stop when it is dropped.
@@ -107,6 +109,7 @@ impl Archive {
             shared,
             restorer,
             fills: AtomicU64::new(0),
+            passed: Passed::default(),
             jobs,
             _tidying: tidying,
             _threads: Joined(vec![writer, tidier]),

@@ -195,12 +195,35 @@ impl StoredBlock {
         Ok(self.intents(index..index + 1)?.remove(0))
     }
 
-    /// `None` if the block holds no transaction of the account.
-    pub fn turns(&self, account: &AccountId) -> io::Result<Option<Turns>> {
+    /// Reads every byte of the block against its checksums.
+    pub fn verify(&self) -> io::Result<()> {
+        if let Home::Disk { indexes, index } = &self.home {
+            indexes.read(*index)?;
+        }
+        let entries = self.rows(&self.layout.entries, 0..self.entry_count())?;
+        (entries.iter()).try_for_each(|entry| self.bodies.read(entry.body).map(drop))
+    }
+
+    /// The transactions of every account whose id starts as this one's does.
+    fn likely_indexes(&self, account: &AccountId) -> io::Result<Vec<usize>> {
         let first = self.rows_below(&self.layout.accounts, AccountRow::new(account, 0))?;
         let end = self.rows_below(&self.layout.accounts, AccountRow::new(account, u32::MAX))?;
         let rows = self.rows(&self.layout.accounts, first..end)?;
-        let mut indexes: Vec<_> = rows.into_iter().map(AccountRow::transaction).collect();
+        Ok(rows.into_iter().map(AccountRow::transaction).collect())
+    }
+
+    /// How many transactions the account has here, and its block before, by the index alone. It is
+    /// wrong if another account's id starts alike.
+    pub(crate) fn likely_step(&self, account: &AccountId) -> io::Result<Option<(u64, u64)>> {
+        let indexes = self.likely_indexes(account)?;
+        let first = indexes.first().filter(|_| self.layout.links.rows > 0);
+        let link = first.map(|first| self.row(&self.layout.links, *first));
+        Ok((link.transpose()?).map(|link| (indexes.len() as u64, link.height())))
+    }
+
+    /// `None` if the block holds no transaction of the account.
+    pub fn turns(&self, account: &AccountId) -> io::Result<Option<Turns>> {
+        let mut indexes = self.likely_indexes(account)?;
         let own_nonce = |index: usize| {
             let (owner, nonce) = self.peek(index..index + 1)?[0];
             io::Result::Ok((owner == *account).then_some(nonce))

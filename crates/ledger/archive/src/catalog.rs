@@ -17,6 +17,7 @@ use crate::{
 };
 
 pub const FILE: &str = "catalog";
+pub const HELD: &str = "held";
 const HELD_VERSION: u32 = 1;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -41,7 +42,7 @@ impl Catalog {
     pub fn open(dir: &Path) -> io::Result<Self> {
         Ok(Self {
             listings: Slots::open(&dir.join(FILE))?,
-            held_path: dir.join("held"),
+            held_path: dir.join(HELD),
         })
     }
 

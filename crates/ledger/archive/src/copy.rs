@@ -1,7 +1,8 @@
-//! What a backup needs in order to copy an archive that is being written.
+//! What a backup needs in order to copy an archive that is being written, and to read the copy.
 
 use std::{
     fs, io,
+    ops::Range,
     path::{Path, PathBuf},
     sync::atomic::Ordering,
 };
@@ -9,10 +10,11 @@ use std::{
 use tally_files::Bodies;
 
 use crate::{
-    Archive,
+    Archive, StoredBlock,
     catalog::{self, Catalog},
     chain::{self, ChainTree},
     mailbox,
+    store::INDEXES,
 };
 
 /// The files that are written in place. Away from their ends they change only with
@@ -38,6 +40,34 @@ pub fn cut_back(dir: &Path, height: u64) -> io::Result<()> {
         }
     }
     tally_files::sync_folder(&runs)
+}
+
+/// The blocks of an archive that no replica has open. It needs only [`Self::FILES`] and the segments.
+pub struct Blocks {
+    catalog: Catalog,
+    indexes: Bodies,
+    bodies: Bodies,
+}
+
+impl Blocks {
+    pub const FILES: [&str; 2] = [catalog::FILE, catalog::HELD];
+
+    pub fn open(dir: &Path, bodies: Bodies) -> io::Result<Self> {
+        Ok(Self {
+            indexes: bodies.open_alike(&dir.join(INDEXES))?,
+            catalog: Catalog::open(dir)?,
+            bodies,
+        })
+    }
+
+    /// The stretches of heights that were synced, oldest first.
+    pub fn held(&self) -> io::Result<Vec<Range<u64>>> {
+        Ok(self.catalog.load_held()?.into_iter().collect())
+    }
+
+    pub fn get(&self, height: u64) -> io::Result<StoredBlock> {
+        StoredBlock::load(&self.catalog.listing(height)?, &self.indexes, &self.bodies)
+    }
 }
 
 impl Archive {

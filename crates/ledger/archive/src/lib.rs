@@ -19,6 +19,6 @@ mod upkeep;
 
 pub use archive::{Archive, Limits};
 pub use block::{NewBlock, StoredBlock, Turns};
-pub use copy::{IN_PLACE_FILES, cut_back, finished_files};
+pub use copy::{Blocks, IN_PLACE_FILES, cut_back, finished_files};
 pub use mailbox::LANDMARK_NONCES;
 pub use store::ReadError;

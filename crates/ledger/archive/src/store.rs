@@ -25,6 +25,7 @@ use crate::{
     files,
 };
 
+pub const INDEXES: &str = "indexes";
 /// Old blocks whose header stays in memory, at about 1 KB each.
 const CACHED_HEADERS: usize = 1 << 13;
 
@@ -98,7 +99,7 @@ pub struct Store {
 
 impl Store {
     pub fn open(dir: &Path, bodies: Bodies, recent_limit: usize) -> io::Result<Self> {
-        let indexes = bodies.open_alike(&dir.join("indexes"))?;
+        let indexes = bodies.open_alike(&dir.join(INDEXES))?;
         let catalog = Catalog::open(dir)?;
         Ok(Self {
             bodies,

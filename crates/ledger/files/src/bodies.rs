@@ -34,6 +34,11 @@ const PAGE_BYTES: usize = 4096;
 const WORD_BYTES: usize = size_of::<u32>();
 /// Segments kept open for reading.
 const MAX_OPEN_SEGMENTS: usize = 256;
+/// A look-up reads several parts of one record, so a record up to this size comes from the store
+/// whole. A block's index at the evening peak is half of it.
+const SMALL_RECORD_BYTES: u64 = 128 << 10;
+/// Whoever reads whole records is going through blocks, in one direction or the other.
+const SCAN_BYTES: u64 = 1 << 20;
 
 /// Where one replica keeps a body. It means nothing on another replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -55,6 +60,22 @@ impl Location {
 
     fn body_offset(&self) -> u64 {
         self.checksum_offset(self.length().div_ceil(PAGE_BYTES))
+    }
+
+    /// What is likely to be read soon after `range` of the body.
+    fn nearby(&self, range: &Range<usize>) -> Range<u64> {
+        let (start, end) = (u64::from(self.offset), self.end());
+        if range.len() == self.length() {
+            start - start % SCAN_BYTES..end.next_multiple_of(SCAN_BYTES)
+        } else if end - start <= SMALL_RECORD_BYTES {
+            start..end
+        } else {
+            0..0
+        }
+    }
+
+    fn end(&self) -> u64 {
+        self.body_offset() + u64::from(self.length)
     }
 
     fn checksum(&self, page: usize, bytes: &[u8]) -> [u8; WORD_BYTES] {
@@ -92,6 +113,12 @@ pub struct Segment {
 }
 
 impl Segment {
+    /// `None` for a file that is not a segment.
+    pub fn id_of(path: &Path) -> Option<u64> {
+        let stem = path.file_name()?.to_str()?.strip_suffix(EXTENSION)?;
+        u64::from_str_radix(stem, 16).ok()
+    }
+
     /// When the segment with this id was made, rounded down to a second.
     pub fn created(id: u64) -> SystemTime {
         SystemTime::UNIX_EPOCH + Duration::from_secs(id >> 32)
@@ -136,9 +163,8 @@ impl Bodies {
     pub fn segments(&self) -> io::Result<Vec<Segment>> {
         let mut segments = Vec::new();
         for entry in fs::read_dir(&self.folder.path)? {
-            let (path, name) = entry.map(|entry| (entry.path(), entry.file_name()))?;
-            let stem = name.to_str().and_then(|name| name.strip_suffix(EXTENSION));
-            let Some(id) = stem.and_then(|stem| u64::from_str_radix(stem, 16).ok()) else {
+            let path = entry?.path();
+            let Some(id) = Segment::id_of(&path) else {
                 continue;
             };
             // Asked first, so that a closed segment's length is its last.
@@ -167,7 +193,7 @@ impl Bodies {
                 offset: offset as u32,
                 length: u32::from_le_bytes(length),
             };
-            let end = location.body_offset() + u64::from(location.length);
+            let end = location.end();
             if end > segment.bytes || self.read(location).is_err() {
                 break;
             }
@@ -226,8 +252,9 @@ impl Bodies {
         let whose = match (self.segment(location.segment), &self.remote) {
             (Err(error), Some(remote)) if error.kind() == io::ErrorKind::NotFound => {
                 remote::check_allowed()?;
-                remote.read_exact_at(location.segment, &mut checksums, checksums_at)?;
-                remote.read_exact_at(location.segment, &mut bytes, bytes_at)?;
+                let nearby = location.nearby(&range);
+                remote.read_exact_at(location.segment, &mut checksums, checksums_at, &nearby)?;
+                remote.read_exact_at(location.segment, &mut bytes, bytes_at, &nearby)?;
                 "the store's copy of the"
             }
             (file, _) => {
@@ -338,7 +365,9 @@ impl BodyWriter {
                 Some(full) => {
                     full.file.sync_data()?;
                     self.uncache_flooded(u32::MAX);
-                    self.flooded = (full.created.elapsed() < FLOOD).then_some(full.file);
+                    // Several logs share a flood, so each one's segments fill more slowly.
+                    let writers = self.bodies.folder.growing.lock().len() as u32;
+                    self.flooded = (full.created.elapsed() < FLOOD * writers).then_some(full.file);
                     OpenSegment::create(&self.bodies)?
                 }
                 None => OpenSegment::create(&self.bodies)?,

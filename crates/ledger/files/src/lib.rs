@@ -12,6 +12,8 @@ pub use remote::{Remote, needs_remote, with_remote_reads};
 
 /// A data folder's archive of blocks.
 pub const ARCHIVE: &str = "archive";
+/// A data folder's entries of the log, which the archive points to as well.
+pub const BODIES: &str = "bodies";
 /// A data folder's checkpoint.
 pub const LEDGER: &str = "ledger";
 /// In a data folder that came from a backup, until its replica has joined the others.

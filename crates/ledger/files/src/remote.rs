@@ -3,11 +3,18 @@
 //! Their store may be slow or down, so a thread reads from it only where it has said that it can
 //! wait. Anywhere else the read fails at once, and no stage of a commit can come to depend on it.
 
-use std::{cell::Cell, io};
+use std::{cell::Cell, io, ops::Range};
 
 pub trait Remote: Send + Sync {
     /// Blocks. An error counts as damage only if the store answered, and lacks these bytes.
-    fn read_exact_at(&self, segment: u64, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// If the store must be asked, the bytes in `nearby` are worth fetching with them.
+    fn read_exact_at(
+        &self,
+        segment: u64,
+        buffer: &mut [u8],
+        offset: u64,
+        nearby: &Range<u64>,
+    ) -> io::Result<()>;
 }
 
 thread_local! {

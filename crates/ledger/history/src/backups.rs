@@ -1,9 +1,7 @@
-//! The backups in a store, and how one becomes a data folder again.
+//! The backups in a store: their names, their manifests, and deleting old ones.
 
 use std::{
-    collections::BTreeMap,
-    fs::File,
-    io::Write,
+    collections::{BTreeMap, HashSet},
     path::{Component, Path},
 };
 
@@ -11,53 +9,64 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use sha2::{Digest, Sha256};
-use tally_files::{ARCHIVE, LEDGER};
-use tally_ledger::Checkpoints;
-use tally_node::files;
 use tally_protocol::{Hash, encode};
 
-use crate::{MARK, Store};
+use crate::{PIECE_BYTES, Store};
 
-const TAG: &[u8] = b"tally stored backup v1\n";
+const TAG: &[u8] = b"tally stored backup v2\n";
+const FIRST_TAG: &[u8] = b"tally stored backup v1\n";
 const MANIFESTS: &str = "backups";
 
-/// A later one is greater: after a loss of blocks, a lower height may be the later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Backup {
-    pub last_loss_ms: u64,
+    /// The time of the last loss of blocks, or 0. Each `tally backup resume` starts another chain,
+    /// and a greater one may be a drill's.
+    pub chain: u64,
     pub height: u64,
     pub replica: u32,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Manifest {
-    pub mark: String,
-    /// By their paths in the data folder.
+    /// In ms since 1970, or 0 if that was not recorded.
+    pub saved_ms: u64,
+    /// It is all of a stopped replica's data. Otherwise it is a checkpoint and the archive.
+    pub has_log: bool,
+    /// The name of the replica's store, if it had one.
+    pub mark: Option<String>,
+    /// Where the pieces are. One writer at a time uses it, and so can delete what no backup needs.
+    pub pieces_folder: String,
+    pub piece_bytes: u64,
+    /// Paths are those in the data folder.
+    pub folders: Vec<String>,
     pub files: BTreeMap<String, SavedFile>,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct SavedFile {
     pub bytes: u64,
     pub pieces: Vec<Hash>,
+    /// The inode and its last change, if an equal stamp shows that the file is the same.
+    pub stamp: Option<(u64, i64, i64)>,
 }
 
 pub fn digest(bytes: &[u8]) -> Hash {
     Hash(Sha256::digest(bytes).into())
 }
 
-/// Each replica has its own, so that it can delete pieces without asking the others.
-pub fn pieces_folder(replica: u32) -> String {
-    format!("pieces/{replica}")
+/// Decodes a tag, a Borsh value and the value's SHA-256.
+pub fn open_sealed<T: BorshDeserialize>(tag: &[u8], bytes: &[u8]) -> Option<T> {
+    let (body, checksum) = bytes.strip_prefix(tag)?.split_last_chunk()?;
+    (digest(body).0 == *checksum).then(|| borsh::from_slice(body).ok())?
 }
 
 impl Backup {
-    /// Of every replica that uses the store, oldest first.
+    /// Of every replica that uses the store, by chain and then by height.
     pub fn all(store: &Store) -> Result<Vec<Self>> {
         let parse = |name: String| {
             let mut numbers = name.splitn(3, '-');
             Some(Self {
-                last_loss_ms: numbers.next()?.parse().ok()?,
+                chain: numbers.next()?.parse().ok()?,
                 height: numbers.next()?.parse().ok()?,
                 replica: numbers.next()?.parse().ok()?,
             })
@@ -68,72 +77,105 @@ impl Backup {
         Ok(all)
     }
 
-    /// Reads its files against their hashes, and returns their size. The closed segments that they
-    /// lead to are not read.
-    pub fn check(&self, store: &Store) -> Result<u64> {
-        let manifest = self.whole_manifest(store)?;
-        let mut pieces = manifest.files.values().flat_map(|file| &file.pieces);
-        pieces.try_fold(0, |sum, it| Ok(sum + self.piece(store, it)?.len() as u64))
-    }
-
-    /// Fills an empty folder, durably, and returns the size. Closed segments stay in the store.
-    pub fn fetch(&self, store: &Store, data: &Path) -> Result<u64> {
-        let manifest = self.whole_manifest(store)?;
-        for (name, saved) in &manifest.files {
-            let mut parts = Path::new(name).components();
-            ensure!(
-                parts.all(|part| matches!(part, Component::Normal(_))),
-                "the backup names a path outside the data folder"
-            );
-            let path = data.join(name);
-            let folder = path.parent().unwrap_or(data);
-            tally_files::create_folder(folder)?;
-            let mut file = File::create_new(&path)?;
-            for hash in &saved.pieces {
-                file.write_all(&self.piece(store, hash)?)?;
-            }
-            file.sync_all()?;
-            tally_files::sync_folder(folder)?;
-        }
-        let checkpoints = Checkpoints::open(data.join(LEDGER))?;
-        let checkpoint = checkpoints.latest().context("it has no checkpoint")?;
-        checkpoint.verify()?;
-        tally_archive::cut_back(&data.join(ARCHIVE), checkpoint.height())?;
-        files::write_public(&data.join(MARK), &manifest.mark)?;
-        Ok(manifest.files.values().map(|file| file.bytes).sum())
-    }
-
-    pub(crate) fn name(&self) -> String {
-        let (loss, height, replica) = (self.last_loss_ms, self.height, self.replica);
-        format!("{MANIFESTS}/{loss}-{height}-{replica}")
-    }
-
-    pub(crate) fn write(&self, store: &Store, manifest: &Manifest) -> Result<()> {
-        let body = encode(manifest);
-        store.put(&self.name(), [TAG, &body, &digest(&body).0].concat().into())
+    pub fn name(&self) -> String {
+        format!(
+            "{MANIFESTS}/{}-{}-{}",
+            self.chain, self.height, self.replica
+        )
     }
 
     /// `None` if it is damaged or gone.
-    pub(crate) fn read(&self, store: &Store) -> Result<Option<Manifest>> {
-        let decode = |bytes: Bytes| {
-            let (body, checksum) = bytes.strip_prefix(TAG)?.split_last_chunk()?;
-            (digest(body).0 == *checksum).then(|| borsh::from_slice(body).ok())?
+    pub fn read(&self, store: &Store) -> Result<Option<Manifest>> {
+        let first_format = |bytes: &[u8]| {
+            let (mark, files): (_, BTreeMap<_, _>) = open_sealed(FIRST_TAG, bytes)?;
+            let file = |(name, (bytes, pieces))| {
+                let stamp = None;
+                (
+                    name,
+                    SavedFile {
+                        bytes,
+                        pieces,
+                        stamp,
+                    },
+                )
+            };
+            Some(Manifest {
+                mark: Some(mark),
+                pieces_folder: format!("pieces/{}", self.replica),
+                piece_bytes: PIECE_BYTES,
+                files: files.into_iter().map(file).collect(),
+                ..Manifest::default()
+            })
         };
-        Ok(store.get(&self.name())?.and_then(decode))
+        let bytes = store.get(&self.name())?;
+        Ok(bytes.and_then(|bytes| Manifest::decode(&bytes).or_else(|| first_format(&bytes))))
     }
 
-    fn whole_manifest(&self, store: &Store) -> Result<Manifest> {
-        (self.read(store)?).with_context(|| format!("{} is damaged or gone", self.name()))
+    /// Of the `own` backups, which one writer made, deletes all but the last `keep` on this one's
+    /// chain, and the pieces that only those used. Returns the damaged ones that it kept.
+    pub fn prune(&self, store: &Store, own: Vec<Self>, keep: usize) -> Result<Vec<Self>> {
+        let (mut folders, mut used, mut damaged) = (HashSet::new(), HashSet::new(), Vec::new());
+        let mut room = keep - 1;
+        for backup in own.into_iter().rev() {
+            let (manifest, is_rival) = (backup.read(store)?, backup.chain == self.chain);
+            // The one just saved stays, even if higher ones are there.
+            let is_kept = !is_rival || backup == *self || room > 0;
+            room = room.saturating_sub(usize::from(is_rival && backup != *self));
+            folders
+                .extend((manifest.iter().filter(|_| is_rival)).map(|it| it.pieces_folder.clone()));
+            match manifest {
+                _ if !is_kept => store.delete(&backup.name())?,
+                Some(manifest) => used.extend(manifest.pieces().map(|it| manifest.piece_name(it))),
+                None => damaged.push(backup),
+            }
+        }
+        for folder in folders {
+            let names = store.list(&folder)?.into_keys();
+            let names = names.map(|name| format!("{folder}/{name}"));
+            (names.filter(|name| !used.contains(name))).try_for_each(|name| store.delete(&name))?;
+        }
+        Ok(damaged)
+    }
+}
+
+impl Manifest {
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        open_sealed(TAG, bytes)
     }
 
-    fn piece(&self, store: &Store, hash: &Hash) -> Result<Bytes> {
-        let name = format!("{}/{hash}", pieces_folder(self.replica));
+    pub fn write(&self, store: &Store, name: &str) -> Result<()> {
+        let body = encode(self);
+        store.put(name, [TAG, &body, &digest(&body).0].concat().into())
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.files.values().map(|file| file.bytes).sum()
+    }
+
+    pub fn check_paths(&self) -> Result<()> {
+        let paths = self.folders.iter().chain(self.files.keys());
+        let mut parts = paths.flat_map(|path| Path::new(path).components());
+        ensure!(
+            parts.all(|part| matches!(part, Component::Normal(_))),
+            "the backup names a path outside the data folder"
+        );
+        Ok(())
+    }
+
+    /// Checked against its hash.
+    pub fn piece(&self, store: &Store, hash: &Hash) -> Result<Bytes> {
+        let name = self.piece_name(hash);
         let piece = store.get(&name)?.filter(|piece| digest(piece) == *hash);
         piece.with_context(|| {
-            format!(
-                "{name} is damaged or gone: use another replica's backup, and delete that object \
-                 so that it is saved again"
-            )
+            format!("{name} is damaged or gone: delete it, so that the next backup saves it again")
         })
+    }
+
+    pub(crate) fn pieces(&self) -> impl Iterator<Item = &Hash> {
+        self.files.values().flat_map(|file| &file.pieces)
+    }
+
+    pub(crate) fn piece_name(&self, hash: &Hash) -> String {
+        format!("{}/{hash}", self.pieces_folder)
     }
 }

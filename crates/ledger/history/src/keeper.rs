@@ -1,7 +1,8 @@
 //! The thread that copies segments to the store, drops old ones from the disk, and saves backups.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
+    path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -15,14 +16,15 @@ use tally_node::{
 };
 use tally_timing::READING_LIFE;
 
-use crate::{Settings, Store, save::Saver};
+use crate::{Settings, Store, marks, save::Saver, scrub::Scrub, store::pieces};
 
 const LOOK_EVERY: Duration = READING_LIFE;
 
 /// The running replica.
 pub trait Host {
     fn height(&self) -> u64;
-    /// The segments that the log's durable entries are in.
+    /// The segments that the logs' durable entries are in. The first is the oldest of the log that
+    /// closes blocks.
     fn log_segments(&self) -> Vec<u64>;
     /// How long the log's oldest unsynced write has waited.
     fn log_delay(&self) -> Duration;
@@ -36,18 +38,23 @@ pub struct Keeper<H> {
     host: H,
     saver: Saver,
     local_bytes: u64,
-    /// Segments on this disk that the store holds too.
-    copied: HashSet<u64>,
+    scrub: Scrub,
+    data: PathBuf,
+    /// How much the store holds of each segment on this disk.
+    copied: HashMap<u64, u64>,
+    /// The data folder's list of the segments in the store, once it has been read.
+    listed: Option<Option<HashSet<u64>>>,
     /// Those that differ from the store's copy, and so stay.
     disputed: HashSet<u64>,
     /// When the last look was, and the segments that were then closed and out of the log.
     spare: Option<(Instant, HashSet<u64>)>,
     on_disk: Gauge,
+    shares_disk: Gauge,
 }
 
-struct Found {
-    bodies: Bodies,
-    segment: Segment,
+pub struct Found {
+    pub bodies: Bodies,
+    pub segment: Segment,
     is_index: bool,
 }
 
@@ -59,13 +66,21 @@ impl<H: Host> Keeper<H> {
         folder: &NodeFolder,
         settings: &Settings,
     ) -> Self {
+        _ = store.beside.set(folder.data_dir());
         Self {
             saver: Saver::new(folder),
+            scrub: Scrub::new(),
+            data: folder.data_dir(),
+            listed: None,
+            shares_disk: metrics::gauge(
+                "store_shares_disk",
+                "1 if the store is on the data's disk",
+            ),
             store,
             archive,
             host,
             local_bytes: settings.local_bytes,
-            copied: HashSet::new(),
+            copied: HashMap::new(),
             disputed: HashSet::new(),
             spare: None,
             on_disk: metrics::gauge("store_local_bytes", "Blocks and their indexes on this disk"),
@@ -74,16 +89,15 @@ impl<H: Host> Keeper<H> {
 
     /// Returns once the store is closed. A failure loses nothing, so it is an alarm and no more.
     pub fn run(mut self) -> Result<()> {
-        loop {
+        while self.store.is_open() {
             self.store.set_busy(true);
             match self.look() {
                 Ok(()) => self.store.set_busy(false),
                 Err(error) => self.store.report_failure(format!("{error:#}")),
             }
-            if !self.store.pause(LOOK_EVERY) {
-                return Ok(());
-            }
+            self.store.pause(LOOK_EVERY);
         }
+        Ok(())
     }
 
     fn look(&mut self) -> Result<()> {
@@ -91,7 +105,8 @@ impl<H: Host> Keeper<H> {
         let mut bytes: u64 = found.iter().map(|found| found.segment.bytes).sum();
         self.on_disk.set(bytes as i64);
         let store = self.store.clone();
-        store.recognize()?;
+        self.shares_disk.set(store.shared_disk().is_some().into());
+        store.recognize(&self.data)?;
         let droppable = self.droppable(&found);
         for Found {
             bodies, segment, ..
@@ -101,7 +116,7 @@ impl<H: Host> Keeper<H> {
             if bytes <= self.local_bytes || !droppable.contains(&segment.id) {
                 continue;
             }
-            if store.confirm_segment(bodies, segment)? {
+            if store.confirm_pieces(bodies, segment, pieces(segment.bytes))? {
                 // The store may have been unmounted meanwhile, and the copy made on the bare folder.
                 store.check_mark()?;
                 bodies.remove(segment)?;
@@ -113,18 +128,31 @@ impl<H: Host> Keeper<H> {
             }
         }
 
-        let Some(start) = self.saver.begin(&self.archive, self.host.last_loss_ms())? else {
+        self.back_up()
+    }
+
+    fn back_up(&mut self) -> Result<()> {
+        let (store, archive) = (self.store.clone(), self.archive.clone());
+        let Some(start) = self.saver.begin(&archive, self.host.last_loss_ms())? else {
             return Ok(());
         };
-        // Listed after the checkpoint was chosen, so that these hold all of its blocks.
-        let mut growing = Vec::new();
-        for Found { segment, .. } in self.segments()? {
-            match segment.is_closed {
-                true => self.copy(&segment)?,
-                false => growing.push(segment),
-            }
+        let mut copied = self.segments()?;
+        copied.retain_mut(|Found { segment, .. }| {
+            segment.bytes = self.copied.get(&segment.id).copied().unwrap_or(0);
+            segment.bytes > 0 && !self.disputed.contains(&segment.id)
+        });
+        if !self.scrub.segments(&store, &copied)? {
+            self.copied.clear();
         }
-        self.saver.finish(&store, &self.archive, start, &growing)
+        if let Some(last) = self.saver.last_manifest() {
+            self.scrub.files(&store, last)?;
+        }
+        self.scrub.blocks(&store, &archive, start.end())?;
+        // Listed after the checkpoint was chosen, so that these hold all of its blocks.
+        for Found { segment, .. } in self.segments()? {
+            self.copy(&segment)?;
+        }
+        self.saver.finish(&store, &archive, start)
     }
 
     /// Oldest first.
@@ -148,10 +176,20 @@ impl<H: Host> Keeper<H> {
     }
 
     fn copy(&mut self, segment: &Segment) -> Result<()> {
-        if !self.copied.contains(&segment.id) {
-            self.store.copy_segment(segment)?;
-            self.copied.insert(segment.id);
+        if self.copied.get(&segment.id) == Some(&segment.bytes) {
+            return Ok(());
         }
+        self.store.copy_segment(segment)?;
+        if self.listed.is_none() {
+            self.listed = Some(marks::stored_segments(&self.data)?);
+        }
+        if let Some(Some(listed)) = &mut self.listed
+            && !listed.contains(&segment.id)
+        {
+            marks::list_segment(&self.data, segment.id)?;
+            listed.insert(segment.id);
+        }
+        self.copied.insert(segment.id, segment.bytes);
         Ok(())
     }
 
@@ -163,7 +201,7 @@ impl<H: Host> Keeper<H> {
         let in_log = self.host.log_segments();
         // A peer that follows the log also asks for its blocks' proofs, which are in their indexes.
         // A replica that is being rebuilt writes the indexes of all history, and cannot keep those.
-        let log_began = in_log.iter().map(|id| Segment::created(*id)).min();
+        let log_began = in_log.first().map(|id| Segment::created(*id));
         let log_began = log_began.filter(|_| self.archive.gaps(self.host.height()).is_empty());
         let is_spare = |Found {
                             segment, is_index, ..

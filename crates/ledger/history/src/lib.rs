@@ -1,18 +1,32 @@
-//! A replica's old blocks and its checkpoints, in object storage.
+//! A replica's old blocks and its backups, in object storage.
 //!
-//! The [`Keeper`] copies each closed segment to the [`Store`], drops the oldest from the disk, and
-//! saves a backup after each checkpoint. A dropped segment is read by the same locations and
-//! checksums as before. Nothing is ever looked up by height, so the store cannot bring back a block
-//! that a restore has lost. `docs/storage.md` defines the objects.
+//! The [`Keeper`] copies the segments to the [`Store`], drops the oldest from the disk, and saves a
+//! backup after each checkpoint. A dropped segment is read by the same locations and checksums as
+//! before. Nothing is ever looked up by height, so the store cannot bring back a block that a
+//! restore has lost. `docs/storage.md` defines the objects.
+//!
+//! A copy of the network, such as a drill's, may use the same store. So an object's name settles
+//! its bytes, and a replica deletes only what its own chain has replaced.
 
+mod alarm;
 mod backups;
+mod high_water;
 mod keeper;
+mod marks;
+mod reader;
 mod save;
+mod scrub;
 mod segments;
 mod settings;
 mod store;
+mod upload;
 
-pub use backups::Backup;
+pub use backups::{Backup, Manifest, SavedFile, open_sealed};
+pub use high_water::HighWater;
 pub use keeper::{Host, Keeper};
-pub use settings::Settings;
-pub use store::{MARK, Store};
+pub use marks::{MARK, stored_segments};
+pub use reader::Reader;
+pub use save::OUTGOING;
+pub use settings::{KEYS, Settings};
+pub use store::{PIECE_BYTES, Store};
+pub use upload::Upload;

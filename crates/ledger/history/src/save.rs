@@ -1,14 +1,14 @@
 //! Saves a backup of a running replica: its checkpoint, and what leads from there to its segments.
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::BTreeMap,
     fs, io,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
 use tally_archive::{Archive, IN_PLACE_FILES};
-use tally_files::{ARCHIVE, LEDGER, Segment};
+use tally_files::{ARCHIVE, LEDGER};
 use tally_ledger::Checkpoints;
 use tally_node::{
     NodeFolder,
@@ -16,15 +16,11 @@ use tally_node::{
 };
 use tally_protocol::FIRST_VERSION;
 
-use crate::{
-    Backup, Store,
-    backups::{Manifest, SavedFile, digest, pieces_folder},
-    store::{PIECE_BYTES, pieces, read_piece},
-};
+use crate::{Backup, Manifest, PIECE_BYTES, Store, Upload, marks::SEGMENT_LIST};
 
 /// Links to the files being saved, which the replica may delete meanwhile.
-const OUTGOING: &str = "outgoing";
-/// Of each replica.
+pub const OUTGOING: &str = "outgoing";
+/// Of each replica, on each chain.
 const KEPT_BACKUPS: usize = 7;
 
 pub struct Saver {
@@ -33,6 +29,7 @@ pub struct Saver {
     /// The last backup since the start, with the archive's count of fills when it began.
     last: Option<(Backup, u64, Manifest)>,
     height: Gauge,
+    time: Gauge,
 }
 
 pub struct Start {
@@ -42,6 +39,13 @@ pub struct Start {
     linked: Vec<(String, PathBuf)>,
 }
 
+impl Start {
+    /// The height after the backup's last block.
+    pub fn end(&self) -> u64 {
+        self.backup.height + 1
+    }
+}
+
 impl Saver {
     pub fn new(folder: &NodeFolder) -> Self {
         Self {
@@ -49,6 +53,10 @@ impl Saver {
             replica: folder.config.index,
             last: None,
             height: metrics::gauge("store_backup_height", "The last block that was backed up"),
+            time: metrics::gauge(
+                "store_backup_timestamp_seconds",
+                "When that backup was saved",
+            ),
         }
     }
 
@@ -61,16 +69,16 @@ impl Saver {
         };
         let header = checkpoint.header();
         let backup = Backup {
-            last_loss_ms: header.restored_ms,
+            chain: header.restored_ms,
             height: header.height,
             replica: self.replica,
         };
-        // Backups are ranked by their last loss, so one from a chain that has yet to record its
-        // loss, or cannot, might pass for one from the chain that was lost.
-        let is_ranked = header.version > FIRST_VERSION && last_loss_ms == Some(header.restored_ms);
+        // A chain is named by its last loss, so one that has yet to record its loss, or cannot,
+        // might pass for the chain that was lost.
+        let is_named = header.version > FIRST_VERSION && last_loss_ms == Some(header.restored_ms);
         let fills = archive.fills();
         let is_new = (self.last.as_ref()).is_none_or(|(last, ..)| *last != backup);
-        if !is_ranked || !is_new || !archive.gaps(header.height + 1).is_empty() {
+        if !is_named || !is_new || !archive.gaps(header.height + 1).is_empty() {
             return Ok(None);
         }
         archive.sync()?;
@@ -98,85 +106,55 @@ impl Saver {
         }))
     }
 
-    /// The store must hold every segment but the `growing` ones.
-    pub fn finish(
-        &mut self,
-        store: &Store,
-        archive: &Archive,
-        start: Start,
-        growing: &[Segment],
-    ) -> Result<()> {
-        let folder = pieces_folder(self.replica);
-        let mut stored: HashSet<_> = store.list(&folder)?.into_keys().collect();
+    /// The store must hold every segment as it was after [`Self::begin`].
+    pub fn finish(&mut self, store: &Store, archive: &Archive, start: Start) -> Result<()> {
+        let Backup { chain, replica, .. } = start.backup;
+        let upload = Upload::begin(store, &format!("{chain}-{replica}"))?;
         let mut files = BTreeMap::new();
         // `margin` is how far from the end of the last copy a piece must be, if it has not changed.
         let mut save = |name: String, path: &Path, margin: Option<u64>| {
-            let earlier = (self.last.as_ref()).and_then(|(.., last)| last.files.get(&name));
-            let (bytes, mut hashes) = (fs::metadata(path)?.len(), Vec::new());
-            for (number, range) in pieces(bytes) {
-                let unchanged = (earlier.zip(margin))
-                    .filter(|(earlier, margin)| range.end + margin <= earlier.bytes)
-                    .map(|(earlier, _)| earlier.pieces[number as usize])
-                    .filter(|hash| stored.contains(&hash.to_string()));
-                if let Some(hash) = unchanged {
-                    hashes.push(hash);
-                    continue;
-                }
-                let piece = read_piece(path, range)?;
-                let hash = digest(&piece);
-                if stored.insert(hash.to_string()) {
-                    store.put(&format!("{folder}/{hash}"), piece)?;
-                }
-                hashes.push(hash);
-            }
-            let pieces = hashes;
-            files.insert(name, SavedFile { bytes, pieces });
+            let earlier = self.last_manifest().and_then(|last| last.files.get(&name));
+            let earlier = (earlier.zip(margin)).map(|(it, by)| (it, it.bytes.saturating_sub(by)));
+            files.insert(name, upload.file(path, fs::metadata(path)?.len(), earlier)?);
             anyhow::Ok(())
         };
         let is_unfilled = (self.last.as_ref()).is_some_and(|(_, fills, _)| *fills == start.fills);
         for name in IN_PLACE_FILES {
             let path = self.data.join(ARCHIVE).join(name);
-            save(
-                self.name_of(&path)?,
-                &path,
-                is_unfilled.then_some(PIECE_BYTES),
-            )?;
+            let margin = is_unfilled.then_some(PIECE_BYTES);
+            save(self.name_of(&path)?, &path, margin)?;
         }
-        for Segment { path, .. } in growing {
-            save(self.name_of(path)?, path, Some(0))?;
+        if self.data.join(SEGMENT_LIST).try_exists()? {
+            save(SEGMENT_LIST.to_owned(), &self.data.join(SEGMENT_LIST), None)?;
         }
-        for (name, link) in start.linked {
-            save(name, &link, Some(0))?;
+        for (name, link) in &start.linked {
+            save(name.clone(), link, Some(0))?;
         }
-        if archive.fills() != start.fills {
-            // The catalog may lead to a segment that is newer than those saved.
+        // The catalog may lead to a segment that is newer than those saved, or to one that is lost.
+        if archive.fills() != start.fills || !archive.gaps(start.end()).is_empty() {
             return Ok(());
         }
-        let mark = store.check_mark()?.to_owned();
-        let manifest = Manifest { mark, files };
-        start.backup.write(store, &manifest)?;
-        self.last = Some((start.backup, start.fills, manifest));
+        store.check_mark()?;
+        let manifest = Manifest {
+            mark: store.mark.get().cloned(),
+            ..upload.manifest(files)
+        };
+        manifest.write(store, &start.backup.name())?;
         self.height.set(start.backup.height as i64);
+        self.time.set(manifest.saved_ms as i64 / 1000);
+        self.last = Some((start.backup, start.fills, manifest));
         fs::remove_dir_all(self.data.join(OUTGOING))?;
-        self.prune(store, stored)
+
+        let mut own = Backup::all(store)?;
+        own.retain(|it| it.replica == replica);
+        for damaged in start.backup.prune(store, own, KEPT_BACKUPS)? {
+            store.report_damage(format!("{} fails its checksum", damaged.name()));
+        }
+        Ok(())
     }
 
-    /// Deletes this replica's older backups, and those of the `stored` pieces that no other uses.
-    fn prune(&self, store: &Store, mut stored: HashSet<String>) -> Result<()> {
-        let own = Backup::all(store)?.into_iter().rev();
-        for (age, backup) in own.filter(|it| it.replica == self.replica).enumerate() {
-            if age >= KEPT_BACKUPS {
-                store.delete(&backup.name())?;
-            } else if let Some(manifest) = backup.read(store)? {
-                for hash in manifest.files.values().flat_map(|file| &file.pieces) {
-                    stored.remove(&hash.to_string());
-                }
-            } else {
-                store.report_damage(format!("{} fails its checksum", backup.name()));
-            }
-        }
-        let folder = pieces_folder(self.replica);
-        Ok((stored.iter()).try_for_each(|hash| store.delete(&format!("{folder}/{hash}")))?)
+    pub fn last_manifest(&self) -> Option<&Manifest> {
+        self.last.as_ref().map(|(.., manifest)| manifest)
     }
 
     fn name_of(&self, path: &Path) -> Result<String> {

@@ -1,117 +1,123 @@
-//! Closed segments in the store: copying one, comparing the copy, and reading from it.
+//! Segments in the store: copying one, and comparing the copy.
+//!
+//! A full piece is named by its number, and a shorter one by its number and length. So a copy of a
+//! segment that was still growing can never replace a longer one. The longest is the one that counts.
 
-use std::io;
+use std::{collections::HashMap, io, ops::Range};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytes::Bytes;
-use quick_cache::sync::Cache;
-use tally_files::{Bodies, Remote, Segment};
+use tally_files::{Bodies, Segment};
 
 use crate::{
     Store,
     store::{PIECE_BYTES, pieces, read_piece},
 };
 
-/// One read of a block touches a dozen nearby pages, so the store is asked for this much at once.
-const WINDOW_BYTES: u64 = 256 << 10;
-const CACHED_WINDOWS: usize = 256;
+const SEGMENTS: &str = "segments";
 
-/// By segment and offset.
-pub struct Windows(Cache<(u64, u64), Bytes>);
+/// The size and name of every object of one segment, by piece.
+pub struct Stored(HashMap<u64, Vec<(u64, String)>>);
 
-impl Default for Windows {
-    fn default() -> Self {
-        Self(Cache::new(CACHED_WINDOWS))
+impl Stored {
+    pub fn longest(&self, piece: u64) -> Option<&(u64, String)> {
+        self.0.get(&piece)?.iter().max()
+    }
+
+    fn holds(&self, piece: u64, bytes: u64) -> bool {
+        self.longest(piece).is_some_and(|(size, _)| *size >= bytes)
     }
 }
 
-fn folder_of(segment: u64) -> String {
-    format!("segments/{segment:016x}")
-}
-
-fn name_of(segment: u64, piece: u64) -> String {
-    format!("{}/{piece}", folder_of(segment))
+pub fn name_of(segment: u64, piece: u64, bytes: u64) -> String {
+    match bytes {
+        PIECE_BYTES => format!("{SEGMENTS}/{segment:016x}/{piece}"),
+        _ => format!("{SEGMENTS}/{segment:016x}/{piece}-{bytes}"),
+    }
 }
 
 impl Store {
-    /// Writes the pieces that the store lacks. A longer one stays: this disk may be a copy that was
-    /// taken while another replica still wrote to the segment.
-    pub(crate) fn copy_segment(&self, segment: &Segment) -> Result<()> {
-        // What a killed process left unsynced could still change.
-        std::fs::File::open(&segment.path)?.sync_data()?;
-        let stored = self.list(&folder_of(segment.id))?;
-        for (number, range) in pieces(segment.bytes) {
-            if stored.get(&number.to_string()) < Some(&(range.end - range.start)) {
-                let bytes = read_piece(&segment.path, range)?;
-                self.put(&name_of(segment.id, number), bytes)?;
-            }
-        }
-        Ok(())
+    /// Of every replica that uses the store.
+    pub fn segments(&self) -> io::Result<Vec<u64>> {
+        let ids = self.folders(SEGMENTS)?.into_iter();
+        Ok(ids.flat_map(|id| u64::from_str_radix(&id, 16)).collect())
     }
 
-    /// Reads the whole copy back, and mends it where this disk's passes its checksums. Returns
-    /// whether the store now holds every byte of the segment.
-    pub(crate) fn confirm_segment(&self, bodies: &Bodies, segment: &Segment) -> Result<bool> {
-        for (number, range) in pieces(segment.bytes) {
-            let (name, end) = (name_of(segment.id, number), range.end);
-            let (own, stored) = (read_piece(&segment.path, range)?, self.get(&name)?);
-            if stored.as_ref().is_some_and(|it| it.starts_with(&own)) {
+    pub(crate) fn stored(&self, segment: u64) -> io::Result<Stored> {
+        let (folder, mut pieces) = (format!("{SEGMENTS}/{segment:016x}"), HashMap::new());
+        for (name, size) in self.list(&folder)? {
+            if let Some(Ok(piece)) = name.split('-').next().map(str::parse) {
+                let objects: &mut Vec<_> = pieces.entry(piece).or_default();
+                objects.push((size, format!("{folder}/{name}")));
+            }
+        }
+        Ok(Stored(pieces))
+    }
+
+    /// Writes the pieces that the store lacks. Returns how much of the segment's start it held.
+    pub(crate) fn copy_segment(&self, segment: &Segment) -> Result<u64> {
+        // What is not synced could still change.
+        std::fs::File::open(&segment.path)?.sync_data()?;
+        let (stored, mut held) = (self.stored(segment.id)?, segment.bytes);
+        for (piece, range) in pieces(segment.bytes) {
+            if !stored.holds(piece, range.end - range.start) {
+                held = held.min(range.start + stored.longest(piece).map_or(0, |it| it.0));
+                let bytes = read_piece(&segment.path, range)?;
+                self.put_piece(segment.id, piece, bytes, &stored)?;
+            }
+        }
+        Ok(held)
+    }
+
+    /// Takes what it lacks of another store's segment, and returns how many bytes that was.
+    pub fn copy_segment_from(&self, other: &Self, segment: u64) -> Result<u64> {
+        let (theirs, own, mut copied) = (other.stored(segment)?, self.stored(segment)?, 0);
+        for &piece in theirs.0.keys() {
+            if let Some((size, name)) = theirs.longest(piece).filter(|it| !own.holds(piece, it.0)) {
+                let bytes = other
+                    .get(name)?
+                    .with_context(|| format!("{name} is gone"))?;
+                self.put_piece(segment, piece, bytes, &own)?;
+                copied += size;
+            }
+        }
+        Ok(copied)
+    }
+
+    /// Reads these pieces of the copy back, and mends them where this disk's pass their checksums.
+    /// Returns whether the store now holds every byte of them.
+    pub(crate) fn confirm_pieces(
+        &self,
+        bodies: &Bodies,
+        segment: &Segment,
+        pieces: impl Iterator<Item = (u64, Range<u64>)>,
+    ) -> Result<bool> {
+        let stored = self.stored(segment.id)?;
+        for (piece, range) in pieces {
+            let (end, own) = (range.end, read_piece(&segment.path, range)?);
+            let name = stored.longest(piece).map(|(_, name)| name);
+            let copy = name.map(|name| self.get(name)).transpose()?.flatten();
+            if copy.as_ref().is_some_and(|it| it.starts_with(&own)) {
                 continue;
             }
-            let may_hold_more = stored.is_some_and(|stored| {
-                stored.len() > own.len() || bodies.sound_bytes(segment) < end
-            });
-            if may_hold_more {
-                let path = segment.path.display();
-                self.report_damage(format!("{name} differs from {path}, so both are kept"));
+            let what = format!("its copy of piece {piece} of {}", segment.path.display());
+            if copy.is_some_and(|it| it.len() > own.len() || bodies.sound_bytes(segment) < end) {
+                self.report_damage(format!("{what} differs, so both are kept"));
                 return Ok(false);
             }
             self.check_mark()?;
-            self.report_damage(format!("{name} was wrong or missing, and is written again"));
-            self.put(&name, own)?;
+            self.report_damage(format!("{what} was wrong or missing, and is written again"));
+            self.put_piece(segment.id, piece, own, &stored)?;
         }
         Ok(true)
     }
 
-    /// The window that starts at `start`, with at least `needed` bytes.
-    fn window(&self, segment: u64, start: u64, needed: usize) -> io::Result<Bytes> {
-        let cached = self.windows.0.get(&(segment, start));
-        if let Some(window) = cached.filter(|window| window.len() >= needed) {
-            return Ok(window);
-        }
-        let (name, offset) = (name_of(segment, start / PIECE_BYTES), start % PIECE_BYTES);
-        let fetch = || {
-            let window = self.get_range(&name, offset..offset + WINDOW_BYTES)?;
-            if window.len() < needed {
-                self.check_mark()?;
-            }
-            anyhow::Ok(window)
-        };
-        let window = fetch().map_err(|error| {
-            let why = format!("cannot read {name}: {error:#}");
-            self.report_failure(why.clone());
-            io::Error::other(why)
-        })?;
-        if window.len() < needed {
-            let why = format!("the store's {name} is short or missing");
-            return Err(tally_files::damaged(why));
-        }
-        self.windows.0.insert((segment, start), window.clone());
-        Ok(window)
-    }
-}
-
-impl Remote for Store {
-    fn read_exact_at(&self, segment: u64, mut buffer: &mut [u8], mut at: u64) -> io::Result<()> {
-        while !buffer.is_empty() {
-            let skipped = (at % WINDOW_BYTES) as usize;
-            let end = (WINDOW_BYTES as usize).min(skipped + buffer.len());
-            let window = self.window(segment, at - skipped as u64, end)?;
-            let part;
-            (part, buffer) = buffer.split_at_mut(end - skipped);
-            part.copy_from_slice(&window[skipped..end]);
-            at += part.len() as u64;
-        }
-        Ok(())
+    fn put_piece(&self, segment: u64, piece: u64, bytes: Bytes, stored: &Stored) -> Result<()> {
+        let length = bytes.len() as u64;
+        let name = name_of(segment, piece, length);
+        self.put(&name, bytes)?;
+        let objects = stored.0.get(&piece).into_iter().flatten();
+        let mut replaced = objects.filter(|(size, other)| *size <= length && *other != name);
+        Ok(replaced.try_for_each(|(_, other)| self.delete(other))?)
     }
 }

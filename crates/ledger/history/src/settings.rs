@@ -1,15 +1,21 @@
 //! The `[settings.store]` table of a replica's `node.toml`, and the client that it describes.
 
-use std::{fs, sync::Arc};
+use std::{fs, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use object_store::{ObjectStore, aws::AmazonS3Builder, local::LocalFileSystem, path::Path};
+use object_store::{
+    ObjectStore, RetryConfig,
+    aws::{AmazonS3Builder, Checksum},
+    local::LocalFileSystem,
+    path::Path,
+};
 use serde::Deserialize;
 use tally_files::SEGMENT_BYTES;
 use tally_node::{NodeFolder, files};
+use tally_timing::SLOWEST_ANSWER;
 
-const DEFAULT_FOLDER: &str = "object-store";
-const KEYS: &str = "secrets/store.toml";
+const NO_STORE: &str = "none";
+pub const KEYS: &str = "secrets/store.toml";
 /// The disk's use moves by a segment at a time, so the limit is cut into at least this many.
 const SEGMENTS_IN_LIMIT: u64 = 16;
 const MIN_SEGMENT_BYTES: u64 = 4096;
@@ -17,7 +23,7 @@ const MIN_SEGMENT_BYTES: u64 = 4096;
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// A folder, from the replica's own, or `s3://BUCKET/PREFIX`.
+    /// A folder, from the replica's own, `s3://BUCKET/PREFIX` or `none`.
     pub location: Option<String>,
     /// For an S3 server other than Amazon's.
     pub endpoint: Option<String>,
@@ -59,32 +65,36 @@ impl Settings {
         (self.local_bytes / SEGMENTS_IN_LIMIT).clamp(MIN_SEGMENT_BYTES, SEGMENT_BYTES.into()) as u32
     }
 
-    /// Nothing makes the default folder: on the replica's own disk it would free no room, and a
-    /// backup there would be lost with the data. It counts once the operator has put it there.
+    /// `tally init` makes the default folder. A network that is older has none until its operator
+    /// makes one, since its replicas' folders may be on disks that were never meant to hold blocks.
     pub(crate) fn is_on(&self, node: &std::path::Path) -> bool {
-        self.location.is_some() || fs::symlink_metadata(node.join(DEFAULT_FOLDER)).is_ok()
+        match self.location.as_deref() {
+            Some(location) => location != NO_STORE,
+            None => fs::symlink_metadata(node.join(NodeFolder::DEFAULT_STORE)).is_ok(),
+        }
     }
 
-    /// The client, the path that all objects are under, and a name for messages. It calls nobody.
-    pub(crate) fn client(
-        &self,
-        node: &std::path::Path,
-    ) -> Result<(Arc<dyn ObjectStore>, Path, String)> {
-        let location = self.location.as_deref().unwrap_or(DEFAULT_FOLDER);
+    /// It calls nobody.
+    pub(crate) fn place(&self, node: &std::path::Path) -> Result<Place> {
+        let location = self
+            .location
+            .as_deref()
+            .unwrap_or(NodeFolder::DEFAULT_STORE);
+        ensure!(
+            location != NO_STORE,
+            "this replica's old blocks may be only in its store, so it cannot do without one"
+        );
         let Some(address) = location.strip_prefix("s3://") else {
             ensure!(
                 !location.contains("://") && !location.is_empty(),
                 "the store's location is {location:?}, and must be a folder or s3://BUCKET/PREFIX"
             );
             let folder = node.join(location);
-            let root = Path::from_absolute_path(&folder)
-                .with_context(|| format!("give the store's folder {location:?} as a full path"))?;
             ensure!(
                 !folder.starts_with(node.join("data")),
                 "the store's folder cannot be inside the data folder"
             );
-            let client = LocalFileSystem::new().with_fsync(true);
-            return Ok((Arc::new(client), root, folder.display().to_string()));
+            return folder_place(folder);
         };
         let (bucket, prefix) = address.split_once('/').unwrap_or((address, ""));
         ensure!(!bucket.is_empty(), "{location} names no bucket");
@@ -96,6 +106,15 @@ impl Settings {
         let mut builder = AmazonS3Builder::new()
             .with_bucket_name(bucket)
             .with_region(&self.region)
+            // Some providers have no bulk delete, and a bucket with Object Lock demands a checksum.
+            .with_disable_bulk_delete(true)
+            .with_checksum_algorithm(Checksum::SHA256)
+            // Retries end before the call's own limit, which would hide why they failed.
+            .with_retry(RetryConfig {
+                max_retries: 3,
+                retry_timeout: SLOWEST_ANSWER,
+                ..RetryConfig::default()
+            })
             .with_access_key_id(keys.access_key_id)
             .with_secret_access_key(keys.secret_access_key);
         if let Some(endpoint) = &self.endpoint {
@@ -107,6 +126,31 @@ impl Settings {
             builder = builder.with_endpoint(endpoint).with_allow_http(is_plain);
         }
         let client = builder.build().context("cannot use the store's settings")?;
-        Ok((Arc::new(client), Path::parse(prefix)?, location.to_owned()))
+        Ok(Place {
+            client: Arc::new(client),
+            root: Path::parse(prefix)?,
+            name: location.to_owned(),
+            folder: None,
+        })
     }
+}
+
+pub struct Place {
+    pub client: Arc<dyn ObjectStore>,
+    /// The path that all objects are under.
+    pub root: Path,
+    /// For messages.
+    pub name: String,
+    pub folder: Option<PathBuf>,
+}
+
+pub fn folder_place(folder: PathBuf) -> Result<Place> {
+    let name = folder.display().to_string();
+    Ok(Place {
+        client: Arc::new(LocalFileSystem::new().with_fsync(true)),
+        root: Path::from_absolute_path(&folder)
+            .with_context(|| format!("give the store's folder {name} as a full path"))?,
+        name,
+        folder: Some(folder),
+    })
 }

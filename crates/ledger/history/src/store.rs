@@ -1,10 +1,11 @@
-//! Blocking calls to the object store, each with a time limit, and the store's alarm.
+//! Blocking calls to the object store, each with a time limit.
 
 use std::{
     collections::HashMap,
+    error::Error,
     fs, io,
     ops::Range,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::PathBuf,
     sync::{Arc, OnceLock, mpsc},
     time::{Duration, Instant},
@@ -12,46 +13,46 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use object_store::{ObjectStore, ObjectStoreExt, path::Path};
+use object_store::{ListResult, ObjectStore, ObjectStoreExt, path::Path};
 use parking_lot::Mutex;
-use tally_node::{NodeFolder, files};
+use tally_node::NodeFolder;
 use tally_timing::SLOWEST_ANSWER;
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
 
-use crate::{Settings, segments::Windows};
+use crate::{
+    Settings,
+    alarm::Trouble,
+    marks::read_mark,
+    reader::Cached,
+    settings::{Place, folder_place},
+};
 
-/// In a data folder that has used a store. It names an object, by which it knows that store again.
-pub const MARK: &str = "store-mark";
 /// Every file is stored in pieces of this size.
 pub const PIECE_BYTES: u64 = 8 << 20;
 /// A store that takes longer over a piece could not keep up with the peak either.
-const CALL_TIMEOUT: Duration = SLOWEST_ANSWER.saturating_mul(5);
+pub const CALL_TIMEOUT: Duration = SLOWEST_ANSWER.saturating_mul(5);
 /// A list comes in many pages.
 const LIST_TIMEOUT: Duration = CALL_TIMEOUT.saturating_mul(12);
-/// How long a fault stays in the alarm, so that whatever watches it sees it.
-const ALARM_LASTS: Duration = CALL_TIMEOUT.saturating_mul(2);
-/// Work that has been waiting this long is an alarm too.
-const BEHIND_AFTER: Duration = CALL_TIMEOUT.saturating_mul(30);
+/// On the replica's own disk, the store rests this many times as long as each write took.
+const REST_PER_WRITE: u32 = 3;
+/// On the replica's own disk, the store leaves this much room to the log.
+const SPARE_DISK_BYTES: u64 = 1 << 30;
 
 pub struct Store {
     client: Arc<dyn ObjectStore>,
     root: Path,
     name: String,
-    mark_path: PathBuf,
-    mark: OnceLock<String>,
+    /// Unless it is a bucket.
+    folder: Option<PathBuf>,
+    /// The data folder of a running replica that uses it.
+    pub(crate) beside: OnceLock<PathBuf>,
+    pub(crate) mark: OnceLock<String>,
     /// Its own, so that a store that hangs holds none of the replica's threads. Always `Some`.
     runtime: Option<Runtime>,
     closed: CancellationToken,
-    trouble: Mutex<Trouble>,
-    pub(crate) windows: Windows,
-}
-
-#[derive(Default)]
-struct Trouble {
-    failure: Option<(Instant, String)>,
-    damage: Option<String>,
-    busy_since: Option<Instant>,
+    pub(crate) trouble: Mutex<Trouble>,
+    pub(crate) cached: Cached,
 }
 
 impl Drop for Store {
@@ -65,30 +66,38 @@ impl Drop for Store {
 impl Store {
     /// `None` for a replica that has no store, and has never had one. It calls nobody.
     pub fn of(folder: &NodeFolder, settings: &Settings) -> Result<Option<Arc<Self>>> {
-        let (node, data) = (folder.path(), folder.data_dir());
-        let (mark_path, mark) = (data.join(MARK), OnceLock::new());
-        if mark_path.try_exists()? {
-            _ = mark.set(files::read_text(&mark_path)?.trim().to_owned());
-        } else if !settings.is_on(node) {
+        let mark = read_mark(&folder.data_dir())?;
+        if mark.is_none() && !settings.is_on(folder.path()) {
             return Ok(None);
         }
-        let (client, root, name) = settings.client(node)?;
+        let mut place = settings.place(folder.path())?;
+        place.root = place.root.join(folder.genesis().network().to_string());
+        Self::new(place, mark).map(Some)
+    }
+
+    /// The objects directly in this folder, which belong to no replica.
+    pub fn in_folder(folder: &std::path::Path) -> Result<Arc<Self>> {
+        Self::new(folder_place(fs::canonicalize(folder)?)?, None)
+    }
+
+    fn new(place: Place, mark: Option<String>) -> Result<Arc<Self>> {
         let runtime = Builder::new_multi_thread()
-            .worker_threads(1)
+            .worker_threads(2)
             .thread_name("store-client")
             .enable_all()
             .build()?;
-        Ok(Some(Arc::new(Self {
-            client,
-            root: root.join(folder.genesis().network().to_string()),
-            name,
-            mark_path,
-            mark,
+        Ok(Arc::new(Self {
+            client: place.client,
+            root: place.root,
+            name: place.name,
+            folder: place.folder,
+            beside: OnceLock::new(),
+            mark: mark.map_or_else(OnceLock::new, OnceLock::from),
             runtime: Some(runtime),
             closed: CancellationToken::new(),
             trouble: Mutex::default(),
-            windows: Windows::default(),
-        })))
+            cached: Cached::default(),
+        }))
     }
 
     pub fn name(&self) -> &str {
@@ -100,78 +109,42 @@ impl Store {
         self.closed.cancel();
     }
 
-    pub fn alarm(&self) -> Option<String> {
-        let trouble = self.trouble.lock();
-        let failure = trouble.failure.as_ref();
-        let failure = failure.filter(|(at, _)| at.elapsed() < ALARM_LASTS);
-        let is_behind = (trouble.busy_since).is_some_and(|since| since.elapsed() > BEHIND_AFTER);
-        let behind = || format!("is over {BEHIND_AFTER:?} behind this replica");
-        let what = (failure.map(|(_, why)| format!("has failed: {why}")))
-            .or_else(|| is_behind.then(behind))
-            .or_else(|| Some(format!("is damaged: {}", trouble.damage.as_ref()?)))?;
-        Some(format!("the store {} {what}", self.name))
-    }
-
-    pub(crate) fn report_failure(&self, why: String) {
-        let failure = &mut self.trouble.lock().failure;
-        let is_news = (failure.as_ref()).is_none_or(|(at, _)| at.elapsed() >= ALARM_LASTS);
-        if is_news && !self.closed.is_cancelled() {
-            tracing::error!("the store {} has failed: {why}", self.name);
-        }
-        *failure = Some((Instant::now(), why));
-    }
-
-    /// It stays in the alarm until the replica restarts.
-    pub(crate) fn report_damage(&self, what: String) {
-        tracing::error!("the store {} is damaged: {what}", self.name);
-        self.trouble.lock().damage = Some(what);
-    }
-
-    /// Whether the keeper has work that the store has yet to take.
-    pub(crate) fn set_busy(&self, is_busy: bool) {
-        let since = &mut self.trouble.lock().busy_since;
-        *since = is_busy.then(|| since.unwrap_or_else(Instant::now));
-    }
-
-    /// Returns whether the store is still open.
-    pub(crate) fn pause(&self, length: Duration) -> bool {
-        _ = self.call(length, |_| {
-            std::future::pending::<object_store::Result<()>>()
-        });
+    pub(crate) fn is_open(&self) -> bool {
         !self.closed.is_cancelled()
     }
 
-    /// Makes sure that this is the store that the data folder has used. The first call marks both.
-    pub(crate) fn recognize(&self) -> Result<()> {
-        if self.mark.get().is_none() {
-            let mark = format!("{:032x}", rand::random::<u128>());
-            self.put(
-                &format!("marks/{mark}"),
-                Bytes::from_static(b"tally store v1\n"),
-            )?;
-            files::write_public(&self.mark_path, &mark)?;
-            _ = self.mark.set(mark);
-        }
-        self.check_mark().map(drop)
+    /// Ends early if the store is closed.
+    pub(crate) fn pause(&self, length: Duration) {
+        _ = self.call(length, |_| {
+            std::future::pending::<object_store::Result<()>>()
+        });
     }
 
-    /// An empty mount point or a wrong bucket must not pass for a store that has lost everything.
-    pub(crate) fn check_mark(&self) -> Result<&str> {
-        let mark = self.mark.get().context("nothing is stored yet")?;
-        ensure!(
-            self.size(&format!("marks/{mark}"))?.is_some(),
-            "it is not the one that holds this replica's old blocks: mount that one, correct \
-             [settings.store], or copy that one's objects here"
-        );
-        Ok(mark)
+    /// The store's folder, if a running replica's log is on the same file system.
+    pub(crate) fn shared_disk(&self) -> Option<&PathBuf> {
+        let device = |path| fs::metadata(path).ok().map(|it| it.dev());
+        let data = device(self.beside.get()?)?;
+        self.folder.as_ref().filter(|it| device(it) == Some(data))
     }
 
     /// Writes an object, and reads it back.
     pub(crate) fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
         let (path, payload) = (self.path(name), bytes.clone().into());
+        let (shared_disk, began) = (self.shared_disk(), Instant::now());
+        if let Some(disk) = shared_disk.map(rustix::fs::statvfs).transpose()? {
+            let has_room = disk.f_bavail * disk.f_frsize >= SPARE_DISK_BYTES;
+            ensure!(
+                has_room,
+                "it shares the replica's disk, which is nearly full"
+            );
+        }
         self.call(CALL_TIMEOUT, async move |client| {
             client.put(&path, payload).await
         })?;
+        if shared_disk.is_some() {
+            let share = bytes.len() as f64 / PIECE_BYTES as f64;
+            self.pause((began.elapsed() * REST_PER_WRITE).mul_f64(share));
+        }
         if self.get(name)? != Some(bytes) {
             _ = self.delete(name);
             bail!("{name} did not read back as it was written");
@@ -179,7 +152,7 @@ impl Store {
         Ok(())
     }
 
-    pub(crate) fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
+    pub fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
         let path = self.path(name);
         self.call(CALL_TIMEOUT, async move |client| {
             found(async { client.get(&path).await?.bytes().await }.await)
@@ -198,14 +171,14 @@ impl Store {
         })
     }
 
-    fn size(&self, name: &str) -> io::Result<Option<u64>> {
+    pub(crate) fn size(&self, name: &str) -> io::Result<Option<u64>> {
         let path = self.path(name);
         self.call(CALL_TIMEOUT, async move |client| {
             found(client.head(&path).await.map(|object| object.size))
         })
     }
 
-    pub(crate) fn delete(&self, name: &str) -> io::Result<()> {
+    pub fn delete(&self, name: &str) -> io::Result<()> {
         let path = self.path(name);
         self.call(CALL_TIMEOUT, async move |client| {
             found(client.delete(&path).await).map(drop)
@@ -214,13 +187,22 @@ impl Store {
 
     /// The size of each object directly under `folder`, by the last part of its name.
     pub(crate) fn list(&self, folder: &str) -> io::Result<HashMap<String, u64>> {
-        let path = self.path(folder);
-        let listed = self.call(LIST_TIMEOUT, async move |client| {
-            client.list_with_delimiter(Some(&path)).await
-        })?;
-        let sizes = listed.objects.into_iter();
+        let sizes = self.listing(folder)?.objects.into_iter();
         let sizes = sizes.filter_map(|it| Some((it.location.filename()?.to_owned(), it.size)));
         Ok(sizes.collect())
+    }
+
+    /// The names of the folders directly under `folder`.
+    pub(crate) fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
+        let folders = self.listing(folder)?.common_prefixes;
+        Ok((folders.iter().flat_map(Path::filename).map(str::to_owned)).collect())
+    }
+
+    fn listing(&self, folder: &str) -> io::Result<ListResult> {
+        let path = self.path(folder);
+        self.call(LIST_TIMEOUT, async move |client| {
+            client.list_with_delimiter(Some(&path)).await
+        })
     }
 
     fn path(&self, name: &str) -> Path {
@@ -243,11 +225,21 @@ impl Store {
             _ = done.send(tokio::time::timeout(limit, call).await);
         }));
         match result.recv() {
-            Ok(Ok(result)) => result.map_err(|error| io::Error::other(error.to_string())),
+            Ok(Ok(result)) => result.map_err(|error| io::Error::other(with_causes(&error))),
             Ok(Err(_)) => Err(io::Error::other(format!("no answer in {limit:?}"))),
             Err(_) => Err(io::Error::other("the replica is stopping")),
         }
     }
+}
+
+/// The client's own message stops short of the cause, such as a refused connection or certificate.
+fn with_causes(error: &(dyn Error + 'static)) -> String {
+    let causes = std::iter::successors(Some(error), |&error| error.source());
+    causes.fold(String::new(), |text, cause| match cause.to_string() {
+        cause if text.is_empty() => cause,
+        cause if text.contains(&cause) => text,
+        cause => format!("{text}: {cause}"),
+    })
 }
 
 fn found<T>(result: object_store::Result<T>) -> object_store::Result<Option<T>> {

@@ -1,8 +1,12 @@
-//! What the keeper of the object store asks of the replica.
+//! What the keeper of the object store asks of the replica, and what is noted beside its data.
 
 use std::{sync::Arc, time::Duration};
 
+use anyhow::Result;
 use tally_consensus::Consensus;
+use tally_history::HighWater;
+use tally_node::NodeFolder;
+use tokio::task::spawn_blocking;
 
 use crate::driver::Driver;
 
@@ -26,5 +30,20 @@ impl tally_history::Host for Host {
 
     fn last_loss_ms(&self) -> Option<u64> {
         Some(self.driver.serving_tip().ok()?.header.restored_ms)
+    }
+}
+
+/// Notes each block that the replica serves. It never ends by itself.
+pub async fn note_high_water(folder: NodeFolder, driver: Arc<Driver>) -> Result<()> {
+    let (folder, mut tips) = (Arc::new(folder), driver.tip.subscribe());
+    loop {
+        tips.changed().await?;
+        let Ok(reached) = driver.serving_tip().map(|tip| HighWater::of(&tip.header)) else {
+            continue;
+        };
+        let folder = folder.clone();
+        if let Err(error) = spawn_blocking(move || reached.note(&folder)).await? {
+            tracing::debug!(%error, "cannot note the high-water mark");
+        }
     }
 }

@@ -3,6 +3,9 @@
 //! A replica with such a disk joins the others once a majority have their own. Otherwise it waits
 //! for the operator to announce the loss to every replica. Each is then held, taking no transaction
 //! and answering no read, until its chain has recorded the loss and revoked every key again.
+//!
+//! Disks that were all emptied, or all rolled back, look like any others. A replica whose log ends
+//! below a [`HighWater`] mark is held in the same way.
 
 use std::{
     fs, io,
@@ -20,9 +23,10 @@ use tally_api::pb::{
     restore_server::{self, RestoreServer},
 };
 use tally_files::{ANNOUNCED_LOSS, RESTORED_MARK};
+use tally_history::HighWater;
 use tally_ledger::View;
 use tally_node::{InternalServer, NodeFolder, NodeStatus, Peer, Role, files, status};
-use tally_protocol::{FIRST_VERSION, Header, PublicKey};
+use tally_protocol::PublicKey;
 use tally_timing::SLOWEST_ANSWER;
 use tokio::{
     net::TcpListener,
@@ -31,21 +35,22 @@ use tokio::{
     time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
-use tonic::{Code, Request, Response, Status, transport::Channel};
+use tonic::{Request, Response, Status, transport::Channel};
 
 use crate::{
     driver::Driver,
     machine::{Replica, stalled},
     peers,
     rules::{LOOK_EVERY, STALLED_AFTER},
-    storage,
+    storage::{self, Storage},
 };
 
 pub const CALLERS: &[Role] = &[Role::Replica, Role::Operator];
 /// In a data folder that was lost, from when its replica joins until its log has caught up.
 const CATCHING_UP: &str = "catching-up";
-const WHAT_TO_DO: &str = "most replicas have restored or empty disks, so committed blocks may be \
-    lost: start every replica, and run `tally backup resume` on the operator's machine";
+const WHAT_TO_DO: &str = "most replicas have restored, old or empty disks, so committed blocks \
+    may be lost: restore a backup if a newer one exists, start every replica, and run \
+    `tally backup resume` on the operator's machine";
 
 const TOO_OLD: &str = "this disk comes from a backup made before the network last lost blocks, and \
     may hold some of those: restore a newer backup, or start this replica with an empty data folder";
@@ -88,10 +93,16 @@ fn is_too_old(own: &Disk, peers: &[Option<Disk>]) -> bool {
     own.has_history && peers.iter().flatten().any(is_later)
 }
 
+fn high_water(disk: &Disk) -> HighWater {
+    HighWater {
+        chain: disk.high_water_chain,
+        height: disk.high_water_height,
+    }
+}
+
 fn is_recorded(loss: &Loss, view: &View) -> bool {
-    let header = view.header();
     let (keys, _) = loss.revoked.as_chunks();
-    (header.version == FIRST_VERSION || header.restored_ms >= loss.time_ms)
+    view.header().restored_ms >= loss.time_ms
         && keys.iter().all(|key| view.is_revoked(&PublicKey(*key)))
 }
 
@@ -100,10 +111,14 @@ impl Restore {
     /// serve on the listener that it returns.
     pub async fn wait_to_join(
         folder: &NodeFolder,
-        tip: &Header,
+        storage: &Storage,
     ) -> Result<(Arc<Self>, TcpListener)> {
         let listener = folder.bind()?.into_std()?;
-        let restore = Arc::new(Self::open(folder.data_dir(), tip.restored_ms)?);
+        let chain = storage.restored.header.restored_ms;
+        let restore = Arc::new(Self::open(folder.data_dir(), chain)?);
+        let witnesses = (folder.clone(), storage.store.clone());
+        let find = move || HighWater::find(&witnesses.0, witnesses.1, chain);
+        restore.raise_high_water(spawn_blocking(find).await?);
         if must_ask(&restore.data_dir)? {
             let stop = CancellationToken::new();
             let server = InternalServer::new(&folder.tls).service(restore.service(), CALLERS);
@@ -114,6 +129,13 @@ impl Restore {
             restore.join(way)?;
         }
         Ok((restore, TcpListener::from_std(listener)?))
+    }
+
+    fn raise_high_water(&self, other: HighWater) {
+        self.disk.send_modify(|(disk, _)| {
+            let HighWater { chain, height } = high_water(disk).max(other);
+            (disk.high_water_chain, disk.high_water_height) = (chain, height);
+        });
     }
 
     fn join(&self, way: Joining) -> Result<()> {
@@ -140,6 +162,7 @@ impl Restore {
             loss_ms: loss.time_ms,
             is_held: loss.time_ms > 0,
             restored_ms,
+            ..Disk::default()
         };
         let disk = watch::Sender::new((disk, loss));
         Ok(Self { data_dir, disk })
@@ -158,7 +181,7 @@ impl Restore {
                 self.set_caught_up()?;
             }
             announced.mark_unchanged();
-            self.check(&driver);
+            self.check(&driver)?;
             tokio::select! {
                 changed = announced.changed() => changed?,
                 changed = tips.changed() => changed?,
@@ -167,11 +190,29 @@ impl Restore {
         }
     }
 
-    /// Call it once before the replica serves.
-    pub fn check(&self, driver: &Driver) {
-        let view = driver.tip.borrow().view.clone();
+    /// Call it once, before the log is opened.
+    pub fn start(&self, driver: &Driver) -> Result<()> {
+        let high_water = high_water(&self.disk());
+        driver.tell(|machine, _| machine.handle_high_water(high_water));
+        self.check(driver)
+    }
+
+    fn check(&self, driver: &Driver) -> Result<()> {
+        let (view, mut saved) = (driver.tip.borrow().view.clone(), Ok(()));
         self.disk.send_if_modified(|(disk, loss)| {
-            let is_held = !is_recorded(loss, &view);
+            let (is_new, is_held) = driver.tell(|machine, _| {
+                // Any loss that is recorded after that block's accounts for it.
+                let lost = machine.poll_lost_block().map(|lost| lost.chain + 1);
+                let lost = lost.filter(|time_ms| *time_ms > loss.time_ms);
+                loss.time_ms = lost.unwrap_or(loss.time_ms);
+                let is_held = !is_recorded(loss, &view);
+                machine.handle_hold(is_held.then_some(WHAT_TO_DO));
+                (lost.is_some(), is_held)
+            });
+            if is_new {
+                let path = self.data_dir.join(ANNOUNCED_LOSS);
+                saved = files::write_public(&path, loss.encode_to_vec());
+            }
             // The record is committed. A restart from an earlier checkpoint must not hold the
             // replica again: it would wait for an empty peer, which would wait for the hold to end.
             if disk.is_held
@@ -180,10 +221,12 @@ impl Restore {
             {
                 tracing::warn!(%error, "cannot remove the announcement of a recorded loss");
             }
-            (disk.is_held, disk.restored_ms) = (is_held, view.header().restored_ms);
-            driver.tell(|machine, _| machine.handle_hold(is_held.then_some(WHAT_TO_DO)));
+            let header = view.header();
+            (disk.is_held, disk.restored_ms) = (is_held, header.restored_ms);
+            (disk.height, disk.version) = (header.height, header.version.into());
             false
         });
+        saved
     }
 
     fn disk(&self) -> Disk {
@@ -194,6 +237,7 @@ impl Restore {
         let began = Instant::now();
         loop {
             let answers = join_all(peers.iter().map(|(_, channel)| ask(channel))).await;
+            (answers.iter().flatten()).for_each(|peer| self.raise_high_water(high_water(peer)));
             let own = self.disk();
             if let Some(way) = way_to_join(&own, &answers) {
                 return way;
@@ -227,17 +271,8 @@ impl Restore {
 
 async fn ask(peer: &Channel) -> Option<Disk> {
     let mut client = RestoreClient::new(peer.clone());
-    match timeout(SLOWEST_ANSWER, client.get_disk(GetDiskRequest {}))
-        .await
-        .ok()?
-    {
-        Ok(disk) => Some(disk.into_inner()),
-        // A replica of release 0.1.0, during a rolling restart.
-        Err(status) => (status.code() == Code::Unimplemented).then_some(Disk {
-            has_history: true,
-            ..Disk::default()
-        }),
-    }
+    let answer = timeout(SLOWEST_ANSWER, client.get_disk(GetDiskRequest {})).await;
+    Some(answer.ok()?.ok()?.into_inner())
 }
 
 fn remove(data_dir: &Path, name: &str) -> io::Result<()> {
@@ -319,6 +354,10 @@ mod tests {
         loss_ms: 0,
         is_held: false,
         restored_ms: 0,
+        height: 0,
+        version: 0,
+        high_water_chain: 0,
+        high_water_height: 0,
     };
     const RESTORED: Disk = Disk {
         has_history: true,

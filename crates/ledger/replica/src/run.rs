@@ -126,8 +126,7 @@ async fn start(
     tracing::info!(height, ?after, "loaded the ledger");
     let (genesis, index) = (folder.genesis(), folder.config.index);
     let signer = (u8::try_from(index)?, folder.signing_key()?);
-    let joining =
-        shutdown.run_until_cancelled(Restore::wait_to_join(folder, &storage.restored.header));
+    let joining = shutdown.run_until_cancelled(Restore::wait_to_join(folder, &storage));
     let Some((restore, listener)) = joining.await.transpose()? else {
         return Ok(None);
     };
@@ -139,7 +138,8 @@ async fn start(
     if let Some(alarm) = storage.alarm {
         driver.tell(|machine, _| machine.raise_alarm(alarm));
     }
-    restore.check(&driver);
+    restore.start(&driver)?;
+    stages.task(history::note_high_water(folder.clone(), driver.clone()));
     stages.task(restore.clone().hold(driver.clone()));
     let verifier = Arc::new(Verifier::new(genesis.clone()));
     let (damage, mut damaged) = mpsc::channel(1);

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_archive::{Archive, Limits};
 use tally_consensus::{Bodies, Position};
-pub use tally_files::{ARCHIVE, LEDGER};
+pub use tally_files::{ARCHIVE, BODIES, LEDGER};
 use tally_history::Store;
 use tally_ledger::{ApplyError, Checkpoint, Checkpoints, Ledger, StorageError};
 use tally_node::NodeFolder;
@@ -18,7 +18,6 @@ use tally_protocol::{Attestation, CheckedHeader, Genesis, SignedHeader, decode};
 
 use crate::Settings;
 
-pub const BODIES: &str = "bodies";
 const LOG: &str = "log";
 const DAMAGED: &str = "damaged";
 

@@ -27,8 +27,11 @@ const CERTIFICATE: &str = "cert.pem";
 const SECRETS: &str = "secrets";
 const TLS_KEY: &str = "tls.key";
 const DATA: &str = "data";
-/// Beside the data rather than in it, so that emptying the data does not drop the lock.
+/// Beside the data, so that moving that away does not drop the lock. The data folder is locked too,
+/// since two copies of a node's folder may lead to one volume.
 const LOCK: &str = "lock";
+/// In the data folder while `tally backup restore` fills it.
+const UNFINISHED_RESTORE: &str = "restoring";
 
 #[derive(Clone, Debug)]
 pub struct NodeFolder {
@@ -36,17 +39,33 @@ pub struct NodeFolder {
     pub tls: Tls,
     genesis: Genesis,
     path: PathBuf,
-    _lock: Option<Arc<File>>,
+    _lock: Option<Arc<[File; 2]>>,
 }
 
 impl NodeFolder {
+    /// A replica's object store, unless its settings name another.
+    pub const DEFAULT_STORE: &str = "object-store";
+
     /// Opens the folder to run its node. Replicas and scalers keep data, so theirs is locked to
     /// this process until the last clone is dropped. Any number of provers may share one folder.
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
+        let folder = Self::open_to_restore(path)?;
+        ensure!(
+            !folder.unfinished_restore().exists(),
+            "a restore of {} did not finish: run `tally backup restore` again, or empty it",
+            folder.data_dir().display()
+        );
+        Ok(folder)
+    }
+
+    /// The same, but its data may be what a restore left unfinished.
+    pub fn open_to_restore(path: impl AsRef<Path>) -> Result<Self> {
         let mut folder = Self::inspect(path)?;
         if matches!(folder.config.role, Role::Replica | Role::Scaler) {
-            folder._lock = Some(Arc::new(lock(&folder.path)?));
-            files::create_private_dir(&folder.data_dir())?;
+            let (path, data) = (&folder.path, folder.data_dir());
+            let own = lock(path, File::create(path.join(LOCK)))?;
+            files::create_private_dir(&data)?;
+            folder._lock = Some(Arc::new([own, lock(&data, File::open(&data))?]));
         }
         Ok(folder)
     }
@@ -193,6 +212,10 @@ impl NodeFolder {
         self.path.join(DATA)
     }
 
+    pub fn unfinished_restore(&self) -> PathBuf {
+        self.data_dir().join(UNFINISHED_RESTORE)
+    }
+
     pub fn listen_address(&self) -> Result<SocketAddr> {
         self.config
             .listen
@@ -236,16 +259,14 @@ fn read_config(folder: &Path) -> Result<NodeConfig> {
     Ok(config)
 }
 
-fn lock(folder: &Path) -> Result<File> {
-    let path = folder.join(LOCK);
-    let file = File::create(&path).with_context(|| format!("cannot open {}", path.display()))?;
+fn lock(folder: &Path, opened: std::io::Result<File>) -> Result<File> {
+    let cannot = || format!("cannot lock {}", folder.display());
+    let file = opened.with_context(cannot)?;
     match file.try_lock() {
         Ok(()) => Ok(file),
         Err(TryLockError::WouldBlock) => {
             bail!("{} is in use by another process", folder.display())
         }
-        Err(TryLockError::Error(error)) => {
-            Err(error).with_context(|| format!("cannot lock {}", path.display()))
-        }
+        Err(TryLockError::Error(error)) => Err(error).with_context(cannot),
     }
 }

@@ -2,16 +2,22 @@
 
 use std::{
     num::NonZeroUsize,
-    path::PathBuf,
-    time::{SystemTime, UNIX_EPOCH},
+    path::{Path, PathBuf},
+    time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tally_cluster::Operator;
-use tally_node::NodeFolder;
+use tally_node::{NodeFolder, Role};
 use tally_protocol::PublicKey;
 
-use crate::{Saved, Store, check, continuous, manifest::Manifest, restore, save, warm_up};
+use crate::{
+    check::{Coverage, in_parallel},
+    restore::restore,
+    save::{Saved, save, warm_up},
+    set_store,
+    shelf::{Shelf, ago},
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,15 +41,18 @@ enum Command {
         #[arg(long, default_value = "7")]
         keep: NonZeroUsize,
     },
-    /// Read every backup in a store against its checksums.
-    #[group(required = true, multiple = false)]
+    /// Read backups, and every block that they lead to, against their checksums. It writes
+    /// nothing to the store.
     Check {
         /// A folder of saved backups.
-        #[arg(long)]
+        #[arg(long, conflicts_with = "dir", required_unless_present = "dir")]
         store: Option<PathBuf>,
         /// A replica's folder: read the newest backups in its object store instead.
         #[arg(long)]
         dir: Option<PathBuf>,
+        /// Read each backup's blocks for only this long, spread over the chain.
+        #[arg(long, value_name = "SECONDS")]
+        sample: Option<u64>,
     },
     /// Fill a stopped replica's empty data folder from a backup of any replica.
     Restore {
@@ -53,10 +62,18 @@ enum Command {
         /// A folder of saved backups [default: the replica's object store]
         #[arg(long)]
         store: Option<PathBuf>,
-        /// The backup's number, which in an object store is its height [default: the newest]
+        /// The backup's number, which is the height of its last block [default: the newest]
         #[arg(long)]
         backup: Option<u64>,
+        /// Which chain, if there are several [default: the one that the other replicas are on]
+        #[arg(long)]
+        chain: Option<u64>,
+        /// Restore it even if some of its blocks are damaged or gone.
+        #[arg(long)]
+        allow_damage: bool,
     },
+    /// Give every replica's folder the same object store. Run it on the operator's machine.
+    SetStore(set_store::Args),
     /// After most replicas lost their disks: record that blocks are lost, revoke every revoked key
     /// again, and let the replicas go on. Run it on the operator's machine.
     Resume {
@@ -74,55 +91,66 @@ pub async fn run(args: Args) -> Result<()> {
         Command::Save {
             dir,
             store,
-            warm_up: true,
-            ..
+            warm_up: is_warm_up,
+            keep,
         } => {
-            let saved = warm_up(&dir, &Store::create(&store)?)?;
-            println!("Warmed up: {saved}. This is not a backup yet.");
-        }
-        Command::Save {
-            dir, store, keep, ..
-        } => {
-            let (number, saved) = save(&dir, &Store::create(&store)?, keep)?;
+            let folder = replica(&dir)?;
+            let shelf = Shelf::create(&store, folder.genesis().network())?;
+            if is_warm_up {
+                let saved = in_parallel(|| warm_up(&folder, &shelf))?;
+                println!("Warmed up: {saved}. This is not a backup yet.");
+                return Ok(());
+            }
+            let folder = NodeFolder::open(&dir)
+                .context("stop the replica first; `--warm-up` beforehand keeps that stop short")?;
+            let (number, saved) = in_parallel(|| save(&folder, &shelf, keep.get()))?;
             println!("Saved backup {number}: {saved}.");
-            let data = NodeFolder::inspect(&dir)?.data_dir();
-            if data.join(tally_history::MARK).exists() {
-                println!("Older blocks are only in this replica's object store: keep that too.");
-            }
         }
-        Command::Check { dir: Some(dir), .. } => {
-            for (backup, bytes) in continuous::check(&dir)? {
-                let (height, replica, size) = (backup.height, backup.replica, megabytes(bytes));
-                println!("Backup {height}, by replica-{replica}, is whole: {size}.");
-            }
-        }
-        Command::Check { store, .. } => {
-            let store = Store::open(&store.context("give --store or --dir")?)?;
-            store.newest()?;
-            let now = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs();
-            for number in store.numbers()? {
-                let started = Manifest::read(&store.manifest_path(number))?.started_unix_seconds;
-                let (minutes, size) = (
-                    now.saturating_sub(started) / 60,
-                    megabytes(check(&store, number)?),
-                );
-                println!("Backup {number} is whole: {size}, saved {minutes} minutes ago.");
-            }
-        }
-        Command::Restore { dir, store, backup } => {
-            let (number, bytes) = match store.as_deref().map(Store::open).transpose()? {
-                Some(store) => {
-                    let number = backup.map_or_else(|| store.newest(), Ok)?;
-                    (number, restore(&store, number, &dir)?)
-                }
-                None => continuous::restore(&dir, backup)?,
+        Command::Check { store, dir, sample } => {
+            let shelf = match store {
+                Some(store) => Shelf::open(&store, None)?,
+                None => Shelf::of_replica(&replica(&dir.context("give --store or --dir")?)?)?,
             };
-            let size = megabytes(bytes);
+            check(&shelf, sample.map(Duration::from_secs))?;
+        }
+        Command::Restore {
+            dir,
+            store,
+            backup,
+            chain,
+            allow_damage,
+        } => {
+            let folder = NodeFolder::open_to_restore(replica(&dir)?.path())?;
+            let shelf = match &store {
+                Some(store) => Shelf::open(store, Some(folder.genesis().network()))?,
+                None => Shelf::of_replica(&folder)?,
+            };
+            let backups = shelf.backups()?;
+            let chain = match chain {
+                None if !backups.is_sorted_by(|a, b| a.chain == b.chain) => {
+                    tally_cluster::running_chain(&folder).await?
+                }
+                named => named,
+            };
+            let found = shelf.choose(chain, backup)?;
+            let read = in_parallel(|| restore(&found, &folder, store.is_some(), allow_damage))?;
+            let (size, saved) = (
+                megabytes(found.manifest.bytes()),
+                ago(found.manifest.saved_ms),
+            );
+            println!("Restored backup {found}: {size}, saved {saved}.");
+            match read {
+                Ok(Coverage { read, blocks }) => println!("Read {read} of its {blocks} blocks."),
+                Err(lack) => {
+                    println!("It needs a store or a replica that has what it lacks: {lack:#}.")
+                }
+            }
             println!(
-                "Restored backup {number}: {size}. The replica gets later blocks from the others. \
-                 If most have lost their disks, they all wait for `tally backup resume`."
+                "The replica gets later blocks from the others. If most have lost their disks, \
+                 they all wait for `tally backup resume`."
             );
         }
+        Command::SetStore(args) => set_store::run(args)?,
         Command::Resume { dir, also_revoke } => {
             let revoked = Operator::open(&dir)?
                 .resume_after_loss(&also_revoke)
@@ -134,6 +162,36 @@ pub async fn run(args: Args) -> Result<()> {
             );
         }
     }
+    Ok(())
+}
+
+fn replica(dir: &Path) -> Result<NodeFolder> {
+    let folder = NodeFolder::inspect(dir)?;
+    let is_replica = folder.config.role == Role::Replica;
+    ensure!(is_replica, "only replicas hold the ledger");
+    Ok(folder)
+}
+
+/// Goes on after a failure, to show which backups are still good.
+fn check(shelf: &Shelf, limit: Option<Duration>) -> Result<()> {
+    let mut failures = Vec::new();
+    for found in shelf.worth_checking()? {
+        let checked = found.and_then(|found| {
+            let checked = in_parallel(|| found.check(limit));
+            let Coverage { read, blocks } = checked.with_context(|| format!("backup {found}"))?;
+            let verdict = match read == blocks {
+                true => format!("is whole: {blocks} blocks"),
+                false => format!("has no damage in {read} of its {blocks} blocks"),
+            };
+            println!(
+                "Backup {found} {verdict}, saved {}.",
+                ago(found.manifest.saved_ms)
+            );
+            Ok(())
+        });
+        failures.extend(checked.err().map(|error| format!("{error:#}")));
+    }
+    ensure!(failures.is_empty(), "{}", failures.join("\n"));
     Ok(())
 }
 

@@ -1,19 +1,16 @@
-//! Incremental, checksummed backups of a replica's data.
+//! `tally backup`: saving a stopped replica, and checking and restoring any backup.
 //!
-//! A store holds chunks, each named by its SHA-256, and one manifest for each backup, which lists
-//! every file's chunks. Most of a replica's files only grow, so backups share nearly all chunks.
+//! A folder of saved backups is laid out as an object store is, which `tally-history` defines.
 
 #[macro_use]
 extern crate anstream;
 
+mod check;
 mod command;
-mod continuous;
-mod manifest;
+mod first_format;
 mod restore;
 mod save;
-mod store;
+mod set_store;
+mod shelf;
 
 pub use command::{Args, run};
-pub use restore::{check, restore};
-pub use save::{Saved, save, warm_up};
-pub use store::Store;

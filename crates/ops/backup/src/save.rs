@@ -1,183 +1,179 @@
-//! Copies a replica's data into a store.
+//! Copies a stopped replica's data into a folder of backups.
 
 use std::{
-    fs::{self, File},
-    io::{self, Read},
-    num::NonZeroUsize,
+    collections::HashSet,
+    fs, io,
+    os::unix::fs::MetadataExt,
     path::Path,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
-    time::{SystemTime, UNIX_EPOCH},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::SystemTime,
 };
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use tally_node::{NodeFolder, Role};
+use tally_archive::Blocks;
+use tally_files::{ARCHIVE, BODIES, Bodies, Segment, with_remote_reads};
+use tally_history::{Backup, MARK, Manifest, OUTGOING, SavedFile, Settings, Store, Upload};
+use tally_node::{NodeFolder, files};
 use walkdir::WalkDir;
 
-use crate::{
-    Store,
-    manifest::{Manifest, SavedFile, Stamp},
-};
+use crate::{restore::LOST_AND_FOUND, shelf::Shelf};
 
-const CHUNK_BYTES: u64 = 16 << 20;
-/// File times are coarse, so a file that changed this close to a copy may have changed again
-/// without a new stamp.
+/// The manifest of a copy made while the replica ran. It saves the next backup work, and no more.
+const WARM_UP: &str = "warm-up";
+/// File times are coarse, so a file that changed this close to a copy may change again without a
+/// new stamp.
 const STAMP_MARGIN_SECONDS: i64 = 2;
 
-#[derive(Clone, Copy, Debug)]
 pub struct Saved {
     pub bytes: u64,
-    /// What the store did not hold already.
+    /// What the folder did not hold already.
     pub new_bytes: u64,
 }
 
-/// Saves a stopped replica, which cannot start meanwhile. Returns the backup's number.
-pub fn save(replica: &Path, store: &Store, keep: NonZeroUsize) -> Result<(u64, Saved)> {
-    NodeFolder::inspect(replica)?;
-    let folder = NodeFolder::open(replica)
-        .context("stop the replica first; `--warm-up` beforehand keeps that stop short")?;
-    let (manifest, saved) = Copy::new(&folder, store, false)?.run()?;
-    ensure!(
-        !manifest.files.is_empty(),
-        "{} holds no data to save",
-        folder.peer()
-    );
-    let number = store.numbers()?.pop().map_or(1, |newest| newest + 1);
-    manifest.write(&store.manifest_path(number))?;
-    if store.warm_up_path().exists() {
-        fs::remove_file(store.warm_up_path())?;
+/// `folder` must be locked, so that its replica cannot start. Returns the backup's height.
+pub fn save(folder: &NodeFolder, shelf: &Shelf, keep: usize) -> Result<(u64, Saved)> {
+    let store = shelf.store.as_ref().context("the folder is gone")?;
+    let backup = last_block(folder)?;
+    let (manifest, saved) = copy(folder, store, false)?;
+    manifest.write(store, &backup.name())?;
+    store.delete(WARM_UP)?;
+    let mut own = Vec::new();
+    for other in Backup::all(store)? {
+        // Running replicas may be saving theirs to this folder too.
+        let is_saved = other.read(store)?.is_none_or(|it| it.has_log);
+        own.extend(is_saved.then_some(other));
     }
-    store.prune(keep.get())?;
-    Ok((number, saved))
+    backup.prune(store, own, keep)?;
+    Ok((backup.height, saved))
 }
 
 /// Copies from a running replica, so that the next [`save`] has little left to do.
-pub fn warm_up(replica: &Path, store: &Store) -> Result<Saved> {
-    let (manifest, saved) = Copy::new(&NodeFolder::inspect(replica)?, store, true)?.run()?;
-    manifest.write(&store.warm_up_path())?;
-    Ok(saved)
+pub fn warm_up(folder: &NodeFolder, shelf: &Shelf) -> Result<Saved> {
+    let store = shelf.store.as_ref().context("the folder is gone")?;
+    let (manifest, saved) = copy(folder, store, true)?;
+    manifest.write(store, WARM_UP).map(|()| saved)
 }
 
-struct Copy<'a> {
-    folder: &'a NodeFolder,
-    store: &'a Store,
-    /// Files may vanish under us.
-    running: bool,
-    earlier: Option<Manifest>,
-    new_bytes: AtomicU64,
+fn own_store(folder: &NodeFolder) -> Result<Option<Arc<Store>>> {
+    Store::of(folder, &Settings::of(folder)?)
 }
 
-impl<'a> Copy<'a> {
-    fn new(folder: &'a NodeFolder, store: &'a Store, running: bool) -> Result<Self> {
-        ensure!(
-            folder.config.role == Role::Replica,
-            "only replicas hold the ledger"
-        );
-        let newest = store
-            .numbers()?
-            .pop()
-            .map(|number| store.manifest_path(number));
-        let mut candidates = [store.warm_up_path()].into_iter().chain(newest);
-        let earlier = candidates
-            .find(|path| path.exists())
-            .as_deref()
-            .map(Manifest::read)
-            .transpose()?;
-        let foreign = earlier
-            .as_ref()
-            .is_some_and(|m| m.network != folder.genesis().network());
-        ensure!(!foreign, "this store holds the backups of another network");
-        Ok(Self {
-            folder,
-            store,
-            running,
-            earlier,
-            new_bytes: 0.into(),
-        })
-    }
+fn last_block(folder: &NodeFolder) -> Result<Backup> {
+    let (data, peer) = (folder.data_dir(), folder.peer());
+    ensure!(data.join(ARCHIVE).exists(), "{peer} holds no data to save");
+    let bodies = Bodies::open(&data.join(BODIES))?;
+    let bodies = own_store(folder)?.map_or(bodies.clone(), |it| bodies.backed_by(it));
+    let blocks = Blocks::open(&data.join(ARCHIVE), bodies)?;
+    let held = blocks.held()?;
+    ensure!(
+        held.iter().all(|held| held.start == 0),
+        "{peer} has yet to fetch some old blocks: let it run until it has, or save another replica"
+    );
+    let last = held.first().map(|held| held.end - 1);
+    let last = last.map(|height| with_remote_reads(|| blocks.get(height)));
+    let last = last.transpose()?.map(|block| block.header().clone());
+    Ok(Backup {
+        chain: last.as_ref().map_or(0, |header| header.restored_ms),
+        height: last.map_or(0, |header| header.height),
+        replica: folder.config.index,
+    })
+}
 
-    fn run(self) -> Result<(Manifest, Saved)> {
-        let started_unix_seconds = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs();
-        let data = self.folder.data_dir();
-        let (mut folders, mut names) = (Vec::new(), Vec::new());
-        for entry in WalkDir::new(&data).min_depth(1).follow_links(true) {
-            let Some(entry) = self.unless_vanished(entry.map_err(io::Error::from))? else {
-                continue;
-            };
-            let name = entry
-                .path()
-                .strip_prefix(&data)?
-                .to_str()
-                .context("a path is not UTF-8")?;
-            if entry.file_type().is_dir() {
-                &mut folders
-            } else {
-                &mut names
-            }
-            .push(name.to_owned());
+fn copy(folder: &NodeFolder, store: &Arc<Store>, is_running: bool) -> Result<(Manifest, Saved)> {
+    let (data, upload) = (folder.data_dir(), Upload::begin(store, "saved")?);
+    let earlier = match store.get(WARM_UP)?.and_then(|it| Manifest::decode(&it)) {
+        None => {
+            let mut backups = Backup::all(store)?.into_iter();
+            let last = backups.rfind(|it| it.replica == folder.config.index);
+            last.map(|it| it.read(store)).transpose()?.flatten()
         }
-        let copy = |name: String| {
-            let saved = self
-                .file(&data, &name)
-                .with_context(|| format!("cannot save {name}"));
-            saved.map(|saved| Some((name, saved?))).transpose()
-        };
-        let files = names
-            .into_par_iter()
-            .filter_map(copy)
-            .collect::<Result<_>>()?;
-        let network = self.folder.genesis().network();
-        let manifest = Manifest {
-            network,
-            started_unix_seconds,
-            folders,
-            files,
-        };
-        let saved = Saved {
-            bytes: manifest.bytes(),
-            new_bytes: self.new_bytes.into_inner(),
-        };
-        Ok((manifest, saved))
-    }
-
-    fn file(&self, data: &Path, name: &str) -> Result<Option<SavedFile>> {
-        let Some(file) = self.unless_vanished(File::open(data.join(name)))? else {
-            return Ok(None);
-        };
-        let stamp = Stamp::of(&file.metadata()?);
-        if let Some(saved) = self.unchanged(name, stamp) {
-            return Ok(Some(saved.clone()));
-        }
-        let (mut rest, mut chunks, mut bytes) = (file.take(stamp.length), Vec::new(), Vec::new());
-        while rest.by_ref().take(CHUNK_BYTES).read_to_end(&mut bytes)? > 0 {
-            let (chunk, is_new) = self.store.put(&bytes)?;
-            self.new_bytes
-                .fetch_add(if is_new { bytes.len() as u64 } else { 0 }, Relaxed);
-            chunks.push(chunk);
-            bytes.clear();
-        }
-        Ok(Some(SavedFile { stamp, chunks }))
-    }
-
-    fn unchanged(&self, name: &str, stamp: Stamp) -> Option<&SavedFile> {
-        let earlier = self.earlier.as_ref()?;
-        let settled =
-            stamp.changed_unix_seconds + STAMP_MARGIN_SECONDS < earlier.started_unix_seconds as i64;
-        let saved = earlier
-            .files
-            .get(name)
-            .filter(|saved| settled && saved.stamp == stamp)?;
-        saved
-            .chunks
+        warmed => warmed,
+    };
+    let has_vanished = |error: &anyhow::Error| {
+        let cause = error.root_cause().downcast_ref::<io::Error>();
+        let kinds = [io::ErrorKind::NotFound, io::ErrorKind::UnexpectedEof];
+        is_running && cause.is_some_and(|it| kinds.contains(&it.kind()))
+    };
+    let (mut folders, mut names) = (Vec::new(), Vec::new());
+    let entries = WalkDir::new(&data).min_depth(1).follow_links(true);
+    let is_data = |it: &walkdir::DirEntry| {
+        ![LOST_AND_FOUND, OUTGOING]
             .iter()
-            .all(|chunk| self.store.has(chunk))
-            .then_some(saved)
-    }
-
-    fn unless_vanished<T>(&self, result: io::Result<T>) -> io::Result<Option<T>> {
-        match result {
-            Err(error) if self.running && error.kind() == io::ErrorKind::NotFound => Ok(None),
-            other => other.map(Some),
+            .any(|n| it.file_name() == *n)
+    };
+    for entry in entries.into_iter().filter_entry(is_data) {
+        let entry = match entry.map_err(anyhow::Error::from) {
+            Err(error) if has_vanished(&error) => continue,
+            entry => entry?,
+        };
+        let name = entry.path().strip_prefix(&data)?.to_str();
+        let name = name.context("a path is not UTF-8")?.to_owned();
+        match entry.file_type().is_dir() {
+            true => folders.push(name),
+            false => names.push(name),
         }
     }
+    let copy = |name: String| {
+        let earlier = earlier.as_ref().and_then(|it| it.files.get(&name));
+        match copy_file(&upload, &data.join(&name), earlier) {
+            Err(error) if has_vanished(&error) => None,
+            Err(error) => Some(Err(error.context(format!("cannot save {name}")))),
+            Ok(file) => Some(Ok((name, file))),
+        }
+    };
+    let files = names.into_par_iter().filter_map(copy);
+    let mark = data.join(MARK);
+    let manifest = Manifest {
+        has_log: true,
+        mark: (mark.exists().then(|| files::read_text(&mark))).transpose()?,
+        folders,
+        ..upload.manifest(files.collect::<Result<_>>()?)
+    };
+    let stores = || {
+        Ok((
+            own_store(folder)?.context("it has no store")?,
+            store.clone(),
+        ))
+    };
+    let stored = copy_stored_segments(&data, &manifest, stores)?.unwrap_or(0);
+    let saved = Saved {
+        bytes: manifest.bytes() + stored,
+        new_bytes: upload.new_bytes.load(Relaxed) + stored,
+    };
+    Ok((manifest, saved))
+}
+
+fn copy_file(upload: &Upload, path: &Path, earlier: Option<&SavedFile>) -> Result<SavedFile> {
+    let now = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() as i64;
+    let file = fs::metadata(path)?;
+    let stamp = (file.ino(), file.ctime(), file.ctime_nsec());
+    let earlier = earlier.filter(|it| it.stamp == Some(stamp) && it.bytes == file.len());
+    Ok(SavedFile {
+        stamp: (file.ctime() + STAMP_MARGIN_SECONDS < now).then_some(stamp),
+        ..upload.file(path, file.len(), earlier.map(|it| (it, it.bytes)))?
+    })
+}
+
+/// Copies the segments that `data` leaves to a store from the first of `stores` to the second.
+/// Returns how many bytes were new there, or `None` if `manifest` has every segment as a file.
+pub fn copy_stored_segments(
+    data: &Path,
+    manifest: &Manifest,
+    stores: impl FnOnce() -> Result<(Arc<Store>, Arc<Store>)>,
+) -> Result<Option<u64>> {
+    let names = manifest.files.keys();
+    let own: HashSet<_> = names.filter_map(|it| Segment::id_of(it.as_ref())).collect();
+    let listed = tally_history::stored_segments(data)?;
+    if listed.as_ref().is_some_and(|listed| listed.is_subset(&own)) {
+        return Ok(None);
+    }
+    let (from, to) = stores()?;
+    let all = || from.segments().map(HashSet::from_iter);
+    let ids = &listed.map_or_else(all, Ok)? - &own;
+    let copied = ids
+        .into_par_iter()
+        .map(|id| to.copy_segment_from(&from, id));
+    let copied = copied.sum::<Result<u64>>().map(Some);
+    copied.with_context(|| format!("cannot copy the old blocks in {}", from.name()))
 }

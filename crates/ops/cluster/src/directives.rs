@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::select_ok;
 use tally_api::{
     BlockSummary, MAX_MESSAGE_BYTES,
@@ -26,81 +26,97 @@ const READ_TIMEOUT: Duration = RESTART;
 const UPGRADE_LEAD_BLOCKS: u64 = 4;
 
 /// The newest block, and every key revoked up to it.
-struct Standing {
-    tip: CheckedHeader,
-    revoked: BTreeSet<PublicKey>,
+pub(crate) struct ChainState {
+    pub tip: CheckedHeader,
+    pub revoked: BTreeSet<PublicKey>,
+}
+
+pub(crate) fn upgrade_after(height: u64) -> Directive {
+    Directive::Upgrade {
+        version: VERSION,
+        height: height + UPGRADE_LEAD_BLOCKS,
+    }
 }
 
 impl Operator {
     /// Orders the revocation through the ledger. Returns a height from which it holds.
     pub async fn revoke(&self, key: PublicKey) -> Result<u64> {
         self.record_revoked([key])?;
-        let needed =
-            |now: &Standing| (!now.revoked.contains(&key)).then_some(Directive::Revoke(key));
-        self.direct("revocation", needed).await
+        let needed = async || {
+            let is_revoked = self.read_chain().await?.revoked.contains(&key);
+            Ok(Vec::from_iter(
+                (!is_revoked).then_some(Directive::Revoke(key)),
+            ))
+        };
+        self.order("revocation", ORDER_TIMEOUT, needed).await?;
+        Ok(self.revoked().await?.0)
     }
 
     /// Moves the network to this program's rules. Returns a height from which they hold.
     pub async fn upgrade(&self) -> Result<u64> {
-        if self.standing().await?.tip.version < VERSION {
+        if self.chain().await?.tip.version < VERSION {
             check_upgradable(&self.reports().await)?;
         }
-        let needed = |now: &Standing| {
-            let height = now.tip.height + UPGRADE_LEAD_BLOCKS;
-            (now.tip.version < VERSION).then_some(Directive::Upgrade {
-                version: VERSION,
-                height,
-            })
+        let needed = async || {
+            let tip = self.read_chain().await?.tip;
+            Ok(Vec::from_iter(
+                (tip.version < VERSION).then(|| upgrade_after(tip.height)),
+            ))
         };
-        self.direct("upgrade", needed).await
+        self.order("upgrade", ORDER_TIMEOUT, needed).await?;
+        Ok(self.revoked().await?.0)
     }
 
     /// The newest height, and every key revoked up to it.
     pub async fn revoked(&self) -> Result<(u64, BTreeSet<PublicKey>)> {
-        let Standing { tip, revoked } = self.standing().await?;
+        let ChainState { tip, revoked } = self.chain().await?;
+        // An earlier release, or another copy of this folder, may have revoked some.
+        self.record_revoked(revoked.iter().copied())?;
         Ok((tip.height, revoked))
     }
 
-    /// Orders what `needed` asks for, until it asks for nothing.
-    async fn direct(
+    /// Signs and orders what `needed` asks for, until it asks for nothing.
+    pub(crate) async fn order(
         &self,
         what: &str,
-        needed: impl Fn(&Standing) -> Option<Directive>,
-    ) -> Result<u64> {
+        limit: Duration,
+        needed: impl AsyncFn() -> Result<Vec<Directive>>,
+    ) -> Result<()> {
         let orderer = Orderer::new(self.folder().replica_channels()?);
-        let deadline = Instant::now() + ORDER_TIMEOUT;
-        loop {
-            let trouble = match self.read_standing().await {
-                Ok(now) => {
-                    let Some(directive) = needed(&now) else {
-                        return Ok(now.tip.height);
-                    };
-                    let entry = Entry::Directive(self.sign(directive)?).to_bytes();
-                    let ordered = orderer.order(entry, READ_TIMEOUT).await;
-                    ordered.map_or_else(Into::into, |()| anyhow!("no block holds it yet"))
-                }
-                Err(error) => error,
-            };
-            if Instant::now() > deadline {
-                bail!("the {what} is not confirmed, and is safe to repeat: {trouble:#}");
+        let attempt = async || {
+            let directives = needed().await?;
+            for directive in &directives {
+                let entry = Entry::Directive(self.sign(directive.clone())?).to_bytes();
+                orderer.order(entry, READ_TIMEOUT).await?;
             }
-            sleep(self.genesis().shortest_interval() * UPGRADE_LEAD_BLOCKS as u32).await;
-        }
+            ensure!(directives.is_empty(), "no block holds it yet");
+            Ok(())
+        };
+        let confirmed = self.keep_trying(limit, attempt).await;
+        confirmed.with_context(|| format!("the {what} is not confirmed, and is safe to repeat"))
     }
 
-    async fn standing(&self) -> Result<Standing> {
-        let deadline = Instant::now() + READ_TIMEOUT;
+    async fn chain(&self) -> Result<ChainState> {
+        self.keep_trying(READ_TIMEOUT, async || self.read_chain().await)
+            .await
+    }
+
+    async fn keep_trying<T>(
+        &self,
+        limit: Duration,
+        attempt: impl AsyncFn() -> Result<T>,
+    ) -> Result<T> {
+        let deadline = Instant::now() + limit;
+        let pause = self.genesis().shortest_interval() * UPGRADE_LEAD_BLOCKS as u32;
         loop {
-            match self.read_standing().await {
-                Err(_) if Instant::now() < deadline => {
-                    sleep(self.genesis().shortest_interval()).await
-                }
+            match attempt().await {
+                Err(_) if Instant::now() < deadline => sleep(pause).await,
                 answer => return answer,
             }
         }
     }
 
-    async fn read_standing(&self) -> Result<Standing> {
+    pub(crate) async fn read_chain(&self) -> Result<ChainState> {
         let ask = |channel| {
             Box::pin(async move {
                 let mut replica =
@@ -113,7 +129,7 @@ impl Operator {
                 let summary =
                     BlockSummary::try_from(feed.message().await?.context("the feed ended")?)?;
                 let tip = summary.header.check(self.genesis())?;
-                anyhow::Ok(Standing {
+                anyhow::Ok(ChainState {
                     tip,
                     revoked: summary.revoked.into_iter().collect(),
                 })
@@ -121,12 +137,10 @@ impl Operator {
         };
         let replicas = self.folder().replica_channels()?;
         let answer = timeout(SLOWEST_ANSWER, select_ok(replicas.into_iter().map(ask))).await;
-        let (standing, _) = answer
+        let (state, _) = answer
             .context("no replica answered")?
             .context("no replica answered")?;
-        // An earlier release, or another copy of this folder, may have revoked some.
-        self.record_revoked(standing.revoked.iter().copied())?;
-        Ok(standing)
+        Ok(state)
     }
 }
 

@@ -123,6 +123,10 @@ pub fn init(dir: &Path, layout: Layout, mut spec: NetworkSpec) -> Result<Operato
         if place.node.role == Role::Replica {
             let key = &attesters[place.node.index as usize];
             node.save_secret(SecretName::Signing, key)?;
+            let store = node.config.settings.get("store");
+            if store.is_none_or(|it| it.get("location").is_none()) {
+                files::create_private_dir(&node.path().join(NodeFolder::DEFAULT_STORE))?;
+            }
         }
     }
     operator.save()?;

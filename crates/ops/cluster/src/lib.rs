@@ -21,6 +21,7 @@ pub use funding::Funded;
 pub use init::{NetworkSpec, Route, init};
 pub use layout::{Layout, Place, Shape};
 pub use local::{Exit, LocalCluster};
+pub use loss::running_chain;
 pub use operator::Operator;
 pub use orderer::Orderer;
 pub use reading::Reading;

@@ -5,17 +5,17 @@ use std::{
     time::{SystemTime, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
-use futures::future::try_join_all;
+use anyhow::{Result, anyhow, ensure};
+use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
-use tally_api::pb::{GetDiskRequest, Loss, restore_client::RestoreClient};
-use tally_node::files;
-use tally_protocol::{Directive, Entry, PublicKey};
-use tally_timing::{HICCUP, RESTART};
-use tokio::time::{Instant, sleep, timeout};
+use tally_api::pb::{Disk, GetDiskRequest, Loss, restore_client::RestoreClient};
+use tally_node::{NodeFolder, files};
+use tally_protocol::{Directive, FIRST_VERSION, PublicKey};
+use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
+use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
 
-use crate::{Operator, Orderer};
+use crate::{Operator, directives::upgrade_after};
 
 const RECORD: &str = "directives.json";
 /// Outlasts the loading of a large checkpoint, the replay of the log after it, and an election.
@@ -38,10 +38,8 @@ impl Operator {
     /// folder knows to be revoked, and `others`. Returns the keys, once the replicas serve.
     pub async fn resume_after_loss(&self, others: &[PublicKey]) -> Result<BTreeSet<PublicKey>> {
         let replicas = self.folder().replica_channels()?;
-        let disks = each_replica(&replicas, async |mut it| {
-            it.get_disk(GetDiskRequest {}).await
-        })
-        .await?;
+        let ask = async |mut it: RestoreClient<_>| it.get_disk(GetDiskRequest {}).await;
+        let disks = each_replica(&replicas, ask).await?;
         let lost = disks.iter().filter(|disk| disk.is_lost).count();
         ensure!(
             disks.iter().any(|disk| disk.is_held)
@@ -62,20 +60,23 @@ impl Operator {
         };
         each_replica(&replicas, async |mut it| it.announce(loss.clone()).await).await?;
 
-        let unconfirmed = "the loss is not recorded yet, and the command is safe to repeat";
-        let orderer = Orderer::new(replicas.clone());
-        let revocations = revoked.iter().copied().map(Directive::Revoke);
-        for directive in revocations.chain([Directive::Restored { time_ms }]) {
-            let entry = Entry::Directive(self.sign(directive)?).to_bytes();
-            orderer
-                .order(entry, START_TIMEOUT)
-                .await
-                .context(unconfirmed)?;
-        }
-        let deadline = Instant::now() + START_TIMEOUT;
-        while let Err(error) = self.revoked().await {
-            ensure!(Instant::now() < deadline, error.context(unconfirmed));
-        }
+        let needed = async || {
+            let shown = self.read_chain().await;
+            if shown
+                .is_ok_and(|it| it.tip.restored_ms >= time_ms && it.revoked.is_superset(&revoked))
+            {
+                return Ok(Vec::new());
+            }
+            // A header of version 1 has no place for the loss.
+            let disks = each_replica(&replicas, ask).await?.into_iter();
+            let newest = disks.max_by_key(|disk| disk.height);
+            let is_first = |disk: &Disk| disk.version == u32::from(FIRST_VERSION);
+            let upgrade = newest.filter(is_first).map(|it| upgrade_after(it.height));
+            let revocations = revoked.iter().copied().map(Directive::Revoke);
+            let all = upgrade.into_iter().chain(revocations);
+            Ok(all.chain([Directive::Restored { time_ms }]).collect())
+        };
+        self.order("loss", START_TIMEOUT, needed).await?;
         Ok(revoked)
     }
 
@@ -116,4 +117,17 @@ async fn each_replica<T>(
         timeout(RESTART, keep_asking).await.map_err(silent)
     };
     try_join_all(replicas.iter().enumerate().map(ask)).await
+}
+
+/// The time of the last loss of blocks in the chain that a replica's peers are on, or 0. `None` if
+/// none of them runs on a disk of its own.
+pub async fn running_chain(replica: &NodeFolder) -> Result<Option<u64>> {
+    let ask = async |channel| {
+        let mut peer = RestoreClient::new(channel);
+        let disk = timeout(SLOWEST_ANSWER, peer.get_disk(GetDiskRequest {})).await;
+        let disk = disk.ok()?.ok()?.into_inner();
+        (disk.has_history && !disk.is_lost && !disk.is_held).then_some(disk.restored_ms)
+    };
+    let answers = join_all(replica.replica_channels()?.into_iter().map(ask)).await;
+    Ok(answers.into_iter().flatten().max())
 }

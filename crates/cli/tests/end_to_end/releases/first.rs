@@ -94,3 +94,36 @@ async fn a_released_backup_fits_an_upgraded_network_which_waits_for_every_replic
     eventually("the restored replica is half of a majority", audited).await;
     assert_eq!(release.audit().await["transactions"], 8);
 }
+
+#[tokio::test]
+async fn a_restore_of_every_disk_from_before_the_upgrade_records_the_loss() {
+    let (_turn, release) = (turn().await, Release::unpack(1).await);
+    let (network, store) = (release.path("net"), release.path("backups"));
+    let bo = release.made("bo", "address");
+    let up = Up::start(network.as_ref()).await;
+    release
+        .wallet("ann", &["pay", &bo, "5", "--key", "lost"])
+        .await;
+    up.ctrl_c().await;
+
+    let cluster = LocalCluster::open(TALLY.as_ref(), network.as_ref()).unwrap();
+    for replica in cluster.nodes_of(Role::Replica) {
+        cluster.wipe(replica).unwrap();
+        let folder = release.path(&format!("net/{replica}"));
+        let restored = run(["backup", "restore", "--dir", &folder, "--store", &store]).await;
+        restored.success();
+        cluster.start(replica).unwrap();
+    }
+    run(["backup", "resume", "--dir", &network]).await.success();
+    cluster.stop_all().await.unwrap();
+    drop(cluster);
+    let up = Up::start(network.as_ref()).await;
+    let tip = run(["block", "--json", "--network", &network]).await.json();
+    assert!(tip["version"] == 2 && tip["restored_ms"] != 0, "{tip}");
+    assert_eq!(release.money("ann").await[0], 477);
+    release
+        .wallet("ann", &["pay", &bo, "7", "--key", "new"])
+        .await;
+    assert_eq!(release.audit().await["supply"], 10_000);
+    up.ctrl_c().await;
+}

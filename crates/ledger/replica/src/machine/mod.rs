@@ -19,6 +19,7 @@ use std::{collections::VecDeque, time::Duration};
 use bytes::Bytes;
 use tally_api::{Refusal, pb::Grant};
 use tally_consensus::Status;
+use tally_history::HighWater;
 use tally_ledger::View;
 use tally_protocol::{FIRST_VERSION, Genesis};
 
@@ -76,6 +77,8 @@ pub struct Replica {
     log: Status,
     /// The ledger has passed all that this replica may have signed before its start.
     is_caught_up: bool,
+    /// A block that was committed before the start, until the ledger is known to have reached it.
+    high_water: Option<HighWater>,
     /// Of the blocks that the ledger has applied.
     timeline: Timeline,
     streams: Streams,
@@ -94,6 +97,7 @@ impl Replica {
             index,
             log: Status::default(),
             is_caught_up: false,
+            high_water: None,
             timeline: timeline(now, tip),
             streams: Streams::default(),
             lead: Lead::default(),
@@ -107,7 +111,14 @@ impl Replica {
 
     /// The log says `leading` or `caught_up` only after it has seen [`Self::is_settled`].
     pub fn handle_log(&mut self, now: Duration, log: Status) {
-        self.is_caught_up |= log.caught_up || log.leading;
+        if !self.is_caught_up && (log.caught_up || log.leading) {
+            self.is_caught_up = true;
+            let reached = HighWater::of(self.timeline.last());
+            self.high_water.take_if(|it| *it <= reached);
+            if self.high_water.is_some() {
+                self.handle_hold(Some("committed blocks are missing"));
+            }
+        }
         self.log = log;
         if !self.log.leading || self.lead.term() != self.log.term {
             self.stop_leading(now);
@@ -142,6 +153,16 @@ impl Replica {
 
     pub fn leader(&self) -> Option<u32> {
         self.log.leader
+    }
+
+    /// Call it before the log is opened. If the log ends below that block, the replica is held.
+    pub fn handle_high_water(&mut self, high_water: HighWater) {
+        self.high_water = Some(high_water);
+    }
+
+    /// The committed block that the log has turned out to lack, once.
+    pub fn poll_lost_block(&mut self) -> Option<HighWater> {
+        self.high_water.take_if(|_| self.is_caught_up)
     }
 
     pub fn is_caught_up(&self) -> bool {

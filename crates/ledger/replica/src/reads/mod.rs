@@ -43,8 +43,8 @@ const MAX_WAITING_FOR_HEIGHT: usize = 1 << 16;
 /// They sleep unless the disk or a backlog holds up the one before.
 const QUICK_THREADS: usize = 4;
 const SLOW_THREADS: usize = 2;
-/// They mostly wait for the store's answers.
-const REMOTE_THREADS: usize = 16;
+/// They mostly wait for the store's answers, of which an old outcome needs up to about 40.
+const REMOTE_THREADS: usize = 64;
 /// In each queue: a second or two of quick reads.
 const MAX_QUEUED: usize = 1 << 15;
 const MAX_QUEUED_ON_A_SUBJECT: usize = 1 << 10;

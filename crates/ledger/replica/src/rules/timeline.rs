@@ -60,6 +60,10 @@ impl Timeline {
         self.promises = self.promises.split_off(binding(self.last.height).start());
     }
 
+    pub fn last(&self) -> &Header {
+        &self.last
+    }
+
     pub fn height(&self) -> u64 {
         self.last.height
     }

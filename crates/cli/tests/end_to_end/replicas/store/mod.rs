@@ -1,18 +1,19 @@
 //! Old blocks and backups in an object store.
 
+mod chains;
+mod damage;
+mod s3;
+mod saved;
+
 use std::{
     fs,
-    net::TcpListener,
     path::{Path, PathBuf},
-    process::Stdio,
 };
 
-use rustix::process::{Pid, Signal, kill_process};
 use tally_api::{Call, Cause};
 use tally_cluster::Reading;
 use tally_node::{Peer, Role};
 use tally_protocol::Outcome;
-use tokio::process::Command;
 
 use super::{ALL, Paid, Replicas, mailbox};
 use crate::harness::{Network, OPENING_BALANCE, Ran, eventually, outcome_of, run, text};
@@ -107,6 +108,32 @@ impl Replicas {
         self.wait_ready(&ALL).await.unwrap();
     }
 
+    fn edit_store_settings(&self, change: impl Fn(&mut toml::Table)) {
+        for replica in ALL {
+            let mut folder = self.folder(replica).unwrap();
+            change(folder.config.settings["store"].as_table_mut().unwrap());
+            folder.save_config().unwrap();
+        }
+    }
+
+    async fn restore_all(&mut self, more: &[&str]) {
+        self.kill_all();
+        for replica in ALL {
+            self.wipe(replica).unwrap();
+            self.backup("restore", replica, more).await.success();
+        }
+        self.resume_restored().await;
+    }
+
+    /// Pays once, and returns when every replica has backed that up.
+    async fn pay_and_back_up(&self) -> Paid {
+        let paid = self.pay(1).await;
+        for replica in ALL {
+            self.wait_for_backup(replica, paid.1.height()).await;
+        }
+        paid
+    }
+
     fn start_node(&self, node: Peer) {
         self.cluster.start(node).unwrap();
     }
@@ -178,7 +205,10 @@ async fn what_the_log_holds_stays_on_the_disk_whatever_the_limit() {
 
 #[tokio::test]
 async fn nothing_leaves_the_disk_until_the_default_folder_is_there_and_then_it_stays_level() {
-    let replicas = Replicas::start_with(settings(None)).await;
+    let replicas = Replicas::start_with(settings(Some("none"))).await;
+    // As an earlier release made its networks.
+    replicas.edit_store_settings(|store| _ = store.remove("location"));
+    replicas.restart_all().await;
     let mut paid = Vec::new();
     for _ in 0..5 {
         paid.extend(replicas.pay_often().await);
@@ -216,13 +246,8 @@ async fn nothing_leaves_the_disk_until_the_default_folder_is_there_and_then_it_s
     let last = replicas.pay(1).await;
     replicas.wait_for_backup(ALL[2], last.1.height()).await;
     paid.push(last);
-    replicas.kill_all();
-    for replica in ALL {
-        replicas.wipe(replica).unwrap();
-        replicas.backup("restore", replica, &[]).await.success();
-    }
     let mut replicas = replicas;
-    replicas.resume_restored().await;
+    replicas.restore_all(&[]).await;
     replicas.assert_all_keep(&paid).await;
     replicas.audit_and_finish().await;
 }
@@ -256,11 +281,7 @@ async fn a_restore_from_the_store_waits_for_resume_and_never_serves_the_lost_blo
     let chosen = ["--backup", &height.to_string()];
     let refused = replicas.backup("restore", ALL[0], &chosen).await;
     refused.fails_with("is not empty");
-    for replica in ALL {
-        replicas.wipe(replica).unwrap();
-        replicas.backup("restore", replica, &chosen).await.success();
-    }
-    replicas.resume_restored().await;
+    replicas.restore_all(&chosen).await;
     let since = replicas.pay(1).await;
     replicas.wait_for_backup(ALL[0], since.1.height()).await;
     kept.push(since);
@@ -338,63 +359,37 @@ async fn a_store_that_is_gone_or_damaged_raises_an_alarm_and_costs_no_payment_or
 }
 
 #[tokio::test]
-#[ignore = "needs `minio`, which .ci/run installs"]
-async fn a_real_s3_server_holds_old_blocks_and_backups_and_may_hang() {
-    let dir = tempfile::tempdir().unwrap();
-    fs::create_dir(dir.path().join("ledger")).unwrap();
-    let free = || TcpListener::bind("127.0.0.1:0").unwrap().local_addr();
-    let address = free().unwrap().to_string();
-    let server = Command::new("minio")
-        .args(["server", text(dir.path()), "--address", &address])
-        .envs([
-            ("MINIO_ROOT_USER", "tally-test"),
-            ("MINIO_ROOT_PASSWORD", "only-for-this-test"),
-            ("MINIO_BROWSER", "off"),
-            ("MINIO_UPDATE", "off"),
-        ])
-        .stdout(Stdio::null())
-        .kill_on_drop(true)
-        .spawn()
-        .unwrap();
-    let pid = Pid::from_raw(server.id().unwrap() as i32).unwrap();
-
-    let mut replicas = Replicas::start_with(settings(None)).await;
-    for replica in ALL {
-        let folder = replicas.folder_path(replica);
-        let keys = "access_key_id = 'tally-test'\nsecret_access_key = 'only-for-this-test'\n";
-        fs::write(folder.join("secrets/store.toml"), keys).unwrap();
-        let path = folder.join("node.toml");
-        let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
-        let store = config["settings"]["store"].as_table_mut().unwrap();
-        store.insert("location".into(), "s3://ledger/some/prefix".into());
-        store.insert("endpoint".into(), format!("http://{address}").into());
-        fs::write(path, config.to_string()).unwrap();
+async fn an_old_outcome_takes_about_one_call_to_the_store_for_each_block() {
+    let mut settings = settings(None);
+    settings["store"]["local_bytes"] = 0.into();
+    let replicas = Replicas::start_with(settings).await;
+    let mut paid = Vec::new();
+    for own in super::reads::chained(replicas.draft(0), 31) {
+        // Enough that no two blocks' entries are near each other in the store.
+        let others = (0..30).map(|_| replicas.draft(100));
+        paid.push(
+            (replicas
+                .commit([own].into_iter().chain(others).collect())
+                .await)
+                .remove(0),
+        );
     }
-    replicas.restart_all().await;
-    let mut paid = replicas.pay_and_age().await;
+    replicas.pay_and_age().await;
+    let mut folder = replicas.folder(ALL[0]).unwrap();
+    folder.config.settings["checkpoint_blocks"] = 1_000_000.into();
+    folder.save_config().unwrap();
+    replicas.restart(ALL[0]).await.unwrap();
+    replicas.wait_for_backup(ALL[0], 1).await;
 
-    kill_process(pid, Signal::STOP).unwrap();
-    let (reader, block) = (replicas.only(ALL[0]), paid[0].1.height());
-    let stuck = (0..20).map(|_| reader.block(block));
-    let (stuck, meanwhile) = tokio::join!(futures::future::join_all(stuck), replicas.pay_often());
-    assert!(stuck.iter().all(Result::is_err));
-    paid.extend(meanwhile);
-    replicas.alarm_with(ALL[0], "no answer in").await;
-    replicas.stop(ALL[0]).await.unwrap();
-    replicas.start_node(ALL[0]);
-    replicas.wait_ready(&ALL).await.unwrap();
-    paid.push(replicas.pay(1).await);
-    kill_process(pid, Signal::CONT).unwrap();
-    replicas.assert_all_keep(&paid).await;
-
-    let height = replicas.tip().await.height;
-    replicas.wait_for_backup(ALL[1], height).await;
-    replicas.kill_all();
-    for replica in ALL {
-        replicas.wipe(replica).unwrap();
-        replicas.backup("restore", replica, &[]).await.success();
-    }
-    replicas.resume_restored().await;
-    replicas.assert_all_keep(&paid).await;
-    replicas.audit_and_finish().await;
+    let calls = async || {
+        let metrics = replicas.operator().metrics(ALL[0]).await.unwrap();
+        Reading::parse(&metrics).get("store_reads_total").unwrap()
+    };
+    let (reader, before) = (replicas.only(ALL[0]), calls().await);
+    let outcome = super::final_outcome(&reader, &paid[0].0).await;
+    assert!(matches!(outcome, Outcome::Committed(it) if it.block.header == paid[0].1.block.header));
+    let first = calls().await - before;
+    assert!((1.0..=40.0).contains(&first), "{first} calls");
+    replicas.assert_keeps(ALL[0], &paid).await;
+    replicas.finish().await;
 }

@@ -1,0 +1,152 @@
+//! Drills, and disks that go back in time.
+
+use std::{fs, path::Path, process::Command};
+
+use tally_node::NodeFolder;
+
+use super::{ALL, Replicas, objects, settings};
+use crate::harness::{run, text};
+
+fn copy(from: &Path, to: &Path) {
+    _ = fs::remove_dir_all(to);
+    let copied = Command::new("cp").arg("-a").args([from, to]).status();
+    assert!(copied.unwrap().success());
+}
+
+impl Replicas {
+    /// Copies each replica's whole folder, and returns what puts `part` of each back.
+    fn snapshot(&self) -> impl Fn(&str) + use<> {
+        self.kill_all();
+        let (aside, folders) = (
+            tempfile::tempdir().unwrap(),
+            ALL.map(|it| self.folder_path(it)),
+        );
+        for (replica, folder) in ALL.iter().zip(&folders) {
+            copy(folder, &aside.path().join(replica.to_string()));
+        }
+        move |part| {
+            for (replica, folder) in ALL.iter().zip(&folders) {
+                let kept = aside.path().join(replica.to_string());
+                copy(&kept.join(part), folder.join(part).components().as_path());
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_drill_from_the_real_store_harms_no_backup_and_is_never_restored_unasked() {
+    let store = tempfile::tempdir().unwrap();
+    let mut replicas = Replicas::start_with(settings(Some(text(store.path())))).await;
+    let mut paid = replicas.pay_and_age().await;
+    paid.push(replicas.pay_and_back_up().await);
+    let return_to_production = replicas.snapshot();
+    let before = [
+        objects(store.path(), "backups"),
+        objects(store.path(), "pieces"),
+    ]
+    .concat();
+
+    replicas.restore_all(&[]).await;
+    for _ in 0..8 {
+        replicas.pay_and_back_up().await;
+    }
+    replicas.kill_all();
+    assert!(before.iter().all(|object| object.exists()));
+
+    return_to_production("");
+    replicas.forget_heights();
+    replicas.restart_all().await;
+    paid.push(replicas.pay_and_back_up().await);
+    // Its peers say which chain is the real one.
+    replicas.kill(ALL[2]);
+    replicas.wipe(ALL[2]).unwrap();
+    let restored = replicas.backup("restore", ALL[2], &[]).await.success();
+    assert!(restored.contains("of chain 0 "), "{restored}");
+
+    replicas.kill_all();
+    let checked = replicas.backup("check", ALL[0], &[]).await.success();
+    assert_eq!(checked.matches("is whole").count(), 6, "{checked}");
+    replicas.wipe(ALL[0]).unwrap();
+    let refused = replicas.backup("restore", ALL[0], &[]).await;
+    refused.fails_with("--chain 0: never resumed");
+    replicas.restore_all(&["--chain", "0"]).await;
+    replicas.assert_all_keep(&paid).await;
+    replicas.audit_and_finish().await;
+}
+
+/// Rolls `part` of every replica's folder back, past a payment.
+async fn assert_a_rollback_waits_for_resume(location: &str, part: &str) {
+    let mut replicas = Replicas::start_with(settings(Some(location))).await;
+    let kept = [replicas.pay(1).await];
+    let roll_back = replicas.snapshot();
+    replicas.restart_all().await;
+    replicas.pass_blocks(20).await;
+    match location {
+        "none" => _ = replicas.pay(1).await,
+        _ => _ = replicas.pay_and_back_up().await,
+    }
+    replicas.kill_all();
+    roll_back(part);
+    ALL.iter().for_each(|node| replicas.start_node(*node));
+    for replica in ALL {
+        replicas.alarm_with(replica, "tally backup resume").await;
+    }
+    // By then its empty blocks have passed the lost height.
+    let passed = async || {
+        replicas
+            .status(ALL[0])
+            .await
+            .ok()?
+            .height
+            .filter(|it| *it > 100)
+    };
+    crate::harness::eventually("blocks go on", passed).await;
+    replicas.kill_all();
+    replicas.resume_restored().await;
+    assert!(replicas.tip().await.restored_ms > 0);
+    replicas.assert_all_keep(&kept).await;
+    replicas.audit_and_finish().await;
+}
+
+#[tokio::test]
+async fn snapshots_of_every_data_volume_wait_for_resume() {
+    assert_a_rollback_waits_for_resume("none", "data").await;
+}
+
+#[tokio::test]
+async fn snapshots_of_every_whole_folder_wait_for_resume_if_the_store_has_later_backups() {
+    let store = tempfile::tempdir().unwrap();
+    assert_a_rollback_waits_for_resume(text(store.path()), "").await;
+}
+
+#[tokio::test]
+async fn emptying_every_disk_starts_no_new_chain_and_the_default_store_brings_the_old_one_back() {
+    let mut replicas = Replicas::start_with(settings(None)).await;
+    let paid = [replicas.pay_and_back_up().await];
+    replicas.kill_all();
+    for replica in ALL {
+        replicas.wipe(replica).unwrap();
+        replicas.start_node(replica);
+    }
+    replicas.forget_heights();
+    for replica in ALL {
+        replicas.alarm_with(replica, "restore a backup").await;
+    }
+    assert!(replicas.reader.tip().await.is_err());
+    replicas.restore_all(&[]).await;
+    replicas.assert_all_keep(&paid).await;
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn a_second_copy_of_a_folder_cannot_open_the_same_volume() {
+    let (replicas, pod) = (Replicas::start().await, tempfile::tempdir().unwrap());
+    let (own, second) = (replicas.folder_path(ALL[0]), pod.path().join("folder"));
+    let folder = NodeFolder::inspect(&own).unwrap();
+    let (config, genesis) = (folder.config.clone(), folder.genesis().clone());
+    NodeFolder::create(&second, config, folder.tls.clone(), genesis).unwrap();
+    std::os::unix::fs::symlink(own.join("data"), second.join("data")).unwrap();
+    let refused = run(["replica", "--no-metrics", "--dir", text(&second)]).await;
+    refused.fails_with("data is in use by another process");
+    replicas.finish().await;
+}

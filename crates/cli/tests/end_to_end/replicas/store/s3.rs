@@ -1,0 +1,160 @@
+//! Against MinIO on loopback.
+
+use std::{
+    fs,
+    net::{SocketAddr, TcpListener},
+    process::Stdio,
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    process::{Child, Command},
+};
+
+use super::{ALL, Replicas, settings};
+use crate::harness::{eventually, run, text};
+
+const USER: &str = "tally-test";
+const PASSWORD: &str = "only-for-this-test";
+
+fn free_address() -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.local_addr().unwrap()
+}
+
+/// Its bucket has Object Lock.
+async fn start_minio() -> (Child, SocketAddr, TempDir) {
+    let (dir, address) = (tempfile::tempdir().unwrap(), free_address());
+    let server = Command::new("minio")
+        .args([
+            "server",
+            text(dir.path()),
+            "--address",
+            &address.to_string(),
+        ])
+        .envs([
+            ("MINIO_ROOT_USER", USER),
+            ("MINIO_ROOT_PASSWORD", PASSWORD),
+            ("MINIO_BROWSER", "off"),
+            ("MINIO_UPDATE", "off"),
+        ])
+        .stdout(Stdio::null())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let made = async || {
+        let mut curl = Command::new("curl");
+        curl.args(["--fail", "--silent", "--noproxy", "*", "--request", "PUT"])
+            .args(["--aws-sigv4", "aws:amz:us-east-1:s3"])
+            .args(["--user", &format!("{USER}:{PASSWORD}")])
+            .args(["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"])
+            .args(["--header", "x-amz-bucket-object-lock-enabled: true"])
+            .arg(format!("http://{address}/ledger"));
+        curl.status().await.unwrap().success().then_some(())
+    };
+    eventually("the bucket is made", made).await;
+    (server, address, dir)
+}
+
+/// Drops a connection at a bulk delete, or at a put with no checksum. MinIO takes both, and some
+/// providers refuse them.
+async fn be_strict(listener: tokio::net::TcpListener, server: SocketAddr) {
+    loop {
+        let (client, _) = listener.accept().await.unwrap();
+        let (mut answers, mut requests) = TcpStream::connect(server).await.unwrap().into_split();
+        let (mut from_client, mut to_client) = client.into_split();
+        tokio::spawn(async move {
+            let forward = async {
+                let mut buffer = vec![0; 1 << 16];
+                while let Ok(length @ 1..) = from_client.read(&mut buffer).await {
+                    let head = String::from_utf8_lossy(&buffer[..length.min(2048)]);
+                    let is_bare = head.starts_with("PUT /") && !head.contains("x-amz-checksum-");
+                    let is_refused = is_bare || head.starts_with("POST /");
+                    if is_refused || requests.write_all(&buffer[..length]).await.is_err() {
+                        return;
+                    }
+                }
+            };
+            tokio::select! { () = forward => {}, _ = tokio::io::copy(&mut answers, &mut to_client) => {} }
+        });
+    }
+}
+
+async fn replicas_with_store_at(address: SocketAddr) -> Replicas {
+    let replicas = Replicas::start_with(settings(Some("none"))).await;
+    let (keys, endpoint) = (replicas.dir().join("keys"), format!("http://{address}"));
+    let contents = format!("access_key_id = '{USER}'\nsecret_access_key = '{PASSWORD}'\n");
+    fs::write(&keys, contents).unwrap();
+    let set = ["backup", "set-store", "s3://ledger/some/prefix"];
+    let how = ["--endpoint", &endpoint, "--keys", text(&keys)];
+    let set = run([&set[..], &how, &["--dir", text(replicas.dir())]].concat()).await;
+    set.success();
+    replicas.restart_all().await;
+    replicas
+}
+
+#[tokio::test]
+async fn an_alarm_says_why_the_store_cannot_be_reached() {
+    // Bound, so that nobody else takes the port, and not listening.
+    let closed = tokio::net::TcpSocket::new_v4().unwrap();
+    closed.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let replicas = replicas_with_store_at(closed.local_addr().unwrap()).await;
+    replicas.alarm_with(ALL[0], "Connection refused").await;
+    replicas.pay(1).await;
+    replicas.finish().await;
+}
+
+#[tokio::test]
+#[ignore = "needs `minio`, which .ci/run installs"]
+async fn a_real_s3_server_that_is_strict_takes_backups_and_lets_old_ones_go() {
+    let (_server, address, _dir) = start_minio().await;
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let front = listener.local_addr().unwrap();
+    let strict = tokio::spawn(be_strict(listener, address));
+    let replicas = replicas_with_store_at(front).await;
+    for _ in 0..10 {
+        replicas.pay_and_back_up().await;
+    }
+    assert_eq!(replicas.status(ALL[0]).await.unwrap().alarm, None);
+    replicas.kill_all();
+    replicas.wipe(ALL[0]).unwrap();
+    let listed = replicas.backup("restore", ALL[0], &["--backup", "1"]).await;
+    listed.fails_with("no such backup");
+    let listed = String::from_utf8(listed.0.stderr).unwrap();
+    // Seven of each replica, and one more of each that was killed before it could delete.
+    let kept = listed.split('[').nth(1).unwrap().split(',').count();
+    assert!((21..=24).contains(&kept), "{listed}");
+    strict.abort();
+}
+
+#[tokio::test]
+#[ignore = "needs `minio`, which .ci/run installs"]
+async fn a_real_s3_server_holds_old_blocks_and_backups_and_may_hang() {
+    let (server, address, _dir) = start_minio().await;
+    let pid = Pid::from_raw(server.id().unwrap() as i32).unwrap();
+    let mut replicas = replicas_with_store_at(address).await;
+    let mut paid = replicas.pay_and_age().await;
+
+    kill_process(pid, Signal::STOP).unwrap();
+    let (reader, block) = (replicas.only(ALL[0]), paid[0].1.height());
+    let stuck = (0..20).map(|_| reader.block(block));
+    let (stuck, meanwhile) = tokio::join!(futures::future::join_all(stuck), replicas.pay_often());
+    assert!(stuck.iter().all(Result::is_err));
+    paid.extend(meanwhile);
+    replicas.alarm_with(ALL[0], "no answer in").await;
+    replicas.stop(ALL[0]).await.unwrap();
+    replicas.start_node(ALL[0]);
+    replicas.wait_ready(&ALL).await.unwrap();
+    paid.push(replicas.pay(1).await);
+    kill_process(pid, Signal::CONT).unwrap();
+    replicas.assert_all_keep(&paid).await;
+
+    let height = replicas.tip().await.height;
+    replicas.wait_for_backup(ALL[1], height).await;
+    replicas.restore_all(&[]).await;
+    replicas.assert_all_keep(&paid).await;
+    replicas.audit_and_finish().await;
+}

@@ -1,0 +1,56 @@
+//! Gives every replica's folder one object store, so that a replica made from it later has it too.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use tally_cluster::Operator;
+use tally_history::{KEYS, Settings, Store};
+use tally_node::{NodeFolder, Role, files};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The network's folder, as `tally init` made it.
+    #[arg(long)]
+    dir: PathBuf,
+    /// s3://BUCKET/PREFIX, or the full path of a folder on the replicas' machines.
+    location: String,
+    /// A file that sets access_key_id and secret_access_key.
+    #[arg(long, value_name = "FILE")]
+    keys: Option<PathBuf>,
+    /// The bucket's region [default: us-east-1]
+    #[arg(long)]
+    region: Option<String>,
+    /// The URL of an S3 server other than Amazon's.
+    #[arg(long, value_name = "URL")]
+    endpoint: Option<String>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let operator = Operator::open(&args.dir)?;
+    let values = [
+        ("location", Some(args.location)),
+        ("region", args.region),
+        ("endpoint", args.endpoint),
+    ];
+    for place in operator.layout().of(Role::Replica) {
+        let mut folder = NodeFolder::inspect(args.dir.join(place.node.to_string()))?;
+        if let Some(keys) = &args.keys {
+            files::write_secret(&folder.path().join(KEYS), files::read_text(keys)?)?;
+        }
+        let table = folder.config.settings.entry("store");
+        let table = table.or_insert(toml::Table::new().into()).as_table_mut();
+        let table = table.context("`store` in node.toml is not a table")?;
+        for (key, value) in &values {
+            table.remove(*key);
+            table.extend(value.clone().map(|value| (key.to_string(), value.into())));
+        }
+        Store::of(&folder, &Settings::of(&folder)?)?;
+        folder.save_config()?;
+    }
+    println!(
+        "Every replica's folder now names that store. For a replica that has run: stop it, copy \
+         what its old store holds to the new one, copy node.toml and {KEYS} to its machine, and \
+         start it."
+    );
+    Ok(())
+}

@@ -1,0 +1,211 @@
+//! The backups in one place, and which of them a restore takes.
+
+use std::{
+    collections::BTreeMap,
+    fmt,
+    fs::{self, File},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::SystemTime,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use tally_history::{Backup, Manifest, Settings, Store};
+use tally_node::{NodeFolder, files};
+use tally_protocol::NetworkId;
+
+use crate::first_format;
+
+pub struct Shelf {
+    /// `None` in a folder that holds only the first format.
+    pub store: Option<Arc<Store>>,
+    /// A folder of saved backups, which is locked to this process. `None` for a replica's store.
+    saved: Option<(PathBuf, File)>,
+    network: Option<NetworkId>,
+}
+
+/// One backup, ready to be read.
+pub struct Found {
+    pub store: Arc<Store>,
+    pub manifest: Manifest,
+    /// `None` in the first format, which only numbers them.
+    pub backup: Option<Backup>,
+    number: u64,
+}
+
+impl Shelf {
+    pub fn of_replica(folder: &NodeFolder) -> Result<Self> {
+        let store = Store::of(folder, &Settings::of(folder)?)?.context(
+            "this node has no object store: name a folder of saved backups with --store",
+        )?;
+        Ok(Self {
+            store: Some(store),
+            saved: None,
+            network: None,
+        })
+    }
+
+    pub fn create(dir: &Path, network: NetworkId) -> Result<Self> {
+        files::create_private_dir(dir)?;
+        drop(Self::open(dir, Some(network))?);
+        files::create_private_dir(&dir.join(network.to_string()))?;
+        Self::open(dir, Some(network))
+    }
+
+    pub fn open(dir: &Path, network: Option<NetworkId>) -> Result<Self> {
+        let name = dir.display();
+        let lock = File::open(dir).with_context(|| format!("{name} holds no backups"))?;
+        ensure!(
+            lock.try_lock().is_ok(),
+            "another command is using the backups in {name}"
+        );
+        let mut networks = Vec::new();
+        for entry in fs::read_dir(dir)? {
+            networks.extend(entry?.file_name().to_string_lossy().parse::<NetworkId>());
+        }
+        let own = networks
+            .iter()
+            .find(|it| network.is_none_or(|own| own == **it));
+        ensure!(
+            own.is_some() || networks.is_empty(),
+            "{name} holds the backups of another network"
+        );
+        let store = own.map(|it| Store::in_folder(&dir.join(it.to_string())));
+        Ok(Self {
+            store: store.transpose()?,
+            saved: Some((dir.to_owned(), lock)),
+            network,
+        })
+    }
+
+    /// Every saved backup. Of those that replicas make each minute, each one's last on each chain.
+    pub fn worth_checking(&self) -> Result<Vec<Result<Found>>> {
+        let mut backups = self.backups()?;
+        if self.saved.is_none() {
+            let newest = backups.iter().map(|it| ((it.chain, it.replica), *it));
+            backups = newest.collect::<BTreeMap<_, _>>().into_values().collect();
+        }
+        let first = self.numbers()?.into_iter().map(|it| self.read_first(it));
+        let all: Vec<_> = first
+            .chain(backups.iter().map(|it| self.read(*it)))
+            .collect();
+        ensure!(!all.is_empty(), "{self} holds no backups of this network");
+        Ok(all)
+    }
+
+    /// The newest on `chain`, or the one with this number. It never picks one of several chains.
+    pub fn choose(&self, chain: Option<u64>, number: Option<u64>) -> Result<Found> {
+        let (all, numbers) = (self.backups()?, self.numbers()?);
+        let fits = |it: &&Backup| {
+            chain.is_none_or(|chain| chain == it.chain) && number.is_none_or(|n| n == it.height)
+        };
+        let fitting: Vec<_> = all.iter().filter(fits).collect();
+        if let [first, .., last] = fitting[..]
+            && first.chain != last.chain
+        {
+            bail!(
+                "{self} holds backups of several chains, and no running replica says which is \
+                 this network's. Each `tally backup resume` starts one, a drill's too. Choose with \
+                 --chain:\n{}",
+                self.describe_chains(&all)
+            );
+        }
+        let first = numbers.iter().rfind(|it| number.is_none_or(|n| n == **it));
+        match (fitting.last(), first) {
+            (Some(backup), _) => self.read(**backup),
+            (None, Some(first)) if all.is_empty() || number.is_some() => self.read_first(*first),
+            _ if all.is_empty() && numbers.is_empty() => {
+                bail!("{self} holds no backups of this network")
+            }
+            _ => bail!(
+                "{self} holds no such backup. It has:\n{}",
+                (numbers.iter().map(|number| format!("  backup {number}\n")))
+                    .chain([self.describe_chains(&all)])
+                    .collect::<String>()
+            ),
+        }
+    }
+
+    fn describe_chains(&self, all: &[Backup]) -> String {
+        let describe = |backups: &[Backup]| {
+            let newest = backups[backups.len() - 1];
+            let began = match newest.chain {
+                0 => "never resumed".to_owned(),
+                time_ms => format!("resumed {}", ago(time_ms)),
+            };
+            let saved_ms = self.read(newest).map_or(0, |it| it.manifest.saved_ms);
+            let heights: Vec<_> = backups.iter().map(|it| it.height).collect();
+            let (chain, last) = (newest.chain, ago(saved_ms));
+            format!("  --chain {chain}: {began}, last saved {last}, with backups {heights:?}")
+        };
+        let chains = all.chunk_by(|a, b| a.chain == b.chain);
+        chains.map(describe).collect::<Vec<_>>().join("\n")
+    }
+
+    pub fn backups(&self) -> Result<Vec<Backup>> {
+        let all = self.store.as_deref().map_or(Ok(Vec::new()), Backup::all);
+        all.with_context(|| format!("cannot read {self}"))
+    }
+
+    fn numbers(&self) -> Result<Vec<u64>> {
+        (self.saved.as_ref()).map_or(Ok(Vec::new()), |(dir, _)| first_format::numbers(dir))
+    }
+
+    fn read(&self, backup: Backup) -> Result<Found> {
+        let store = self.store.clone().context("there is no such backup")?;
+        let manifest = backup.read(&store)?;
+        Ok(Found {
+            manifest: manifest.with_context(|| format!("{} is damaged or gone", backup.name()))?,
+            store,
+            backup: Some(backup),
+            number: backup.height,
+        })
+    }
+
+    fn read_first(&self, number: u64) -> Result<Found> {
+        let (dir, _) = self.saved.as_ref().context("there is no such backup")?;
+        let (network, manifest) = first_format::read(dir, number)?;
+        ensure!(
+            self.network.is_none_or(|own| own == network),
+            "the backup is of another network"
+        );
+        Ok(Found {
+            store: Store::in_folder(dir)?,
+            manifest,
+            backup: None,
+            number,
+        })
+    }
+}
+
+impl fmt::Display for Shelf {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match (&self.saved, &self.store) {
+            (Some((dir, _)), _) => dir.display().fmt(f),
+            (None, store) => f.write_str(store.as_deref().map_or("", Store::name)),
+        }
+    }
+}
+
+impl fmt::Display for Found {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.number)?;
+        match self.backup {
+            Some(Backup { chain, replica, .. }) => {
+                write!(f, " of chain {chain} by replica-{replica}")
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+pub fn ago(time_ms: u64) -> String {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    match now.as_secs().saturating_sub(time_ms / 1000) {
+        _ if time_ms == 0 => "at an unknown time".to_owned(),
+        seconds @ ..120 => format!("{seconds} s ago"),
+        seconds @ ..7200 => format!("{} minutes ago", seconds / 60),
+        seconds @ ..172_800 => format!("{} hours ago", seconds / 3600),
+        seconds => format!("{} days ago", seconds / 86_400),
+    }
+}
