@@ -113,6 +113,15 @@ impl Chain {
         self.tip_came + interval.max(genesis.reclaim_block()) + SILENCE
     }
 
+    /// How far blocks are stretched, and how overdue a replica has shown the next to be.
+    pub fn extra_wait(&self, genesis: &Genesis) -> Duration {
+        let interval = Duration::from_millis(self.tip().interval_ms.into());
+        let seen_for = self
+            .confirmed
+            .map_or(Duration::ZERO, |at| at - self.tip_came);
+        (interval.max(seen_for)).saturating_sub(genesis.shortest_interval())
+    }
+
     /// How long until the chain clock, which runs through an outage, reaches `deadline`.
     pub fn time_until(&self, now: Instant, deadline: u64) -> Duration {
         let at_tip = Duration::from_millis(deadline.saturating_sub(self.tip().clock_ms));

@@ -55,6 +55,20 @@ pub const CLOSE_CALLS_LOST: u32 = 3;
 pub const CLOSE_CALL: Duration = SLOWEST_ANSWER;
 pub const CLOSE_CALL_BLOCKS: u64 = 8;
 
+// Overload.
+
+/// The queue that is kept in an overload, so that the narrowest stage is never idle. Shedding begins
+/// when half of it has stood for `BACKLOG_TICKS`, which outlasts the catching up after an election.
+pub const BACKLOG: Duration = part(HICCUP, 2, 1);
+pub const BACKLOG_TICKS: usize = 6;
+/// So many jobs are no queue, however slowly they leave.
+pub const SMALLEST_BACKLOG: usize = 64;
+/// A queue of the wrong length is put right in about this long. It must be well over the time of a
+/// proof, by which the queue lags the door.
+pub const BACKLOG_CORRECTION: Duration = part(PROOF, 4, 1);
+/// A client that holds more than this is no phone.
+pub const HEAVY_CLIENT_BYTES: usize = 64 << 10;
+
 // Standing by for other gateways.
 
 /// A little under two ticks, so that it is every other one.

@@ -27,9 +27,12 @@ impl<Holder: Hash + Eq> Shares<Holder> {
         self.used
     }
 
+    pub fn held_by(&self, holder: &Holder) -> usize {
+        self.held.get(holder).copied().unwrap_or(0)
+    }
+
     pub fn has_room(&self, holder: &Holder, amount: usize) -> bool {
-        let held = self.held.get(holder).unwrap_or(&0);
-        self.used + held + 2 * amount <= self.capacity
+        self.used + self.held_by(holder) + 2 * amount <= self.capacity
     }
 
     /// Others have come since it took its share. The factor keeps a holder at its limit from losing

@@ -143,6 +143,10 @@ pub struct Figures {
     pub stuck_for: Duration,
     pub jobs: usize,
     pub job_bytes: usize,
+    /// Some new jobs are refused, since more come than leave.
+    pub is_shedding: bool,
+    /// How much longer than usual a payment would take at any gateway.
+    pub shared_delay: Duration,
     /// Other gateways' jobs, kept in case they fail.
     pub dormant_jobs: usize,
     /// Nobody is told "accepted", since no other gateway takes copies.

@@ -1,18 +1,27 @@
 //! Where every public call comes in. Intents are hashed here, on their connections' cores.
 
-use std::sync::Arc;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Instant,
+};
 
 use tally_api::{
     Cause, Refusal,
+    datagram::Condition,
+    pb,
     serve::{Handler, Incoming, Responder},
 };
-use tally_gateway_machine::{Caller, Client, Decoded};
+use tally_gateway_machine::{Caller, Client, Decoded, Figures, limits::BACKLOG};
+use tally_node::NodeFolder;
 use tally_protocol::NetworkId;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use crate::metrics::Metrics;
 
-/// Calls that the machine has not looked at yet: about a tenth of a second of its work.
+/// Calls that the machine has not looked at yet.
 const UNSEEN_CALLS: usize = 128 << 10;
 
 pub(crate) struct Wallet(pub Responder);
@@ -25,25 +34,41 @@ impl Caller for Wallet {
 
 pub(crate) struct Calls {
     pub calls: Vec<(Client, Decoded, Wallet)>,
+    came: Instant,
+    is_behind: Arc<AtomicBool>,
     _room: OwnedSemaphorePermit,
+}
+
+impl Calls {
+    /// As the machine takes them. While it is far behind, calls are refused before they cost it anything.
+    pub fn report_wait(&self, now: Instant, is_last: bool) {
+        (self.is_behind).store(!is_last && now > self.came + BACKLOG, Relaxed);
+    }
 }
 
 pub(crate) struct Door {
     network: NetworkId,
     room: Arc<Semaphore>,
+    is_behind: Arc<AtomicBool>,
     machine: mpsc::UnboundedSender<Calls>,
     metrics: Arc<Metrics>,
+    figures: watch::Receiver<Figures>,
+    directory: Vec<pb::Gateway>,
 }
 
 impl Door {
     pub fn new(
-        network: NetworkId,
+        folder: &NodeFolder,
+        figures: watch::Receiver<Figures>,
         metrics: Arc<Metrics>,
     ) -> (Arc<Self>, mpsc::UnboundedReceiver<Calls>) {
         let (machine, calls) = mpsc::unbounded_channel();
         let door = Self {
-            network,
+            network: folder.genesis().network(),
+            figures,
+            directory: folder.config.directory(),
             room: Arc::new(Semaphore::new(UNSEEN_CALLS)),
+            is_behind: Arc::default(),
             machine,
             metrics,
         };
@@ -58,7 +83,8 @@ impl Door {
 
 impl Handler for Door {
     fn handle(self: &Arc<Self>, incoming: Vec<Incoming>) {
-        let Ok(room) = (self.room.clone()).try_acquire_many_owned(incoming.len() as u32) else {
+        let room = (self.room.clone()).try_acquire_many_owned(incoming.len() as u32);
+        let (Ok(room), false) = (room, self.is_behind.load(Relaxed)) else {
             for Incoming { responder, .. } in incoming {
                 let why = "calls are coming faster than this gateway can take them";
                 self.refuse(responder, Refusal::new(Cause::Overloaded, why));
@@ -77,7 +103,24 @@ impl Handler for Door {
                 Err(refusal) => self.refuse(responder, refusal),
             }
         }
-        _ = self.machine.send(Calls { calls, _room: room });
+        _ = self.machine.send(Calls {
+            calls,
+            came: Instant::now(),
+            is_behind: self.is_behind.clone(),
+            _room: room,
+        });
+    }
+
+    fn condition(&self) -> Condition {
+        let figures = self.figures.borrow();
+        Condition {
+            is_turning_away: figures.unfit.is_some(),
+            shared_delay: figures.shared_delay,
+        }
+    }
+
+    fn gateways(&self) -> Vec<pb::Gateway> {
+        self.directory.clone()
     }
 
     fn refused(&self, refusal: &Refusal) {

@@ -141,6 +141,7 @@ impl Driver {
                 && let Some(batch) = first_calls.take().or_else(|| calls.try_recv().ok())
             {
                 taken += batch.calls.len();
+                batch.report_wait(now, calls.is_empty());
                 self.machine.handle_calls(now, batch.calls);
             }
             self.machine.handle_timeout(now);

@@ -39,8 +39,8 @@ const SIDE_MESSAGE_BYTES: usize = 4096;
 pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
     let listener = folder.bind()?;
     let metrics = Arc::new(Metrics::default());
-    let (door, calls) = Door::new(folder.genesis().network(), metrics.clone());
-    let (driver, figures) = Driver::new(&folder, metrics)?;
+    let (driver, figures) = Driver::new(&folder, metrics.clone())?;
+    let (door, calls) = Door::new(&folder, figures.clone(), metrics);
     let (health, drained) = (HealthReporter::new(), CancellationToken::new());
     let standby = peers::service(driver.inbox());
     let mut tasks = JoinSet::new();
@@ -122,6 +122,7 @@ fn node_status(figures: &Figures) -> NodeStatus {
             "jobs": figures.jobs,
             "dormant_jobs": figures.dormant_jobs,
             "lacks_standby": figures.lacks_standby,
+            "shedding": figures.is_shedding,
             "listeners": figures.listeners,
             "reads": figures.reads,
             "accounts_loaded": figures.accounts_loaded,

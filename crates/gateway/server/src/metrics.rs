@@ -33,7 +33,12 @@ const COUNTERS: [(&str, &str, Reading); 5] = [
     ),
 ];
 
-const GAUGES: [(&str, &str, Reading); 10] = [
+const GAUGES: [(&str, &str, Reading); 11] = [
+    (
+        "gateway_shedding",
+        "1 while new jobs are refused because more come than leave",
+        |it| it.is_shedding.into(),
+    ),
     (
         "gateway_dormant_jobs",
         "Other gateways' jobs, kept in case they fail",

@@ -358,7 +358,9 @@ impl<C: Caller> Gateway<C> {
             self.offers.push(now, batch);
         }
         let spacing = self.offers.batch_spacing(now);
-        let delay = (self.fitness.unfit().is_none()).then(|| self.replicas.own_delay());
+        // No other gateway should send its wallets to one that has no room.
+        let has_room = self.fitness.unfit().is_none() && self.jobs.admission.backlog().is_none();
+        let delay = has_room.then(|| self.replicas.own_delay());
         if let Some(offered) = self.offers.poll(now, self.fitness.pool_wait(), delay) {
             return Some(Output::Offer(offered));
         }
@@ -401,8 +403,18 @@ impl<C: Caller> Gateway<C> {
             offers_to: self.offers.target(),
             delay: self.replicas.own_delay(),
             pool_slots: self.fitness.pool_slots(),
+            shared_delay: self.shared_delay(),
             ..self.jobs.figures()
         }
+    }
+
+    fn shared_delay(&self) -> Duration {
+        let ledgers = self.chain.as_ref().map(|it| it.extra_wait(&self.genesis));
+        let pools = Some(self.fitness.pool_wait()).filter(|it| *it != Duration::MAX);
+        [ledgers, pools, self.jobs.admission.backlog()]
+            .into_iter()
+            .flatten()
+            .sum()
     }
 
     fn commands_held_until(&self) -> Option<Instant> {

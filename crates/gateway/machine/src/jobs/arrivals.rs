@@ -106,7 +106,7 @@ impl<C: Caller> Jobs<C> {
         id
     }
 
-    fn refusal_at_door(&self, now: Instant, job: &Job<C>) -> Option<Refusal> {
+    fn refusal_at_door(&mut self, now: Instant, job: &Job<C>) -> Option<Refusal> {
         if let Some(witness) = job.witness().filter(|_| !self.has_pool) {
             return Some(no_pool(witness.own_proof_ms));
         }
@@ -120,8 +120,13 @@ impl<C: Caller> Jobs<C> {
                 Cause::Overloaded,
                 "this connection or account has its share of jobs under way",
             )
-        } else if !self.table.has_room_for(job) || (self.is_backlogged && job.witness().is_some()) {
+        } else if !self.table.has_room_for(job) {
             (Cause::Overloaded, "the ledger is taking all that it can")
+        } else if !self.admission.admits(now, || self.table.is_heavy(job)) {
+            (
+                Cause::Overloaded,
+                "more is offered than the network can carry",
+            )
         } else {
             return None;
         };

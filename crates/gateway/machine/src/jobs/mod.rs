@@ -6,6 +6,7 @@
 //! The gateway never says "never". A job that has not committed here ends in a refusal, or its
 //! callers are answered by a replica.
 
+mod admission;
 mod arrivals;
 mod events;
 mod job;
@@ -30,6 +31,7 @@ use tally_protocol::{Genesis, Intent, PublicKey};
 
 pub use self::verifying::{Verdicts, Verification};
 pub(crate) use self::{
+    admission::Admission,
     job::Job,
     reviews::Blocks,
     table::JobId,
@@ -67,8 +69,7 @@ pub(crate) struct Jobs<C> {
     /// Promised jobs that no peer has a copy of.
     to_copy: VecDeque<JobId>,
     blocks: Blocks,
-    /// Proofs are growing old while they wait for credit, so more would be wasted.
-    is_backlogged: bool,
+    pub admission: Admission,
     /// False while no dispatcher has been reached for a while.
     has_pool: bool,
     /// Every job is in one of these, so each is in order of time.
@@ -113,7 +114,7 @@ impl<C: Caller> Jobs<C> {
             early: Vec::new(),
             verifying: Verifying::new(now, config.cores),
             to_send: Turns::default(),
-            is_backlogged: false,
+            admission: Admission::new(now),
             has_pool: true,
             reviews: VecDeque::new(),
             queued_reviews: VecDeque::new(),
@@ -135,11 +136,17 @@ impl<C: Caller> Jobs<C> {
             committed: self.totals.committed,
             proved_again: self.totals.proved_again,
             taken_up: self.totals.taken_up,
+            is_shedding: self.admission.backlog().is_some(),
             dormant_jobs: self.peers.dormant_jobs(),
             lacks_standby: !self.peers.is_alone() && !self.peers.any_takes_copies(),
             unwell_peers: self.peers.unwell(),
             ..Figures::default()
         }
+    }
+
+    /// Jobs that have a proof, and wait only for a core or for credit.
+    fn backlog(&self) -> usize {
+        self.verifying.backlog() + self.to_send.len()
     }
 
     /// Readies the table for calls about these slots.

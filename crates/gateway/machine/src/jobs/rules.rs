@@ -7,7 +7,7 @@ use prefetch_index::prefetch_index;
 use tally_api::{Call, Cause, Refusal};
 use tally_pool_link::{self as pool, Command, Start};
 use tally_proof::Batcher;
-use tally_protocol::{Batch, LIFETIME_BLOCKS, MAX_BATCH_BYTES, Rejection};
+use tally_protocol::{Batch, MAX_BATCH_BYTES, Rejection};
 
 use super::{
     Ending, JobId, Jobs,
@@ -325,11 +325,7 @@ impl<C: Caller> Jobs<C> {
                 self.end(chain, out, id, Ending::LookUp);
             } else if spoiled(chain, job).is_some() {
                 self.marked.push_back(id);
-            } else if let Some(reference) = job.reference() {
-                if job.witness().is_some() {
-                    let age = chain.height().saturating_sub(reference.height);
-                    self.is_backlogged = age > LIFETIME_BLOCKS / 2;
-                }
+            } else {
                 batch.push(id);
                 fetch_for_batch(job);
                 self.table.set_sent(id, out.now);
@@ -337,7 +333,7 @@ impl<C: Caller> Jobs<C> {
             }
             self.advance(chain, out);
         }
-        self.is_backlogged &= !self.to_send.is_empty();
+        self.admission.sent(batch.len(), self.backlog());
         // A job that was sent may still end or start again, if its parent does.
         let sent = batch.iter().filter_map(|id| self.table.get(*id)?.proved());
         let proved: Vec<_> = sent.collect();

@@ -72,6 +72,11 @@ impl Verifying {
         (self.submitted).push(self.last_turns.entry(client).or_default(), 1, job);
     }
 
+    /// While a core is free they wait only to be gathered.
+    pub fn backlog(&self) -> usize {
+        (self.pooled.len() + self.submitted.len()) * usize::from(self.free_cores == 0)
+    }
+
     pub fn finished(&mut self) {
         self.free_cores += 1;
     }

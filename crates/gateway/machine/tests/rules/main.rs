@@ -6,6 +6,7 @@ mod chaos;
 mod health;
 mod lanes;
 mod listening;
+mod overload;
 mod payments;
 mod reads;
 mod standby;

@@ -1,0 +1,129 @@
+//! Sheds an overload at the door, before a proof or a link is spent on it.
+//!
+//! Whatever is narrowest, work piles up in this gateway: proofs wait for its cores, or batches for the
+//! credit, which follows the replicas' links and disks. Once such a queue stands, as CoDel tells that
+//! from a burst, new jobs are let in at the rate at which jobs leave. The pool's queue is no such
+//! sign, as waiting there wastes nothing.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use crate::limits::{BACKLOG, BACKLOG_CORRECTION, BACKLOG_TICKS, SMALLEST_BACKLOG, TICK};
+
+/// One tick.
+#[derive(Clone, Copy)]
+struct Span {
+    began: Instant,
+    sent: usize,
+    /// The fewest jobs that waited at any moment.
+    least_jobs: usize,
+}
+
+struct Shedding {
+    /// Jobs a second.
+    rate: f64,
+    tokens: f64,
+    filled: Instant,
+    backlog: Duration,
+    last_backlog: Instant,
+}
+
+pub(crate) struct Admission {
+    open: Span,
+    past: VecDeque<Span>,
+    shedding: Option<Shedding>,
+}
+
+impl Span {
+    fn new(began: Instant, jobs: usize) -> Self {
+        Self {
+            began,
+            sent: 0,
+            least_jobs: jobs,
+        }
+    }
+}
+
+impl Admission {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            open: Span::new(now, 0),
+            past: VecDeque::new(),
+            shedding: None,
+        }
+    }
+
+    /// How long work queues, while jobs are being shed.
+    pub fn backlog(&self) -> Option<Duration> {
+        self.shedding.as_ref().map(|it| it.backlog)
+    }
+
+    /// After a batch. `waiting` jobs have a proof and are in none.
+    pub fn sent(&mut self, jobs: usize, waiting: usize) {
+        self.open.sent += jobs;
+        self.open.least_jobs = self.open.least_jobs.min(waiting);
+    }
+
+    pub fn tick(&mut self, now: Instant, waiting: usize, blocks_come: bool) {
+        self.open.least_jobs = self.open.least_jobs.min(waiting);
+        (self.past).push_front(std::mem::replace(&mut self.open, Span::new(now, waiting)));
+        self.past.truncate(BACKLOG_TICKS);
+        // In an outage the queue says nothing of what the ledger can take, and the pool proves on.
+        if !blocks_come {
+            self.past.clear();
+        }
+        let Some(oldest) = self.past.get(BACKLOG_TICKS - 1) else {
+            self.shedding = None;
+            return;
+        };
+        let sent: usize = self.past.iter().map(|it| it.sent).sum();
+        let rate = sent.max(1) as f64 / (now - oldest.began).as_secs_f64();
+        let backlog_of = |span: &Span| {
+            let jobs = span.least_jobs.saturating_sub(SMALLEST_BACKLOG);
+            Duration::from_secs_f64(jobs as f64 / rate)
+        };
+        let stands = self.past.iter().all(|it| backlog_of(it) > BACKLOG / 2);
+        // A ledger that has just stalled sends nothing, and one that is full does.
+        let moves = self.past.iter().filter(|it| it.sent > 0).count() > 1 && self.past[0].sent > 0;
+        let backlog = self
+            .past
+            .iter()
+            .take(2)
+            .map(backlog_of)
+            .min()
+            .unwrap_or_default();
+        if self.shedding.is_none() && !(stands && moves) {
+            return;
+        }
+        let shedding = self.shedding.get_or_insert(Shedding {
+            rate,
+            tokens: 0.0,
+            filled: now,
+            backlog,
+            last_backlog: now,
+        });
+        let room =
+            (BACKLOG.as_secs_f64() - backlog.as_secs_f64()) / BACKLOG_CORRECTION.as_secs_f64();
+        (shedding.rate, shedding.backlog) = (rate * (1.0 + room).max(0.0), backlog);
+        if backlog > BACKLOG / 10 {
+            shedding.last_backlog = now;
+        } else if now > shedding.last_backlog + 2 * BACKLOG_CORRECTION {
+            self.shedding = None;
+        }
+    }
+
+    /// A client with many jobs under way leaves some room, so a flood keeps out no phone.
+    pub fn admits(&mut self, now: Instant, is_heavy: impl FnOnce() -> bool) -> bool {
+        let Some(it) = &mut self.shedding else {
+            return true;
+        };
+        let most = it.rate * TICK.as_secs_f64() + 2.0;
+        let passed = now - std::mem::replace(&mut it.filled, now);
+        it.tokens = most.min(it.tokens + it.rate * passed.as_secs_f64());
+        let has_room = it.tokens >= 1.0 && (it.tokens >= most / 4.0 || !is_heavy());
+        it.tokens -= f64::from(u8::from(has_room));
+        has_room
+    }
+}
