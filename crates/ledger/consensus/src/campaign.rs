@@ -16,7 +16,7 @@ use crate::log::Vote;
 use crate::node::Node;
 
 /// Time for a pre-vote, a sync and a vote request between zones that are 10 ms apart.
-const TURN: Duration = ZONE_ROUND_TRIP.saturating_mul(4);
+pub const TURN: Duration = ZONE_ROUND_TRIP.saturating_mul(4);
 /// The other followers may have heard the leader a little later, and still hold its lease.
 const LEASE_MARGIN: Duration = ZONE_ROUND_TRIP;
 /// Waits stretch up to this factor, so that a slow disk or network can still finish an election.
@@ -75,15 +75,19 @@ impl Turns {
         self.retry.map_or(self.first_turn(), |(_, due_at)| due_at)
     }
 
-    /// The order starts after the silent leader or, if the term had none, moves on with the term.
     fn first_turn(&self) -> Instant {
-        let replicas = u64::from(self.replicas);
-        let last = self.vote.leader().map_or(self.vote.term, u64::from) % replicas;
-        let rank = (u64::from(self.me) + replicas - last - 1) % replicas;
-        let rank = rank + u64::from(self.goes_last) * replicas;
-        let wait = LEASE + LEASE_MARGIN + TURN * rank as u32;
+        let rank = rank(self.me, self.replicas, self.vote);
+        let rank = rank + u32::from(self.goes_last) * self.replicas;
+        let wait = LEASE + LEASE_MARGIN + TURN * rank;
         self.quiet_since + wait * self.elections.clamp(1, MAX_STRETCH)
     }
+}
+
+/// A replica's place in the order of turns, which starts after the silent leader or, if the term
+/// had none, moves on with the term.
+pub fn rank(replica: ReplicaIndex, replicas: u32, vote: Vote) -> u32 {
+    let last = vote.leader().map_or(vote.term, u64::from) % u64::from(replicas);
+    (replica + replicas - last as u32 - 1) % replicas
 }
 
 pub async fn take_turns(node: Arc<Node>) -> anyhow::Result<()> {

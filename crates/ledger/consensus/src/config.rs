@@ -6,6 +6,7 @@ use std::time::Duration;
 use tally_timing::{ELECTION, HICCUP, SLOWEST_ANSWER, SLOWEST_BYTES_PER_SECOND};
 
 use crate::ReplicaIndex;
+use crate::campaign::TURN;
 
 /// The longest payload that may be proposed.
 pub const MAX_PAYLOAD_BYTES: usize = 16 << 20;
@@ -13,12 +14,13 @@ pub const MAX_PAYLOAD_BYTES: usize = 16 << 20;
 pub(crate) const BATCH_BYTES: u64 = 1 << 20;
 pub(crate) const MAX_REPLICAS: u32 = 5;
 
-pub(crate) const HEARTBEAT: Duration = HICCUP.checked_div(2).unwrap();
-/// A follower backs its leader for this long after hearing from it: eight heartbeats, which rides
-/// out a busy machine and still leaves time to close a block within a second of the last one.
-pub(crate) const LEASE: Duration = HEARTBEAT.saturating_mul(8);
+/// Often enough that the gap between two is small beside a hiccup.
+pub(crate) const HEARTBEAT: Duration = HICCUP.checked_div(4).unwrap();
+/// A leader goes on for this long without a majority's answer, which rides out a hiccup at each
+/// end of a slow link. A follower backs it for as long, unless a majority finds it silent.
+pub(crate) const LEASE: Duration = HICCUP.saturating_mul(4);
 /// After this long without word, a leader counts as gone: every follower has had its turn.
-pub(crate) const LEADER_SILENCE: Duration = HEARTBEAT.saturating_mul(12);
+pub(crate) const LEADER_SILENCE: Duration = LEASE.saturating_add(TURN.saturating_mul(MAX_REPLICAS));
 /// The deadline of a small call: a poll, a vote or a heartbeat.
 pub(crate) const CALL_TIMEOUT: Duration = ELECTION;
 /// The deadline for a batch of entries, to which an append adds [`time_to_send`].

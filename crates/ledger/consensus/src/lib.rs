@@ -23,6 +23,7 @@ mod serve;
 #[cfg(test)]
 mod sim;
 mod status;
+mod suspicion;
 mod transport;
 mod upkeep;
 mod watched;

@@ -18,6 +18,7 @@ use crate::halt::Halt;
 use crate::log::{Disk, Log, Recovered, Vote};
 use crate::proposal::{self, Proposals};
 use crate::raft::{self, Instance, Raft};
+use crate::suspicion::{self, Suspicion};
 use crate::transport::{Staged, Transport};
 use crate::watched::Watched;
 use crate::wire::{Empty, Report, reply, request};
@@ -41,6 +42,7 @@ pub struct Member {
     pub fence: u64,
     pub waiting_for: Vec<ReplicaIndex>,
     pub leader_heard_at: Option<Instant>,
+    pub suspicion: Suspicion,
     /// When it last heard from a majority as leader.
     pub majority_heard_at: Option<Instant>,
     /// The machine has passed a ReadIndex barrier since the start.
@@ -111,6 +113,7 @@ impl Node {
         node.spawn(proposal::submit(node.clone(), queued));
         node.spawn(gate::shell::rejoin(node.clone()));
         node.spawn(campaign::take_turns(node.clone()));
+        node.spawn(suspicion::replace_silent_leaders(node.clone()));
         node.spawn(upkeep::publish_status(node.clone()));
         node.spawn(upkeep::catch_up(node.clone()));
         node.spawn(upkeep::settle_when_elected(node.clone()));
@@ -199,10 +202,6 @@ impl Node {
             true => vote.disowned_by(self.config.index),
             false => vote,
         }
-    }
-
-    pub fn has_majority(&self) -> bool {
-        within(self.member.lock().majority_heard_at, LEADER_SILENCE)
     }
 
     pub fn refresh_status(&self) {

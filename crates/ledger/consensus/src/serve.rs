@@ -39,9 +39,13 @@ pub fn append(
 ) -> anyhow::Result<AppendReplies> {
     // When each request came that Raft has yet to answer.
     let unanswered = Arc::new(Mutex::new(VecDeque::new()));
-    let received = unanswered.clone();
+    let (received, hearer) = (unanswered.clone(), node.clone());
     let requests = requests.scan((), move |(), request| {
         received.lock().push_back(Instant::now());
+        let term = hearer.log.state.get().vote.term;
+        if request.leader.is_some_and(|leader| leader.term >= term) {
+            hearer.member.lock().suspicion.handle_heard(Instant::now());
+        }
         let request = convert::append_from_wire(request);
         ready(
             request
@@ -88,6 +92,8 @@ fn report(node: &Node) -> Report {
         term: log.vote.term,
         last: log.last(),
         standing: standing.into(),
+        suspects: member.suspicion.overdue().is_some(),
+        is_reluctant: member.campaigns_last || member.handing_over,
     }
 }
 
@@ -124,7 +130,10 @@ async fn vote(node: &Node, request: wire::VoteRequest) -> anyhow::Result<wire::V
     let answer = if request.pre_vote {
         raft.pre_vote(asked).await?
     } else {
-        raft.vote(asked).await?
+        let answer = raft.vote(asked).await?;
+        // Streams to the old leader end now, and are ready for the new one when it is.
+        node.refresh_status();
+        answer
     };
     Ok(wire::VoteReply {
         vote: Some(convert::vote(answer.vote)),

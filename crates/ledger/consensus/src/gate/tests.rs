@@ -13,6 +13,7 @@ fn report(nonce: u64, term: u64, last_index: u64, standing: Standing) -> Report 
         term,
         last,
         standing: standing.into(),
+        ..Report::default()
     }
 }
 

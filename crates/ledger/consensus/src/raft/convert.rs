@@ -89,10 +89,7 @@ pub fn entries_from_wire(
     entries.into_iter().map(check).collect()
 }
 
-pub fn append_to_wire(
-    request: AppendEntriesRequest<Types>,
-    has_majority: bool,
-) -> anyhow::Result<wire::AppendRequest> {
+pub fn append_to_wire(request: AppendEntriesRequest<Types>) -> anyhow::Result<wire::AppendRequest> {
     let entries = request
         .entries
         .into_iter()
@@ -102,7 +99,6 @@ pub fn append_to_wire(
         previous: request.prev_log_id.map(position),
         entries: entries.collect::<Result<_, _>>()?,
         committed: request.leader_commit.map(position),
-        has_majority,
     })
 }
 
@@ -187,7 +183,6 @@ mod tests {
             previous: at(4),
             entries: (5..8).map(entry).collect(),
             committed: at(3),
-            has_majority: true,
         };
         tally_fuzz::fuzz(&[sample.encode_to_vec()], |bytes| {
             let Ok(sent) = wire::AppendRequest::decode(bytes) else {
@@ -199,7 +194,7 @@ mod tests {
             let ids = read.entries.iter().map(|entry| entry.log_id);
             let ids = read.prev_log_id.into_iter().chain(ids).map(position);
             assert!(ids.is_sorted_by(|a, b| a.index + 1 == b.index && a.term <= b.term));
-            assert_eq!(append_to_wire(read, sent.has_majority).unwrap(), sent);
+            assert_eq!(append_to_wire(read).unwrap(), sent);
             true
         });
     }

@@ -156,7 +156,7 @@ impl Link {
 
         let (sender, sent) = (node.clone(), unanswered.clone());
         let requests = requests.scan((), move |(), request| {
-            let request = convert::append_to_wire(request, sender.has_majority());
+            let request = convert::append_to_wire(request);
             let request = request.inspect_err(|error| sender.halt.fail(error)).ok();
             sent.lock()
                 .extend(request.as_ref().map(Message::encoded_len));

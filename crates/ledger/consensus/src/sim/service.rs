@@ -32,12 +32,59 @@ async fn failover(world: &Arc<World>, leader: ReplicaIndex, fault: impl FnOnce()
 }
 
 #[test]
-fn a_killed_leader_is_replaced_within_a_second() {
-    script(async |world, [leader, _, _]| {
+fn a_leader_that_vanishes_is_replaced_within_300_ms_whoever_has_the_longest_log() {
+    async fn vanish(world: &Arc<World>, leader: ReplicaIndex, starved: ReplicaIndex) {
+        // Its silence before the first election is forgotten by then.
+        world.wait(11_000).await;
+        let vanish = || {
+            world.drop_messages(move |it| {
+                it.topic == Topic::Entries && it.to == starved && it.from == leader
+            });
+            drop(world.propose(leader));
+            let world = world.clone();
+            tokio::spawn(async move {
+                world.wait(ZONE_DELAY_MS + 2).await;
+                world.drop_messages(move |message| message.involves(leader));
+            });
+        };
+        assert!(failover(world, leader, vanish).await < Duration::from_millis(300));
+    }
+    for starved in 0..3 {
+        script(async |world, all: [_; 3]| vanish(world, all[0], all[starved]).await);
+        script(async |world, all: [_; 5]| vanish(world, all[0], all[starved]).await);
+    }
+}
+
+#[test]
+fn a_killed_leader_is_replaced_within_a_second_with_another_replica_down() {
+    script(async |world, [leader, next, _, _, _]| {
+        world.crash(next);
         assert!(failover(world, leader, || world.crash(leader)).await < Duration::from_secs(1));
     });
-    script(async |world, [leader, _, _, _, _]| {
-        assert!(failover(world, leader, || world.crash(leader)).await < Duration::from_secs(1));
+}
+
+#[test]
+fn a_leaders_hiccups_and_one_followers_deafness_cause_no_election() {
+    script(async |world, [leader, deaf, _]| {
+        let terms = world.terms_led();
+        for _ in 0..20 {
+            world.hold_messages(move |message| message.involves(leader));
+            world.wait(140).await;
+            world.hold_messages(move |message| message.between(leader, deaf));
+            world.wait(700).await;
+        }
+        assert_eq!(world.terms_led(), terms);
+    });
+}
+
+#[test]
+fn links_too_slow_for_the_shortest_patience_cause_no_series_of_elections() {
+    script(async |world, [_, _, _]| {
+        world.weather.lock().delay_ms = 120;
+        world.wait(3000).await;
+        let terms = world.terms_led();
+        world.wait(60_000).await;
+        assert_eq!(world.terms_led(), terms);
     });
 }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_protocol::{Close, FIRST_VERSION, LIFETIME_BLOCKS, Pace};
-use tally_timing::READING_LIFE;
+use tally_timing::{READING_LIFE, ZONE_ROUND_TRIP};
 
 use super::{Timeline, timeline::binding};
 
@@ -12,6 +12,10 @@ const MARGIN: f64 = 1.2;
 /// A silent pool counts as a wait of this many times its silence so far, so that a dispatcher's
 /// restart stretches nothing, and a real outage soon stretches blocks fully.
 const WAIT_PER_SILENCE: u32 = 3;
+
+/// A new leader's first block stays open for the batches that the last one never stored: a grant's
+/// way to a gateway through a follower, and theirs back. They would else wait a whole interval more.
+const RESEND_WAIT: Duration = ZONE_ROUND_TRIP.saturating_mul(3);
 
 /// How long a payment waits for the pool, as the gateways report it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,6 +35,8 @@ pub struct Closer {
     /// Of the last close.
     height: u64,
     closed_at: Duration,
+    /// No close comes sooner.
+    ready_at: Duration,
     /// The chain clock's advance up to `closed_at` that no close has carried yet.
     carried_ms: u64,
     promises: BTreeMap<u64, Duration>,
@@ -52,6 +58,7 @@ impl Closer {
         Some(Self {
             height: timeline.height(),
             closed_at: timeline.seen_at,
+            ready_at: now + RESEND_WAIT,
             carried_ms: timeline.elapsed_ms(now, majority_ms)? - since_seen,
             promises,
             behind_since: None,
@@ -79,7 +86,7 @@ impl Closer {
     }
 
     pub fn due_at(&self) -> Duration {
-        self.closed_at + self.interval()
+        self.ready_at.max(self.closed_at + self.interval())
     }
 
     /// Closes the open block, which is dated `time_ms`.
