@@ -5,16 +5,18 @@
 
 use std::{collections::BTreeMap, fmt, ops::Index, time::Duration};
 
+use tally_health::{Evidence, Margin, Policy, Rest};
 use tally_timing::{HICCUP, READING_LIFE, RETRY_PAUSE, SLOWEST_ANSWER, STALL, ZONE_ROUND_TRIP};
 
 /// How often [`Slowness::handle_look`] expects to be called. A later call shows a pause.
 pub const LOOK_EVERY: Duration = HICCUP.checked_div(4).unwrap();
-/// A replica is slow once it has done worse for this much longer than it has not.
-const SLOW_AFTER: Duration = HICCUP.saturating_mul(4);
-/// A replica that has handed over is not chosen again for this long, and twice as long each time.
-/// If it is the leader's own work that makes it slow, the lead thus soon stays where it is.
-const FIRST_REST: Duration = RETRY_PAUSE.saturating_mul(15);
-const LONGEST_REST: Duration = FIRST_REST.saturating_mul(32);
+/// A replica that has handed over rests: it is not chosen again. If it is the leader's own work that
+/// makes it slow, the doubling rests soon keep the lead where it is.
+const POLICY: Policy = Policy {
+    slow_after: HICCUP.saturating_mul(4),
+    first_rest: RETRY_PAUSE.saturating_mul(15),
+    longest_rest: RETRY_PAUSE.saturating_mul(15 * 32),
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Delay {
@@ -42,7 +44,7 @@ impl Delay {
     }
 
     fn is_far_worse(self, one: &Delays, other: &Delays) -> bool {
-        one[self] > self.tolerated() + 2 * other[self]
+        Margin::twice_plus(self.tolerated()).is_exceeded(one[self], [other[self]])
     }
 }
 
@@ -83,8 +85,8 @@ pub struct Slowness {
     majority: usize,
     replicas: BTreeMap<u32, Replica>,
     looked_at: Option<Duration>,
-    /// When the last rest began, and its length.
-    rest: Option<(Duration, Duration)>,
+    /// The present one, or the last.
+    rest: Option<Rest<Duration>>,
 }
 
 #[derive(Debug, Default)]
@@ -95,8 +97,9 @@ struct Replica {
     round_trip: Option<Duration>,
     /// What it did worse at in the last look.
     worse_at: Option<Delay>,
-    /// Rises while it does worse, and falls while it does not.
-    evidence: Duration,
+    evidence: Evidence,
+    /// The last look showed it slow.
+    is_shown_slow: bool,
     verdict: Option<Delay>,
 }
 
@@ -131,7 +134,7 @@ impl Slowness {
         let own = PeerReport {
             delays: Delays([disk, paused, self.round_trip_to_majority(now), behind]),
             is_serving: serves,
-            is_resting: self.rest.is_some_and(|(since, rest)| now < since + rest),
+            is_resting: self.rest.is_some_and(|rest| now < rest.until),
         };
         self.replica(self.me).report = Some((now, own));
 
@@ -143,14 +146,10 @@ impl Slowness {
                     reports.values().filter(is_better).count() >= self.majority
                 })
             });
-            replica.evidence = match replica.worse_at {
-                Some(_) => (replica.evidence + passed).min(SLOW_AFTER),
-                None => replica.evidence.saturating_sub(passed),
-            };
-            match replica.evidence {
-                Duration::ZERO => replica.verdict = None,
-                SLOW_AFTER => replica.verdict = replica.worse_at.or(replica.verdict),
-                _ => {}
+            let is_worse = replica.worse_at.is_some();
+            replica.is_shown_slow = replica.evidence.observe(&POLICY, is_worse, passed);
+            if replica.is_shown_slow || replica.evidence.is_clear() {
+                replica.verdict = replica.worse_at.filter(|_| replica.is_shown_slow);
             }
         }
     }
@@ -171,7 +170,7 @@ impl Slowness {
     /// For the leader, after a look: the follower to hand over to, if it should.
     pub fn poll_successor(&mut self, now: Duration) -> Option<u32> {
         let (me, own) = (&self.replicas[&self.me], self.own_report().delays);
-        let delay = me.worse_at.filter(|_| me.evidence == SLOW_AFTER)?;
+        let delay = me.worse_at.filter(|_| me.is_shown_slow)?;
         let is_urgent = own[delay] > STALL / 2;
         let is_well = |(index, report): &(u32, PeerReport)| {
             let replica = &self.replicas[index];
@@ -182,12 +181,7 @@ impl Slowness {
         };
         let total = |(_, report): &(u32, PeerReport)| report.delays.0.iter().sum::<Duration>();
         let (successor, _) = self.reports(now).filter(is_well).min_by_key(total)?;
-
-        let recent = self
-            .rest
-            .filter(|(since, _)| now < *since + 2 * LONGEST_REST);
-        let rest = recent.map_or(FIRST_REST, |(_, rest)| LONGEST_REST.min(2 * rest));
-        self.rest = Some((now, rest));
+        self.rest = Some(Rest::after(self.rest, now, &POLICY));
         Some(successor)
     }
 
