@@ -14,6 +14,7 @@ mod feeder;
 mod gate;
 mod grpc;
 mod halt;
+mod inference;
 mod log;
 mod machine;
 mod node;

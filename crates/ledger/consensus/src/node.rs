@@ -15,6 +15,7 @@ use crate::config::{CALL_TIMEOUT, LEADER_SILENCE};
 use crate::feeder::Feeder;
 use crate::gate::ballot::Ballot;
 use crate::halt::Halt;
+use crate::inference::{self, Notices};
 use crate::log::{Disk, Log, Recovered, Vote};
 use crate::proposal::{self, Proposals};
 use crate::raft::{self, Instance, Raft};
@@ -65,6 +66,8 @@ pub struct Node {
     pub feeder: Feeder,
     pub transport: Arc<dyn Transport>,
     pub member: Mutex<Member>,
+    /// Lock it after `member`, and before the log's state.
+    pub notices: Mutex<Notices>,
     pub ballot: Watched<Ballot>,
     pub proposals: Proposals,
     pub status: watch::Sender<Status>,
@@ -100,6 +103,7 @@ impl Node {
             feeder,
             transport,
             member: Mutex::default(),
+            notices: Mutex::new(Notices::new(nonce)),
             ballot: Watched::default(),
             proposals,
             status: watch::Sender::new(Status {
@@ -114,6 +118,7 @@ impl Node {
         node.spawn(gate::shell::rejoin(node.clone()));
         node.spawn(campaign::take_turns(node.clone()));
         node.spawn(suspicion::replace_silent_leaders(node.clone()));
+        node.spawn(inference::announce(node.clone()));
         node.spawn(upkeep::publish_status(node.clone()));
         node.spawn(upkeep::catch_up(node.clone()));
         node.spawn(upkeep::settle_when_elected(node.clone()));

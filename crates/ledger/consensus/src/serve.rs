@@ -17,13 +17,18 @@ use crate::node::Node;
 use crate::raft::{self, Raft, convert};
 use crate::transport::AppendReplies;
 use crate::wire::{self, Report, Standing, reply, request};
-use crate::{Phase, Position, Status};
+use crate::{Phase, Position, Status, inference};
 
 pub async fn call(node: &Node, request: request::Kind) -> anyhow::Result<reply::Kind> {
     use {reply::Kind as Reply, request::Kind as Request};
     ensure!(!node.halt.is_halted(), "this replica has stopped");
     Ok(match request {
         Request::Poll(_) => Reply::Poll(report(node)),
+        Request::Stored(notice) => {
+            let token = node.notices.lock().handle_notice(notice);
+            inference::infer(node);
+            Reply::Stored(token)
+        }
         Request::Copy(request) => Reply::Copy(copy::serve(node, request).await?),
         Request::Vote(request) => Reply::Vote(vote(node, request).await?),
         Request::HandOver(request) => Reply::HandOver(hand_over(node, request).await?),
@@ -80,6 +85,7 @@ pub async fn read_index(node: &Node) -> anyhow::Result<Position> {
 
 fn report(node: &Node) -> Report {
     let member = node.member.lock();
+    node.notices.lock().handle_poll();
     let log = node.log.state.get();
     let standing = match member.phase {
         Phase::Silent | Phase::Copying => Standing::Silent,
@@ -171,9 +177,33 @@ async fn install(node: &Node, leader: Vote) -> anyhow::Result<Vote> {
         staged.position.term <= leader.term,
         "the leader was replaced meanwhile"
     );
+    let _installing = Installing::begin(node);
+    {
+        let log = node.log.state.get();
+        if log.inferred >= Some(staged.position) {
+            // A late offer, which would take the machine back.
+            return Ok(log.vote);
+        }
+    }
     let snapshot = raft::snapshot(node.config.replicas, Some(staged.position), Some(staged));
     let answer = raft
         .install_full_snapshot(convert::raft_vote(leader), snapshot)
         .await?;
     Ok(convert::vote(answer.vote))
+}
+
+/// No commit is inferred while one of these exists.
+struct Installing<'a>(&'a Node);
+
+impl<'a> Installing<'a> {
+    fn begin(node: &'a Node) -> Self {
+        node.notices.lock().installs += 1;
+        Self(node)
+    }
+}
+
+impl Drop for Installing<'_> {
+    fn drop(&mut self) {
+        self.0.notices.lock().installs -= 1;
+    }
 }

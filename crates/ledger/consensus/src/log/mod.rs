@@ -172,7 +172,11 @@ impl Log {
         if from >= next_index(self.state.get().last()) {
             return Ok(());
         }
-        if from < next_index(self.state.get().committed) {
+        let committed = {
+            let state = self.state.get();
+            state.committed.max(state.inferred)
+        };
+        if from < next_index(committed) {
             return Err(io::Error::other(format!(
                 "refusing to drop committed entry {from}"
             )));

@@ -38,7 +38,7 @@ impl Slot {
     }
 }
 
-/// `purged <= checkpoint <= delivered <= committed`, and `slots` follows `purged` with no gap.
+/// `purged <= checkpoint <= delivered <= max(committed, inferred)`, and `slots` follows `purged` with no gap.
 pub struct LogState {
     pub vote: Vote,
     pub purged: Option<Position>,
@@ -47,6 +47,8 @@ pub struct LogState {
     pub delivered: Option<Position>,
     /// Not stored: a restarted replica learns it again from a leader.
     pub committed: Option<Position>,
+    /// Committed too, as this replica has [worked out](crate::inference) before Raft knows it.
+    pub inferred: Option<Position>,
     slots: VecDeque<Slot>,
     /// The first index that is not durable yet.
     unflushed: u64,
@@ -69,6 +71,7 @@ impl LogState {
             checkpoint,
             delivered: resume_at,
             committed: resume_at,
+            inferred: None,
             slots: VecDeque::with_capacity(entries.len()),
             unflushed: end,
             first_cached: end,
@@ -117,7 +120,8 @@ impl LogState {
 
     /// The next entries for the machine: committed, and durable here.
     pub fn deliverable(&self) -> Vec<Slot> {
-        self.batch(next_index(self.delivered)..next_index(self.committed).min(self.unflushed))
+        let committed = next_index(self.committed.max(self.inferred));
+        self.batch(next_index(self.delivered)..committed.min(self.unflushed))
     }
 
     pub fn unsynced_bytes(&self) -> u64 {

@@ -160,7 +160,9 @@ impl Commits {
     }
 
     fn checkpoint(&self) -> Snapshot {
-        snapshot(self.replicas, self.log.state.get().checkpointed(), None)
+        // The machine may be ahead of what Raft knows to be committed.
+        let log = self.log.state.get();
+        snapshot(self.replicas, log.checkpointed().min(log.committed), None)
     }
 }
 

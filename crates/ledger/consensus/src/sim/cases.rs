@@ -204,6 +204,32 @@ fn the_second_round_sees_what_a_peer_acknowledged_after_answering_the_first() {
 }
 
 #[test]
+fn a_leaders_forgotten_notice_commits_nothing_when_its_entry_arrives_late() {
+    script(async |world, [leader, late, other]| {
+        world.commit().await;
+        world.wait(100).await;
+        allow_elections(world, &[late, other], false);
+        let (backup, applied) = (world.backup(leader), world.history.lock().len());
+        let holds = move |it: Message| it.topic == Entries && it.between(leader, late);
+        world.hold_messages(holds);
+        world.drop_messages(move |it| it.topic == Entries && it.to == other);
+        world.propose(leader);
+        world.wait(50).await;
+
+        // The leader forgets the entry, and opens, since no other log has it yet.
+        world.roll_back(leader, backup);
+        (world.until("it to open", || world.status(leader).phase == Phase::Open)).await;
+        allow_elections(world, &[leader], false);
+        let before = last_durable(world, late);
+        world.hold_messages(|_| false);
+        world.wait(50).await;
+        assert!(last_durable(world, late) > before);
+        assert_eq!(world.history.lock().len(), applied);
+        allow_elections(world, &[leader, late, other], true);
+    });
+}
+
+#[test]
 fn a_deposed_leader_commits_nothing_through_a_replica_that_is_polling() {
     script(async |world, [deposed, b, c]| {
         let backup = world.backup(c);

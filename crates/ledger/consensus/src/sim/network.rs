@@ -29,6 +29,7 @@ pub enum Topic {
     Heartbeat,
     Entries,
     Copy,
+    Stored,
     Other,
 }
 
@@ -198,6 +199,7 @@ impl Transport for SimTransport {
             request::Kind::Poll(_) => Topic::Poll,
             request::Kind::Vote(_) => Topic::Vote,
             request::Kind::Copy(_) => Topic::Copy,
+            request::Kind::Stored(_) => Topic::Stored,
             request::Kind::OfferCheckpoint(_) => Topic::Entries,
             _ => Topic::Other,
         };

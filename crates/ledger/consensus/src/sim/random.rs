@@ -96,7 +96,13 @@ fn inject(world: &Arc<World>, backups: &[Vec<Image>]) {
         }
         11 => world.hold_messages(move |message| message.involves(target)),
         12 => {
-            let topic = pick(&[Topic::Poll, Topic::Vote, Topic::Entries, Topic::Copy]);
+            let topic = pick(&[
+                Topic::Poll,
+                Topic::Vote,
+                Topic::Entries,
+                Topic::Copy,
+                Topic::Stored,
+            ]);
             world.hold_messages(move |message| message.involves(target) && message.topic == topic);
         }
         13 | 14 => *world.weather.lock() = weather(),

@@ -147,6 +147,34 @@ fn nothing_is_acknowledged_or_applied_before_a_majority_holds_it() {
 }
 
 #[test]
+fn followers_apply_an_entry_before_the_leaders_word_of_its_commit_could_arrive() {
+    const DELAY_MS: u64 = 30;
+    async fn time_to_apply(
+        world: &Arc<World>,
+        leader: ReplicaIndex,
+        follower: ReplicaIndex,
+    ) -> u64 {
+        world.weather.lock().delay_ms = DELAY_MS;
+        world.commit().await;
+        world.wait(500).await;
+        let (node, began) = (world.consensus(follower).unwrap().0, Instant::now());
+        let before = node.log.state.get().delivered;
+        drop(world.propose(leader));
+        node.log
+            .state
+            .wait_until(|log| log.delivered > before)
+            .await;
+        began.elapsed().as_millis() as u64
+    }
+    script(async |world, [leader, follower, _]| {
+        assert!(time_to_apply(world, leader, follower).await < 2 * DELAY_MS);
+    });
+    script(async |world, [leader, follower, _, _, _]| {
+        assert!(time_to_apply(world, leader, follower).await < 3 * DELAY_MS);
+    });
+}
+
+#[test]
 fn a_minority_that_is_cut_off_stops_leading() {
     script(async |world, [leader, follower, other, _, _]| {
         let inside = move |index| index == leader || index == follower;
