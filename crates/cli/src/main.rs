@@ -6,6 +6,7 @@ extern crate anstream;
 mod credential;
 mod demo;
 mod init;
+mod lanes;
 mod look_up;
 mod network;
 mod page;
@@ -81,6 +82,8 @@ enum Command {
     Status(status::Args),
     /// Move a running network to this program's version of the protocol.
     Upgrade(upgrade::Args),
+    /// Add lanes to a running network, so that its replicas share the work of leading.
+    Lanes(lanes::Args),
     /// Replay the chain from genesis, and recheck every proof, account, nullifier and root.
     Audit(tally_audit::Args),
     /// Serve a network's read-only live page.
@@ -142,6 +145,7 @@ async fn run(command: Command) -> Result<()> {
         #[cfg(feature = "lab")]
         Command::BenchPhones => tally_bench::phones::run().await,
         Command::Status(args) => status::run(args).await,
+        Command::Lanes(args) => lanes::run(args).await,
         Command::Upgrade(args) => upgrade::run(args).await,
         Command::Audit(args) => tally_audit::run(args).await,
         Command::Page(args) => page::run(args).await,

@@ -45,10 +45,10 @@ impl machine::Caller for Caller {
 }
 
 impl Gateway {
-    pub fn new(epoch: Instant, net: &mut Network, setting: &Setting) -> Self {
+    pub fn new(index: usize, epoch: Instant, net: &mut Network, setting: &Setting) -> Self {
         let key = SigningKey::from_seed(&net.rng.random());
         let config = Config {
-            index: 0,
+            index: setting.gateway_indexes[index],
             genesis: setting.genesis().clone(),
             credential: setting.network.certify(Grant::Gateway, &key),
             key,
@@ -216,12 +216,14 @@ impl World {
                 self.list_accounts(node, replica, take, ended(stream));
             }
             Output::OpenOffers {
-                stream, replica, ..
+                stream,
+                replica,
+                lane,
             } => {
                 self.net.hang_up(self.gateways[index].offers.0, node);
                 let link = (self.net).open(node, Node::Replica(replica), SILENCE, ended(stream));
                 self.gateways[index].offers = (link, stream);
-                self.open_stream(node, replica, link);
+                self.open_stream(node, replica, link, lane);
             }
             Output::Bulletin(peer, bulletin) => {
                 let (peer, net) = (peer as usize, &mut self.net);

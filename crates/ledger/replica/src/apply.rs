@@ -7,7 +7,6 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use tally_consensus::Checkpoint;
 use tally_ledger::Ledger;
 use tally_node::metrics;
 use tally_protocol::SigningKey;
@@ -18,13 +17,14 @@ use crate::{
     checkpoint::CheckpointStore,
     driver::Driver,
     feed::summarize,
+    logs::Saved,
     machine::{ClosedBlock, Tip},
     publish::Event,
 };
 
 pub enum Step {
     Apply(ClosedBlock),
-    Install(PathBuf, oneshot::Sender<Result<Checkpoint>>),
+    Install(PathBuf, oneshot::Sender<Result<Saved>>),
     Stop,
 }
 
@@ -64,14 +64,16 @@ impl Applier {
         Ok(())
     }
 
-    fn install(&mut self, staging: &Path) -> Result<Checkpoint> {
+    fn install(&mut self, staging: &Path) -> Result<Saved> {
         let restored = (self.checkpoints).install(self.ledger.view().genesis(), staging)?;
+        let saved = restored.saved.context("a checkpoint has a position")?;
         self.ledger = restored.ledger;
         let tip = Tip::new(restored.header, self.ledger.view().clone());
-        (self.driver).tell_progress(|machine, now| machine.handle_installed(now, &tip.view));
+        (self.driver)
+            .tell_progress(|machine, now| machine.handle_installed(now, &tip.view, &saved.resume));
         // No block is attested until this thread has applied another, so these two keep their place.
         self.driver.feed.interrupt();
         _ = self.driver.events.send(Event::Installed(tip));
-        restored.checkpoint.context("a checkpoint has a position")
+        Ok(saved)
     }
 }

@@ -23,6 +23,7 @@ use crate::{
     apply::Step,
     backfill,
     feed::Feed,
+    lanes::Lane,
     machine::{Output, Permit, Replica, Sender, Tip},
     publish::Event,
     rules::StreamId,
@@ -39,7 +40,7 @@ pub struct Driver {
     chores: mpsc::UnboundedSender<Output>,
     /// The machine is due sooner than it was.
     pub sooner: Notify,
-    /// A block has been signed, applied or published.
+    /// An entry has been delivered, or a block signed, applied or published.
     progressed: Notify,
     state: Mutex<State>,
     permit: RwLock<Permit>,
@@ -75,13 +76,14 @@ pub fn own_date_ms() -> u64 {
 }
 
 impl Driver {
-    pub fn new(index: u32, tip: Arc<Tip>) -> (Arc<Self>, Work) {
+    /// The machine's clock starts now, at zero.
+    pub fn new(machine: Replica, tip: Arc<Tip>) -> (Arc<Self>, Work) {
         let (steps, events) = (blocking::channel(), blocking::channel());
         let chores = mpsc::unbounded_channel();
         let help = "From learning of a committed close to sending its block to the gateways";
         let driver = Self {
             state: Mutex::new(State {
-                machine: Replica::new(Duration::ZERO, index, &tip.view),
+                machine,
                 streams: BTreeMap::new(),
                 streams_opened: 0,
             }),
@@ -168,14 +170,18 @@ impl Driver {
     }
 
     /// It must be [closed](Self::close_stream).
-    pub fn open_stream(&self, sender: Sender) -> (StreamId, watch::Receiver<StreamNews>) {
+    pub fn open_stream(
+        &self,
+        sender: Sender,
+        lane: Lane,
+    ) -> (StreamId, watch::Receiver<StreamNews>) {
         let (stream, news) = {
             let state = &mut *self.state.lock();
             state.streams_opened += 1;
             let stream = state.streams_opened;
             (stream, state.streams.entry(stream).or_default().subscribe())
         };
-        self.tell(|machine, now| machine.handle_opened(now, stream, sender));
+        self.tell(|machine, now| machine.handle_opened(now, stream, sender, lane));
         (stream, news)
     }
 

@@ -3,15 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
-use tally_consensus::Consensus;
 use tally_history::HighWater;
 use tally_node::NodeFolder;
 use tokio::task::spawn_blocking;
 
-use crate::driver::Driver;
+use crate::{driver::Driver, logs::Logs};
 
 pub struct Host {
-    pub consensus: Consensus,
+    pub logs: Arc<Logs>,
     pub driver: Arc<Driver>,
 }
 
@@ -21,11 +20,11 @@ impl tally_history::Host for Host {
     }
 
     fn log_segments(&self) -> Vec<u64> {
-        self.consensus.segments()
+        self.logs.segments()
     }
 
     fn log_delay(&self) -> Duration {
-        self.consensus.disk_delay()
+        self.logs.disk_delay()
     }
 
     fn last_loss_ms(&self) -> Option<u64> {

@@ -15,6 +15,7 @@ use tonic::{Status, Streaming, transport::Channel};
 
 use crate::{
     driver::{Driver, StreamNews},
+    lanes::{HEAD, Lane},
     machine::{Offer, Sender},
     rules::StreamId,
 };
@@ -29,11 +30,16 @@ pub struct Offers {
 }
 
 impl Offers {
-    pub async fn serve(&self, offers: Streaming<Offered>, by: Sender) -> Result<Grants, Status> {
-        let mut open = self.open(by);
+    pub async fn serve(
+        &self,
+        offers: Streaming<Offered>,
+        by: Sender,
+        lane: Lane,
+    ) -> Result<Grants, Status> {
+        let mut open = self.open(by, lane);
         let routed = open.wait_for(|news| news.grant.is_some() || news.relay_to.is_some());
         if let Some(leader) = routed.await?.relay_to {
-            return self.relay(open, leader, offers).await;
+            return self.relay(open, (leader, lane), offers).await;
         }
         open.news.mark_changed();
         let next = async |(mut open, mut offers): (Open, _)| {
@@ -47,15 +53,15 @@ impl Offers {
     /// flood keeps a revocation out.
     pub async fn order(&self, directive: Bytes) -> Result<(), Refusal> {
         let offer = Offer::directive(&self.verifier, directive)?;
-        let mut open = self.open(Sender::Direct);
+        let mut open = self.open(Sender::Direct, HEAD);
         (open.wait_for(|news| news.grant.is_some_and(|it| it.credit_bytes > 0))).await?;
         open.give(offer);
         (open.wait_for(|news| news.grant.is_some_and(|it| it.stored > 0))).await?;
         Ok(())
     }
 
-    fn open(&self, sender: Sender) -> Open {
-        let (stream, news) = self.driver.open_stream(sender);
+    fn open(&self, sender: Sender, lane: Lane) -> Open {
+        let (stream, news) = self.driver.open_stream(sender, lane);
         Open {
             driver: self.driver.clone(),
             verifier: self.verifier.clone(),
@@ -68,7 +74,7 @@ impl Offers {
     async fn relay(
         &self,
         mut open: Open,
-        leader: u32,
+        (leader, lane): (u32, Lane),
         offers: Streaming<Offered>,
     ) -> Result<Grants, Status> {
         let mut ended = Box::pin(async move {
@@ -78,7 +84,7 @@ impl Offers {
         let mut client = ReplicaClient::new(self.replicas[leader as usize].clone());
         let offers = offers.scan((), |(), offered| ready(offered.ok()));
         let grants = tokio::select! {
-            opened = client.offer(offers) => opened?.into_inner(),
+            opened = client.offer(tally_api::to_lane(lane, offers)) => opened?.into_inner(),
             refusal = &mut ended => return Err(refusal),
         };
         Ok(stream::select(grants, stream::once(ended).map(Err)).boxed())

@@ -1,12 +1,15 @@
 //! Starts a replica's stages, and stops them together.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, anyhow, ensure};
 use futures::FutureExt;
-use tally_consensus::{CheckpointMissing, Config, Consensus};
+use tally_consensus::{CheckpointMissing, MoreLogs};
 use tally_history::Keeper;
-use tally_node::{InternalServer, NodeFolder, Peer, Role, status};
+use tally_node::{InternalServer, NodeFolder, Role, status};
 use tally_proof::Verifier;
 use tokio::{
     sync::mpsc,
@@ -22,8 +25,8 @@ use crate::{
     chores::Chores,
     driver::Driver,
     history,
-    intake::Intake,
-    machine::Tip,
+    logs::{self, Logs, Opener},
+    machine::{LaneSettings, Replica, Tip},
     offers::Offers,
     peers,
     publish::{Event, Publisher},
@@ -46,7 +49,7 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
         "node.toml lists {listed} replicas, and genesis has {known}"
     );
     let mut stages = Stages::default();
-    let consensus = match start(&folder, &mut stages, &shutdown).await {
+    let logs = match start(&folder, &mut stages, &shutdown).await {
         Err(error)
             if error.is::<CheckpointMissing>() && storage::lost_its_ledger(&folder.data_dir()) =>
         {
@@ -61,21 +64,21 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
         }
         started => started?,
     };
-    let Some(consensus) = consensus else {
+    let Some(logs) = logs else {
         return Ok(());
     };
 
     let mut errors = Vec::new();
     tokio::select! {
-        () = shutdown.cancelled() => consensus.hand_over().await,
-        _ = consensus.failed() => {}
+        () = shutdown.cancelled() => logs.hand_over().await,
+        _ = logs.failed() => {}
         Some(ended) = stages.running.join_next() => errors.extend(ended?.err()),
     }
     stages.stop.cancel();
-    consensus.stop().await;
+    logs.stop().await;
     if !shutdown.is_cancelled() {
         // A failed log also ends the stages that it feeds, cleanly, and they may be noticed first.
-        errors.extend(consensus.failed().now_or_never());
+        errors.extend(logs.failed().now_or_never());
     }
     while let Some(ended) = stages.running.join_next().await {
         errors.extend(ended?.err());
@@ -117,7 +120,7 @@ async fn start(
     folder: &NodeFolder,
     stages: &mut Stages,
     shutdown: &CancellationToken,
-) -> Result<Option<Consensus>> {
+) -> Result<Option<Arc<Logs>>> {
     let settings: Settings = folder.settings()?;
     let opened = (folder.clone(), settings.clone());
     let began = Instant::now();
@@ -134,7 +137,13 @@ async fn start(
 
     let (restored, archive) = (storage.restored, Arc::new(storage.archive));
     let tip = Tip::new(restored.header, restored.ledger.view().clone());
-    let (driver, work) = Driver::new(index, tip);
+    let lanes = LaneSettings {
+        lanes: settings.lanes.max(logs::lanes_on_disk(&storage.log_dir)),
+        spread_bytes_per_second: settings.spread_bytes_per_second,
+    };
+    let resume = restored.saved.as_ref().map(|saved| &saved.resume);
+    let machine = Replica::new(Duration::ZERO, index, &tip.view, resume, lanes);
+    let (driver, work) = Driver::new(machine, tip);
     if let Some(alarm) = storage.alarm {
         driver.tell(|machine, _| machine.raise_alarm(alarm));
     }
@@ -145,27 +154,29 @@ async fn start(
     let (damage, mut damaged) = mpsc::channel(1);
     let reads = Reads::start(driver.clone(), archive.clone(), damage)?;
 
-    let intake = Intake {
+    let opener = Opener {
+        folder: folder.clone(),
+        dir: storage.log_dir,
+        retained_bytes: settings.retained_log_bytes,
+        bodies: storage.bodies,
         verifier: verifier.clone(),
         driver: driver.clone(),
+        service: MoreLogs::default(),
+        logs: Arc::new(Logs::default()),
     };
-    let config = Config {
-        retained_bytes: settings.retained_log_bytes,
-        ..Config::new(index, genesis.replica_count() as u32, storage.log_dir)
-    };
-    let dial = |peer: u32| {
-        let address = &folder.config.replicas[peer as usize];
-        folder.tls.channel(Peer::replica(peer), address)
-    };
-    let consensus = Consensus::start(config, storage.bodies, dial, restored.checkpoint, intake);
-    let consensus = consensus.await.context("cannot open the log")?;
+    let (logs, more_logs) = (opener.logs.clone(), opener.service.clone());
+    restored
+        .saved
+        .into_iter()
+        .for_each(|it| logs.checkpointed(it));
+    for lane in 0..driver.ask(Replica::lanes) {
+        if let Err(error) = opener.open(lane).await {
+            logs.stop().await;
+            return Err(error);
+        }
+    }
     tracing::info!(after = ?began.elapsed(), "opened the log");
-    let chores = Chores::new(
-        driver.clone(),
-        consensus.clone(),
-        archive.clone(),
-        for_attestations.clone(),
-    );
+    let chores = Chores::new(opener, archive.clone(), for_attestations.clone());
     stages.task(chores.run(work.chores));
 
     let checkpoints = Arc::new(CheckpointStore::new(storage.checkpoints));
@@ -183,7 +194,7 @@ async fn start(
 
     if let Some(store) = storage.store {
         let host = history::Host {
-            consensus: consensus.clone(),
+            logs: logs.clone(),
             driver: driver.clone(),
         };
         let keeper = Keeper::new(
@@ -220,7 +231,7 @@ async fn start(
         _ = steps.send(Step::Stop);
         _ = events.send(Event::Stop);
     });
-    let (synced, log) = (archive.clone(), consensus.clone());
+    let (synced, log) = (archive.clone(), logs.clone());
     stages.thread("checkpoint", move || {
         checkpoints.write_all(orders, &synced, &log)?;
         Ok(synced.sync()?)
@@ -251,13 +262,15 @@ async fn start(
         driver: driver.clone(),
     };
     let server = InternalServer::new(&folder.tls)
-        .service(consensus.service(), &[Role::Replica])
+        .service(logs.all()[0].service(), &[Role::Replica])
+        .service(more_logs, &[Role::Replica])
         .service(peers::server(archive, driver), &[Role::Replica])
         .service(service.into_server(), service::CALLERS)
         .service(restore.service(), restore::CALLERS)
+        .service(tally_node::roster::service(), tally_node::roster::CALLERS)
         .calls(reads, service::READERS);
     (stages.running).spawn(server.serve(listener, stages.stop.clone()));
-    Ok(Some(consensus))
+    Ok(Some(logs))
 }
 
 /// Holds neither, so that a stopped replica's files are closed.

@@ -75,7 +75,11 @@ impl Replica for Service {
             Role::Replica => Sender::Direct,
             _ => Sender::Gateway,
         };
-        let grants = self.offers.serve(request.into_inner(), sender).await?;
+        let lane = tally_api::lane_of(&request)?;
+        let grants = self
+            .offers
+            .serve(request.into_inner(), sender, lane)
+            .await?;
         Ok(grants.into())
     }
 

@@ -2,6 +2,8 @@
 
 use serde::Deserialize;
 
+use crate::machine::LaneSettings;
+
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
@@ -15,13 +17,24 @@ pub struct Settings {
     pub recent_block_bytes: usize,
     /// How many of the newest nullifier trees stay in memory.
     pub resident_eras: usize,
+    /// The fewest logs that carry batches, the head included. Every replica's program must know of
+    /// lanes before this is over 1, so raise it on a running network with `tally lanes`.
+    pub lanes: u8,
+    /// While blocks bring this much, the gateways spread over the lanes.
+    pub spread_bytes_per_second: u64,
     /// Where old blocks and backups go.
     pub store: tally_history::Settings,
 }
 
 impl Default for Settings {
     fn default() -> Self {
+        let LaneSettings {
+            lanes,
+            spread_bytes_per_second,
+        } = LaneSettings::default();
         Self {
+            lanes,
+            spread_bytes_per_second,
             checkpoint_blocks: 480,
             checkpoint_transactions: 8_000_000,
             retained_log_bytes: tally_consensus::Config::new(0, 1, "").retained_bytes,

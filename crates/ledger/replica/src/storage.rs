@@ -7,26 +7,50 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use tally_archive::{Archive, Limits};
-use tally_consensus::{Bodies, Position};
+use tally_consensus::Bodies;
 pub use tally_files::{ARCHIVE, BODIES, LEDGER};
 use tally_history::Store;
 use tally_ledger::{ApplyError, Checkpoint, Checkpoints, Ledger, StorageError};
 use tally_node::NodeFolder;
-use tally_protocol::{Attestation, CheckedHeader, Genesis, SignedHeader, decode};
+use tally_protocol::{Attestation, CheckedHeader, Genesis, SignedHeader, decode, encode};
 
-use crate::Settings;
+use crate::{Settings, lanes::Resume, logs::Saved};
 
 const LOG: &str = "log";
 const DAMAGED: &str = "damaged";
 
 /// What a checkpoint holds beside the ledger's state.
-#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Bookmark {
-    /// Of the close of the checkpoint's block.
-    pub position: Position,
+    pub resume: Resume,
     pub block_proof: Vec<Attestation>,
+}
+
+impl Bookmark {
+    /// The lanes come last and only if there are any, so a program that knows of none reads the rest.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let Resume { close, placed } = &self.resume;
+        let mut bytes = encode(&(close, &self.block_proof));
+        if !placed.is_empty() {
+            bytes.extend(encode(placed));
+        }
+        bytes
+    }
+
+    pub fn from_bytes(mut bytes: &[u8]) -> Result<Self> {
+        let (close, block_proof) = BorshDeserialize::deserialize(&mut bytes)
+            .context("a checkpoint's bookmark is malformed")?;
+        let placed = match bytes {
+            [] => Vec::new(),
+            lanes => decode("checkpoint's lanes", lanes)?,
+        };
+        let resume = Resume { close, placed };
+        Ok(Self {
+            resume,
+            block_proof,
+        })
+    }
 }
 
 /// A ledger at an attested block.
@@ -34,12 +58,12 @@ pub struct Restored {
     pub ledger: Ledger,
     pub header: CheckedHeader,
     /// `None` at genesis.
-    pub checkpoint: Option<tally_consensus::Checkpoint>,
+    pub saved: Option<Saved>,
 }
 
 impl Restored {
     pub fn from_checkpoint(genesis: &Genesis, checkpoint: &Checkpoint) -> Result<Self> {
-        let bookmark: Bookmark = decode("checkpoint's bookmark", checkpoint.position())?;
+        let bookmark = Bookmark::from_bytes(checkpoint.position())?;
         let ledger = Ledger::from_checkpoint(genesis.clone(), checkpoint)?;
         let signed = SignedHeader {
             header: checkpoint.header().clone(),
@@ -48,8 +72,8 @@ impl Restored {
         Ok(Self {
             ledger,
             header: signed.check(genesis)?,
-            checkpoint: Some(tally_consensus::Checkpoint {
-                position: bookmark.position,
+            saved: Some(Saved {
+                resume: bookmark.resume,
                 files: checkpoint.files(),
             }),
         })
@@ -115,7 +139,7 @@ fn open_ledger(folder: &NodeFolder, settings: &Settings) -> Result<(Checkpoints,
         None => Restored {
             ledger: Ledger::from_genesis(genesis.clone(), folder.funded_accounts()?)?,
             header: CheckedHeader::genesis(genesis),
-            checkpoint: None,
+            saved: None,
         },
     };
     checkpoints.prune()?;

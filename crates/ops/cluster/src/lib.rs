@@ -5,6 +5,7 @@ mod credentials;
 mod directives;
 mod funding;
 mod init;
+mod lanes;
 mod layout;
 mod local;
 mod loss;

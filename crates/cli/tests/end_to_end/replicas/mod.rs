@@ -4,6 +4,7 @@
 mod backfill;
 mod disks;
 mod history;
+mod lanes;
 mod limping;
 mod links;
 mod offers;
@@ -13,7 +14,11 @@ mod reads;
 mod restores;
 mod store;
 
-use std::{ops::Deref, path::PathBuf};
+use std::{
+    ops::Deref,
+    path::PathBuf,
+    sync::atomic::{AtomicU8, Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use tally_api::{Answer, Call, NotesPage, Refusal, pb::replica_client::ReplicaClient};
@@ -47,6 +52,9 @@ pub struct Replicas {
     prover: Prover,
     folder: Batcher,
     verifier: Verifier,
+    /// Batches go to so many lanes in turn.
+    pub lanes: u8,
+    batches: AtomicU8,
     _dir: TempDir,
     _turn: SemaphorePermit<'static>,
 }
@@ -91,6 +99,8 @@ impl Replicas {
             prover: harness::prover(genesis, &operator.certify(Grant::Prover).unwrap()),
             folder: Batcher::new(genesis, gateway.secret.signing_key(), gateway.credential),
             verifier: Verifier::new(genesis.clone()),
+            lanes: 3,
+            batches: AtomicU8::new(1),
             cluster,
             _dir: dir,
             _turn: turn,
@@ -167,7 +177,8 @@ impl Replicas {
     /// Orders them in one batch that refers to the tip, which it returns.
     pub async fn order(&self, intents: &[Intent]) -> CheckedHeader {
         let tip = self.tip().await;
-        offering::store(&self.channels, self.batch(&tip, intents)).await;
+        let lane = self.batches.fetch_add(1, Relaxed) % self.lanes;
+        offering::store_in(lane, &self.channels, self.batch(&tip, intents)).await;
         tip
     }
 

@@ -10,6 +10,7 @@ mod attest;
 mod blocks;
 mod health;
 mod intake;
+mod lanes;
 mod lead;
 mod permit;
 mod streams;
@@ -23,20 +24,33 @@ use tally_history::HighWater;
 use tally_ledger::View;
 use tally_protocol::{FIRST_VERSION, Genesis};
 
-use self::{attest::Attesting, health::Health, intake::Intake, lead::Lead, streams::Streams};
+use self::{
+    attest::Attesting,
+    health::Health,
+    intake::Intake,
+    lanes::{Log, Logs},
+    streams::Streams,
+};
 pub use self::{
     attest::{ATTESTATIONS_PER_STREAM, Attestations, EARLY_BLOCKS, REOPEN_ATTESTATIONS_AFTER},
     blocks::{AppliedBlock, AttestedBlock, ClosedBlock, Tip},
     health::{PROBE_TIMEOUT, stalled},
+    lanes::LaneSettings,
     permit::Permit,
     streams::{Offer, Sender},
 };
-use crate::rules::{StreamId, Timeline};
+use crate::{
+    lanes::{HEAD, Lane, Resume},
+    rules::{Spread, StreamId, Timeline},
+};
 
 /// What the machine asks of its owner, in order.
 pub enum Output {
-    /// Append to the log in `term` or not at all. Answer each with [`Replica::handle_outcome`], in order.
+    /// Keep one more log from now on, and give this machine its status and its entries.
+    OpenLane(Lane),
+    /// Append to a log in `term` or not at all. Answer each with [`Replica::handle_outcome`], in order.
     Propose {
+        lane: Lane,
         term: u64,
         entries: Vec<Bytes>,
     },
@@ -47,7 +61,7 @@ pub enum Output {
     },
     /// The first one also says that this replica takes the stream's offers itself.
     Grant(StreamId, Grant),
-    /// Join the stream to one of this replica's own to `leader`, both ways.
+    /// Join the stream to one of this replica's own to `leader`, both ways and in the same lane.
     Relay {
         stream: StreamId,
         leader: u32,
@@ -65,7 +79,10 @@ pub enum Output {
     EndFeeds,
     /// Whether this replica is slow, and so stands last in elections.
     Slow(bool),
-    PassLead(u32),
+    PassLead {
+        lane: Lane,
+        successor: u32,
+    },
     /// This replica's headers cannot be trusted. It must not lead again.
     Diverged,
 }
@@ -73,8 +90,8 @@ pub enum Output {
 pub struct Replica {
     index: u32,
     genesis: Genesis,
-    /// What the log last said of itself.
-    log: Status,
+    logs: Logs,
+    spread: Spread,
     /// The ledger has passed all that this replica may have signed before its start.
     is_caught_up: bool,
     /// A block that was committed before the start, until the ledger is known to have reached it.
@@ -82,7 +99,6 @@ pub struct Replica {
     /// Of the blocks that the ledger has applied.
     timeline: Timeline,
     streams: Streams,
-    lead: Lead,
     intake: Intake,
     attesting: Attesting,
     health: Health,
@@ -90,46 +106,58 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// `tip` is the ledger's state, and has its block proof.
-    pub fn new(now: Duration, index: u32, tip: &View) -> Self {
+    /// `tip` is the ledger's state, and has its block proof. The logs `resume` after it, unless it is genesis.
+    pub fn new(
+        now: Duration,
+        index: u32,
+        tip: &View,
+        resume: Option<&Resume>,
+        settings: LaneSettings,
+    ) -> Self {
         let (genesis, height) = (tip.genesis().clone(), tip.height());
-        Self {
+        let mut replica = Self {
             index,
-            log: Status::default(),
+            logs: Logs(vec![Log::default()]),
+            spread: Spread::new(now, settings.spread_bytes_per_second),
             is_caught_up: false,
             high_water: None,
             timeline: timeline(now, tip),
             streams: Streams::default(),
-            lead: Lead::default(),
-            intake: Intake::new(height),
+            intake: Intake::new(height, resume, settings.lanes),
             attesting: Attesting::new(genesis.majority(), height),
             health: Health::new(now, index, &genesis, height),
             outputs: VecDeque::new(),
             genesis,
-        }
+        };
+        replica.open_lanes();
+        replica
     }
 
-    /// The log says `leading` or `caught_up` only after it has seen [`Self::is_settled`].
-    pub fn handle_log(&mut self, now: Duration, log: Status) {
-        if !self.is_caught_up && (log.caught_up || log.leading) {
+    /// The head says `leading` or `caught_up` only after it has seen [`Self::is_settled`].
+    pub fn handle_log(&mut self, now: Duration, lane: Lane, status: Status) {
+        if lane == HEAD && !self.is_caught_up && (status.caught_up || status.leading) {
             self.is_caught_up = true;
             let reached = HighWater::of(self.timeline.last());
-            self.high_water.take_if(|it| *it <= reached);
+            // Blocks that a lane's batches are missing from are not the ones that were committed.
+            let is_whole = self.intake.skipped_since_ms != Some(self.timeline.last().restored_ms);
+            self.high_water.take_if(|it| *it <= reached && is_whole);
             if self.high_water.is_some() {
                 self.handle_hold(Some("committed blocks are missing"));
             }
         }
-        self.log = log;
-        if !self.log.leading || self.lead.term() != self.log.term {
-            self.stop_leading(now);
+        let log = &mut self.logs[lane];
+        log.status = status;
+        if !log.status.leading || log.lead.term() != log.status.term {
+            self.stop_leading(now, lane);
         }
     }
 
     /// The ledger has jumped to a peer's checkpoint, after [`Self::handle_installing`]. Blocks that
     /// awaited their proofs are dropped, and fetched later like the rest of the gap.
-    pub fn handle_installed(&mut self, now: Duration, view: &View) {
+    pub fn handle_installed(&mut self, now: Duration, view: &View, resume: &Resume) {
         self.timeline = timeline(now, view);
-        self.intake = Intake::new(view.height());
+        self.intake.jump_to(view.height(), resume);
+        self.open_lanes();
         self.attesting
             .jump_to(self.genesis.majority(), view.height());
     }
@@ -137,9 +165,9 @@ impl Replica {
     /// `date_ms` is this machine's date, in ms since 1970.
     pub fn poll_output(&mut self, now: Duration, date_ms: u64) -> Option<Output> {
         if self.outputs.is_empty() {
-            self.start_leading(now, date_ms);
+            (self.logs.lanes()).for_each(|lane| self.start_leading(now, date_ms, lane));
             self.route_streams(now);
-            self.sequence(now, date_ms);
+            (self.logs.lanes()).for_each(|lane| self.sequence(now, date_ms, lane));
             self.hand_out_blocks();
             self.renew_permit();
         }
@@ -148,11 +176,13 @@ impl Replica {
 
     /// When to call [`Self::handle_timeout`], if no input comes first.
     pub fn poll_timeout(&self) -> Duration {
-        (self.lead.due_at().into_iter()).fold(self.health.due_at(), Ord::min)
+        let leads = self.logs.0.iter().filter_map(|log| log.lead.due_at());
+        leads.fold(self.health.due_at(), Ord::min)
     }
 
+    /// Of the head.
     pub fn leader(&self) -> Option<u32> {
-        self.log.leader
+        self.logs[HEAD].status.leader
     }
 
     /// Call it before the log is opened. If the log ends below that block, the replica is held.
