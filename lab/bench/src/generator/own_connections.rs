@@ -69,6 +69,7 @@ impl Device {
             device: self.id.number(),
             life: self.connection,
             rtt_ms: self.traits.rtt_ms,
+            drift_ms: self.traits.drift_ms,
             expects_money: self.traits.presence == Presence::Listening,
         }
     }

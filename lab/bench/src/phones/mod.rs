@@ -5,6 +5,7 @@
 
 mod network;
 mod process;
+mod visit;
 
 use std::{process::Stdio, sync::Arc};
 
@@ -34,6 +35,7 @@ pub(crate) struct Connection {
     pub device: u64,
     pub life: u32,
     pub rtt_ms: Ms,
+    pub drift_ms: i16,
     pub expects_money: bool,
 }
 

@@ -16,7 +16,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::{Connection, News, Order, network::PhoneNetwork, read_from, write_to};
+use super::{Connection, News, Order, network::PhoneNetwork, read_from, visit::Visit, write_to};
 use crate::workload::Ms;
 
 const LATENESS_PROBE: Duration = Duration::from_millis(10);
@@ -39,6 +39,7 @@ async fn obey(orders: pipe::Receiver, news: UnboundedSender<News>) -> Result<()>
     };
     let file: ClientFile = serde_json::from_str(&network)?;
     let gateways = Gateways::new(&file.authority_pem, &file.gateways, &file.gateway_keys)?;
+    let visit = Visit::make(&gateways).await?;
     // What each device's client has left in its storage.
     let mut stored = HashMap::<u64, Learned>::default();
     let mut open = HashMap::<Connection, (Client, JoinSet<()>)>::default();
@@ -60,7 +61,7 @@ async fn obey(orders: pipe::Receiver, news: UnboundedSender<News>) -> Result<()>
                             blocks_udp: block_udp,
                         });
                         let learned = stored.get(&on.device).cloned();
-                        let learned = learned.unwrap_or_else(|| Learned::with_seed(on.device));
+                        let learned = learned.unwrap_or_else(|| visit.by(&on));
                         let client = Client::phone_over(&gateways, learned, sockets);
                         client.expect_money(on.expects_money);
                         place.insert((client, JoinSet::new()))
