@@ -94,7 +94,7 @@ impl Delivery {
         });
         delivery.step(|servers, progress| {
             let next = delivery.go_on(servers, progress);
-            if delivery.wait == Wait::SmallPayment && !*crate::SENDS_TO_BOTH {
+            if delivery.wait == Wait::SmallPayment {
                 delivery.scout(servers, progress, servers.scouts_for(delivery.order[0]));
             }
             next
@@ -215,10 +215,7 @@ impl Delivery {
 
     fn copies_wanted(&self, servers: &Servers, progress: &Progress) -> usize {
         let is_watched = self.wait == Wait::Subscription && servers.expects_money();
-        if *crate::SENDS_TO_BOTH && self.wait == Wait::SmallPayment && servers.can_scout() {
-            return 2;
-        }
-        1 + usize::from(is_watched && progress.may_double && !*crate::PINGS_OFTEN)
+        1 + usize::from(is_watched && progress.may_double)
     }
 
     /// Keeps the copy on `server`. A payment that has gone out costs nothing more, so it stays too.

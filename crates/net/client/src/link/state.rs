@@ -435,8 +435,6 @@ impl State {
             LINGER
         } else if self.waiting[Wait::Outcome as usize] > 0 {
             self.idle_ping.min(OUTCOME_PING)
-        } else if self.expects_money && *crate::PINGS_OFTEN {
-            EXPECTING_PING / 8
         } else if self.expects_money {
             self.idle_ping.min(EXPECTING_PING)
         } else {
