@@ -31,9 +31,9 @@ pub const MAX_REQUEST_PACKETS: u8 = 4;
 pub const AMPLIFICATION: usize = 3;
 /// A request is answered only for this long after it was sealed, by the gateway's clock.
 pub const MAX_AGE: Duration = SLOWEST_ROUND_TRIP.saturating_mul(3);
-/// How far ahead of the gateway's clock a phone's may be. A gateway that has just started must send
-/// phones to a session for this long.
-pub const MAX_LEAD: Duration = Duration::from_secs(1);
+/// How far ahead of the gateway's clock a phone's may be: an idle one drifts by up to 2 s. A gateway
+/// that has just started must send phones to a session for this long.
+pub const MAX_LEAD: Duration = Duration::from_millis(2500);
 
 const MAX_REPLY_PACKETS: u8 = MAX_REQUEST_PACKETS * AMPLIFICATION as u8;
 const HEAD_BYTES: usize = 13;
