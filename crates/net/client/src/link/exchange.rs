@@ -181,7 +181,7 @@ impl Exchange<'_> {
                     if !self.link.memory.lock().doubts_datagrams() {
                         (self.link).change(|state| state.unwritten.remove(&self.call.id));
                     }
-                    next_step = sleep(self.time_to_probe()).boxed();
+                    next_step = sleep(self.time_to_probe(sent_at[sent_at.len() - 1])).boxed();
                 }
                 Kind::Reply
                     if replies.len() < MAX_PARTIAL_REPLIES
@@ -212,6 +212,7 @@ impl Exchange<'_> {
 
     fn send(&self, socket: &mut dyn Datagrams, copy: u16, has_arrived: bool) -> io::Result<()> {
         if has_arrived {
+            self.link.state.lock().liveness.ask();
             return socket.send(&Packet::probe(self.number, copy));
         }
         datagram::split(Kind::Request, self.number, copy, &self.sealed)
@@ -246,11 +247,14 @@ impl Exchange<'_> {
         sleep_until(sent + round_trip + round_trip / 8 + HICCUP / 10).await;
     }
 
-    /// From an acknowledgement.
-    fn time_to_probe(&self) -> Duration {
+    /// From the acknowledgement of what was `sent`.
+    fn time_to_probe(&self, sent: Instant) -> Duration {
+        let least = self.link.memory.lock().round_trip().smoothed() / 4;
         match Wait::of(&self.call.body) {
-            Wait::SmallPayment => self.link.patience.quiet,
-            _ => self.link.memory.lock().round_trip().smoothed() / 4 + HICCUP / 2,
+            Wait::SmallPayment => {
+                least.max(self.link.patience.quiet.saturating_sub(sent.elapsed()))
+            }
+            _ => least + HICCUP / 2,
         }
     }
 }

@@ -43,7 +43,7 @@ pub struct Patience {
 impl Patience {
     pub const PHONE: Self = Self {
         round_trip: PHONE_ROUND_TRIP,
-        // Most calm payments then need one ping, and none needs two.
+        // A calm payment then needs one ping, and few need two.
         quiet: Duration::from_millis(250),
         check_period: HICCUP.checked_div(4).unwrap(),
         slowest_bytes_per_second: SLOWEST_BYTES_PER_SECOND,
@@ -174,7 +174,13 @@ impl Liveness {
         if self.ping == Ping::None {
             self.ping = Ping::Wanted;
         }
-        self.asked_at.get_or_insert(self.silence.length());
+        self.ask();
+    }
+
+    /// Something has been sent whose answer is due at once.
+    pub fn ask(&mut self) {
+        let next_check = self.silence.length() + self.patience.check_period;
+        self.asked_at.get_or_insert(next_check);
     }
 
     /// Whether to write a ping now.
@@ -217,7 +223,7 @@ impl Liveness {
             match self.measured_at {
                 Some(_) => self.want_ping(),
                 // A call by datagram sends its own probes.
-                None => _ = self.asked_at.get_or_insert(silence),
+                None => self.ask(),
             }
         }
         let (answer_time, dead_after) = match urgency {

@@ -22,7 +22,7 @@ use std::{
 use parking_lot::Mutex;
 use tally_api::{CallBody, Cause, Refusal, ReplyBody, Request, Response};
 use tally_protocol::SealingKey;
-use tally_timing::{HICCUP, backoff};
+use tally_timing::{HICCUP, READING_LIFE, backoff};
 use tokio::{
     runtime::Handle,
     sync::Notify,
@@ -182,9 +182,9 @@ impl Shared {
         }
     }
 
-    /// It answered a datagram within the time that another has been given to, and takes payments.
+    /// It has answered a datagram during this call, or only just before, and takes payments.
     pub fn has_just_answered(&self) -> bool {
-        let time = HEDGE.limit(self.memory.lock().round_trip().smoothed()) + HICCUP / 2;
+        let time = HEDGE.limit(self.memory.lock().round_trip().smoothed()) + READING_LIFE;
         let state = self.state.lock();
         !state.is_turning_away && (state.datagram_heard_at).is_some_and(|at| at.elapsed() <= time)
     }

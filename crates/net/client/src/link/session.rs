@@ -23,7 +23,11 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::{Shared, Wait, liveness::Heard, state::State};
+use super::{
+    Shared, Wait,
+    liveness::Heard,
+    state::{LINGER, State},
+};
 use crate::wire::Wire;
 
 /// A TLS record.
@@ -71,12 +75,8 @@ async fn open(link: &Shared) -> io::Result<Wire> {
         }
         // A frozen gateway's system still takes connections. That is no sign of life to a phone
         // whose datagrams get through to others.
-        let udp_works = || {
-            link.memory
-                .lock()
-                .datagram_heard_at
-                .is_some_and(|at| at > start)
-        };
+        let udp_works =
+            || (link.memory.lock().datagram_heard_at).is_some_and(|at| at.elapsed() < LINGER);
         if !(udp_works() && link.state.lock().has_datagrams) {
             link.progress();
         }
