@@ -45,15 +45,6 @@ pub struct Learned {
     rests: BTreeMap<String, (u64, u64)>,
 }
 
-impl Learned {
-    pub fn with_seed(seed: u64) -> Self {
-        Self {
-            seed: Some(seed),
-            ..Self::default()
-        }
-    }
-}
-
 /// What a phone's links share, or what one link of a server knows.
 pub(crate) struct Memory {
     learned: Learned,
