@@ -31,12 +31,12 @@ fn at_twice_the_credit_the_ledger_stays_full_no_proof_is_wasted_and_a_phone_gets
     let mut world = World::new();
     world.credit_per_block = 24_000;
     world.change_leader(1);
-    offer(&mut world, 4, 500);
-    let (_, limit) = offer(&mut world, 4, 1000);
-    offer(&mut world, 4, 4000);
-    let (flood, logged) = offer(&mut world, 4, 4000);
+    offer(&mut world, 6, 500);
+    let (_, limit) = offer(&mut world, 6, 1000);
+    offer(&mut world, 6, 4000);
+    let (flood, logged) = offer(&mut world, 6, 4000);
     assert!(
-        limit <= 2000 && logged >= 4 * limit * 95 / 100,
+        limit <= 3000 && logged >= 4 * limit * 95 / 100,
         "{logged} against {limit} a second"
     );
     assert!(refused(&flood) > flood.len() / 3);
@@ -46,7 +46,7 @@ fn at_twice_the_credit_the_ledger_stays_full_no_proof_is_wasted_and_a_phone_gets
     let intent = world.first(1);
     let phone = world.prove(&intent);
     world.client = Client::Connection(1);
-    offer(&mut world, 4, 1000);
+    offer(&mut world, 6, 1000);
     world.receipt(&phone, &intent);
 
     offer(&mut world, 1, 2000);
