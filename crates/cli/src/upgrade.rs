@@ -14,16 +14,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let operator = Operator::open(&args.dir)?;
-    let height = operator.upgrade().await?;
+    let height = Operator::open(&args.dir)?.upgrade().await?;
     println!("The network follows version {VERSION} as of block {height}.");
-    for report in operator.reports().await {
-        if report.status.protocol < VERSION {
-            println!(
-                "Restart {} with this program: it serves nobody until then.",
-                report.node
-            );
-        }
-    }
     Ok(())
 }

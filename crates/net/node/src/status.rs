@@ -23,7 +23,7 @@ pub struct NodeStatus {
     pub waiting_for: Vec<u32>,
     /// Why an operator must look at this node.
     pub alarm: Option<String>,
-    /// The newest protocol version that the program knows. Release 0.1.0 reports none.
+    /// The newest protocol version that the program knows.
     pub protocol: u8,
     /// Drawn at each start of the process, so that a watcher notices even a quick restart.
     pub run: u32,

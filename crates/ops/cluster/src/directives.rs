@@ -5,18 +5,17 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::select_ok;
 use tally_api::{
     BlockSummary, MAX_MESSAGE_BYTES,
     pb::{FollowRequest, replica_client::ReplicaClient},
 };
-use tally_node::Role;
 use tally_protocol::{CheckedHeader, Directive, Entry, PublicKey, VERSION};
 use tally_timing::{RESTART, SLOWEST_ANSWER};
 use tokio::time::{sleep, timeout};
 
-use crate::{NodeReport, Operator, Orderer};
+use crate::{Operator, Orderer};
 
 /// Outlasts several elections.
 const ORDER_TIMEOUT: Duration = RESTART.saturating_mul(3);
@@ -54,9 +53,6 @@ impl Operator {
 
     /// Moves the network to this program's rules. Returns a height from which they hold.
     pub async fn upgrade(&self) -> Result<u64> {
-        if self.chain().await?.tip.version < VERSION {
-            check_upgradable(&self.reports().await)?;
-        }
         let needed = async || {
             let tip = self.read_chain().await?.tip;
             Ok(Vec::from_iter(
@@ -142,27 +138,4 @@ impl Operator {
             .context("no replica answered")?;
         Ok(state)
     }
-}
-
-/// An old replica would stop at the upgrade, and old nodes of any other role can serve nobody after it.
-fn check_upgradable(reports: &[NodeReport]) -> Result<()> {
-    let is_new = |report: &NodeReport| report.status.protocol >= VERSION;
-    let of = |role| {
-        reports
-            .iter()
-            .filter(move |report| report.node.role == role)
-    };
-    if let Some(old) = of(Role::Replica).find(|report| !is_new(report)) {
-        bail!(
-            "{} does not answer as a version {VERSION} program: restart every replica with it first",
-            old.node
-        );
-    }
-    for role in [Role::Gateway, Role::Dispatcher, Role::Prover] {
-        ensure!(
-            of(role).next().is_none() || of(role).any(is_new),
-            "no {role} answers as a version {VERSION} program, so payments would stop: restart one with it first"
-        );
-    }
-    Ok(())
 }

@@ -151,7 +151,6 @@ impl LocalCluster {
         }
         if self.genesis().parameters().version < VERSION {
             self.wait_ready(&self.nodes_of(Role::Replica)).await?;
-            self.wait_until(&self.nodes(), |_| true).await?;
             self.operator.upgrade().await?;
         }
         self.wait_ready(&self.nodes()).await
@@ -168,16 +167,12 @@ impl LocalCluster {
 
     /// Fails at once if one of `nodes` is not running.
     pub async fn wait_ready(&self, nodes: &[Peer]) -> Result<()> {
-        self.wait_until(nodes, |status| status.ready).await
-    }
-
-    async fn wait_until(&self, nodes: &[Peer], holds: fn(&NodeStatus) -> bool) -> Result<()> {
         let deadline = Instant::now() + READY_TIMEOUT;
         for &node in nodes {
             loop {
                 let status = self.status(node).await;
                 self.ensure_running(nodes)?;
-                if status.as_ref().is_ok_and(holds) {
+                if status.as_ref().is_ok_and(|it| it.ready) {
                     break;
                 }
                 if Instant::now() > deadline {

@@ -54,24 +54,15 @@ async fn up_upgrades_a_released_network_and_everything_carries_over() {
 }
 
 #[tokio::test]
-async fn a_released_backup_fits_an_upgraded_network_which_waits_for_every_replica() {
+async fn a_released_backup_fits_an_upgraded_network() {
     let (_turn, release) = (turn().await, Release::unpack(1).await);
     let (network, store) = (release.path("net"), release.path("backups"));
     let cluster = LocalCluster::open(TALLY.as_ref(), network.as_ref()).unwrap();
     let (replicas, restored) = (cluster.nodes_of(Role::Replica), Peer::replica(2));
     replicas.iter().for_each(|it| cluster.start(*it).unwrap());
     cluster.wait_ready(&replicas).await.unwrap();
-    let upgrade = async || run(["upgrade", "--dir", &network]).await;
-    upgrade().await.fails_with("no gateway answers");
-    cluster.stop(restored).await.unwrap();
-    upgrade().await.fails_with("replica-2 does not answer");
-
-    for node in [restored, Peer::gateway(0), Peer::dispatcher(0)] {
-        cluster.start(node).unwrap();
-    }
-    let upgraded = async || upgrade().await.0.status.success().then_some(());
-    eventually("the upgrade is ordered", upgraded).await;
-    assert!(upgrade().await.success().contains("Restart gateway-1"));
+    run(["upgrade", "--dir", &network]).await.success();
+    cluster.start(Peer::gateway(0)).unwrap();
 
     cluster.stop(restored).await.unwrap();
     cluster.wipe(restored).unwrap();
