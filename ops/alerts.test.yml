@@ -21,8 +21,13 @@ tests:
       - { series: 'tally_ready{role="gateway",instance="g"}', values: 1x100 }
       - { series: 'tally_receipt_seconds_bucket{le="0.8"}', values: 0+1000x100 }
       - { series: 'tally_receipt_seconds_bucket{le="+Inf"}', values: 0+1001x100 }
-      - { series: tally_pool_slots, values: 8x100 }
-      - { series: 'tally_pool_expected_wait_ms{class="payment"}', values: 200x100 }
+      - { series: 'tally_store_backup_timestamp_seconds{instance="a"}', values: 0+15x100 }
+      - { series: 'tally_store_backup_timestamp_seconds{instance="b"}', values: 0+15x100 }
+      - { series: 'tally_store_backup_timestamp_seconds{instance="c"}', values: 0+15x100 }
+      - { series: 'tally_pool_slots{instance="d"}', values: 8x100 }
+      - { series: 'tally_pool_expected_wait_ms{instance="d",class="payment"}', values: 200x100 }
+      - { series: 'tally_pool_slots{instance="idle"}', values: 0x100 }
+      - { series: 'tally_pool_expected_wait_ms{instance="idle",class="payment"}', values: 0+15000x100 }
       - { series: 'tally_pool_expected_wait_ms{class="claim"}', values: 9000x100 }
       - { series: tally_stuck_seconds, values: 1x100 }
       - { series: tally_pool_bad_proofs_total, values: 0x100 }
@@ -49,7 +54,6 @@ tests:
       - { series: 'tally_receipt_seconds_bucket{le="2.0"}', values: 0+1000x100 }
       - { series: 'tally_receipt_seconds_bucket{le="+Inf"}', values: 0+1000x100 }
       - { series: tally_pool_slots, values: 0x100 }
-      - { series: 'tally_pool_expected_wait_ms{class="payment"}', values: 9000x100 }
       - { series: tally_stuck_seconds, values: 0+15x100 }
       - { series: tally_pool_bad_proofs_total, values: 0+1x100 }
       - { series: tally_provers_wanted, values: 9x100 }
@@ -70,6 +74,20 @@ tests:
           - { labels: '{alertname="TallyNoProvers"}', value: 1 }
           - { labels: '{alertname="TallyPaymentsStuck"}', value: 1 }
           - { labels: '{alertname="TallyPaymentsSlow"}', value: 1 }
-          - { labels: '{alertname="TallyPoolOverloaded"}', value: 1 }
+          - { labels: '{alertname="TallyBackupOld"}', value: 2 }
           - { labels: '{alertname="TallyPoolAtMaximum"}', value: 1 }
           - { labels: '{alertname="TallyBadProofs"}', value: 1 }
+
+  - name: a busy pool, and backups that have stopped
+    interval: 15s
+    input_series:
+      - { series: 'tally_pool_slots{instance="d"}', values: 8x200 }
+      - { series: 'tally_pool_expected_wait_ms{instance="d",class="payment"}', values: 9000x200 }
+      - { series: 'tally_store_backup_timestamp_seconds{instance="a"}', values: 60x200 }
+      - { series: 'tally_store_backup_timestamp_seconds{instance="b"}', values: 0+15x200 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing",alertname=~"TallyPoolOverloaded|TallyBackupOld"})
+        eval_time: 48m
+        exp_samples:
+          - { labels: '{alertname="TallyPoolOverloaded"}', value: 1 }
+          - { labels: '{alertname="TallyBackupOld"}', value: 1 }

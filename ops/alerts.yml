@@ -47,6 +47,15 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} is close to a full disk"
+      # The second part is a replica that has no store.
+      - alert: TallyBackupOld
+        expr: >-
+          time() - max_over_time(tally_store_backup_timestamp_seconds[30m]) > 1800
+          or (tally_ready{role="replica"} == 1 unless on (instance) tally_store_backup_timestamp_seconds)
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has made no backup lately"
   - name: tally-service
     interval: 15s
     rules:
@@ -79,8 +88,9 @@ groups:
         labels: { severity: page }
         annotations:
           summary: The slowest 1% of transactions wait over 1 s at the gateway
+      # Gateways send nothing to a dispatcher that has no provers, whose quote grows for ever.
       - alert: TallyPoolOverloaded
-        expr: max(tally_pool_expected_wait_ms{class="payment"}) > 2000
+        expr: max(tally_pool_expected_wait_ms{class="payment"} and on (instance) tally_pool_slots > 0) > 2000
         for: 5m
         labels: { severity: page }
         annotations:

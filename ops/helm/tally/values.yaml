@@ -5,7 +5,7 @@ image: ""
 replica:
   count: 5
   resources:
-    requests: { cpu: 8, memory: 16Gi }
+    requests: { cpu: 4, memory: 16Gi }
   disk: 1Ti
   storageClass: ""
 gateway:
@@ -14,6 +14,8 @@ gateway:
     requests: { cpu: 4, memory: 8Gi }
   # Each gateway has its own address, for TCP and UDP.
   serviceType: LoadBalancer
+  # Replaces what the chart works out for EKS and GKE: `udp`, `class` and `annotations`.
+  balancer: {}
 dispatcher:
   count: 2
   resources:

@@ -40,6 +40,16 @@ impl DatagramSocket {
             let socket = std::net::UdpSocket::from(socket);
             let state = UdpSocketState::new((&socket).into())?;
             state.set_recv_buffer_size((&socket).into(), RECEIVE_BUFFER_BYTES)?;
+            // Linux reports twice what it granted.
+            let reported = state.recv_buffer_size((&socket).into())?;
+            let granted = reported >> usize::from(cfg!(target_os = "linux"));
+            if granted < RECEIVE_BUFFER_BYTES {
+                tracing::warn!(
+                    granted,
+                    "a burst of datagrams may be dropped: set net.core.rmem_max to \
+                     {RECEIVE_BUFFER_BYTES} on this machine"
+                );
+            }
             let socket = UdpSocket::from_std(socket)?;
             io::Result::Ok(Self { socket, state })
         };

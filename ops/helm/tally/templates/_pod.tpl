@@ -34,12 +34,14 @@ spec:
         - -ec
         - |
           mkdir -p /node/folder
-          tar -C /node/folder -xzf /secret/folder.tgz --exclude ./data
+          tar -C /node/folder -xzf /secret/folder.tgz --exclude ./data --exclude ./object-store --exclude ./high-water
           {{- if eq .role "replica" }}
-          mkdir -p /volume/data
-          ln -sfn /volume/data /node/folder/data
+          mkdir -p /volume/data /volume/object-store
+          for name in data object-store high-water; do
+            ln -sfn "/volume/$name" "/node/folder/$name"
+          done
           {{- end }}
-          exec tally {{ .role }} --dir /node/folder --probes 0.0.0.0:7499
+          exec tally {{ .role }} --dir /node/folder --probes '[::]:7499'
       {{- if eq .role "prover" }}
       env:
         - name: TALLY_PROVER_NAME

@@ -1,4 +1,5 @@
 {{- /* A set for each node, so that a pod is given no other node's keys. */}}
+{{- $balancer := mergeOverwrite (include "tally.balancer" . | fromYaml) .Values.gateway.balancer }}
 {{- range $role := list "replica" "gateway" "dispatcher" }}
 {{- range $index := until (int (index $.Values $role).count) }}
 {{- $node := printf "%s-%d" $role $index }}
@@ -7,19 +8,27 @@ apiVersion: v1
 kind: Service
 metadata:
   name: {{ $node }}
+  {{- if and (eq $role "gateway") $balancer.annotations }}
+  annotations: {{ toJson $balancer.annotations }}
+  {{- end }}
 spec:
   selector: { app: tally, node: {{ $node }} }
   # Replicas become ready only by reaching each other, and wallets judge a gateway for themselves.
   publishNotReadyAddresses: true
   {{- if eq $role "gateway" }}
   type: {{ $.Values.gateway.serviceType }}
+  {{- with $balancer.class }}
+  loadBalancerClass: {{ . | quote }}
+  {{- end }}
   {{- if ne $.Values.gateway.serviceType "ClusterIP" }}
   # A gateway must see each phone's own address.
   externalTrafficPolicy: Local
   {{- end }}
   ports:
     - { name: grpc, port: 7400 }
+    {{- if $balancer.udp }}
     - { name: datagrams, port: 7400, protocol: UDP }
+    {{- end }}
   {{- else }}
   ports:
     - { name: grpc, port: 7400 }
