@@ -42,18 +42,54 @@ async fn serve_page(network: &Network) -> (Child, String) {
     .await
 }
 
+async fn ask_page(address: &str, request: &str, host: &str) -> String {
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    let request = format!("{request} HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\n\r\n");
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let mut answer = String::new();
+    socket.read_to_string(&mut answer).await.unwrap();
+    answer
+}
+
+#[tokio::test]
+async fn the_page_finds_an_old_payment_by_whatever_its_receipt_prints() {
+    let network = Network::start_with(|_, spec| spec.block_interval_ms = 50).await;
+    let (mut payer, payee) = (network.account(), network.account());
+    let paid = network.pay(&mut payer, &payee, 5).await;
+    network.pay(&mut payer, &payee, 6).await;
+    let (_page, address) = serve_page(&network).await;
+    let (payment, id, height) = (
+        paid.note.commitment(),
+        paid.intent.id(),
+        paid.receipt.height(),
+    );
+    network.wait_for_height(height + 520).await;
+    for query in [
+        format!("{payment}"),
+        format!("{id}"),
+        format!("{payment}+{height}"),
+        format!("Valid:+5+was+paid+in+block+{height}+at+noon+Payment+id:+{payment}+Memo:+7"),
+    ] {
+        let answer = ask_page(
+            &address,
+            &format!("GET /api/look-up?q={query}"),
+            "localhost",
+        )
+        .await;
+        let place = format!(r#"["committed in block","{height}"]"#);
+        assert!(
+            answer.contains(&place) && answer.contains(&id.to_string()),
+            "{answer}"
+        );
+    }
+    network.finish().await;
+}
+
 #[tokio::test]
 async fn the_page_is_read_only_and_answers_only_to_its_own_name() {
     let network = Network::start().await;
     let (_page, address) = serve_page(&network).await;
-    let ask = async |request: &str, host: &str| {
-        let mut socket = TcpStream::connect(&address).await.unwrap();
-        let request = format!("{request} HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\n\r\n");
-        socket.write_all(request.as_bytes()).await.unwrap();
-        let mut answer = String::new();
-        socket.read_to_string(&mut answer).await.unwrap();
-        answer
-    };
+    let ask = async |request: &str, host: &str| ask_page(&address, request, host).await;
     assert!(ask("GET /", &address).await.contains("default-src 'self'"));
     assert!(
         ask("GET /api/look-up?q=0", "localhost")
@@ -141,6 +177,8 @@ async fn use_the_page(network: &Network, browser: &Client, address: &str) {
         &payee.state.commitment(&payee.id()).to_string(),
     )
     .await;
+    let (payment, id) = (paid.note.commitment(), paid.intent.id().to_string());
+    look_up(browser, &format!("Payment id: {payment}"), &id).await;
     look_up(browser, &"09".repeat(32), "none has this id").await;
     look_up(browser, "<img src=x id=markup>", "<img src=x id=markup>").await;
     assert!(
@@ -156,6 +194,31 @@ async fn use_the_page(network: &Network, browser: &Client, address: &str) {
         text.starts_with("dispatcher-1 unreachable")
     })
     .await;
+    let run = async |script| browser.execute(script, vec![]).await.unwrap();
+    let selected = run("getSelection().selectAllChildren($('blocks').rows[0].cells[4]); return `${getSelection()}`").await;
+    network.kill(Peer::dispatcher(0));
+    wait_for_text(browser, "#verdict", |it| {
+        it.contains("no dispatcher answers")
+    })
+    .await;
+    assert_eq!(selected.as_str().unwrap().len(), 12);
+    assert_eq!(run("return `${getSelection()}`").await, selected);
+    network
+        .wait_for_height(network.tip().await.height + 30)
+        .await;
+    network.start_all().await.unwrap();
+    wait_for_text(browser, "#verdict", |it| {
+        it.contains("blocks are stretched")
+    })
+    .await;
+    let shows_outage = |it: &str| it.contains("no dispatcher") && it.contains("work again");
+    wait_for_text(browser, "#events", shows_outage).await;
+
+    // Its plots are drawn again each second.
+    run("document.body.style.width = '360px'").await;
+    let text_height = "return document.querySelector('#plots text').getBoundingClientRect().height";
+    let readable = async || (run(text_height).await.as_f64()? >= 11.0).then_some(());
+    eventually("the plots can be read on a phone", readable).await;
     let elsewhere = "return performance.getEntriesByType('resource').filter(r => !r.name.startsWith(location.origin)).length";
     assert_eq!(browser.execute(elsewhere, vec![]).await.unwrap(), 0);
 }

@@ -97,3 +97,33 @@ async fn status_fails_while_the_pool_is_dead_though_every_listed_node_is_ready()
     network.tally(&["status", "--wait", "60"]).await.success();
     network.finish().await;
 }
+
+#[tokio::test]
+async fn status_names_a_replica_that_was_replaced_without_the_others_store() {
+    let network = Network::start().await;
+    let replaced = tally_node::Peer::replica(1);
+    network.kill(replaced);
+    network.wipe(replaced).unwrap();
+    fs::remove_dir_all(network.folder_path(replaced).join("object-store")).unwrap();
+    network.start(replaced).unwrap();
+    let said = network.tally(&["status", "--wait", "60"]).await.success();
+    assert!(said.contains("replica-1 makes no backups"), "{said}");
+    network.finish().await;
+}
+
+#[tokio::test]
+async fn a_gateway_that_is_named_by_host_answers_on_both_ip_versions() {
+    let (network, gateway) = (Network::start().await, tally_node::Peer::gateway(0));
+    let place = network.operator().layout().place(gateway).unwrap();
+    let (port, mut folder) = (place.port.unwrap(), network.folder(gateway).unwrap());
+    folder.config.listen = Some(place.on_host("g0.example.com").unwrap().listen_on(port));
+    folder.save_config().unwrap();
+    network.restart(gateway).await.unwrap();
+    let has_ipv6 = std::net::TcpListener::bind("[::1]:0").is_ok();
+    for host in ["127.0.0.1"].into_iter().chain(has_ipv6.then_some("[::1]")) {
+        let client = network.client_of(format!("{host}:{port}"));
+        let reader = tally_client::CheckedReader::new(client, network.genesis().clone());
+        eventually(host, async || reader.tip().await.ok()).await;
+    }
+    network.finish().await;
+}

@@ -27,4 +27,4 @@ pub use operator::Operator;
 pub use orderer::Orderer;
 pub use reading::Reading;
 pub use report::NodeReport;
-pub use survey::{Survey, Verdict};
+pub use survey::{Reason, Survey, Verdict};

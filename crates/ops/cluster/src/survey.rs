@@ -1,6 +1,10 @@
 //! Whether payments work, judged from what every node reports at one moment.
 
-use std::{collections::BTreeMap, fmt};
+use std::{
+    collections::BTreeMap,
+    fmt,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use futures::future::join_all;
 use serde::Serialize;
@@ -8,6 +12,9 @@ use tally_node::{Peer, Role};
 use tally_timing::STALL;
 
 use crate::{NodeReport, Operator, Reading};
+
+/// A checkpoint comes every minute, or every eight while blocks are stretched.
+const OLD_BACKUP: Duration = Duration::from_secs(30 * 60);
 
 pub struct Survey {
     pub reports: Vec<NodeReport>,
@@ -19,7 +26,29 @@ pub struct Survey {
 pub struct Verdict {
     pub payments_work: bool,
     /// Why they do not, or else what puts them at risk.
-    pub reasons: Vec<String>,
+    pub reasons: Vec<Reason>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Reason {
+    /// The same for as long as the trouble lasts.
+    pub what: String,
+    /// How it goes on, with figures that change.
+    pub detail: String,
+}
+
+impl Reason {
+    pub fn new(what: impl Into<String>, detail: impl Into<String>) -> Self {
+        let (what, detail) = (what.into(), detail.into());
+        Self { what, detail }
+    }
+}
+
+impl Verdict {
+    pub fn is_same_state(&self, other: &Self) -> bool {
+        let [own, others] = [self, other].map(|it| it.reasons.iter().map(|reason| &reason.what));
+        own.eq(others)
+    }
 }
 
 impl Operator {
@@ -44,52 +73,59 @@ impl Survey {
     }
 
     /// The first cause on a payment's way back from the ledger, since each also brings on the later ones.
-    fn outage(&self) -> Option<String> {
+    fn outage(&self) -> Option<Reason> {
         let (ready, replicas) = (
             self.ready(Role::Replica).count(),
             self.of(Role::Replica).count(),
         );
         let leads = self.ready(Role::Replica).any(|it| it.status.leader);
         if ready <= replicas / 2 || !leads {
-            return Some(format!(
-                "the chain has stalled, with {ready} of {replicas} replicas ready"
-            ));
+            let detail = format!(", with {ready} of {replicas} replicas ready");
+            return Some(Reason::new("the chain has stalled", detail));
         }
         if self.ready(Role::Gateway).next().is_none() {
-            return Some("no gateway serves wallets".to_owned());
+            return Some(Reason::new("no gateway serves wallets", ""));
+        }
+        let answers = |it: &NodeReport| it.status.state != NodeReport::UNREACHABLE;
+        if !self.of(Role::Dispatcher).any(answers) {
+            return Some(Reason::new("no dispatcher answers", ""));
+        }
+        let slots = self
+            .of(Role::Dispatcher)
+            .map(|it| self.metric(it, "pool_slots"));
+        if slots.sum::<f64>() > 0.0 && self.ready(Role::Dispatcher).next().is_none() {
+            return Some(Reason::new("no dispatcher is ready", ""));
         }
         let slots = self
             .ready(Role::Dispatcher)
             .map(|it| self.metric(it, "pool_slots"));
         if slots.sum::<f64>() == 0.0 {
-            return Some("the pool has no provers".to_owned());
+            return Some(Reason::new("the pool has no provers", ""));
         }
         // An idle gateway shows nothing either way, so one that is stuck is enough.
         self.ready(Role::Gateway).find_map(|gateway| {
             let stuck = self.metric(gateway, "stuck_seconds");
             let why = || {
-                format!(
-                    "{} has payments waiting, and no receipt for {stuck:.0} s",
-                    gateway.node
-                )
+                let what = format!("{} has payments waiting", gateway.node);
+                Reason::new(what, format!(", and no receipt for {stuck:.0} s"))
             };
             (stuck > 2.0 * STALL.as_secs_f64()).then(why)
         })
     }
 
-    fn risks(&self) -> Vec<String> {
+    fn risks(&self) -> Vec<Reason> {
         let majority = self.of(Role::Replica).count() / 2 + 1;
         let no_spare = self.ready(Role::Replica).count() == majority;
-        let no_spare = no_spare.then(|| "there is no spare replica".to_owned());
+        let no_spare = no_spare.then(|| Reason::new("there is no spare replica", ""));
         let quoted = |it| self.metric(it, r#"pool_expected_wait_ms{class="payment"}"#) / 1000.0;
         // Gateways send nothing to one that has no provers, whose quote grows for ever.
         let is_staffed = |it: &&NodeReport| self.metric(it, "pool_slots") > 0.0;
         let staffed = self.of(Role::Dispatcher).filter(is_staffed);
         let wait = staffed.map(quoted).fold(0.0, f64::max);
-        let queue =
-            (wait > STALL.as_secs_f64()).then(|| format!("they wait {wait:.0} s for the pool"));
+        let queue = (wait > STALL.as_secs_f64())
+            .then(|| Reason::new("they wait", format!(" {wait:.0} s for the pool")));
         let alarmed = self.reports.iter().filter(|it| it.status.alarm.is_some());
-        let alarms = alarmed.map(|it| format!("{} has an alarm", it.node));
+        let alarms = alarmed.map(|it| Reason::new(format!("{} has an alarm", it.node), ""));
         // Each replica judges all of them, and one voice for each is enough.
         let judged = self
             .of(Role::Replica)
@@ -100,13 +136,41 @@ impl Survey {
         let slow: BTreeMap<_, _> = slow.collect();
         let slow = slow
             .into_iter()
-            .map(|(node, why)| format!("{node} is slow:{why}"));
+            .map(|(node, why)| Reason::new(format!("{node} is slow"), format!(":{why}")));
         no_spare
             .into_iter()
             .chain(queue)
             .chain(slow)
             .chain(alarms)
+            .chain(self.backup_risks())
             .collect()
+    }
+
+    /// A replica that was set up from an old copy of its folder may lack the others' store.
+    fn backup_risks(&self) -> impl Iterator<Item = Reason> {
+        let read = |it: &NodeReport, name| self.readings.get(&it.node)?.get(name);
+        let replicas =
+            || (self.ready(Role::Replica)).filter(|it| self.readings.contains_key(&it.node));
+        let shares_disk = move |it: &NodeReport| read(it, "store_shares_disk");
+        let some_store_is_apart = replicas().any(|it| shares_disk(it) == Some(0.0));
+        let saved = move |it: &NodeReport| read(it, "store_backup_timestamp_seconds");
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+        replicas().filter_map(move |it| {
+            let age = saved(it).filter(|at| *at > 0.0).map_or(0.0, |at| now - at);
+            let (what, detail) = if read(it, "store_backup_height").is_none() {
+                ("makes no backups", String::new())
+            } else if age > OLD_BACKUP.as_secs_f64() {
+                (
+                    "has made no backup",
+                    format!(" for {:.0} minutes", age / 60.0),
+                )
+            } else if some_store_is_apart && shares_disk(it) == Some(1.0) {
+                ("backs up only to its own disk", String::new())
+            } else {
+                return None;
+            };
+            Some(Reason::new(format!("{} {what}", it.node), detail))
+        })
     }
 
     fn of(&self, role: Role) -> impl Iterator<Item = &NodeReport> {
@@ -125,7 +189,14 @@ impl Survey {
 
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match (self.payments_work, self.reasons.join(", and ")) {
+        let reasons = self
+            .reasons
+            .iter()
+            .map(|it| format!("{}{}", it.what, it.detail));
+        match (
+            self.payments_work,
+            reasons.collect::<Vec<_>>().join(", and "),
+        ) {
             (true, risks) if risks.is_empty() => write!(f, "Payments work"),
             (true, risks) => write!(f, "Payments work, but {risks}"),
             (false, why) => write!(f, "Payments do not work: {why}"),
@@ -147,6 +218,7 @@ mod tests {
     fn survey(down: &[Peer], metrics: &str) -> Survey {
         let [a, b, c] = [0, 1, 2].map(Peer::replica);
         let nodes = [a, b, c, Peer::gateway(0), Peer::dispatcher(0)];
+        let metrics = format!("tally_store_backup_height 9\n{metrics}");
         let status = |node| NodeStatus {
             ready: !down.contains(&node),
             leader: node == a,
@@ -156,7 +228,7 @@ mod tests {
             reports: nodes
                 .map(|node| NodeReport::new(node, Ok(status(node))))
                 .into(),
-            readings: nodes.map(|node| (node, Reading::parse(metrics))).into(),
+            readings: nodes.map(|node| (node, Reading::parse(&metrics))).into(),
         }
     }
 
@@ -171,6 +243,33 @@ mod tests {
             survey.readings.insert(node, Reading::parse(&metrics));
             assert_eq!(survey.verdict().to_string().contains("20 s"), is_slow);
         }
+    }
+
+    #[test]
+    fn a_replica_that_backs_up_nothing_late_or_unlike_the_others_is_named() {
+        let said = |metrics: &str| {
+            let mut survey = survey(&[], "tally_pool_slots 4\ntally_store_shares_disk 0");
+            (survey.readings).insert(Peer::replica(1), Reading::parse(metrics));
+            survey.verdict().to_string()
+        };
+        assert_eq!(said(""), "Payments work, but replica-1 makes no backups");
+        let with = |metric| {
+            said(&format!(
+                "tally_store_backup_height 9\ntally_store_{metric}"
+            ))
+        };
+        assert!(with("shares_disk 1").ends_with("replica-1 backs up only to its own disk"));
+        assert!(with("backup_timestamp_seconds 5").contains("replica-1 has made no backup for"));
+        assert_eq!(with("shares_disk 0"), "Payments work");
+    }
+
+    #[test]
+    fn a_state_lasts_while_only_its_figures_change() {
+        let stuck =
+            |s| survey(&[], &format!("tally_pool_slots 4\ntally_stuck_seconds {s}")).verdict();
+        assert!(stuck(9).is_same_state(&stuck(10)));
+        let no_spare = survey(&[Peer::replica(1)], "tally_pool_slots 4").verdict();
+        assert!(!no_spare.is_same_state(&stuck(0)) && !no_spare.is_same_state(&stuck(9)));
     }
 
     #[test]

@@ -13,6 +13,19 @@ async function get(path, seconds) {
   return response.json();
 }
 
+// Writing text anew drops the reader's selection, even if the text is the same.
+function write(element, text) {
+  if (element.textContent !== text) element.textContent = text;
+}
+
+// A table stands still while part of it is selected.
+function update(body, rows, classOf) {
+  const selection = getSelection();
+  const isSelected = !selection.isCollapsed && selection.containsNode(body, true);
+  body.classList.toggle("paused", isSelected);
+  if (!isSelected) fill(body, rows, classOf);
+}
+
 // Cells are set as text, so nothing that a node or a user wrote is ever read as markup.
 function fill(body, rows, classOf = () => "") {
   body.replaceChildren();
@@ -27,7 +40,8 @@ function drawPlots(samples) {
   const now = samples.at(-1)?.second ?? 0;
   const line = (name, pick) => ({ name, points: samples.map((s) => [s.second - now, pick(s)]) });
   const stages = ["admission", "queue", "proof", "batch", "commit"];
-  $("plots").replaceChildren();
+  // Removed last, or the page would get shorter for a moment, and scroll.
+  const old = [...$("plots").children];
   for (const spec of [
     {
       title: "Rate",
@@ -48,10 +62,11 @@ function drawPlots(samples) {
   ]) {
     plot($("plots"), spec);
   }
+  for (const figure of old) figure.remove();
 }
 
 function announce(text, good, stale) {
-  $("verdict").textContent = text;
+  write($("verdict"), text);
   $("verdict").className = `card ${good ? "good" : "bad"}`;
   document.body.classList.toggle("stale", stale);
 }
@@ -59,18 +74,18 @@ function announce(text, good, stale) {
 function show({ network, verdict, age_s, events, samples, nodes, blocks }) {
   if (age_s > STALE_AFTER_S) announce(`These figures are ${age_s} s old: the nodes are slow to answer.`, false, true);
   else if (verdict) announce(`${verdict.text} (since ${date(verdict.since_ms)}).`, verdict.good, false);
-  fill($("events"), events.length ? events.map((e) => [date(e.time_ms), e.what]) : [["None since this page's server started"]]);
+  update($("events"), events.length ? events.map((e) => [date(e.time_ms), e.what]) : [["None since this page's server started"]]);
   const latest = samples.at(-1) ?? {};
   const well = (node) => node.ready && !node.alarm;
-  $("network").textContent = `network ${network.slice(0, 8)}`;
-  $("height").textContent = whole(blocks[0]?.height);
-  $("rate").textContent = whole(latest.committed);
-  $("wait").textContent = whole(latest.p99_ms);
-  $("provers").textContent = whole(latest.provers_serving);
-  $("ready").textContent = `${nodes.filter(well).length} of ${nodes.length}`;
+  write($("network"), `network ${network.slice(0, 8)}`);
+  write($("height"), whole(blocks[0]?.height));
+  write($("rate"), whole(latest.committed));
+  write($("wait"), whole(latest.p99_ms));
+  write($("provers"), whole(latest.provers_serving));
+  write($("ready"), `${nodes.filter(well).length} of ${nodes.length}`);
   drawPlots(samples);
-  fill($("nodes"), nodes.map((n) => [n.node, n.state, whole(n.height), n.remarks]), (i) => (well(nodes[i]) ? "" : "bad"));
-  fill($("blocks"), blocks.map((b) => [b.height, time(b.time_ms), b.transactions, b.notes, b.hash.slice(0, 12)]));
+  update($("nodes"), nodes.map((n) => [n.node, n.state, whole(n.height), n.remarks]), (i) => (well(nodes[i]) ? "" : "bad"));
+  update($("blocks"), blocks.map((b) => [b.height, time(b.time_ms), b.transactions, b.notes, b.hash.slice(0, 12)]));
 }
 
 async function refresh() {

@@ -3,7 +3,18 @@
 // Appends a line plot to `parent`. A series is {name, points: [[seconds, value]]}, in which a null
 // value leaves a gap. A mark is {x, label}.
 function plot(parent, { title, unit = "", log = false, series, marks = [] }) {
-  const [width, height, left, right, top, bottom] = [560, 190, 48, 14, 14, 22];
+  const add = (to, tag, attributes = {}, text = "") => {
+    const inSvg = tag === "svg" || to instanceof SVGElement;
+    const node = inSvg ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
+    for (const [name, value] of Object.entries(attributes)) node.setAttribute(name, value);
+    node.textContent = text;
+    return to.appendChild(node);
+  };
+  const figure = add(parent, "figure");
+  add(figure, "figcaption", {}, unit ? `${title} (${unit})` : title);
+  // One unit is one pixel, so that text keeps its size on a phone.
+  const width = figure.firstChild.clientWidth || 560;
+  const [height, left, right, top, bottom] = [190, 44, 14, 14, 22];
   const short = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
   const shown = ([, y]) => Number.isFinite(y) && (!log || y > 0);
   const all = series.flatMap((line) => line.points);
@@ -21,7 +32,7 @@ function plot(parent, { title, unit = "", log = false, series, marks = [] }) {
   const yTicks = log
     ? multiples(1, Math.floor(Math.log10(yLow)), Math.floor(Math.log10(yHigh)) + 1).map((e) => 10 ** e)
     : multiples(yStep, 0, Math.max(1, Math.ceil(yHigh / yStep)));
-  const xStep = Math.max(1, roundStep(xHigh - xLow || 1, 8));
+  const xStep = Math.max(1, roundStep(xHigh - xLow || 1, Math.floor(width / 70)));
   const xTicks = multiples(xStep, Math.ceil(xLow / xStep), Math.floor(xHigh / xStep));
 
   const scale = log ? Math.log10 : (y) => y;
@@ -29,15 +40,6 @@ function plot(parent, { title, unit = "", log = false, series, marks = [] }) {
   const toX = (x) => left + ((x - xLow) / (xHigh - xLow || 1)) * (width - left - right);
   const toY = (y) => height - bottom - ((scale(y) - floor) / (ceiling - floor)) * (height - top - bottom);
 
-  const add = (to, tag, attributes = {}, text = "") => {
-    const inSvg = tag === "svg" || to instanceof SVGElement;
-    const node = inSvg ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
-    for (const [name, value] of Object.entries(attributes)) node.setAttribute(name, value);
-    node.textContent = text;
-    return to.appendChild(node);
-  };
-  const figure = add(parent, "figure");
-  add(figure, "figcaption", {}, unit ? `${title} (${unit})` : title);
   const svg = add(figure, "svg", { viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": title });
   for (const y of yTicks) {
     add(svg, "line", { class: "rule", x1: left, x2: width - right, y1: toY(y), y2: toY(y) });

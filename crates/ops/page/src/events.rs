@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::Serialize;
-use tally_cluster::NodeReport;
+use tally_cluster::{NodeReport, Verdict};
 use tally_node::Peer;
 
-const KEPT_EVENTS: usize = 20;
+const KEPT_EVENTS: usize = 50;
 
 #[derive(Debug, Serialize)]
 pub struct Event {
@@ -19,6 +19,8 @@ pub struct Events {
     /// The run of each node's process when it last answered, and whether it still does.
     runs: BTreeMap<Peer, (u32, bool)>,
     leader: Option<Peer>,
+    /// When payments stopped working, unless they work.
+    outage_since_ms: Option<u64>,
     /// Newest first.
     pub recent: VecDeque<Event>,
 }
@@ -47,10 +49,23 @@ impl Events {
         {
             changes.push(format!("{} took the lead from {earlier}", leader.node));
         }
-        for what in changes {
-            self.recent.truncate(KEPT_EVENTS - 1);
-            self.recent.push_front(Event { time_ms, what });
+        changes.into_iter().for_each(|what| self.add(time_ms, what));
+    }
+
+    /// Takes each verdict that differs from the one before.
+    pub fn handle_verdict(&mut self, time_ms: u64, verdict: &Verdict) {
+        if !verdict.payments_work {
+            self.outage_since_ms.get_or_insert(time_ms);
+            self.add(time_ms, verdict.to_string());
+        } else if let Some(since_ms) = self.outage_since_ms.take() {
+            let seconds = time_ms.saturating_sub(since_ms).div_ceil(1000);
+            self.add(time_ms, format!("Payments work again, after {seconds} s"));
         }
+    }
+
+    fn add(&mut self, time_ms: u64, what: String) {
+        self.recent.truncate(KEPT_EVENTS - 1);
+        self.recent.push_front(Event { time_ms, what });
     }
 }
 

@@ -1,36 +1,43 @@
 //! The page's one look-up box, which takes whatever the page or a receipt prints.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
+use tally_api::{Call, NotesPage};
 use tally_client::CheckedReader;
-use tally_protocol::IntentId;
+use tally_protocol::{Hash, Intent};
 
 use crate::views;
 
 const TRANSACTIONS_SHOWN: usize = 100;
-/// The ledger keeps no index of ids, so a bare one is sought only this far back.
-const SEARCHED_BLOCKS: u64 = 480;
-const SEARCHED_TRANSACTIONS: u32 = 100_000;
+/// The ledger keeps no index of ids. A bare one is sought in this many of the newest blocks, and
+/// then in the older ones that hold notes, until one of the two limits below is reached.
+const RECENT_BLOCKS: u64 = 480;
+const SEARCHED_TRANSACTIONS: usize = 200_000;
+const SEARCH_TIME: Duration = Duration::from_secs(15);
 const HEADERS_AT_ONCE: usize = 32;
 
 type Rows = Vec<(String, String)>;
 
 pub async fn find(reader: &CheckedReader, query: &str) -> Result<Rows> {
-    let (first, rest) = query.split_once(' ').unwrap_or((query, ""));
-    match (first.parse::<IntentId>(), height(rest), height(query)) {
-        (Ok(id), Some(height), _) => {
-            let found = transaction(reader, id, height).await?;
-            found.with_context(|| format!("block {height} does not hold that transaction"))
+    let words: Vec<_> = query.split_whitespace().collect();
+    let id = words.iter().find_map(|word| word.parse::<Hash>().ok());
+    let named = words.windows(2).find(|pair| pair[0] == "block");
+    let bare = words.last().filter(|_| words.len() <= 2);
+    let height = named.map(|pair| &pair[1]).or(bare);
+    match (
+        id,
+        height.and_then(|word| word.replace(',', "").parse().ok()),
+    ) {
+        (Some(id), Some(height)) => {
+            let (found, _) = in_block(reader, id, height).await?;
+            found.with_context(|| format!("block {height} holds no such transaction or payment"))
         }
-        (Ok(id), ..) if rest.is_empty() => account_or_transaction(reader, id).await,
-        (_, _, Some(height)) => block(reader, height).await,
+        (Some(id), None) => anywhere(reader, id).await,
+        (None, Some(height)) if words.len() == 1 || named.is_some() => block(reader, height).await,
         _ => views::rows(&views::account(reader, query).await?),
     }
-}
-
-/// As the page prints one, with commas, or plain.
-fn height(text: &str) -> Option<u64> {
-    text.replace(',', "").trim().parse().ok()
 }
 
 async fn block(reader: &CheckedReader, height: u64) -> Result<Rows> {
@@ -45,46 +52,58 @@ async fn block(reader: &CheckedReader, height: u64) -> Result<Rows> {
     Ok(rows)
 }
 
-async fn transaction(reader: &CheckedReader, id: IntentId, height: u64) -> Result<Option<Rows>> {
-    let block = views::block(reader, Some(height)).await?;
-    let Some(found) = block.transactions.iter().find(|it| it.id == id) else {
-        return Ok(None);
-    };
-    let place = ("committed in block".to_owned(), height.to_string());
-    Ok(Some([vec![place], views::rows(found)?].concat()))
+/// The transaction with this id, or the one that made the payment with it. Also returns how many
+/// transactions the block has.
+async fn in_block(reader: &CheckedReader, id: Hash, height: u64) -> Result<(Option<Rows>, usize)> {
+    let block = reader
+        .block(views::existing(reader, Some(height)).await?)
+        .await?;
+    let is_meant =
+        |it: &&Intent| Hash::from(it.id()) == id || it.outputs().any(|note| note.commitment == id);
+    let place = || vec![("committed in block".to_owned(), height.to_string())];
+    let found = block.transactions().find(is_meant).map(views::transaction);
+    let rows = found.as_ref().map(views::rows).transpose()?;
+    let count = block.signed.header.transaction_count as usize;
+    Ok((rows.map(|rows| [place(), rows].concat()), count))
 }
 
-async fn account_or_transaction(reader: &CheckedReader, id: IntentId) -> Result<Rows> {
+async fn anywhere(reader: &CheckedReader, id: Hash) -> Result<Rows> {
     let account = views::account(reader, &id.to_string()).await?;
     if account.exists {
         return views::rows(&account);
     }
-    let tip = account.proved_at_height;
-    let heights = stream::iter((tip.saturating_sub(SEARCHED_BLOCKS)..=tip).rev());
-    let mut headers = heights
-        .map(|it| reader.header(it))
-        .buffered(HEADERS_AT_ONCE);
-    let (mut searched, mut oldest) = (0, tip);
-    while let Some(header) = headers
-        .try_next()
-        .await?
-        .filter(|_| searched < SEARCHED_TRANSACTIONS)
-    {
-        (searched, oldest) = (searched + header.transaction_count, header.height);
-        if header.transaction_count > 0
-            && let Some(rows) = transaction(reader, id, header.height).await?
-        {
-            return Ok(rows);
+    let (tip, began) = (account.proved_at_height, Instant::now());
+    let heights = stream::iter((tip.saturating_sub(RECENT_BLOCKS)..=tip).rev());
+    let mut recent = (heights.map(|it| reader.header(it))).buffered(HEADERS_AT_ONCE);
+    let (mut searched, mut oldest, mut older_notes) = (0, tip, 0);
+    while searched < SEARCHED_TRANSACTIONS && began.elapsed() < SEARCH_TIME {
+        let header = match recent.try_next().await? {
+            Some(header) => header,
+            None if older_notes == 0 => {
+                oldest = 0;
+                break;
+            }
+            None => {
+                let page: NotesPage = reader.ask(Call::NotePaths(vec![older_notes - 1])).await?;
+                let note = page.notes.first().context("the gateway sent no note")?;
+                reader.header(note.path.height).await?
+            }
+        };
+        (oldest, older_notes) = (header.height, header.first_position);
+        if header.transaction_count > 0 {
+            match in_block(reader, id, header.height).await? {
+                (Some(rows), _) => return Ok(rows),
+                (None, count) => searched += count,
+            }
         }
     }
     let advice = format!(
-        "none in blocks {oldest} to {tip}. For an older one, give its id, a space and its block's height"
+        "not found by a search of blocks {oldest} to {tip}. To be sure, give the id, a space and \
+         its block's height, or paste all that `tally receipt verify` prints"
     );
+    let no_account = format!("none has this id, as of block {tip}");
     Ok(vec![
-        (
-            "account".to_owned(),
-            format!("none has this id, as of block {tip}"),
-        ),
-        ("transaction".to_owned(), advice),
+        ("payment or transaction".to_owned(), advice),
+        ("account".to_owned(), no_account),
     ])
 }

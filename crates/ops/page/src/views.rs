@@ -22,7 +22,7 @@ pub struct BlockView {
 
 #[derive(Serialize)]
 pub struct TransactionView {
-    pub id: IntentId,
+    id: IntentId,
     account: AccountId,
     nonce: u64,
     nullifiers: Vec<Nullifier>,
@@ -47,15 +47,20 @@ pub struct NullifierView {
     proved_at_height: u64,
 }
 
-/// The newest block, unless `height` names another.
-pub async fn block(reader: &CheckedReader, height: Option<u64>) -> Result<BlockView> {
+/// The newest block's height, unless `height` names another.
+pub(crate) async fn existing(reader: &CheckedReader, height: Option<u64>) -> Result<u64> {
     let tip = reader.tip().await?.height;
     let height = height.unwrap_or(tip);
     ensure!(
         height <= tip,
         "there is no block {height} yet: the newest is {tip}"
     );
-    let block = reader.block(height).await?;
+    Ok(height)
+}
+
+/// The newest block, unless `height` names another.
+pub async fn block(reader: &CheckedReader, height: Option<u64>) -> Result<BlockView> {
+    let block = reader.block(existing(reader, height).await?).await?;
     let entries = || block.entries.iter().map(|judged| &judged.entry);
     let transactions: Vec<_> = block.transactions().map(transaction).collect();
     let ordered: usize = entries().map(|entry| entry.intents().len()).sum();
@@ -132,7 +137,7 @@ fn flatten(name: String, value: Value, rows: &mut Vec<(String, String)>) {
     }
 }
 
-fn transaction(intent: &Intent) -> TransactionView {
+pub(crate) fn transaction(intent: &Intent) -> TransactionView {
     let (minted, redeemed) = match intent.supply() {
         Supply::Unchanged => (None, None),
         Supply::Mint(amount) => (Some(amount), None),

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::{Value, json};
 use tally_client::CheckedReader;
-use tally_cluster::{NodeReport, Operator, Verdict};
+use tally_cluster::{NodeReport, Operator, Reason, Verdict};
 use tally_protocol::Hash;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
@@ -24,6 +24,7 @@ struct BlockRow {
     time_ms: u64,
     transactions: u32,
     notes: u32,
+    clock_ms: u64,
     hash: Hash,
 }
 
@@ -32,11 +33,20 @@ struct Seen {
     history: History,
     nodes: Vec<NodeReport>,
     events: Events,
-    /// With the date from which payments have worked, or have not.
+    /// With the date from which it has held.
     verdict: Option<(Verdict, u64)>,
     read_at: Option<Instant>,
     /// Newest first.
     blocks: VecDeque<BlockRow>,
+}
+
+impl Seen {
+    /// The shortest time between the newest few blocks, so that one late block does not count.
+    /// A header's own interval would not do: earlier ones' promises still bind.
+    fn interval_ms(&self) -> Option<u64> {
+        let pairs = self.blocks.iter().zip(self.blocks.iter().skip(1)).take(4);
+        (pairs.map(|(block, before)| block.clock_ms.saturating_sub(before.clock_ms))).min()
+    }
 }
 
 pub struct Watcher {
@@ -85,12 +95,23 @@ impl Watcher {
     async fn read_nodes(&self, now: Duration) {
         let survey = self.operator.survey().await;
         let date_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let (verdict, mut seen) = (survey.verdict(), self.seen.lock());
-        let unchanged = seen
-            .verdict
-            .take()
-            .filter(|(earlier, _)| earlier.payments_work == verdict.payments_work);
-        seen.verdict = Some((verdict, unchanged.map_or(date_ms, |(_, since_ms)| since_ms)));
+        let (mut verdict, mut seen) = (survey.verdict(), self.seen.lock());
+        let usual_ms = self.operator.genesis().shortest_interval().as_millis();
+        if let Some(interval_ms) = seen.interval_ms()
+            && 2 * u128::from(interval_ms) > 3 * usual_ms
+            && verdict.payments_work
+        {
+            let detail = format!(" from {usual_ms} to {interval_ms} ms");
+            (verdict.reasons).push(Reason::new("blocks are stretched", detail));
+        }
+        let since_ms = match seen.verdict.take() {
+            Some((earlier, since_ms)) if earlier.is_same_state(&verdict) => since_ms,
+            _ => {
+                (seen.events).handle_verdict(date_ms, &verdict);
+                date_ms
+            }
+        };
+        seen.verdict = Some((verdict, since_ms));
         seen.events.handle_reports(date_ms, &survey.reports);
         seen.history.handle_readings(now, survey.readings);
         (seen.nodes, seen.read_at) = (survey.reports, Some(Instant::now()));
@@ -113,6 +134,7 @@ impl Watcher {
                 time_ms: header.time_ms,
                 transactions: header.transaction_count,
                 notes: header.note_count,
+                clock_ms: header.clock_ms,
                 hash: header.hash(),
             });
         }
