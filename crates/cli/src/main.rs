@@ -9,6 +9,7 @@ mod init;
 mod lanes;
 mod look_up;
 mod network;
+mod notices;
 mod page;
 mod process;
 mod serve;
@@ -49,6 +50,8 @@ enum Command {
     /// Check a payment's receipt.
     #[command(subcommand)]
     Receipt(wallet::receipt::Command),
+    /// Print which of many addresses get a payment in each block, to wake their phones by push.
+    Notices(notices::Args),
     /// Run a gateway, the server that wallets speak to.
     Gateway(serve::Args),
     /// Run a dispatcher, which shares proving jobs among the provers.
@@ -107,7 +110,7 @@ impl Command {
         match self {
             Self::Dispatcher(_) | Self::Scaler(_) => 1,
             Self::Prover { prover, .. } if !prover.host => 1,
-            Self::Wallet(_) => 2,
+            Self::Wallet(_) | Self::Notices(_) => 2,
             Self::Gateway(_) | Self::Replica(_) => 4,
             _ => usize::MAX,
         }
@@ -122,6 +125,7 @@ async fn run(command: Command) -> Result<()> {
         Command::Replica(args) => serve::run(Role::Replica, args, tally_replica::run).await,
         Command::Wallet(args) => wallet::run(args).await,
         Command::Receipt(command) => wallet::receipt::run(command).await,
+        Command::Notices(args) => notices::run(args).await,
         Command::Gateway(args) => serve::run(Role::Gateway, args, tally_gateway::run).await,
         Command::Dispatcher(args) => serve::run(Role::Dispatcher, args, tally_dispatch::run).await,
         Command::Prover { node, prover } => {

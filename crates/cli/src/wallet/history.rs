@@ -2,19 +2,22 @@
 
 use std::{
     io::{self, BufWriter, Write},
+    num::NonZeroUsize,
     ops::RangeInclusive,
     time::UNIX_EPOCH,
 };
 
 use anyhow::Result;
 use serde::Serialize;
-use tally_wallet::{Balance, Book, Entry, OpenWallet};
+use tally_wallet::{Balance, Book, Entry, MovementKind};
 
-use super::{format_time, open::Wallet, pay::count, print_json};
+use super::{format_time, open::Wallet, pay::count, print, print_json};
+
+const STATEMENT_PAGE: usize = 1 << 14;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Print CSV, for a spreadsheet.
+    /// Print the statement, as CSV: each movement of the balance, which never changes afterwards.
     #[arg(long, conflicts_with = "json")]
     csv: bool,
     /// Do not catch up with the ledger first.
@@ -26,6 +29,12 @@ pub struct Args {
     /// The last day or time. With this, orders that are in no block are left out.
     #[arg(long, value_name = "DATE", value_parser = parse_period)]
     to: Option<RangeInclusive<u64>>,
+    /// List only so many, newest first, and say how to go on.
+    #[arg(long, conflicts_with_all = ["csv", "from", "to"])]
+    limit: Option<NonZeroUsize>,
+    /// Go on from where a page ended.
+    #[arg(long, requires = "limit")]
+    cursor: Option<String>,
 }
 
 /// The first and the last millisecond of a day or a second.
@@ -43,14 +52,10 @@ fn parse_period(text: &str) -> Result<RangeInclusive<u64>, &'static str> {
 }
 
 pub async fn balance(wallet: &Wallet, offline: bool) -> Result<()> {
-    let balance = if offline {
-        Book::open(&wallet.path)?.balance()?
-    } else {
-        wallet
-            .with(async |open: &OpenWallet| Ok(open.sync().await?))
-            .await?
-    };
-    print_balance(wallet, balance)
+    if !offline {
+        wallet.sync().await?;
+    }
+    print_balance(wallet, Book::open(&wallet.path)?.balance()?)
 }
 
 pub fn print_balance(wallet: &Wallet, balance: Balance) -> Result<()> {
@@ -82,18 +87,29 @@ pub fn print_balance(wallet: &Wallet, balance: Balance) -> Result<()> {
 
 pub async fn run(wallet: &Wallet, args: Args) -> Result<()> {
     if !args.offline {
-        wallet
-            .with(async |open: &OpenWallet| Ok(open.sync().await?))
-            .await?;
+        wallet.sync().await?;
     }
-    let mut entries = Book::open(&wallet.path)?.history()?;
+    let book = Book::open(&wallet.path)?;
     let first = args.from.map_or(0, |it| *it.start());
     let period = first..=args.to.map_or(u64::MAX, |it| *it.end());
+    if args.csv {
+        return print_statement(&book, period);
+    }
+    if let Some(limit) = args.limit {
+        let page = book.history_page(args.cursor.as_deref(), limit.get())?;
+        if wallet.json {
+            return print_json(&page);
+        }
+        write_table(io::stdout(), &page.entries)?;
+        return page.next.map_or(Ok(()), |next| {
+            print(format_args!("For older ones, add --cursor {next}"))
+        });
+    }
+    let mut entries = book.history()?;
     entries.retain(|entry| period.contains(&entry.time_ms.unwrap_or(u64::MAX)));
-    match (wallet.json, args.csv) {
-        (true, _) => print_json(&entries),
-        (_, true) => print_csv(&entries),
-        _ => write_table(io::stdout(), &entries),
+    match wallet.json {
+        true => print_json(&entries),
+        false => write_table(io::stdout(), &entries),
     }
 }
 
@@ -130,28 +146,47 @@ pub fn write_table(out: impl Write, entries: &[Entry]) -> Result<()> {
     Ok(out.flush()?)
 }
 
-fn print_csv(entries: &[Entry]) -> Result<()> {
+fn print_statement(book: &Book, period: RangeInclusive<u64>) -> Result<()> {
     let mut out = csv::Writer::from_writer(io::stdout().lock());
-    let columns =
-        "time,height,kind,status,amount,address,key,memo,transaction,note,request,revocable";
+    let mut page = book.statement(None, period.clone(), STATEMENT_PAGE)?;
+    let columns = "time,height,kind,status,amount,address,key,memo,transaction,note,request,revocable,change,balance";
     out.write_record(columns.split(','))?;
-    for entry in entries {
-        out.serialize((
-            entry.time_ms.map(format_time),
-            entry.height,
-            entry.kind,
-            entry.status,
-            entry.amount,
-            entry.address,
-            entry.key.as_deref().map(as_text),
-            as_text(&entry.memo),
-            entry.transaction,
-            entry.note,
-            entry.request.as_deref().map(as_text),
-            entry.revocable,
-        ))?;
+    while let Some(last) = page.last() {
+        for row in &page {
+            out.serialize((
+                format_time(row.time_ms),
+                row.height,
+                row.kind,
+                if row.kind == MovementKind::Received {
+                    "claimed"
+                } else {
+                    "committed"
+                },
+                row.amount,
+                row.address,
+                row.key.as_deref().map(as_text),
+                as_text(&row.memo),
+                row.transaction,
+                row.note,
+                row.request.as_deref().map(as_text),
+                row.revocable,
+                row.change(),
+                row.balance,
+            ))?;
+        }
+        page = book.statement(Some(&last.cursor), period.clone(), STATEMENT_PAGE)?;
     }
-    Ok(out.flush()?)
+    out.flush()?;
+    if let Balance {
+        unclaimed: unclaimed @ 1..,
+        ..
+    } = book.balance()?
+    {
+        eprintln!(
+            "{unclaimed} is unclaimed, and enters the statement on the day that it is claimed."
+        );
+    }
+    Ok(())
 }
 
 /// A spreadsheet would run `=1+1` and drop the zeros of `007`. A leading apostrophe stops both.

@@ -6,6 +6,7 @@ mod pay;
 mod payout;
 mod phrase;
 pub mod receipt;
+mod refusal;
 mod request;
 mod serve;
 mod setup;
@@ -16,22 +17,10 @@ use std::{io::Write, path::PathBuf};
 use anyhow::Result;
 use clap::Subcommand;
 use serde::Serialize;
-use serde_json::{Value, json};
-use tally_wallet::{
-    Action, Book, Error, Key, Terms,
-    payout::{PayoutError, parse_amount},
-};
+use serde_json::json;
+use tally_wallet::{Action, Book, Key, Terms, payout::parse_amount};
 
-use self::open::Wallet;
-
-/// The order may yet commit, so a script must repeat it with the same key.
-const EXIT_UNKNOWN: i32 = 3;
-/// Apart from other errors, which say nothing of an earlier attempt under the same key.
-const EXIT_FAILED: i32 = 4;
-/// The same was paid before, and nothing says whether it is meant to be paid again.
-const EXIT_REPEAT: i32 = 5;
-/// The order that was to be cancelled has committed.
-const EXIT_TOO_LATE: i32 = 6;
+use self::{open::Wallet, refusal::Refusal};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -57,7 +46,7 @@ enum Command {
     },
     /// Pay an address or a payment request, and wait for the receipt.
     Pay(pay::PayArgs),
-    /// Stop an unfinished order, and say whether that was in time.
+    /// Stop an unfinished order on every device, and say whether that was in time.
     Cancel {
         /// The order's idempotency key.
         key: Key,
@@ -110,17 +99,18 @@ struct SupplyArgs {
     /// The idempotency key. [default: a random one]
     #[arg(long)]
     key: Option<Key>,
-    /// Make once more what the wallet has refused as a possible repeat.
+    /// Try again what has failed or was cancelled, or make what was refused as a possible repeat.
     #[arg(long)]
     again: bool,
 }
 
 impl SupplyArgs {
     async fn order(self, wallet: &Wallet, action: fn(u64) -> Action) -> Result<()> {
-        let naming = pay::Naming::new(self.key, None, self.again);
+        let naming = pay::Naming::new(self.key, None);
         let terms = Terms {
             again: self.again,
-            ..Terms::default()
+            retry_failed: self.again,
+            expires: None,
         };
         pay::order(wallet, naming, terms, action(self.amount)).await
     }
@@ -130,38 +120,13 @@ pub async fn run(Args { wallet, command }: Args) -> Result<()> {
     let Err(error) = execute(&wallet, command).await else {
         return Ok(());
     };
-    let (json, exit_code) = describe(&error);
-    eprintln!("error: {error:#}");
+    let refusal = Refusal::of(&error);
+    _ = writeln!(std::io::stderr(), "error: {}", refusal.error);
     if wallet.json {
         // The exit code stands even if nobody reads this.
-        _ = print_json(&json);
+        _ = print_json(&refusal);
     }
-    std::process::exit(exit_code)
-}
-
-/// What an error means for the money, as JSON and as an exit code.
-fn describe(error: &anyhow::Error) -> (Value, i32) {
-    if let Some(pay::Accepted { key, expected }) = error.downcast_ref() {
-        let (key, wait_ms) = (key.as_str(), expected.as_millis() as u64);
-        let json = json!({"status": "accepted", "key": key, "expected_wait_ms": wait_ms});
-        return (json, EXIT_UNKNOWN);
-    }
-    let (status, key, exit_code) = match (error.downcast_ref(), error.downcast_ref()) {
-        (Some(Error::Failed(key, _)), _) => ("failed", Some(key.as_str()), EXIT_FAILED),
-        (Some(Error::Unknown(key, _)), _) => ("unknown", Some(key.as_str()), EXIT_UNKNOWN),
-        (Some(Error::TakenBack(key)), _) => ("reclaimed", Some(key.as_str()), EXIT_FAILED),
-        (Some(Error::TooLate(key, _)), _) => ("committed", Some(key.as_str()), EXIT_TOO_LATE),
-        (Some(Error::Repeat(key, _)), _) => ("repeat", Some(key.as_str()), EXIT_REPEAT),
-        (_, Some(PayoutError::AllPaidBefore(name) | PayoutError::PaidRecently { name, .. })) => {
-            ("repeat", Some(name.as_str()), EXIT_REPEAT)
-        }
-        (_, Some(PayoutError::Wallet(Error::Unknown(..)) | PayoutError::Stopped { .. })) => {
-            ("unknown", None, EXIT_UNKNOWN)
-        }
-        _ => ("error", None, 1),
-    };
-    let json = json!({"status": status, "key": key, "error": format!("{error:#}")});
-    (json, exit_code)
+    std::process::exit(refusal.exit_code())
 }
 
 async fn execute(wallet: &Wallet, command: Command) -> Result<()> {

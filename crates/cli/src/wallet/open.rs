@@ -14,7 +14,7 @@ use tally_wallet::{Book, DeviceProver, Error, Event, OpenWallet, Options};
 use tokio::sync::broadcast::{Receiver, error::RecvError};
 use zeroize::Zeroizing;
 
-use super::history::write_table;
+use super::{history::write_table, serve::Server};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Wallet options")]
@@ -72,7 +72,30 @@ impl Wallet {
         result
     }
 
+    /// Waiting for the file is of no use while a server has it.
+    pub fn check_not_served(&self) -> Result<()> {
+        match Server::of(&self.path) {
+            Some(server) => Err(Error::InUse(self.path.clone())).context(format!(
+                "`tally wallet serve` has the wallet, so use its API at {}",
+                server.url
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// Catches up with the ledger, by itself or through the server that has the wallet.
+    pub async fn sync(&self) -> Result<()> {
+        match Server::of(&self.path) {
+            Some(server) => server.call("balance", None).await.map(drop),
+            None => {
+                self.with(async |open| Ok(open.sync().await.map(drop)?))
+                    .await
+            }
+        }
+    }
+
     pub async fn open(&self, options: Options) -> Result<OpenWallet> {
+        self.check_not_served()?;
         let open = OpenWallet::open(&self.path, options).await?;
         tokio::spawn(report_delays(open.events()));
         Ok(open)
@@ -86,6 +109,7 @@ impl Wallet {
             device: key.transpose()?.map(|key| DeviceProver { key, always }),
             give_up_after: Duration::from_secs(self.give_up),
             patience: Duration::from_secs(self.timeout),
+            alone: false,
         })
     }
 

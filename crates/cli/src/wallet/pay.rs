@@ -3,14 +3,15 @@
 use std::{fmt, path::PathBuf, time::Duration};
 
 use anyhow::{Result, bail};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tally_protocol::Hash;
 use tally_wallet::{
-    Action, Claimed, Commit, Error, Key, OpenWallet, Payment, PaymentRequest, Reclaimable,
-    Submitted, Terms, payout::parse_amount,
+    Action, Book, Claimed, Commit, Error, Key, OpenWallet, Payment, PaymentRequest, Reclaimable,
+    Refund, Submitted, Terms, payout::parse_amount,
 };
 
-use super::{format_time, open::Wallet, receipt::read_proof};
+use super::{format_time, open::Wallet, receipt::read_proof, serve::Server};
 
 #[derive(clap::Args)]
 pub struct PayArgs {
@@ -29,16 +30,28 @@ pub struct PayArgs {
     /// Tell the recipient this wallet's address.
     #[arg(long)]
     return_address: bool,
-    /// Let this wallet take the payment back if it is unclaimed after this many quarters of a second.
-    #[arg(long, value_name = "BLOCKS")]
-    reclaim_after: Option<u64>,
+    /// Let this wallet take the payment back if it is unclaimed after this long, such as 90s or 3days.
+    /// A bare number counts quarters of a second.
+    #[arg(long, value_name = "DURATION", value_parser = parse_window)]
+    reclaim_after: Option<Window>,
     /// If the provers are busy, exit with code 3 once a gateway has queued the payment. The same
     /// command tells later how it ended.
     #[arg(long, requires = "key")]
     no_wait: bool,
-    /// Pay once more what the wallet has refused as a possible repeat.
+    /// Try again what has failed or was cancelled, or pay what was refused as a possible repeat.
     #[arg(long)]
     again: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Window {
+    Blocks(u64),
+    Time(Duration),
+}
+
+fn parse_window(text: &str) -> Result<Window, humantime::DurationError> {
+    let blocks = text.parse().map(Window::Blocks);
+    blocks.or_else(|_| humantime::parse_duration(text).map(Window::Time))
 }
 
 #[derive(clap::Args)]
@@ -48,9 +61,12 @@ pub struct RefundArgs {
     /// In minor units. [default: all that is left]
     #[arg(value_parser = parse_amount, allow_negative_numbers = true)]
     amount: Option<u64>,
-    /// Numbers the refunds of one payment. Each is made at most once.
+    /// Numbers the refunds of one payment: 1, 2, 3 and so on. Each is made at most once.
     #[arg(long, default_value_t = 1)]
     part: u32,
+    /// Try the part again if it has failed or was cancelled.
+    #[arg(long)]
+    again: bool,
 }
 
 /// Where an order's idempotency key comes from.
@@ -61,28 +77,34 @@ pub enum Naming {
 }
 
 impl Naming {
-    pub fn new(given: Option<Key>, requested: Option<Key>, again: bool) -> Self {
+    pub fn new(given: Option<Key>, requested: Option<Key>) -> Self {
         match (given, requested) {
             (Some(key), _) => Self::Given(key),
-            (None, Some(key)) if !again => Self::Request(key),
-            (None, _) => Self::Automatic,
+            (None, Some(key)) => Self::Request(key),
+            (None, None) => Self::Automatic,
         }
     }
 }
 
 pub async fn pay(wallet: &Wallet, args: PayArgs) -> Result<()> {
-    let mut request = args.to;
-    request.memo = args.memo.unwrap_or(request.memo);
+    let mut request = args.to.with_memo(args.memo)?;
     request.refundable |= args.return_address;
+    let blocks = |window| match window {
+        Window::Blocks(blocks) => anyhow::Ok(blocks),
+        Window::Time(time) => Ok(Payment::reclaim_blocks(
+            &Book::open(&wallet.path)?.network()?.genesis,
+            time,
+        )),
+    };
     let payment = Payment {
-        reclaim_after: args.reclaim_after,
+        reclaim_after: args.reclaim_after.map(blocks).transpose()?,
         ..request.payment(args.amount)?
     };
-    let naming = Naming::new(args.key, request.key(), args.again);
+    let naming = Naming::new(args.key, request.key());
     let terms = Terms {
         expires: request.expires,
         again: args.again,
-        ..Terms::default()
+        retry_failed: args.again,
     };
     match naming {
         Naming::Given(key) if args.no_wait => {
@@ -123,14 +145,34 @@ async fn submit(wallet: &Wallet, terms: Terms, key: Key, action: Action) -> Resu
 
 pub async fn cancel(wallet: &Wallet, key: Key) -> Result<()> {
     let cancel = async |open: &OpenWallet| Ok(open.cancel(key.clone()).await?);
-    wallet.with(cancel).await?;
+    match Server::of(&wallet.path) {
+        Some(server) => drop(
+            server
+                .call("cancellations", Some(json!({"key": key.as_str()})))
+                .await?,
+        ),
+        None => wallet.with(cancel).await?,
+    }
     let text = format!("Cancelled: the order under key {key} will never commit.");
     wallet.print(&json!({"status": "cancelled", "key": key.as_str()}), text)
 }
 
 pub async fn refund(wallet: &Wallet, args: RefundArgs) -> Result<()> {
+    let RefundArgs {
+        note,
+        amount,
+        part,
+        again,
+    } = args;
     let refund = async |open: &OpenWallet| {
-        let (key, action, commit) = open.refund(args.note, args.amount, args.part).await?;
+        let (key, action, commit) = open
+            .refund(Refund {
+                note,
+                amount,
+                part,
+                again,
+            })
+            .await?;
         print_commit(wallet, open, &key, &action, &commit)
     };
     wallet.with(refund).await
@@ -147,15 +189,14 @@ pub async fn order(wallet: &Wallet, naming: Naming, terms: Terms, action: Action
                 .order_on(terms, key.clone(), ordered)
                 .await
                 .map(|it| (key, it)),
-            Naming::Request(key) => {
-                let commit = open.order_requested(terms, key.clone(), ordered).await;
-                commit.map(|it| (key, it))
-            }
+            Naming::Request(key) => open.order_requested(terms, key, ordered).await,
             Naming::Automatic => open.order_unnamed(terms, ordered).await,
         };
         let (key, commit) = outcome.map_err(ask_if_repeat)?;
         print_commit(wallet, open, &key, &action, &commit)?;
-        Ok(open.answered(key).await?)
+        // The ledger has the order even if the disk is full, and the next command reads it there.
+        _ = open.answered(key).await;
+        Ok(())
     };
     wallet.with(order).await
 }
@@ -230,49 +271,69 @@ fn print_commit(
         false => format!("{verb} {amount} in block {height}"),
     };
     let text = format!("{done}\nKey: {key}\nTransaction: {id}");
-    wallet.print(&json, text)
+    wallet.print(&json, text).map_err(|why| {
+        let why = format!("its block is {height}, but the answer could not be printed: {why}");
+        Error::Unknown(key.clone(), why).into()
+    })
+}
+
+/// What a claim or a reclaim brought in.
+#[derive(Serialize, Deserialize)]
+pub struct Taken {
+    notes: usize,
+    amount: u64,
+    lost_notes: usize,
+    notes_taken_elsewhere: usize,
+    balance: u64,
+}
+
+impl Taken {
+    pub async fn new(open: &OpenWallet, claimed: Claimed) -> Result<Self> {
+        Ok(Self {
+            notes: claimed.consumed.len(),
+            amount: claimed.amount(),
+            lost_notes: claimed.lost.len(),
+            notes_taken_elsewhere: claimed.elsewhere.len(),
+            balance: open.balance().await?.balance,
+        })
+    }
+
+    fn print(&self, wallet: &Wallet, verb: &str) -> Result<()> {
+        let (amount, notes, balance) = (self.amount, count(self.notes), self.balance);
+        let mut text = format!("{verb} {amount} from {notes}\nBalance: {balance}");
+        if self.lost_notes > 0 {
+            text += &format!("\nThe other party took {} first", count(self.lost_notes));
+        }
+        if self.notes_taken_elsewhere > 0 {
+            let notes = count(self.notes_taken_elsewhere);
+            text += &format!("\nAnother device or command took {notes} in");
+        }
+        wallet.print(self, text)
+    }
 }
 
 pub async fn claim(wallet: &Wallet, receipt: Option<PathBuf>) -> Result<()> {
     let proof = receipt.as_deref().map(read_proof).transpose()?;
-    consume(wallet, "Claimed", async |open| match &proof {
-        Some(proof) => Ok(open.claim_receipt(proof).await?),
-        None => Ok(open.claim().await?),
-    })
-    .await
+    let claim = async |open: &OpenWallet| match &proof {
+        Some(proof) => Taken::new(open, open.claim_receipt(proof).await?).await,
+        None => Taken::new(open, open.claim().await?).await,
+    };
+    wallet.with(claim).await?.print(wallet, "Claimed")
 }
 
 pub async fn reclaim(wallet: &Wallet, key: Option<Key>) -> Result<()> {
-    consume(wallet, "Reclaimed", async |open| {
-        Ok(open.reclaim(key).await?)
-    })
-    .await
-}
-
-async fn consume(
-    wallet: &Wallet,
-    verb: &str,
-    work: impl AsyncFnOnce(&OpenWallet) -> Result<Claimed>,
-) -> Result<()> {
-    let work = async |open: &OpenWallet| Ok((work(open).await?, open.balance().await?.balance));
-    let (claimed, balance) = wallet.with(work).await?;
-    let (notes, amount, lost) = (claimed.consumed.len(), claimed.amount(), claimed.lost.len());
-    let mut text = format!("{verb} {amount} from {}\nBalance: {balance}", count(notes));
-    if lost > 0 {
-        text += &format!("\nThe other party took {} first", count(lost));
-    }
-    let elsewhere = claimed.elsewhere.len();
-    if elsewhere > 0 {
-        text += &format!("\nAnother device or command took {} in", count(elsewhere));
-    }
-    let json = json!({
-        "notes": notes,
-        "amount": amount,
-        "lost_notes": lost,
-        "notes_taken_elsewhere": elsewhere,
-        "balance": balance,
-    });
-    wallet.print(&json, text)
+    let taken = match Server::of(&wallet.path) {
+        Some(server) => {
+            let body = json!({"key": key.as_ref().map(Key::as_str)});
+            serde_json::from_value(server.call("reclaims", Some(body)).await?)?
+        }
+        None => {
+            wallet
+                .with(async |open| Taken::new(open, open.reclaim(key).await?).await)
+                .await?
+        }
+    };
+    taken.print(wallet, "Reclaimed")
 }
 
 pub fn count(notes: usize) -> String {

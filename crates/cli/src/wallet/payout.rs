@@ -18,7 +18,7 @@ pub struct Args {
     /// Names the payout. Needed once an earlier payout has paid anyone in the file. [default: a hash of its payments]
     #[arg(long, value_name = "NAME")]
     key: Option<String>,
-    /// Pay rows that another payout has paid in the last three days.
+    /// Pay rows that were cancelled, or that another payout has paid in the last three days.
     #[arg(long, requires = "key")]
     again: bool,
     /// Check the file and the funds, and pay nothing.
@@ -60,7 +60,8 @@ pub async fn run(wallet: &Wallet, args: Args) -> Result<()> {
             "Nothing moved now: this is a repeat, and all were paid before.".to_owned()
         }
         (before, now) if args.check => {
-            format!("Checked. {} are still to pay.", payments - before - now)
+            let left = payments - before - now - summary.cancelled;
+            format!("Checked. {left} are still to pay.")
         }
         (0, now) => format!("Paid {now}."),
         (before, now) => format!("Paid {now} now, and {before} before."),

@@ -9,7 +9,7 @@ use tally_kernel::Address;
 use tally_node::files;
 use tally_protocol::HeaderChecker;
 use tally_wallet::{
-    Book, Delivery, Key, PaymentProof, PaymentRequest, Reclaimable, Standing, look_up,
+    Book, Delivery, Key, NoteStatus, PaymentProof, PaymentRequest, Reclaimable, look_up,
 };
 
 use super::{format_time, print, print_json};
@@ -63,7 +63,7 @@ pub async fn run(
         let client = Client::to_gateways(&network.authority_pem, &network.gateways)?;
         standing = Some(look_up(&CheckedReader::new(client, network.genesis), &paid).await?);
         ensure!(
-            standing != Some(Standing::Reclaimed),
+            standing != Some(NoteStatus::Reclaimed),
             "the payer has taken that payment back"
         );
     }
@@ -88,7 +88,7 @@ pub async fn run(
         }));
     }
     let mut finality = match reclaimable.reclaim_time_ms {
-        _ if standing == Some(Standing::Claimed) => "Its recipient has claimed it.".to_owned(),
+        _ if standing == Some(NoteStatus::Claimed) => "Its recipient has claimed it.".to_owned(),
         None => "The payer cannot take it back.".to_owned(),
         Some(from) => format!(
             "If it is unclaimed, the payer can take it back from {}.",
@@ -99,9 +99,10 @@ pub async fn run(
         finality += "\nA version 1 receipt cannot show that the wallet can read the note. If it is not in the history, use `tally wallet claim --receipt`.";
     }
     print(format_args!(
-        "Valid: {} was paid in block {} at {time}\nPayment id: {}\nFrom account: {}\nTo account: {}\nMemo: {:?}\n{finality}",
+        "Valid: {} was paid in block {} at {time}\nTransaction: {}\nPayment id: {}\nFrom account: {}\nTo account: {}\nMemo: {:?}\n{finality}",
         note.amount,
         paid.height,
+        paid.transaction,
         note.commitment(),
         paid.payer,
         note.recipient,

@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, time::UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use qrcode::{
     QrCode,
     render::{svg, unicode::Dense1x2},
@@ -20,7 +20,7 @@ pub struct Args {
     /// In minor units. [default: the payer chooses, and may pay many times]
     #[arg(value_parser = parse_amount, allow_negative_numbers = true)]
     amount: Option<u64>,
-    /// Comes back with the payment, so put an order's number here.
+    /// Comes back with the payment. It and the id have 139 bytes between them.
     #[arg(
         long,
         default_value = "",
@@ -44,30 +44,34 @@ pub struct Args {
 }
 
 impl Args {
-    pub fn uri(&self, to: Address) -> Result<String> {
+    pub fn request(&self, to: Address) -> Result<PaymentRequest> {
+        ensure!(
+            !(self.reusable && self.id.is_some()),
+            "a reusable request has no id"
+        );
         let single = self.amount.is_some() && !self.reusable;
         let id = (self.id.clone()).or_else(|| single.then(|| Key::random().to_string()));
         let now = UNIX_EPOCH.elapsed()?.as_secs();
-        let request = PaymentRequest {
+        Ok(PaymentRequest {
             to,
             amount: self.amount,
             memo: self.memo.clone(),
             refundable: id.is_some(),
             id,
             expires: self.expires_in.map(|seconds| now.saturating_add(seconds)),
-        };
-        let uri = request.to_string();
-        uri.parse::<PaymentRequest>()?;
-        Ok(uri)
+        })
     }
 }
 
 pub fn run(wallet: &Wallet, args: Args) -> Result<()> {
-    let uri = args.uri(Book::open(&wallet.path)?.address()?)?;
+    let book = Book::open(&wallet.path)?;
+    let request = args.request(book.address()?)?;
+    book.remember_request(&request)?;
+    let uri = request.to_string();
     let code = QrCode::new(&uri).context("the request is too long for a QR code")?;
     let text = if let Some(file) = &args.svg {
         files::write_public(file, code.render::<svg::Color>().build())?;
-        uri.clone()
+        uri
     } else {
         // Most terminals draw light on dark.
         let mut drawing = code.render::<Dense1x2>();
@@ -76,10 +80,9 @@ pub fn run(wallet: &Wallet, args: Args) -> Result<()> {
             .light_color(Dense1x2::Dark);
         format!("{}\n{uri}", drawing.build())
     };
-    wallet.print(&request_json(&uri)?, text)
+    wallet.print(&request_json(&request), text)
 }
 
-pub fn request_json(uri: &str) -> Result<Value> {
-    let request: PaymentRequest = uri.parse()?;
-    Ok(json!({"uri": uri, "id": request.id, "expires": request.expires}))
+pub fn request_json(request: &PaymentRequest) -> Value {
+    json!({"uri": request.to_string(), "id": request.id, "expires": request.expires})
 }

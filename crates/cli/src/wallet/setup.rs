@@ -3,6 +3,7 @@
 use std::{
     io::{self, IsTerminal},
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -17,6 +18,17 @@ use super::{
     phrase::ask_for_phrase,
 };
 use crate::network::NetworkArg;
+
+static HAD_NO_OUTPUT: AtomicBool = AtomicBool::new(false);
+
+ctor::declarative::ctor! {
+    /// Before `main`, Rust puts /dev/null in the place of a closed standard output.
+    #[ctor(unsafe)]
+    fn look_at_standard_output() {
+        let is_closed = rustix::io::fcntl_getfd(rustix::stdio::stdout()).is_err();
+        HAD_NO_OUTPUT.store(is_closed, Ordering::Relaxed);
+    }
+}
 
 #[derive(clap::Args)]
 pub struct NewArgs {
@@ -73,6 +85,10 @@ impl SeedSource {
 
 pub fn new(wallet: &Wallet, args: NewArgs) -> Result<()> {
     let network = args.network.read()?;
+    ensure!(
+        args.source.issuer_key.is_some() || !HAD_NO_OUTPUT.load(Ordering::Relaxed),
+        "no wallet was made: standard output is closed, so nobody would see its recovery phrase"
+    );
     let (seed, phrase) = if args.source.issuer_key.is_some() {
         let seed = args.source.read()?;
         let is_issuer = seed.first_owner() == network.genesis.parameters().issuer;
@@ -126,6 +142,7 @@ pub async fn rotate(wallet: &Wallet, source: SeedSource) -> Result<()> {
 }
 
 pub fn passphrase(wallet: &Wallet, args: PassphraseArgs) -> Result<()> {
+    wallet.check_not_served()?;
     let mut store = Store::open(&wallet.path, as_str(&wallet.passphrase()?))?;
     let new = (!args.remove).then(|| new_passphrase(args.new_passphrase_file.as_deref()));
     store.set_passphrase(as_str(&new.transpose()?))?;
@@ -139,6 +156,7 @@ pub fn passphrase(wallet: &Wallet, args: PassphraseArgs) -> Result<()> {
 
 pub fn network(wallet: &Wallet, file: &Path) -> Result<()> {
     let network = ClientFile::read(file)?;
+    wallet.check_not_served()?;
     Store::open(&wallet.path, as_str(&wallet.passphrase()?))?.set_network(&network)?;
     let text = format!("Gateways: {}", network.gateways.join(", "));
     wallet.print(&json!({"gateways": network.gateways}), text)

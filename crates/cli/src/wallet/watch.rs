@@ -48,6 +48,7 @@ pub async fn run(wallet: &Wallet, Args { mut cursor, once }: Args) -> Result<()>
     }
     let (shutdown, options) = (shutdown_token()?, wallet.options(wallet.passphrase()?)?);
     while !shutdown.is_cancelled() {
+        wallet.check_not_served()?;
         let open = match shutdown
             .run_until_cancelled(wallet.open(options.clone()))
             .await

@@ -40,6 +40,8 @@ impl From<Error> for WalletError {
     fn from(error: Error) -> Self {
         let kind = match error {
             Error::Refused(_)
+            | Error::Request(_)
+            | Error::IdReused(_)
             | Error::NoSuchPayment(_)
             | Error::Proof(_)
             | Error::Setup(_)
@@ -53,8 +55,11 @@ impl From<Error> for WalletError {
             Error::Failed(..) | Error::TakenBack(_) | Error::PayerTookItBack => Self::Failed,
             Error::Partly { .. } => Self::Partial,
             Error::Unknown(..) => Self::Unknown,
-            Error::Unreachable(_) => Self::Unreachable,
-            Error::NotInChain(_) | Error::UnknownCursor { .. } | Error::Rereading => Self::Lost,
+            Error::Unreachable(_) | Error::NotRead => Self::Unreachable,
+            Error::NotInChain(_)
+            | Error::UnknownCursor { .. }
+            | Error::UnknownPage
+            | Error::Rereading => Self::Lost,
             Error::LockedOut => Self::LockedOut,
             Error::NeedsPassphrase | Error::WrongPassphrase => Self::Passphrase,
             Error::Missing(_)

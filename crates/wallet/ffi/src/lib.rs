@@ -3,6 +3,7 @@
 //! Calls block, so an app makes them off its main thread. They may overlap on one wallet.
 
 mod error;
+mod history;
 mod process;
 mod types;
 mod wallet;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tally_protocol::Genesis;
-use tally_wallet::{self as wallet, Balance, DeviceProver, Kind, Standing, Status};
+use tally_wallet::{self as wallet, Balance, Connection, DeviceProver, NoteStatus};
 
 use crate::error::{WalletError, invalid};
 
@@ -21,6 +21,10 @@ pub struct Options {
     /// How long a call waits for a network that does not answer. 30 if absent.
     #[uniffi(default = None)]
     timeout_seconds: Option<u64>,
+    /// The app draws its own keys and gives none to another device of the account. A payment then
+    /// fails with no transaction, even while the provers are down.
+    #[uniffi(default = false)]
+    alone: bool,
 }
 
 pub fn options(given: Option<Options>) -> Result<wallet::Options, WalletError> {
@@ -43,6 +47,7 @@ pub fn options(given: Option<Options>) -> Result<wallet::Options, WalletError> {
         patience: given
             .timeout_seconds
             .map_or(defaults.patience, Duration::from_secs),
+        alone: given.alone,
     })
 }
 
@@ -60,16 +65,29 @@ pub struct Payment {
     /// Lets the payer take it back if it is unclaimed after this many quarters of a second.
     #[uniffi(default = None)]
     reclaim_after: Option<u64>,
+    /// The same, in seconds.
+    #[uniffi(default = None)]
+    reclaim_after_seconds: Option<u64>,
 }
 
 impl Payment {
-    pub fn into_order(self) -> Result<(wallet::Key, wallet::Action), WalletError> {
+    pub fn into_order(
+        self,
+        genesis: &Genesis,
+    ) -> Result<(wallet::Key, wallet::Action), WalletError> {
+        let blocks = |it| wallet::Payment::reclaim_blocks(genesis, Duration::from_secs(it));
+        let window = self.reclaim_after_seconds.map(blocks);
+        if window.and(self.reclaim_after).is_some() {
+            return Err(invalid(
+                "give only one of reclaim_after and reclaim_after_seconds",
+            ));
+        }
         let payment = wallet::Payment {
             to: self.to.parse().map_err(invalid)?,
             amount: self.amount,
             memo: self.memo,
             return_address: self.return_address,
-            reclaim_after: self.reclaim_after,
+            reclaim_after: window.or(self.reclaim_after),
         };
         Ok((
             self.key.parse().map_err(invalid)?,
@@ -159,96 +177,29 @@ impl From<wallet::Claimed> for Claimed {
     }
 }
 
+/// `Idle` while there is no call, and so nothing to know.
 #[uniffi::remote(Enum)]
-pub enum Kind {
-    Sent,
-    Received,
-    Minted,
-    Redeemed,
-    Rotated,
+pub enum Connection {
+    Idle,
+    Connecting,
+    Connected,
+    Unreachable,
 }
 
-#[uniffi::remote(Enum)]
-pub enum Status {
-    Pending,
-    Committed,
-    Failed,
-    Unclaimed,
-    Claimed,
-    Reclaimed,
-    Lost,
-}
-
-#[uniffi::remote(Enum)]
+/// What has become of a receipt's payment.
+#[derive(uniffi::Enum)]
 pub enum Standing {
     Unclaimed,
     Claimed,
     Reclaimed,
 }
 
-#[derive(uniffi::Record)]
-pub struct Entry {
-    kind: Kind,
-    status: Status,
-    amount: u64,
-    memo: String,
-    /// Whom it was sent to, or the return address that came with it.
-    address: Option<String>,
-    key: Option<String>,
-    height: Option<u64>,
-    time_ms: Option<u64>,
-    /// Nobody has claimed it, and its sender may take it back, now or later.
-    revocable: bool,
-    /// The payment's id, as in a checked receipt.
-    note: Option<String>,
-}
-
-impl From<wallet::Entry> for Entry {
-    fn from(entry: wallet::Entry) -> Self {
-        Self {
-            kind: entry.kind,
-            status: entry.status,
-            amount: entry.amount,
-            memo: entry.memo,
-            address: entry.address.map(|it| it.to_string()),
-            key: entry.key,
-            height: entry.height,
-            time_ms: entry.time_ms,
-            revocable: entry.revocable,
-            note: entry.note.map(|it| it.to_string()),
-        }
-    }
-}
-
-/// A payment that the account has claimed, and that nobody can take back.
-#[derive(uniffi::Record)]
-pub struct Incoming {
-    cursor: u64,
-    amount: u64,
-    memo: String,
-    return_address: Option<String>,
-    height: u64,
-    time_ms: u64,
-    /// The payment's id, as in a checked receipt.
-    note: String,
-    /// The id of the one-time request that it pays.
-    request: Option<String>,
-    /// The payment that had paid that request already.
-    duplicate_of: Option<String>,
-}
-
-impl From<wallet::Incoming> for Incoming {
-    fn from(incoming: wallet::Incoming) -> Self {
-        Self {
-            cursor: incoming.cursor,
-            amount: incoming.amount,
-            memo: incoming.memo,
-            return_address: incoming.return_address.map(|it| it.to_string()),
-            height: incoming.height,
-            time_ms: incoming.time_ms,
-            note: incoming.note.to_string(),
-            request: incoming.request,
-            duplicate_of: incoming.duplicate_of.map(|it| it.to_string()),
+impl From<NoteStatus> for Standing {
+    fn from(status: NoteStatus) -> Self {
+        match status {
+            NoteStatus::Unclaimed => Self::Unclaimed,
+            NoteStatus::Claimed => Self::Claimed,
+            NoteStatus::Reclaimed => Self::Reclaimed,
         }
     }
 }

@@ -4,16 +4,17 @@ use std::{
 };
 
 use tally_wallet::{
-    Action, Balance, Book, Event, Key, OpenWallet, PaymentProof, PaymentRequest, Seed, Standing,
-    Terms, look_up,
+    Action, Balance, Book, Connection, Event, Key, OpenWallet, PaymentProof, PaymentRequest,
+    Refund, Seed, Terms, look_up,
 };
 use tokio::sync::broadcast::error::RecvError;
 
 use crate::{
     client_file,
     error::{WalletError, invalid},
+    history::{Entry, HistoryPage, Incoming, Movement},
     process::{Unforked, reseed, runtime},
-    types::{self, Claimed, Commit, Entry, Incoming, Options, Payment, Submitted},
+    types::{self, Claimed, Commit, Options, Payment, Standing, Submitted},
 };
 
 type Result<T> = std::result::Result<T, WalletError>;
@@ -79,6 +80,11 @@ impl Wallet {
         }
     }
 
+    /// Takes the gateways from the text of a newer `client.json` of the same network.
+    fn set_network(&self, network: &str) -> Result<()> {
+        wait(self.0.get()?.set_network(client_file(network)?))
+    }
+
     fn listen(&self, listener: Arc<dyn Listener>) -> Result<()> {
         let mut events = self.0.get()?.events();
         // Its own thread, so that a listener may call the wallet.
@@ -126,7 +132,7 @@ impl Wallet {
             expires,
         };
         let uri = request.to_string();
-        crate::parse_request(&uri)?;
+        wait(self.0.get()?.remember_request(request))?;
         Ok(uri)
     }
 
@@ -143,14 +149,14 @@ impl Wallet {
     /// Returns once the payment is committed. A key that has ended pays nothing: it fails again,
     /// or gives its commit with `repeat` set.
     fn pay(&self, payment: Payment) -> Result<Commit> {
-        let (key, action) = payment.into_order()?;
+        let (key, action) = payment.into_order(self.0.get()?.genesis())?;
         Ok(wait(self.0.get()?.order(key, action))?.into())
     }
 
     /// Like `pay`, but it also returns once a gateway has queued the payment. The app may then go
     /// offline, and `pay` with the same key tells how it ended.
     fn submit(&self, payment: Payment) -> Result<Submitted> {
-        let (key, action) = payment.into_order()?;
+        let (key, action) = payment.into_order(self.0.get()?.genesis())?;
         Ok(wait(self.0.get()?.submit(Terms::default(), key, action))?.into())
     }
 
@@ -164,19 +170,27 @@ impl Wallet {
         }
     }
 
-    /// Like `pay`, but a key that has failed is tried again. It is for a payment request's key.
+    /// Like `pay`, but a key that has failed or was cancelled is tried again. Call it only when the
+    /// user asks for a new try.
     fn retry(&self, payment: Payment) -> Result<Commit> {
-        let (key, action) = payment.into_order()?;
+        let (key, action) = payment.into_order(self.0.get()?.genesis())?;
         Ok(wait(self.0.get()?.order_on(Terms::RETRY, key, action))?.into())
     }
 
-    /// Pays a `tally:` URI on its terms. `amount` and `key` are for a request that has none.
-    #[uniffi::method(default(amount = None, key = None))]
-    fn pay_request(&self, uri: &str, amount: Option<u64>, key: Option<String>) -> Result<Commit> {
+    /// Pays a `tally:` URI on its terms. `amount` and `key` are for a request that has none. With
+    /// `again`, one that has failed or was cancelled is tried again.
+    #[uniffi::method(default(amount = None, key = None, again = false))]
+    fn pay_request(
+        &self,
+        uri: &str,
+        amount: Option<u64>,
+        key: Option<String>,
+        again: bool,
+    ) -> Result<Commit> {
         let request: PaymentRequest = uri.parse().map_err(invalid)?;
         let action = Action::Pay(request.payment(amount).map_err(invalid)?);
         let terms = Terms {
-            retry_failed: request.id.is_some(),
+            retry_failed: again,
             expires: request.expires,
             again: false,
         };
@@ -189,11 +203,17 @@ impl Wallet {
     }
 
     /// Gives back `amount` of the claimed payment `note`, or all that is left. Each `part` of a
-    /// payment is refunded at most once.
-    #[uniffi::method(default(amount = None, part = 1))]
-    fn refund(&self, note: &str, amount: Option<u64>, part: u32) -> Result<Commit> {
+    /// payment, counted 1, 2, 3, is refunded at most once. With `again`, one that has failed is
+    /// tried again.
+    #[uniffi::method(default(amount = None, part = 1, again = false))]
+    fn refund(&self, note: &str, amount: Option<u64>, part: u32, again: bool) -> Result<Commit> {
         let note = note.parse().map_err(invalid)?;
-        let (_, _, commit) = wait(self.0.get()?.refund(note, amount, part))?;
+        let (_, _, commit) = wait(self.0.get()?.refund(Refund {
+            note,
+            amount,
+            part,
+            again,
+        }))?;
         Ok(commit.into())
     }
 
@@ -202,13 +222,14 @@ impl Wallet {
         let ledger = self.0.get()?.ledger();
         let proof = PaymentProof::from_json(receipt).map_err(invalid)?;
         let paid = proof.verify(ledger.headers()).map_err(invalid)?;
-        wait(look_up(&ledger, &paid))
+        wait(look_up(&ledger, &paid)).map(Into::into)
     }
 
     /// Pays all of them, or none if one is not valid or the money is short. Only a race, such as
     /// with another device, can end in `Partial`.
     fn pay_many(&self, payments: Vec<Payment>) -> Result<Vec<Commit>> {
-        let orders = payments.into_iter().map(Payment::into_order);
+        let genesis = self.0.get()?.genesis();
+        let orders = payments.into_iter().map(|it| it.into_order(genesis));
         let commits = wait(self.0.get()?.order_all(orders.collect::<Result<_>>()?))?;
         Ok(commits.into_iter().map(Into::into).collect())
     }
@@ -223,7 +244,7 @@ impl Wallet {
         Ok(wait(self.0.get()?.claim_receipt(&proof))?.into())
     }
 
-    /// Takes back one payment, waiting for its height, or with no key all that are ready.
+    /// Takes back one payment, waiting for its time, or with no key all that are ready.
     #[uniffi::method(default(key = None))]
     fn reclaim(&self, key: Option<String>) -> Result<Claimed> {
         let key = key.map(|key| Key::new(&key)).transpose().map_err(invalid)?;
@@ -240,6 +261,22 @@ impl Wallet {
         wait(self.0.get()?.set_listening(on))
     }
 
+    /// Turn this on while the app is in front. A listener then hears of a note within seconds even
+    /// if a gateway vanishes, at some cost in battery. Watching and an open request do the same.
+    fn set_expecting_money(&self, on: bool) -> Result<()> {
+        wait(self.0.get()?.set_expecting_money(on))
+    }
+
+    /// Call this when the device wakes or changes network, or a push arrives.
+    fn woke(&self) -> Result<()> {
+        wait(self.0.get()?.woke())
+    }
+
+    /// It returns at once.
+    fn connection(&self) -> Result<Connection> {
+        Ok(self.0.get()?.connection())
+    }
+
     /// Claimed payments after `cursor`. Start at 0, then pass the last one's cursor.
     #[uniffi::method(default(cursor = 0, limit = 1000))]
     fn incoming(&self, cursor: u64, limit: u32) -> Result<Vec<Incoming>> {
@@ -247,6 +284,25 @@ impl Wallet {
         Ok(page.into_iter().map(Into::into).collect())
     }
 
+    /// Newest first, from the top or from a page's `next`.
+    #[uniffi::method(default(cursor = None, limit = 50))]
+    fn history_page(&self, cursor: Option<String>, limit: u32) -> Result<HistoryPage> {
+        let page = move |book: &Book| book.history_page(cursor.as_deref(), limit as usize);
+        Ok(wait(self.0.get()?.read(page))?.into())
+    }
+
+    /// The movements of the balance, oldest first, from the start or after one's `cursor`.
+    #[uniffi::method(default(cursor = None, limit = 1000))]
+    fn statement(&self, cursor: Option<String>, limit: u32) -> Result<Vec<Movement>> {
+        let page =
+            move |book: &Book| book.statement(cursor.as_deref(), 0..=u64::MAX, limit as usize);
+        Ok(wait(self.0.get()?.read(page))?
+            .into_iter()
+            .map(Into::into)
+            .collect())
+    }
+
+    /// All of it, oldest first.
     fn history(&self) -> Result<Vec<Entry>> {
         let entries = wait(self.0.get()?.read(Book::history))?;
         Ok(entries.into_iter().map(Into::into).collect())

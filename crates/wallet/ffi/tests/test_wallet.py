@@ -1,16 +1,21 @@
 """The installed wheel, on the live network that `../check` starts."""
 
+import json
 import multiprocessing
 import os
+import socket
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from tally_wallet import (
+    Connection,
     Kind,
     Listener,
+    MovementKind,
     Options,
     Payment,
     Standing,
@@ -90,7 +95,8 @@ def test_errors_say_what_kind_they_are_and_the_phrase_restores(tmp_path: Path) -
 
     restored = Wallet.restore(str(tmp_path / "restored"), NETWORK, phrase)
     history = [(entry.kind, entry.status, entry.amount) for entry in restored.history()]
-    assert history == [(Kind.RECEIVED, Status.UNCLAIMED, 1000)]
+    # Voiding a key took a transaction, and the note opened the account for that.
+    assert history == [(Kind.RECEIVED, Status.CLAIMED, 1000)]
     restored.rotate(phrase)
     with pytest.raises(WalletError.LockedOut):
         Wallet.load(str(tmp_path / "wallet"), options).sync()
@@ -173,3 +179,45 @@ def test_a_listener_hears_of_a_request_that_is_paid_and_it_can_be_refunded(tmp_p
         shop.incoming(paid.cursor + 1)
     assert [shop.refund(paid.note).repeat for _ in range(2)] == [False, True]
     assert payer.sync().unclaimed == 250
+
+
+def test_history_and_statement_come_in_pages(tmp_path: Path) -> None:
+    payer = funded(tmp_path / "payer", new_phrase())
+    to = Wallet.create(str(tmp_path / "shop"), NETWORK, new_phrase()).address()
+    payer.pay_many([Payment(key=str(n), to=to, amount=n) for n in range(1, 5)])
+    payer.pay(Payment(key="loan", to=to, amount=5, reclaim_after_seconds=1))
+    assert payer.reclaim("loan").amount == 5
+    first = payer.history_page(limit=4)
+    rest = payer.history_page(first.next, 4)
+    assert [entry.amount for entry in first.entries + rest.entries] == [5, 4, 3, 2, 1, 1000]
+    assert rest.next is None
+    start = payer.statement(limit=2)
+    statement = start + payer.statement(start[-1].cursor)
+    assert [row.balance for row in statement] == [1000, 999, 997, 994, 990, 985, 990]
+    assert statement[-1].kind == MovementKind.RECLAIMED
+
+
+def test_an_app_sees_its_connection_and_takes_a_new_client_file(tmp_path: Path) -> None:
+    nobody = socket.socket()
+    nobody.bind(("127.0.0.1", 0))
+    moved = json.loads(NETWORK)
+    moved["gateways"] = [f"127.0.0.1:{nobody.getsockname()[1]}"] * len(moved["gateways"])
+    options = Options(timeout_seconds=2)
+    shop = Wallet.create(str(tmp_path / "shop"), json.dumps(moved), new_phrase(), options)
+    assert shop.connection() == Connection.IDLE
+    shop.set_listening(True)
+    shop.set_expecting_money(True)
+    with pytest.raises(WalletError.Unreachable):
+        shop.sync()
+    assert shop.connection() == Connection.UNREACHABLE
+
+    shop.set_network(NETWORK)
+    shop.woke()
+    payer = funded(tmp_path / "payer", new_phrase())
+    payer.pay(Payment(key="k", to=shop.address(), amount=7))
+    deadline = time.monotonic() + 60
+    while (shop.balance().unclaimed, shop.connection()) != (7, Connection.CONNECTED):
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+    shop.release()
+    assert Wallet.load(str(tmp_path / "shop"), options).sync().unclaimed == 7

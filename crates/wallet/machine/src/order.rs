@@ -110,7 +110,7 @@ pub struct Payment {
     /// Whether the recipient is told the payer's address.
     pub return_address: bool,
     /// Lets the payer take back an unclaimed note, this many `Genesis::reclaim_block`s after the
-    /// payment is signed.
+    /// payment commits, or later.
     pub reclaim_after: Option<u64>,
 }
 
@@ -124,6 +124,14 @@ impl Payment {
             return_address: false,
             reclaim_after: None,
         }
+    }
+
+    /// The `reclaim_after` that leaves a recipient at least `window`.
+    pub fn reclaim_blocks(genesis: &Genesis, window: Duration) -> u64 {
+        let blocks = window
+            .as_nanos()
+            .div_ceil(genesis.reclaim_block().as_nanos());
+        blocks.try_into().unwrap_or(u64::MAX)
     }
 
     /// Refuses an address whose key has small order.
@@ -229,6 +237,11 @@ pub enum Failure {
     NoNextKey,
     #[error("it was cancelled")]
     Cancelled,
+    #[error("it was cancelled, or has failed, on another device")]
+    Voided,
+    /// See `Wallet::withdraw`. It is no final answer.
+    #[error("it was stopped, to be checked against what another device has paid")]
+    Withdrawn,
 }
 
 #[cfg(test)]

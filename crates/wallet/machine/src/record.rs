@@ -6,7 +6,7 @@ use std::io;
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_kernel::{Address, Moment, Note, Reclaim, Salt};
-use tally_protocol::{FIRST_VERSION, Intent, Supply, Tag, VERSION};
+use tally_protocol::{FIRST_VERSION, Intent, Supply, Tag, VERSION, max_record_bytes};
 use zeroize::Zeroizing;
 
 use crate::{
@@ -33,10 +33,26 @@ pub(crate) struct Record {
     pub balance: u64,
     /// The position of each consumed note, in the order of the nullifiers.
     pub consumed: Vec<u64>,
-    /// Payments stand in the order of the outputs.
+    /// Payments stand in the order of the outputs. In a transaction that keeps its generation, a
+    /// `Rotate` voids its key. Wallets that know nothing of that take the key as used.
     pub orders: Vec<(Key, Action)>,
     /// One for each reclaimable payment.
     pub moments: Vec<Moment>,
+}
+
+/// What a record can spend on voided keys. Its notes bring room of their own.
+pub(crate) const VOID_ROOM: usize = max_record_bytes(0, 0) - FIXED_BYTES;
+/// The nonce, the version, the balance and the cipher's tag.
+const FIXED_BYTES: usize = 12 + 1 + 8 + 16;
+
+/// What an order that is no payment takes in a record.
+pub(crate) fn listed_bytes(key: &Key) -> usize {
+    2 + key.as_str().len()
+}
+
+/// The generation and the balance that a transaction of this account left, if `keys` can read its record.
+pub fn state_after(keys: &Keys, intent: &Intent) -> Option<(Generation, u64)> {
+    Envelope::open(keys, 0, intent).map(|(envelope, record)| (envelope.generation, record.balance))
 }
 
 /// The secrets of one transaction, which its record's key and random nonce fix.

@@ -13,6 +13,7 @@ use crate::{Key, Payment};
 const SCHEME: &str = "tally";
 /// In a note's memo, this stands before the id of the request that the note pays.
 const ID_MARK: char = '\u{1f}';
+const MAX_ID_BYTES: usize = MAX_MEMO_BYTES - ID_MARK.len_utf8();
 /// What a sentence puts after a link.
 const PUNCTUATION: [char; 12] = ['.', ',', ';', ':', '!', '?', ')', ']', '>', '\'', '"', '*'];
 
@@ -36,8 +37,16 @@ pub enum RequestError {
     Address(#[from] AddressError),
     #[error("the request's amount must be a whole number of minor units, at least 1")]
     Amount,
-    #[error("the request's memo is longer than {MAX_MEMO_BYTES} bytes")]
+    #[error("a memo may have at most {MAX_MEMO_BYTES} bytes")]
     Memo,
+    #[error("a request's id is 1 to {MAX_ID_BYTES} bytes of text, with no control characters")]
+    Id,
+    #[error(
+        "the memo and the request's id travel together, and must fit in {MAX_ID_BYTES} bytes: this id leaves {0} for the memo"
+    )]
+    NoRoomForId(usize),
+    #[error("a memo may not hold the character U+001F, which marks a request's id")]
+    MarkInMemo,
     #[error("the request's expiry must be a whole number of seconds since 1970")]
     Expiry,
     #[error("give an amount: the request leaves it to the payer")]
@@ -65,17 +74,54 @@ impl PaymentRequest {
         }
     }
 
-    /// The payment that answers it. Its memo carries the id too, where both fit.
+    /// Refuses a request that no wallet could pay as it stands. Call it before showing one.
+    pub fn check_whole(&self) -> Result<(), RequestError> {
+        self.check_fields()?;
+        match self.room_for_memo() {
+            room if self.memo.len() > room => Err(RequestError::NoRoomForId(room)),
+            _ => Ok(()),
+        }
+    }
+
+    /// The request with the payer's own memo, if there is one. That is never cut short.
+    pub fn with_memo(self, memo: Option<String>) -> Result<Self, RequestError> {
+        let Some(memo) = memo else {
+            return Ok(self);
+        };
+        let request = Self { memo, ..self };
+        request.check_whole().map(|()| request)
+    }
+
+    fn check_fields(&self) -> Result<(), RequestError> {
+        let is_bad = |id: &String| {
+            id.trim().is_empty() || id.len() > MAX_ID_BYTES || id.contains(char::is_control)
+        };
+        match self {
+            Self {
+                amount: Some(0), ..
+            } => Err(RequestError::Amount),
+            _ if self.memo.len() > MAX_MEMO_BYTES => Err(RequestError::Memo),
+            _ if self.memo.contains(ID_MARK) => Err(RequestError::MarkInMemo),
+            _ if self.id.as_ref().is_some_and(is_bad) => Err(RequestError::Id),
+            _ => Ok(()),
+        }
+    }
+
+    fn room_for_memo(&self) -> usize {
+        let room = |id: &String| MAX_ID_BYTES.saturating_sub(id.len());
+        self.id.as_ref().map_or(MAX_MEMO_BYTES, room)
+    }
+
+    /// The payment that answers it. Its memo always carries the id. Where another program's link
+    /// leaves no room for that, the memo's end gives way: its maker knows it.
     pub fn payment(&self, amount: Option<u64>) -> Result<Payment, RequestError> {
         let given = amount.or(self.amount).ok_or(RequestError::NoAmount)?;
         if let Some(asked) = self.amount.filter(|asked| *asked != given) {
             return Err(RequestError::OtherAmount { asked, given });
         }
-        let with_id = self
-            .id
-            .as_ref()
-            .map(|id| format!("{}{ID_MARK}{id}", self.memo));
-        let with_id = with_id.filter(|memo| memo.len() <= MAX_MEMO_BYTES);
+        self.check_fields()?;
+        let memo = &self.memo[..self.memo.floor_char_boundary(self.room_for_memo())];
+        let with_id = self.id.as_ref().map(|id| format!("{memo}{ID_MARK}{id}"));
         Ok(Payment {
             memo: with_id.unwrap_or_else(|| self.memo.clone()),
             return_address: self.refundable,
@@ -86,7 +132,9 @@ impl PaymentRequest {
     /// A note's memo as people read it, and the id of the request that the note pays.
     pub fn split_memo(memo: &str) -> (&str, Option<&str>) {
         let parts = memo.rsplit_once(ID_MARK);
-        parts.map_or((memo, None), |(memo, id)| (memo, Some(id)))
+        parts.map_or((memo, None), |(memo, id)| {
+            (memo, Some(id).filter(|id| !id.is_empty()))
+        })
     }
 
     /// The [`key`](Self::key) of the one-time request that `payment` answers, if it names one.
@@ -221,8 +269,8 @@ impl FromStr for PaymentRequest {
             expires: expires.transpose()?,
             refundable: fields.refundable.is_some_and(|it| it == "1"),
         };
+        request.check_fields()?;
         match (fields.check, doubt) {
-            _ if request.memo.len() > MAX_MEMO_BYTES => Err(RequestError::Memo),
             (Some(check), _) if !check.eq_ignore_ascii_case(&request.check()) => {
                 Err(RequestError::Altered("its fields do not match its check"))
             }

@@ -1,12 +1,16 @@
 use std::path::PathBuf;
 
-use crate::{Commit, Failure, Key, OrderError, ProofError};
+use crate::{Commit, Failure, Key, OrderError, ProofError, RequestError};
 
 /// Only `Failed` says that an order will never commit.
 #[derive(Debug, Clone, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
     Refused(#[from] OrderError),
+    #[error(transparent)]
+    Request(#[from] RequestError),
+    #[error("request {0:?} has been paid, so it cannot ask for another amount: give a new id")]
+    IdReused(String),
     #[error("the order under key {0:?} will never commit: {1}")]
     Failed(Key, Failure),
     #[error(
@@ -48,6 +52,12 @@ pub enum Error {
         "no payment to this account has the cursor {cursor}: it is mistyped, or its block was lost when the network was restored. The last one before it is {before}. Check what you have stored since then against the history, where payments are named by their \"note\""
     )]
     UnknownCursor { cursor: u64, before: u64 },
+    #[error(
+        "this wallet gave out no such cursor, or its block was lost when the network was restored"
+    )]
+    UnknownPage,
+    #[error("the wallet has not read all that this needs: let it go online")]
+    NotRead,
     #[error("the network does not answer: {0}")]
     Unreachable(String),
     #[error(
@@ -80,6 +90,47 @@ pub enum Error {
     Setup(String),
     #[error("the wallet is closed")]
     Closed,
+}
+
+impl Error {
+    /// Names the cause, for programs. A code never changes its meaning.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Refused(OrderError::KeyReused(_)) | Self::Failed(_, Failure::KeyReused) => {
+                "key_reused"
+            }
+            Self::Refused(OrderError::NotReclaimable) => "not_reclaimable",
+            Self::Refused(OrderError::TooManyOrders) => "overloaded",
+            Self::Refused(_) | Self::Request(_) | Self::Proof(_) | Self::Setup(_) => "invalid",
+            Self::Failed(_, Failure::Overdraft | Failure::NotOpen) | Self::Short { .. } => {
+                "overdraft"
+            }
+            Self::Failed(_, Failure::GaveUp) => "gave_up",
+            Self::Failed(_, Failure::Cancelled) => "cancelled",
+            Self::Failed(_, Failure::Voided) => "voided",
+            Self::Failed(..) => "impossible",
+            Self::IdReused(_) => "id_reused",
+            Self::Unknown(..) => "unknown",
+            Self::TakenBack(_) | Self::PayerTookItBack => "reclaimed",
+            Self::Repeat(..) | Self::ClaimedBefore => "repeat",
+            Self::Partly { .. } => "partial",
+            Self::Expired => "expired",
+            Self::NoRefund(_) => "not_refundable",
+            Self::TooLate(..) => "too_late",
+            Self::NotInChain(_) | Self::NoSuchOrder(_) | Self::NoSuchPayment(_) => "not_found",
+            Self::UnknownCursor { .. } | Self::UnknownPage => "unknown_cursor",
+            Self::Rereading | Self::NotRead | Self::Unreachable(_) | Self::Closed => "unavailable",
+            Self::LockedOut => "locked_out",
+            Self::NeedsPassphrase | Self::WrongPassphrase => "passphrase",
+            Self::InUse(_) => "in_use",
+            Self::Missing(_)
+            | Self::Exists(_)
+            | Self::NotAWallet(_)
+            | Self::UnknownVersion(_)
+            | Self::Damaged
+            | Self::Storage(_) => "storage",
+        }
+    }
 }
 
 impl From<rusqlite::Error> for Error {

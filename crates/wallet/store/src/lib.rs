@@ -10,10 +10,12 @@ mod store;
 
 pub use error::Error;
 pub use shell::{
-    Claimed, DeviceProver, OpenWallet, Options, Placed, Standing, Submitted, Terms, look_up,
+    Claimed, DeviceProver, NoteStatus, OpenWallet, Options, Placed, Refund, Submitted, Terms,
+    look_up,
 };
 pub use store::{
-    Balance, Book, Commit, Entry, Fate, Incoming, Kind, Reclaimable, Status, Store, StoredOrder,
-    Unpublished,
+    Balance, Book, Commit, Entry, Fate, HistoryPage, Incoming, Kind, Movement, MovementKind,
+    Reclaimable, Requested, Status, Store, StoredOrder, Unpublished,
 };
+pub use tally_client::Connection;
 pub use tally_wallet_machine::*;

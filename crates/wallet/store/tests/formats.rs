@@ -230,7 +230,7 @@ fn a_number_after_an_amount_is_a_memo_where_it_cannot_be_the_amounts_end() {
         ("@1,1,2500", "2500"),
         ("@1,1,12 May", "12 May"),
         ("@1,1,25\n@2,1,1000", "25"),
-        ("@1,1,999\n@2,1,1000", "999"),
+        ("@1,1,1\n@2,1,2", "1"),
         ("@1,1,a 5\" nail", "a 5\" nail"),
     ] {
         let first = &sheet(&format!("address,amount,memo\n{rows}")).unwrap()[0];
@@ -309,4 +309,39 @@ fn a_payroll_refuses_just_the_keys_that_nothing_can_be_sealed_to() {
         refused += usize::from(is_refused);
     }
     assert_eq!(refused, weak.len());
+}
+
+#[test]
+fn numbers_that_happen_to_follow_each_other_are_no_row_numbers() {
+    let refused = sheet("address,amount,memo\n@1,1,999\n@2,1,1000").unwrap_err();
+    assert!(
+        refused
+            .to_string()
+            .starts_with("row 2: 1,999 may be one number")
+    );
+}
+
+#[test]
+fn a_payroll_in_two_currencies_is_refused() {
+    for (column, first, second, is_mixed) in [
+        ("currency", "EUR", "JPY", true),
+        ("Währung", "Euro", "Yen", true),
+        ("Pay Ccy", "eur", "usd", true),
+        ("unit", "EUR", "JPY", true),
+        ("in", "€", "$", true),
+        ("currency", "EUR", "eur", false),
+        ("currency", "EUR", "", false),
+        ("country", "DEU", "JPN", false),
+        ("team", "ALL", "OPS", false),
+    ] {
+        let read = sheet(&format!(
+            "address;amount;{column}\n@1;5;{first}\n@2;6;{second}"
+        ));
+        let why = read.err().map(|it| it.to_string());
+        assert_eq!(
+            why.is_some_and(|it| it.starts_with("row 3: it is in")),
+            is_mixed,
+            "{column}"
+        );
+    }
 }

@@ -1,24 +1,22 @@
-//! What release dcd3bff wrote, in `release-1/`: a wallet under the passphrase "sesame", its
-//! `history --json`, and the receipt of its payment "rent".
+//! What releases dcd3bff and 447d41e wrote, in `release-1/` and `release-2/`: a wallet under the
+//! passphrase "sesame", its `history --json`, and the receipt of its payment "rent".
 
 use std::{fs, path::Path};
 
 use serde_json::Value;
 use tally_protocol::HeaderChecker;
-use tally_wallet::{Book, Delivery, Fate, Key, PaymentProof, ProofError, Store};
+use tally_wallet::{Book, Delivery, Error, Fate, Key, PaymentProof, ProofError, Store};
 
 fn released(name: &str) -> Vec<u8> {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/release-1");
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests");
     fs::read(folder.join(name)).unwrap()
 }
 
-#[test]
-fn a_wallet_of_version_3_opens_whole() {
-    let dir = tempfile::tempdir().unwrap();
-    let path = dir.path().join("wallet");
-    fs::write(&path, released("wallet-3")).unwrap();
-    let book = Book::open(&path).unwrap();
-
+/// Opens a release's wallet, and checks it against what that release printed.
+fn open(path: &Path, release: &str, file: &str) -> (Book, Vec<Value>, String) {
+    let released = |name: &str| released(&format!("{release}/{name}"));
+    fs::write(path, released(file)).unwrap();
+    let book = Book::open(path).unwrap();
     let old: Vec<Value> = serde_json::from_slice(&released("history.json")).unwrap();
     let new = serde_json::to_value(book.history().unwrap()).unwrap();
     assert_eq!(new.as_array().unwrap().len(), old.len());
@@ -27,6 +25,45 @@ fn a_wallet_of_version_3_opens_whole() {
             assert_eq!(new[index][field], *value, "{field} of entry {index}");
         }
     }
+    let printed = String::from_utf8(released("receipt.json")).unwrap();
+    let proof = book.payment_proof(&Key::new("rent").unwrap()).unwrap();
+    assert_eq!(proof.to_json(), printed.trim_end());
+    (book, old, printed)
+}
+
+#[test]
+fn a_wallet_of_version_4_opens_whole_and_gets_its_statement() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("wallet");
+    let (book, ..) = open(&path, "release-2", "wallet-4");
+    let sums = book.balance().unwrap();
+    assert_eq!(
+        [
+            sums.balance,
+            sums.revocable,
+            sums.reclaimable,
+            sums.set_aside
+        ],
+        [1134, 7, 20, 40]
+    );
+    let requested = book.requested("order-17").unwrap().unwrap();
+    assert_eq!(requested.payments[0].amount, 250);
+
+    let statement = || book.statement(None, 0..=u64::MAX, usize::MAX);
+    assert!(
+        matches!(statement(), Err(Error::NotRead)),
+        "only the keys show each balance"
+    );
+    Store::open(&path, Some("sesame")).unwrap();
+    let balances = Vec::from_iter(statement().unwrap().iter().map(|it| it.balance));
+    assert_eq!(balances, [1000, 1250, 1150, 1120, 1150, 1130, 1135, 1134]);
+}
+
+#[test]
+fn a_wallet_of_version_3_opens_whole() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("wallet");
+    let (book, old, printed) = open(&path, "release-1", "wallet-3");
     let sums = book.balance().unwrap();
     assert_eq!([sums.balance, sums.unclaimed, sums.revocable], [967, 7, 7]);
     assert_eq!(
@@ -40,9 +77,6 @@ fn a_wallet_of_version_3_opens_whole() {
     };
     assert_eq!(["undone", "loan"].map(taken_back), [true, false]);
 
-    let printed = String::from_utf8(released("receipt.json")).unwrap();
-    let proof = book.payment_proof(&Key::new("rent").unwrap()).unwrap();
-    assert_eq!(proof.to_json(), printed.trim_end());
     let headers = HeaderChecker::new(book.network().unwrap().genesis);
     let paid = PaymentProof::from_json(&printed).unwrap().verify(&headers);
     let (paid, to) = (paid.unwrap(), old[1]["address"].as_str().unwrap());
@@ -55,4 +89,6 @@ fn a_wallet_of_version_3_opens_whole() {
     let saved = Store::open(&path, Some("sesame")).unwrap().load().unwrap();
     assert_eq!(saved.keys.address(), book.address().unwrap());
     assert_eq!((saved.orders.len(), saved.notes.len()), (1, 2));
+    let statement = book.statement(None, 0..=u64::MAX, usize::MAX).unwrap();
+    assert_eq!(statement.last().unwrap().balance, sums.balance);
 }

@@ -152,7 +152,7 @@ fn a_damaged_newer_or_foreign_file_is_refused() {
     // SQLite's header holds its magic at 0, and ends the user's version at 63.
     assert!(matches!(
         load_with_bit_flipped(63),
-        Err(Error::UnknownVersion(6))
+        Err(Error::UnknownVersion(7))
     ));
     assert!(matches!(
         load_with_bit_flipped(0),

@@ -1,29 +1,32 @@
 //! `tally wallet serve`: one open wallet behind a local HTTP API. `openapi.yaml` describes it.
 
-mod routes;
+mod access;
+mod answers;
+mod finding;
+mod monitoring;
+mod orders;
+mod reads;
+mod webhooks;
 
 use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use axum::{
     Router,
-    extract::{DefaultBodyLimit, Request, State},
-    http::{StatusCode, header::AUTHORIZATION},
-    middleware::{self, Next},
-    response::{IntoResponse, Response},
-    routing::get,
+    extract::{DefaultBodyLimit, State},
+    middleware,
+    routing::{get, post},
 };
 use serde_json::json;
-use subtle::ConstantTimeEq;
-use tally_node::{Secret, files};
-use zeroize::Zeroizing;
+use tally_wallet::OpenWallet;
+use tokio::sync::Semaphore;
 
-use self::routes::{Api, Refused};
-use super::open::Wallet;
+pub use self::finding::Server;
+use self::{access::Tokens, finding::beside, webhooks::Webhook};
+use super::{open::Wallet, refusal::Refusal};
 use crate::process::shutdown_token;
 
 const OPENAPI: &str = include_str!("openapi.yaml");
-const SHORTEST_TOKEN: usize = 32;
 /// Room for a batch of the greatest length.
 const MAX_BODY_BYTES: usize = 8 << 20;
 
@@ -36,7 +39,25 @@ pub struct Args {
     /// file with -token added]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// The same for a token that can only read. [default: the wallet's file with -read-token added]
+    #[arg(long, value_name = "FILE")]
+    read_token_file: Option<PathBuf>,
+    /// Post each claimed payment there, signed, until it answers 2xx. It is https or on this machine.
+    #[arg(long, value_name = "URL")]
+    webhook: Option<reqwest::Url>,
+    /// Holds the secret that signs webhooks, and is made if it is missing. [default: the wallet's
+    /// file with -webhook-secret added]
+    #[arg(long, value_name = "FILE", requires = "webhook")]
+    webhook_secret_file: Option<PathBuf>,
 }
+
+struct Api {
+    wallet: OpenWallet,
+    /// Further payments wait for one.
+    places: Semaphore,
+}
+
+type Shared = State<Arc<Api>>;
 
 pub async fn run(wallet: &Wallet, args: Args) -> Result<()> {
     ensure!(
@@ -45,50 +66,69 @@ pub async fn run(wallet: &Wallet, args: Args) -> Result<()> {
     );
     let shutdown = shutdown_token()?;
     let open = wallet.open(wallet.options(wallet.passphrase()?)?).await?;
-    open.set_watching(true).await?;
-    let token_file = args.token_file.unwrap_or_else(|| {
-        let mut name = wallet.path.clone().into_os_string();
-        name.push("-token");
-        name.into()
-    });
-    if !token_file.exists() {
-        Secret::generate().write(&token_file)?;
-    }
-    let token = Zeroizing::new(files::read_text(&token_file)?);
-    let token = Arc::new(Zeroizing::new(token.trim().to_owned()));
-    ensure!(
-        token.len() >= SHORTEST_TOKEN,
-        "the token in {} must have at least {SHORTEST_TOKEN} characters",
-        token_file.display()
-    );
-
-    let api = Arc::new(Api::new(open));
-    let routes = Router::new()
-        .nest("/v1", routes::routes(api.clone()))
-        .layer(middleware::from_fn_with_state(token, authenticate))
-        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .route("/openapi.yaml", get(OPENAPI));
+    let file =
+        |given: Option<PathBuf>, suffix| given.unwrap_or_else(|| beside(&wallet.path, suffix));
+    let token_file = file(args.token_file, "-token");
+    let read_token_file = file(args.read_token_file, "-read-token");
+    let tokens = Tokens::read(&token_file, &read_token_file)?;
+    let secret_file = file(args.webhook_secret_file, "-webhook-secret");
+    let webhook = args
+        .webhook
+        .map(|url| Webhook::new(url, &secret_file, file(None, "-webhook-cursor")));
+    let webhook = webhook.transpose()?;
     let listener = tally_node::bind(args.listen)?;
     let url = format!("http://{}", listener.local_addr()?);
-    let text = format!("Serving {url}, with the token in {}", token_file.display());
-    wallet.print(&json!({"url": url, "token_file": token_file}), text)?;
+    let _announcement = Server::announce(&wallet.path, &url, &token_file)?;
+
+    open.set_watching(true).await?;
+    let api = Arc::new(Api {
+        wallet: open,
+        places: Semaphore::new(orders::MAX_UNDER_WAY),
+    });
+    let json = json!({
+        "url": url,
+        "token_file": token_file,
+        "read_token_file": read_token_file,
+        "webhook_secret_file": webhook.is_some().then_some(secret_file),
+    });
+    wallet.print(
+        &json,
+        format_args!("Serving {url}, with the token in {}", token_file.display()),
+    )?;
     // A caller that is cut off repeats its call under the same key.
-    let served = shutdown.run_until_cancelled(async { axum::serve(listener, routes).await });
-    let served = served.await;
+    let served = tokio::select! {
+        () = shutdown.cancelled() => Ok(()),
+        served = axum::serve(listener, routes(api.clone(), tokens)) => served.map_err(Into::into),
+        Some(stopped) = async { Some(webhook?.deliver(&api.wallet).await) } => stopped,
+    };
     api.wallet.close().await;
-    Ok(served.unwrap_or(Ok(()))?)
+    served
 }
 
-async fn authenticate(
-    State(token): State<Arc<Zeroizing<String>>>,
-    request: Request,
-    next: Next,
-) -> Response {
-    let header = request.headers().get(AUTHORIZATION);
-    let given = header.and_then(|it| it.as_bytes().strip_prefix(b"Bearer "));
-    if given.is_some_and(|given| given.ct_eq(token.as_bytes()).into()) {
-        return next.run(request).await;
-    }
-    let refused = Refused(anyhow!("send the token as \"Authorization: Bearer TOKEN\""));
-    (StatusCode::UNAUTHORIZED, refused).into_response()
+fn routes(api: Arc<Api>, tokens: Tokens) -> Router {
+    let unknown = async || Refusal::new("not_found", "there is no such call: see /openapi.yaml");
+    Router::new()
+        .route("/v1/payments", post(orders::pay).get(reads::payment))
+        .route("/v1/batches", post(orders::pay_each))
+        .route("/v1/cancellations", post(orders::cancel))
+        .route("/v1/refunds", post(orders::refund))
+        .route("/v1/reclaims", post(orders::reclaim))
+        .route("/v1/requests", post(orders::request).get(reads::request))
+        .route("/v1/balance", get(reads::balance))
+        .route("/v1/receipt", get(reads::receipt))
+        .route("/v1/incoming", get(reads::incoming))
+        .route("/v1/history", get(reads::history))
+        .route("/v1/statement", get(reads::statement))
+        .route("/metrics", get(monitoring::metrics))
+        .route_layer(middleware::from_fn_with_state(
+            Arc::new(tokens),
+            access::check,
+        ))
+        .route_layer(middleware::from_fn(monitoring::count))
+        .route("/health", get(monitoring::health))
+        .route("/openapi.yaml", get(OPENAPI))
+        .fallback(unknown)
+        .method_not_allowed_fallback(unknown)
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .with_state(api)
 }

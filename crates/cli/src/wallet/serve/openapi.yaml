@@ -3,8 +3,9 @@ info:
   title: Tally wallet
   version: "1"
   description: >
-    The API of `tally wallet serve`. Amounts are whole minor units. A call that got no answer, or
-    the status "unknown", is safe to repeat as it is.
+    The API of `tally wallet serve`. Amounts are whole minor units, and may need 64 bits. A call that got no
+    answer, or the status "unknown", is safe to repeat as it is: a repeat never changes a final answer. Only
+    `again` asks for a new try. Unknown fields and parameters are refused. Answers may gain fields and codes.
 servers:
   - url: http://127.0.0.1:8420
 security:
@@ -25,29 +26,21 @@ paths:
       summary: Make a payment request
       requestBody:
         required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              properties:
-                amount: {$ref: "#/components/schemas/Amount"}
-                memo: {type: string, description: Up to 140 bytes}
-                id: {type: string, description: "Makes it a request for one payment. Random by default, if there is an amount"}
-                reusable: {type: boolean, description: Draw no random id}
-                expires_in: {type: integer, minimum: 0, description: Seconds}
+        content: {application/json: {schema: {$ref: "#/components/schemas/RequestTerms"}}}
       responses:
         "200":
           description: The request
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [uri, id, expires]
-                properties:
-                  uri: {type: string}
-                  id: {type: [string, "null"]}
-                  expires: {type: [integer, "null"], description: Seconds since 1970}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Request"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+    get:
+      operationId: getRequest
+      summary: A one-time request, and what has been paid under its id
+      parameters:
+        - {name: id, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The request
+          content: {application/json: {schema: {$ref: "#/components/schemas/RequestState"}}}
         default: {$ref: "#/components/responses/Refusal"}
   /v1/payments:
     post:
@@ -57,7 +50,21 @@ paths:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Payment"}}}
       responses:
-        "200": {$ref: "#/components/responses/Commit"}
+        "200":
+          description: It is committed
+          content: {application/json: {schema: {$ref: "#/components/schemas/Commit"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+    get:
+      operationId: getPayment
+      summary: A payment that was sent, by its key, or one that was received, by its id
+      description: Give one of the two. A key that only another device has failed or cancelled gives 409.
+      parameters:
+        - {name: key, in: query, schema: {$ref: "#/components/schemas/Key"}}
+        - {name: note, in: query, schema: {$ref: "#/components/schemas/Id"}}
+      responses:
+        "200":
+          description: The payment
+          content: {application/json: {schema: {$ref: "#/components/schemas/Entry"}}}
         default: {$ref: "#/components/responses/Refusal"}
   /v1/batches:
     post:
@@ -65,36 +72,25 @@ paths:
       summary: Make many payments, each with an answer of its own
       requestBody:
         required: true
-        content:
-          application/json:
-            schema: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Payment"}}
+        content: {application/json: {schema: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Payment"}}}}
       responses:
         "200":
           description: The answers, in the order of the payments
           content:
             application/json:
-              schema:
-                type: array
-                items:
-                  oneOf:
-                    - $ref: "#/components/schemas/Commit"
-                    - $ref: "#/components/schemas/Refusal"
+              schema: {type: array, items: {oneOf: [{$ref: "#/components/schemas/Commit"}, {$ref: "#/components/schemas/Refusal"}]}}
         default: {$ref: "#/components/responses/Refusal"}
   /v1/cancellations:
     post:
       operationId: cancel
-      summary: Stop an unfinished payment. If it has committed, the answer is 409
+      summary: Stop an unfinished payment on every device. If it has committed, the answer is 409
       requestBody:
         required: true
-        content:
-          application/json:
-            schema: {type: object, additionalProperties: false, required: [key], properties: {key: {type: string}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/Cancellation"}}}
       responses:
         "200":
           description: It will never commit
-          content:
-            application/json:
-              schema: {type: object, required: [status, key], properties: {status: {const: cancelled}, key: {type: string}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cancelled"}}}
         default: {$ref: "#/components/responses/Refusal"}
   /v1/refunds:
     post:
@@ -102,119 +98,314 @@ paths:
       summary: Give a claimed payment back to its return address
       requestBody:
         required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              required: [note]
-              properties:
-                note: {type: string, description: The payment's id}
-                amount: {$ref: "#/components/schemas/Amount", description: All that is left by default}
-                part: {type: integer, minimum: 1, default: 1, description: Numbers the refunds of one payment. Each is made at most once}
+        content: {application/json: {schema: {$ref: "#/components/schemas/Refund"}}}
       responses:
-        "200": {$ref: "#/components/responses/Commit"}
+        "200":
+          description: It is committed
+          content: {application/json: {schema: {$ref: "#/components/schemas/Commit"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/reclaims:
+    post:
+      operationId: reclaim
+      summary: Take back one unclaimed payment, waiting for its time, or all whose time has come
+      description: It counts only what this call brought in. After a lost answer, look the payment up.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Reclaim"}}}
+      responses:
+        "200":
+          description: What came back
+          content: {application/json: {schema: {$ref: "#/components/schemas/Reclaimed"}}}
         default: {$ref: "#/components/responses/Refusal"}
   /v1/receipt:
     get:
       operationId: getReceipt
       summary: A payment's receipt, for `tally receipt verify`
       parameters:
-        - {name: key, in: query, required: true, schema: {type: string}}
+        - {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Key"}}
       responses:
         "200":
           description: The receipt
-          content: {application/json: {schema: {type: object}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
         default: {$ref: "#/components/responses/Refusal"}
   /v1/incoming:
     get:
       operationId: getIncoming
       summary: The payments that were claimed after a cursor, which nobody can take back
       parameters:
-        - {name: cursor, in: query, schema: {type: integer, minimum: 0, default: 0}}
+        - {name: cursor, in: query, schema: {type: integer, format: int64, minimum: 0, default: 0}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 10000}}
         - {name: wait_ms, in: query, description: How long to wait if there is none yet, schema: {type: integer, minimum: 0, maximum: 60000, default: 0}}
       responses:
         "200":
-          description: The payments, oldest first, and the cursor to pass next
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [payments, cursor]
-                properties:
-                  payments: {type: array, items: {$ref: "#/components/schemas/Incoming"}}
-                  cursor: {type: integer}
+          description: The payments from the oldest on
+          content: {application/json: {schema: {$ref: "#/components/schemas/IncomingPage"}}}
         default: {$ref: "#/components/responses/Refusal"}
+  /v1/history:
+    get:
+      operationId: getHistory
+      summary: What was sent and received, newest first, with its present status
+      parameters:
+        - {name: cursor, in: query, description: The last page's `next`, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
+      responses:
+        "200":
+          description: One page
+          content: {application/json: {schema: {$ref: "#/components/schemas/HistoryPage"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/statement:
+    get:
+      operationId: getStatement
+      summary: Each movement of the balance, oldest first. It only grows, and an empty page is its end for now
+      parameters:
+        - {name: cursor, in: query, description: The last page's `cursor`, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
+        - {name: from_ms, in: query, description: "The earliest date, in ms since 1970", schema: {$ref: "#/components/schemas/Whole"}}
+        - {name: to_ms, in: query, description: The latest date, schema: {$ref: "#/components/schemas/Whole"}}
+      responses:
+        "200":
+          description: One page
+          content: {application/json: {schema: {$ref: "#/components/schemas/StatementPage"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /health:
+    get:
+      operationId: getHealth
+      summary: Whether the wallet's file can be used and the ledger answers
+      security: []
+      responses:
+        "200":
+          description: Both hold
+          content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Metrics, for Prometheus
+      responses:
+        "200":
+          description: OpenMetrics text
+          content: {"*/*": {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Refusal"}
+webhooks:
+  payments:
+    post:
+      summary: With --webhook, each claimed payment is posted in order and at least once, until the answer is 2xx
+      description: It is signed as standardwebhooks.com specifies. Keep the `note` of each payment that you have handled.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Notification"}}}
+      responses:
+        "2XX": {description: It is taken}
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: The text of the token file}
+    token: {type: http, scheme: bearer, description: "The text of the token file, or for a GET that of the read-only token"}
   responses:
-    Commit:
-      description: It is committed
-      content: {application/json: {schema: {$ref: "#/components/schemas/Commit"}}}
     Refusal:
       description: >
-        400 is bad input, and 401 a wrong token. 409 means that the payment will never commit, was
-        taken back, or is for a one-time request that another key has paid. After 500 or 503 it may yet commit.
+        400 is bad input, 401 a wrong token, 403 the read-only token, and 404 something that does not exist.
+        409 means that the payment will never commit, was taken back, is for a one-time request that another key
+        has paid, or was cancelled too late. After 500 or 503 it may yet commit.
       content: {application/json: {schema: {$ref: "#/components/schemas/Refusal"}}}
   schemas:
-    Amount: {type: integer, minimum: 1}
+    Whole: {type: integer, format: int64, minimum: 0, maximum: 18446744073709551615}
+    Amount: {type: integer, format: int64, minimum: 1, maximum: 18446744073709551615}
+    Key: {type: string, minLength: 1, maxLength: 64, pattern: "^[^\\x00-\\x1f\\x7f-\\x9f]*$", description: "An idempotency key, of at most 64 bytes in UTF-8"}
+    Id: {type: string, pattern: "^[0-9a-fA-F]{64}$", description: A payment's or a transaction's id}
+    Memo: {type: string, maxLength: 140, pattern: "^[^\\x1f]*$", description: "At most 140 bytes in UTF-8, or 139 together with a request's id"}
+    RequestTerms:
+      type: object
+      additionalProperties: false
+      properties:
+        amount: {$ref: "#/components/schemas/Amount"}
+        memo: {$ref: "#/components/schemas/Memo"}
+        id: {type: string, minLength: 1, maxLength: 139, pattern: "^[^\\x00-\\x1f\\x7f-\\x9f]*$", description: "Makes it a request for one payment. It is not blank. With an amount, it is 16 random digits by default"}
+        reusable: {type: boolean, default: false, description: Draw no random id. It cannot go with an id}
+        expires_in: {$ref: "#/components/schemas/Whole", description: Seconds}
+    Request:
+      type: object
+      required: [uri, id, expires]
+      properties:
+        uri: {type: string}
+        id: {type: [string, "null"]}
+        expires: {type: [integer, "null"], format: int64, description: Seconds since 1970}
+    RequestState:
+      type: object
+      required: [id, status, uri, amount, expires, settled_by, payments]
+      properties:
+        id: {type: string}
+        status: {type: string, enum: [open, paid, expired, made_elsewhere], description: "Of a request that another device made, the terms are not known"}
+        uri: {type: [string, "null"]}
+        amount: {type: [integer, "null"], format: int64}
+        expires: {type: [integer, "null"], format: int64, description: Seconds since 1970}
+        settled_by: {type: [string, "null"], description: The first claimed payment that covers it}
+        payments: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Incoming"}}
     Payment:
       type: object
       additionalProperties: false
       required: [to]
       properties:
         to: {type: string, description: "An address, or a tally: URI"}
-        amount: {$ref: "#/components/schemas/Amount", description: A request may give it}
-        key: {type: string, description: "The idempotency key, of 1 to 64 bytes. Only a request with an id needs none"}
-        memo: {type: string, description: Up to 140 bytes}
-        return_address: {type: boolean}
-        reclaim_after: {type: integer, minimum: 0, description: In quarters of a second}
+        amount: {$ref: "#/components/schemas/Amount", description: "Needed unless the request gives it, and then equal to that"}
+        key: {$ref: "#/components/schemas/Key", description: Needed unless the request has an id}
+        memo: {$ref: "#/components/schemas/Memo"}
+        return_address: {type: boolean, default: false}
+        reclaim_after_seconds: {$ref: "#/components/schemas/Whole", description: Lets this wallet take it back if it is unclaimed that long}
+        reclaim_after: {$ref: "#/components/schemas/Whole", description: The same in quarters of a second. Give only one of the two}
+        again: {type: boolean, default: false, description: Try the key again if it has failed or was cancelled}
+    Refund:
+      type: object
+      additionalProperties: false
+      required: [note]
+      properties:
+        note: {$ref: "#/components/schemas/Id"}
+        amount: {$ref: "#/components/schemas/Amount", description: All that is left by default}
+        part: {type: integer, format: int64, minimum: 1, maximum: 4294967295, default: 1, description: "Numbers the refunds of one payment: 1, 2, 3. Each is made at most once, after the one before has ended"}
+        again: {type: boolean, default: false, description: Try the part again if it has failed or was cancelled}
+    Cancellation: {type: object, additionalProperties: false, required: [key], properties: {key: {$ref: "#/components/schemas/Key"}}}
+    Cancelled:
+      type: object
+      required: [status, key]
+      properties:
+        status: {type: string, enum: [cancelled]}
+        key: {type: string}
+    Reclaim: {type: object, additionalProperties: false, properties: {key: {$ref: "#/components/schemas/Key"}}}
+    Reclaimed:
+      type: object
+      required: [notes, amount, lost_notes, notes_taken_elsewhere, balance]
+      properties:
+        notes: {$ref: "#/components/schemas/Whole"}
+        amount: {$ref: "#/components/schemas/Whole"}
+        lost_notes: {type: integer, format: int64, description: Their recipients claimed these first}
+        notes_taken_elsewhere: {type: integer, format: int64, description: Another call or device took these back}
+        balance: {$ref: "#/components/schemas/Whole"}
     Commit:
       type: object
-      required: [status, repeat, key, amount, transaction, height, note]
+      required: [status, repeat, key, amount, transaction, height, note, reclaim_time_ms, reclaim_height]
       properties:
-        status: {const: committed}
+        status: {type: string, enum: [committed]}
         repeat: {type: boolean, description: "An earlier call made the payment, so this one moved nothing"}
         key: {type: string}
-        amount: {type: integer}
-        transaction: {type: string}
-        height: {type: integer}
-        note: {type: string, description: The payment's id}
-        reclaim_time_ms: {type: [integer, "null"]}
-        reclaim_height: {type: [integer, "null"]}
+        amount: {$ref: "#/components/schemas/Amount"}
+        transaction: {$ref: "#/components/schemas/Id"}
+        height: {$ref: "#/components/schemas/Whole"}
+        note: {$ref: "#/components/schemas/Id"}
+        reclaim_time_ms: {type: [integer, "null"], format: int64, description: From when it can be taken back}
+        reclaim_height: {type: [integer, "null"], format: int64}
     Refusal:
       type: object
-      required: [status, key, error]
+      required: [status, code, key, error]
       properties:
-        status: {enum: [failed, reclaimed, repeat, committed, unknown, error]}
+        status: {type: string, enum: [failed, reclaimed, repeat, committed, unknown, error], description: What it means for the money}
+        code:
+          type: string
+          description: >
+            The cause. A code never changes its meaning. With `failed`: overdraft, gave_up, cancelled, voided
+            (it failed or was cancelled on another device), impossible (such as an unusable address). With the
+            other outcomes: reclaimed, repeat, too_late, unknown. With `error`: invalid, key_reused, id_reused,
+            expired, not_refundable, not_reclaimable, not_found, unknown_cursor, unauthorized, read_only,
+            unavailable, overloaded, storage, locked_out.
         key: {type: [string, "null"]}
-        error: {type: string}
+        error: {type: string, description: For people. Its wording may change}
+    Receipt:
+      type: object
+      required: [version, statement, receipt, note]
+      properties:
+        version: {type: integer}
+        statement: {type: string}
+        receipt: {type: string}
+        note: {type: string}
+    Health:
+      type: object
+      required: [status, height]
+      properties:
+        status: {type: string, enum: [ok]}
+        height: {$ref: "#/components/schemas/Whole"}
     Balance:
       type: object
-      required: [address, balance, unclaimed, unclaimed_notes, revocable, set_aside, reclaimable, height]
+      required: [address, balance, unclaimed, unclaimed_notes, revocable, set_aside, reclaimable, height, lost_payments]
       properties:
         address: {type: string}
-        balance: {type: integer}
-        unclaimed: {type: integer}
-        unclaimed_notes: {type: integer}
-        revocable: {type: integer, description: The part of unclaimed that its senders may take back}
-        set_aside: {type: integer, description: For payments with no outcome yet}
-        reclaimable: {type: integer, description: "Sent, unclaimed, and this wallet's to take back"}
-        height: {type: integer}
-        lost_payments: {type: integer, description: In blocks that the network has lost}
+        balance: {$ref: "#/components/schemas/Whole"}
+        unclaimed: {$ref: "#/components/schemas/Whole"}
+        unclaimed_notes: {$ref: "#/components/schemas/Whole"}
+        revocable: {type: integer, format: int64, description: The part of unclaimed that its senders may take back}
+        set_aside: {type: integer, format: int64, description: For payments with no outcome yet}
+        reclaimable: {type: integer, format: int64, description: Sent and unclaimed and this wallet's to take back}
+        height: {$ref: "#/components/schemas/Whole"}
+        lost_payments: {type: integer, format: int64, description: In blocks that the network has lost}
     Incoming:
       type: object
-      required: [cursor, amount, memo, return_address, height, time_ms, position, note, request, duplicate_of]
+      required: [cursor, amount, memo, return_address, height, time_ms, position, note, request, requested_amount, underpaid, duplicate_of]
       properties:
-        cursor: {type: integer}
-        amount: {type: integer}
+        cursor: {$ref: "#/components/schemas/Whole"}
+        amount: {$ref: "#/components/schemas/Amount"}
         memo: {type: string}
         return_address: {type: [string, "null"]}
-        height: {type: integer}
-        time_ms: {type: integer}
-        position: {type: integer}
-        note: {type: string, description: The payment's id}
-        request: {type: [string, "null"], description: The id of the one-time request that it pays}
-        duplicate_of: {type: [string, "null"], description: The payment that had paid that request already}
+        height: {$ref: "#/components/schemas/Whole"}
+        time_ms: {$ref: "#/components/schemas/Whole"}
+        position: {$ref: "#/components/schemas/Whole"}
+        note: {$ref: "#/components/schemas/Id"}
+        request: {type: [string, "null"], description: The id of the one-time request that it names}
+        requested_amount: {type: [integer, "null"], format: int64, description: What that request asked for if this wallet file made it}
+        underpaid: {type: boolean, description: "It is less than that, so it does not settle the request"}
+        duplicate_of: {type: [string, "null"], description: The payment that had settled that request already}
+    IncomingPage:
+      type: object
+      required: [payments, cursor]
+      properties:
+        payments: {type: array, items: {$ref: "#/components/schemas/Incoming"}}
+        cursor: {type: integer, format: int64, description: To pass next}
+    Notification:
+      type: object
+      required: [type, payments, cursor]
+      properties:
+        type: {type: string, enum: [payments.received, payments.lost], description: "With payments.lost the network was restored from a backup, and what came after `cursor` is void unless it is posted again"}
+        payments: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/Incoming"}}
+        cursor: {$ref: "#/components/schemas/Whole"}
+    Entry:
+      type: object
+      required: [kind, status, amount, memo, address, key, height, time_ms, reclaim_height, reclaim_time_ms, revocable, transaction, note, request]
+      properties:
+        kind: {type: string, enum: [sent, received, minted, redeemed, rotated]}
+        status: {type: string, enum: [pending, committed, failed, unclaimed, claimed, reclaimed, lost]}
+        amount: {$ref: "#/components/schemas/Whole"}
+        memo: {type: string}
+        address: {type: [string, "null"], description: Whom it was sent to or the return address that came with it}
+        key: {type: [string, "null"]}
+        height: {type: [integer, "null"], format: int64}
+        time_ms: {type: [integer, "null"], format: int64}
+        reclaim_height: {type: [integer, "null"], format: int64}
+        reclaim_time_ms: {type: [integer, "null"], format: int64}
+        revocable: {type: boolean, description: It is unclaimed and its sender may take it back}
+        transaction: {type: [string, "null"], description: Of this account's orders only}
+        note: {type: [string, "null"], description: The payment's id}
+        request: {type: [string, "null"]}
+    HistoryPage:
+      type: object
+      required: [entries, next]
+      properties:
+        entries: {type: array, items: {$ref: "#/components/schemas/Entry"}}
+        next: {type: [string, "null"], description: The cursor of the older entries}
+    Movement:
+      type: object
+      required: [cursor, kind, amount, balance, transaction, height, time_ms, address, key, memo, note, request, revocable]
+      properties:
+        cursor: {type: string}
+        kind: {type: string, enum: [opening, received, sent, reclaimed, minted, redeemed], description: Only sent and redeemed lower the balance}
+        amount: {$ref: "#/components/schemas/Amount"}
+        balance: {type: integer, format: int64, description: After this movement}
+        transaction: {$ref: "#/components/schemas/Id"}
+        height: {$ref: "#/components/schemas/Whole"}
+        time_ms: {type: integer, format: int64, description: A received payment has the date of its claim}
+        address: {type: [string, "null"]}
+        key: {type: [string, "null"]}
+        memo: {type: string}
+        note: {type: [string, "null"], description: The payment's id}
+        request: {type: [string, "null"]}
+        revocable: {type: boolean, description: It was sent so that it could be taken back}
+    StatementPage:
+      type: object
+      required: [movements, cursor]
+      properties:
+        movements: {type: array, items: {$ref: "#/components/schemas/Movement"}}
+        cursor: {type: [string, "null"], description: To pass next}

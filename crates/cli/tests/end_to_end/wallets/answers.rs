@@ -46,9 +46,9 @@ async fn money_that_can_be_taken_back_is_marked_and_is_not_paid_once_it_has_been
     );
     let table = shop.run(&["history"]).await.success();
     assert_eq!(table.matches("revocable").count(), 1);
-    let csv = shop.run(&["history", "--csv"]).await.success();
-    let marks: Vec<_> = csv.lines().filter_map(|it| it.rsplit(',').next()).collect();
-    assert_eq!(marks, ["revocable", "false", "true"]);
+    // The statement lists no money that the account may never get.
+    let statement = shop.run(&["history", "--csv"]).await.success();
+    assert_eq!(statement.lines().count(), 1);
 
     let tablet = town.restore("tablet", &phone).await;
     assert_eq!(tablet.json(&["reclaim", "loan"]).await["amount"], 250);

@@ -111,12 +111,13 @@ async fn a_request_is_paid_once_and_its_receipt_convinces_a_stranger_offline() {
     let ann = town.person("ann").await;
     ann.run(&["pay", uri]).await.fails_with("overdraft");
     issuer.pay(&ann, 500, &[]).await;
-    let paid = ann.json(&["pay", uri]).await;
+    let paid = ann.json(&["pay", uri, "--again"]).await;
     for device in [&ann, &town.restore("tablet", &ann).await] {
         let (code, answer) = device.refusal(&["pay", uri]).await;
         assert_eq!((code, &answer["key"]), (5, &paid["key"]));
     }
 
+    shop.json(&["claim"]).await;
     let csv = shop.run(&["history", "--csv"]).await.success();
     let rows: Vec<_> = csv::Reader::from_reader(csv.as_bytes())
         .into_records()

@@ -1,9 +1,12 @@
 //! `tally wallet` and `tally receipt`, as a person or a merchant's script uses them.
 
 mod answers;
+mod books;
 mod devices;
+mod finality;
 mod losses;
 mod merchants;
+mod notices;
 mod payments;
 mod payouts;
 mod phones;

@@ -57,7 +57,10 @@ async fn a_payout_is_checked_whole_and_finishes_once_after_a_crash() {
         .await
         .fails_with("is unfinished");
     let summary = issuer.json(&["payout", &good]).await;
-    assert!(summary["paid_before"].as_u64() > Some(0) && summary["paid_now"].as_u64() > Some(0));
+    assert!(
+        summary["paid_before"].as_u64() > Some(0) && summary["paid_now"].as_u64() > Some(0),
+        "{summary}"
+    );
     // It may be next month's.
     assert_eq!(issuer.refusal(&["payout", &good]).await.0, 5);
     let repeat = issuer.json(&["payout", &good, "--key", name]).await;

@@ -9,14 +9,14 @@ use tokio::{
 
 use super::{Person, Town};
 
-struct Server {
+pub(super) struct Server {
     _process: Child,
     address: String,
     token: String,
 }
 
 impl Server {
-    async fn start(merchant: &Person) -> Self {
+    pub async fn start(merchant: &Person) -> Self {
         let mut process = merchant.spawn(&["serve", "--listen", "127.0.0.1:0", "--json"]);
         let mut lines = BufReader::new(process.stdout.take().unwrap()).lines();
         let said: Value = serde_json::from_str(&lines.next_line().await.unwrap().unwrap()).unwrap();
@@ -27,7 +27,7 @@ impl Server {
         }
     }
 
-    async fn ask(&self, call: &str, body: Value) -> (u16, Value) {
+    pub async fn ask(&self, call: &str, body: Value) -> (u16, Value) {
         let (Self { address, token, .. }, body) = (self, body.to_string());
         let length = body.len();
         let request = format!(
@@ -45,7 +45,7 @@ impl Server {
         )
     }
 
-    async fn ok(&self, call: &str, body: Value) -> Value {
+    pub async fn ok(&self, call: &str, body: Value) -> Value {
         let (status, answer) = self.ask(call, body).await;
         assert_eq!(status, 200, "{answer}");
         answer

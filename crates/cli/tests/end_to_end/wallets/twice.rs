@@ -93,7 +93,8 @@ async fn a_key_that_another_device_has_paid_is_never_called_failed_or_cancelled(
         assert_eq!(device.refusal(&pay).await.0, 4);
     }
     issuer.pay(&phone, 1000, &[]).await;
-    tablet.json(&pay).await;
+    assert_eq!(tablet.refusal(&pay).await.0, 4);
+    tablet.json(&[&pay[..], &["--again"]].concat()).await;
 
     assert_eq!(phone.json(&pay).await["repeat"], true);
     for device in [&laptop, &watch] {

@@ -9,8 +9,10 @@ use tally_timing::{HICCUP, RETRY_PAUSE, SLOWEST_ANSWER};
 
 use super::{
     Event, Exposure,
+    build::FIRST_ATTEMPT,
     calls::{Lane, Question, millis},
     chain::{Attempt, Device, Goal, Serial},
+    clock::to_ms,
     verdicts::DEADLINE_SLACK,
     work::{Step, unsound},
 };
@@ -138,6 +140,19 @@ impl Step<'_> {
         Ok(())
     }
 
+    /// The attempt has to wait. A hurried one that might not last makes way for one that will.
+    fn fit_to_wait(&mut self, serial: Serial, expected: Duration) -> Option<&mut Attempt> {
+        self.work.chain.quoted_wait = expected;
+        let needed_ms = self
+            .chain_now()
+            .saturating_add(to_ms(2 * expected + FIRST_ATTEMPT));
+        let attempt = self.work.chain.get(serial)?;
+        if attempt.is_hurried && attempt.signed.intent.deadline() <= needed_ms {
+            self.drop_attempts(serial);
+        }
+        self.work.chain.get_mut(serial)
+    }
+
     /// Waiting is no submission, and keeps the attempt's place.
     fn accepted(
         &mut self,
@@ -146,13 +161,13 @@ impl Step<'_> {
         expected: Duration,
         tip: &CheckedHeader,
     ) {
-        let own_time = self.own_proof_time();
-        let Some(attempt) = self.work.chain.get_mut(serial) else {
+        let (own_time, now) = (self.own_proof_time(), self.now);
+        let Some(attempt) = self.fit_to_wait(serial, expected) else {
             return;
         };
         let first = !matches!(asked.call, Call::Outcome { .. });
-        (attempt.expected_at, attempt.turned_away) = (Some(self.now + expected), false);
-        let waited = self.now.saturating_sub(attempt.built_at);
+        (attempt.expected_at, attempt.turned_away) = (Some(now + expected), false);
+        let waited = now.saturating_sub(attempt.built_at);
         // A device that could prove comes back in time to hear that the pool has slowed down.
         let wait = (2 * expected)
             .max(waited)
@@ -232,10 +247,11 @@ impl Step<'_> {
         let tip = decode("header", &refusal.tip).ok();
         let tip = tip.and_then(|tip| self.check_tip(&asked, tip).ok());
         let expected = Duration::from_millis(refusal.expected_wait_ms.into());
-        let Some(attempt) = self.work.chain.get_mut(serial) else {
+        let now = self.now;
+        let Some(attempt) = self.fit_to_wait(serial, expected) else {
             return;
         };
-        (attempt.expected_at, attempt.turned_away) = (Some(self.now + expected), true);
+        (attempt.expected_at, attempt.turned_away) = (Some(now + expected), true);
         let was_on_device = attempt.is_on_device();
         if !refusal.ticket.is_empty() {
             attempt.ticket = refusal.ticket.clone();

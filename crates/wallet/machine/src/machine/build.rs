@@ -1,32 +1,45 @@
 //! Turns a plan into a signed intent at the end of the chain.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rand::{CryptoRng, RngExt};
 use tally_api::{Cause, Refusal};
 use tally_kernel::{AccountState, Draft, InputNote, KernelError, Moment, SignedIntent};
 use tally_protocol::Supply;
-use tally_timing::RETRY_PAUSE;
+use tally_timing::{RESTART, RETRY_PAUSE, SLOWEST_ANSWER, SLOWEST_ROUND_TRIP};
 
 use super::{
     Change, Event,
     chain::{Attempt, Device, Goal},
     clock::to_ms,
-    orders::Stage,
+    orders::{Stage, Voiding},
     paths::Inputs,
     work::Step,
 };
 use crate::{
-    Action, Order,
-    record::{Envelope, Record},
+    Action, Key, Order,
+    record::{Envelope, Record, VOID_ROOM, listed_bytes},
 };
+
+/// A reclaim moment counts from the attempt's deadline, since it can commit that late. So that the
+/// payer need not wait much longer than it asked, a first attempt outlives just one fault on the
+/// slowest link.
+pub(super) const FIRST_ATTEMPT: Duration = SLOWEST_ANSWER.saturating_add(SLOWEST_ROUND_TRIP);
+/// A later one may be left in a queue by a phone that goes offline. It outlives a few restarts of
+/// the pool, and the quoted wait several times over.
+const LATER_ATTEMPT: Duration = RESTART.saturating_mul(3);
+const QUOTES_OUTLIVED: u32 = 4;
+/// A window that is so many times the order's patience is hardly longer for all of that patience.
+const LONG_WINDOW: u64 = 20;
 
 pub(super) struct Plan {
     pub goal: Goal,
     pub orders: Vec<Order>,
     pub inputs: Option<Inputs>,
     pub deadline_ms: u64,
+    voids: Vec<Key>,
+    is_hurried: bool,
 }
 
 impl Plan {
@@ -36,6 +49,8 @@ impl Plan {
             orders: Vec::new(),
             inputs,
             deadline_ms,
+            voids: Vec::new(),
+            is_hurried: false,
         }
     }
 }
@@ -54,6 +69,10 @@ impl Step<'_> {
                 .max(self.core.progress.generation + 1);
             self.save(Change::Keys(self.core.keys.through(generation)));
         }
+        if matches!(plan.goal, Goal::Orders | Goal::Funds | Goal::Race) {
+            plan.voids = self.keys_to_void(&plan);
+        }
+        self.hurry(&mut plan);
         match self.sign(old, &plan, rng) {
             Ok(signed) => self.start(plan, Arc::new(signed)),
             Err(KernelError::Seal(_)) if self.doom_unusable_addresses(&plan) => {}
@@ -62,6 +81,52 @@ impl Step<'_> {
                 self.has_reached(self.now + RETRY_PAUSE);
                 self.tell(Event::Setback(Refusal::new(Cause::BadWitness, error)));
             }
+        }
+    }
+
+    /// As many as the record has room for.
+    fn keys_to_void(&self, plan: &Plan) -> Vec<Key> {
+        let others = plan
+            .orders
+            .iter()
+            .filter(|it| !matches!(it.action, Action::Pay(_)));
+        let mut used: usize = others.map(|it| listed_bytes(&it.key)).sum();
+        let keys = self.work.orders.to_void().map(|it| &it.order.key);
+        let fits = |key: &&Key| {
+            used += listed_bytes(key);
+            used <= VOID_ROOM
+        };
+        keys.take_while(fits).cloned().collect()
+    }
+
+    fn hurry(&self, plan: &mut Plan) {
+        let patience_ms = plan.deadline_ms.saturating_sub(self.chain_now());
+        let is_short = |order: &Order| match &order.action {
+            Action::Pay(payment) => payment.reclaim_after.is_some_and(|blocks| {
+                (1..patience_ms.saturating_mul(LONG_WINDOW)).contains(&self.reclaim_ms(blocks))
+            }),
+            _ => false,
+        };
+        let is_first = |order: &Order| {
+            let pending = self.work.orders.get(&order.key);
+            pending.is_some_and(|it| it.sent_in == 0)
+        };
+        if !plan.orders.iter().any(is_short) {
+            return;
+        }
+        let wait = self
+            .work
+            .chain
+            .quoted_wait
+            .max(self.own_proof_time().unwrap_or_default());
+        let life_ms = to_ms(
+            match plan.orders.iter().all(is_first) && !self.prefers_device() {
+                true => FIRST_ATTEMPT,
+                false => LATER_ATTEMPT.max(wait.saturating_mul(QUOTES_OUTLIVED)),
+            },
+        );
+        if life_ms < patience_ms {
+            (plan.is_hurried, plan.deadline_ms) = (true, self.chain_now() + life_ms);
         }
     }
 
@@ -93,13 +158,17 @@ impl Step<'_> {
                 Action::Redeem(amount) => draft.supply = Supply::Redeem(*amount),
                 Action::Rotate => draft.new_owner = keys.owner(next_generation).public(),
                 Action::Pay(payment) => {
-                    record.moments.extend(payment.reclaim_after.map(|blocks| {
-                        Moment::Clock(self.chain_now().saturating_add(self.reclaim_ms(blocks)))
-                    }))
+                    let moment = |blocks| match self.reclaim_ms(blocks) {
+                        0 => Moment::Clock(self.chain_now()),
+                        window_ms => Moment::Clock(plan.deadline_ms.saturating_add(window_ms)),
+                    };
+                    record.moments.extend(payment.reclaim_after.map(moment));
                 }
             }
             record.orders.push((key.clone(), action.clone()));
         }
+        let voids = plan.voids.iter().map(|key| (key.clone(), Action::Rotate));
+        record.orders.extend(voids);
         let addresses = record.payments().map(|payment| payment.to);
         draft.outputs = envelope
             .notes(keys, &record)
@@ -137,6 +206,11 @@ impl Step<'_> {
                 .orders
                 .update(key, |it| it.stage = Stage::Riding(serial));
         }
+        for key in &plan.voids {
+            self.work
+                .orders
+                .update(key, |it| it.voiding = Voiding::UnderWay);
+        }
         if let Some(Inputs { paths, positions }) = &plan.inputs {
             for position in positions {
                 self.core
@@ -155,6 +229,8 @@ impl Step<'_> {
             signed,
             goal: plan.goal,
             keys,
+            voids: plan.voids,
+            is_hurried: plan.is_hurried,
             inputs: plan.inputs,
             give_up_at,
             built_at: self.now,

@@ -134,6 +134,15 @@ impl Calls {
         self.put(question);
     }
 
+    /// Ends the pause after each read that failed. An attempt may be waiting for its turn.
+    pub fn retry_now(&mut self) {
+        let is_paused =
+            |it: &&mut Question| it.sent_at.is_none() && !matches!(it.lane, Lane::Attempt(_));
+        for question in self.0.iter_mut().filter(is_paused) {
+            (question.ask_at, question.failures) = (Time::ZERO, question.failures.min(1));
+        }
+    }
+
     pub fn draw_pauses(&mut self, rng: &mut impl CryptoRng) {
         for question in self.0.iter_mut().filter(|it| it.needs_pause) {
             question.ask_at += pause(question.longest_pause(), question.failures, rng);

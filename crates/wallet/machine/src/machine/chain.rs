@@ -9,7 +9,7 @@ use tally_protocol::{CheckedReceipt, IntentId, MAX_NOTES, Reference};
 use super::{
     Core,
     calls::Lane,
-    orders::Stage,
+    orders::{Stage, Voiding},
     paths::Inputs,
     work::{Step, Work},
 };
@@ -19,7 +19,7 @@ use crate::{Key, Time};
 pub(super) const MAX_CHAIN: usize = 64;
 const MAX_ABANDONED: usize = 16 * MAX_CHAIN;
 
-/// Counts the attempts that one spell of work builds.
+/// Counts the attempts that one stretch of work builds.
 pub(super) type Serial = u64;
 /// Stands for all the attempts that an earlier run sent.
 pub(super) const EARLIER_RUN: Serial = 1;
@@ -30,7 +30,7 @@ pub(super) enum Goal {
     Orders,
     /// Nothing can be built on it, as its keys are the account's only once it commits.
     Rotation,
-    /// Only to take the nonce from an attempt that holds a doomed order.
+    /// Only to void the keys of doomed orders, or to take the nonce from an attempt that holds one.
     Race,
     /// Safe notes that an order needs, beyond what its own transaction can hold.
     Funds,
@@ -74,6 +74,9 @@ pub(super) struct Attempt {
     pub signed: Arc<SignedIntent>,
     pub goal: Goal,
     pub keys: Vec<Key>,
+    pub voids: Vec<Key>,
+    /// Its deadline is before its orders' own, to keep a reclaim moment near.
+    pub is_hurried: bool,
     pub inputs: Option<Inputs>,
     /// The soonest of its orders'.
     pub give_up_at: Option<Time>,
@@ -139,6 +142,8 @@ pub(super) struct Chain {
     pub pool_refused: bool,
     /// From the start of a proof on the device until it was refused as too late.
     pub slowest_proof: Duration,
+    /// The pool's last word on its queue.
+    pub quoted_wait: Duration,
 }
 
 impl Chain {
@@ -179,6 +184,13 @@ impl Work {
             for key in &attempt.keys {
                 self.orders.update(key, |it| it.stage = Stage::Waiting);
             }
+            for key in &attempt.voids {
+                self.orders.update(key, |it| {
+                    if it.voiding == Voiding::UnderWay {
+                        it.voiding = Voiding::Owed;
+                    }
+                });
+            }
             for position in attempt.positions() {
                 core.notes.update(*position, |entry| entry.taken = false);
             }
@@ -212,6 +224,9 @@ impl Step<'_> {
                 self.work.end_calls(attempt.serial);
                 if attempt.goal == Goal::ContestedNotes {
                     self.work.contests.won();
+                }
+                if attempt.goal.is_claim() {
+                    self.work.turn.last_claim_at = self.now;
                 }
                 Some(attempt.serial)
             }

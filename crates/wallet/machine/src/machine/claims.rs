@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use tally_api::Call;
 use tally_protocol::{AccountId, BULK_CLAIM_NOTES, MAX_NOTES};
+use tally_timing::{PHONE_ROUND_TRIP, PROOF};
 
 use super::{
     build::Plan,
@@ -13,12 +14,31 @@ use super::{
     notes::Entry,
     work::Step,
 };
+use crate::Time;
 
 /// How long a claim may queue before it is built again.
 const CLAIM_LIFETIME: Duration = Duration::from_secs(600);
 /// A claim ends before any of its safe notes can be reclaimed, and lives at least this long.
 const SHORTEST_CLAIM: Duration = Duration::from_secs(15);
 const MAX_RIVALS: usize = 1 << 16;
+/// A device that claims without a break is always a nonce ahead of the account's other devices.
+/// So it stops after this long, which gives their payments four chances in the usual two minutes.
+const LONGEST_TURN: Duration = Duration::from_secs(30);
+/// The same, once it has seen another device's transaction.
+const SHARED_TURN: Duration = Duration::from_secs(4);
+/// Time for a phone to hear that it lost, read the account and its records, and be proved, after
+/// one try that began too early.
+const GAP: Duration = PHONE_ROUND_TRIP
+    .saturating_mul(4)
+    .saturating_add(PROOF.saturating_mul(2));
+
+/// A run of claims with no gap in it.
+#[derive(Clone, Default)]
+pub(super) struct Turn {
+    began_at: Time,
+    pub last_claim_at: Time,
+    pub is_shared: bool,
+}
 
 /// What the wallet has learnt from races for notes. One spent note voids a whole transaction.
 #[derive(Clone, Default)]
@@ -64,7 +84,7 @@ impl Step<'_> {
 
     pub fn plan_claim(&mut self) -> Option<Plan> {
         self.work.chain.order_is_next &= self.work.orders.waiting().next().is_some();
-        if self.work.chain.order_is_next {
+        if self.work.chain.order_is_next || self.leaves_a_gap() {
             return None;
         }
         let plan = self
@@ -72,6 +92,24 @@ impl Step<'_> {
             .or_else(|| self.plan_contested_claim());
         self.await_reclaim_moment();
         plan
+    }
+
+    fn leaves_a_gap(&mut self) -> bool {
+        if self.core.is_alone || !self.work.mailbox.watching {
+            return false;
+        }
+        let is_claiming = self.work.chain.attempts.iter().any(|it| it.goal.is_claim());
+        let turn = &mut self.work.turn;
+        let gap_ends_at = turn.last_claim_at + GAP;
+        if !is_claiming && self.now >= gap_ends_at {
+            turn.began_at = self.now;
+        }
+        let length = if turn.is_shared {
+            SHARED_TURN
+        } else {
+            LONGEST_TURN
+        };
+        self.now >= turn.began_at + length && (is_claiming || !self.has_reached(gap_ends_at))
     }
 
     fn plan_safe_claim(&mut self) -> Option<Plan> {
@@ -173,7 +211,7 @@ impl Step<'_> {
                 && claim.positions().len() < BULK_CLAIM_NOTES
                 && taken + due >= BULK_CLAIM_NOTES
         };
-        if held_up || self.race_deadline().is_some() {
+        if held_up || self.wants_to_void() || self.race_deadline().is_some() {
             self.drop_attempts(claim.serial);
             self.work.chain.order_is_next = true;
         } else if outgrown() {

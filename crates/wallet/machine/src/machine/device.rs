@@ -8,7 +8,7 @@ use tally_protocol::{CheckedHeader, Hash, IntentId, LIFETIME_BLOCKS, Reference};
 use tally_timing::SLOWEST_ANSWER;
 
 use super::{
-    DeviceJob, Event, Output, Proving,
+    DeviceJob, Event, Output,
     calls::{Lane, Question},
     chain::{Attempt, Chain, Device, Serial},
     work::{Step, unsound},
@@ -41,10 +41,7 @@ impl Step<'_> {
     }
 
     fn proof_time(&self) -> Option<Duration> {
-        let (Proving::Either(time) | Proving::Device(time)) = self.core.proving else {
-            return None;
-        };
-        let chain = &self.work.chain;
+        let (time, chain) = (self.core.proof_time?, &self.work.chain);
         (!chain.device_refused).then_some(time.max(chain.slowest_proof))
     }
 
@@ -53,8 +50,7 @@ impl Step<'_> {
     }
 
     pub fn prefers_device(&self) -> bool {
-        let asked = matches!(self.core.proving, Proving::Device(_));
-        (asked || self.work.chain.pool_refused) && self.proof_time().is_some()
+        (self.core.always_proves || self.work.chain.pool_refused) && self.proof_time().is_some()
     }
 
     /// The device takes over if it is quicker than what the pool `expects`, or than what the pool

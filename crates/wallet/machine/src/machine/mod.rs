@@ -3,11 +3,12 @@
 //! After any input, call [`Wallet::poll_output`] until it gives `None`, and again at
 //! [`Wallet::wake_at`]. Nothing is built before that poll, so orders given together travel together.
 //!
-//! Two rules keep an order from committing twice, or after it was reported failed:
+//! Three rules keep an order from committing twice, or after it was reported failed:
 //! - Along any branch of attempts a key appears at most once. The wallet builds only on its own
 //!   attempts, or on a state whose records it has all read, which ends the orders in them.
 //! - An order fails only on a checked account proof that shows no unread transaction, when no
 //!   branch that holds it can commit. A server's "never" only sends the wallet to look.
+//! - Another device may hold the same key, so a transaction voids it before the order fails.
 //!
 //! `docs/wallet-rules.md` has them all, and `tests/rules` searches a model of them.
 
@@ -43,7 +44,7 @@ use self::{
     calls::Lane,
     chain::EARLIER_RUN,
     notes::Notes,
-    orders::{Pending, Stage},
+    orders::{Pending, Stage, Voiding},
     work::{Step, Work},
 };
 pub use self::{saved::*, types::*};
@@ -65,7 +66,10 @@ struct Core {
     /// The newest header since the wallet was loaded, and when it last came.
     tip: Option<CheckedHeader>,
     tip_at: Time,
-    proving: Proving,
+    /// How long the device takes over a proof, if it can make one.
+    proof_time: Option<Time>,
+    always_proves: bool,
+    is_alone: bool,
     next_call: CallId,
 }
 
@@ -78,7 +82,9 @@ impl Wallet {
             notes: Notes::default(),
             tip: None,
             tip_at: Time::ZERO,
-            proving: Proving::Pool,
+            proof_time: None,
+            always_proves: false,
+            is_alone: false,
             next_call: 1,
         };
         Self { core, work: None }
@@ -122,7 +128,7 @@ impl Wallet {
                 stage,
                 exposure: core.progress.exposure,
                 sent_in: EARLIER_RUN,
-                ..Pending::new(order, core.next_call)
+                ..Pending::new(order, core.next_call, Voiding::Owed)
             });
         }
         wallet
@@ -210,15 +216,41 @@ impl Wallet {
     }
 
     pub fn set_proving(&mut self, proving: Proving) {
-        self.core.proving = proving;
+        (self.core.proof_time, self.core.always_proves) = match proving {
+            Proving::Pool => (None, false),
+            Proving::Either(time) => (Some(time), false),
+            Proving::Device(time) => (Some(time), true),
+        };
+    }
+
+    /// Promises that no other device is given this one's keys, or has to get past its claims. An
+    /// order then fails with no transaction, even while the pool is down, and claims leave no gaps.
+    ///
+    /// It is off because a broken promise lets another device pay what this one has called failed.
+    /// Turn it on in an app that draws its own keys and shows them to nobody. See
+    /// `journal/wallet-void-keys.md`.
+    pub fn set_alone(&mut self) {
+        self.core.is_alone = true;
+        let orders = self.work.iter().flat_map(|work| work.orders.all());
+        for key in orders.map(|it| it.order.key.clone()).collect::<Vec<_>>() {
+            self.keep_local(&key);
+        }
+    }
+
+    /// Lets an unfinished order fail without voiding its key, until the wallet is loaded again. It
+    /// is for a key that no other device knows, or whose failure the caller does not call final.
+    pub fn keep_local(&mut self, key: &Key) {
+        if let Some(work) = &mut self.work {
+            work.orders.update(key, |it| it.voiding = Voiding::Needless);
+        }
     }
 
     /// Takes an order, which ends in one `Committed` or `Failed` event. Repeating an unfinished
     /// order changes nothing, except that it wakes one that was loaded with [`Limit::Unmeasured`].
     ///
-    /// The caller must not give a key that has ended, whether in such an event or in a `Settled`
-    /// one from another device: remembering those is the store's job. A key that was paid in a
-    /// transaction which this wallet has not read yet is safe, and ends with that receipt.
+    /// The caller must not give a key that is paid, whether such an event said so or a `Settled`
+    /// one, nor a failed or voided one unless its user asks for a new try: remembering those is the
+    /// store's job. A key that has ended in a transaction which is yet to be read is safe.
     pub fn order(&mut self, genesis: &Genesis, order: Order) -> Result<(), OrderError> {
         order.action.check(genesis, &self.account())?;
         let (orders, key) = (
@@ -237,26 +269,43 @@ impl Wallet {
                 });
             }
             None if orders.len() >= MAX_ORDERS => return Err(OrderError::TooManyOrders),
-            None => orders.push(Pending::new(order, self.core.next_call)),
+            None => orders.push(Pending::new(
+                order,
+                self.core.next_call,
+                self.core.voiding(),
+            )),
         }
         orders.unsaved.push(key.clone());
         orders.unmeasured.push(key);
         Ok(())
     }
 
-    /// Stops an unfinished order, and says whether there is one. If an attempt with it is at large,
-    /// a transaction races that for the nonce. The order ends as `Committed` if its attempt wins.
+    /// Stops an unfinished order, and says whether there is one. A transaction voids its key, and
+    /// races any attempt with it for the nonce. The order ends as `Committed` if such an attempt wins.
     pub fn cancel(&mut self, key: &Key) -> bool {
+        self.stop(key, Failure::Cancelled, self.core.voiding())
+    }
+
+    /// Like [`cancel`](Self::cancel), but on this device alone. The key stays good.
+    pub fn withdraw(&mut self, key: &Key) -> bool {
+        self.stop(key, Failure::Withdrawn, Voiding::Needless)
+    }
+
+    fn stop(&mut self, key: &Key, failure: Failure, voiding: Voiding) -> bool {
         let Some(work) = &mut self.work else {
             return false;
         };
-        let known = work
-            .orders
-            .update(key, |it| it.limit = Limit::Cancelled)
-            .is_some();
+        let stop = |it: &mut Pending| {
+            it.limit = Limit::Cancelled;
+            // A key that is being voided stays so.
+            if !(matches!(it.stage, Stage::Doomed(_)) && it.voiding.is_due()) {
+                it.voiding = voiding;
+            }
+        };
+        let known = work.orders.update(key, stop).is_some();
         if known {
             work.orders.unsaved.push(key.clone());
-            work.doom(&mut self.core, key, Failure::Cancelled);
+            work.doom(&mut self.core, key, failure);
         }
         known
     }
@@ -378,6 +427,13 @@ impl Wallet {
         }
     }
 
+    /// The device woke or changed network, so calls that have failed may work now.
+    pub fn handle_wake(&mut self) {
+        if let Some(work) = &mut self.work {
+            work.calls.retry_now();
+        }
+    }
+
     /// The device has proved the job whose intent is `id`, or with `None` could not.
     pub fn handle_proof(&mut self, id: IntentId, proof: Option<Bytes>) {
         if let Some(work) = &mut self.work {
@@ -435,6 +491,13 @@ impl Wallet {
 impl Core {
     fn is_busy(&self) -> bool {
         self.progress.rereading || !self.progress.unlocated.is_empty() || self.notes.has_due()
+    }
+
+    fn voiding(&self) -> Voiding {
+        match self.is_alone {
+            true => Voiding::Needless,
+            false => Voiding::Owed,
+        }
     }
 
     fn nonce(&self) -> u64 {

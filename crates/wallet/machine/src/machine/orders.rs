@@ -16,6 +16,24 @@ pub(super) enum Stage {
     Doomed(Failure),
 }
 
+/// What must still happen in the ledger before a doomed order can be called failed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Voiding {
+    /// Another device may hold the same key, so a transaction must void it.
+    Owed,
+    /// An attempt of the chain voids it.
+    UnderWay,
+    /// Owed, but the account has nothing to open with.
+    Impossible,
+    Needless,
+}
+
+impl Voiding {
+    pub fn is_due(self) -> bool {
+        matches!(self, Self::Owed | Self::UnderWay)
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct Pending {
     pub order: Order,
@@ -23,6 +41,7 @@ pub(super) struct Pending {
     /// No attempt gets a later deadline. It comes from an earlier run, whose clock is gone.
     pub latest_ms: u64,
     pub stage: Stage,
+    pub voiding: Voiding,
     /// The first call that was made after the order came, or after it was doomed.
     pub since: CallId,
     pub exposure: Exposure,
@@ -30,13 +49,16 @@ pub(super) struct Pending {
     pub sent_in: Serial,
 }
 
+type Listing = (Stage, Voiding, Time);
+
 impl Pending {
-    pub fn new(order: Order, since: CallId) -> Self {
+    pub fn new(order: Order, since: CallId, voiding: Voiding) -> Self {
         Self {
             order,
             limit: Limit::Unmeasured,
             latest_ms: u64::MAX,
             stage: Stage::Waiting,
+            voiding,
             since,
             exposure: Exposure::default(),
             sent_in: 0,
@@ -44,8 +66,8 @@ impl Pending {
     }
 
     /// What decides the sets that it is in.
-    fn listing(&self) -> (Stage, Time) {
-        (self.stage, self.order.give_up_at)
+    fn listing(&self) -> Listing {
+        (self.stage, self.voiding, self.order.give_up_at)
     }
 
     pub fn to_open(&self) -> OpenOrder {
@@ -70,6 +92,8 @@ pub(super) struct Orders {
     places: BTreeMap<Key, u64>,
     waiting: BTreeSet<u64>,
     doomed: BTreeSet<u64>,
+    /// The doomed ones whose keys no attempt voids yet.
+    to_void: BTreeSet<u64>,
     /// Of those that are not doomed.
     give_up_times: BTreeSet<(Time, u64)>,
     next_place: u64,
@@ -118,6 +142,10 @@ impl Orders {
         self.doomed.iter().map(|place| &self.all[place])
     }
 
+    pub fn to_void(&self) -> impl Iterator<Item = &Pending> {
+        self.to_void.iter().map(|place| &self.all[place])
+    }
+
     pub fn next_give_up(&self) -> Option<&Order> {
         let (_, place) = self.give_up_times.first()?;
         Some(&self.all[place].order)
@@ -161,9 +189,11 @@ impl Orders {
         total
     }
 
-    fn list(&mut self, place: u64, (stage, give_up_at): (Stage, Time)) {
+    fn list(&mut self, place: u64, (stage, voiding, give_up_at): Listing) {
         if matches!(stage, Stage::Doomed(_)) {
             self.doomed.insert(place);
+            self.to_void
+                .extend((voiding == Voiding::Owed).then_some(place));
             return;
         }
         self.give_up_times.insert((give_up_at, place));
@@ -172,9 +202,10 @@ impl Orders {
         }
     }
 
-    fn unlist(&mut self, place: u64, (_, give_up_at): (Stage, Time)) {
+    fn unlist(&mut self, place: u64, (.., give_up_at): Listing) {
         self.give_up_times.remove(&(give_up_at, place));
         self.waiting.remove(&place);
         self.doomed.remove(&place);
+        self.to_void.remove(&place);
     }
 }

@@ -60,7 +60,8 @@ impl Step<'_> {
     }
 
     fn next_plan(&mut self, state: AccountState) -> Option<Plan> {
-        let has_work = self.work.orders.waiting().next().is_some() || self.core.notes.has_due();
+        let has_orders = self.work.orders.waiting().next().is_some() || self.wants_to_void();
+        let has_work = has_orders || self.core.notes.has_due();
         if has_work && self.needs_clock() {
             return None;
         }
@@ -235,10 +236,17 @@ impl Step<'_> {
         notes.map(Entry::amount).fold(0, u64::saturating_add)
     }
 
-    /// A transaction that does nothing, but for the note that it takes to open an account.
+    /// A transaction that pays nothing. It takes a note if that is needed to open the account.
     fn plan_race(&mut self, state: AccountState) -> Option<Plan> {
+        if state.is_unopened() && self.core.notes.largest_first().next().is_none() {
+            self.give_up_voiding();
+            return None;
+        }
         let latest_ms = self.chain_now().saturating_add(to_ms(LONGEST_ATTEMPT));
-        let deadline_ms = self.race_deadline()?.min(latest_ms);
+        let deadline_ms = match self.wants_to_void() {
+            true => latest_ms,
+            false => self.race_deadline()?.min(latest_ms),
+        };
         let mut inputs = None;
         if state.is_unopened() {
             let note = self.core.notes.largest_first().next()?.held.position;

@@ -110,17 +110,24 @@ impl Step<'_> {
             ));
         }
         let own = self.advance_chain(opened.intent.id());
-        let orders = self.orders_of(&opened);
+        self.work.turn.is_shared |= !own;
+        let mut orders = self.orders_of(&opened);
+        let voids = orders.extract_if(.., |it| it.action == Action::Rotate && !rotated);
+        let voided = voids.map(|it| it.key).collect();
         self.hold_reclaimable(&opened, &orders);
         let settled = Arc::new(Settled {
             intent: opened.intent,
             receipt: opened.receipt,
             orders,
+            voided,
             consumed: opened.record.consumed,
             balance: state.balance,
             own,
         });
         self.save(Change::Settled(settled.clone()));
+        if state.nonce == 1 {
+            self.resume_voiding();
+        }
         self.end_orders(&settled);
         self.consume_notes(&settled);
         self.narrow_exposure();
@@ -149,7 +156,10 @@ impl Step<'_> {
                 }
             });
         }
-        if self.work.orders.doomed().next().is_some() {
+        for key in &settled.voided {
+            self.voided(key, settled.own);
+        }
+        if self.work.orders.doomed().any(|it| !it.voiding.is_due()) {
             self.work.account.read_by(self.now);
         }
     }

@@ -91,7 +91,8 @@ pub enum Event {
         note: Option<Hash>,
         transaction: Arc<Settled>,
     },
-    /// The order will never commit, and the ledger has proved it.
+    /// The order will never commit, and the ledger has proved it. Its key is void there too, unless
+    /// it is local to this device or the account has nothing to open with.
     Failed {
         key: Key,
         failure: Failure,
@@ -141,6 +142,8 @@ pub struct Settled {
     pub receipt: CheckedReceipt,
     /// Payments stand in the order of the intent's outputs.
     pub orders: Vec<Done>,
+    /// Keys that it voids: no device pays under one unless it is told to try that key again.
+    pub voided: Vec<Key>,
     /// The positions of the notes that it consumed.
     pub consumed: Vec<u64>,
     /// After the transaction.

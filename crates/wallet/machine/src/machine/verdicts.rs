@@ -6,7 +6,7 @@ use super::{
     CallId, Change, Core, Event, Exposure, Limit,
     chain::Serial,
     clock::to_ms,
-    orders::{Pending, Stage},
+    orders::{Pending, Stage, Voiding},
     work::{Step, Work},
 };
 use crate::{Failure, Key, Time};
@@ -78,27 +78,88 @@ impl Step<'_> {
         let is_dead = |pending: &&Pending| {
             let Pending { exposure, .. } = pending;
             pending.since <= call
+                && !pending.voiding.is_due()
                 && (!self.is_at_large(*exposure, pending.sent_in)
                     || exposure.deadline_ms <= clock_ms)
         };
         let dead = self.work.orders.doomed().filter(is_dead);
-        for (key, stage) in dead
-            .map(|it| (it.order.key.clone(), it.stage))
-            .collect::<Vec<_>>()
-        {
-            if let (Some(order), Stage::Doomed(failure)) = (self.work.orders.remove(&key), stage) {
-                self.save(Change::Failed(order, failure));
-                self.tell(Event::Failed { key, failure });
-            }
+        for key in dead.map(|it| it.order.key.clone()).collect::<Vec<_>>() {
+            self.fail(&key);
         }
         if self.core.progress.exposure.deadline_ms <= clock_ms {
             self.core.progress.exposure = Exposure::default();
         }
         self.narrow_exposure();
-        let doomed = self.work.orders.doomed().filter(|it| it.since <= call);
+        let waits_for_time = |it: &&Pending| it.since <= call && !it.voiding.is_due();
+        let doomed = self.work.orders.doomed().filter(waits_for_time);
         if let Some(deadline_ms) = doomed.map(|it| it.exposure.deadline_ms).min() {
             let at = self.time_to_look_for(deadline_ms, asked_at);
             self.work.account.read_by(at);
+        }
+    }
+
+    /// Ends the order, if it is doomed.
+    fn fail(&mut self, key: &Key) {
+        if let Some(Stage::Doomed(failure)) = self.work.orders.get(key).map(|it| it.stage)
+            && let Some(order) = self.work.orders.remove(key)
+        {
+            self.save(Change::Failed(order, failure));
+            let key = key.clone();
+            self.tell(Event::Failed { key, failure });
+        }
+    }
+
+    /// A committed transaction voids `key`. If this wallet built it, no attempt with the key is
+    /// left. Otherwise a later one, yet to be read, may have paid it on a new try.
+    pub fn voided(&mut self, key: &Key, own: bool) {
+        if own {
+            self.fail(key);
+        }
+        // A restart would not read this transaction again.
+        let stop =
+            |it: &mut Pending| (it.limit, it.voiding) = (Limit::Cancelled, Voiding::Needless);
+        if self.work.orders.update(key, stop).is_some() {
+            self.work.orders.unsaved.push(key.clone());
+            self.doom(key, Failure::Voided);
+        }
+    }
+
+    /// Whether a key is to be voided, and has not turned out to be paid.
+    pub fn wants_to_void(&self) -> bool {
+        let first = self.work.orders.to_void().next();
+        first.is_some_and(|it| it.since <= self.work.account.checked)
+    }
+
+    /// The account is not open, and the wallet holds no note to open it with. If the mailbox has
+    /// none either, the account can make no transaction.
+    pub fn give_up_voiding(&mut self) {
+        let has_looked = |it: &&Pending| {
+            matches!(
+                it.stage,
+                Stage::Doomed(Failure::Overdraft | Failure::NotOpen)
+            ) || it.since <= self.work.mailbox.read
+        };
+        let keys = self.work.orders.to_void().filter(has_looked);
+        for key in keys.map(|it| it.order.key.clone()).collect::<Vec<_>>() {
+            self.work
+                .orders
+                .update(&key, |it| it.voiding = Voiding::Impossible);
+            self.work.account.read_by(self.now);
+        }
+        self.work.mailbox.wants_page |= self.work.orders.to_void().next().is_some();
+    }
+
+    /// The account has been opened after all.
+    pub fn resume_voiding(&mut self) {
+        let orders = self
+            .work
+            .orders
+            .doomed()
+            .filter(|it| it.voiding == Voiding::Impossible);
+        for key in orders.map(|it| it.order.key.clone()).collect::<Vec<_>>() {
+            self.work
+                .orders
+                .update(&key, |it| it.voiding = Voiding::Owed);
         }
     }
 

@@ -13,4 +13,5 @@ mod server;
 mod store;
 mod upgrade;
 mod verdicts;
+mod voids;
 mod world;

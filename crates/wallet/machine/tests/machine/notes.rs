@@ -141,7 +141,8 @@ fn a_reclaim_waits_for_its_moment() {
     world.finish(&mut [&mut sender]);
     assert_eq!(
         (world.chain.tip().height, sender.balance()),
-        (81, OPENING_BALANCE)
+        // The window counts from the attempt's deadline, which was 40 blocks away.
+        (40 + 81, OPENING_BALANCE)
     );
 }
 

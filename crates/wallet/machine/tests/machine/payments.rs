@@ -203,6 +203,7 @@ fn a_payment_that_gave_up_fails_only_once_its_deadline_is_in_the_chain() {
     for restart in [false, true] {
         let mut world = World::new();
         let (mut payer, to) = (world.device(0), world.keys(1).address());
+        payer.set_alone();
         payer.spoil_attempts(usize::MAX, || {
             Fate::refuse(Refusal::new(Cause::Unavailable, "down"))
         });
@@ -217,6 +218,7 @@ fn a_payment_that_gave_up_fails_only_once_its_deadline_is_in_the_chain() {
         assert_eq!(attempt.deadline(), 2000);
         if restart {
             payer = payer.restarted();
+            payer.set_alone();
         }
         // The chain stands still past the give-up time, and its next block is yet in time.
         for _ in 0..2 {

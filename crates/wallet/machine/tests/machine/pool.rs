@@ -219,8 +219,10 @@ fn a_queued_payment_whose_clock_has_drifted_gives_up_after_one_submission() {
     for drift_ms in [-2000, 0, 2000] {
         let mut world = World::new();
         let mut payer = world.device(0);
+        payer.set_alone();
         world.pay(&mut payer, "first", world.keys(1).address(), 5);
         let mut payer = payer.restarted();
+        payer.set_alone();
         world.pass(600 * SECOND);
         (payer.skew_ms, world.chain.pool_wait) = (drift_ms, Some(60 * SECOND));
         let action = Action::Pay(Payment::new(world.keys(1).address(), 5));

@@ -23,6 +23,8 @@ struct Tap {
     /// Each attempt that was built, and whether its deadline was known to be right.
     attempts: Vec<(Intent, bool)>,
     paid: Option<bool>,
+    /// Such an account can write nothing to the ledger.
+    failed_unopened: bool,
 }
 
 struct Run {
@@ -147,7 +149,8 @@ impl Run {
 
     fn tap(&mut self, d: usize, key: Key, action: Action) {
         let (device, patience) = (&mut self.devices[d], SECOND * self.rng.random_range(1..20));
-        if !device.store.paid.contains(&key) && !self.taps.contains_key(&(key.clone(), d)) {
+        let has_ended = device.store.paid.contains(&key) || device.store.voided.contains(&key);
+        if !has_ended && !self.taps.contains_key(&(key.clone(), d)) {
             self.world
                 .order_until(device, key.as_str(), action, patience);
             let give_up_at = self.world.now + patience;
@@ -201,7 +204,12 @@ impl Run {
             Event::BlocksLost { .. } => return assert!(self.lost_blocks, "run {}", self.number),
             _ => return,
         };
-        let told = self.taps.get_mut(&(key, d)).unwrap().paid.replace(paid);
+        let (tap, state) = (
+            self.taps.get_mut(&(key, d)).unwrap(),
+            self.devices[d].progress().state,
+        );
+        tap.failed_unopened = !paid && state.is_none_or(|it| it.is_unopened());
+        let told = tap.paid.replace(paid);
         assert_eq!(told, None, "run {}: a key was answered twice", self.number);
     }
 
@@ -277,8 +285,15 @@ impl Run {
             let own = own.next();
             match tap.paid {
                 Some(true) => assert!(owner.store.paid.contains(key), "run {run}: {key} is unpaid"),
-                // A device answers for its own attempts: another one may still pay the same key.
-                Some(false) => assert_eq!(own, None, "run {run}: {key} failed and committed"),
+                Some(false) => {
+                    assert_eq!(own, None, "run {run}: {key} failed and committed");
+                    let is_void = owner.store.voided.contains(key);
+                    let is_dead = !owner.store.paid.contains(key) && is_void;
+                    assert!(
+                        is_dead || tap.failed_unopened,
+                        "run {run}: {key} failed and lives"
+                    );
+                }
                 None => assert!(self.locked_out[*d], "run {run}: {key} has no answer"),
             }
             if let Some((clock_ms, true)) = own {

@@ -17,6 +17,7 @@ pub struct Store {
     notes: BTreeMap<u64, Arc<HeldNote>>,
     consumed: BTreeSet<u64>,
     pub paid: BTreeSet<Key>,
+    pub voided: BTreeSet<Key>,
     /// Paid in blocks that the chain has lost.
     pub lost: BTreeSet<Key>,
 }
@@ -35,6 +36,7 @@ impl Store {
                 .collect(),
             consumed: saved.consumed_ahead.into_iter().collect(),
             paid: BTreeSet::new(),
+            voided: BTreeSet::new(),
             lost: BTreeSet::new(),
         };
         saved
@@ -66,6 +68,7 @@ impl Store {
                         done.key
                     );
                 }
+                self.voided.extend(settled.voided.iter().cloned());
                 for position in &settled.consumed {
                     self.notes.remove(position);
                     self.consumed.insert(*position);

@@ -232,6 +232,7 @@ fn an_order_with_an_old_attempt_fails_only_when_that_has_expired() {
     old.pay(&mut world, "first", to);
     old.attempt(&world, "k", to);
     let mut payer = old.load(&world, to);
+    payer.set_alone();
     payer.cancel(&key("k"));
     world.run(59, &mut [&mut payer]);
     assert_eq!(payer.outcome("k"), None);

@@ -21,6 +21,7 @@ fn a_slow_answer_does_not_put_off_the_next_question() {
     const TRIP_BLOCKS: u32 = 16;
     let mut world = World::new();
     let mut payer = world.device(0);
+    payer.set_alone();
     payer.network = Box::new(|call| match call {
         Call::Prove { .. } => Fate::refuse(Refusal::new(Cause::Unavailable, "down")),
         Call::Account(_) => Fate::Late(BLOCK * TRIP_BLOCKS),
@@ -35,6 +36,7 @@ fn a_slow_answer_does_not_put_off_the_next_question() {
 fn an_attempt_that_never_left_the_device_is_not_waited_for_and_never_leaves() {
     let mut world = World::new();
     let mut payer = world.device(0);
+    payer.set_alone();
     payer.set_proving(Proving::Device(6 * SECOND));
     payer.proof_time = 6 * SECOND;
     order(&world, &mut payer, "k", 5, 60 * SECOND);
@@ -58,6 +60,7 @@ fn a_proof_from_the_device_is_waited_for_once_sent_even_across_a_restart() {
     for restart in [false, true] {
         let mut world = World::new();
         let mut payer = world.device(0);
+        payer.set_alone();
         payer.set_proving(Proving::Device(SECOND));
         payer.spoil_attempts(1, || Fate::Swallow);
         order(&world, &mut payer, "k", 5, 2 * SECOND);
@@ -67,6 +70,7 @@ fn a_proof_from_the_device_is_waited_for_once_sent_even_across_a_restart() {
         payer.skew_ms += 2000;
         if restart {
             payer = payer.restarted();
+            payer.set_alone();
         }
         payer.sync();
         world.run(10, &mut [&mut payer]);
@@ -158,6 +162,7 @@ fn a_cancel_of_one_row_leaves_the_others_and_needs_no_transaction_of_its_own() {
 fn an_order_that_is_cancelled_before_the_first_poll_never_leaves() {
     let mut world = World::new();
     let mut payer = world.device(0);
+    payer.set_alone();
     order(&world, &mut payer, "k", 5, 120 * SECOND);
     payer.cancel(&key("k"));
     world.finish(&mut [&mut payer]);

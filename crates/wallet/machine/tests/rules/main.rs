@@ -7,7 +7,7 @@ use std::{
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
 };
 
-use model::State;
+use model::{ELSEWHERE, State};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Break {
@@ -26,6 +26,10 @@ pub enum Break {
     ReckonsAgainAfterARestart,
     TakesAContestedNoteAlong,
     TakesSpentForLost,
+    VoidsNoCancel,
+    VoidsOnlyCancels,
+    SkipsVoids,
+    ForgetsAVoid,
 }
 
 /// The bounds of one search. Only the first device cancels, rotates, crashes or has a wrong clock.
@@ -42,6 +46,10 @@ pub struct Scenario {
     note: bool,
     /// Anything may happen while an account proof is on its way.
     slow_answers: bool,
+    /// No key is voided, so each device answers only for its own attempts.
+    alone: bool,
+    /// A later tap has a later deadline, which the other device knows nothing of.
+    last_tap: i8,
 }
 
 const CHAIN: Scenario = Scenario {
@@ -54,6 +62,8 @@ const CHAIN: Scenario = Scenario {
     rotation: false,
     note: false,
     slow_answers: false,
+    alone: true,
+    last_tap: 0,
 };
 const DEVICES: Scenario = Scenario {
     keys: [1, 1],
@@ -84,6 +94,21 @@ const EVERYTHING: Scenario = Scenario {
     attempts: 2,
     rotation: true,
     ..NOTE
+};
+
+const VOIDED_KEY: Scenario = Scenario {
+    keys: [1, 1],
+    alone: false,
+    last_tap: 1,
+    ..CHAIN
+};
+const VOIDED_CHAIN: Scenario = Scenario {
+    alone: false,
+    ..CHAIN
+};
+const VOIDED_LATE: Scenario = Scenario {
+    alone: false,
+    ..SLOW_ANSWERS
 };
 
 /// The number of states, or the first promise that is broken.
@@ -138,9 +163,29 @@ fn the_rules_hold_for_answers_that_come_late() {
 }
 
 #[test]
+fn a_cancelled_or_failed_key_is_dead_on_every_device() {
+    holds(VOIDED_KEY);
+}
+
+#[test]
+fn the_rules_hold_for_a_chain_that_voids_keys() {
+    holds(VOIDED_CHAIN);
+}
+
+#[test]
+fn the_rules_hold_for_voids_that_are_read_late() {
+    holds(VOIDED_LATE);
+}
+
+#[test]
 #[ignore = "it takes minutes"]
 fn the_rules_hold_for_everything_at_once() {
-    holds(EVERYTHING);
+    for alone in [true, false] {
+        holds(Scenario {
+            alone,
+            ..EVERYTHING
+        });
+    }
 }
 
 #[test]
@@ -179,6 +224,10 @@ fn each_planted_break_is_caught() {
             NOTE,
             "a claimed note was called lost",
         ),
+        (Break::VoidsNoCancel, VOIDED_KEY, ELSEWHERE),
+        (Break::VoidsOnlyCancels, VOIDED_KEY, ELSEWHERE),
+        (Break::SkipsVoids, VOIDED_KEY, ELSEWHERE),
+        (Break::ForgetsAVoid, VOIDED_KEY, ELSEWHERE),
     ];
     for (planted, scenario, broken) in cases {
         assert_eq!(search(scenario, planted), Err(broken), "{planted:?}");

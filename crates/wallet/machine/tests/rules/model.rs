@@ -5,6 +5,8 @@
 
 use crate::{Break, Scenario};
 
+pub const ELSEWHERE: &str = "another device paid a key that had failed";
+
 const KEYS: usize = 2;
 /// An order gives up this many ticks after its tap.
 const PATIENCE: i8 = 1;
@@ -23,6 +25,7 @@ struct Attempt {
     nonce: u8,
     deadline: i8,
     key: Option<u8>,
+    voids: [bool; KEYS],
     claims: bool,
     rotates: bool,
     /// Its device had seen no header since it started.
@@ -55,6 +58,8 @@ struct Order {
     give_up_at: i8,
     saved_deadline: Option<i8>,
     cancelled: bool,
+    /// Its device has read a transaction that voids it, since it last started.
+    voided: bool,
     /// For the checks alone: the true give-up time, and whether the key was paid when it was doomed.
     true_give_up: i8,
     paid_when_doomed: bool,
@@ -168,7 +173,7 @@ impl State {
                 let looked_at = usize::from(planted == Break::LooksOnlyAtTheParent);
                 let skipped = looked_at * device.chain.len().saturating_sub(1);
                 let riding = chain().skip(skipped).any(|it| it.key == Some(k as u8));
-                let tappable = order.status == Status::Untapped && self.clock == 0;
+                let tappable = order.status == Status::Untapped && self.clock <= scenario.last_tap;
                 offer(tappable, Move::Tap(d, k));
                 offer(open && first && scenario.cancels, Move::Cancel(d, k));
                 offer(open && late, Move::GiveUp(d, k));
@@ -181,7 +186,8 @@ impl State {
                 .filter(|it| it.status == Status::Doomed);
             let newest = device.chain.last().copied().unwrap_or(0);
             let mut at_large = doomed.filter(|it| device.is_exposed(it.exposure));
-            let races = at_large.any(|it| it.exposure.serial > newest);
+            let owes = self.keys_to_void(d, scenario, planted).contains(&true);
+            let races = owes || at_large.any(|it| it.exposure.serial > newest);
             offer(builds && races, Move::Race(d));
             let holds_note = scenario.note && !device.note_ended;
             let claims = holds_note && !chain().any(|it| it.claims);
@@ -208,7 +214,7 @@ impl State {
     pub fn apply(&mut self, step: Move, scenario: &Scenario, planted: Break) -> Verdict {
         match step {
             Move::Tick => self.clock += 1,
-            Move::Commit(serial) => return self.commit(serial),
+            Move::Commit(serial) => return self.commit(serial, scenario),
             Move::SenderReclaims => {
                 self.reclaimed = true;
                 let spoiled = |it: &Attempt| it.key.is_some() && it.claims;
@@ -233,7 +239,10 @@ impl State {
             Move::GiveUp(d, k) => self.doom(d, k),
             Move::Pay(d, k) => return self.pay(d, k, scenario, planted),
             Move::Claim(d) => _ = self.send(d, scenario.ticks, |it| it.claims = true),
-            Move::Race(d) => _ = self.send(d, scenario.ticks, |_| {}),
+            Move::Race(d) => {
+                let voids = self.keys_to_void(d, scenario, planted);
+                self.send(d, scenario.ticks, |it| it.voids = voids);
+            }
             Move::Rotate(d) => {
                 self.devices[d].has_next_key = true;
                 self.send(d, scenario.ticks, |it| it.rotates = true);
@@ -242,10 +251,10 @@ impl State {
                 let serial = self.devices[d].chain[place];
                 self.devices[d].chain.truncate(place);
                 if let (Break::BelievesNever, Some(k)) = (planted, self.attempt(serial).key) {
-                    return self.fail(d, k.into());
+                    return self.fail(d, k.into(), scenario);
                 }
             }
-            Move::Receipt(d) => return self.settle(d, planted),
+            Move::Receipt(d) => return self.settle(d, scenario, planted),
             Move::Ask(d) => {
                 let device = &mut self.devices[d];
                 device.reading = Some(Reading {
@@ -254,10 +263,10 @@ impl State {
                     doomed: device.orders.map(|it| it.status == Status::Doomed),
                 });
                 if !scenario.slow_answers {
-                    return self.answer(d, planted);
+                    return self.answer(d, scenario, planted);
                 }
             }
-            Move::Answer(d) => return self.answer(d, planted),
+            Move::Answer(d) => return self.answer(d, scenario, planted),
             Move::LookUpNote(d) => {
                 let unread = usize::from(self.devices[d].nonce) < self.ledger.len();
                 if !unread || planted == Break::TakesSpentForLost {
@@ -273,7 +282,8 @@ impl State {
         Ok(())
     }
 
-    /// Once every deadline has passed, one reading of the account answers every order.
+    /// Once every deadline has passed, a reading of the account answers every order, or else one
+    /// more transaction does.
     pub fn check_that_all_ends(&self, scenario: &Scenario) -> Verdict {
         let at_once = Scenario {
             slow_answers: false,
@@ -288,12 +298,30 @@ impl State {
                     state.doom(d, k);
                 }
             }
-            state.apply(Move::Ask(d), &at_once, Break::None)?;
+            state.devices[d].chain.clear();
+            for _ in 0..2 {
+                state.apply(Move::Ask(d), &at_once, Break::None)?;
+            }
+            let voids = state.keys_to_void(d, scenario, Break::None);
+            if voids.contains(&true) && !state.devices[d].locked_out {
+                let serial = state.send(d, state.clock, |it| it.voids = voids).serial;
+                ensure(state.can_commit(serial), "a key could not be voided")?;
+                state.apply(Move::Commit(serial), &at_once, Break::None)?;
+                state.apply(Move::Receipt(d), &at_once, Break::None)?;
+            }
             let device = &state.devices[d];
             let open = device.orders.iter().any(|it| it.status == Status::Doomed);
             ensure(!open || device.locked_out, "an order never ended")?;
         }
         Ok(())
+    }
+
+    fn keys_to_void(&self, d: usize, scenario: &Scenario, planted: Break) -> [bool; KEYS] {
+        let device = &self.devices[d];
+        std::array::from_fn(|k| {
+            let under_way = device.chain.iter().any(|it| self.attempt(*it).voids[k]);
+            device.orders[k].must_be_voided(scenario, planted) && !under_way
+        })
     }
 
     fn attempt(&self, serial: Serial) -> Attempt {
@@ -319,12 +347,17 @@ impl State {
             && !(attempt.claims && self.note_is_spent())
     }
 
-    fn commit(&mut self, serial: Serial) -> Verdict {
+    fn commit(&mut self, serial: Serial, scenario: &Scenario) -> Verdict {
         let attempt = self.attempt(serial);
         if let Some(k) = attempt.key.map(usize::from) {
             let order = self.devices[usize::from(attempt.device)].orders[k];
             ensure(!self.is_paid(k), "a key was paid twice")?;
             ensure(order.status != Status::Failed, "a failed order committed")?;
+            let failed = self
+                .devices
+                .iter()
+                .any(|it| it.orders[k].status == Status::Failed);
+            ensure(scenario.alone || !failed, ELSEWHERE)?;
             let in_time = self.clock <= order.true_give_up || attempt.guessed;
             ensure(in_time, "a payment was made after its give-up time")?;
         }
@@ -371,8 +404,10 @@ impl State {
             scenario.note && !taken && safe,
             order.saved_deadline.is_none(),
         );
-        let fill =
-            |it: &mut Attempt| (it.key, it.claims, it.guessed) = (Some(k as u8), claims, guessed);
+        let voids = self.keys_to_void(d, scenario, planted);
+        let fill = |it: &mut Attempt| {
+            (it.key, it.claims, it.guessed, it.voids) = (Some(k as u8), claims, guessed, voids);
+        };
         let exposure = self.send(d, deadline, fill);
         self.devices[d].orders[k].exposure.widen(exposure);
         self.devices[d].saved_exposure.widen(exposure);
@@ -388,18 +423,19 @@ impl State {
         (device.orders[k].status, device.orders[k].paid_when_doomed) = (Status::Doomed, paid);
     }
 
-    fn fail(&mut self, d: usize, k: usize) -> Verdict {
+    fn fail(&mut self, d: usize, k: usize, scenario: &Scenario) -> Verdict {
         let own = |it: Attempt| it.key == Some(k as u8) && usize::from(it.device) == d;
         let paid = self.committed().any(own) || self.devices[d].orders[k].paid_when_doomed;
         self.devices[d].orders[k] = Order {
             status: Status::Failed,
             ..Order::default()
         };
-        ensure(!paid, "a failed order committed")
+        ensure(!paid, "a failed order committed")?;
+        ensure(scenario.alone || !self.is_paid(k), ELSEWHERE)
     }
 
     /// The device reads the record of the account's next transaction.
-    fn settle(&mut self, d: usize, planted: Break) -> Verdict {
+    fn settle(&mut self, d: usize, scenario: &Scenario, planted: Break) -> Verdict {
         let serial = self.ledger[usize::from(self.devices[d].nonce)];
         let (attempt, device) = (self.attempt(serial), &mut self.devices[d]);
         if attempt.rotates && !device.has_next_key {
@@ -433,13 +469,28 @@ impl State {
                 };
             }
         }
+        for k in (0..KEYS).filter(|k| attempt.voids[*k]) {
+            let order = &mut self.devices[d].orders[k];
+            match order.status {
+                Status::Paid | Status::Failed => {}
+                _ if !own && planted == Break::SkipsVoids => {}
+                // The store answers for it from now on.
+                Status::Untapped => self.fail(d, k, scenario)?,
+                Status::Doomed if own => self.fail(d, k, scenario)?,
+                _ => {
+                    order.voided = true;
+                    order.cancelled |= planted != Break::ForgetsAVoid;
+                    self.doom(d, k);
+                }
+            }
+        }
         Ok(())
     }
 
-    fn answer(&mut self, d: usize, planted: Break) -> Verdict {
+    fn answer(&mut self, d: usize, scenario: &Scenario, planted: Break) -> Verdict {
         let reading = self.devices[d].reading.take().expect("it has asked");
         while self.devices[d].nonce < reading.nonce && !self.devices[d].locked_out {
-            self.settle(d, planted)?;
+            self.settle(d, scenario, planted)?;
         }
         let device = &mut self.devices[d];
         let clock = match planted {
@@ -454,11 +505,23 @@ impl State {
             let (device, order) = (&self.devices[d], self.devices[d].orders[k]);
             let asked_after = reading.doomed[k] || planted == Break::TakesAnOldProof;
             let dead = !device.is_exposed(order.exposure) || order.exposure.deadline < clock;
+            let dead = dead && !order.must_be_voided(scenario, planted);
             if order.status == Status::Doomed && asked_after && dead && !device.locked_out {
-                self.fail(d, k)?;
+                self.fail(d, k, scenario)?;
             }
         }
         Ok(())
+    }
+}
+
+impl Order {
+    fn must_be_voided(&self, scenario: &Scenario, planted: Break) -> bool {
+        let is_spared = match planted {
+            Break::VoidsNoCancel => self.cancelled,
+            Break::VoidsOnlyCancels => !self.cancelled,
+            _ => false,
+        };
+        self.status == Status::Doomed && !(scenario.alone || self.voided || is_spared)
     }
 }
 
@@ -489,6 +552,7 @@ impl Device {
                 true => Status::Live,
                 false => Status::Dormant,
             };
+            order.voided = false;
             order.exposure = match planted {
                 Break::ForgetsWhatItSent => Exposure::default(),
                 _ => self.saved_exposure,

@@ -2,6 +2,7 @@
 
 mod amount;
 mod cells;
+mod currency;
 mod earlier;
 mod sheet;
 #[cfg(test)]
@@ -17,9 +18,7 @@ pub use self::{
     amount::{AmountError, parse_amount},
     sheet::{Problems, Row, SheetError, read_sheet},
 };
-use crate::{
-    Action, Error, Failure, Fate, Key, OpenWallet, OrderError, Placed, Terms, shell::Checked,
-};
+use crate::{Action, Error, Failure, Fate, Key, OpenWallet, OrderError, Placed, shell::Checked};
 
 /// Payments that are given to the wallet, and saved, together.
 const BATCH: usize = 8 * MAX_NOTES;
@@ -56,6 +55,10 @@ pub enum PayoutError {
         "stopped after paying {paid} rows, because another device is paying another form of this payout. Of the rest, {why}"
     )]
     Rival { paid: usize, why: Box<Self> },
+    #[error(
+        "every other row is paid, and these were cancelled. To pay them after all, give the payout's name as the key and add --again:\n{0}"
+    )]
+    Cancelled(Problems),
     #[error(transparent)]
     Wallet(#[from] Error),
 }
@@ -69,6 +72,8 @@ pub struct Summary {
     /// By earlier runs, or by another device.
     pub paid_before: usize,
     pub paid_now: usize,
+    /// Rows that `cancel` has stopped. They are left out.
+    pub cancelled: usize,
     /// Every row was paid before, so this run moved nothing.
     pub repeat: bool,
 }
@@ -78,7 +83,8 @@ pub enum Name {
     /// A hash of the payments, so that the same ones are never paid again.
     Automatic,
     Given(String),
-    /// Its rows are meant to be paid even if another payout has just paid the same.
+    /// Its rows are meant to be paid even if they were cancelled, or another payout has just paid
+    /// the same.
     Again(String),
 }
 
@@ -88,6 +94,7 @@ pub struct Payout<'a> {
     naming: Name,
     rows: Arc<[(Key, Row)]>,
     unpaid: Arc<[(Key, Row)]>,
+    cancelled: Problems,
     checked: Checked,
     pub summary: Summary,
 }
@@ -121,10 +128,12 @@ impl<'a> Payout<'a> {
         wallet.sync().await?;
         let checked = wallet.payout_history().await?;
         let funds = wallet.balance().await?;
-        let unpaid: Arc<[_]> = unpaid_of(wallet, rows.clone()).await?.into();
+        let again = matches!(naming, Name::Again(_));
+        let (unpaid, cancelled) = unpaid_of(wallet, rows.clone(), again).await?;
+        let unpaid: Arc<[_]> = unpaid.into();
         let (own, left) = (name.clone(), unpaid.clone());
         let refusal = match naming {
-            Name::Automatic if unpaid.is_empty() => {
+            Name::Automatic if unpaid.is_empty() && cancelled.0.is_empty() => {
                 (unfinished.as_ref() != Some(&name)).then_some(PayoutError::AllPaidBefore(own))
             }
             Name::Automatic => {
@@ -142,7 +151,7 @@ impl<'a> Payout<'a> {
         };
         refusal.map_or(Ok(()), Err)?;
         funds.check_covers(total(&unpaid))?;
-        let paid = rows.len() - unpaid.len();
+        let paid = rows.len() - unpaid.len() - cancelled.0.len();
         let paid_now = match unfinished.as_ref() == Some(&name) {
             true => finished_now.min(paid),
             false => 0,
@@ -153,6 +162,7 @@ impl<'a> Payout<'a> {
             total: total(&rows),
             paid_before: paid - paid_now,
             paid_now,
+            cancelled: cancelled.0.len(),
             repeat: unpaid.is_empty() && paid_now == 0,
         };
         Ok(Self {
@@ -160,6 +170,7 @@ impl<'a> Payout<'a> {
             naming,
             rows,
             unpaid,
+            cancelled,
             checked,
             summary,
         })
@@ -170,7 +181,7 @@ impl<'a> Payout<'a> {
         let (wallet, name) = (self.wallet, self.summary.name.clone());
         let unfinished = wallet.read(|it| it.unfinished_payout()).await?;
         if self.unpaid.is_empty() && unfinished.as_ref() != Some(&name) {
-            return Ok(self.summary);
+            return self.finish();
         }
         wallet.set_unfinished_payout(Some(name.clone())).await?;
         while !self.pay_checked_rows(&mut progress).await? {
@@ -191,9 +202,17 @@ impl<'a> Payout<'a> {
             self.summary.paid_before = self.summary.paid_before.saturating_sub(paid);
             self.summary.paid_now += paid;
         }
-        wallet.set_unfinished_payout(None).await?;
+        // Every row has its receipt, even if the disk is full. The next run would only look again.
+        _ = wallet.set_unfinished_payout(None).await;
         self.summary.repeat = self.summary.paid_now == 0;
-        Ok(self.summary)
+        self.finish()
+    }
+
+    fn finish(self) -> Result<Summary, PayoutError> {
+        match self.cancelled.0.is_empty() {
+            true => Ok(self.summary),
+            false => Err(PayoutError::Cancelled(self.cancelled)),
+        }
     }
 
     /// False if another device has paid rows meanwhile, so that the rest must be checked again.
@@ -208,7 +227,12 @@ impl<'a> Payout<'a> {
                 && placed.len() + BATCH <= WINDOW
                 && let Some(batch) = batches.next()
             {
-                let taken = wallet.place_rows(orders(batch), self.checked).await?;
+                let taken = wallet.place_rows(orders(batch), self.checked).await;
+                let taken =
+                    taken.map_err(|why| match placed.is_empty() && summary.paid_now == 0 {
+                        true => why.into(),
+                        false => stopped(row, why),
+                    })?;
                 is_whole = taken.is_some();
                 placed.extend(taken.into_iter().flatten());
             }
@@ -219,25 +243,28 @@ impl<'a> Payout<'a> {
                 Ok(commit) if commit.repeat => summary.paid_before += 1,
                 Ok(_) => summary.paid_now += 1,
                 Err(
-                    Error::Failed(_, Failure::Cancelled) | Error::Refused(OrderError::KeyReused(_)),
+                    Error::Failed(_, Failure::Cancelled | Failure::Voided | Failure::Withdrawn)
+                    | Error::Refused(OrderError::KeyReused(_)),
                 ) => {
                     is_whole = false;
                 }
-                Err(error) => {
-                    let why = match error {
-                        Error::Failed(_, why) => why.to_string(),
-                        Error::Unknown(_, why) => why,
-                        other => other.to_string(),
-                    };
-                    return Err(PayoutError::Stopped {
-                        row: row.number,
-                        why,
-                    });
-                }
+                Err(error) => return Err(stopped(row, error)),
             }
             progress(summary.paid_before + summary.paid_now);
         }
         Ok(is_whole)
+    }
+}
+
+fn stopped(row: &Row, error: Error) -> PayoutError {
+    let why = match error {
+        Error::Failed(_, why) => why.to_string(),
+        Error::Unknown(_, why) => why,
+        other => other.to_string(),
+    };
+    PayoutError::Stopped {
+        row: row.number,
+        why,
     }
 }
 
@@ -251,14 +278,9 @@ fn default_name(rows: &[Row]) -> String {
 /// What an earlier run left in the wallet must end before the rest can be counted. Gives the name
 /// of that run's payout, and how many of its rows this process has paid.
 async fn finish_what_is_left(wallet: &OpenWallet) -> Result<(Option<String>, usize), Error> {
-    let read = wallet.read(|book| Ok((book.unfinished_payout()?, book.pending_orders()?)));
-    let (name, pending) = read.await?;
-    let left = pending
-        .into_iter()
-        .map(|it| (it.order.key, it.order.action));
-    let left = left.filter(|(key, _)| name.is_some() && payout_of(key) == name.as_deref());
+    let (name, left) = wallet.resume_rows().await?;
     let mut paid_now = 0;
-    for placed in wallet.place(left.collect(), Terms::default()).await? {
+    for placed in left {
         match placed.outcome().await {
             Ok(commit) => paid_now += usize::from(!commit.repeat),
             Err(Error::Failed(..) | Error::Refused(_)) => {}
@@ -268,12 +290,15 @@ async fn finish_what_is_left(wallet: &OpenWallet) -> Result<(Option<String>, usi
     Ok((name, paid_now))
 }
 
+/// The rows that are still to pay, and those that were cancelled.
 async fn unpaid_of(
     wallet: &OpenWallet,
     rows: Arc<[(Key, Row)]>,
-) -> Result<Vec<(Key, Row)>, PayoutError> {
+    again: bool,
+) -> Result<(Vec<(Key, Row)>, Problems), PayoutError> {
     let read = wallet.read(move |book| {
         let (mut selected, mut changed) = (Vec::new(), Problems::default());
+        let mut cancelled = Problems::default();
         for (key, row) in rows.iter() {
             let stored = book.order(key)?.filter(|it| !it.fate.has_failed());
             if stored
@@ -282,11 +307,13 @@ async fn unpaid_of(
             {
                 let why = OrderError::KeyReused(key.clone());
                 changed.0.push((row.number, why.to_string()));
+            } else if stored.is_none() && !again && book.is_voided(key)? {
+                cancelled.0.push((row.number, format!("key {key:?}")));
             } else if !stored.is_some_and(|it| matches!(it.fate, Fate::Committed(_))) {
                 selected.push((key.clone(), row.clone()));
             }
         }
-        Ok((selected, changed))
+        Ok(((selected, cancelled), changed))
     });
     match read.await? {
         (selected, changed) if changed.0.is_empty() => Ok(selected),

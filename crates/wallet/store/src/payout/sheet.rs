@@ -10,6 +10,7 @@ use unicode_normalization::UnicodeNormalization;
 
 use super::{
     cells::{self, Cells},
+    currency::find_second_currency,
     parse_amount,
 };
 use crate::{MAX_ORDERS, OrderError, Payment};
@@ -114,6 +115,7 @@ pub fn read_sheet(
     if delimiter == b',' {
         columns.splits = splits_before(&records, columns.amount + 1);
     }
+    let second_currency = find_second_currency(&columns.header, &records);
     let read = |cells: Cells| {
         let number = cells.number;
         let payment = match number < header_row {
@@ -131,6 +133,9 @@ pub fn read_sheet(
             Err(problem) => problems.0.push(problem),
         }
     }
+    if problems.0.is_empty() {
+        problems.0.extend(second_currency);
+    }
     if headers.len() > 1 {
         problems.0.extend(find_copy(&rows, &headers));
     }
@@ -142,13 +147,17 @@ pub fn read_sheet(
 }
 
 /// A `column` that plainly holds numbers of its own is no end of an amount. One that counts the rows
-/// does. Any other may still hide a 1,250 in a row whose last cell was left out, and two or three
+/// from the start does. Any other may still hide a 1,250 in a row whose last cell was left out, and two or three
 /// digits show nothing at all.
 fn splits_before(rows: &[Cells], column: usize) -> Splits {
     let cells = || rows.iter().map(|row| row.get(column));
     let numbers: Option<Vec<u128>> = cells().map(|it| it.parse().ok()).collect();
     match numbers.filter(|it| it.len() > 1 && cells().any(|it| !matches!(it.len(), 2 | 3))) {
-        Some(numbers) if numbers.is_sorted_by(|a, b| b.checked_sub(*a) == Some(1)) => Splits::None,
+        Some(numbers)
+            if numbers[0] <= 1 && numbers.is_sorted_by(|a, b| b.checked_sub(*a) == Some(1)) =>
+        {
+            Splits::None
+        }
         Some(_) => Splits::Thousands,
         None => Splits::Any,
     }

@@ -57,7 +57,7 @@ impl OpenWallet {
             let wanted = Wanted::One(held.commitment);
             driver
                 .wallet
-                .claim_opened(driver.links.headers.genesis(), held);
+                .claim_opened(driver.handles.headers.genesis(), held);
             Ok(wanted)
         });
         match claimed.await? {

@@ -25,13 +25,15 @@ use tokio::{
 use super::{
     Cores, Options, Reading,
     exchange::{Exchange, Outputs},
+    listening::Expecting,
     payouts::PayoutGuard,
+    refunds::RefundGuard,
     requests::RequestGuard,
     saving::Meanwhile,
-    waiters::{Consumer, Waiters},
+    waiters::{Answer, Consumer, Waiters},
 };
 use crate::{
-    Balance, CallId, Change, Commit, DeviceJob, Error, Event, Failure, OpenOrder, OrderError,
+    Balance, CallId, Change, Commit, DeviceJob, Error, Event, Failure, Key, OpenOrder, OrderError,
     Output, Store, Time, Wallet,
 };
 
@@ -49,7 +51,7 @@ pub(super) enum Input {
 }
 
 /// The driver's ways to the rest of the process.
-pub(super) struct Links {
+pub(super) struct Handles {
     pub headers: Arc<HeaderChecker>,
     pub client: Client,
     pub runtime: Handle,
@@ -60,10 +62,12 @@ pub(super) struct Links {
 pub(super) struct Driver {
     pub wallet: Wallet,
     pub store: Store,
-    pub links: Links,
+    pub handles: Handles,
     pub waiters: Waiters,
     pub payouts: PayoutGuard,
     pub requests: RequestGuard,
+    pub refunds: RefundGuard,
+    pub expecting: Expecting,
     pub give_up_after: Duration,
     patience: Duration,
     prover: Option<Arc<Prover>>,
@@ -77,7 +81,7 @@ impl Driver {
     pub fn open(
         path: &Path,
         options: Options,
-        links: Links,
+        handles: Handles,
         inputs: Receiver<Input>,
     ) -> Result<Self, Error> {
         let mut store = Store::open(path, options.passphrase())?;
@@ -87,21 +91,28 @@ impl Driver {
         let saved = store.load()?;
         let payouts = PayoutGuard::resume(store.book().unfinished_payout()?, &saved.orders);
         let requests = RequestGuard::resume(&saved.orders);
-        let mut wallet = Wallet::load(links.headers.genesis(), saved);
+        let refunds = RefundGuard::resume(&saved.orders);
+        let mut wallet = Wallet::load(handles.headers.genesis(), saved);
+        payouts.rows.iter().for_each(|key| wallet.keep_local(key));
+        if options.alone {
+            wallet.set_alone();
+        }
         let device = options.device.as_ref();
-        let device = device.map(|it| it.prepare(links.headers.genesis(), wallet.account()));
+        let device = device.map(|it| it.prepare(handles.headers.genesis(), wallet.account()));
         let (prover, proving) = device.transpose()?.unzip();
         wallet.set_proving(proving.unwrap_or_default());
         Ok(Self {
             wallet,
             store,
-            links,
+            handles,
             waiters: Waiters::default(),
+            expecting: Expecting::default(),
             give_up_after: options.give_up_after,
             patience: options.patience,
             prover: prover.map(Arc::new),
             payouts,
             requests,
+            refunds,
             outputs: Outputs::default(),
             inputs,
             queue: VecDeque::new(),
@@ -116,6 +127,13 @@ impl Driver {
         self.wallet.doubt_clock(doubt);
         self.store.clock_doubt += doubt;
         now
+    }
+
+    /// Answers when the unfinished order under `key` ends, or when that is overdue.
+    pub fn wait_for(&mut self, now: Time, key: Key, answer: Answer<Commit>) {
+        let give_up_at = self.wallet.pending(&key).map_or(now, |it| it.give_up_at);
+        let until = give_up_at.max(now).saturating_add(self.patience);
+        self.waiters.wait_for(key, until, answer);
     }
 
     pub fn balance(&self) -> Result<Balance, Error> {
@@ -134,10 +152,11 @@ impl Driver {
     ) {
         let exchange = Exchange {
             wallet: &mut self.wallet,
-            links: &self.links,
+            handles: &self.handles,
             waiters: &mut self.waiters,
             payouts: &mut self.payouts,
             requests: &mut self.requests,
+            refunds: &mut self.refunds,
             outputs: &mut self.outputs,
         };
         (exchange, &mut self.store, &self.inputs, &mut self.queue)
@@ -203,9 +222,18 @@ impl Driver {
         drop(closer);
     }
 
+    pub fn replace_client(&mut self, client: Client) {
+        self.handles.client = client;
+        let now = self.now();
+        for (call, task) in self.outputs.calls.drain() {
+            task.abort();
+            self.wallet.handle_lost(now, call);
+        }
+    }
+
     /// Whether there was anything new. It is saved with the next write.
     pub fn note_what_was_learned(&mut self) -> bool {
-        let Some(learned) = self.links.client.take_learned() else {
+        let Some(learned) = self.handles.client.take_learned() else {
             return false;
         };
         self.store.memory.learned = serde_json::to_string(&learned).expect("it is plain data");
@@ -242,7 +270,12 @@ impl Driver {
         };
         // A silent network wakes nobody.
         let look_at = (!self.waiters.is_empty()).then(|| self.now() + RETRY_PAUSE / 4);
-        let wake_at = [self.wallet.wake_at(), save_at, look_at];
+        let wake_at = [
+            self.wallet.wake_at(),
+            save_at,
+            look_at,
+            self.expecting.ends_at(),
+        ];
         let wake_at = wake_at.into_iter().flatten().min();
         let wake_at = wake_at.filter(|_| self.waiters.stopped.is_none());
         wake_at.map_or(Duration::MAX, |at| at.saturating_sub(self.now()))
@@ -267,7 +300,8 @@ impl Driver {
         if self.waiters.has_claims() && !self.wallet.is_claiming() && !self.has_outputs() {
             self.waiters.end_claims();
         }
-        let silence = self.links.client.silence();
+        self.handles.client.expect_money(self.expecting.holds(now));
+        let silence = self.handles.client.silence();
         self.waiters.lose_patience(now, self.patience, silence);
         Ok(())
     }
@@ -278,7 +312,7 @@ impl Driver {
             Output::Send { call, request } => self.exchange().send(call, request),
             Output::Prove(job) => self.prove(job),
             Output::Event(event) => {
-                _ = self.links.events.send(event.clone());
+                _ = self.handles.events.send(event.clone());
                 self.answer(now, event)?;
             }
         }
@@ -289,7 +323,7 @@ impl Driver {
         let account = self.wallet.account();
         match event {
             Event::Settled(settled) => self.waiters.end_orders(&settled, |done| {
-                let commit = Commit::new(self.links.headers.genesis(), &settled, done);
+                let commit = Commit::new(self.handles.headers.genesis(), &settled, done);
                 match settled.own {
                     true => Ok(commit),
                     false => self.store.book().repeat(&done.key, commit),
@@ -322,20 +356,20 @@ impl Driver {
             Event::Waiting { .. } | Event::Accepted { .. } | Event::Reread => {
                 self.waiters.progress()
             }
+            Event::NoteFound(held) => self.expecting.note_found(&held),
             Event::LockedOut => return Err(Error::LockedOut),
             Event::Submitted { .. }
             | Event::TooSlow { .. }
             | Event::Committed { .. }
-            | Event::NoteFound(_)
             | Event::BlocksLost { .. } => {}
         }
         Ok(())
     }
 
     fn prove(&self, job: Arc<DeviceJob>) {
-        let (prover, headers) = (self.prover.clone(), self.links.headers.clone());
-        let (inputs, events) = (self.links.inputs.clone(), self.links.events.clone());
-        self.links.runtime.spawn_blocking(move || {
+        let (prover, headers) = (self.prover.clone(), self.handles.headers.clone());
+        let (inputs, events) = (self.handles.inputs.clone(), self.handles.events.clone());
+        self.handles.runtime.spawn_blocking(move || {
             let executed = job.execute(headers.genesis()).inspect_err(|error| {
                 _ = events.send(Event::Setback(Refusal::new(Cause::BadWitness, error)));
             });

@@ -6,8 +6,9 @@ use tally_api::{Answer, Call, NotesPage, Refusal, Request, Response};
 use tokio::{sync::oneshot, task::AbortHandle};
 
 use super::{
-    driver::{Input, Links},
+    driver::{Handles, Input},
     payouts::PayoutGuard,
+    refunds::RefundGuard,
     requests::RequestGuard,
     waiters::Waiters,
 };
@@ -38,10 +39,11 @@ struct Started {
 
 pub(super) struct Exchange<'a> {
     pub wallet: &'a mut Wallet,
-    pub links: &'a Links,
+    pub handles: &'a Handles,
     pub waiters: &'a mut Waiters,
     pub payouts: &'a mut PayoutGuard,
     pub requests: &'a mut RequestGuard,
+    pub refunds: &'a mut RefundGuard,
     pub outputs: &'a mut Outputs,
 }
 
@@ -50,10 +52,12 @@ impl Exchange<'_> {
     /// attempts with no order in them, which any device could make, and receipts, which a wallet
     /// that crashes finds again in the ledger.
     pub fn poll(&mut self, now: Time) {
-        let (rng, genesis) = (&mut rand::rng(), self.links.headers.genesis());
+        let (rng, genesis) = (&mut rand::rng(), self.handles.headers.genesis());
         while let Some(output) = match self.outputs.holds_building {
-            true => self.wallet.poll_without_building(now, &self.links.headers),
-            false => self.wallet.poll_output(now, &self.links.headers, rng),
+            true => self
+                .wallet
+                .poll_without_building(now, &self.handles.headers),
+            false => self.wallet.poll_output(now, &self.handles.headers, rng),
         } {
             match output {
                 Output::Save(change) => self.outputs.unsaved.push(change),
@@ -65,6 +69,7 @@ impl Exchange<'_> {
                 Output::Event(Event::Settled(settled)) => {
                     self.payouts.inspect(&settled, self.wallet);
                     self.requests.inspect(genesis, &settled, self.wallet);
+                    self.refunds.inspect(&settled, self.wallet);
                     // A new address is shown only once the file has it.
                     if settled.own && settled.orders.iter().all(|it| it.action != Action::Rotate) {
                         self.waiters
@@ -100,9 +105,9 @@ impl Exchange<'_> {
     }
 
     fn start(&self, request: Request) -> (AbortHandle, oneshot::Sender<CallId>) {
-        let (client, inputs) = (self.links.client.clone(), self.links.inputs.clone());
+        let (client, inputs) = (self.handles.client.clone(), self.handles.inputs.clone());
         let (name, named) = oneshot::channel();
-        let task = self.links.runtime.spawn(async move {
+        let task = self.handles.runtime.spawn(async move {
             let reply = client.call(request).await;
             if let Ok(call) = named.await {
                 _ = inputs.send(Input::Reply(call, Box::new(reply)));
@@ -123,7 +128,7 @@ impl Exchange<'_> {
             self.waiters.had_reply();
         }
         self.wallet
-            .handle_reply(now, &self.links.headers, call, reply);
+            .handle_reply(now, &self.handles.headers, call, reply);
         self.poll(now);
         if let Some(unwanted) = self.outputs.next_page.take() {
             unwanted.task.abort();

@@ -28,7 +28,7 @@ impl Driver {
     fn guess_date(&mut self) -> Duration {
         let (now_ms, progress) = (self.now().as_millis() as u64, self.wallet.progress());
         let guess_ms = (progress.clock_offset_ms).map_or(0, |it| now_ms.saturating_add_signed(it));
-        let start_ms = self.links.headers.genesis().header().time_ms;
+        let start_ms = self.handles.headers.genesis().header().time_ms;
         Duration::from_millis(start_ms.saturating_add(guess_ms.max(progress.seen_clock_ms)))
     }
 }

@@ -10,27 +10,27 @@ use crate::{Error, HeldNote, ProvedPayment};
 /// What has become of a payment that is in the chain.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Standing {
+pub enum NoteStatus {
     Unclaimed,
     Claimed,
     /// Its payer took it back.
     Reclaimed,
 }
 
-pub async fn look_up(ledger: &CheckedReader, paid: &ProvedPayment) -> Result<Standing, Error> {
+pub async fn look_up(ledger: &CheckedReader, paid: &ProvedPayment) -> Result<NoteStatus, Error> {
     let held = locate(ledger, paid).await?;
     let nullifier = held
         .note
         .nullifier(ledger.headers().genesis(), held.position);
     let (_, spent_at) = ledger.nullifier(nullifier).await.map_err(unreachable)?;
     Ok(match (spent_at, held.note.reclaim) {
-        (None, _) => Standing::Unclaimed,
+        (None, _) => NoteStatus::Unclaimed,
         (Some(height), Some(_))
             if spender(ledger, height, nullifier).await? != held.note.recipient =>
         {
-            Standing::Reclaimed
+            NoteStatus::Reclaimed
         }
-        (Some(_), _) => Standing::Claimed,
+        (Some(_), _) => NoteStatus::Claimed,
     })
 }
 

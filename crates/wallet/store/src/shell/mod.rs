@@ -6,6 +6,7 @@ mod cores;
 mod driver;
 mod exchange;
 mod expiry;
+mod listening;
 mod live;
 mod options;
 mod orders;
@@ -19,13 +20,13 @@ mod waiters;
 use std::{
     path::Path,
     sync::{
-        Arc,
+        Arc, Mutex, PoisonError,
         atomic::{AtomicBool, Ordering},
         mpsc,
     },
 };
 
-use tally_client::{CheckedReader, Client, Gateways};
+use tally_client::{CheckedReader, Client, Gateways, Learned};
 use tally_config::ClientFile;
 use tally_kernel::Address;
 use tally_protocol::{Genesis, HeaderChecker};
@@ -34,9 +35,10 @@ use tokio::sync::{broadcast, oneshot};
 use self::driver::{Driver, Input};
 pub use self::{
     claims::Claimed,
-    live::{Standing, look_up},
+    live::{NoteStatus, look_up},
     options::{DeviceProver, Options},
     orders::{Placed, Submitted, Terms},
+    refunds::Refund,
 };
 pub(crate) use self::{
     clock::{Clock, Reading},
@@ -56,7 +58,7 @@ pub struct OpenWallet {
     inputs: mpsc::Sender<Input>,
     events: broadcast::Sender<Event>,
     headers: Arc<HeaderChecker>,
-    client: Client,
+    client: Mutex<Client>,
     /// Until it has tried to, the file may hold payments whose blocks the network has lost.
     has_caught_up: AtomicBool,
 }
@@ -101,23 +103,18 @@ impl OpenWallet {
         let book = Book::open(path)?;
         let (network, learned) = (book.network()?, book.learned()?);
         drop(book);
-        let gateways = Gateways::new(
-            &network.authority_pem,
-            &network.gateways,
-            &network.gateway_keys,
-        );
-        let client = gateways.map(|gateways| Client::phone(&gateways, learned));
+        let client = connect(&network, learned)?;
         let (inputs, receiver) = mpsc::channel();
         let wallet = Self {
             inputs,
             events: broadcast::Sender::new(EVENT_BACKLOG),
             headers: Arc::new(HeaderChecker::new(network.genesis)),
-            client: client.map_err(|why| Error::Setup(format!("{why:#}")))?,
+            client: Mutex::new(client),
             has_caught_up: AtomicBool::new(false),
         };
-        let (path, links) = (path.to_owned(), wallet.links());
+        let (path, handles) = (path.to_owned(), wallet.handles());
         let (answer, opened) = oneshot::channel();
-        let run = move || match Driver::open(&path, options, links, receiver) {
+        let run = move || match Driver::open(&path, options, handles, receiver) {
             Ok(driver) => {
                 _ = answer.send(Ok(()));
                 driver.run();
@@ -130,14 +127,35 @@ impl OpenWallet {
         Ok(wallet)
     }
 
-    fn links(&self) -> driver::Links {
-        driver::Links {
+    fn handles(&self) -> driver::Handles {
+        driver::Handles {
             headers: self.headers.clone(),
-            client: self.client.clone(),
+            client: self.client(),
             runtime: tokio::runtime::Handle::current(),
             inputs: self.inputs.clone(),
             events: self.events.clone(),
         }
+    }
+
+    fn client(&self) -> Client {
+        self.client
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .clone()
+    }
+
+    /// Takes the gateways from a newer `client.json` of the same network. Calls under way go on.
+    pub async fn set_network(&self, network: ClientFile) -> Result<(), Error> {
+        let client = connect(&network, Learned::default())?;
+        let own = client.clone();
+        self.with(move |driver| {
+            driver.store.set_network(&network)?;
+            driver.replace_client(own);
+            Ok(())
+        })
+        .await?;
+        *self.client.lock().unwrap_or_else(PoisonError::into_inner) = client;
+        Ok(())
     }
 
     /// Returns once another process can open the file. Unfinished orders stay in it.
@@ -153,7 +171,7 @@ impl OpenWallet {
 
     /// Checked reads of the ledger, over the wallet's own connection.
     pub fn ledger(&self) -> CheckedReader {
-        CheckedReader::new(self.client.clone(), self.genesis().clone())
+        CheckedReader::new(self.client(), self.genesis().clone())
     }
 
     /// Progress from now on, such as the wait that the pool expects.
@@ -249,24 +267,6 @@ impl OpenWallet {
         .await
     }
 
-    /// While this is on, each note gives [`Event::NoteFound`] as it arrives, and is not claimed.
-    pub async fn set_listening(&self, on: bool) -> Result<(), Error> {
-        self.with(move |driver| {
-            driver.wallet.set_listening(on);
-            Ok(())
-        })
-        .await
-    }
-
-    /// While this is on, notes are claimed as they arrive. [`incoming`](Self::incoming) lists them.
-    pub async fn set_watching(&self, on: bool) -> Result<(), Error> {
-        self.with(move |driver| {
-            driver.wallet.set_watching(on);
-            Ok(())
-        })
-        .await
-    }
-
     /// Runs `job` on the wallet's thread.
     async fn with<T: Send + 'static>(
         &self,
@@ -280,6 +280,16 @@ impl OpenWallet {
         _ = self.inputs.send(Input::Run(Box::new(job)));
         result.await.map_err(|_| Error::Closed)?
     }
+}
+
+fn connect(network: &ClientFile, learned: Learned) -> Result<Client, Error> {
+    let gateways = Gateways::new(
+        &network.authority_pem,
+        &network.gateways,
+        &network.gateway_keys,
+    );
+    let gateways = gateways.map_err(|why| Error::Setup(format!("{why:#}")))?;
+    Ok(Client::phone(&gateways, learned))
 }
 
 impl Drop for OpenWallet {

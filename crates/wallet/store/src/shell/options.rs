@@ -17,6 +17,8 @@ pub struct Options {
     pub give_up_after: Duration,
     /// How long callers wait while every call goes wrong, before they are told "unknown".
     pub patience: Duration,
+    /// See [`Wallet::set_alone`](crate::Wallet::set_alone).
+    pub alone: bool,
 }
 
 impl Default for Options {
@@ -26,6 +28,7 @@ impl Default for Options {
             device: None,
             give_up_after: Duration::from_secs(120),
             patience: Duration::from_secs(30),
+            alone: false,
         }
     }
 }

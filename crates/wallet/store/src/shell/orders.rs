@@ -8,7 +8,7 @@ use std::{
 use tokio::sync::{broadcast::error::RecvError, oneshot};
 
 use super::{OpenWallet, driver::Driver, request_of, saving::LONG_WRITE};
-use crate::{Action, Commit, Error, Event, Fate, Key, Order, OrderError, Payment, Seed};
+use crate::{Action, Commit, Error, Event, Failure, Fate, Key, Order, OrderError, Payment, Seed};
 
 /// An order that the wallet has taken. Dropping this does not cancel it.
 pub struct Placed(oneshot::Receiver<Result<Commit, Error>>);
@@ -34,8 +34,8 @@ pub(super) async fn only_outcome(mut placed: Vec<Placed>) -> Result<Commit, Erro
 
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Terms {
-    /// Try a key again that has failed. This is for a key that the payer did not choose, such as a
-    /// payment request's. It still commits at most once.
+    /// Try a key again that has failed or was cancelled. Set it only when the user asks for a new
+    /// try, never to repeat a call. The key still commits at most once.
     pub retry_failed: bool,
     /// When the request that it pays expires, in seconds since 1970.
     pub expires: Option<u64>,
@@ -79,7 +79,7 @@ impl OpenWallet {
     ) -> Result<Vec<Placed>, Error> {
         let keys = orders.iter().map(|(key, _)| key.clone());
         let requests = orders.iter().filter_map(|(_, action)| request_of(action));
-        self.catch_up_on_repeats(keys.chain(requests).collect())
+        self.catch_up_on_repeats(terms, keys.chain(requests).collect())
             .await?;
         let terms = self.on_own_clock(terms).await?;
         self.with(move |it| it.place(orders, terms)).await
@@ -128,7 +128,10 @@ impl OpenWallet {
         let seed = seed.clone();
         let placed = self.with(move |driver| {
             driver.wallet.lend_seed(&seed)?;
-            driver.place(vec![(Key::random(), Action::Rotate)], Terms::default())
+            let key = Key::random();
+            let placed = driver.place(vec![(key.clone(), Action::Rotate)], Terms::default());
+            driver.wallet.keep_local(&key);
+            placed
         });
         only_outcome(placed.await?).await
     }
@@ -158,7 +161,7 @@ impl OpenWallet {
         }
     }
 
-    /// Returns once the order under `key` can never commit, or gives [`Error::TooLate`].
+    /// Returns once no device can commit the order under `key`, or gives [`Error::TooLate`].
     pub async fn cancel(&self, key: Key) -> Result<(), Error> {
         let wanted = key.clone();
         let is_pending = move |it: &mut Driver| Ok(it.wallet.pending(&wanted).is_some());
@@ -169,16 +172,15 @@ impl OpenWallet {
         let placed = self.with(move |driver| {
             let (answer, outcome) = oneshot::channel();
             if driver.wallet.cancel(&wanted) {
-                driver.waiters.wait_for(wanted, answer);
+                let now = driver.now();
+                driver.wait_for(now, wanted, answer);
                 return Ok(Placed(outcome));
             }
-            _ = answer.send(
-                match driver.store.book().order(&wanted)?.map(|it| it.fate) {
-                    Some(Fate::Committed(commit)) => driver.store.book().repeat(&wanted, *commit),
-                    Some(Fate::Failed(why)) => Err(Error::Failed(wanted, why)),
-                    _ => Err(Error::NoSuchOrder(wanted)),
-                },
-            );
+            _ = answer.send(match driver.store.book().fate(&wanted)? {
+                Some(Fate::Committed(commit)) => driver.store.book().repeat(&wanted, *commit),
+                Some(Fate::Failed(why)) => Err(Error::Failed(wanted, why)),
+                _ => Err(Error::NoSuchOrder(wanted)),
+            });
             Ok(Placed(outcome))
         });
         match placed.await?.outcome().await {
@@ -190,8 +192,13 @@ impl OpenWallet {
 
     /// What the file says of a key that has ended may be out of date: another device may have paid
     /// under it or taken the payment back, or the network lost its block.
-    pub(super) async fn catch_up_on_repeats(&self, keys: Vec<Key>) -> Result<(), Error> {
-        if self.read(move |book| book.has_ended_any(&keys)).await? {
+    /// And a new try would be ended by a void that the wallet has yet to read.
+    pub(super) async fn catch_up_on_repeats(
+        &self,
+        terms: Terms,
+        keys: Vec<Key>,
+    ) -> Result<(), Error> {
+        if terms.retry_failed || self.read(move |book| book.has_ended_any(&keys)).await? {
             self.catch_up().await?;
         }
         Ok(())
@@ -211,7 +218,7 @@ impl Driver {
         let fates = self.fates(&orders, terms)?;
         if !terms.again {
             let is_new = |((key, _), fate): &(&(Key, Action), &Option<Fate>)| {
-                fate.is_none() && self.wallet.pending(key).is_none()
+                fate.as_ref().is_none_or(Fate::has_failed) && self.wallet.pending(key).is_none()
             };
             let new: Vec<_> = orders.iter().zip(&fates).filter(is_new).collect();
             self.check_requests(new.into_iter().map(|(order, _)| order))?;
@@ -221,7 +228,8 @@ impl Driver {
         }
         self.note_other_orders(&orders);
         let allowed = self.give_up_after.min(terms.time_left());
-        let give_up_at = self.now().saturating_add(allowed);
+        let now = self.now();
+        let give_up_at = now.saturating_add(allowed);
         self.outputs.holds_building |= orders.len() >= LONG_WRITE;
         let mut outcomes = Vec::with_capacity(orders.len());
         for ((key, action), fate) in orders.into_iter().zip(fates) {
@@ -236,13 +244,14 @@ impl Driver {
                     if !terms.again {
                         self.requests.note(&key, &action);
                     }
+                    self.refunds.note(&key);
                     let order = Order {
                         key: key.clone(),
                         action,
                         give_up_at,
                     };
-                    match self.wallet.order(self.links.headers.genesis(), order) {
-                        Ok(()) => self.waiters.wait_for(key, answer),
+                    match self.wallet.order(self.handles.headers.genesis(), order) {
+                        Ok(()) => self.wait_for(now, key, answer),
                         Err(error) => _ = answer.send(Err(error.into())),
                     }
                 }
@@ -257,7 +266,7 @@ impl Driver {
         let (mut fates, mut seen) = (Vec::new(), HashMap::with_capacity(orders.len()));
         let forgotten = |fate: &Fate| terms.retry_failed && fate.has_failed();
         for (key, action) in orders {
-            action.check(self.links.headers.genesis(), &self.wallet.account())?;
+            action.check(self.handles.headers.genesis(), &self.wallet.account())?;
             let stored = self.store.book().order(key)?;
             let stored = stored.filter(|it| !forgotten(&it.fate));
             let known = self.wallet.pending(key).map(|order| &order.action);
@@ -266,7 +275,10 @@ impl Driver {
             {
                 return Err(OrderError::KeyReused(key.clone()).into());
             }
-            fates.push(stored.map(|order| order.fate));
+            let is_void =
+                known.is_none() && !terms.retry_failed && self.store.book().is_voided(key)?;
+            let void = is_void.then_some(Fate::Failed(Failure::Voided));
+            fates.push(stored.map(|order| order.fate).or(void));
         }
         Ok(fates)
     }

@@ -10,7 +10,7 @@ use crate::{Action, Error, Key, OpenOrder, Settled, Wallet, payout::payout_of};
 #[derive(Default)]
 pub(super) struct PayoutGuard {
     /// Every row that may be unfinished.
-    rows: Vec<Key>,
+    pub rows: Vec<Key>,
     /// How many transactions with payout rows have come from elsewhere.
     rivals: u64,
 }
@@ -19,11 +19,14 @@ pub(super) struct PayoutGuard {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Checked(u64);
 
+fn is_row_of(payout: Option<&str>, key: &Key) -> bool {
+    payout.is_some() && payout_of(key) == payout
+}
+
 impl PayoutGuard {
     pub fn resume(unfinished: Option<String>, orders: &[OpenOrder]) -> Self {
         let keys = orders.iter().map(|it| &it.order.key);
-        let rows =
-            keys.filter(|key| unfinished.is_some() && payout_of(key) == unfinished.as_deref());
+        let rows = keys.filter(|key| is_row_of(unfinished.as_deref(), key));
         Self {
             rows: rows.cloned().collect(),
             rivals: 0,
@@ -34,7 +37,9 @@ impl PayoutGuard {
     pub fn inspect(&mut self, settled: &Settled, wallet: &mut Wallet) {
         if !settled.own && settled.orders.iter().any(|it| payout_of(&it.key).is_some()) {
             self.rivals += 1;
-            self.rows.drain(..).for_each(|key| _ = wallet.cancel(&key));
+            self.rows
+                .drain(..)
+                .for_each(|key| _ = wallet.withdraw(&key));
         }
     }
 }
@@ -43,6 +48,23 @@ impl OpenWallet {
     /// Take this before the rows are checked.
     pub(crate) async fn payout_history(&self) -> Result<Checked, Error> {
         self.with(|driver| Ok(Checked(driver.payouts.rivals))).await
+    }
+
+    /// The unfinished payout's name, and the rows that it has left in the wallet. It is one job, or
+    /// a row that ended in between would be taken as new.
+    pub(crate) async fn resume_rows(&self) -> Result<(Option<String>, Vec<Placed>), Error> {
+        self.with(|driver| {
+            let (name, orders) = (
+                driver.store.book().unfinished_payout()?,
+                driver.store.book().pending_orders()?,
+            );
+            let rows = orders
+                .into_iter()
+                .filter(|it| is_row_of(name.as_deref(), &it.order.key));
+            let rows = rows.map(|it| (it.order.key, it.order.action)).collect();
+            Ok((name, driver.place(rows, Terms::default())?))
+        })
+        .await
     }
 
     /// `None` if the rows must be checked again.
@@ -55,9 +77,11 @@ impl OpenWallet {
             if checked != Checked(driver.payouts.rivals) {
                 return Ok(None);
             }
-            let keys = rows.iter().map(|(key, _)| key.clone());
+            let keys: Vec<_> = rows.iter().map(|(key, _)| key.clone()).collect();
+            let placed = driver.place(rows, Terms::RETRY)?;
+            keys.iter().for_each(|key| driver.wallet.keep_local(key));
             driver.payouts.rows.extend(keys);
-            driver.place(rows, Terms::RETRY).map(Some)
+            Ok(Some(placed))
         })
         .await
     }

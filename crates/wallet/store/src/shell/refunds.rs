@@ -1,58 +1,155 @@
 //! Giving a claimed payment back, whole or in parts, and never more than it was.
+//!
+//! As with [payouts](super::payouts), a device that loses a race reads the winner, and counts again
+//! what is left before it builds.
+
+use std::collections::HashSet;
 
 use tally_protocol::Hash;
 
-use super::{OpenWallet, Terms};
-use crate::{Action, Book, Commit, Error, Fate, Key, Payment, PaymentRequest};
+use super::{OpenWallet, Terms, driver::Driver, orders::only_outcome};
+use crate::{
+    Action, Commit, Error, Failure, Fate, Key, OpenOrder, OrderError, Payment, PaymentRequest,
+    Settled, Wallet,
+};
+
+const PREFIX: &str = "refund-";
+const STEM_DIGITS: usize = 32;
+
+#[derive(Debug, Clone, Copy)]
+pub struct Refund {
+    /// The id of a claimed payment.
+    pub note: Hash,
+    /// `None` is all that is left.
+    pub amount: Option<u64>,
+    /// It makes the key, so each part is made at most once, whichever device asks. Parts count from
+    /// 1, and each waits for the one before it to end.
+    pub part: u32,
+    /// Try the part again if it has failed or was cancelled.
+    pub again: bool,
+}
+
+/// The keys of the refunds that may be unfinished.
+#[derive(Default)]
+pub(super) struct RefundGuard(HashSet<Key>);
+
+/// What all parts of one payment's refund have in common.
+fn stem(key: &Key) -> Option<&str> {
+    let (stem, _) = key.as_str().strip_prefix(PREFIX)?.rsplit_once('-')?;
+    (stem.len() == STEM_DIGITS && stem.bytes().all(|it| it.is_ascii_hexdigit())).then_some(stem)
+}
+
+impl RefundGuard {
+    pub fn resume(orders: &[OpenOrder]) -> Self {
+        let mut guard = Self::default();
+        orders.iter().for_each(|it| guard.note(&it.order.key));
+        guard
+    }
+
+    pub fn note(&mut self, key: &Key) {
+        self.0.extend(stem(key).map(|_| key.clone()));
+    }
+
+    /// Call this before the wallet can build on `settled`.
+    pub fn inspect(&mut self, settled: &Settled, wallet: &mut Wallet) {
+        let others = settled.orders.iter().filter(|_| !settled.own);
+        let stems: HashSet<_> = others.filter_map(|it| stem(&it.key)).collect();
+        self.0.retain(|key| match stem(key) {
+            Some(it) if stems.contains(it) => wallet.withdraw(key),
+            _ => wallet.pending(key).is_some(),
+        });
+    }
+}
 
 impl OpenWallet {
-    /// Pays `amount` of the payment `note`, or all that is left, back to its return address.
-    ///
-    /// Refunds of one payment are numbered from 1, and `part` makes the key. So each is made at
-    /// most once, whichever device asks, and together they cannot pass the payment's amount.
-    pub async fn refund(
-        &self,
-        note: Hash,
-        amount: Option<u64>,
-        part: u32,
-    ) -> Result<(Key, Action, Commit), Error> {
-        let plan = || self.read(move |book| plan_refund(book, &note, amount, part));
-        let payment = match plan().await {
-            // Another device may have claimed it, or made the parts before.
-            Err(Error::NoRefund(_) | Error::Rereading) => self.sync().await.and(plan().await)?,
-            payment => payment?,
-        };
-        let (key, action) = (refund_key(&note, part), Action::Pay(payment));
-        let commit = self.order_on(Terms::RETRY, key.clone(), action.clone());
-        Ok((key.clone(), action, commit.await?))
+    /// Pays a claimed payment back to its return address.
+    pub async fn refund(&self, refund: Refund) -> Result<(Key, Action, Commit), Error> {
+        let (key, mut has_synced) = (refund.key(refund.part), false);
+        self.catch_up_on_repeats(refund.terms(), vec![key.clone()])
+            .await?;
+        loop {
+            let placed = self.with(move |driver| {
+                let action = driver.plan_refund(refund)?;
+                let order = (refund.key(refund.part), action.clone());
+                Ok((action, driver.place(vec![order], refund.terms())?))
+            });
+            let outcome = match placed.await {
+                Ok((action, placed)) => only_outcome(placed).await.map(|it| (action, it)),
+                Err(error) => Err(error),
+            };
+            match outcome {
+                Ok((action, commit)) => return Ok((key, action, commit)),
+                Err(Error::Failed(_, Failure::Withdrawn)) => {}
+                // Another device may have claimed it, or made this part or those before.
+                Err(
+                    Error::NoRefund(_)
+                    | Error::Rereading
+                    | Error::Refused(OrderError::KeyReused(_)),
+                ) if !std::mem::replace(&mut has_synced, true) => drop(self.sync().await?),
+                Err(error) => return Err(error),
+            }
+        }
     }
 }
 
-fn refund_key(note: &Hash, part: u32) -> Key {
-    Key::new(&format!("refund-{note:.32}-{part}")).expect("it is short and plain")
+impl Refund {
+    fn key(&self, part: u32) -> Key {
+        Key::new(&format!("{PREFIX}{:.STEM_DIGITS$}-{part}", self.note))
+            .expect("it is short and plain")
+    }
+
+    fn terms(&self) -> Terms {
+        Terms {
+            retry_failed: self.again,
+            ..Terms::default()
+        }
+    }
 }
 
-fn plan_refund(book: &Book, note: &Hash, amount: Option<u64>, part: u32) -> Result<Payment, Error> {
-    book.check_whole()?;
-    let refuse = |why: &str| Error::NoRefund(why.to_owned());
-    // Until it is claimed, its sender might get the refund and then take the payment back too.
-    let unknown =
-        || refuse("this account has claimed no payment with that id and a return address");
-    let paid = book.refundable(note)?.ok_or_else(unknown)?.note;
-    let to = paid.return_address.ok_or_else(unknown)?;
-    let mut left = paid.amount;
-    for earlier in 1..part {
-        let order = book.order(&refund_key(note, earlier))?;
-        let order = order.filter(|it| matches!(it.fate, Fate::Committed(_)));
-        let order = order.ok_or_else(|| refuse(&format!("part {earlier} has not been made")))?;
-        left = left.saturating_sub(order.action.cost());
-    }
-    match amount.unwrap_or(left) {
-        _ if part == 0 => Err(refuse("parts are numbered from 1")),
-        amount if amount > left || left == 0 => Err(refuse(&format!("{left} is left to refund"))),
-        amount => Ok(Payment {
-            memo: PaymentRequest::split_memo(&paid.memo).0.to_owned(),
-            ..Payment::new(to, amount)
-        }),
+impl Driver {
+    fn plan_refund(&self, refund: Refund) -> Result<Action, Error> {
+        let book = self.store.book();
+        let _snapshot = book.snapshot()?;
+        book.check_whole()?;
+        let refuse = |why: &str| Error::NoRefund(why.to_owned());
+        // Until it is claimed, its sender might get the refund and then take the payment back too.
+        let unknown =
+            || refuse("this account has claimed no payment with that id and a return address");
+        let paid = book.refundable(&refund.note)?.ok_or_else(unknown)?.note;
+        let to = paid.return_address.ok_or_else(unknown)?;
+        let (mut left, mut made) = (paid.amount, None);
+        for part in 1.. {
+            let key = refund.key(part);
+            let (pending, fate) = (self.wallet.pending(&key), book.fate(&key)?);
+            let amount = match (pending, &fate) {
+                (Some(_), _) | (_, None) if part < refund.part => {
+                    return Err(refuse(&format!(
+                        "part {part} must end before part {}",
+                        refund.part
+                    )));
+                }
+                (None, Some(Fate::Failed(why))) if part == refund.part && !refund.again => {
+                    return Err(Error::Failed(key, *why));
+                }
+                (Some(order), _) => Some(order.action.cost()),
+                (_, Some(Fate::Committed(commit))) => commit.note.as_ref().map(|it| it.amount),
+                (_, Some(_)) => None,
+                (_, None) => break,
+            };
+            match part == refund.part {
+                true => made = amount,
+                false => left = left.saturating_sub(amount.unwrap_or(0)),
+            }
+        }
+        match refund.amount.or(made).unwrap_or(left) {
+            _ if refund.part == 0 => Err(refuse("parts are numbered from 1")),
+            amount if made.is_none() && (amount > left || left == 0) => {
+                Err(refuse(&format!("{left} is left to refund")))
+            }
+            amount => Ok(Action::Pay(Payment {
+                memo: PaymentRequest::split_memo(&paid.memo).0.to_owned(),
+                ..Payment::new(to, amount)
+            })),
+        }
     }
 }

@@ -5,9 +5,10 @@
 
 use std::collections::HashMap;
 
+use tally_kernel::MAX_MEMO_BYTES;
 use tally_protocol::Genesis;
 
-use super::driver::Driver;
+use super::{OpenWallet, driver::Driver};
 use crate::{Action, Commit, Error, Fate, Key, OpenOrder, PaymentRequest, Settled, Wallet};
 
 #[derive(Default)]
@@ -45,7 +46,7 @@ impl RequestGuard {
         for done in &settled.orders {
             let own = request_of(&done.action).and_then(|it| self.under_way.remove(&it));
             if let Some(own) = own.filter(|own| *own != done.key && !settled.own)
-                && wallet.cancel(&own)
+                && wallet.withdraw(&own)
             {
                 let commit = Commit::new(genesis, settled, done);
                 let repeat = Error::Repeat(done.key.clone(), commit.into());
@@ -57,6 +58,37 @@ impl RequestGuard {
     /// The order under `key` has failed. Gives the answer for it, if it was stopped as a repeat.
     pub fn take_failed(&mut self, key: &Key) -> Option<Error> {
         self.outrun.remove(key)
+    }
+}
+
+/// Whether `paid` holds an id, and as much of `whole` as that leaves room for.
+fn is_cut_from(whole: &str, paid: &str) -> bool {
+    let memo = PaymentRequest::split_memo(paid).0;
+    let room = MAX_MEMO_BYTES.saturating_sub(paid.len() - memo.len());
+    PaymentRequest::split_memo(whole).1.is_none()
+        && whole[..whole.floor_char_boundary(room)] == *memo
+}
+
+impl OpenWallet {
+    /// Keeps a one-time request, to hold its payments against. Call it before showing any request.
+    pub async fn remember_request(&self, request: PaymentRequest) -> Result<(), Error> {
+        self.with(move |driver| {
+            driver.store.book().check_request(&request)?;
+            let now = driver.now();
+            driver.expecting.note_request(now, request.clone());
+            driver
+                .store
+                .new_requests
+                .extend(request.id.is_some().then_some(request));
+            Ok(())
+        })
+        .await?;
+        // Callers who come together share one write.
+        self.with(|driver| match driver.store.new_requests.is_empty() {
+            true => Ok(()),
+            false => driver.store.apply(&[]),
+        })
+        .await
     }
 }
 
@@ -96,12 +128,13 @@ impl Driver {
     }
 
     /// Release 0.1.0 paid a request without naming it in the memo, as does an app that builds the
-    /// payment from the request's fields. That is still the same order.
+    /// payment from the request's fields. The next release did where the memo left no room. That is
+    /// still the same order.
     pub(super) fn match_earlier_form(&self, key: &Key, action: &mut Action) -> Result<(), Error> {
         if let Action::Pay(payment) = action
             && let (memo, Some(_)) = PaymentRequest::split_memo(&payment.memo)
             && let Some(Action::Pay(earlier)) = self.store.book().order(key)?.map(|it| it.action)
-            && earlier.memo == memo
+            && (earlier.memo == memo || is_cut_from(&earlier.memo, &payment.memo))
         {
             (payment.memo, payment.return_address) = (earlier.memo, earlier.return_address);
         }

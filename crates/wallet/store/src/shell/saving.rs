@@ -57,11 +57,11 @@ impl Driver {
     fn write_on_a_thread(&mut self, changes: &[Change], meanwhile: Meanwhile) -> Result<(), Error> {
         self.note_what_was_learned();
         let (mut exchange, store, inputs, queue) = self.parts();
-        let (mut clock, links) = (store.memory.clock, exchange.links);
+        let (mut clock, handles) = (store.memory.clock, exchange.handles);
         let written = thread::scope(|scope| {
             let writer = thread::Builder::new().spawn_scoped(scope, || {
                 let written = catch_unwind(AssertUnwindSafe(|| store.apply(changes)));
-                _ = links.inputs.send(Input::Written);
+                _ = handles.inputs.send(Input::Written);
                 written.unwrap_or_else(|panic| resume_unwind(panic))
             })?;
             if meanwhile == Meanwhile::Build {

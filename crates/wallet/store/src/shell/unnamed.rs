@@ -45,13 +45,14 @@ impl OpenWallet {
             earlier = self.sync().await.and(find().await);
         }
         if let Ok(Some((key, _))) = earlier {
-            self.catch_up_on_repeats(vec![key]).await?;
+            self.catch_up_on_repeats(Terms::default(), vec![key])
+                .await?;
             earlier = find().await;
         }
         if let Some((key, is_repeat)) = earlier? {
             let outcome = match (terms.again, is_repeat) {
                 (true, _) => None,
-                (_, true) => Some(self.order_until_answered(&key, &action, terms).await),
+                (_, true) => Some(self.order_until_answered(&key, &action, terms, false).await),
                 (_, false) => Some(self.order(key.clone(), action.clone()).await),
             };
             match outcome {
@@ -64,35 +65,45 @@ impl OpenWallet {
             }
         }
         let key = Key::random();
-        let commit = self.order_until_answered(&key, &action, terms);
+        let commit = self.order_until_answered(&key, &action, terms, true);
         commit.await.map(|commit| (key.clone(), commit))
     }
 
     /// Pays a one-time request under its key. Call [`answered`](Self::answered) afterwards: from
-    /// then on, and if another device has paid it, the same request gives [`Error::Repeat`].
+    /// then on, and if another device has paid it, the same request gives [`Error::Repeat`], or with
+    /// `again` is paid under a new key.
     pub async fn order_requested(
         &self,
         terms: Terms,
         key: Key,
         action: Action,
-    ) -> Result<Commit, Error> {
+    ) -> Result<(Key, Commit), Error> {
         let wanted = key.clone();
         let is_listed = move |it: &mut Driver| Ok(it.cut_off().iter().any(|it| it.key == wanted));
         let was_cut_off = self.with(is_listed).await?;
-        let commit = self.order_until_answered(
-            &key,
-            &action,
-            Terms {
-                retry_failed: true,
-                ..terms
-            },
-        );
-        match commit.await? {
-            commit if commit.repeat && !was_cut_off => {
+        if terms.again && !was_cut_off {
+            self.catch_up().await?;
+            let wanted = key.clone();
+            if self
+                .read(move |book| book.has_paid_request(&wanted))
+                .await?
+            {
+                return self.order_unnamed(terms, action).await;
+            }
+        }
+        let once = Terms {
+            again: false,
+            ..terms
+        };
+        match self.order_until_answered(&key, &action, once, false).await {
+            Ok(commit) if commit.repeat && !was_cut_off => {
                 self.answered(key.clone()).await?;
                 Err(Error::Repeat(key, commit.into()))
             }
-            commit => Ok(commit),
+            Err(Error::TakenBack(_) | Error::Repeat(..)) if terms.again => {
+                self.order_unnamed(terms, action).await
+            }
+            outcome => Ok((key, outcome?)),
         }
     }
 
@@ -110,13 +121,17 @@ impl OpenWallet {
         key: &Key,
         action: &Action,
         terms: Terms,
+        is_new_key: bool,
     ) -> Result<Commit, Error> {
         let keys = [key.clone()].into_iter().chain(request_of(action));
-        self.catch_up_on_repeats(keys.collect()).await?;
+        self.catch_up_on_repeats(terms, keys.collect()).await?;
         let terms = self.on_own_clock(terms).await?;
         let (key, action) = (key.clone(), action.clone());
         let placed = self.with(move |driver| {
             let placed = driver.place(vec![(key.clone(), action)], terms)?;
+            if is_new_key {
+                driver.wallet.keep_local(&key);
+            }
             let until = driver.now() + REPEATED_WITHIN;
             let cut_off = driver.cut_off();
             cut_off.retain(|it| it.key != key);

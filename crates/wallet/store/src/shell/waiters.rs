@@ -13,7 +13,9 @@ pub(super) type Answer<T> = oneshot::Sender<Result<T, Error>>;
 
 #[derive(Default)]
 pub(super) struct Waiters {
-    orders: HashMap<Key, Vec<Answer<Commit>>>,
+    orders: HashMap<Key, (Time, Vec<Answer<Commit>>)>,
+    /// No order's callers are to stop waiting before this.
+    next_overdue: Time,
     pub syncs: Vec<Answer<()>>,
     claims: Vec<Claim>,
     /// Since when somebody has been waiting.
@@ -39,8 +41,10 @@ pub(super) enum Consumer {
 }
 
 impl Waiters {
-    pub fn wait_for(&mut self, key: Key, answer: Answer<Commit>) {
-        self.orders.entry(key).or_default().push(answer);
+    pub fn wait_for(&mut self, key: Key, until: Time, answer: Answer<Commit>) {
+        let (latest, answers) = self.orders.entry(key).or_default();
+        (*latest, self.next_overdue) = (until.max(*latest), until.min(self.next_overdue));
+        answers.push(answer);
     }
 
     pub fn wait_for_notes(&mut self, wanted: Wanted, answer: Answer<Claimed>) {
@@ -76,7 +80,7 @@ impl Waiters {
 
     /// Only the first of several callers made the payment.
     pub fn end(&mut self, key: &Key, mut outcome: Result<Commit, Error>) {
-        let mut answers = self.orders.remove(key).unwrap_or_default();
+        let (_, mut answers) = self.orders.remove(key).unwrap_or_default();
         let Some(last) = answers.pop() else { return };
         for answer in answers {
             _ = answer.send(outcome.clone());
@@ -140,6 +144,7 @@ impl Waiters {
             (self.since, self.trouble) = (None, None);
             return;
         }
+        self.end_overdue(now);
         let waited = now - *self.since.get_or_insert(now);
         let why = match (&self.trouble, silence) {
             (Some((span, refusal)), _) if span.end - span.start >= patience => refusal.to_string(),
@@ -155,8 +160,22 @@ impl Waiters {
         });
     }
 
+    /// An order that has given up needs a transaction before it can be called failed.
+    fn end_overdue(&mut self, now: Time) {
+        if now < self.next_overdue {
+            return;
+        }
+        let overdue = self.orders.iter().filter(|(_, (until, _))| *until <= now);
+        for key in overdue.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
+            let why = "this device sends it no more, and it can be called failed once the network has proved the transaction that voids its key";
+            self.end(&key, Err(Error::Unknown(key.clone(), why.to_owned())));
+        }
+        let times = self.orders.values().map(|(until, _)| *until);
+        self.next_overdue = times.min().unwrap_or(Time::MAX);
+    }
+
     pub fn fail(&mut self, error: impl Fn(Option<Key>) -> Error) {
-        for (key, answers) in self.orders.drain() {
+        for (key, (_, answers)) in self.orders.drain() {
             let error = error(Some(key));
             for answer in answers {
                 _ = answer.send(Err(error.clone()));

@@ -19,7 +19,9 @@ use super::{
     unpack,
     vault::Vault,
 };
-use crate::{Action, Error, HeldNote, Key, OpenOrder, Order, PaymentProof, Progress, Time};
+use crate::{
+    Action, Error, Failure, HeldNote, Key, OpenOrder, Order, PaymentProof, Progress, Time,
+};
 
 /// Few enough to search by a part of their keys before each payment.
 const RECENT_ORDERS: u32 = 4096;
@@ -48,7 +50,7 @@ impl Book {
         let book = Self { connection };
         match book.version()? {
             VERSION => outbox::recover_if_free(&book, path)?,
-            OLDEST_VERSION => migrate(&book, path)?,
+            OLDEST_VERSION..VERSION => migrate(&book, path)?,
             other => return Err(Error::UnknownVersion(other)),
         }
         Ok(book)
@@ -116,6 +118,14 @@ impl Book {
         Ok(serde_json::from_str(&learned).unwrap_or_default())
     }
 
+    /// Whether some key has paid the one-time request whose own key is `request`.
+    pub(crate) fn has_paid_request(&self, request: &Key) -> Result<bool, Error> {
+        let orders = self.payments_of_request(request)?;
+        Ok(orders
+            .iter()
+            .any(|it| matches!(it.fate, Fate::Committed(_))))
+    }
+
     pub fn has_passphrase(&self) -> Result<bool, Error> {
         Ok(matches!(self.setting("keys")?, Vault::Sealed { .. }))
     }
@@ -124,6 +134,25 @@ impl Book {
     pub fn order(&self, key: &Key) -> Result<Option<StoredOrder>, Error> {
         let sql = "SELECT body FROM orders WHERE key = ?";
         Ok(self.bodies(sql, [key.as_str()])?.pop())
+    }
+
+    /// Whether the ledger says that `key` was cancelled or has failed. A new try may have followed.
+    pub(crate) fn is_voided(&self, key: &Key) -> Result<bool, Error> {
+        let sql = "SELECT 1 FROM voided WHERE key = ?";
+        Ok(self
+            .connection
+            .prepare_cached(sql)?
+            .exists([key.as_str()])?)
+    }
+
+    /// What has become of `key`, also where only another device was given its order.
+    pub fn fate(&self, key: &Key) -> Result<Option<Fate>, Error> {
+        match self.order(key)? {
+            Some(order) => Ok(Some(order.fate)),
+            None => Ok(self
+                .is_voided(key)?
+                .then_some(Fate::Failed(Failure::Voided))),
+        }
     }
 
     /// The receipt of the payment under `key`, with its note's opening.
@@ -177,7 +206,8 @@ impl Book {
     pub(crate) fn has_ended_any(&self, keys: &[Key]) -> Result<bool, Error> {
         for key in keys {
             let orders = self.payments_of_request(key)?;
-            if (orders.iter()).any(|it| !matches!(it.fate, Fate::Pending { .. })) {
+            let has_ended = |it: &StoredOrder| !matches!(it.fate, Fate::Pending { .. });
+            if orders.iter().any(has_ended) || (orders.is_empty() && self.is_voided(key)?) {
                 return Ok(true);
             }
         }
@@ -229,13 +259,6 @@ impl Book {
         let sql = "SELECT body FROM note_ids JOIN consumed USING (position)
             JOIN notes USING (position) WHERE commitment = ?";
         Ok(self.bodies(sql, [id.0])?.pop())
-    }
-
-    /// The first claimed payment of the request `id`.
-    pub(super) fn first_payment_of(&self, id: &str) -> Result<Option<HeldNote>, Error> {
-        let sql = "SELECT body FROM requests JOIN consumed USING (position)
-            JOIN notes USING (position) WHERE id = ? ORDER BY cursor LIMIT 1";
-        Ok(self.bodies(sql, [id])?.pop())
     }
 
     /// What `pick` makes of the newest order that it takes.

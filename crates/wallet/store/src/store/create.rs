@@ -14,7 +14,7 @@ use tempfile::{TempDir, TempPath};
 use super::{
     APPLICATION_ID, SCHEMA, VERSION,
     lock::beside,
-    migrate::ADDED_IN_4,
+    migrate::{ADDED_IN_4, ADDED_IN_5},
     rows::{Mark, Memory},
     vault::Cipher,
     write::{SAFE_WRITES, put, put_keys, put_network},
@@ -51,6 +51,7 @@ impl Unpublished {
         changes.pragma_update(None, "user_version", VERSION)?;
         changes.execute_batch(SCHEMA)?;
         changes.execute_batch(&ADDED_IN_4.concat())?;
+        changes.execute_batch(ADDED_IN_5)?;
         put_network(&changes, network)?;
         put_keys(&changes, keys, passphrase.map(Cipher::new).as_ref())?;
         put(&changes, "address", &keys.address())?;

@@ -1,13 +1,12 @@
 //! What the account has sent and received, as far as this device has read.
 
-use std::{collections::HashMap, sync::Arc};
-
+use rusqlite::Row;
 use serde::Serialize;
 use tally_kernel::{Address, Moment, Note};
 use tally_protocol::{AccountId, Genesis, Hash, IntentId};
 
 use super::{Book, Commit, Fate, StoredOrder, unpack};
-use crate::{Action, Error, HeldNote, PaymentRequest, Progress, ProvedPayment};
+use crate::{Action, Error, HeldNote, Key, PaymentRequest, ProvedPayment};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -97,187 +96,184 @@ pub struct Entry {
     pub request: Option<String>,
 }
 
-/// A payment that the account has claimed, and that nobody can take back.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
-pub struct Incoming {
-    /// Rises with each claimed note. The ledger fixes it, so every device of the account agrees.
-    pub cursor: u64,
-    pub amount: u64,
-    pub memo: String,
-    pub return_address: Option<Address>,
-    pub height: u64,
-    pub time_ms: u64,
-    pub position: u64,
-    pub note: Hash,
-    /// The id of the one-time request that it pays.
-    pub request: Option<String>,
-    /// The note that had paid that request already.
-    pub duplicate_of: Option<Hash>,
+/// Some of the history, newest first.
+#[derive(Debug, Clone, Serialize)]
+pub struct HistoryPage {
+    pub entries: Vec<Entry>,
+    /// Gives the older entries, if there are any.
+    pub next: Option<String>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
-pub struct Balance {
-    /// In the account.
-    pub balance: u64,
-    /// In notes that wait for it. A payment claims them by itself when it needs them.
-    pub unclaimed: u64,
-    pub unclaimed_notes: u64,
-    /// The part of `unclaimed` that its senders may take back until it is claimed.
-    pub revocable: u64,
-    /// For payments with no outcome yet. They may still take this from the account.
-    pub set_aside: u64,
-    /// In reclaimable notes that it sent and that nobody has claimed.
-    pub reclaimable: u64,
-    pub height: u64,
-    /// Sent or received in blocks that the network has lost. The history names them.
-    pub lost_payments: u64,
+/// Where a page ended: below which order and which note, and after how many lost payments.
+struct Bookmark {
+    place: i64,
+    position: i64,
+    lost: usize,
 }
 
-impl Balance {
-    pub(crate) fn of<'a>(
-        book: &Book,
-        account: AccountId,
-        progress: &Progress,
-        open_notes: impl Iterator<Item = &'a Arc<HeldNote>>,
-    ) -> Result<Self, Error> {
-        book.check_whole()?;
-        let pending = book.pending_orders()?;
-        let costs = pending.iter().map(|it| it.order.action.cost());
-        let mut sums = Self {
-            balance: progress.state.map_or(0, |state| state.balance),
-            unclaimed: 0,
-            unclaimed_notes: 0,
-            revocable: 0,
-            set_aside: costs.fold(0, u64::saturating_add),
-            reclaimable: 0,
-            height: progress.seen.height,
-            lost_payments: book.count_lost()?,
+impl Bookmark {
+    fn parse(text: Option<&str>) -> Option<Self> {
+        let Some(text) = text else {
+            return Some(Self {
+                place: i64::MAX,
+                position: i64::MAX,
+                lost: 0,
+            });
         };
-        for note in open_notes.map(|held| &held.note) {
-            if note.recipient == account {
-                sums.unclaimed = sums.unclaimed.saturating_add(note.amount);
-                sums.unclaimed_notes += 1;
-                if note.reclaim.is_some() {
-                    sums.revocable = sums.revocable.saturating_add(note.amount);
-                }
-            } else {
-                sums.reclaimable = sums.reclaimable.saturating_add(note.amount);
-            }
-        }
-        Ok(sums)
-    }
-
-    /// What new payments can spend.
-    pub fn available(&self) -> u64 {
-        let held = self.balance.saturating_add(self.unclaimed);
-        held.saturating_sub(self.set_aside)
-    }
-
-    pub(crate) fn check_covers(&self, needed: u128) -> Result<(), Error> {
-        match self.available() {
-            available if needed > available.into() => Err(Error::Short { needed, available }),
-            _ => Ok(()),
-        }
-    }
-}
-
-impl Book {
-    pub fn balance(&self) -> Result<Balance, Error> {
-        let _snapshot = self.snapshot()?;
-        let (account, notes) = (self.address()?.account, self.open_notes()?);
-        Balance::of(self, account, &self.progress()?, notes.iter())
-    }
-
-    pub(super) fn open_notes(&self) -> Result<Vec<Arc<HeldNote>>, Error> {
-        self.bodies(
-            "SELECT body FROM open_notes CROSS JOIN notes USING (position)",
-            [],
-        )
-    }
-
-    /// Oldest first, and then the orders that are in no block.
-    pub fn history(&self) -> Result<Vec<Entry>, Error> {
-        let _snapshot = self.snapshot()?;
-        let (account, genesis) = (self.address()?.account, self.network()?.genesis);
-        let (mut entries, mut sent) = (self.lost()?, HashMap::new());
-        let mut query = self.connection.prepare(
-            "SELECT body, position IN (SELECT position FROM open_notes),
-                position IN (SELECT position FROM consumed) FROM notes ORDER BY position",
-        )?;
-        let mut rows = query.query([])?;
-        while let Some(row) = rows.next()? {
-            let held: HeldNote = unpack(&row.get::<_, Vec<u8>>(0)?)?;
-            let incoming = held.note.recipient == account;
-            let status = match (row.get(1)?, row.get::<_, bool>(2)?) {
-                (true, _) => Status::Unclaimed,
-                (false, by_this_account) if by_this_account == incoming => Status::Claimed,
-                (false, _) => Status::Reclaimed,
-            };
-            if incoming {
-                entries.push(received(&genesis, held, status));
-            } else {
-                sent.insert(held.commitment, status);
-            }
-        }
-        let orders = self.bodies("SELECT body FROM orders ORDER BY place", [])?;
-        let status = |note: Option<Hash>| sent.get(&note?).copied();
-        entries.extend(orders.into_iter().map(|it| ordered(&genesis, it, status)));
-        entries.sort_by_key(|entry| entry.height.unwrap_or(u64::MAX));
-        Ok(entries)
-    }
-
-    /// Up to `limit` claimed payments after `cursor`. Start at 0, then pass the last one's cursor.
-    pub fn incoming(&self, cursor: u64, limit: usize) -> Result<Vec<Incoming>, Error> {
-        let _snapshot = self.snapshot()?;
-        let account = self.address()?.account;
-        self.check_whole()?;
-        self.check_cursor(cursor)?;
-        let progress = self.progress()?;
-        let read_up_to = progress.cursor.min(progress.old_cursor);
-        let mut query = self.connection.prepare_cached(
-            "SELECT cursor, position, body FROM consumed LEFT JOIN notes USING (position)
-                WHERE cursor > ? ORDER BY cursor",
-        )?;
-        let mut rows = query.query([i64::try_from(cursor).unwrap_or(i64::MAX)])?;
-        let mut found = Vec::new();
-        while found.len() < limit
-            && let Some(row) = rows.next()?
-        {
-            let body: Option<Vec<u8>> = row.get(2)?;
-            match body.map(|body| unpack::<HeldNote>(&body)).transpose()? {
-                Some(held) if held.note.recipient == account => {
-                    found.push(self.claimed(row.get(0)?, held)?);
-                }
-                // Another device claimed it. To go on before it is read would skip it.
-                None if row.get::<_, u64>(1)? >= read_up_to => break,
-                _ => {}
-            }
-        }
-        Ok(found)
-    }
-
-    fn claimed(&self, cursor: u64, held: HeldNote) -> Result<Incoming, Error> {
-        let (memo, request) = split(&held.note.memo);
-        let first = request.as_deref().map(|id| self.first_payment_of(id));
-        let first = first.transpose()?.flatten();
-        Ok(Incoming {
-            cursor,
-            amount: held.note.amount,
-            memo,
-            return_address: held.note.return_address,
-            height: held.height,
-            time_ms: held.time_ms,
-            position: held.position,
-            note: held.commitment,
-            request,
-            duplicate_of: first
-                .filter(|it| it.position != held.position)
-                .map(|it| it.commitment),
+        let [place, position, lost] = text.split('.').collect::<Vec<_>>().try_into().ok()?;
+        Some(Self {
+            place: place.parse().ok()?,
+            position: position.parse().ok()?,
+            lost: lost.parse().ok()?,
         })
     }
 }
 
-fn split(memo: &str) -> (String, Option<String>) {
+/// Each note with whether it is unclaimed, and whether this account consumed it.
+const NOTES: &str = "SELECT body, position IN (SELECT position FROM open_notes),
+    position IN (SELECT position FROM consumed) FROM notes";
+
+fn note_with_status(account: &AccountId, row: &Row) -> Result<(HeldNote, Status), Error> {
+    let held: HeldNote = unpack(&row.get::<_, Vec<u8>>(0)?)?;
+    let is_incoming = held.note.recipient == *account;
+    let status = match (row.get(1)?, row.get::<_, bool>(2)?) {
+        (true, _) => Status::Unclaimed,
+        (false, by_this_account) if by_this_account == is_incoming => Status::Claimed,
+        (false, _) => Status::Reclaimed,
+    };
+    Ok((held, status))
+}
+
+impl Book {
+    /// Oldest first, and then the orders that are in no block.
+    pub fn history(&self) -> Result<Vec<Entry>, Error> {
+        let mut entries = self.history_page(None, usize::MAX)?.entries;
+        entries.reverse();
+        entries.sort_by_key(|entry| entry.height.unwrap_or(u64::MAX));
+        Ok(entries)
+    }
+
+    /// Up to `limit` entries, from the newest or from a page's `next`. Lost payments come last.
+    pub fn history_page(&self, from: Option<&str>, limit: usize) -> Result<HistoryPage, Error> {
+        let _snapshot = self.snapshot()?;
+        self.check_whole()?;
+        let mut at = Bookmark::parse(from).ok_or(Error::UnknownPage)?;
+        let (account, genesis) = (self.address()?.account, self.network()?.genesis);
+        let sql = "SELECT body, place FROM orders WHERE place < ? ORDER BY place DESC";
+        let mut orders = self.connection.prepare_cached(sql)?;
+        let mut orders = orders.query_and_then([at.place], |row| {
+            let order = unpack(&row.get::<_, Vec<u8>>(0)?)?;
+            Ok::<_, Error>((row.get(1)?, self.ordered(&genesis, &account, order)?))
+        })?;
+        let sql = format!("{NOTES} WHERE position < ? ORDER BY position DESC");
+        let mut notes = self.connection.prepare_cached(&sql)?;
+        let notes = notes.query_and_then([at.position], |row| note_with_status(&account, row))?;
+        let mut notes =
+            notes.filter(|it| !matches!(it, Ok((held, _)) if held.note.recipient != account));
+
+        let (mut order, mut note) = (orders.next().transpose()?, notes.next().transpose()?);
+        let mut entries = Vec::new();
+        while entries.len() < limit {
+            let note_height = note.as_ref().map_or(0, |(held, _)| held.height);
+            let is_newer =
+                |(_, it): &mut (i64, Entry)| it.height.is_none_or(|it| it >= note_height);
+            if let Some((place, entry)) = order.take_if(is_newer) {
+                (at.place, order) = (place, orders.next().transpose()?);
+                entries.push(entry);
+            } else if let Some((held, status)) = note.take() {
+                (at.position, note) = (held.position as i64, notes.next().transpose()?);
+                entries.push(received(&genesis, held, status));
+            } else {
+                break;
+            }
+        }
+        let mut has_more = order.is_some() || note.is_some();
+        if !has_more {
+            let (mut lost, before) = (self.lost()?.into_iter().rev().skip(at.lost), entries.len());
+            entries.extend(lost.by_ref().take(limit - before));
+            (at.lost, has_more) = (at.lost + entries.len() - before, lost.next().is_some());
+        }
+        let next = has_more.then(|| format!("{}.{}.{}", at.place, at.position, at.lost));
+        Ok(HistoryPage { entries, next })
+    }
+
+    /// What was ordered under `key`.
+    pub fn entry_of_key(&self, key: &Key) -> Result<Option<Entry>, Error> {
+        let _snapshot = self.snapshot()?;
+        self.check_whole()?;
+        let (account, genesis) = (self.address()?.account, self.network()?.genesis);
+        match self.order(key)? {
+            Some(order) => self.ordered(&genesis, &account, order).map(Some),
+            None => Ok(self
+                .lost()?
+                .into_iter()
+                .find(|it| it.key.as_deref() == Some(key.as_str()))),
+        }
+    }
+
+    /// The received payment with that id.
+    pub fn entry_of_note(&self, id: &Hash) -> Result<Option<Entry>, Error> {
+        let _snapshot = self.snapshot()?;
+        self.check_whole()?;
+        let account = self.address()?.account;
+        let found = match self.indexed_note(&account, id)? {
+            // A note's id follows its position, its height and its date.
+            None => self.find_note(&account, "substr(body, 25, 32) = ?", id)?,
+            found => found,
+        };
+        match found.filter(|(held, _)| held.note.recipient == account) {
+            Some((held, status)) => Ok(Some(received(&self.network()?.genesis, held, status))),
+            None => Ok(self.lost()?.into_iter().find(|it| it.note == Some(*id))),
+        }
+    }
+
+    fn ordered(
+        &self,
+        genesis: &Genesis,
+        account: &AccountId,
+        order: StoredOrder,
+    ) -> Result<Entry, Error> {
+        let mut entry = ordered(genesis, order, None);
+        if let Some(id) = entry
+            .note
+            .filter(|_| entry.reclaimable.reclaim_time_ms.is_some())
+            && let Some((held, status)) = self.indexed_note(account, &id)?
+            && held.note.recipient != *account
+        {
+            (entry.status, entry.revocable) = (status, status == Status::Unclaimed);
+        }
+        Ok(entry)
+    }
+
+    fn indexed_note(
+        &self,
+        account: &AccountId,
+        id: &Hash,
+    ) -> Result<Option<(HeldNote, Status)>, Error> {
+        self.find_note(
+            account,
+            "position = (SELECT position FROM note_ids WHERE commitment = ?)",
+            id,
+        )
+    }
+
+    fn find_note(
+        &self,
+        account: &AccountId,
+        test: &str,
+        id: &Hash,
+    ) -> Result<Option<(HeldNote, Status)>, Error> {
+        let mut query = self
+            .connection
+            .prepare_cached(&format!("{NOTES} WHERE {test} ORDER BY position DESC"))?;
+        query
+            .query_and_then([id.0], |row| note_with_status(account, row))?
+            .next()
+            .transpose()
+    }
+}
+
+pub(super) fn split(memo: &str) -> (String, Option<String>) {
     let (memo, request) = PaymentRequest::split_memo(memo);
     (memo.to_owned(), request.map(str::to_owned))
 }
@@ -303,12 +299,8 @@ pub(super) fn received(genesis: &Genesis, held: HeldNote, status: Status) -> Ent
     }
 }
 
-/// `since` says what has become of it since it committed, given its note.
-pub(super) fn ordered(
-    genesis: &Genesis,
-    order: StoredOrder,
-    since: impl Fn(Option<Hash>) -> Option<Status>,
-) -> Entry {
+/// `since` says what has become of it since it committed.
+pub(super) fn ordered(genesis: &Genesis, order: StoredOrder, since: Option<Status>) -> Entry {
     let (kind, amount, memo, address) = match order.action {
         Action::Pay(payment) => (Kind::Sent, payment.amount, payment.memo, Some(payment.to)),
         Action::Mint(amount) => (Kind::Minted, amount, String::new(), None),
@@ -323,7 +315,7 @@ pub(super) fn ordered(
     };
     let note = commit.and_then(|commit| commit.note.as_ref());
     let commitment = note.map(|note| note.commitment());
-    let status = since(commitment).unwrap_or(status);
+    let status = since.unwrap_or(status);
     Entry {
         kind,
         status,

@@ -31,7 +31,7 @@ pub(super) fn set_aside(book: &Book) -> Result<(), Error> {
         DELETE FROM orders WHERE committed;
         DELETE FROM transactions; DELETE FROM notes; DELETE FROM open_notes;
         DELETE FROM consumed; DELETE FROM note_ids; DELETE FROM requests;
-        DELETE FROM paid_requests;",
+        DELETE FROM paid_requests; DELETE FROM statement;",
     )?)
 }
 
@@ -65,7 +65,7 @@ impl Book {
         let genesis = self.network()?.genesis;
         let orders = format!("SELECT body FROM lost_orders WHERE NOT {PAID_SINCE}");
         let orders = self.bodies(&orders, [])?.into_iter();
-        let orders = orders.map(|order| ordered(&genesis, order, |_| Some(Status::Lost)));
+        let orders = orders.map(|order| ordered(&genesis, order, Some(Status::Lost)));
         let notes = self.bodies("SELECT body FROM lost_notes", [])?.into_iter();
         let notes = notes.map(|held| received(&genesis, held, Status::Lost));
         let mut entries: Vec<_> = orders.chain(notes).collect();

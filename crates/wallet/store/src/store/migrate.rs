@@ -1,4 +1,4 @@
-//! Brings a wallet file of version 3 up to date, in one transaction. It needs no passphrase.
+//! Brings a wallet file of version 3 or 4 up to date, in one transaction. It needs no passphrase.
 
 use std::path::Path;
 
@@ -8,10 +8,11 @@ use tally_kernel::Note;
 use tally_protocol::{Genesis, Hash, IntentId};
 
 use super::{
-    Book, Commit, Fate, VERSION,
+    Book, Commit, Fate, StoredOrder, VERSION,
     lock::{LONGEST_WAIT, Lock},
-    lost,
+    lost, outbox,
     rows::{Mark, Memory, pack},
+    vault::Vault,
     write::{SAFE_WRITES, index_note, put, run},
 };
 use crate::{Action, Error, Failure, HeldNote, Key, ProgressV1, shell::CutOff};
@@ -26,6 +27,13 @@ pub(super) const ADDED_IN_4: [&str; 2] = [
         STRICT, WITHOUT ROWID;",
     lost::TABLES,
 ];
+
+/// The store fills in the statement, once it has the keys.
+pub(super) const ADDED_IN_5: &str = "
+    CREATE TABLE voided (key TEXT PRIMARY KEY) STRICT, WITHOUT ROWID;
+    CREATE TABLE made_requests (id TEXT PRIMARY KEY, body BLOB NOT NULL) STRICT;
+    CREATE TABLE statement (nonce INTEGER PRIMARY KEY, time_ms INTEGER NOT NULL, body BLOB NOT NULL) STRICT;
+";
 
 #[derive(BorshDeserialize)]
 enum OldFate {
@@ -43,15 +51,53 @@ enum OldFate {
 }
 
 pub(super) fn migrate(book: &Book, path: &Path) -> Result<(), Error> {
-    let _lock = Lock::take(path, LONGEST_WAIT)?;
-    if book.version()? == VERSION {
+    let lock = Lock::take(path, LONGEST_WAIT)?;
+    let (db, version) = (&book.connection, book.version()?);
+    if version == VERSION {
         return Ok(());
     }
-    let db = &book.connection;
     db.execute_batch(SAFE_WRITES)?;
-    // Version 3 could leave keys in a free page that a passphrase was meant to hide.
-    db.execute_batch("VACUUM")?;
+    match version {
+        // It could leave keys in a free page that a passphrase was meant to hide.
+        3 => db.execute_batch("VACUUM")?,
+        _ => outbox::recover(book, &lock)?,
+    }
     let changes = db.unchecked_transaction()?;
+    if version == 3 {
+        migrate_to_4(book)?;
+    }
+    db.execute_batch(ADDED_IN_5)?;
+    db.pragma_update(None, "user_version", VERSION)?;
+    changes.commit()?;
+    match book.setting("keys")? {
+        Vault::Plain(keys) => book.add_summaries(&keys),
+        Vault::Sealed { .. } => Ok(()),
+    }
+}
+
+impl Book {
+    /// A version 4 program took another device's voided keys for rotations. `places` are those of
+    /// the orders of a transaction that rotated nothing.
+    pub(super) fn mend_voids(&self, places: Option<(i64, i64)>) -> Result<(), Error> {
+        let (db, sql) = (
+            &self.connection,
+            "SELECT body FROM orders WHERE committed AND place BETWEEN ? AND ?",
+        );
+        for StoredOrder { key, action, .. } in self.bodies(sql, places.unwrap_or((1, 0)))? {
+            if action == Action::Rotate {
+                run(db, "DELETE FROM orders WHERE key = ?", [key.as_str()])?;
+                run(db, "REPLACE INTO voided VALUES (?)", [key.as_str()])?;
+                let mut mark: Mark = self.setting("mark")?;
+                mark.committed_keys -= 1;
+                put(db, "mark", &mark)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn migrate_to_4(book: &Book) -> Result<(), Error> {
+    let db = &book.connection;
     db.execute_batch(&ADDED_IN_4.concat())?;
     let genesis = book.network()?.genesis;
     let (old, committed_keys, writes): (ProgressV1, u64, u64) = book.setting("mark")?;
@@ -75,8 +121,7 @@ pub(super) fn migrate(book: &Book, path: &Path) -> Result<(), Error> {
     };
     put(db, "memory", &memory)?;
     db.execute("DELETE FROM settings WHERE name = 'unanswered'", [])?;
-    db.pragma_update(None, "user_version", VERSION)?;
-    Ok(changes.commit()?)
+    Ok(())
 }
 
 fn migrate_notes(book: &Book, genesis: &Genesis) -> Result<(), Error> {

@@ -1,13 +1,16 @@
 //! A wallet's file: one SQLite database, which one process at a time may change.
 
+mod balance;
 mod book;
 mod create;
 mod history;
+mod incoming;
 mod lock;
 mod lost;
 mod migrate;
 mod outbox;
 mod rows;
+mod statement;
 mod vault;
 mod write;
 
@@ -18,25 +21,30 @@ use tally_config::ClientFile;
 use tally_protocol::Genesis;
 
 pub use self::{
+    balance::Balance,
     book::Book,
     create::Unpublished,
-    history::{Balance, Entry, Incoming, Kind, Reclaimable, Status},
+    history::{Entry, HistoryPage, Kind, Reclaimable, Status},
+    incoming::{Incoming, Requested},
     rows::{Commit, Fate, StoredOrder},
+    statement::{Movement, MovementKind},
 };
 use self::{
     lock::{LONGEST_WAIT, Lock},
     rows::{Mark, Memory, unpack},
     vault::{Cipher, Vault},
     write::{
-        SAFE_WRITES, close_note, put, put_keys, put_network, put_note, put_open_order, put_settled,
+        SAFE_WRITES, close_note, forget_order, put, put_keys, put_network, put_note,
+        put_open_order, put_settled,
     },
 };
 use crate::{
-    Change, Error, Keys, Saved,
+    Change, Error, Failure, Keys, PaymentRequest, Saved,
+    payout::payout_of,
     shell::{CutOff, Reading},
 };
 
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 /// "TLYW", which marks the database as a wallet.
 const APPLICATION_ID: u32 = 0x544c_5957;
 
@@ -63,6 +71,8 @@ pub struct Store {
     /// Saved with the next changes.
     pub(crate) memory: Memory,
     saved_cut_off: Vec<CutOff>,
+    /// Also saved with the next changes.
+    pub(crate) new_requests: Vec<PaymentRequest>,
     /// Of the time that `memory`'s clock has counted since it was saved, what may not have passed.
     pub(crate) clock_doubt: Duration,
     /// Last, so that it outlives the connection.
@@ -86,16 +96,18 @@ impl Store {
         let lock = Lock::take(path, LONGEST_WAIT)?;
         book.connection.execute_batch(SAFE_WRITES)?;
         outbox::recover(&book, &lock)?;
+        let (keys, cipher) = book.setting::<Vault>("keys")?.open(passphrase)?;
+        book.add_summaries(&keys)?;
         let mark: Mark = book.setting("mark")?;
         if mark.committed_keys != book.count_committed_keys()? {
             return Err(Error::Damaged);
         }
         lock.set_writes(mark.writes)?;
-        let (keys, cipher) = book.setting::<Vault>("keys")?.open(passphrase)?;
         let memory: Memory = book.setting("memory")?;
         Ok(Self {
             genesis: book.network()?.genesis,
             saved_cut_off: memory.cut_off.clone(),
+            new_requests: Vec::new(),
             clock_doubt: Duration::ZERO,
             memory,
             book,
@@ -147,7 +159,7 @@ impl Store {
     }
 
     pub(crate) fn has_unsaved_memory(&self) -> bool {
-        self.memory.cut_off != self.saved_cut_off
+        self.memory.cut_off != self.saved_cut_off || !self.new_requests.is_empty()
     }
 
     /// Stands in for a transaction and its receipt.
@@ -194,6 +206,10 @@ impl Store {
                     let (order, fate) = (&open.order, Fate::pending(open));
                     put_open_order(&db, &order.key, &order.action, fate)?;
                 }
+                Change::Failed(order, Failure::Withdrawn) => forget_order(&db, &order.key)?,
+                Change::Failed(order, _) if self.is_unfinished_row(&order.key)? => {
+                    forget_order(&db, &order.key)?;
+                }
                 Change::Failed(order, why) => {
                     put_open_order(&db, &order.key, &order.action, Fate::Failed(*why))?;
                 }
@@ -210,6 +226,9 @@ impl Store {
                 Change::NoteLost(position) => close_note(&db, *position)?,
             }
         }
+        for request in &self.new_requests {
+            self.book.put_request(request)?;
+        }
         mark.writes += 1;
         put(&db, "mark", &mark)?;
         put(&db, "memory", &self.memory)?;
@@ -219,9 +238,21 @@ impl Store {
         db.commit()?;
         (self.keys, self.mark) = (keys.clone(), mark);
         self.clock_doubt = Duration::ZERO;
+        self.new_requests.clear();
         self.saved_cut_off.clone_from(&self.memory.cut_off);
         self.lock.set_writes(self.mark.writes)?;
         outbox::wipe(&self.lock)
+    }
+
+    /// A payout that stops says "run it again", and never that a row has failed.
+    fn is_unfinished_row(&self, key: &crate::Key) -> Result<bool, Error> {
+        Ok(match payout_of(key) {
+            Some(name) => {
+                self.book.unfinished_payout()?.as_deref() == Some(name)
+                    && !self.book.is_voided(key)?
+            }
+            None => false,
+        })
     }
 
     fn check_unchanged(&self) -> Result<(), Error> {

@@ -7,6 +7,7 @@ use tally_protocol::{AccountId, Genesis, Header, MAX_NOTES};
 use super::{
     Commit, Fate,
     rows::{StoredTransaction, pack},
+    statement::put_summary,
     vault::{Cipher, Vault},
 };
 use crate::{Action, Error, HeldNote, Key, Keys, PaymentRequest, Settled, shell::request_of};
@@ -56,6 +57,15 @@ pub(super) fn put_open_order(
     run(db, sql, params![key.as_str(), body])
 }
 
+/// An order that ended with no final answer leaves no trace, so that its key can be given again.
+pub(super) fn forget_order(db: &Connection, key: &Key) -> Result<(), Error> {
+    run(
+        db,
+        "DELETE FROM orders WHERE key = ? AND NOT committed",
+        [key.as_str()],
+    )
+}
+
 /// Whether the key had not committed before. Committed orders stand in the ledger's order.
 pub(super) fn put_committed(
     db: &Connection,
@@ -78,7 +88,7 @@ pub(super) fn put_committed(
 
 /// The cursor of the first note that a transaction consumes. A restore that lost blocks moves all
 /// later ones up, so that no cursor ever names two payments. They stay below 2^53, for JavaScript.
-fn first_cursor(nonce: u64, block: &Header) -> u64 {
+pub(super) fn first_cursor(nonce: u64, block: &Header) -> u64 {
     ((block.restored_ms / 1000) << 21) + nonce * MAX_NOTES as u64
 }
 
@@ -100,7 +110,21 @@ pub(super) fn put_settled(
         let commit = Commit::new(genesis, settled, done);
         keys += u64::from(put_committed(db, &done.key, &done.action, commit)?);
     }
-    let first = first_cursor(nonce, settled.receipt.header());
+    let block = settled.receipt.header();
+    let mut last = db.prepare_cached("SELECT coalesce(max(place), 0) FROM orders")?;
+    let last: i64 = last.query_one([], |row| row.get(0))?;
+    let places = (last + 1 - keys as i64, last);
+    put_summary(
+        db,
+        genesis,
+        (&settled.intent, block),
+        settled.balance,
+        places,
+    )?;
+    for key in &settled.voided {
+        run(db, "REPLACE INTO voided VALUES (?)", [key.as_str()])?;
+    }
+    let first = first_cursor(nonce, block);
     for (&position, cursor) in settled.consumed.iter().zip(first..) {
         run(
             db,

@@ -1,0 +1,122 @@
+//! What an error means for the money: as JSON, as an exit code and as an HTTP status.
+
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use tally_wallet::{Error, OrderError, payout::PayoutError};
+
+use super::pay::Accepted;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// It says nothing of an earlier attempt under the same key.
+    Error,
+    /// The order may yet commit, so a script must repeat it with the same key.
+    Unknown,
+    Accepted,
+    Failed,
+    Reclaimed,
+    /// The same was paid before, and nothing says whether it is meant to be paid again.
+    Repeat,
+    /// The order that was to be cancelled has committed.
+    Committed,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Refusal {
+    pub status: Outcome,
+    /// Names the cause, for programs.
+    pub code: String,
+    pub key: Option<String>,
+    pub error: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expected_wait_ms: Option<u64>,
+}
+
+impl std::fmt::Display for Refusal {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.error)
+    }
+}
+
+impl Refusal {
+    pub fn new(code: &str, error: impl ToString) -> Self {
+        Self {
+            status: Outcome::Error,
+            code: code.to_owned(),
+            key: None,
+            error: error.to_string(),
+            expected_wait_ms: None,
+        }
+    }
+
+    pub fn of(error: &anyhow::Error) -> Self {
+        if let Some(refusal) = error.downcast_ref::<Self>() {
+            return refusal.clone();
+        }
+        let accepted = error.downcast_ref::<Accepted>();
+        let (status, code, key) = match (accepted, error.downcast_ref(), error.downcast_ref()) {
+            (Some(it), ..) => (Outcome::Accepted, "accepted", Some(it.key.as_str())),
+            (_, Some(error), _) => of_wallet(error),
+            (.., Some(error)) => of_payout(error),
+            _ => (Outcome::Error, "invalid", None),
+        };
+        Self {
+            status,
+            key: key.map(str::to_owned),
+            expected_wait_ms: accepted.map(|it| it.expected.as_millis() as u64),
+            ..Self::new(code, format_args!("{error:#}"))
+        }
+    }
+
+    pub fn exit_code(&self) -> i32 {
+        match self.status {
+            Outcome::Error => 1,
+            Outcome::Unknown | Outcome::Accepted => 3,
+            Outcome::Failed | Outcome::Reclaimed => 4,
+            Outcome::Repeat => 5,
+            Outcome::Committed => 6,
+        }
+    }
+
+    pub fn http_status(&self) -> StatusCode {
+        match (self.status, &*self.code) {
+            (Outcome::Unknown | Outcome::Accepted, _) | (_, "unavailable" | "overloaded") => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
+            (_, "storage" | "locked_out") => StatusCode::INTERNAL_SERVER_ERROR,
+            (_, "unauthorized") => StatusCode::UNAUTHORIZED,
+            (_, "read_only") => StatusCode::FORBIDDEN,
+            (_, "not_found") => StatusCode::NOT_FOUND,
+            (Outcome::Error, _) => StatusCode::BAD_REQUEST,
+            _ => StatusCode::CONFLICT,
+        }
+    }
+}
+
+fn of_wallet(error: &Error) -> (Outcome, &'static str, Option<&str>) {
+    let (outcome, key) = match error {
+        Error::Failed(key, _) => (Outcome::Failed, key),
+        Error::Unknown(key, _) => (Outcome::Unknown, key),
+        Error::TakenBack(key) => (Outcome::Reclaimed, key),
+        Error::TooLate(key, _) => (Outcome::Committed, key),
+        Error::Repeat(key, _) => (Outcome::Repeat, key),
+        Error::Refused(OrderError::KeyReused(key)) => (Outcome::Error, key),
+        _ => return (Outcome::Error, error.code(), None),
+    };
+    (outcome, error.code(), Some(key.as_str()))
+}
+
+fn of_payout(error: &PayoutError) -> (Outcome, &'static str, Option<&str>) {
+    match error {
+        PayoutError::AllPaidBefore(name) | PayoutError::PaidRecently { name, .. } => {
+            (Outcome::Repeat, "repeat", Some(name))
+        }
+        PayoutError::Wallet(Error::Unknown(..)) | PayoutError::Stopped { .. } => {
+            (Outcome::Unknown, "unknown", None)
+        }
+        PayoutError::Cancelled(_) => (Outcome::Failed, "cancelled", None),
+        PayoutError::Wallet(error) => (Outcome::Error, error.code(), None),
+        _ => (Outcome::Error, "invalid", None),
+    }
+}

@@ -1,0 +1,91 @@
+//! The health check and the metrics.
+
+use axum::{
+    Json,
+    extract::{MatchedPath, Request, State},
+    http::header::CONTENT_TYPE,
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use serde_json::json;
+use tally_node::metrics::{counter_with, gauge, histogram, render};
+use tally_timing::SLOWEST_ROUND_TRIP;
+use tally_wallet::{Commit, Error};
+use tokio::time::{Instant, timeout};
+
+use super::{Shared, answers::Answer};
+use crate::wallet::refusal::Refusal;
+
+/// The file can be used, and the ledger has just answered. It needs no token, so it shows no money.
+pub async fn health(State(api): Shared) -> Answer {
+    api.wallet
+        .address()
+        .await
+        .map_err(|why| Refusal::new(why.code(), "the wallet has stopped"))?;
+    match timeout(SLOWEST_ROUND_TRIP, api.wallet.ledger().tip()).await {
+        Ok(Ok(tip)) => Ok(Json(json!({"status": "ok", "height": tip.height}))),
+        _ => Err(Refusal::new("unavailable", "the network does not answer")),
+    }
+}
+
+pub async fn metrics(State(api): Shared) -> Response {
+    let balance = api.wallet.balance().await;
+    let set =
+        |name, help, value: u64| _ = gauge(name, help).set(value.try_into().unwrap_or(i64::MAX));
+    set(
+        "wallet_usable",
+        "Whether the wallet can read its file and its account",
+        balance.is_ok().into(),
+    );
+    if let Ok(it) = balance {
+        set("wallet_balance", "In the account", it.balance);
+        set(
+            "wallet_unclaimed",
+            "In notes that wait for the account",
+            it.unclaimed,
+        );
+        set(
+            "wallet_set_aside",
+            "For payments with no outcome yet",
+            it.set_aside,
+        );
+        set(
+            "wallet_lost_payments",
+            "In blocks that the network has lost",
+            it.lost_payments,
+        );
+        set(
+            "wallet_height",
+            "The newest block that the wallet has seen",
+            it.height,
+        );
+    }
+    let text = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    ([(CONTENT_TYPE, text)], render()).into_response()
+}
+
+pub async fn count(path: MatchedPath, request: Request, next: Next) -> Response {
+    let (is_write, began) = (!request.method().is_safe(), Instant::now());
+    let response = next.run(request).await;
+    let status = response.status();
+    let labels = [("path", path.as_str()), ("status", status.as_str())];
+    counter_with("wallet_calls", "Calls of the API", &labels).inc();
+    if is_write && path.as_str() == "/v1/payments" && status.is_success() {
+        let waits = histogram("wallet_payment_seconds", "From a call to its receipt");
+        waits.observe(began.elapsed().as_secs_f64());
+    }
+    response
+}
+
+pub fn count_order(outcome: Result<&Commit, &Error>) {
+    let code = outcome.map_or_else(
+        Error::code,
+        |it| if it.repeat { "repeat" } else { "committed" },
+    );
+    counter_with(
+        "wallet_orders",
+        "Answers to payments and refunds",
+        &[("code", code)],
+    )
+    .inc();
+}

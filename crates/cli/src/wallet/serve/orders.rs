@@ -1,0 +1,139 @@
+//! The calls that move money, or ask for it.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use axum::{Json, extract::State};
+use futures::future::join_all;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tally_wallet::{Action, Key, Payment, PaymentRequest, Refund, Terms};
+
+use super::{
+    Api, Shared,
+    answers::{Answer, Body},
+    monitoring::count_order,
+};
+use crate::wallet::{
+    pay::{Taken, commit_json},
+    refusal::Refusal,
+    request::{self, request_json},
+};
+
+const MAX_BATCH: usize = 10_000;
+pub const MAX_UNDER_WAY: usize = 10 * MAX_BATCH;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Pay {
+    to: String,
+    amount: Option<u64>,
+    key: Option<String>,
+    memo: Option<String>,
+    #[serde(default)]
+    return_address: bool,
+    reclaim_after: Option<u64>,
+    reclaim_after_seconds: Option<u64>,
+    #[serde(default)]
+    again: bool,
+}
+
+impl Api {
+    async fn pay(&self, pay: Pay) -> Result<Value> {
+        let mut request = pay.to.parse::<PaymentRequest>()?.with_memo(pay.memo)?;
+        request.refundable |= pay.return_address;
+        let blocks = |it| Payment::reclaim_blocks(self.wallet.genesis(), Duration::from_secs(it));
+        let window = pay.reclaim_after_seconds.map(blocks);
+        ensure!(
+            window.and(pay.reclaim_after).is_none(),
+            "give only one of reclaim_after and reclaim_after_seconds"
+        );
+        let action = Action::Pay(Payment {
+            reclaim_after: window.or(pay.reclaim_after),
+            ..request.payment(pay.amount)?
+        });
+        let terms = Terms {
+            retry_failed: pay.again,
+            expires: request.expires,
+            again: false,
+        };
+        let key = match pay.key {
+            Some(key) => Key::new(&key)?,
+            None => request.key().context("give a key")?,
+        };
+        let _place = self.places.acquire().await?;
+        let commit = self
+            .wallet
+            .order_on(terms, key.clone(), action.clone())
+            .await;
+        count_order(commit.as_ref());
+        Ok(commit_json(&self.wallet, &key, &action, &commit?))
+    }
+}
+
+pub async fn pay(State(api): Shared, Body(pay): Body<Pay>) -> Answer {
+    Ok(Json(api.pay(pay).await?))
+}
+
+pub async fn pay_each(State(api): Shared, Body(payments): Body<Vec<Pay>>) -> Answer {
+    if payments.len() > MAX_BATCH {
+        return Err(Refusal::new(
+            "invalid",
+            format_args!("a batch has at most {MAX_BATCH} payments"),
+        ));
+    }
+    let answers = join_all(payments.into_iter().map(|it| api.pay(it))).await;
+    let answer = |it: Result<Value>| it.unwrap_or_else(|error| json!(Refusal::of(&error)));
+    Ok(Json(answers.into_iter().map(answer).collect()))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GiveBack {
+    note: String,
+    amount: Option<u64>,
+    part: Option<u32>,
+    #[serde(default)]
+    again: bool,
+}
+
+pub async fn refund(State(api): Shared, Body(given): Body<GiveBack>) -> Answer {
+    let refund = Refund {
+        note: given.note.parse()?,
+        amount: given.amount,
+        part: given.part.unwrap_or(1),
+        again: given.again,
+    };
+    let refunded = api.wallet.refund(refund).await;
+    count_order(refunded.as_ref().map(|(.., commit)| commit));
+    let (key, action, commit) = refunded?;
+    Ok(Json(commit_json(&api.wallet, &key, &action, &commit)))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Keyed<K = String> {
+    pub key: K,
+}
+
+pub async fn cancel(State(api): Shared, Body(Keyed { key }): Body<Keyed>) -> Answer {
+    api.wallet.cancel(Key::new(&key)?).await?;
+    Ok(Json(json!({"status": "cancelled", "key": key})))
+}
+
+pub async fn reclaim(
+    State(api): Shared,
+    Body(Keyed { key }): Body<Keyed<Option<String>>>,
+) -> Answer<Taken> {
+    let claimed = api
+        .wallet
+        .reclaim(key.as_deref().map(Key::new).transpose()?)
+        .await?;
+    Ok(Json(Taken::new(&api.wallet, claimed).await?))
+}
+
+pub async fn request(State(api): Shared, Body(terms): Body<request::Args>) -> Answer {
+    let request = terms.request(api.wallet.address().await?)?;
+    api.wallet.remember_request(request.clone()).await?;
+    Ok(Json(request_json(&request)))
+}

@@ -1,0 +1,192 @@
+//! The calls that the read-only token can make.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use axum::{Json, extract::State};
+use serde::Deserialize;
+use serde_json::json;
+use tally_wallet::{Book, Entry, Error, Fate, HistoryPage, Key};
+use tokio::time::{Instant, timeout_at};
+
+use super::{
+    Api, Shared,
+    answers::{Answer, Parameters},
+    orders::Keyed,
+};
+use crate::wallet::{open::report_loss, refusal::Refusal, watch::next_change};
+
+const MAX_PAGE: usize = 10_000;
+const USUAL_PAGE: usize = 100;
+const LONGEST_WAIT_MS: u64 = 60_000;
+
+fn page_size(given: Option<usize>, usual: usize) -> Result<usize, Refusal> {
+    match given.unwrap_or(usual) {
+        size @ 1..=MAX_PAGE => Ok(size),
+        _ => Err(Refusal::new(
+            "invalid",
+            format_args!("the limit is from 1 to {MAX_PAGE}"),
+        )),
+    }
+}
+
+impl Api {
+    /// Reads the file once it has all that the account's other devices have done.
+    async fn read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Book) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        self.wallet.sync().await?;
+        self.wallet.read(read).await
+    }
+}
+
+pub async fn balance(State(api): Shared) -> Answer {
+    let mut answer = json!(api.wallet.sync().await?);
+    answer["address"] = json!(api.wallet.address().await?);
+    Ok(Json(answer))
+}
+
+pub async fn receipt(State(api): Shared, Parameters(Keyed { key }): Parameters<Keyed>) -> Answer {
+    let key = Key::new(&key)?;
+    let proof = move |book: &Book| book.payment_proof(&key);
+    Ok(Json(json!(match api.wallet.read(proof.clone()).await {
+        Err(Error::NoSuchPayment(_)) => api.read(proof).await?,
+        proof => proof?,
+    })))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WhichPayment {
+    key: Option<String>,
+    note: Option<String>,
+}
+
+pub async fn payment(
+    State(api): Shared,
+    Parameters(which): Parameters<WhichPayment>,
+) -> Answer<Entry> {
+    let entry = match (which.key, which.note) {
+        (Some(key), None) => {
+            let key = Key::new(&key)?;
+            let find = move |book: &Book| match (book.entry_of_key(&key)?, book.fate(&key)?) {
+                (None, Some(Fate::Failed(why))) => Err(Error::Failed(key, why)),
+                (entry, _) => Ok(entry),
+            };
+            api.read(find).await?
+        }
+        (None, Some(note)) => {
+            let note = note.parse()?;
+            api.read(move |book| book.entry_of_note(&note)).await?
+        }
+        _ => return Err(Refusal::new("invalid", "give either a key or a note")),
+    };
+    entry
+        .map(Json)
+        .ok_or_else(|| Refusal::new("not_found", "this account has no such payment"))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WhichRequest {
+    id: String,
+}
+
+pub async fn request(
+    State(api): Shared,
+    Parameters(WhichRequest { id }): Parameters<WhichRequest>,
+) -> Answer {
+    let wanted = id.clone();
+    let found = api.read(move |book| book.requested(&wanted)).await?;
+    let found = found
+        .ok_or_else(|| Refusal::new("not_found", "this wallet knows no request with that id"))?;
+    let (request, now) = (found.request.as_ref(), UNIX_EPOCH.elapsed()?.as_secs());
+    let expires = request.and_then(|it| it.expires);
+    let status = match found.settled_by {
+        Some(_) => "paid",
+        None if request.is_none() => "made_elsewhere",
+        None if expires.is_some_and(|at| at <= now) => "expired",
+        None => "open",
+    };
+    Ok(Json(json!({
+        "id": id,
+        "status": status,
+        "uri": request.map(ToString::to_string),
+        "amount": request.and_then(|it| it.amount),
+        "expires": expires,
+        "settled_by": found.settled_by,
+        "payments": found.payments,
+    })))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WhichHistory {
+    cursor: Option<String>,
+    limit: Option<usize>,
+}
+
+pub async fn history(
+    State(api): Shared,
+    Parameters(which): Parameters<WhichHistory>,
+) -> Answer<HistoryPage> {
+    let limit = page_size(which.limit, USUAL_PAGE)?;
+    Ok(Json(
+        api.read(move |book| book.history_page(which.cursor.as_deref(), limit))
+            .await?,
+    ))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WhichStatement {
+    cursor: Option<String>,
+    limit: Option<usize>,
+    from_ms: Option<u64>,
+    to_ms: Option<u64>,
+}
+
+pub async fn statement(
+    State(api): Shared,
+    Parameters(which): Parameters<WhichStatement>,
+) -> Answer {
+    let (limit, after) = (page_size(which.limit, USUAL_PAGE)?, which.cursor.clone());
+    let period = which.from_ms.unwrap_or(0)..=which.to_ms.unwrap_or(u64::MAX);
+    let movements = api
+        .read(move |book| book.statement(after.as_deref(), period, limit))
+        .await?;
+    let cursor = movements
+        .last()
+        .map(|it| &it.cursor)
+        .or(which.cursor.as_ref());
+    Ok(Json(json!({"movements": movements, "cursor": cursor})))
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct WhichIncoming {
+    cursor: u64,
+    limit: Option<usize>,
+    wait_ms: u64,
+}
+
+pub async fn incoming(State(api): Shared, Parameters(which): Parameters<WhichIncoming>) -> Answer {
+    let limit = page_size(which.limit, MAX_PAGE)?;
+    if which.wait_ms > LONGEST_WAIT_MS {
+        return Err(Refusal::new(
+            "invalid",
+            format_args!("wait_ms is at most {LONGEST_WAIT_MS}"),
+        ));
+    }
+    let until = Instant::now() + Duration::from_millis(which.wait_ms);
+    let mut events = api.wallet.events();
+    loop {
+        let page = api.wallet.incoming(which.cursor, limit).await;
+        report_loss(&api.wallet).await;
+        let (page, changed) = (page?, next_change(&mut events));
+        if !page.is_empty() || timeout_at(until, changed).await.is_err() {
+            let next = page.last().map_or(which.cursor, |it| it.cursor);
+            return Ok(Json(json!({"payments": page, "cursor": next})));
+        }
+    }
+}

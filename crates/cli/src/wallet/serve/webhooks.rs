@@ -1,0 +1,153 @@
+//! Posts claimed payments to a merchant's URL, in order and at least once, signed as the Standard
+//! Webhooks specification says. The cursor moves only when the receiver has answered 2xx.
+
+use std::{
+    net::IpAddr,
+    path::{Path, PathBuf},
+    time::{Duration, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result, ensure};
+use aws_lc_rs::hmac;
+use base64::{Engine, prelude::BASE64_STANDARD};
+use reqwest::{Client, Url, header::CONTENT_TYPE, redirect::Policy};
+use serde_json::{Value, json};
+use tally_node::{
+    Secret, files,
+    metrics::{counter_with, gauge},
+};
+use tally_timing::{RETRY_PAUSE, backoff};
+use tally_wallet::{Error, OpenWallet};
+use tokio::{task::spawn_blocking, time::sleep};
+
+use super::access::read_or_make;
+use crate::wallet::watch::next_change;
+
+const SECRET_PREFIX: &str = "whsec_";
+/// Under the 100 kB that web frameworks take by default.
+const PAYMENTS_A_POST: usize = 100;
+/// The least that the specification recommends.
+const ANSWER_WITHIN: Duration = Duration::from_secs(15);
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+
+pub struct Webhook {
+    url: Url,
+    client: Client,
+    key: hmac::Key,
+    cursor: u64,
+    cursor_file: PathBuf,
+}
+
+impl Webhook {
+    pub fn new(url: Url, secret_file: &Path, cursor_file: PathBuf) -> Result<Self> {
+        let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+        let is_local = host == "localhost" || host.parse().is_ok_and(|it: IpAddr| it.is_loopback());
+        let client = Client::builder()
+            .redirect(Policy::none())
+            .timeout(ANSWER_WITHIN);
+        let client = match url.scheme() {
+            "https" => Some(client),
+            "http" if is_local => Some(client.no_proxy().tls_certs_only([])),
+            _ => None,
+        };
+        let client = client.context(
+            "a webhook holds amounts and memos, so its URL is https, or http on this machine",
+        )?;
+        let make = || {
+            format!(
+                "{SECRET_PREFIX}{}",
+                BASE64_STANDARD.encode(*Secret::generate())
+            )
+        };
+        let secret = read_or_make(secret_file, make)?;
+        let secret = BASE64_STANDARD.decode(secret.trim_start_matches(SECRET_PREFIX));
+        let secret = secret
+            .ok()
+            .with_context(|| format!("the secret in {} is not Base64", secret_file.display()))?;
+        let cursor = cursor_file.exists().then(|| files::read_json(&cursor_file));
+        Ok(Self {
+            url,
+            client: client.build()?,
+            key: hmac::Key::new(hmac::HMAC_SHA256, &secret),
+            cursor: cursor.transpose()?.unwrap_or(0),
+            cursor_file,
+        })
+    }
+
+    /// Returns only if the wallet or the cursor's file cannot be used.
+    pub async fn deliver(mut self, wallet: &OpenWallet) -> Result<()> {
+        let mut events = wallet.events();
+        loop {
+            let (kind, data, next) = match wallet.incoming(self.cursor, PAYMENTS_A_POST).await {
+                Ok(payments) => {
+                    let Some(cursor) = payments.last().map(|it| it.cursor) else {
+                        next_change(&mut events).await;
+                        continue;
+                    };
+                    ("payments.received", payments, cursor)
+                }
+                Err(Error::UnknownCursor { before, .. }) => ("payments.lost", Vec::new(), before),
+                Err(error) if error.code() == "unavailable" => {
+                    sleep(RETRY_PAUSE).await;
+                    continue;
+                }
+                Err(error) => return Err(error.into()),
+            };
+            let event = json!({"type": kind, "payments": data, "cursor": next});
+            self.post_until_taken(&format!("msg_{}_{next}", self.cursor), &event)
+                .await;
+            let file = self.cursor_file.clone();
+            spawn_blocking(move || files::write_json(&file, &next)).await??;
+            self.cursor = next;
+        }
+    }
+
+    async fn post_until_taken(&self, id: &str, event: &Value) {
+        let in_a_row = gauge("wallet_webhook_failures", "Posts that have failed in a row");
+        let count = |result| {
+            counter_with(
+                "wallet_webhooks",
+                "Posts to the webhook",
+                &[("result", result)],
+            )
+            .inc()
+        };
+        while let Err(why) = self.post(id, event.to_string()).await {
+            let failures = in_a_row.inc() as u32 + 1;
+            count("failed");
+            eprintln!("the webhook failed, and is tried again: {why:#}");
+            sleep(backoff(
+                FIRST_PAUSE,
+                LONGEST_PAUSE,
+                failures,
+                rand::random(),
+            ))
+            .await;
+        }
+        in_a_row.set(0);
+        count("delivered");
+    }
+
+    async fn post(&self, id: &str, body: String) -> Result<()> {
+        let now = UNIX_EPOCH.elapsed()?.as_secs();
+        let signature = hmac::sign(&self.key, format!("{id}.{now}.{body}").as_bytes());
+        let post = (self.client.post(self.url.clone()))
+            .header(CONTENT_TYPE, "application/json")
+            .header("webhook-id", id)
+            .header("webhook-timestamp", now)
+            .header(
+                "webhook-signature",
+                format!("v1,{}", BASE64_STANDARD.encode(signature)),
+            );
+        // The URL may hold a secret of the receiver's.
+        let status = post
+            .body(body)
+            .send()
+            .await
+            .map_err(reqwest::Error::without_url)?
+            .status();
+        ensure!(status.is_success(), "it answered {status}");
+        Ok(())
+    }
+}

@@ -1,0 +1,175 @@
+//! A merchant's books: requests that keep their ids, and a statement that only grows.
+
+use serde_json::{Value, json};
+
+use super::{Person, Town, serving::Server};
+use crate::harness::text;
+
+impl Person {
+    async fn statement(&self) -> Vec<Vec<String>> {
+        let csv = self.run(&["history", "--csv"]).await.success();
+        let cells = |line: &str| line.split(',').map(str::to_owned).collect();
+        csv.lines().map(cells).collect()
+    }
+
+    async fn taken(&self) -> Vec<Value> {
+        let lines = self.run(&["watch", "--once"]).await.success();
+        lines
+            .lines()
+            .map(|it| serde_json::from_str(it).unwrap())
+            .collect()
+    }
+}
+
+#[tokio::test]
+async fn a_request_keeps_its_id_or_is_refused() {
+    let (town, issuer) = Town::start().await;
+    let (shop, memo) = (town.person("shop").await, "m".repeat(130));
+    shop.run(&["request", "9", "--memo", &memo])
+        .await
+        .fails_with("leaves 123 for the memo");
+    for id in ["", " ", "a\u{1f}b"] {
+        shop.run(&["request", "9", "--id", id])
+            .await
+            .fails_with("a request's id is");
+    }
+    let link = format!(
+        "tally:{}?amount=9&id=order-1234567890&memo={memo}",
+        shop.address
+    );
+    issuer
+        .run(&["pay", &link, "--memo", &memo])
+        .await
+        .fails_with("for the memo");
+    issuer.json(&["pay", &link]).await;
+    assert_eq!(issuer.refusal(&["pay", &link, "--key", "other"]).await.0, 5);
+    assert_eq!(shop.taken().await[0]["request"], "order-1234567890");
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_small_payment_under_a_requests_id_does_not_make_the_real_one_a_duplicate() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.person("shop").await;
+    shop.json(&["request", "1000", "--id", "order-17"]).await;
+    for amount in [1, 1000, 1000, 2000] {
+        let link = format!("tally:{}?id=order-17&amount={amount}", shop.address);
+        issuer
+            .json(&[
+                "pay",
+                &link,
+                "--key",
+                &rand::random::<u64>().to_string(),
+                "--again",
+            ])
+            .await;
+    }
+    let taken = shop.taken().await;
+    let (real, none) = (&taken[1]["note"], &Value::Null);
+    let flags = |taken: &[Value], name| Vec::from_iter(taken.iter().map(|it| it[name].clone()));
+    assert_eq!(
+        flags(&taken, "duplicate_of"),
+        [none, none, real, real].map(Value::clone)
+    );
+    assert_eq!(flags(&taken, "underpaid"), [true, false, false, false]);
+    shop.run(&["request", "1", "--id", "order-17"])
+        .await
+        .fails_with("give a new id");
+
+    let elsewhere = town.restore("office", &shop).await.taken().await;
+    assert_eq!(
+        flags(&elsewhere, "duplicate_of")[..3],
+        [none, none, real].map(Value::clone)
+    );
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_statement_only_grows_and_is_the_same_on_every_device() {
+    let (town, issuer) = Town::start().await;
+    let (shop, ann) = (
+        town.funded(&issuer, "shop", 1000).await,
+        town.person("ann").await,
+    );
+    let lent = shop
+        .pay(&ann, 30, &["--key", "loan", "--reclaim-after", "1s"])
+        .await;
+    shop.pay(&ann, 20, &["--reclaim-after", "400000"]).await;
+    issuer
+        .pay(&shop, 5, &["--key", "undone", "--reclaim-after", "0"])
+        .await;
+    let closed = shop.statement().await;
+
+    issuer.json(&["reclaim", "undone"]).await;
+    ann.run(&["balance"]).await.success();
+    // The commands go through the server that has the file.
+    let server = Server::start(&shop).await;
+    assert_eq!(shop.json(&["reclaim", "loan"]).await["amount"], 30);
+    assert_eq!(
+        shop.refusal(&["reclaim", "loan"]).await.1["code"],
+        "not_reclaimable"
+    );
+    assert_eq!(shop.refusal(&["claim"]).await.1["code"], "in_use");
+    let statement = shop.statement().await;
+    assert_eq!(statement[..closed.len()], closed);
+    let column = |name: &str| {
+        let index = statement[0].iter().position(|it| it == name).unwrap();
+        Vec::from_iter(statement[1..].iter().map(|row| &*row[index]))
+    };
+    assert_eq!(column("kind"), ["received", "sent", "sent", "reclaimed"]);
+    assert_eq!(column("change"), ["1000", "-30", "-20", "30"]);
+    assert_eq!(column("balance"), ["1000", "970", "950", "980"]);
+    assert_eq!(
+        [column("note")[1], column("note")[3]],
+        [lent["note"].as_str().unwrap(); 2]
+    );
+    assert!(column("transaction").iter().all(|it| it.len() == 64));
+    assert_eq!(
+        town.restore("office", &shop).await.statement().await,
+        statement
+    );
+    assert_eq!(
+        server
+            .ask("GET /v1/statement?cursor=1.1.00000000", json!({}))
+            .await
+            .0,
+        400
+    );
+
+    let (mut paged, mut cursor) = (Vec::new(), Vec::new());
+    loop {
+        let more = cursor.iter().map(String::as_str);
+        let page = shop
+            .json(&Vec::from_iter(
+                ["history", "--limit", "3"].into_iter().chain(more),
+            ))
+            .await;
+        paged.extend(page["entries"].as_array().unwrap().clone());
+        match page["next"].as_str() {
+            Some(next) => cursor = vec!["--cursor".to_owned(), next.to_owned()],
+            None => break,
+        }
+    }
+    paged.reverse();
+    assert_eq!(
+        (paged.len(), Value::from(paged)),
+        (4, shop.json(&["history"]).await)
+    );
+
+    let receipt = town.write(
+        "receipt.json",
+        shop.run(&["receipt", column("key")[2].trim_matches('\'')])
+            .await
+            .success(),
+    );
+    let verify = [
+        "receipt",
+        "verify",
+        &receipt,
+        "--network",
+        text(town.network.dir()),
+    ];
+    let shown = crate::harness::run(verify).await.success();
+    assert!(shown.contains(&format!("Transaction: {}", column("transaction")[2])));
+    town.network.finish().await;
+}

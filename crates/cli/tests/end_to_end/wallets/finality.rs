@@ -1,0 +1,296 @@
+//! "Committed" and "will never commit" stay true, on every device and under every kind of key.
+
+use std::{env, process::Stdio};
+
+use serde_json::{Value, json};
+use tally_node::Role;
+use tally_wallet::Status;
+use tokio::process::Command;
+
+use super::{Person, Town, serving::Server};
+use crate::harness::{Ran, TALLY, text};
+
+impl Town {
+    fn stop_proving(&self) {
+        let pool = [Role::Dispatcher, Role::Prover].map(|it| self.network.nodes_of(it));
+        pool.concat()
+            .into_iter()
+            .for_each(|it| self.network.kill(it));
+    }
+
+    async fn start_proving(&self) {
+        let pool = [Role::Dispatcher, Role::Prover].map(|it| self.network.nodes_of(it));
+        pool.concat()
+            .into_iter()
+            .for_each(|it| self.network.start(it).unwrap());
+        self.network.wait_ready(&pool.concat()).await.unwrap();
+    }
+
+    /// Gateways forget the jobs that they hold.
+    async fn drop_jobs(&self) {
+        let gateways = self.network.nodes_of(Role::Gateway);
+        gateways.iter().for_each(|it| self.network.kill(*it));
+        gateways
+            .iter()
+            .for_each(|it| self.network.start(*it).unwrap());
+    }
+
+    pub(super) async fn funded(&self, issuer: &Person, name: &str, amount: u64) -> Person {
+        let person = self.person(name).await;
+        issuer.pay(&person, amount, &[]).await;
+        person.json(&["claim"]).await;
+        person
+    }
+}
+
+impl Person {
+    /// Starts a payment that cannot end, and is closed once its file holds that.
+    async fn pay_and_close(&self, mut payment: tokio::process::Child) {
+        let is_saved = async || (self.count_sent(Status::Pending) > 0).then_some(());
+        crate::harness::eventually("the payment is saved", is_saved).await;
+        payment.kill().await.unwrap();
+    }
+
+    fn under(&self, program: &str, script: &str, args: &[&str]) -> Command {
+        let mut shell = Command::new("sh");
+        shell.args([
+            "-c",
+            script,
+            program,
+            "wallet",
+            "--wallet",
+            text(&self.file),
+        ]);
+        shell
+            .args(args)
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .kill_on_drop(true);
+        shell
+    }
+}
+
+fn again<'a>(command: &[&'a str]) -> Vec<&'a str> {
+    [command, &["--again"]].concat()
+}
+
+#[tokio::test]
+async fn a_key_that_one_device_cancelled_or_gave_up_is_not_paid_by_a_phone_that_was_closed() {
+    let (town, issuer) = Town::start().await;
+    let landlord = town.person("landlord").await;
+    for cancels in [true, false] {
+        let phone = town
+            .funded(&issuer, &format!("phone-{cancels}"), 1000)
+            .await;
+        let tablet = town.restore(&format!("tablet-{cancels}"), &phone).await;
+        let rent = ["pay", &landlord.address, "500", "--key", "rent"];
+        town.stop_proving();
+        phone.pay_and_close(phone.spawn(&rent)).await;
+        let give_up = if cancels { "120" } else { "1" };
+        let early = tablet.spawn(&[&rent[..], &["--give-up", give_up, "--timeout", "2"]].concat());
+        if cancels {
+            tablet.pay_and_close(early).await;
+        } else {
+            let ran = Ran(early.wait_with_output().await.unwrap());
+            assert_eq!(
+                ran.0.status.code(),
+                Some(3),
+                "the phone's attempt is at large"
+            );
+        }
+        town.drop_jobs().await;
+        town.start_proving().await;
+        match cancels {
+            true => assert_eq!(
+                tablet.json(&["cancel", "rent"]).await["status"],
+                "cancelled"
+            ),
+            false => assert_eq!(tablet.refusal(&rent).await.0, 4),
+        }
+
+        phone.json(&["balance"]).await;
+        assert_eq!(phone.refusal(&rent).await.0, 4);
+        let laptop = town.restore(&format!("laptop-{cancels}"), &phone).await;
+        assert_eq!(laptop.refusal(&rent).await.1["code"], "voided");
+        assert_eq!(phone.money().await, [1000, 0, 0]);
+    }
+    assert_eq!(landlord.money().await, [0, 0, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_refund_or_a_request_that_has_ended_is_tried_again_only_on_demand() {
+    let (town, issuer) = Town::start().await;
+    let (shop, ann) = (
+        town.person("shop").await,
+        town.funded(&issuer, "ann", 100).await,
+    );
+    let uri = shop.json(&["request", "300"]).await["uri"].clone();
+    let pay = ["pay", uri.as_str().unwrap()];
+    assert_eq!(ann.refusal(&pay).await.0, 4);
+    issuer.pay(&ann, 200, &[]).await;
+    assert_eq!(ann.refusal(&pay).await.0, 4, "after a top-up");
+    let note = ann.json(&again(&pay)).await["note"].clone();
+    assert_eq!(ann.refusal(&pay).await.0, 5);
+
+    shop.pay(&issuer, 250, &[]).await;
+    let server = Server::start(&shop).await;
+    let refund = async |part: u32, amount: u64, again: bool| {
+        let refund = json!({"note": note, "amount": amount, "part": part, "again": again});
+        let (status, answer) = server.ask("POST /v1/refunds", refund).await;
+        (
+            status,
+            answer["code"].as_str().unwrap_or_default().to_owned(),
+        )
+    };
+    assert_eq!(refund(1, 200, false).await, (409, "overdraft".into()));
+    issuer.pay(&shop, 1000, &[]).await;
+    assert_eq!(refund(1, 200, false).await, (409, "overdraft".into()));
+    assert_eq!(refund(2, 150, false).await.0, 200);
+    assert_eq!(refund(1, 200, true).await, (400, "not_refundable".into()));
+
+    town.stop_proving();
+    let key = format!("refund-{:.32}-3", note.as_str().unwrap());
+    let cancel = async {
+        let is_saved = async || (shop.count_sent(Status::Pending) > 0).then_some(());
+        crate::harness::eventually("the refund is saved", is_saved).await;
+        let restart = async {
+            // The cancel is on its way, and the refund no longer is.
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            town.drop_jobs().await;
+            town.start_proving().await;
+        };
+        tokio::join!(
+            server.ok("POST /v1/cancellations", json!({"key": key})),
+            restart
+        )
+    };
+    let (ended, _) = tokio::join!(refund(3, 50, false), cancel);
+    assert_eq!(ended, (409, "cancelled".into()));
+    assert_eq!(refund(3, 50, false).await, ended);
+    assert_eq!(refund(3, 50, true).await.0, 200);
+    assert_eq!(ann.money().await, [0, 200, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_payout_leaves_out_a_cancelled_row_until_it_is_told_otherwise() {
+    let (town, issuer) = Town::start().await;
+    let (firm, ann) = (
+        town.funded(&issuer, "firm", 1000).await,
+        town.person("ann").await,
+    );
+    let file = town.write(
+        "may.csv",
+        format!("address,amount\n{0},1\n{0},20\n", ann.address),
+    );
+    let payout = ["payout", &file, "--key", "may"];
+    town.stop_proving();
+    firm.pay_and_close(firm.spawn(&payout)).await;
+    town.drop_jobs().await;
+    let cancel = firm.spawn(&["cancel", "may:2"]);
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    town.drop_jobs().await;
+    town.start_proving().await;
+    Ran(cancel.wait_with_output().await.unwrap()).success();
+    assert_eq!(firm.refusal(&payout).await.1["code"], "cancelled");
+    assert_eq!(ann.money().await, [0, 1, 0]);
+    assert_eq!(firm.json(&again(&payout)).await["paid_now"], 1);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn however_full_the_disk_is_a_command_gives_one_true_answer() {
+    let (town, issuer) = Town::start().await;
+    let (ann, shop) = (
+        town.funded(&issuer, "ann", 1000).await,
+        town.person("shop").await,
+    );
+    let (memo, mut paid, mut was_cut_short) = ("m".repeat(140), 0, false);
+    // The file may not grow, so sooner or later a payment fits and its receipt does not.
+    for number in 0..30 {
+        let blocks = ann.file.metadata().unwrap().len() / 512;
+        let script = format!("trap '' XFSZ; ulimit -f {blocks}; exec \"$0\" \"$@\"");
+        let key = number.to_string();
+        let pay = [
+            "pay",
+            &shop.address,
+            "1",
+            "--key",
+            &key,
+            "--memo",
+            &memo,
+            "--json",
+        ];
+        let ran = Ran(ann.under(TALLY, &script, &pay).output().await.unwrap());
+        let answer: Value = serde_json::from_str(&ran.stdout()).expect("there is one answer");
+        match ran.0.status.code() {
+            Some(0) => was_cut_short |= ann.count_sent(Status::Pending) > 0,
+            code => assert_eq!((code, &answer["status"]), (Some(3), &json!("unknown"))),
+        }
+        ann.run(&pay).await.success();
+        paid += 1;
+        if was_cut_short {
+            break;
+        }
+    }
+    assert!(was_cut_short);
+    assert_eq!(shop.money().await, [0, paid, 0]);
+
+    let pay = ["pay", &shop.address, "1", "--key", "unseen"];
+    let unseen = ann
+        .under(TALLY, "exec \"$0\" \"$@\" >/dev/full", &pay)
+        .output()
+        .await;
+    assert_eq!(unseen.unwrap().status.code(), Some(3));
+    let (new, nobody) = (
+        ["new", "--network", text(town.network.dir())],
+        town.device("nobody", &ann),
+    );
+    let closed = nobody
+        .under(TALLY, "exec \"$0\" \"$@\" >&-", &new)
+        .output()
+        .await;
+    Ran(closed.unwrap()).fails_with("no wallet was made");
+    assert!(!nobody.file.exists());
+    town.network.finish().await;
+}
+
+#[tokio::test]
+#[ignore = "it needs the program of release 447d41e, in TALLY_PREVIOUS"]
+async fn a_device_on_the_previous_release_goes_on_and_never_pays_a_voided_key() {
+    let (town, issuer) = Town::start().await;
+    let (phone, shop) = (
+        town.funded(&issuer, "phone", 1000).await,
+        town.person("shop").await,
+    );
+    let (program, old) = (
+        env::var("TALLY_PREVIOUS").unwrap(),
+        town.device("old", &phone),
+    );
+    let run = async |script: &str, args: &[&str]| {
+        Ran(old.under(&program, script, args).output().await.unwrap())
+    };
+    let restore = ["restore", "--network", text(town.network.dir())];
+    run(&format!("echo {} | \"$0\" \"$@\"", phone.phrase), &restore)
+        .await
+        .success();
+    let rent = ["pay", &shop.address, "5000", "--key", "rent"];
+    assert_eq!(phone.refusal(&rent).await.0, 4);
+    issuer.pay(&phone, 9000, &[]).await;
+
+    let plainly = "exec \"$0\" \"$@\"";
+    run(plainly, &rent).await.fails_with("already used");
+    run(plainly, &["pay", &shop.address, "7", "--key", "tea"])
+        .await
+        .success();
+    assert_eq!(shop.money().await, [0, 7, 0]);
+    // Once it is updated, it knows what became of the key.
+    assert_eq!(old.refusal(&rent).await.1["code"], "voided");
+    assert_eq!(old.money().await, phone.money().await);
+    let statement = async |it: &Person| it.run(&["history", "--csv"]).await.success();
+    assert_eq!(statement(&old).await, statement(&phone).await);
+    old.json(&again(&rent)).await;
+    assert_eq!(old.count_sent(Status::Committed), 2);
+    town.network.finish().await;
+}

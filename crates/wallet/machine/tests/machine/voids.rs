@@ -1,0 +1,164 @@
+//! What one device of an account does to the others: it voids keys, and leaves them room.
+
+use tally_api::Call;
+use tally_wallet_machine::{Action, Event, Failure, MAX_KEY_BYTES, Payment};
+
+use crate::{
+    chain::OPENING_BALANCE,
+    world::{BLOCK, Fate, SECOND, World, key},
+};
+
+#[test]
+fn a_key_that_one_device_has_ended_is_not_paid_by_another_that_was_closed() {
+    for (cancels, phone_restarts_twice) in [(true, false), (false, false), (true, true)] {
+        let mut world = World::new();
+        let (mut phone, mut tablet) = (world.device(0), world.device(0));
+        let rent = Action::Pay(Payment::new(world.keys(1).address(), 5));
+        phone.sync();
+        world.finish(&mut [&mut phone]);
+        world.chain.pool_wait = Some(30 * SECOND);
+        world.order(&mut phone, "rent", rent.clone());
+        world.order_until(&mut tablet, "rent", rent, 2 * SECOND);
+        world.run(4, &mut [&mut phone, &mut tablet]);
+        assert!(!cancels || tablet.cancel(&key("rent")));
+        world.run(40, &mut [&mut tablet]);
+        assert_eq!(
+            tablet.outcome("rent"),
+            None,
+            "the phone's attempt is at large"
+        );
+
+        world.chain.held.reverse();
+        world.chain.pool_wait = None;
+        world.finish(&mut [&mut tablet]);
+        assert!(matches!(tablet.outcome("rent"), Some(Err(_))));
+        let mut phone = phone.restarted();
+        if phone_restarts_twice {
+            let mut readings = 0;
+            phone.network = Box::new(move |call| {
+                readings += usize::from(matches!(call, Call::Account(_)));
+                if readings > 1 {
+                    Fate::Swallow
+                } else {
+                    Fate::Deliver
+                }
+            });
+            world.run(4, &mut [&mut phone]);
+            phone = phone.restarted();
+        }
+        world.finish(&mut [&mut phone]);
+        assert!(matches!(phone.outcome("rent"), Some(Err(_))));
+        assert_eq!((world.notes_made(), phone.balance()), (0, OPENING_BALANCE));
+    }
+}
+
+#[test]
+fn an_overdraft_is_void_on_every_device_and_a_new_try_is_found_by_all() {
+    let mut world = World::new();
+    let [mut phone, mut tablet, mut laptop] = [0; 3].map(|it| world.device(it));
+    let (mut friend, amount) = (world.device(1), OPENING_BALANCE + 1);
+    world.tap(&mut phone, "k", friend.address(), amount);
+    world.finish(&mut [&mut phone]);
+    world.pay(&mut friend, "top-up", phone.address(), 9);
+    world.tap(&mut tablet, "k", friend.address(), amount);
+    world.finish(&mut [&mut tablet]);
+    assert_eq!(phone.outcome("k"), Some(Err(Failure::Overdraft)));
+    assert_eq!(tablet.outcome("k"), Some(Err(Failure::Voided)));
+
+    tablet.events.clear();
+    let note = world.pay(&mut tablet, "k", friend.address(), amount);
+    assert_eq!(world.pay(&mut laptop, "k", friend.address(), amount), note);
+}
+
+#[test]
+fn many_long_keys_are_voided_in_records_that_the_ledger_takes() {
+    let mut world = World::new();
+    let (mut phone, to) = (world.device(0), world.keys(1).address());
+    for n in 0..300 {
+        world.tap(
+            &mut phone,
+            &format!("{n:0MAX_KEY_BYTES$}"),
+            to,
+            2 * OPENING_BALANCE,
+        );
+    }
+    world.tap(&mut phone, "small", to, 1);
+    world.finish(&mut [&mut phone]);
+    assert_eq!(phone.count(|it| matches!(it, Event::Failed { .. })), 300);
+    assert_eq!(
+        (world.restore(0).store.voided.len(), world.notes_made()),
+        (300, 1)
+    );
+}
+
+#[test]
+fn a_device_that_is_alone_fails_an_order_with_no_transaction() {
+    let mut world = World::new();
+    let mut phone = world.device(0);
+    phone.set_alone();
+    world.tap(
+        &mut phone,
+        "k",
+        world.keys(1).address(),
+        OPENING_BALANCE + 1,
+    );
+    world.finish(&mut [&mut phone]);
+    assert_eq!(
+        (phone.outcome("k"), phone.submissions()),
+        (Some(Err(Failure::Overdraft)), 0)
+    );
+}
+
+#[test]
+fn a_payment_gets_past_a_device_that_claims_a_stream_of_notes() {
+    let mut world = World::new();
+    let (mut till, mut office, mut crowd) = (world.device(0), world.device(0), world.device(1));
+    till.set_watching(true);
+    office.network = Box::new(|_| Fate::Late(BLOCK));
+    let mut waits = Vec::new();
+    for block in 0..900 {
+        world.tap(&mut crowd, &block.to_string(), till.address(), 1);
+        let name = format!("bill {}", waits.len());
+        if block > 8 && office.outcome(&name).is_some() {
+            assert!(matches!(office.outcome(&name), Some(Ok(_))));
+            waits.push(block);
+        } else if block > 8 {
+            world.tap(&mut office, &name, world.keys(2).address(), 1);
+        }
+        world.run(1, &mut [&mut crowd, &mut till, &mut office]);
+    }
+    let seconds = |blocks: u32| (BLOCK * blocks).as_secs();
+    assert!(seconds(waits[0]) <= 32, "{waits:?}");
+    assert!(waits.windows(2).all(|it| seconds(it[1] - it[0]) <= 6) && waits.len() > 10);
+    world.finish(&mut [&mut crowd, &mut office, &mut till]);
+    world.run(20, &mut [&mut till]);
+    assert_eq!(till.notes().count(), 0);
+}
+
+#[test]
+fn a_recipient_has_the_whole_reclaim_window_however_long_the_payment_queued() {
+    for (queue, longest) in [(0, 25), (22, 90)] {
+        let mut world = World::new();
+        let mut payer = world.device(0);
+        world.chain.pool_wait = (queue > 0).then_some(queue * SECOND);
+        world.tap_reclaimable(&mut payer, "k", world.keys(1).address(), 80);
+        world.run(1 + queue as usize * 8, &mut [&mut payer]);
+        // It may go offline once it is told "accepted".
+        world.chain.pool_wait = None;
+        world.close(2);
+        assert_eq!(world.notes_made(), 1);
+        world.finish(&mut [&mut payer]);
+        let held = payer.notes().next().unwrap();
+        let from_ms = held
+            .note
+            .reclaim
+            .unwrap()
+            .from
+            .clock_ms(world.chain.genesis());
+        let window_ms = from_ms - held.clock_ms;
+        assert!(
+            (20_000..=longest * 1000).contains(&window_ms),
+            "{window_ms}"
+        );
+    }
+}

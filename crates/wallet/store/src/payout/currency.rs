@@ -1,0 +1,35 @@
+//! Finds a payroll that is in more than one currency. The ledger has one, and converts nothing.
+
+use super::cells::Cells;
+
+/// Parts of a header that names the currency, in the languages that spreadsheets most often come in.
+const HEADERS: [&str; 12] = [
+    "currenc", "ccy", "währung", "waehrung", "devise", "moneda", "moeda", "divisa", "valuta",
+    "waluta", "通貨", "币种",
+];
+const SHORT_HEADERS: [&str; 2] = ["cur", "curr"];
+const SIGNS: &str = "$€£¥₹₩₽₺₪₫₦₴₱฿";
+
+/// The first row whose currency differs from an earlier row's, and why.
+pub(super) fn find_second_currency(header: &Cells, rows: &[Cells]) -> Option<(usize, String)> {
+    (0..header.len()).find_map(|column| {
+        let name = header.get(column).to_lowercase();
+        let is_named = HEADERS.iter().any(|it| name.contains(it)) || SHORT_HEADERS.contains(&&*name);
+        let cells = rows.iter().map(|row| (row.number, row.get(column)));
+        let mut cells = cells.filter(|(_, cell)| !cell.is_empty());
+        if !is_named && !cells.clone().all(|(_, cell)| is_currency(cell)) {
+            return None;
+        }
+        let (first_row, first) = cells.next()?;
+        let (row, other) = cells.find(|(_, cell)| !cell.eq_ignore_ascii_case(first))?;
+        let why = format!(
+            "it is in {other:?} and row {first_row} is in {first:?}, but all amounts are paid in the ledger's one currency"
+        );
+        Some((row, why))
+    })
+}
+
+fn is_currency(cell: &str) -> bool {
+    let is_sign = cell.chars().count() == 1 && SIGNS.contains(cell);
+    is_sign || iso_currency::Currency::from_code(cell).is_some()
+}

@@ -1,0 +1,113 @@
+//! Hearing of notes: at once while somebody waits for money, and cheaply while nobody does.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use tally_client::Connection;
+
+use super::{OpenWallet, driver::Driver};
+use crate::{Error, HeldNote, PaymentRequest, Time};
+
+/// Somebody who has shown a request waits at most this long for it to be paid.
+const REQUEST_IS_OPEN: Duration = Duration::from_secs(10 * 60);
+
+/// Why the wallet expects money. That costs a second subscription and frequent pings.
+#[derive(Default)]
+pub(super) struct Expecting {
+    by_app: bool,
+    is_watching: bool,
+    /// The newest request, until it is paid or that time comes.
+    request: Option<(PaymentRequest, Time)>,
+}
+
+impl Expecting {
+    pub fn note_request(&mut self, now: Time, request: PaymentRequest) {
+        let left =
+            |at| Duration::from_secs(at).saturating_sub(UNIX_EPOCH.elapsed().unwrap_or_default());
+        let open_for = request
+            .expires
+            .map_or(REQUEST_IS_OPEN, left)
+            .min(REQUEST_IS_OPEN);
+        self.request = Some((request, now + open_for));
+    }
+
+    pub fn note_found(&mut self, held: &HeldNote) {
+        self.request.take_if(|(request, _)| {
+            let id = PaymentRequest::split_memo(&held.note.memo).1;
+            id.is_some() && id == request.id.as_deref() && Some(held.note.amount) >= request.amount
+        });
+    }
+
+    pub fn ends_at(&self) -> Option<Time> {
+        self.request.as_ref().map(|(_, at)| *at)
+    }
+
+    pub fn holds(&mut self, now: Time) -> bool {
+        self.request.take_if(|(_, at)| *at <= now);
+        self.by_app || self.is_watching || self.request.is_some()
+    }
+}
+
+impl OpenWallet {
+    /// While this is on, each note gives [`Event::NoteFound`](crate::Event::NoteFound), and is not
+    /// claimed. Unless the wallet expects money, a connection that dies silently goes unnoticed
+    /// for minutes. It expects money while it watches, while a request is open, and when told to.
+    pub async fn set_listening(&self, on: bool) -> Result<(), Error> {
+        self.change(move |driver| driver.wallet.set_listening(on))
+            .await
+    }
+
+    /// While this is on, notes are claimed as they arrive. [`incoming`](Self::incoming) lists them.
+    pub async fn set_watching(&self, on: bool) -> Result<(), Error> {
+        self.change(move |driver| {
+            driver.expecting.is_watching = on;
+            driver.wallet.set_watching(on);
+        })
+        .await
+    }
+
+    /// Turn this on while the app is in front.
+    pub async fn set_expecting_money(&self, on: bool) -> Result<(), Error> {
+        self.change(move |driver| driver.expecting.by_app = on)
+            .await
+    }
+
+    /// The device woke or changed network. Connections are checked, and failed calls repeated, now.
+    pub async fn woke(&self) -> Result<(), Error> {
+        self.client().woke();
+        self.change(|driver| driver.wallet.handle_wake()).await
+    }
+
+    pub fn connection(&self) -> Connection {
+        self.client().connection()
+    }
+
+    async fn change(&self, change: impl FnOnce(&mut Driver) + Send + 'static) -> Result<(), Error> {
+        self.with(|driver| {
+            change(driver);
+            Ok(())
+        })
+        .await
+    }
+}
+
+#[test]
+fn an_open_request_expects_money_until_it_expires() {
+    let keys = crate::Keys::new(
+        &crate::Seed::from_bytes([1; 32]),
+        &tally_protocol::NetworkId([1; 32]),
+    );
+    let in_a_minute = UNIX_EPOCH.elapsed().unwrap().as_secs() + 60;
+    for (expires, open_for) in [(None, 600), (Some(in_a_minute), 60)] {
+        let mut expecting = Expecting::default();
+        assert!(!expecting.holds(Time::ZERO));
+        expecting.note_request(
+            Time::ZERO,
+            PaymentRequest {
+                expires,
+                ..PaymentRequest::new(keys.address())
+            },
+        );
+        assert!(expecting.holds(Time::from_secs(open_for / 2)));
+        assert!(!expecting.holds(Time::from_secs(open_for)));
+    }
+}

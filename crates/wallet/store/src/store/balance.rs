@@ -1,0 +1,90 @@
+//! What the account holds, and what is on its way.
+
+use std::sync::Arc;
+
+use serde::Serialize;
+use tally_protocol::AccountId;
+
+use super::Book;
+use crate::{Error, HeldNote, Progress};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct Balance {
+    /// In the account.
+    pub balance: u64,
+    /// In notes that wait for it. A payment claims them by itself when it needs them.
+    pub unclaimed: u64,
+    pub unclaimed_notes: u64,
+    /// The part of `unclaimed` that its senders may take back until it is claimed.
+    pub revocable: u64,
+    /// For payments with no outcome yet. They may still take this from the account.
+    pub set_aside: u64,
+    /// In reclaimable notes that it sent and that nobody has claimed.
+    pub reclaimable: u64,
+    pub height: u64,
+    /// Sent or received in blocks that the network has lost. The history names them.
+    pub lost_payments: u64,
+}
+
+impl Balance {
+    pub(crate) fn of<'a>(
+        book: &Book,
+        account: AccountId,
+        progress: &Progress,
+        open_notes: impl Iterator<Item = &'a Arc<HeldNote>>,
+    ) -> Result<Self, Error> {
+        book.check_whole()?;
+        let pending = book.pending_orders()?;
+        let costs = pending.iter().map(|it| it.order.action.cost());
+        let mut sums = Self {
+            balance: progress.state.map_or(0, |state| state.balance),
+            unclaimed: 0,
+            unclaimed_notes: 0,
+            revocable: 0,
+            set_aside: costs.fold(0, u64::saturating_add),
+            reclaimable: 0,
+            height: progress.seen.height,
+            lost_payments: book.count_lost()?,
+        };
+        for note in open_notes.map(|held| &held.note) {
+            if note.recipient == account {
+                sums.unclaimed = sums.unclaimed.saturating_add(note.amount);
+                sums.unclaimed_notes += 1;
+                if note.reclaim.is_some() {
+                    sums.revocable = sums.revocable.saturating_add(note.amount);
+                }
+            } else {
+                sums.reclaimable = sums.reclaimable.saturating_add(note.amount);
+            }
+        }
+        Ok(sums)
+    }
+
+    /// What new payments can spend.
+    pub fn available(&self) -> u64 {
+        let held = self.balance.saturating_add(self.unclaimed);
+        held.saturating_sub(self.set_aside)
+    }
+
+    pub(crate) fn check_covers(&self, needed: u128) -> Result<(), Error> {
+        match self.available() {
+            available if needed > available.into() => Err(Error::Short { needed, available }),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Book {
+    pub fn balance(&self) -> Result<Balance, Error> {
+        let _snapshot = self.snapshot()?;
+        let (account, notes) = (self.address()?.account, self.open_notes()?);
+        Balance::of(self, account, &self.progress()?, notes.iter())
+    }
+
+    pub(super) fn open_notes(&self) -> Result<Vec<Arc<HeldNote>>, Error> {
+        self.bodies(
+            "SELECT body FROM open_notes CROSS JOIN notes USING (position)",
+            [],
+        )
+    }
+}

@@ -1,0 +1,212 @@
+//! The payments that the account has claimed, and the one-time requests that they answer.
+
+use std::collections::HashMap;
+
+use serde::Serialize;
+use tally_kernel::Address;
+use tally_protocol::Hash;
+
+use super::{
+    Book,
+    history::split,
+    rows::pack,
+    unpack,
+    write::{SAFE_WRITES, run},
+};
+use crate::{Error, HeldNote, PaymentRequest};
+
+/// Anyone can pay a request, any number of times.
+const MOST_PAYMENTS_LISTED: usize = 1000;
+
+/// A payment that the account has claimed, and that nobody can take back.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Incoming {
+    /// Rises with each claimed note. The ledger fixes it, so every device of the account agrees.
+    pub cursor: u64,
+    pub amount: u64,
+    pub memo: String,
+    pub return_address: Option<Address>,
+    pub height: u64,
+    pub time_ms: u64,
+    pub position: u64,
+    pub note: Hash,
+    /// The id of the one-time request that it pays.
+    pub request: Option<String>,
+    /// What that request asked for, if it was made with this wallet file.
+    pub requested_amount: Option<u64>,
+    /// It is less than that, so it does not settle the request.
+    pub underpaid: bool,
+    /// The payment that had settled that request already. Where the amount asked for is not known,
+    /// it is the first that paid at least as much as this one.
+    pub duplicate_of: Option<Hash>,
+}
+
+/// A one-time request, and what has been paid under its id.
+#[derive(Debug, Clone)]
+pub struct Requested {
+    /// Absent if another device made it.
+    pub request: Option<PaymentRequest>,
+    /// The first claimed payment that covers it.
+    pub settled_by: Option<Hash>,
+    /// The first 1,000 claimed payments.
+    pub payments: Vec<Incoming>,
+}
+
+/// The claimed payments under one id, with their cursors and in that order.
+struct Answers {
+    request: Option<PaymentRequest>,
+    payments: Vec<(u64, HeldNote)>,
+    /// Where those stand that paid more than all before them.
+    highs: Vec<usize>,
+}
+
+impl Answers {
+    fn first_of_at_least(&self, amount: u64) -> Option<&(u64, HeldNote)> {
+        let is_less = |at: &usize| self.payments[*at].1.note.amount < amount;
+        let at = self.highs.get(self.highs.partition_point(is_less))?;
+        Some(&self.payments[*at])
+    }
+
+    fn asked(&self) -> Option<u64> {
+        self.request.as_ref()?.amount
+    }
+}
+
+impl Book {
+    /// Up to `limit` claimed payments after `cursor`. Start at 0, then pass the last one's cursor.
+    pub fn incoming(&self, cursor: u64, limit: usize) -> Result<Vec<Incoming>, Error> {
+        let _snapshot = self.snapshot()?;
+        let account = self.address()?.account;
+        self.check_whole()?;
+        self.check_cursor(cursor)?;
+        let read_up_to = self.read_up_to()?;
+        let mut query = self.connection.prepare_cached(
+            "SELECT cursor, position, body FROM consumed LEFT JOIN notes USING (position)
+                WHERE cursor > ? ORDER BY cursor",
+        )?;
+        let mut rows = query.query([i64::try_from(cursor).unwrap_or(i64::MAX)])?;
+        let (mut found, mut answers) = (Vec::new(), HashMap::new());
+        while found.len() < limit
+            && let Some(row) = rows.next()?
+        {
+            let body: Option<Vec<u8>> = row.get(2)?;
+            match body.map(|body| unpack::<HeldNote>(&body)).transpose()? {
+                Some(held) if held.note.recipient == account => {
+                    let id = PaymentRequest::split_memo(&held.note.memo).1;
+                    if let Some(id) = id.filter(|id| !answers.contains_key(*id)) {
+                        answers.insert(id.to_owned(), self.answers(id)?);
+                    }
+                    found.push(claimed(row.get(0)?, &held, id.map(|id| &answers[id])));
+                }
+                // Another device claimed it. To go on before it is read would skip it.
+                None if row.get::<_, u64>(1)? >= read_up_to => break,
+                _ => {}
+            }
+        }
+        Ok(found)
+    }
+
+    /// Every note of the mailbox before this position is in the file.
+    pub(super) fn read_up_to(&self) -> Result<u64, Error> {
+        let progress = self.progress()?;
+        Ok(progress.cursor.min(progress.old_cursor))
+    }
+
+    /// `None` if the wallet has neither made a request with that id nor claimed a payment under it.
+    pub fn requested(&self, id: &str) -> Result<Option<Requested>, Error> {
+        let _snapshot = self.snapshot()?;
+        self.check_whole()?;
+        let answers = self.answers(id)?;
+        let payments = answers.payments.iter().take(MOST_PAYMENTS_LISTED);
+        let payments = payments.map(|(cursor, held)| claimed(*cursor, held, Some(&answers)));
+        // Of another device's request, nothing says which payment is enough.
+        let enough = answers.request.as_ref().map(|it| it.amount.unwrap_or(1));
+        let settled_by = enough.and_then(|it| answers.first_of_at_least(it));
+        let requested = Requested {
+            settled_by: settled_by.map(|(_, held)| held.commitment),
+            payments: payments.collect(),
+            request: answers.request,
+        };
+        Ok(Some(requested).filter(|it| it.request.is_some() || !it.payments.is_empty()))
+    }
+
+    /// Keeps a one-time request, to hold its payments against. It works while another process pays.
+    pub fn remember_request(&self, request: &PaymentRequest) -> Result<(), Error> {
+        self.check_request(request)?;
+        self.connection.execute_batch(SAFE_WRITES)?;
+        self.put_request(request)
+    }
+
+    /// A request can change until it has been paid. After that its payments would change meaning.
+    pub(crate) fn check_request(&self, request: &PaymentRequest) -> Result<(), Error> {
+        request.check_whole()?;
+        let Some(id) = &request.id else {
+            return Ok(());
+        };
+        match self.answers(id)? {
+            known if known.payments.is_empty() || known.request.is_none() => Ok(()),
+            known if known.asked() == request.amount => Ok(()),
+            _ => Err(Error::IdReused(id.clone())),
+        }
+    }
+
+    pub(super) fn put_request(&self, request: &PaymentRequest) -> Result<(), Error> {
+        let Some(id) = &request.id else {
+            return Ok(());
+        };
+        let values = rusqlite::params![id, pack(&request.to_string())];
+        run(
+            &self.connection,
+            "REPLACE INTO made_requests VALUES (?, ?)",
+            values,
+        )
+    }
+
+    fn answers(&self, id: &str) -> Result<Answers, Error> {
+        let uri: Option<String> = self
+            .bodies("SELECT body FROM made_requests WHERE id = ?", [id])?
+            .pop();
+        let mut answers = Answers {
+            request: uri
+                .map(|it| it.parse().or(Err(Error::Damaged)))
+                .transpose()?,
+            payments: Vec::new(),
+            highs: Vec::new(),
+        };
+        let mut query = self.connection.prepare_cached(
+            "SELECT cursor, body FROM requests JOIN consumed USING (position)
+                JOIN notes USING (position) WHERE id = ? ORDER BY cursor",
+        )?;
+        let (mut rows, mut most) = (query.query([id])?, 0);
+        while let Some(row) = rows.next()? {
+            let held: HeldNote = unpack(&row.get::<_, Vec<u8>>(1)?)?;
+            if held.note.amount > most {
+                most = held.note.amount;
+                answers.highs.push(answers.payments.len());
+            }
+            answers.payments.push((row.get(0)?, held));
+        }
+        Ok(answers)
+    }
+}
+
+fn claimed(cursor: u64, held: &HeldNote, answers: Option<&Answers>) -> Incoming {
+    let ((memo, request), amount) = (split(&held.note.memo), held.note.amount);
+    let asked = answers.and_then(Answers::asked);
+    let first = answers.and_then(|it| it.first_of_at_least(asked.unwrap_or(amount)));
+    let earlier = first.filter(|(at, _)| *at < cursor);
+    Incoming {
+        cursor,
+        amount,
+        memo,
+        return_address: held.note.return_address,
+        height: held.height,
+        time_ms: held.time_ms,
+        position: held.position,
+        note: held.commitment,
+        request,
+        requested_amount: asked,
+        underpaid: asked.is_some_and(|asked| amount < asked),
+        duplicate_of: earlier.map(|(_, held)| held.commitment),
+    }
+}

@@ -1,0 +1,321 @@
+//! The account's statement. Its rows come from the account's own transactions alone, so it only
+//! grows, and every device shows the same one. A received payment enters it when it is claimed.
+
+use std::{collections::HashMap, ops::RangeInclusive};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rusqlite::{Connection, params};
+use serde::Serialize;
+use tally_kernel::{Address, Note};
+use tally_protocol::{EMPTY_COMMITMENT, Genesis, Hash, Header, Intent, IntentId};
+
+use super::{
+    Book, Fate, StoredOrder,
+    history::split,
+    rows::{StoredTransaction, pack},
+    unpack,
+    write::{first_cursor, run},
+};
+use crate::{Action, Error, HeldNote, Keys, state_after};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MovementKind {
+    /// What genesis gave the account.
+    Opening,
+    Received,
+    Sent,
+    /// A payment that was sent has been taken back.
+    Reclaimed,
+    Minted,
+    Redeemed,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Movement {
+    /// Gives the movements after this one.
+    pub cursor: String,
+    pub kind: MovementKind,
+    pub amount: u64,
+    /// After this movement.
+    pub balance: u64,
+    /// This account's transaction, and its block.
+    pub transaction: IntentId,
+    pub height: u64,
+    pub time_ms: u64,
+    /// Whom it was sent to, or the return address that came with it.
+    pub address: Option<Address>,
+    pub key: Option<String>,
+    pub memo: String,
+    /// The payment's id. It is absent for notes that another device claimed from their receipts.
+    pub note: Option<Hash>,
+    pub request: Option<String>,
+    /// It was sent so that it could be taken back.
+    pub revocable: bool,
+}
+
+impl Movement {
+    pub fn change(&self) -> i128 {
+        match self.kind {
+            MovementKind::Sent | MovementKind::Redeemed => -i128::from(self.amount),
+            _ => self.amount.into(),
+        }
+    }
+
+    fn of_note(self, note: &Note, id: Hash) -> Self {
+        let (memo, request) = split(&note.memo);
+        Self {
+            memo,
+            request,
+            note: Some(id),
+            revocable: note.reclaim.is_some(),
+            ..self
+        }
+    }
+}
+
+/// One transaction, and where its notes and orders are in the file.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Summary {
+    transaction: IntentId,
+    nonce: u64,
+    height: u64,
+    time_ms: u64,
+    /// What genesis gave, if this is the account's first.
+    opening: u64,
+    balance: u64,
+    cursors: (u64, u64),
+    places: (i64, i64),
+}
+
+pub(super) fn put_summary(
+    db: &Connection,
+    genesis: &Genesis,
+    (intent, block): (&Intent, &Header),
+    balance: u64,
+    places: (i64, i64),
+) -> Result<(), Error> {
+    let is_funded = intent.nonce() == 1 && intent.old_commitment() != EMPTY_COMMITMENT;
+    let first = first_cursor(intent.nonce(), block);
+    let summary = Summary {
+        transaction: intent.id(),
+        nonce: intent.nonce(),
+        height: block.height,
+        time_ms: block.time_ms,
+        opening: u64::from(is_funded) * genesis.funding().opening_balance,
+        balance,
+        cursors: (first, first + intent.nullifiers().len() as u64),
+        places,
+    };
+    let values = params![summary.nonce, summary.time_ms, pack(&summary)];
+    run(db, "REPLACE INTO statement VALUES (?, ?, ?)", values)
+}
+
+impl Book {
+    /// Up to `limit` movements whose date is in `period`, oldest first: from the first, or after
+    /// one's `cursor`.
+    pub fn statement(
+        &self,
+        after: Option<&str>,
+        period: RangeInclusive<u64>,
+        limit: usize,
+    ) -> Result<Vec<Movement>, Error> {
+        let _snapshot = self.snapshot()?;
+        self.check_whole()?;
+        if self.lacks_summaries()? {
+            return Err(Error::NotRead);
+        }
+        let (nonce, passed) = after.map_or(Ok((0, 0)), |it| self.find_cursor(it))?;
+        let [from, to] =
+            [period.start(), period.end()].map(|it| i64::try_from(*it).unwrap_or(i64::MAX));
+        let mut query = self.connection.prepare_cached(
+            "SELECT this.body, last.body FROM statement this
+                LEFT JOIN statement last ON last.nonce = this.nonce - 1
+                WHERE this.nonce >= ? AND this.time_ms BETWEEN ? AND ? ORDER BY this.nonce",
+        )?;
+        let (mut rows, mut found) = (query.query(params![nonce, from, to])?, Vec::new());
+        while found.len() < limit
+            && let Some(row) = rows.next()?
+        {
+            let summary: Summary = unpack(&row.get::<_, Vec<u8>>(0)?)?;
+            let last = row
+                .get::<_, Option<Vec<u8>>>(1)?
+                .map(|it| unpack::<Summary>(&it));
+            let before = last.transpose()?.map_or(0, |it| it.balance);
+            let movements = match self.movements(&summary, before) {
+                Err(Error::NotRead) if !found.is_empty() => break,
+                movements => movements?,
+            };
+            let passed = if summary.nonce == nonce { passed } else { 0 };
+            found.extend(movements.into_iter().skip(passed).take(limit - found.len()));
+        }
+        Ok(found)
+    }
+
+    /// Its transaction's nonce, and how many of that one's movements it is past. A cursor from a
+    /// block that the network has lost would name other movements.
+    fn find_cursor(&self, cursor: &str) -> Result<(u64, usize), Error> {
+        let mut parts = cursor.split('.').map(str::parse::<u32>);
+        let (Some(Ok(nonce)), Some(Ok(passed))) = (parts.next(), parts.next()) else {
+            return Err(Error::UnknownPage);
+        };
+        let summary =
+            self.bodies::<Summary>("SELECT body FROM statement WHERE nonce = ?", [nonce])?;
+        match summary.first() {
+            Some(it) if it.cursor(passed as usize) == cursor => Ok((it.nonce, passed as usize)),
+            _ => Err(Error::UnknownPage),
+        }
+    }
+
+    /// Money comes in before it goes out, so that no balance is below 0.
+    fn movements(&self, summary: &Summary, before: u64) -> Result<Vec<Movement>, Error> {
+        let opening =
+            (summary.opening > 0).then(|| summary.movement(MovementKind::Opening, summary.opening));
+        let mut movements = Vec::from_iter(opening);
+        movements.extend(self.notes_taken_in(summary)?);
+        let (taken_in, ordered) = (movements.len(), self.orders_carried_out(summary)?);
+        movements.extend(ordered);
+        let known: i128 = movements.iter().map(Movement::change).sum();
+        match u64::try_from(i128::from(summary.balance) - i128::from(before) - known) {
+            Ok(0) => {}
+            Ok(unread) => {
+                movements.insert(taken_in, summary.movement(MovementKind::Received, unread))
+            }
+            Err(_) => return Err(Error::Damaged),
+        }
+        let mut balance = i128::from(before);
+        for (movement, passed) in movements.iter_mut().zip(1..) {
+            balance += movement.change();
+            movement.balance = balance.try_into().or(Err(Error::Damaged))?;
+            movement.cursor = summary.cursor(passed);
+        }
+        Ok(movements)
+    }
+
+    fn notes_taken_in(&self, summary: &Summary) -> Result<Vec<Movement>, Error> {
+        let (account, mut movements) = (self.address()?.account, Vec::new());
+        let mut query = self.connection.prepare_cached(
+            "SELECT position, body FROM consumed LEFT JOIN notes USING (position)
+                WHERE cursor >= ? AND cursor < ? ORDER BY cursor",
+        )?;
+        let mut rows = query.query(summary.cursors)?;
+        while let Some(row) = rows.next()? {
+            let Some(body) = row.get::<_, Option<Vec<u8>>>(1)? else {
+                match row.get::<_, u64>(0)? < self.read_up_to()? {
+                    true => continue,
+                    false => return Err(Error::NotRead),
+                }
+            };
+            let HeldNote {
+                note, commitment, ..
+            } = unpack(&body)?;
+            let mut movement = summary.movement(MovementKind::Reclaimed, note.amount);
+            if note.recipient == account {
+                (movement.kind, movement.address) = (MovementKind::Received, note.return_address);
+            }
+            movements.push(movement.of_note(&note, commitment));
+        }
+        Ok(movements)
+    }
+
+    fn orders_carried_out(&self, summary: &Summary) -> Result<Vec<Movement>, Error> {
+        let sql = "SELECT body FROM orders WHERE place BETWEEN ? AND ? ORDER BY place";
+        let movement = |StoredOrder { key, action, fate }| {
+            let Fate::Committed(commit) = fate else {
+                return None;
+            };
+            let mut movement = match (action, &commit.note) {
+                _ if commit.nonce != summary.nonce => return None,
+                (Action::Pay(payment), Some(note)) => Movement {
+                    address: Some(payment.to),
+                    ..summary
+                        .movement(MovementKind::Sent, note.amount)
+                        .of_note(note, note.commitment())
+                },
+                (Action::Mint(amount), _) => summary.movement(MovementKind::Minted, amount),
+                (Action::Redeem(amount), _) => summary.movement(MovementKind::Redeemed, amount),
+                _ => return None,
+            };
+            movement.key = Some(key.to_string());
+            Some(movement)
+        };
+        Ok(self
+            .bodies(sql, summary.places)?
+            .into_iter()
+            .filter_map(movement)
+            .collect())
+    }
+
+    /// Files before version 5 did not keep each transaction's balance, and only the keys show it.
+    fn lacks_summaries(&self) -> Result<bool, Error> {
+        let sql = "SELECT (SELECT min(nonce) FROM transactions) IS NOT (SELECT min(nonce) FROM statement)";
+        Ok(self
+            .connection
+            .prepare_cached(sql)?
+            .query_one([], |row| row.get(0))?)
+    }
+
+    pub(super) fn add_summaries(&self, keys: &Keys) -> Result<(), Error> {
+        if !self.lacks_summaries()? {
+            return Ok(());
+        }
+        let (db, genesis) = (
+            self.connection.unchecked_transaction()?,
+            self.network()?.genesis,
+        );
+        let mut places = HashMap::new();
+        let mut orders =
+            db.prepare("SELECT place, body FROM orders WHERE committed ORDER BY place")?;
+        for order in orders.query_map([], |row| Ok((row.get(0)?, row.get::<_, Vec<u8>>(1)?)))? {
+            let (place, body): (i64, _) = order?;
+            if let Fate::Committed(commit) = unpack::<StoredOrder>(&body)?.fate {
+                places.entry(commit.nonce).or_insert((place, place)).1 = place;
+            }
+        }
+        let mut transactions = db.prepare("SELECT body FROM transactions ORDER BY nonce")?;
+        let mut last_generation = 0;
+        for body in transactions.query_map([], |row| row.get::<_, Vec<u8>>(0))? {
+            let StoredTransaction { intent, receipt } = unpack(&body?)?;
+            let intent =
+                Intent::decode(&genesis.network(), intent.into()).or(Err(Error::Damaged))?;
+            let (generation, balance) = state_after(keys, &intent).ok_or(Error::Damaged)?;
+            if std::mem::replace(&mut last_generation, generation) == generation {
+                self.mend_voids(places.get(&intent.nonce()).copied())?;
+            }
+            let places = places.get(&intent.nonce()).copied().unwrap_or((1, 0));
+            put_summary(
+                &db,
+                &genesis,
+                (&intent, &receipt.block.header),
+                balance,
+                places,
+            )?;
+        }
+        drop((orders, transactions));
+        Ok(db.commit()?)
+    }
+}
+
+impl Summary {
+    fn cursor(&self, passed: usize) -> String {
+        format!("{}.{passed}.{:.8}", self.nonce, self.transaction)
+    }
+
+    fn movement(&self, kind: MovementKind, amount: u64) -> Movement {
+        Movement {
+            cursor: String::new(),
+            kind,
+            amount,
+            balance: 0,
+            transaction: self.transaction,
+            height: self.height,
+            time_ms: self.time_ms,
+            address: None,
+            key: None,
+            memo: String::new(),
+            note: None,
+            request: None,
+            revocable: false,
+        }
+    }
+}
