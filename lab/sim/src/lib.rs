@@ -7,6 +7,7 @@
 //! Every decision is made by the product's own state machines. This crate stands in for what is
 //! around them: sockets, timers and threads, and Raft, which `tally-consensus` simulates by itself.
 
+mod accepted;
 mod device;
 mod disk;
 mod faults;
@@ -22,5 +23,6 @@ mod setting;
 mod users;
 mod world;
 
+pub use accepted::leave_at_accepted;
 pub use overload::{Goodput, overload};
 pub use world::{Summary, run};

@@ -39,6 +39,7 @@ pub struct Oracle {
     notes: Vec<(Tag, u64)>,
     committed_at: HashMap<IntentId, u64>,
     said_never: HashSet<IntentId>,
+    said_accepted: HashSet<IntentId>,
     attempts: HashMap<IntentId, (Holder, Vec<Key>)>,
     /// How often each stream has carried each proof, and the ledger has rejected each intent.
     carried: HashMap<(LinkId, IntentId, u64, PublicKey), u32>,
@@ -72,6 +73,7 @@ impl Oracle {
             auditor: Auditor::new(setting.genesis().clone(), setting.funded.clone())?,
             committed_at: HashMap::new(),
             said_never: HashSet::new(),
+            said_accepted: HashSet::new(),
             attempts: HashMap::new(),
             carried: HashMap::new(),
             rejected: HashMap::new(),
@@ -100,6 +102,11 @@ impl Oracle {
 
     pub fn report(&self) -> &Report {
         self.auditor.report()
+    }
+
+    pub fn accepted_and_uncommitted(&self) -> usize {
+        let is_open = |id: &&IntentId| !self.committed_at.contains_key(id);
+        self.said_accepted.iter().filter(is_open).count()
     }
 
     pub fn new_order(
@@ -357,7 +364,7 @@ impl Oracle {
                     "P8: a server called a committed transaction pending"
                 );
             }
-            Outcome::Accepted { .. } => {}
+            Outcome::Accepted { .. } => _ = self.said_accepted.insert(id),
         }
         Ok(())
     }

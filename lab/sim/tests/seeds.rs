@@ -61,3 +61,12 @@ fn a_lasting_overload_wastes_few_proofs_however_slowly_they_commit() {
         assert!(goodput.commits >= 170, "{delays_ms:?}: {goodput:?}");
     }
 }
+
+#[test]
+fn no_accepted_payment_fails_when_its_phone_has_left_and_a_gateway_or_a_zone_is_lost() {
+    for seed in 0..12 {
+        let owed = tally_sim::leave_at_accepted(seed);
+        let owed = owed.unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+        assert!(owed >= 30, "seed {seed}: only {owed} were accepted");
+    }
+}

@@ -176,7 +176,7 @@ impl Offers {
     pub fn steer<C: Caller>(&mut self, replicas: &Replicas, out: &mut Outbox<C>) {
         let (now, usable) = (out.now, replicas.usable());
         // Two leaders may differ on whether to spread, so even a calm return is for a while.
-        let is_over = |it| self.wanted_lane(now) == HEAD || self.has_stalled(now, it);
+        let is_over = |it| self.wanted_lane(now) == HEAD || self.has_stalled(now, it, replicas);
         if (self.stream.as_ref()).is_some_and(|it| it.lane != HEAD && is_over(it)) {
             self.leave_lane(now);
         }
@@ -194,7 +194,7 @@ impl Offers {
             None if now < self.open_at => return,
             None => {}
             Some(stream) if stream.lane != lane => {}
-            Some(stream) if self.has_stalled(now, stream) => {
+            Some(stream) if self.has_stalled(now, stream, replicas) => {
                 self.failures += 1;
                 if self.leader == Some(stream.replica) {
                     self.avoid_leader_until = now + PROBATION;
@@ -260,13 +260,14 @@ impl Offers {
         self.last_offer = now.checked_sub(TICK).unwrap_or(now);
     }
 
-    fn has_stalled(&self, now: Instant, stream: &Stream) -> bool {
-        let stalls = match now >= stream.heard + ROUTE_STALL {
+    fn has_stalled(&self, now: Instant, stream: &Stream, replicas: &Replicas) -> bool {
+        // No answer from a far replica can come sooner than its round trip.
+        let stall = ROUTE_STALL + replicas.delay_to(stream.replica);
+        let stalls = match now >= stream.heard + stall {
             true => 1 + self.failures.min(1),
             false => 4 << self.failures.min(2),
         };
-        (self.stuck_since)
-            .is_some_and(|since| now >= since.max(stream.opened) + ROUTE_STALL * stalls)
+        (self.stuck_since).is_some_and(|since| now >= since.max(stream.opened) + stall * stalls)
     }
 
     /// Until the next batch. Reaching the leader early in a block gains nothing, so each gap is

@@ -1,0 +1,78 @@
+//! A crowd that is told "accepted" and goes offline, after which a gateway or a whole zone fails.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rand::prelude::*;
+use tally_wallet_machine::{Action, Payment, Proving};
+
+use crate::network::{Network, Node};
+use crate::setting::{GATEWAYS, Setting, millis};
+use crate::users::ACCOUNT_OF_DEVICE;
+use crate::world::World;
+
+/// Each taps up to three times, which is 10 s of work for one prover.
+const PHONES: usize = 100;
+const TAPPING: Duration = Duration::from_secs(3);
+const GIVE_UP: Duration = Duration::from_secs(120);
+const SETTLED_BY: Duration = Duration::from_secs(45);
+
+/// Returns how many accepted payments had yet to commit when the phones left. It fails unless all did.
+pub fn leave_at_accepted(seed: u64) -> Result<usize> {
+    let mut net = Network::new(seed, false);
+    let mut setting = Setting::draw(&mut net.rng, PHONES)?;
+    (setting.provers, setting.queue_bytes) = (1, usize::MAX / 2);
+    let mut world = World::new(net, setting)?;
+    world.run_until(TAPPING)?;
+    for index in ACCOUNT_OF_DEVICE.len()..world.devices.len() {
+        world.devices[index].wallet.set_proving(Proving::Pool);
+        world.devices[index].wallet.set_watching(false);
+        for _ in 0..world.net.rng.random_range(1..=3) {
+            let to = world.devices[index].wallet.address();
+            let delay = TAPPING.mul_f64(world.net.rng.random());
+            world.net.after(Node::Device(index), delay, move |world| {
+                world.order(&[index], Action::Pay(Payment::new(to, 1)), GIVE_UP, false)
+            });
+        }
+    }
+    let leaving = 2 * TAPPING + millis(&mut world.net.rng, 0..1000) - TAPPING / 6;
+    world.run_until(leaving)?;
+    (0..world.devices.len()).for_each(|index| world.net.crash(Node::Device(index)));
+    let owed = world.oracle.accepted_and_uncommitted();
+    world.lose_a_gateway(seed)?;
+    world.run_until(SETTLED_BY)?;
+    let lost = world.oracle.accepted_and_uncommitted();
+    ensure!(lost == 0, "{lost} of {owed} accepted payments failed");
+    Ok(owed)
+}
+
+impl World {
+    /// The seed chooses how.
+    fn lose_a_gateway(&mut self, seed: u64) -> Result<()> {
+        let index = self.net.rng.random_range(0..GATEWAYS);
+        let [gateway, other] = [index, (index + 1) % GATEWAYS].map(Node::Gateway);
+        let replicas = (0..self.replicas.len()).map(Node::Replica);
+        match seed % 6 {
+            0 => self.net.crash(gateway),
+            1 => self.net.machine(gateway).is_paused = true,
+            2 => (self.net.cuts).extend(replicas.flat_map(|it| [(gateway, it), (it, gateway)])),
+            3 => {
+                for node in [gateway, Node::Dispatcher(index), Node::Replica(index)] {
+                    self.net.crash(node);
+                }
+            }
+            4 => {
+                self.net.crash(gateway);
+                self.restart(gateway)?;
+            }
+            // A rolling restart that ends badly.
+            _ => {
+                self.net.crash(other);
+                self.restart(other)?;
+                self.run_until(self.net.now + Duration::from_secs(3))?;
+                self.net.crash(gateway);
+            }
+        }
+        Ok(())
+    }
+}
