@@ -13,6 +13,7 @@ use std::{
 };
 
 use bytes::{Buf, Bytes};
+use tally_health::Silence;
 use tally_timing::HICCUP;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
@@ -32,8 +33,7 @@ const READ_AHEAD_BYTES: usize = 64 << 10;
 const FILL_AFTER: Duration = HICCUP;
 /// Far more than a filler, so that fillers never answer each other.
 const FILL_AFTER_BYTES: u64 = 512;
-/// Silence is counted in this many checks, not by the clock, so that a process that was itself
-/// frozen does not blame its peer.
+/// How often a watchdog looks within its patience.
 const CHECKS: u32 = 4;
 
 /// The socket beneath TLS.
@@ -73,7 +73,8 @@ impl Socket {
 
     fn moved(&mut self) {
         if let Some(watchdog) = &mut self.watchdog {
-            watchdog.moved = true;
+            watchdog.usual_silence = watchdog.usual_silence.max(watchdog.silence.length());
+            watchdog.silence.end();
         }
     }
 
@@ -162,8 +163,7 @@ impl AsyncWrite for Socket {
 struct Watchdog {
     timer: Pin<Box<Sleep>>,
     patience: Duration,
-    moved: bool,
-    silence: Duration,
+    silence: Silence,
     /// The longest recent silence that did end. A link that stutters earns that much more time.
     usual_silence: Duration,
 }
@@ -173,12 +173,10 @@ impl Watchdog {
         let period = self.patience / CHECKS;
         loop {
             ready!(self.timer.as_mut().poll(context));
-            if mem::take(&mut self.moved) {
-                self.usual_silence = mem::take(&mut self.silence).max(self.usual_silence * 7 / 8);
-            } else {
-                self.silence += period;
-            }
-            if self.silence >= self.patience + self.usual_silence {
+            let silence = self.silence.check(period);
+            if silence.is_zero() {
+                self.usual_silence = self.usual_silence * 7 / 8;
+            } else if silence >= self.patience + self.usual_silence {
                 let why = "the connection has gone silent";
                 return Poll::Ready(io::Error::new(io::ErrorKind::TimedOut, why));
             }
@@ -211,8 +209,7 @@ impl Wire {
         self.tls.get_mut().0.watchdog = Some(Watchdog {
             timer: Box::pin(sleep(patience / CHECKS)),
             patience,
-            moved: false,
-            silence: Duration::ZERO,
+            silence: Silence::default(),
             usual_silence: round_trip,
         });
         self
