@@ -53,6 +53,7 @@ struct Copy {
     id: u64,
     since: Instant,
     is_silent: bool,
+    was_silent: bool,
     /// Its server is alive, and has held this payment for too long.
     is_overdue: bool,
 }
@@ -155,7 +156,7 @@ impl Delivery {
     pub fn heard_from(self: &Arc<Self>, server: usize) {
         self.step(|servers, progress| {
             if let Some(copy) = progress.copies.iter_mut().find(|it| it.server == server) {
-                copy.is_silent = false;
+                copy.was_silent |= mem::take(&mut copy.is_silent);
                 self.withdraw_spares(servers, progress, server);
             }
             Next::Wait
@@ -303,7 +304,8 @@ impl Delivery {
             at += 1;
             let link = servers.link(server);
             let has_it = progress.copies.iter().any(|it| it.server == server);
-            if has_it || (among != Among::All && !link.is_promising()) {
+            let is_fit = || link.is_promising() && (!racing || link.may_stand_in());
+            if has_it || (among != Among::All && !is_fit()) {
                 continue;
             }
             if among == Among::Heard && !link.has_just_answered() {
@@ -322,6 +324,7 @@ impl Delivery {
                         id,
                         since,
                         is_silent: false,
+                        was_silent: false,
                         is_overdue: false,
                     });
                     progress.failed.extend(passed_over);
@@ -338,7 +341,9 @@ impl Delivery {
     fn record(&self, servers: &Servers, progress: &Progress, winner: &Copy, reply: &ReplyBody) {
         let is_receipt = matches!(reply, ReplyBody::Outcome(it) if matches!(it.outcome, Some(Outcome::Committed(_))));
         let is_sample = is_receipt && self.wait == Wait::SmallPayment;
-        let is_overtaken = |it: &&Copy| it.since < winner.since && (it.is_silent || it.is_overdue);
+        let is_slow =
+            |it: &Copy| it.is_overdue || (it.was_silent && self.wait == Wait::SmallPayment);
+        let is_overtaken = |it: &&Copy| it.since < winner.since && (it.is_silent || is_slow(it));
         let overtaken = progress.copies.iter().filter(is_overtaken);
         let mut losers = (overtaken.map(|it| it.server))
             .chain(progress.failed.iter().copied())

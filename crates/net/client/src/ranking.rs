@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use tally_health::{Health, Margin, Policy, Rest};
-use tally_timing::{HICCUP, PROOF, RETRY_PAUSE, SLOWEST_ANSWER};
+use tally_timing::{HICCUP, PROOF, READING_LIFE, RETRY_PAUSE, SLOWEST_ANSWER};
 
 /// What the servers take over a calm payment: its proof, and the wait for its block.
 const CALM_PAYMENT: Duration = PROOF.saturating_add(Duration::from_millis(125));
@@ -27,6 +27,8 @@ const SLOWER: Margin = Margin {
     eighths: 9,
     slack: HICCUP.checked_div(5).unwrap(),
 };
+/// For the age of the newest payment that a server has finished, against another's.
+const BEHIND: Margin = Margin::twice_plus(Duration::ZERO);
 
 /// For a client that carries many wallets, and so can try a server again at little cost.
 pub(crate) const SHORT_RESTS: Policy = Policy {
@@ -154,7 +156,8 @@ impl Ranking {
     /// `winner` answered a call that `server` had failed or kept waiting.
     pub fn lost(&mut self, now: Duration, server: usize, winner: usize) {
         let record = &mut self.servers[server];
-        if now < record.paid_at + WINDOW {
+        // One hiccup must not move a busy server's whole load.
+        if record.usual.is_some() && now < record.paid_at + READING_LIFE {
             self.add(now, server, SLOWEST_ANSWER);
         } else {
             record.leave(now, &self.policy);
@@ -173,8 +176,9 @@ impl Ranking {
         held: Duration,
         shared_delay: Option<Duration>,
     ) -> bool {
-        let own = self.servers[server].reached.max(now.saturating_sub(held));
-        let is_behind = (self.servers.iter()).any(|it| it.reached > own + CALM_PAYMENT);
+        let lag = |record: &Record| now.saturating_sub(record.reached);
+        let own = lag(&self.servers[server]).min(held);
+        let is_behind = BEHIND.is_exceeded(own, self.servers.iter().map(lag));
         let can_spare = self.can_spare_one(now);
         let record = &mut self.servers[server];
         record.behind_since = is_behind.then(|| record.behind_since.unwrap_or(now));
@@ -182,11 +186,12 @@ impl Ranking {
         if can_spare && record.behind_since.is_some_and(|it| now >= it + WINDOW) {
             record.leave(now, &self.policy);
         }
-        if !record.is_trusted(now) {
-            return true;
-        }
         let limit = shared_delay.map_or(UNANSWERED, |it| UNANSWERED.min(OVERDUE + it));
-        let may = (is_behind || held >= limit) && self.credit >= PAYMENTS_PER_COPY;
+        let is_due = is_behind || held >= limit;
+        if !record.is_trusted(now) {
+            return is_due;
+        }
+        let may = is_due && self.credit >= PAYMENTS_PER_COPY;
         self.credit -= u32::from(may) * PAYMENTS_PER_COPY;
         may
     }

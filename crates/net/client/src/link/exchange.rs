@@ -252,7 +252,7 @@ impl Exchange<'_> {
         let least = self.link.memory.lock().round_trip().smoothed() / 4;
         match Wait::of(&self.call.body) {
             Wait::SmallPayment => {
-                least.max(self.link.patience.quiet.saturating_sub(sent.elapsed()))
+                (2 * least).max(self.link.patience.quiet.saturating_sub(sent.elapsed()))
             }
             _ => least + HICCUP / 2,
         }

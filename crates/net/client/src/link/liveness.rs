@@ -24,6 +24,14 @@ pub(super) const HEDGE: Margin = Margin {
     eighths: 10,
     slack: Duration::from_millis(25),
 };
+/// A busy server is not late until it has been silent for clearly longer than it lately was and
+/// came back from. Otherwise an overload would have its calls copied, and grow.
+const STUTTER: Margin = Margin {
+    eighths: 14,
+    slack: Duration::ZERO,
+};
+/// A stutter fades by this part at each check, which halves it in about 20 s of work.
+const STUTTER_FADE: u32 = 1024;
 /// A late connection that holds nothing but long waits costs one handshake to replace.
 const REPLACE_AFTER: Duration = HICCUP.saturating_mul(4);
 
@@ -35,6 +43,8 @@ pub struct Patience {
     pub(super) quiet: Duration,
     pub(super) check_period: Duration,
     slowest_bytes_per_second: u64,
+    /// No stutter excuses a longer silence.
+    longest_excuse: Duration,
     dead_after: Duration,
     pub(super) idle_ping: Duration,
     pub(super) longest_retry: Duration,
@@ -47,6 +57,7 @@ impl Patience {
         quiet: Duration::from_millis(250),
         check_period: HICCUP.checked_div(4).unwrap(),
         slowest_bytes_per_second: SLOWEST_BYTES_PER_SECOND,
+        longest_excuse: STALL.checked_div(2).unwrap(),
         dead_after: SLOWEST_ROUND_TRIP.saturating_mul(3),
         // Well inside the four minutes for which a common load balancer remembers a connection.
         idle_ping: IDLE_CONNECTION.checked_div(5).unwrap().saturating_mul(3),
@@ -63,6 +74,7 @@ impl Patience {
         quiet: HICCUP.saturating_mul(3),
         check_period: HICCUP.checked_div(2).unwrap(),
         slowest_bytes_per_second: 16 * SLOWEST_BYTES_PER_SECOND,
+        longest_excuse: Duration::ZERO,
         dead_after: STALL,
         idle_ping: STALL.checked_div(2).unwrap(),
         longest_retry: RETRY_PAUSE.checked_div(4).unwrap(),
@@ -112,6 +124,8 @@ pub(super) struct Liveness {
     pub is_greeted: bool,
     last_heard: Heard,
     silence: Silence,
+    /// The longest recent silence that ended.
+    stutter: Duration,
     /// How long the silence was when an answer became due at once.
     asked_at: Option<Duration>,
     /// Something has been written since the server was last heard.
@@ -133,6 +147,7 @@ impl Liveness {
             is_greeted: false,
             last_heard: Heard::Message,
             silence: Silence::default(),
+            stutter: Duration::ZERO,
             asked_at: None,
             has_written: false,
             largest_call: 0,
@@ -145,6 +160,7 @@ impl Liveness {
 
     /// Any sign of life.
     pub fn stir(&mut self) {
+        self.stutter = (self.stutter.max(self.silence.length())).min(self.patience.longest_excuse);
         self.silence.end();
         (self.asked_at, self.is_late, self.has_written) = (None, false, false);
     }
@@ -164,6 +180,11 @@ impl Liveness {
     /// A message is on its way, in either direction.
     pub fn is_in_transfer(&self) -> bool {
         self.last_heard != Heard::Message
+    }
+
+    /// It has not kept the client waiting long enough to be pinged.
+    pub fn is_prompt(&self) -> bool {
+        self.silence.length() < self.patience.quiet
     }
 
     pub fn expects_a_sign(&self) -> bool {
@@ -233,7 +254,14 @@ impl Liveness {
             Urgency::Background => (round_trip.late_after() + SLOWEST_ROUND_TRIP, REPLACE_AFTER),
         };
         let due = (self.asked_at).map(|asked_at| asked_at + answer_time + self.burst_time());
-        let overdue_by = due.and_then(|due| silence.checked_sub(due));
+        self.stutter -= self.stutter / STUTTER_FADE;
+        let excused = match urgency {
+            Urgency::Usual => STUTTER
+                .limit(self.stutter)
+                .min(self.patience.longest_excuse),
+            _ => Duration::ZERO,
+        };
+        let overdue_by = due.and_then(|due| silence.checked_sub(due.max(excused)));
         self.is_late = overdue_by.is_some();
         match overdue_by {
             Some(time) if time >= dead_after.max(answer_time / 2) => Verdict::Dead,
@@ -252,5 +280,25 @@ impl Liveness {
         let measured = self.most_bytes_in_a_check as f64 / BURST_TIME.as_secs_f64();
         let rate = measured.max(self.patience.slowest_bytes_per_second as f64);
         Duration::from_secs_f64(bytes as f64 / rate)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_that_stutters_is_late_once_and_one_that_stops_within_a_second() {
+        let (now, mut liveness) = (Instant::now(), Liveness::new(Patience::BACK_END));
+        let round_trip = RoundTrip::guess(ZONE_ROUND_TRIP);
+        liveness.open(now);
+        let mut is_late_after = |ms| {
+            liveness.stir();
+            let checks =
+                (0..=ms / 25).map(|_| liveness.check(now, Some(Urgency::Usual), round_trip));
+            checks.last() == Some(Verdict::Late)
+        };
+        let late = [125, 350, 350, 500, 700, 900, 1000].map(&mut is_late_after);
+        assert_eq!(late, [false, true, false, false, false, false, true]);
     }
 }

@@ -189,6 +189,11 @@ impl Shared {
         !state.is_turning_away && (state.datagram_heard_at).is_some_and(|at| at.elapsed() <= time)
     }
 
+    /// If this server too keeps a back end waiting, the delay may be common to all.
+    pub fn may_stand_in(&self) -> bool {
+        self.on_demand || self.state.lock().liveness.is_prompt()
+    }
+
     pub fn was_heard_within(&self, time: Duration) -> bool {
         (self.state.lock().heard_at).is_some_and(|at| at.elapsed() < time)
     }

@@ -151,3 +151,22 @@ fn a_phone_goes_round_the_zones_and_leaves_that_of_a_failed_gateway_for_last() {
         assert!(next[..8].iter().all(|&it| zones[it] != zones[order[0]]));
     }
 }
+
+#[test]
+fn when_every_server_is_slow_no_payment_is_copied_for_speed() {
+    let (mut ranking, later) = (ranking(3), START + 3 * SHORT_RESTS.first_rest);
+    ranking.lost(START, 0, 1);
+    ranking.paid(later, 1, OVERDUE);
+    assert!((0..3).all(|server| !ranking.may_copy(later, server, OVERDUE * 3 / 2, None)));
+}
+
+#[test]
+fn a_busy_server_keeps_its_wallets_through_one_hiccup() {
+    let mut ranking = ranking(3);
+    for step in 0..300 {
+        (0..3).for_each(|it| ranking.paid(START + step * HICCUP / 10, it, CALM_PAYMENT));
+    }
+    let after = START + 33 * HICCUP;
+    (0..100).for_each(|_| ranking.lost(after, 0, 1));
+    assert!(ranking.servers[0].is_trusted(after));
+}
