@@ -59,7 +59,7 @@ pub async fn nullifier(NullifierArgs { nullifier, source }: NullifierArgs) -> Re
 impl Source {
     fn reader(&self) -> Result<CheckedReader> {
         let network = self.network.read()?;
-        let client = Client::to_gateways(&network.authority_pem, &network.gateways)?;
+        let client = Client::to_network(&network)?;
         Ok(CheckedReader::new(client, network.genesis))
     }
 

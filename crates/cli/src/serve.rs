@@ -49,6 +49,7 @@ pub async fn run(
         "{} is the folder of {peer}, not of a {role}",
         args.dir.display()
     );
+    let _keys = folder.keep_up_to_date()?;
     if let Some(address) = args.probes {
         tokio::spawn(monitor::serve_probes(tally_node::bind(address)?));
     }

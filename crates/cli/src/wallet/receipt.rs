@@ -60,7 +60,7 @@ pub async fn run(
     let delivery = to.map(|it| paid.check_recipient(&it)).transpose()?;
     let mut standing = None;
     if live {
-        let client = Client::to_gateways(&network.authority_pem, &network.gateways)?;
+        let client = Client::to_network(&network)?;
         standing = Some(look_up(&CheckedReader::new(client, network.genesis), &paid).await?);
         ensure!(
             standing != Some(NoteStatus::Reclaimed),

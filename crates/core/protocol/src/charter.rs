@@ -30,14 +30,17 @@ pub struct Charter {
     pub key_sets: Vec<KeySet>,
     /// By rising index.
     pub replicas: Vec<Member>,
+    /// No longer replicas, though a log may still count them.
+    pub leaving: Vec<Member>,
     /// Witnesses are sealed to this key.
     pub pool: SealingKey,
     /// The first owner key of the account that mints and redeems.
     pub issuer: PublicKey,
     /// X.509 certificates in DER, newest first. None means the one that came with genesis.
     pub tls_authorities: Vec<Vec<u8>>,
-    /// None means those that came with genesis.
-    pub gateways: Vec<ListedGateway>,
+    /// Changes to the gateways that came with genesis.
+    pub added_gateways: Vec<ListedGateway>,
+    pub former_gateways: Vec<ListedGateway>,
     pub retired: Vec<Retired>,
 }
 
@@ -64,7 +67,6 @@ pub struct Member {
 pub struct ListedGateway {
     /// `host:port`.
     pub address: String,
-    pub zone: String,
     pub datagram_key: Option<SealingKey>,
 }
 
@@ -116,16 +118,28 @@ impl Charter {
                 last_height: None,
             }],
             replicas: keys.map(member).collect(),
+            leaving: Vec::new(),
             pool: parameters.pool,
             issuer: parameters.issuer,
             tls_authorities: Vec::new(),
-            gateways: Vec::new(),
+            added_gateways: Vec::new(),
+            former_gateways: Vec::new(),
             retired: Vec::new(),
         }
     }
 
     pub fn member(&self, index: u32) -> Option<&Member> {
         self.replicas.iter().find(|member| member.index == index)
+    }
+
+    /// One more than the highest index of a replica.
+    pub fn index_limit(&self) -> usize {
+        self.replicas.last().map_or(0, |it| it.index as usize + 1)
+    }
+
+    /// Whether a program that knows only genesis can still count on checking new headers.
+    pub fn keeps_first_keys(&self) -> bool {
+        self.is_whole(&self.key_sets[0])
     }
 
     /// What an attestation by `key` names, if a present replica has that key.
@@ -149,7 +163,7 @@ impl Charter {
         let signers = set.signers(attestations).take(set.majority());
         Some(Quorum {
             attestations: signers.copied().collect(),
-            is_best: *set == self.key_sets[0] || !self.is_whole(&self.key_sets[0]),
+            is_best: *set == self.key_sets[0] || !self.keeps_first_keys(),
         })
     }
 

@@ -1,6 +1,6 @@
 //! What a network starts from. Whoever holds this can check every answer of that network.
 
-use std::{sync::Arc, time::Duration};
+use std::{sync::{Arc, atomic::{AtomicU32, Ordering}}, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
@@ -96,9 +96,16 @@ pub struct Genesis {
     funding: Funding,
     #[serde(skip)]
     network: NetworkId,
-    /// Charter 0 has no signature.
     #[serde(skip)]
-    newest: Arc<RwLock<(Arc<Charter>, Option<Signature>)>>,
+    newest: Arc<Newest>,
+}
+
+#[derive(Debug)]
+struct Newest {
+    /// Charter 0 has no signature.
+    signed: RwLock<(Arc<Charter>, Option<Signature>)>,
+    /// Every reply and every read of a socket looks at this.
+    serial: AtomicU32,
 }
 
 impl PartialEq for Genesis {
@@ -160,7 +167,7 @@ impl Genesis {
             .ok_or(GenesisError::SupplyOverflow)?;
         Ok(Self {
             network: parameters.network(),
-            newest: Arc::new(RwLock::new((Charter::first(&parameters).into(), None))),
+            newest: Arc::new(Newest{ signed: RwLock::new((Charter::first(&parameters).into(), None)), serial: 0.into() }),
             parameters,
             funding,
         })
@@ -190,17 +197,17 @@ impl Genesis {
 
     /// The newest charter known. The ledger's rules never read it: they follow the log.
     pub fn keys(&self) -> Arc<Charter> {
-        self.newest.read().0.clone()
+        self.newest.signed.read().0.clone()
     }
 
     /// The same, to pass on. `None` while it is charter 0.
     pub fn charter(&self) -> Option<SignedCharter> {
-        let (charter, signature) = self.newest.read().clone();
+        let (charter, signature) = self.newest.signed.read().clone();
         signature.map(|signature| SignedCharter { charter, signature })
     }
 
     pub fn charter_serial(&self) -> u32 {
-        self.newest.read().0.serial
+        self.newest.serial.load(Ordering::Acquire)
     }
 
     /// Follows `signed` from now on, if it is newer, and says whether it was. It may come from anyone.
@@ -212,10 +219,11 @@ impl Genesis {
             return Err(CharterError("this network's authority did not sign it"));
         }
         signed.check_follows(&self.first_charter())?;
-        let mut newest = self.newest.write();
+        let mut newest = self.newest.signed.write();
         let is_newer = signed.serial > newest.0.serial;
         if is_newer {
             *newest = (signed.charter.clone(), Some(signed.signature));
+            self.newest.serial.store(signed.serial, Ordering::Release);
         }
         Ok(is_newer)
     }
@@ -239,7 +247,7 @@ impl Genesis {
     }
 
     pub fn replica_count(&self) -> usize {
-        self.newest.read().0.replicas.len()
+        self.newest.signed.read().0.replicas.len()
     }
 
     pub fn majority(&self) -> usize {

@@ -89,6 +89,21 @@ pub(crate) struct Replicas {
 
 impl Replicas {
     pub fn new(now: Instant, count: usize, in_zone: Vec<usize>) -> Self {
+        let mut replicas = Self {
+            all: Vec::new(),
+            usable: Vec::new(),
+            in_zone,
+            nearest: Vec::new(),
+            spikes: Duration::ZERO,
+            is_lossy: false,
+            lateness: Duration::ZERO,
+        };
+        replicas.grow(now, count);
+        replicas
+    }
+
+    /// Makes room for added replicas. One that is removed stays, as unreachable.
+    pub fn grow(&mut self, now: Instant, count: usize) {
         let replica = |_| Replica {
             due: now,
             sent: now,
@@ -101,15 +116,7 @@ impl Replicas {
             last_sample: LONGEST_SAMPLE,
             last_spike: None,
         };
-        Self {
-            all: (0..count).map(replica).collect(),
-            usable: Vec::new(),
-            in_zone,
-            nearest: Vec::new(),
-            spikes: Duration::ZERO,
-            is_lossy: false,
-            lateness: Duration::ZERO,
-        }
+        self.all.extend((self.all.len()..count).map(replica));
     }
 
     pub fn count(&self) -> usize {

@@ -16,7 +16,7 @@ use tally_api::{
 };
 use tally_gateway_machine::{Caller, Client, Decoded, Figures, limits::BACKLOG};
 use tally_node::NodeFolder;
-use tally_protocol::NetworkId;
+use tally_protocol::Genesis;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use crate::metrics::Metrics;
@@ -47,7 +47,7 @@ impl Calls {
 }
 
 pub(crate) struct Door {
-    network: NetworkId,
+    genesis: Genesis,
     room: Arc<Semaphore>,
     is_behind: Arc<AtomicBool>,
     machine: mpsc::UnboundedSender<Calls>,
@@ -64,7 +64,7 @@ impl Door {
     ) -> (Arc<Self>, mpsc::UnboundedReceiver<Calls>) {
         let (machine, calls) = mpsc::unbounded_channel();
         let door = Self {
-            network: folder.genesis().network(),
+            genesis: folder.genesis().clone(),
             figures,
             directory: folder.config.directory(),
             room: Arc::new(Semaphore::new(UNSEEN_CALLS)),
@@ -98,7 +98,7 @@ impl Handler for Door {
                 true => Client::Datagram(connection.0),
                 false => Client::Connection(connection.0),
             };
-            match Decoded::new(&self.network, request, responder.version()) {
+            match Decoded::new(&self.genesis.network(), request, responder.version()) {
                 Ok(call) => calls.push((client, call, Wallet(responder))),
                 Err(refusal) => self.refuse(responder, refusal),
             }
@@ -121,6 +121,10 @@ impl Handler for Door {
 
     fn gateways(&self) -> Vec<pb::Gateway> {
         self.directory.clone()
+    }
+
+    fn charter(&self) -> u32 {
+        self.genesis.charter_serial()
     }
 
     fn refused(&self, refusal: &Refusal) {

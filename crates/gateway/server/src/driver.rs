@@ -86,7 +86,7 @@ impl Driver {
         let machine = Gateway::new(Instant::now(), config);
         let (figures, watched) = watch::channel(machine.figures(Instant::now()));
         let (inbox, inputs) = mpsc::unbounded_channel();
-        let links = || folder.tls.replica_links(&folder.config.replicas);
+        let links = || folder.tls.replica_links(&folder.replica_places());
         let pool_inbox = inbox.clone();
         let streams = Streams::new(folder, inbox.clone())?;
         let peers = Peers::new(folder, &inbox)?;

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use tally_api::{
+use tally_api::{adopt_charter, 
     BlockSummary, Refusal,
     pb::{self, replica_client::ReplicaClient, tally_client::TallyClient},
 };
 use tally_gateway_machine::{Block, StreamId};
-use tally_node::{NodeFolder, threads};
+use tally_node::{Role, NodeFolder, threads};
 use tally_protocol::HeaderChecker;
 use tally_timing::RETRY_PAUSE;
 use tokio::{
@@ -38,7 +38,7 @@ struct Kind {
 impl Kind {
     fn new(folder: &NodeFolder) -> Result<Self> {
         Ok(Self {
-            replicas: folder.replica_channels()?,
+            replicas: folder.tls.channels(Role::Replica, &folder.replica_places())?,
             open: None,
         })
     }
@@ -114,6 +114,7 @@ impl Streams {
         self.blocks.start(&self.inbox, stream, async move {
             let mut summaries = client.follow(request).await?.into_inner();
             while let Some(summary) = summaries.message().await? {
+                adopt_charter(headers.genesis(), &summary.charter)?;
                 let is_small =
                     summary.accepted.len() + summary.notes.len() <= SUMMARY_BYTES_IN_PLACE;
                 let headers = headers.clone();

@@ -13,6 +13,7 @@
 //! `checkpoint`, `backfill` and `history` work behind these.
 
 mod apply;
+mod authority;
 mod backfill;
 mod cadence;
 mod checkpoint;

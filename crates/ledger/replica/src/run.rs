@@ -17,7 +17,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{
+use crate::{authority, 
     Settings,
     apply::{Applier, Step},
     backfill::Backfill,
@@ -263,6 +263,7 @@ async fn start(
     };
     let server = InternalServer::new(&folder.tls)
         .service(logs.all()[0].service(), &[Role::Replica])
+        .service(authority::server(driver.clone()), authority::CALLERS)
         .service(more_logs, &[Role::Replica])
         .service(peers::server(archive, driver), &[Role::Replica])
         .service(service.into_server(), service::CALLERS)

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream, stream::BoxStream};
+use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use tally_api::{
-    AccountRow, MAX_MESSAGE_BYTES,
+    AccountRow, MAX_MESSAGE_BYTES, charter_bytes,
     pb::{
         AccountsPage, AccountsRequest, BlockSummary, FollowRequest, Offered, OrderRequest,
         OrderResponse,
@@ -87,8 +87,17 @@ impl Replica for Service {
         &self,
         request: Request<FollowRequest>,
     ) -> Result<Response<Self::FollowStream>, Status> {
-        self.driver.serving_tip()?;
-        Ok(self.driver.feed.subscribe(request.into_inner())?.into())
+        let genesis = self.driver.serving_tip()?.view.genesis().clone();
+        let mut sent = 0;
+        let add_charter = move |mut summary: BlockSummary| {
+            let serial = genesis.charter_serial();
+            if std::mem::replace(&mut sent, serial) < serial {
+                summary.charter = charter_bytes(&genesis);
+            }
+            summary
+        };
+        let summaries = self.driver.feed.subscribe(request.into_inner())?;
+        Ok(summaries.map_ok(add_charter).boxed().into())
     }
 
     async fn accounts(

@@ -17,7 +17,7 @@ use tally_timing::SLOWEST_ROUND_TRIP;
 
 use crate::{
     CallBody, ReplyBody,
-    frames::{Frame, Item, Items, Reader, Writer, decode_reply},
+    frames::{Frame, Item, Items, Reader, Writer, decode_reply_and},
     pb,
 };
 
@@ -309,13 +309,14 @@ impl ReplyKey {
         [&fresh[..], &message].concat()
     }
 
-    pub fn open(&self, sealed: &[u8]) -> Option<(ReplyBody, Option<pb::Directory>)> {
+    /// `hear_of` is told which charter the gateway has.
+    pub fn open(&self, sealed: &[u8], hear_of: impl FnOnce(u32)) -> Option<(ReplyBody, Option<pb::Directory>)> {
         let (fresh, ciphertext) = sealed.split_first_chunk()?;
         let ((key, nonce), mut message) = (self.cipher(fresh), ciphertext.to_vec());
         let message = key.open_in_place(nonce, Aad::empty(), &mut message).ok()?;
         let (reply, directory) = contents(message)?;
         let directory = directory.and_then(|it| pb::Directory::decode(it).ok());
-        Some((decode_reply(reply).ok()?.1, directory))
+        Some((decode_reply_and(reply, hear_of).ok()?.1, directory))
     }
 
     fn cipher(&self, fresh: &[u8; RESPONSE_NONCE_BYTES]) -> (LessSafeKey, Nonce) {

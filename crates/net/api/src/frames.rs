@@ -208,7 +208,13 @@ pub fn decode_call(call: Bytes) -> Result<(u64, Result<Request, Refusal>), Refus
 }
 
 pub fn decode_reply(reply: Bytes) -> Result<(u64, crate::ReplyBody), Refusal> {
-    let pb::Reply { id, body } = pb::Reply::decode(reply).map_err(malformed)?;
+    decode_reply_and(reply, |_| ())
+}
+
+/// Also tells `hear_of` which charter the server has.
+pub fn decode_reply_and(reply: Bytes, hear_of: impl FnOnce(u32)) -> Result<(u64, crate::ReplyBody), Refusal> {
+    let pb::Reply { id, body, charter } = pb::Reply::decode(reply).map_err(malformed)?;
+    hear_of(charter);
     let unknown = || Refusal::new(Cause::Unavailable, "the reply is of an unknown kind");
     Ok((id, body.unwrap_or_else(|| unknown().into())))
 }

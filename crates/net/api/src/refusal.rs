@@ -30,7 +30,10 @@ impl Cause {
             | Self::Unavailable
             | Self::Behind
             | Self::NotHereYet
-            | Self::NotLeader => Code::Unavailable,
+            | Self::NotLeader
+            | Self::Frozen
+            | Self::OverCeiling
+            | Self::NoPermit => Code::Unavailable,
         }
     }
 
@@ -41,7 +44,12 @@ impl Cause {
 
     /// The same request may succeed on another server now.
     pub fn is_local_to_server(self) -> bool {
-        self.code() == Code::Unavailable
+        self.code() == Code::Unavailable && !self.is_control()
+    }
+
+    /// The operator has forbidden it, for now.
+    pub fn is_control(self) -> bool {
+        matches!(self, Self::Frozen | Self::OverCeiling | Self::NoPermit)
     }
 }
 

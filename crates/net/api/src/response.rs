@@ -126,7 +126,7 @@ impl From<Response> for ReplyBody {
         match answer {
             Answer::Genesis(genesis) => {
                 let json = serde_json::to_string(&genesis).expect("genesis is plain data");
-                Self::Genesis(pb::GetGenesisResponse { height, json })
+                Self::Genesis(pb::GetGenesisResponse { height, json, charter: crate::charter_bytes(&genesis) })
             }
             Answer::Header(header) => Self::Header(pb::GetHeaderResponse {
                 height,
@@ -207,6 +207,7 @@ impl ReplyBody {
             Self::Genesis(r) => {
                 let genesis = serde_json::from_str(&r.json)
                     .map_err(|e| DecodeError::malformed("genesis", e))?;
+                crate::adopt_charter(&genesis, &r.charter)?;
                 (r.height, Answer::Genesis(genesis))
             }
             Self::Header(r) => (r.height, Answer::Header(decode("header", &r.header)?)),

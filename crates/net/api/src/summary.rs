@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tally_protocol::{
-    AccountId, DecodeError, Hash, IntentId, Output, PublicKey, Rejection, SignedHeader, decode,
+    AccountId, DecodeError, Genesis, Hash, IntentId, Output, PublicKey, Rejection, SignedHeader, decode,
 };
 
 use crate::{pb, request::to_bytes};
@@ -77,8 +77,23 @@ impl From<BlockSummary> for pb::BlockSummary {
             leader: summary.leader,
             changes: Bytes::copy_from_slice(bytemuck::cast_slice(&summary.changes)),
             notes: summary.notes,
+            charter: Bytes::new(),
         }
     }
+}
+
+/// Takes a charter as the API carries it, where no bytes mean none.
+pub fn adopt_charter(genesis: &Genesis, charter: &[u8]) -> Result<bool, DecodeError> {
+    if charter.is_empty() {
+        return Ok(false);
+    }
+    let adopted = genesis.adopt(&decode("charter", charter)?);
+    adopted.map_err(|error| DecodeError::malformed("charter", error))
+}
+
+/// The newest charter, as the API carries it.
+pub fn charter_bytes(genesis: &Genesis) -> Bytes {
+    genesis.charter().as_ref().map(to_bytes).unwrap_or_default()
 }
 
 impl TryFrom<pb::BlockSummary> for BlockSummary {

@@ -50,7 +50,7 @@ impl Handler for Holder {
 impl Holder {
     fn answer_all(&self, bytes: usize) {
         let json = "x".repeat(bytes);
-        let reply = ReplyBody::Genesis(pb::GetGenesisResponse { height: 0, json });
+        let reply = ReplyBody::Genesis(pb::GetGenesisResponse { json, ..Default::default() });
         self.held
             .lock()
             .drain(..)
@@ -182,7 +182,7 @@ async fn replies_that_are_given_together_reach_their_own_sessions_within_the_sam
     settle().await;
     let reply = |height| {
         let json = "x".repeat(1 << 20);
-        ReplyBody::Genesis(pb::GetGenesisResponse { height, json })
+        ReplyBody::Genesis(pb::GetGenesisResponse { height, json, ..Default::default() })
     };
     Responder::reply_all((0..80).map(|number| {
         let holder = &sessions[number % 2].0;
@@ -364,14 +364,14 @@ fn an_altered_request_or_reply_does_not_open() {
     let mut it = Datagrams::new();
     let (sealed, key) = datagram::seal_request(&it.key, tip().into(), 1).unwrap();
     let reply = key.seal(&Default::default(), None);
-    assert!(key.open(&reply).is_some());
+    assert!(key.open(&reply, drop).is_some());
     let altered =
         |bytes: &[u8], at: usize| [&bytes[..at], &[bytes[at] ^ 1], &bytes[at + 1..]].concat();
     for at in (0..60).chain([sealed.len() - 1]) {
         it.send(&altered(&sealed, at));
         assert_eq!(kinds(&it.take()), [Kind::UseSession]);
     }
-    assert!((0..reply.len()).all(|at| key.open(&altered(&reply, at)).is_none()));
+    assert!((0..reply.len()).all(|at| key.open(&altered(&reply, at), drop).is_none()));
 }
 
 #[test]

@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout};
 use tonic::transport::Channel;
 
 use crate::{
-    Dialer, GATEWAY_NAME,
+    Dialer, GATEWAY_NAME, Trust,
     dial::public_tls,
     wire::{HTTP2_FILLER, Wire},
 };
@@ -91,6 +91,7 @@ async fn connect(dialer: Dialer, silence: Duration) -> io::Result<TokioIo<Wire>>
 
 /// A channel to any gateway of the network whose authority is `authority_pem`.
 pub fn public_channel(authority_pem: &str, address: &str) -> Result<Channel> {
-    let dialer = Dialer::new(address, GATEWAY_NAME, public_tls(authority_pem, HTTP2)?)?;
+    let trust = Trust::of_wallet(authority_pem)?;
+    let dialer = Dialer::new(address, GATEWAY_NAME, public_tls(&trust, HTTP2)?, &trust)?;
     Ok(Endpoint::new(dialer, KeepAlive::TO_A_GATEWAY)?.connect_lazy())
 }

@@ -14,11 +14,12 @@ use parking_lot::Mutex;
 use tally_api::{
     Answer, CallBody, Cause, Refusal, ReplyBody, Request, Response, datagram::unix_time,
 };
+use tally_config::ClientFile;
 use tally_timing::{READING_LIFE, SLOWEST_ANSWER};
 use tokio::time::Instant;
 
 use crate::{
-    Dialer, Gateways, Learned, Link, Patience, Sent,
+    Dialer, Gateways, Learned, Link, Patience, Sent, Trust, renewal::Renewal, sent::Done,
     delivery::Delivery,
     link::Shared,
     memory::Memory,
@@ -30,7 +31,7 @@ use crate::{
 ///
 /// A call ends with an answer or a refusal, however slow the link, so it needs no time-out.
 #[derive(Clone)]
-pub struct Client(Arc<Servers>);
+pub struct Client(pub(crate) Arc<Servers>);
 
 /// What an app may show of its connection.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -46,15 +47,32 @@ pub enum Connection {
 pub(crate) struct Servers {
     links: Vec<Link>,
     pub ranking: Mutex<Ranking>,
-    seed: u64,
+    pub seed: u64,
     /// A phone's.
     memory: Option<Arc<Mutex<Memory>>>,
     expects_money: AtomicBool,
     /// The same moment, on both clocks.
     start: (Instant, Duration),
+    /// Both are there if it follows the network's charters.
+    pub trust: Option<Trust>,
+    pub renewal: Option<Renewal>,
 }
 
 impl Servers {
+    pub fn link_count(&self) -> usize {
+        self.links.len()
+    }
+
+    pub fn learned(&self) -> Learned {
+        self.memory.as_ref().map(|it| it.lock().learned()).unwrap_or_default()
+    }
+
+    pub fn send_from(self: &Arc<Self>, first: usize, body: CallBody, done: Done) -> Sent {
+        let mut order: Vec<_> = (0..self.links.len()).collect();
+        order.rotate_left(first % self.links.len());
+        Delivery::start(self, order, body, done)
+    }
+
     pub fn link(&self, server: usize) -> &Arc<Shared> {
         self.links[server].shared()
     }
@@ -121,32 +139,44 @@ impl Client {
     }
 
     pub fn phone_over(gateways: &Gateways, learned: Learned, sockets: Arc<dyn Sockets>) -> Self {
+        if let Some((genesis, charter)) = gateways.trust.genesis().zip(learned.charter()) {
+            _ = genesis.adopt(charter);
+        }
+        let gateways = &gateways.amended();
         let mut memory = Memory::new(learned, Patience::PHONE.round_trip, Some(gateways.clone()));
         let seed = memory.seed();
         let memory = Arc::new(Mutex::new(memory));
         let link = |(dialer, listed): &(Dialer, _)| {
             let key = memory.lock().key(&dialer.address).or(*listed);
-            let mut dialer = dialer.clone();
-            dialer.sockets = sockets.clone();
-            Link::on_demand(dialer, memory.clone(), key)
+            Link::on_demand(dialer.clone().over(sockets.clone()), memory.clone(), key)
         };
-        let links = gateways.0.iter().map(link).collect();
-        Self::build(links, seed, Some(memory))
+        let links = gateways.list.iter().map(link).collect();
+        Self::build(links, seed, Some(memory), Some((gateways, Some(sockets))))
     }
 
     /// For a back end or a tool. It keeps a session open to every gateway.
+    pub fn to_network(network: &ClientFile) -> anyhow::Result<Self> {
+        Ok(Self::back_end(&Gateways::of(network)?))
+    }
+
+    /// The same, for these gateways alone and with no regard to charters.
     pub fn to_gateways(authority_pem: &str, addresses: &[String]) -> anyhow::Result<Self> {
-        let gateways = Gateways::new(authority_pem, addresses, &[])?;
+        Ok(Self::back_end(&Gateways::new(authority_pem, addresses, &[])?))
+    }
+
+    fn back_end(gateways: &Gateways) -> Self {
         let link = |(dialer, _): &(Dialer, _)| Link::new(dialer.clone(), Patience::BACK_END);
-        Self::over(gateways.0.iter().map(link).collect())
+        let links = gateways.list.iter().map(link).collect();
+Self::build(links, rand::random(), None, Some((gateways, None)))
     }
 
     pub fn over(links: Vec<Link>) -> anyhow::Result<Self> {
         ensure!(!links.is_empty(), "no server is listed");
-        Ok(Self::build(links, rand::random(), None))
+        Ok(Self::build(links, rand::random(), None, None))
     }
 
-    fn build(links: Vec<Link>, seed: u64, memory: Option<Arc<Mutex<Memory>>>) -> Self {
+    fn build(links: Vec<Link>, seed: u64, memory: Option<Arc<Mutex<Memory>>>, source: Option<(&Gateways, Option<Arc<dyn Sockets>>)>) -> Self {
+let source = source.filter(|(gateways, _)| gateways.trust.genesis().is_some());
         let start = (Instant::now(), unix_time());
         let ranking = match &memory {
             Some(memory) => Ranking::new(start.1, LONG_RESTS, memory.lock().rests()),
@@ -159,13 +189,25 @@ impl Client {
             memory,
             expects_money: false.into(),
             start,
+            trust: source.as_ref().map(|(gateways, _)| gateways.trust.clone()),
+            renewal: source.map(|(gateways, sockets)| Renewal::new(gateways.clone(), sockets)),
         }))
+    }
+
+    /// Those that take new calls.
+    pub(crate) fn servers(&self) -> &Arc<Servers> {
+        self.follow_gateways();
+        match self.0.renewal.as_ref().and_then(|it| it.successor.get()) {
+            Some(successor) => successor.servers(),
+            None => &self.0,
+        }
     }
 
     /// What a phone should store for its next process, if that has changed since it last asked.
     pub fn take_learned(&self) -> Option<Learned> {
-        let mut memory = self.0.memory.as_ref()?.lock();
-        memory.set_rests(self.0.ranking.lock().rests());
+        let servers = self.servers();
+        let mut memory = servers.memory.as_ref()?.lock();
+        memory.set_rests(servers.ranking.lock().rests());
         memory.take_learned()
     }
 
@@ -173,7 +215,7 @@ impl Client {
     /// in front. Each subscription is then kept at two gateways, in different zones, and a phone
     /// checks its connections every few seconds. Otherwise it lets its radio sleep for minutes.
     pub fn expect_money(&self, expects: bool) {
-        if self.0.expects_money.swap(expects, Relaxed) != expects {
+        if self.servers().expects_money.swap(expects, Relaxed) != expects {
             (self.links().iter()).for_each(|link| link.shared().expect_money(expects));
         }
     }
@@ -191,7 +233,7 @@ impl Client {
             || self.silence().is_some_and(|it| it >= SLOWEST_ANSWER)
         {
             Connection::Unreachable
-        } else if self.0.memory.is_some() && links().all(|link| link.calls_in_flight() == 0) {
+        } else if self.servers().memory.is_some() && links().all(|link| link.calls_in_flight() == 0) {
             Connection::Idle
         } else {
             Connection::Connecting
@@ -201,7 +243,7 @@ impl Client {
     /// For how long a phone has been owed an answer and has heard no gateway. Its calls go round
     /// silent gateways without an end, so the caller must decide when to stop waiting.
     pub fn silence(&self) -> Option<Duration> {
-        let since = self.0.memory.as_ref()?.lock().silent_since?;
+        let since = self.servers().memory.as_ref()?.lock().silent_since?;
         (!self.is_up()).then(|| since.elapsed())
     }
 
@@ -213,7 +255,7 @@ impl Client {
 
     /// In the order of the addresses.
     pub fn links(&self) -> &[Link] {
-        &self.0.links
+        &self.servers().links
     }
 
     pub fn is_up(&self) -> bool {
@@ -222,7 +264,7 @@ impl Client {
 
     /// Calls `done` once, unless the call is cancelled. That may be before it returns.
     pub fn send(&self, body: CallBody, done: impl FnOnce(ReplyBody) + Send + 'static) -> Sent {
-        self.send_as(self.0.seed, body, done)
+        self.send_as(self.servers().seed, body, done)
     }
 
     /// Like [`send`](Self::send), for one of many wallets that share this client. Each has its own
@@ -233,12 +275,13 @@ impl Client {
         body: CallBody,
         done: impl FnOnce(ReplyBody) + Send + 'static,
     ) -> Sent {
-        Delivery::start(&self.0, self.0.order(wallet), body, Box::new(done))
+        let (servers, done) = (self.servers(), self.once_up_to_date(Box::new(done)));
+Delivery::start(servers, servers.order(wallet), body, done)
     }
 
     /// The server that [`send_as`](Self::send_as) would try first now, if all were up.
     pub fn first_choice(&self, wallet: u64) -> usize {
-        self.0.order(wallet)[0]
+        self.servers().order(wallet)[0]
     }
 
     /// Like [`send`](Self::send), starting at server `first`, modulo their number.
@@ -248,15 +291,13 @@ impl Client {
         body: CallBody,
         done: impl FnOnce(ReplyBody) + Send + 'static,
     ) -> Sent {
-        let mut order: Vec<_> = (0..self.links().len()).collect();
-        order.rotate_left(first % self.links().len());
-        Delivery::start(&self.0, order, body, Box::new(done))
+(self.servers()).send_from(first, body, self.once_up_to_date(Box::new(done)))
     }
 
     /// Returns once a server is up, or every one has been tried and has failed. A phone connects
     /// only for a call, so for one it returns at once.
     pub async fn connected(&self) {
-        if self.0.memory.is_none() {
+        if self.servers().memory.is_none() {
             let links = self.links().iter();
             let any_up = select_all(links.clone().map(|link| Box::pin(link.wait_until_up())));
             let all_failed =

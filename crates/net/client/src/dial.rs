@@ -2,18 +2,19 @@
 
 use std::{io, sync::Arc};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use rustls::{
-    ClientConfig, RootCertStore,
+    ClientConfig,
     client::Resumption,
     crypto::{CryptoProvider, aws_lc_rs},
-    pki_types::{CertificateDer, ServerName, pem::PemObject},
+    pki_types::ServerName,
 };
 use tally_api::datagram;
 use tokio_rustls::TlsConnector;
 use tonic::codegen::http::uri::Authority;
 
 use crate::{
+    Trust,
     sockets::{Sockets, Stream, System},
     wire::{Socket, Wire},
 };
@@ -25,13 +26,15 @@ pub const GATEWAY_NAME: &str = "gateway.tally.internal";
 pub struct Dialer {
     pub(crate) address: Arc<str>,
     pub(crate) sockets: Arc<dyn Sockets>,
+    pub(crate) trust: Trust,
     name: ServerName<'static>,
     tls: Arc<ClientConfig>,
 }
 
 impl Dialer {
-    /// The server at `address` must show a certificate for `name`. `tls` names the protocol.
-    pub fn new(address: &str, name: &str, tls: Arc<ClientConfig>) -> Result<Self> {
+    /// The server at `address` must show a certificate for `name`. `tls` names the protocol, and
+    /// checks certificates with `trust`.
+    pub fn new(address: &str, name: &str, tls: Arc<ClientConfig>, trust: &Trust) -> Result<Self> {
         let has_port = (address.parse()).is_ok_and(|it: Authority| it.port_u16().is_some());
         ensure!(has_port, "{address:?} is not a host:port address");
         Ok(Self {
@@ -39,7 +42,13 @@ impl Dialer {
             sockets: Arc::new(System),
             name: ServerName::try_from(name)?.to_owned(),
             tls,
+            trust: trust.clone(),
         })
+    }
+
+    #[must_use]
+    pub fn over(self, sockets: Arc<dyn Sockets>) -> Self {
+        Self { sockets, ..self }
     }
 
     pub(crate) async fn connect(&self) -> io::Result<Box<dyn Stream>> {
@@ -55,12 +64,13 @@ impl Dialer {
         head_start: &[u8],
     ) -> io::Result<Wire> {
         let mut names = self.tls.alpn_protocols.clone();
+        names.extend(self.trust.hello_name());
         names.extend(datagram::to_hello(head_start));
         let connector = TlsConnector::from(self.tls.clone());
         let handshake = connector
             .with_alpn(names)
             .connect(self.name.clone(), Socket::new(stream));
-        Ok(Wire::new(handshake.await.map_err(explain)?, filler))
+        Ok(Wire::new(handshake.await.map_err(explain)?, filler).while_trusted_by(&self.trust))
     }
 }
 
@@ -74,13 +84,8 @@ fn explain(error: io::Error) -> io::Error {
     }
 }
 
-/// For anyone who calls the gateways of the network whose authority is `authority_pem`.
-pub(crate) fn public_tls(authority_pem: &str, protocol: &[u8]) -> Result<Arc<ClientConfig>> {
-    let mut roots = RootCertStore::empty();
-    let certificate = CertificateDer::from_pem_slice(authority_pem.as_bytes())
-        .context("the authority's certificate is not valid PEM")?;
-    let added = roots.add(certificate);
-    added.context("the authority's certificate is not valid")?;
+/// For anyone who calls the gateways.
+pub(crate) fn public_tls(trust: &Trust, protocol: &[u8]) -> Result<Arc<ClientConfig>> {
     // A hybrid key exchange would triple the handshake's bytes, to guard what is itself sealed
     // with X25519.
     let provider = CryptoProvider {
@@ -89,7 +94,8 @@ pub(crate) fn public_tls(authority_pem: &str, protocol: &[u8]) -> Result<Arc<Cli
     };
     let mut tls = ClientConfig::builder_with_provider(provider.into())
         .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_root_certificates(roots)
+        .dangerous()
+.with_custom_certificate_verifier(Arc::new(trust.clone()))
         .with_no_client_auth();
     tls.alpn_protocols = vec![protocol.to_vec()];
     // Without early data, resuming saves no round trip.

@@ -10,8 +10,10 @@ mod link;
 mod memory;
 mod ranking;
 mod reads;
+mod renewal;
 mod sent;
 pub mod sockets;
+pub mod trust;
 pub mod wire;
 
 pub use client::{Client, Connection};
@@ -21,3 +23,4 @@ pub use link::{Link, Patience};
 pub use memory::Learned;
 pub use reads::{CheckedReader, ReadError};
 pub use sent::Sent;
+pub use trust::Trust;

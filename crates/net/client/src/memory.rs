@@ -8,7 +8,7 @@ use tally_api::{
     pb,
 };
 use tally_health::Rest;
-use tally_protocol::SealingKey;
+use tally_protocol::{SealingKey, SignedCharter};
 use tally_timing::{RoundTrip, SLOWEST_ROUND_TRIP};
 use tokio::time::Instant;
 
@@ -43,6 +43,15 @@ pub struct Learned {
     zones_at: u64,
     /// By address: when a failed gateway's last rest ends, in Unix seconds, and its length.
     rests: BTreeMap<String, (u64, u64)>,
+    /// The newest that it has seen.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    charter: Option<SignedCharter>,
+}
+
+impl Learned {
+    pub fn charter(&self) -> Option<&SignedCharter> {
+        self.charter.as_ref()
+    }
 }
 
 /// What a phone's links share, or what one link of a server knows.
@@ -95,7 +104,8 @@ impl Memory {
     }
 
     pub fn key(&self, address: &str) -> Option<SealingKey> {
-        self.learned.keys.get(address).copied()
+        let is_former = |key: &SealingKey| self.gateways.iter().any(|it| it.is_former(key));
+        (self.learned.keys.get(address).copied()).filter(|key| !is_former(key))
     }
 
     pub fn learn_key(&mut self, address: &str, key: SealingKey) {
@@ -230,7 +240,15 @@ impl Memory {
         }
     }
 
+    pub fn learned(&self) -> Learned {
+        self.learned.clone()
+    }
+
     pub fn take_learned(&mut self) -> Option<Learned> {
+        let genesis = self.gateways.as_ref().and_then(|it| it.trust.genesis());
+        if let Some(charter) = genesis.and_then(|it| it.charter()) {
+            self.set(|it| &mut it.charter, Some(charter));
+        }
         mem::take(&mut self.changed).then(|| self.learned.clone())
     }
 }

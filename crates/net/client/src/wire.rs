@@ -22,7 +22,7 @@ use tokio::{
 };
 use tokio_rustls::TlsStream;
 
-use crate::sockets::{Segments, Stream};
+use crate::{Trust, sockets::{Segments, Stream}};
 
 /// An empty HTTP/2 frame of an unassigned type, which RFC 9113 has every peer ignore.
 pub const HTTP2_FILLER: &[u8] = &[0, 0, 0, 0xf0, 0, 0, 0, 0, 0];
@@ -190,6 +190,7 @@ pub struct Wire {
     tls: TlsStream<Socket>,
     filler: &'static [u8],
     between_frames: bool,
+    is_trusted: Option<Box<dyn FnMut() -> bool + Send + Sync>>,
 }
 
 impl Wire {
@@ -200,7 +201,16 @@ impl Wire {
             filler,
             // HTTP/2 allows no frame before its preface.
             between_frames: filler != HTTP2_FILLER,
+            is_trusted: None,
         }
+    }
+
+    /// Fails once a charter ends the trust in the other side's certificate, if it showed one.
+    #[must_use]
+    pub fn while_trusted_by(mut self, trust: &Trust) -> Self {
+        let shown = self.tls.get_ref().1.peer_certificates();
+        self.is_trusted = (shown.and_then(<[_]>::first)).map(|it| Box::new(trust.watch(it)) as _);
+        self
     }
 
     /// Fails once nothing has moved for `patience`. The protocol must ping more often than that.
@@ -244,6 +254,10 @@ impl AsyncRead for Wire {
         context: &mut Context<'_>,
         out: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        if self.is_trusted.as_mut().is_some_and(|check| !check()) {
+            let why = "the other side's certificate is no longer trusted";
+            return Poll::Ready(Err(io::Error::other(why)));
+        }
         let before = self.received();
         let read = Pin::new(&mut self.tls).poll_read(context, out)?;
         if self.received() > before {

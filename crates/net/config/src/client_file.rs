@@ -4,12 +4,12 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use tally_protocol::{Genesis, SealingKey};
+use tally_protocol::{CharterError, Genesis, SealingKey, SignedCharter};
 
 use crate::files;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(try_from = "Written", into = "Written")]
 pub struct ClientFile {
     pub version: u32,
     pub genesis: Genesis,
@@ -19,8 +19,51 @@ pub struct ClientFile {
     pub gateways: Vec<String>,
     /// The key that each gateway's datagrams are sealed to, in the same order. A wallet learns one
     /// that is missing or out of date over TLS.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub gateway_keys: Vec<SealingKey>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Written {
+    version: u32,
+    genesis: Genesis,
+    authority_pem: String,
+    gateways: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    gateway_keys: Vec<SealingKey>,
+    /// Left out while genesis's replicas keep their keys, as older wallets refuse a file that has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    charter: Option<SignedCharter>,
+}
+
+impl From<ClientFile> for Written {
+    fn from(file: ClientFile) -> Self {
+        Self {
+            charter: file.genesis.charter().filter(|it| !it.keeps_first_keys()),
+            version: file.version,
+            genesis: file.genesis,
+            authority_pem: file.authority_pem,
+            gateways: file.gateways,
+            gateway_keys: file.gateway_keys,
+        }
+    }
+}
+
+impl TryFrom<Written> for ClientFile {
+    type Error = CharterError;
+
+    fn try_from(file: Written) -> Result<Self, CharterError> {
+        if let Some(charter) = &file.charter {
+            file.genesis.adopt(charter)?;
+        }
+        Ok(Self {
+            version: file.version,
+            genesis: file.genesis,
+            authority_pem: file.authority_pem,
+            gateways: file.gateways,
+            gateway_keys: file.gateway_keys,
+        })
+    }
 }
 
 impl ClientFile {

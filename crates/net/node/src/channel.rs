@@ -1,10 +1,15 @@
 //! Outgoing links. They reconnect by themselves, and check the server's role rather than its
 //! address, so a proxy or a moved host needs no new certificate.
 
+use std::{io, pin::Pin, sync::Arc};
+
 use anyhow::Result;
+use parking_lot::Mutex;
+use tally_protocol::Genesis;
 use tally_api::frames::SESSION_PROTOCOL;
 use tally_client::{
     Client, Dialer, Link, Patience,
+    sockets::{Datagrams, Sockets, Stream, System},
     channel::{Endpoint, HTTP2, KeepAlive},
 };
 use tonic::transport::Channel;
@@ -52,6 +57,47 @@ impl Tls {
     fn dialer(&self, server: Peer, address: &str, protocol: &[u8]) -> Result<Dialer> {
         let mut tls = self.client_config()?;
         tls.alpn_protocols = vec![protocol.to_vec()];
-        Dialer::new(address, &server.server_name(), tls.into())
+        let (name, trust) = (server.server_name(), self.trust());
+        let Some(genesis) = trust.genesis().filter(|_| server.role == Role::Replica) else {
+            return Dialer::new(address, &name, tls.into(), trust);
+        };
+        let sockets = ToReplica {
+            genesis: genesis.clone(),
+            index: server.index,
+            address: address.to_owned().into(),
+        };
+        let shown = match address {
+            "" => &format!("{name}:0"),
+            _ => address,
+        };
+        Ok(Dialer::new(shown, &name, tls.into(), trust)?.over(Arc::new(sockets)))
+    }
+}
+
+/// Dials a replica where the newest charter has it, so that one which is added or moved is found.
+struct ToReplica {
+    genesis: Genesis,
+    index: u32,
+    /// The last that was known, which may be none.
+    address: Mutex<String>,
+}
+
+type Opening<T> = Pin<Box<dyn Future<Output = io::Result<Box<T>>> + Send>>;
+
+impl Sockets for ToReplica {
+    fn connect(&self, _: &str) -> Opening<dyn Stream> {
+        let (charter, mut address) = (self.genesis.keys(), self.address.lock());
+        let mut listed = charter.replicas.iter().chain(&charter.leaving);
+        if let Some(member) = listed.find(|it| it.index == self.index && !it.address.is_empty()) {
+            address.clone_from(&member.address);
+        }
+        if address.is_empty() {
+            return Box::pin(async { Err(io::Error::other("the network has no such replica")) });
+        }
+        System.connect(&address)
+    }
+
+    fn datagrams(&self, address: &str) -> Opening<dyn Datagrams> {
+        System.datagrams(address)
     }
 }

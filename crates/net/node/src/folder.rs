@@ -11,16 +11,17 @@ use anyhow::{Context, Result, bail, ensure};
 use aws_lc_rs::hmac;
 use serde::de::DeserializeOwned;
 use tally_protocol::{
-    Credential, FundedAccount, Genesis, SealingKey, SigningKey, hpke::SealingSecret,
+    Credential, FundedAccount, Genesis, MAX_REPLICAS, SealingKey, SignedCharter, SigningKey, hpke::SealingSecret,
 };
 use tokio::net::TcpListener;
 use tonic::transport::Channel;
 use zeroize::Zeroizing;
 
-use crate::{NodeConfig, Peer, ProverConfig, Role, Secret, SecretName, Tls, files, funded};
+use crate::{Certificate, NodeConfig, Peer, ProverConfig, Role, Secret, SecretName, Tls, files, funded};
 
 const CONFIG: &str = "node.toml";
 const GENESIS: &str = "genesis.json";
+const CHARTER: &str = "charter.json";
 const CREDENTIAL: &str = "credential.json";
 const AUTHORITY_CERTIFICATE: &str = "ca.pem";
 const CERTIFICATE: &str = "cert.pem";
@@ -74,12 +75,10 @@ impl NodeFolder {
     pub fn inspect(path: impl AsRef<Path>) -> Result<Self> {
         let path = std::path::absolute(path)?;
         let config = read_config(&path)?;
-        let tls = Tls::from_pem(
-            &files::read_text(&path.join(AUTHORITY_CERTIFICATE))?,
-            &files::read_text(&path.join(CERTIFICATE))?,
-            &Zeroizing::new(files::read_text(&path.join(SECRETS).join(TLS_KEY))?),
-        )
-        .with_context(|| format!("cannot load the TLS identity in {}", path.display()))?;
+        let authority = files::read_text(&path.join(AUTHORITY_CERTIFICATE))?;
+        let tls = read_certificate(&path)
+            .and_then(|certificate| Tls::new(&authority, certificate))
+            .with_context(|| format!("cannot load the TLS identity in {}", path.display()))?;
         ensure!(
             tls.peer() == config.peer(),
             "{CONFIG} in {} is for {}, but the certificate there is for {}",
@@ -87,22 +86,23 @@ impl NodeFolder {
             config.peer(),
             tls.peer()
         );
-        Ok(Self {
+        let folder = Self {
             config,
             tls,
             genesis: files::read_json(&path.join(GENESIS))?,
             path,
             _lock: None,
-        })
+        };
+        folder.tls.trust().follow(&folder.genesis);
+        folder.read_charter()?;
+        Ok(folder)
     }
 
     /// Writes a new folder, to which the caller then adds the role's secrets.
     pub fn create(path: &Path, config: NodeConfig, tls: Tls, genesis: Genesis) -> Result<Self> {
-        files::create_private_dir(&path.join(SECRETS))?;
-        files::write_public(&path.join(AUTHORITY_CERTIFICATE), tls.authority_pem())?;
+        Self::write_identity(path, &tls, &genesis)?;
         files::write_json(&path.join(GENESIS), &genesis)?;
-        files::write_public(&path.join(CERTIFICATE), tls.certificate_pem())?;
-        files::write_secret(&path.join(SECRETS).join(TLS_KEY), tls.key_pem())?;
+        tls.trust().follow(&genesis);
         let folder = Self {
             config,
             tls,
@@ -112,6 +112,55 @@ impl NodeFolder {
         };
         folder.save_config()?;
         Ok(folder)
+    }
+
+    /// Writes the files that a renewal changes. `path` need hold nothing else.
+    pub fn write_identity(path: &Path, tls: &Tls, genesis: &Genesis) -> Result<()> {
+        let certificate = tls.certificate();
+        files::create_private_dir(&path.join(SECRETS))?;
+        write_charter(path, genesis)?;
+        files::write_public(&path.join(AUTHORITY_CERTIFICATE), tls.authority_pem())?;
+        files::write_secret(&path.join(SECRETS).join(TLS_KEY), &certificate.key_pem)?;
+        files::write_public(&path.join(CERTIFICATE), &certificate.pem)
+    }
+
+    /// Writes one secret of the folder at `path`, which need hold nothing else.
+    pub fn write_secret(path: &Path, file_name: &str, secret: &Secret) -> Result<()> {
+        files::create_private_dir(&path.join(SECRETS))?;
+        secret.write(&path.join(SECRETS).join(file_name))
+    }
+
+    pub fn write_credential(path: &Path, credential: &Credential) -> Result<()> {
+        files::write_json(&path.join(CREDENTIAL), credential)
+    }
+
+    pub fn reload_certificate(&self) -> Result<()> {
+        if files::read_text(&self.path.join(CERTIFICATE))? != self.tls.certificate().pem {
+            self.tls.renew(read_certificate(&self.path)?)?;
+            tracing::info!("took up a new certificate");
+        }
+        Ok(())
+    }
+
+    pub(crate) fn read_charter(&self) -> Result<()> {
+        if let Some(charter) = stored_charter(&self.path)? {
+            (self.genesis.adopt(&charter))
+                .with_context(|| self.path.join(CHARTER).display().to_string())?;
+        }
+        Ok(())
+    }
+
+    /// Keeps the newest charter, so that the next start finds replicas that have moved.
+    pub fn save_charter(&self) -> Result<()> {
+        write_charter(&self.path, &self.genesis)
+    }
+
+    /// A clone that does not keep the folder's lock.
+    pub(crate) fn unlocked(&self) -> Self {
+        Self {
+            _lock: None,
+            ..self.clone()
+        }
     }
 
     pub fn save_config(&self) -> Result<()> {
@@ -138,14 +187,10 @@ impl NodeFolder {
     /// A replica's attestation key, or the key with which a gateway folds or a prover proves.
     pub fn signing_key(&self) -> Result<SigningKey> {
         let key = self.secret(SecretName::Signing)?.signing_key();
-        let expected = if self.config.role == Role::Replica {
-            let replicas = &self.genesis.parameters().replicas;
-            replicas.get(self.config.index as usize).copied()
-        } else {
-            Some(self.credential()?.key)
-        };
+        // A replica's may be one that the charter has dropped, or that a later one will bring.
+        let is_replica = self.config.role == Role::Replica;
         ensure!(
-            expected == Some(key.public()),
+            is_replica || self.credential()?.key == key.public(),
             "the signing key in {} is not that of {} in this network",
             self.path.display(),
             self.peer()
@@ -166,20 +211,27 @@ impl NodeFolder {
         Ok(credential)
     }
 
-    pub fn save_credential(&self, credential: &Credential) -> Result<()> {
-        files::write_json(&self.path.join(CREDENTIAL), credential)
-    }
-
-    /// The X25519 secret with which a prover opens witnesses.
-    pub fn pool_secret(&self) -> Result<Secret> {
-        let secret = self.secret(SecretName::Pool)?;
-        let matches = SealingKey::from_secret(&secret) == self.genesis.parameters().pool;
+    /// The X25519 secrets with which a prover opens witnesses, oldest first. It keeps them all, for
+    /// wallets that have not yet heard of the newest.
+    pub fn pool_secrets(&self) -> Result<Vec<Secret>> {
+        let first = self.secret(SecretName::Pool)?;
         ensure!(
-            matches,
+            SealingKey::from_secret(&first) == self.genesis.parameters().pool,
             "the pool key in {} is not this network's",
             self.path.display()
         );
-        Ok(secret)
+        let paths = (1..).map(|number| self.secret_path(&Self::pool_key_name(number)));
+        let later = paths.take_while(|it| it.exists());
+        std::iter::once(Ok(first))
+            .chain(later.map(|path| Secret::read(&path)))
+            .collect()
+    }
+
+    pub fn pool_key_name(number: usize) -> String {
+        match number {
+            0 => SecretName::Pool.file_name().to_owned(),
+            _ => format!("pool-{number}.key"),
+        }
     }
 
     /// What opens a gateway's datagrams. It derives from the signing key, so the two are replaced
@@ -232,6 +284,13 @@ impl NodeFolder {
         self.tls.channels(Role::Replica, &self.config.replicas)
     }
 
+    /// An address for every index that a replica can have, empty where only a charter can give one.
+    pub fn replica_places(&self) -> Vec<String> {
+        let mut addresses = self.config.replicas.clone();
+        addresses.resize(MAX_REPLICAS, String::new());
+        addresses
+    }
+
     pub fn prover(&self) -> Result<ProverConfig> {
         self.config
             .prover
@@ -242,6 +301,24 @@ impl NodeFolder {
     pub fn settings<T: DeserializeOwned>(&self) -> Result<T> {
         let settings = self.config.settings.clone().try_into();
         settings.with_context(|| format!("bad [settings] in {}", self.path.join(CONFIG).display()))
+    }
+}
+
+fn read_certificate(folder: &Path) -> Result<Certificate> {
+    let key = Zeroizing::new(files::read_text(&folder.join(SECRETS).join(TLS_KEY))?);
+    Certificate::from_pem(&files::read_text(&folder.join(CERTIFICATE))?, &key)
+}
+
+fn stored_charter(folder: &Path) -> Result<Option<SignedCharter>> {
+    let path = folder.join(CHARTER);
+    path.exists().then(|| files::read_json(&path)).transpose()
+}
+
+fn write_charter(folder: &Path, genesis: &Genesis) -> Result<()> {
+    let stored = stored_charter(folder)?.map_or(0, |it| it.serial);
+    match genesis.charter().filter(|it| it.serial > stored) {
+        Some(charter) => files::write_json(&folder.join(CHARTER), &charter),
+        None => Ok(()),
     }
 }
 

@@ -4,10 +4,8 @@ use std::{fmt, str::FromStr};
 
 use anyhow::{Context, anyhow};
 use serde::{Deserialize, Serialize};
+use tally_client::trust::NAME_SUFFIX;
 use tonic::{Request, Status};
-
-/// `.internal` is reserved for private use, so no public host can share these names.
-pub(crate) const NAME_SUFFIX: &str = ".tally.internal";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

@@ -25,6 +25,12 @@ pub struct NodeStatus {
     pub alarm: Option<String>,
     /// The newest protocol version that the program knows.
     pub protocol: u8,
+    /// How many kinds of directive the program reads. Those that know no charters report none.
+    pub directives: u8,
+    /// The serial of the newest charter that it knows.
+    pub charter: u32,
+    /// The charter that its certificate was issued under.
+    pub certificate: u32,
     /// Drawn at each start of the process, so that a watcher notices even a quick restart.
     pub run: u32,
     /// Anything else that the role reports, as a JSON object.
@@ -35,6 +41,9 @@ const WATCH_PERIOD: Duration = Duration::from_millis(250);
 
 type Source = Arc<dyn Fn() -> NodeStatus + Send + Sync>;
 
+type Amendment = Box<dyn Fn(&mut NodeStatus) + Send + Sync>;
+
+static KEYS: Mutex<Option<Amendment>> = Mutex::new(None);
 static RUN: LazyLock<u32> = LazyLock::new(rand::random);
 static SOURCE: Mutex<Option<Source>> = Mutex::new(None);
 static READY_AT: Mutex<Option<Instant>> = Mutex::new(None);
@@ -49,16 +58,23 @@ pub fn publish(source: impl Fn() -> NodeStatus + Send + Sync + 'static) {
     *SOURCE.lock() = Some(Arc::new(source));
 }
 
+/// Sets the function that adds what every role reports of its keys.
+pub(crate) fn publish_keys(amend: impl Fn(&mut NodeStatus) + Send + Sync + 'static) {
+    *KEYS.lock() = Some(Box::new(amend));
+}
+
 pub fn current() -> NodeStatus {
     let source = SOURCE.lock().clone();
-    let status = match source {
+    let mut status = match source {
         Some(source) => source(),
         None => NodeStatus {
             state: "starting".to_owned(),
             ..NodeStatus::default()
         },
     };
+    KEYS.lock().iter().for_each(|amend| amend(&mut status));
     NodeStatus {
+        directives: tally_protocol::Directive::KINDS,
         ready: status.ready && READY_AT.lock().is_none_or(|at| at < Instant::now()),
         protocol: tally_protocol::VERSION,
         run: *RUN,

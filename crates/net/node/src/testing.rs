@@ -8,7 +8,7 @@ use tally_protocol::PublicKey;
 use tokio::net::TcpListener;
 
 pub use self::proxy::{Conditions, Proxy, Traffic};
-use crate::{CertificateAuthority, Peer, Tls};
+use crate::{CertificateAuthority, Peer, Terms, Tls};
 
 /// A certificate authority that lives in memory.
 pub struct TestAuthority(CertificateAuthority);
@@ -19,12 +19,13 @@ impl TestAuthority {
     }
 
     pub fn identity(&self, peer: Peer) -> Tls {
-        self.0.issue(peer, &[], None).expect("a new identity")
+        self.0.issue(peer, &Terms::default()).expect("a new identity")
     }
 
     /// An identity that ends with the revocation of `key`.
     pub fn identity_tied_to(&self, peer: Peer, key: PublicKey) -> Tls {
-        self.0.issue(peer, &[], Some(key)).expect("a new identity")
+        let terms = Terms{signing_key: Some(key), ..Terms::default()};
+self.0.issue(peer, &terms).expect("a new identity")
     }
 
     pub fn certificate_pem(&self) -> &str {

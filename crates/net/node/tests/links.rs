@@ -50,7 +50,7 @@ async fn a_certificate_from_another_network_is_refused() {
     let address = replica_for_gateways(&authority);
     let other = TestAuthority::new().identity(Peer::gateway(0));
     let trusting = authority.certificate_pem();
-    let tls = tally_node::Tls::from_pem(trusting, other.certificate_pem(), other.key_pem());
+    let tls = tally_node::Tls::new(trusting, other.certificate());
     assert!(
         call(tls.unwrap().channel(Peer::replica(1), &address).unwrap())
             .await

@@ -25,7 +25,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let network = ClientFile::read(&args.dir)?;
     let funded = read_funded(&args, &network.genesis)?;
-    let client = Client::to_gateways(&network.authority_pem, &network.gateways)?;
+    let client = Client::to_network(&network)?;
     let reader = Arc::new(CheckedReader::new(client, network.genesis));
     let tip = reader
         .tip()

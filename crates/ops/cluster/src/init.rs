@@ -96,7 +96,7 @@ pub fn init(dir: &Path, layout: Layout, mut spec: NetworkSpec) -> Result<Operato
     let folder = NodeFolder::create(
         &path,
         NodeConfig::new(peer),
-        ca.issue(peer, &[], None)?,
+        ca.issue(peer, &Default::default())?,
         genesis,
     )?;
     files::write_secret(&folder.secret_path(CA_KEY), ca.key_pem().as_bytes())?;

@@ -116,7 +116,8 @@ impl Operator {
         let key = Zeroizing::new(files::read_text(&self.folder.secret_path(CA_KEY))?);
         let ca = CertificateAuthority::from_pem(self.folder.tls.authority_pem(), &key)?;
         let host = self.layout.place(peer).ok().map(|place| place.host.clone());
-        ca.issue(peer, host.as_slice(), signing_key)
+        let terms = tally_node::Terms{ host, signing_key, serial: self.genesis().charter_serial(), life: None };
+ca.issue(peer, &terms)
     }
 
     pub async fn status(&self, node: Peer) -> Result<NodeStatus> {
@@ -211,7 +212,7 @@ impl Operator {
             let datagram_key = node.datagram_secret()?.public();
             let datagram_key = (peer.role == Role::Gateway).then_some(datagram_key);
             self.register(peer.to_string(), &key.credential, datagram_key)?;
-            node.save_credential(&key.credential)?;
+            NodeFolder::write_credential(path, &key.credential)?;
         }
         let share = |name| node.save_secret(name, &self.folder.secret(name)?);
         match peer.role {

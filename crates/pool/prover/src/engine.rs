@@ -5,34 +5,47 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use tally_kernel::{Executed, KernelError, SealingSecret, Witness, execute_all};
-use tally_node::{NodeFolder, ProveMode, metrics};
+use tally_node::{Reloaded, NodeFolder, ProveMode, metrics};
 use tally_pool_link::wire::{Answer, Sealed, Task, answer};
 use tally_proof::{Effort, Prover};
-use tally_protocol::{Credential, Genesis, Hash, Header, Intent, SigningKey, decode, encode};
+use tally_protocol::{Credential, Genesis, Hash, Header, Intent, PublicKey, SealingKey, SigningKey, decode, encode};
 
 /// The kernel takes under a millisecond on a job this small, so it needs no thread of its own.
 const SMALL_JOB_BYTES: usize = 32 << 10;
 
 pub struct Engine {
     genesis: Genesis,
-    pool_secret: SealingSecret,
-    prover: Prover,
-    credential: Bytes,
+    keys: Reloaded<Keys>,
     effort: Effort,
     proofs_made: AtomicU64,
     proofs_metric: metrics::Counter,
     refusals_metric: metrics::Counter,
 }
 
+struct Keys {
+    /// Oldest first.
+    pool_secrets: Vec<SealingSecret>,
+    prover: Prover,
+    credential: Credential,
+}
+
+impl Keys {
+    fn read(folder: &NodeFolder) -> Result<Self> {
+        let (credential, key) = (folder.credential()?, folder.signing_key()?);
+        ensure!(credential.key == key.public(), "its key is being replaced");
+        let pool_secrets = folder.pool_secrets()?;
+        Ok(Self {
+            pool_secrets: pool_secrets.iter().map(|it| SealingSecret::new(it)).collect(),
+            prover: Prover::new(folder.genesis(), key, credential),
+            credential,
+        })
+    }
+}
+
 impl Engine {
     pub fn from_folder(folder: &NodeFolder) -> Result<Self> {
-        Self::new(
-            folder.genesis().clone(),
-            SealingSecret::new(&*folder.pool_secret()?),
-            folder.signing_key()?,
-            folder.credential()?,
-            folder.prover()?.mode,
-        )
+        let keys = folder.keep_reading(Keys::read)?;
+        Self::with_keys(folder.genesis().clone(), keys, folder.prover()?.mode)
     }
 
     pub fn new(
@@ -42,6 +55,15 @@ impl Engine {
         credential: Credential,
         mode: ProveMode,
     ) -> Result<Self> {
+        let keys = Keys {
+            pool_secrets: vec![pool_secret],
+            prover: Prover::new(&genesis, key, credential),
+            credential,
+        };
+        Self::with_keys(genesis, Reloaded::fixed(keys), mode)
+    }
+
+    fn with_keys(genesis: Genesis, keys: Reloaded<Keys>, mode: ProveMode) -> Result<Self> {
         let effort = match mode {
             ProveMode::Burn => Effort::Work,
             ProveMode::Hold => Effort::Timer,
@@ -51,10 +73,8 @@ impl Engine {
             "this prover is set to hold its slots on a timer, which this network does not accept"
         );
         Ok(Self {
-            prover: Prover::new(&genesis, key, credential),
             genesis,
-            pool_secret,
-            credential: encode(&credential).into(),
+            keys,
             effort,
             proofs_made: AtomicU64::new(0),
             proofs_metric: metrics::counter("prover_proofs", "Proofs made"),
@@ -67,7 +87,24 @@ impl Engine {
     }
 
     pub fn credential(&self) -> Bytes {
-        self.credential.clone()
+        encode(&self.keys.get().credential).into()
+    }
+
+    /// The key that signs its proofs, and the newest that opens witnesses.
+    pub(crate) fn public_keys(&self) -> (PublicKey, Option<SealingKey>) {
+        let keys = self.keys.get();
+        (keys.credential.key, keys.pool_secrets.last().map(SealingSecret::public))
+    }
+
+    /// Fails if it lacks the charter's pool key, as it would then call good witnesses bad.
+    pub(crate) fn follow(&self, charter: &[u8]) -> Result<()> {
+        self.genesis.adopt(&decode("charter", charter)?)?;
+        let (wanted, keys) = (self.genesis.keys().pool, self.keys.get());
+        ensure!(
+            keys.pool_secrets.iter().any(|it| it.public() == wanted),
+            "this prover's folder lacks the pool's new key"
+        );
+        Ok(())
     }
 
     /// Whether a proof's slot is held on a timer after [`answer`](Self::answer) has returned.
@@ -116,7 +153,7 @@ impl Engine {
                 let reference = executed.transaction().reference;
                 answer.reference_height = reference.height;
                 answer.reference_hash = Bytes::copy_from_slice(&reference.hash.0);
-                answer::Result::Proof(executed.prove(&self.prover, self.effort))
+                answer::Result::Proof(executed.prove(&self.keys.get().prover, self.effort))
             }
             Err(fault) => {
                 self.refusals_metric.inc();
@@ -138,7 +175,10 @@ impl Engine {
             .copied()
             .map(Hash)
             .collect();
-        let witness = Witness::open(&self.pool_secret, intent.id(), &witness)?;
+        let keys = self.keys.get();
+        let open = |secret| Witness::open(secret, intent.id(), &witness).ok();
+        let witness = keys.pool_secrets.iter().rev().find_map(open);
+        let witness = witness.ok_or(tally_kernel::SealError::Unreadable)?;
         Ok((intent, witness, reference, path))
     }
 }

@@ -50,7 +50,12 @@ pub async fn run_with(
             (false, true) => "serving",
             (false, false) => "looking for a dispatcher",
         };
-        let details = serde_json::json!({ "proofs_made": setup.engine().proofs_made() });
+        let (signing_key, pool_key) = setup.engine().public_keys();
+        let details = serde_json::json!({
+            "proofs_made": setup.engine().proofs_made(),
+            "signing_key": signing_key,
+            "pool_key": pool_key,
+        });
         NodeStatus {
             ready: connected,
             state: state.to_owned(),

@@ -38,7 +38,7 @@ async fn obey(orders: pipe::Receiver, news: UnboundedSender<News>) -> Result<()>
         bail!("only `tally bench` starts this command");
     };
     let file: ClientFile = serde_json::from_str(&network)?;
-    let gateways = Gateways::new(&file.authority_pem, &file.gateways, &file.gateway_keys)?;
+    let gateways = Gateways::of(&file)?;
     let visit = Visit::make(&gateways).await?;
     // What each device's client has left in its storage.
     let mut stored = HashMap::<u64, Learned>::default();
@@ -76,7 +76,7 @@ async fn obey(orders: pipe::Receiver, news: UnboundedSender<News>) -> Result<()>
                         Ok(response) => response.into(),
                         Err(refusal) => ReplyBody::Refusal(refusal),
                     });
-                    _ = news.send(News::Reply(pb::Reply { id, body }.encode_to_vec().into()));
+                    _ = news.send(News::Reply(pb::Reply { id, body, charter: 0 }.encode_to_vec().into()));
                 });
             }
         }

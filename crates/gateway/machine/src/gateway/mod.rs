@@ -67,7 +67,7 @@ impl<C: Caller> Gateway<C> {
             chain: None,
             restored_ms: 0,
             is_asking_for_paths: false,
-            replicas: Replicas::new(now, genesis.replica_count(), near_replicas),
+            replicas: Replicas::new(now, genesis.keys().index_limit(), near_replicas),
             feed: Feed::new(now, index),
             offers: Offers::new(now, index),
             jobs,
@@ -198,6 +198,7 @@ impl<C: Caller> Gateway<C> {
         };
         let (height, out) = (chain.height(), &mut self.out);
         chain.revoked.extend(&block.revoked);
+        self.replicas.grow(now, self.genesis.keys().index_limit());
         chain.compare(now, &self.replicas);
         _ = chain.accounts.merge(height, &block.changes);
         let foreign = self.jobs.settle(chain, out, &block);

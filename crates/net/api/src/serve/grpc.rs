@@ -89,7 +89,7 @@ impl<H: Handler> Service<H> {
         if method == Some("Session") {
             let version = head.headers.get(VERSION_HEADER);
             let version = version.and_then(|value| value.to_str().ok()?.parse().ok());
-            let outbox = Outbox::new(connection, version.unwrap_or(1), None);
+            let outbox = Outbox::new(self.0.clone(), connection, version.unwrap_or(1), None);
             return Ok(session(self.0, outbox, chunks));
         }
         let known = METHODS.iter().find(|(name, _)| method == Some(name));

@@ -45,6 +45,11 @@ pub trait Handler: Send + Sync + 'static {
         Condition::default()
     }
 
+    /// The serial of the newest charter. It goes out with each reply, so it must be cheap.
+    fn charter(&self) -> u32 {
+        0
+    }
+
     /// The network's gateways, for phones that ask.
     fn gateways(&self) -> Vec<pb::Gateway> {
         Vec::new()

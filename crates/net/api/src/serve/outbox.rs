@@ -25,6 +25,7 @@ use crate::{
 pub(super) struct Outbox {
     pub connection: Arc<Connection>,
     version: u32,
+    charter: Box<dyn Fn() -> u32 + Send + Sync>,
     /// Spares most calls of `is_gone` the lock.
     any_gone: AtomicBool,
     state: Mutex<State>,
@@ -47,6 +48,7 @@ struct State {
 
 impl Outbox {
     pub fn new(
+        handler: Arc<impl super::Handler>,
         connection: Arc<Connection>,
         version: u32,
         datagram_key: Option<SealingKey>,
@@ -54,6 +56,7 @@ impl Outbox {
         Arc::new(Self {
             connection,
             version,
+            charter: Box::new(move || handler.charter()),
             any_gone: false.into(),
             state: Mutex::new(State {
                 datagram_key,
@@ -159,7 +162,7 @@ impl Outbox {
         if let Some(key) = state.datagram_key.take() {
             state.filling.datagram_key(&key);
         }
-        state.filling.push(&pb::Reply { id, body });
+        state.filling.push(&pb::Reply { id, body, charter: (self.charter)() });
         state.replies += 1;
         let written = state.filling.len() - before;
         if state.filling.len() >= FULL_MESSAGE_BYTES {

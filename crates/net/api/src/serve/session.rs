@@ -150,7 +150,7 @@ pub async fn serve_session<H: Handler>(
     datagram_key: Option<SealingKey>,
     stream: impl AsyncRead + AsyncWrite,
 ) -> Result<(), Refusal> {
-    let outbox = Outbox::new(connection, VERSION, datagram_key);
+    let outbox = Outbox::new(handler.clone(), connection, VERSION, datagram_key);
     let mut session = Session::new(handler, outbox.clone());
     let (input, output) = tokio::io::split(stream);
     tokio::select! {

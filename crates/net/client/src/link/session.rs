@@ -13,7 +13,7 @@ use std::{
 use prost::Message;
 use tally_api::{
     Refusal, ReplyBody, datagram,
-    frames::{FILLER, Frame, Item, Items, PING, Reader, decode_reply},
+    frames::{FILLER, Frame, Item, Items, PING, Reader, decode_reply_and},
     gather::Gatherer,
     pb,
 };
@@ -243,7 +243,7 @@ impl Session<'_> {
             let mut items = Items::of(message);
             while let Some(item) = items.next_item()? {
                 match item {
-                    Item::Encoded(reply) => replies.push(decode_reply(reply)?),
+                    Item::Encoded(reply) => replies.push(decode_reply_and(reply, |it| link.dialer.trust.hear_of(it))?),
                     Item::DatagramKey(key) if link.on_demand => {
                         if link.state.lock().key.replace(key) != Some(key) {
                             link.memory.lock().learn_key(&link.dialer.address, key);

@@ -131,6 +131,11 @@ impl Rate {
 }
 
 impl Dispatcher {
+    /// Tickets under the old key are void, which costs their holders only their places in line.
+    pub fn set_ticket_key(&mut self, ticket_key: &[u8]) {
+        self.tickets = TicketKey::new(ticket_key);
+    }
+
     /// Dispatchers with the same `ticket_key` honour each other's tickets.
     pub fn new(index: u32, genesis: &Genesis, config: Config, ticket_key: &[u8]) -> Self {
         Self {

@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tally_api::pb::{FollowRequest, replica_client::ReplicaClient};
-use tally_api::{BlockPathAnswer, BlockSummary, Call};
+use tally_api::{adopt_charter, charter_bytes, BlockPathAnswer, BlockSummary, Call};
 use tally_client::Client;
 use tally_node::{Role, Tls};
 use tally_protocol::{BlockPath, CheckedHeader, Genesis, HeaderChecker};
@@ -72,6 +72,11 @@ impl Follower<'_> {
             .await?
             .into_inner();
         while let Some(summary) = summaries.message().await? {
+            if !summary.charter.is_empty() {
+                let genesis = self.headers.genesis();
+                adopt_charter(genesis, &summary.charter)?;
+                self.shared.pass_on_charter(charter_bytes(genesis));
+            }
             let BlockSummary {
                 header, revoked, ..
             } = summary.try_into()?;

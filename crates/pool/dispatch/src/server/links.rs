@@ -48,7 +48,7 @@ async fn serve_link(shared: Shared, peer: Peer, connection: Connection) {
         }
         Role::Prover => {
             let (sender, mut outbox) = unbounded_channel();
-            shared.0.lock().provers.insert(link, sender);
+            shared.add_prover(link, sender);
             exchange(connection, &mut outbox, |messages| {
                 shared.with(|machine, now| {
                     messages

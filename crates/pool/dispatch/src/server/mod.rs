@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use anyhow::Result;
+use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tally_node::metrics::Stage;
@@ -32,8 +33,15 @@ use crate::machine::{Config, Dispatcher, LinkId, Output, TICK, Time};
 pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
     let server = Server::new(&folder.tls, folder.genesis(), &folder.ticket_key()?[..]);
     monitor::publish_status(server.shared.clone());
+    let (ticket_key, shared) = (folder.keep_reading(NodeFolder::ticket_key)?, server.shared.clone());
+    let _ticket_key = AbortOnDropHandle::new(tokio::spawn(async move {
+        loop {
+            sleep(tally_node::reload::PERIOD).await;
+            shared.with(|machine, _| machine.set_ticket_key(&ticket_key.get()[..]));
+        }
+    }));
     let serving = threads::home().spawn(async move {
-        let replicas = &folder.config.replicas;
+        let replicas = &folder.replica_places();
         let dispatchers = &Directory::from_config(&folder.config).dispatchers;
         (server.serve(folder.bind()?, replicas, dispatchers, shutdown)).await
     });
@@ -58,9 +66,26 @@ struct State {
     gateways: HashMap<LinkId, UnboundedSender<wire::ToGateway>>,
     provers: HashMap<LinkId, UnboundedSender<wire::ToProver>>,
     wanted_paths: UnboundedSender<u64>,
+    /// What every prover has been sent, since provers do not follow the replicas.
+    charter: Option<wire::ToProver>,
 }
 
 impl Shared {
+    fn pass_on_charter(&self, charter: Bytes) {
+        let message = wire::ToProver::from(wire::to_prover::Message::Charter(charter));
+        let mut state = self.0.lock();
+        for prover in state.provers.values() {
+            _ = prover.send(message.clone());
+        }
+        state.charter = Some(message);
+    }
+
+    fn add_prover(&self, link: LinkId, prover: UnboundedSender<wire::ToProver>) {
+        let mut state = self.0.lock();
+        _ = state.charter.clone().map(|it| prover.send(it));
+        state.provers.insert(link, prover);
+    }
+
     /// Gives the machine some inputs, and carries out whatever comes of them.
     fn with<T>(&self, input: impl FnOnce(&mut Dispatcher, Time) -> T) -> T {
         let state = &mut *self.0.lock();
@@ -100,6 +125,7 @@ impl Server {
             gateways: HashMap::default(),
             provers: HashMap::default(),
             wanted_paths: wanted,
+            charter: None,
         };
         Self {
             tls: tls.clone(),

@@ -283,11 +283,7 @@ impl OpenWallet {
 }
 
 fn connect(network: &ClientFile, learned: Learned) -> Result<Client, Error> {
-    let gateways = Gateways::new(
-        &network.authority_pem,
-        &network.gateways,
-        &network.gateway_keys,
-    );
+    let gateways = Gateways::of(network);
     let gateways = gateways.map_err(|why| Error::Setup(format!("{why:#}")))?;
     Ok(Client::phone(&gateways, learned))
 }

@@ -1,0 +1,50 @@
+//! The `Authority` service, by which the operator sees what its directives have come to.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tally_api::pb::{
+    GetRulesRequest, Rules,
+    authority_server::{Authority, AuthorityServer},
+};
+use tally_node::Role;
+use tally_protocol::{AccountId, encode};
+use tonic::{Request, Response, Status};
+
+use crate::driver::Driver;
+
+pub const CALLERS: &[Role] = &[Role::Operator];
+
+pub struct Service(Arc<Driver>);
+
+pub fn server(driver: Arc<Driver>) -> AuthorityServer<Service> {
+    AuthorityServer::new(Service(driver))
+}
+
+#[tonic::async_trait]
+impl Authority for Service {
+    async fn get_rules(
+        &self,
+        request: Request<GetRulesRequest>,
+    ) -> Result<Response<Rules>, Status> {
+        let view = self.0.serving_tip()?.view.clone();
+        let (controls, asked) = (view.controls(), request.into_inner().accounts);
+        let lacks_permit =
+            |it: &AccountId| !controls.permits.contains(it) && view.account(it).is_none();
+        let asked = asked.as_chunks().0.iter().copied().map(AccountId);
+        Ok(Response::new(Rules {
+            height: view.height(),
+            charter: view.charter().map(encode).unwrap_or_default().into(),
+            serial: controls.serial,
+            ceiling: controls.ceiling,
+            requires_permits: controls.requires_permits,
+            unused_permits: controls.permits.size() as u64,
+            frozen: pack(controls.frozen.iter().copied()),
+            without_permit: pack(asked.filter(lacks_permit)),
+        }))
+    }
+}
+
+fn pack(accounts: impl Iterator<Item = AccountId>) -> Bytes {
+    accounts.flat_map(|account| account.0).collect()
+}

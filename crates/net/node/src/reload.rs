@@ -1,0 +1,89 @@
+//! A running node reads its keys again every second, so that replacing one needs no restart.
+
+use std::{
+    sync::Arc,
+    thread,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::Result;
+use parking_lot::RwLock;
+
+use crate::{NodeFolder, metrics, status};
+
+pub const PERIOD: Duration = Duration::from_secs(1);
+const DAY: i64 = 24 * 3600;
+/// Long enough to outlast a holiday.
+const WARNING: i64 = 30 * DAY;
+
+/// The latest value that could be read. Clones share it.
+pub struct Reloaded<T>(Arc<RwLock<Arc<T>>>);
+
+impl<T> Reloaded<T> {
+    pub fn fixed(value: T) -> Self {
+        Self(Arc::new(RwLock::new(value.into())))
+    }
+
+    pub fn get(&self) -> Arc<T> {
+        self.0.read().clone()
+    }
+}
+
+impl<T> Clone for Reloaded<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl NodeFolder {
+    /// Only the first reading must succeed: later ones fail while files are half replaced.
+    pub fn keep_reading<T: Send + Sync + 'static>(
+        &self,
+        read: fn(&Self) -> Result<T>,
+    ) -> Result<Reloaded<T>> {
+        let (folder, value) = (self.unlocked(), Reloaded::fixed(read(self)?));
+        let wanted = Arc::downgrade(&value.0);
+        let keep_reading = move || {
+            while let Some(value) = (thread::sleep(PERIOD), wanted.upgrade()).1 {
+                if let Ok(new) = read(&folder) {
+                    *value.write() = new.into();
+                }
+            }
+        };
+        let thread = thread::Builder::new().name("reload".to_owned());
+        thread.spawn(keep_reading)?;
+        Ok(value)
+    }
+
+    /// For as long as the result is kept: takes up a renewed certificate, keeps the newest charter
+    /// on disk, and says in the status when the certificate needs renewing.
+    pub fn keep_up_to_date(&self) -> Result<Reloaded<()>> {
+        let left = metrics::gauge(
+            "certificate_left_seconds",
+            "Until this node's certificate expires",
+        );
+        let folder = self.unlocked();
+        status::publish_keys(move |status| {
+            let certificate = folder.tls.certificate();
+            let now = SystemTime::now().duration_since(UNIX_EPOCH);
+            let seconds = certificate.expires - now.unwrap_or_default().as_secs() as i64;
+            left.set(seconds);
+            status.charter = folder.genesis().charter_serial();
+            status.certificate = certificate.serial;
+            if seconds < WARNING && status.alarm.is_none() {
+                let when = match seconds {
+                    ..=0 => "has expired".to_owned(),
+                    _ => format!("expires within {} days", seconds / DAY + 1),
+                };
+                status.alarm = Some(format!(
+                    "its certificate {when}: run `tally credential renew`"
+                ));
+            }
+        });
+        self.keep_reading(|folder| {
+            // A folder may be read-only. The next handshake then brings the charter again.
+            _ = folder.read_charter().and_then(|()| folder.save_charter());
+            folder.reload_certificate()
+        })
+    }
+}
