@@ -86,7 +86,7 @@ async fn follow(args: Args) -> Result<()> {
     let (network, interval) = (file.genesis.network(), file.genesis.shortest_interval());
     let mut mailboxes = Mailboxes::default();
     mailboxes.refresh(&args.addresses, &network)?;
-    let client = Client::to_gateways(&file.authority_pem, &file.gateways)?;
+    let client = Client::to_network(&file)?;
     let ledger = CheckedReader::new(client, file.genesis);
     let first = keep_trying(async || ledger.tip().await).await;
     let mut done = args.after.unwrap_or(first.height);

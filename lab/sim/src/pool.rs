@@ -311,7 +311,7 @@ impl World {
                 self.net.crash(Node::Prover(index));
                 self.restart(Node::Prover(index))?;
             }
-            Some(Message::Dispatcher(_)) | None => {}
+            Some(Message::Dispatcher(_) | Message::Charter(_)) | None => {}
         }
         Ok(())
     }

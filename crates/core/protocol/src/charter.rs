@@ -142,10 +142,10 @@ impl Charter {
         self.is_whole(&self.key_sets[0])
     }
 
-    /// What an attestation by `key` names, if a present replica has that key.
+    /// What an attestation by `key` names.
     pub fn key_number(&self, key: &PublicKey) -> Option<u8> {
-        let mut numbers = self.replicas.iter().map(|member| member.key);
-        numbers.find(|number| self.replica_keys.get(usize::from(*number)) == Some(key))
+        let place = self.replica_keys.iter().position(|it| it == key)?;
+        place.try_into().ok()
     }
 
     /// Whether these attestations, if each is genuine, prove a header at `height`.
@@ -156,14 +156,19 @@ impl Charter {
         })
     }
 
-    /// Picks from genuine attestations of a new header. No set with a removed key is used.
-    pub fn quorum(&self, attestations: &[Attestation]) -> Option<Quorum> {
-        let mut whole = self.key_sets.iter().filter(|set| self.is_whole(set));
-        let set = whole.find(|set| set.signers(attestations).count() >= set.majority())?;
-        let signers = set.signers(attestations).take(set.majority());
+    /// Picks a proof from genuine attestations of the header at `height`. `in_force` is the charter
+    /// that the ledger held after that block: a set that had lost a key by then is not used, since
+    /// a later charter will end it.
+    pub fn quorum(&self, in_force: &Self, height: u64, all: &[Attestation]) -> Option<Quorum> {
+        let is_usable = |(place, set): &(usize, &KeySet)| {
+            set.last_height.is_none_or(|last| height <= last)
+                && (in_force.key_sets.get(*place)).is_none_or(|it| in_force.is_whole(it))
+                && set.signers(all).count() >= set.majority()
+        };
+        let (place, set) = self.key_sets.iter().enumerate().find(is_usable)?;
         Some(Quorum {
-            attestations: signers.copied().collect(),
-            is_best: *set == self.key_sets[0] || !self.keeps_first_keys(),
+            attestations: set.signers(all).take(set.majority()).copied().collect(),
+            is_best: place == 0 || !self.keeps_first_keys(),
         })
     }
 

@@ -1,15 +1,21 @@
 //! What a network starts from. Whoever holds this can check every answer of that network.
 
-use std::{sync::{Arc, atomic::{AtomicU32, Ordering}}, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+    time::Duration,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Attestation, Charter, CharterError, DecodeError, FIRST_VERSION, Hash, Header,
-    ListTree, Member, Namespace, NetworkId, PublicKey, Quorum, SealingKey, Signature,
-    SignedCharter, VERSION, entries_hash, era_leaf,
+    AccountId, Charter, CharterError, DecodeError, FIRST_VERSION, Hash, Header, ListTree, Member,
+    Namespace, NetworkId, PublicKey, SealingKey, Signature, SignedCharter, VERSION, entries_hash,
+    era_leaf,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -167,7 +173,10 @@ impl Genesis {
             .ok_or(GenesisError::SupplyOverflow)?;
         Ok(Self {
             network: parameters.network(),
-            newest: Arc::new(Newest{ signed: RwLock::new((Charter::first(&parameters).into(), None)), serial: 0.into() }),
+            newest: Arc::new(Newest {
+                signed: RwLock::new((Charter::first(&parameters).into(), None)),
+                serial: 0.into(),
+            }),
             parameters,
             funding,
         })
@@ -234,16 +243,6 @@ impl Genesis {
 
     pub fn replicas(&self) -> Vec<Member> {
         self.keys().replicas.clone()
-    }
-
-    /// See [`Charter::key_number`].
-    pub fn key_number(&self, key: &PublicKey) -> Option<u8> {
-        self.keys().key_number(key)
-    }
-
-    /// See [`Charter::quorum`].
-    pub fn quorum(&self, attestations: &[Attestation]) -> Option<Quorum> {
-        self.keys().quorum(attestations)
     }
 
     pub fn replica_count(&self) -> usize {

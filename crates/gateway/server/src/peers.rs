@@ -61,7 +61,10 @@ impl Peers {
             zone: config.zone.clone(),
         };
         let mut asking = JoinSet::new();
-        for replica in folder.tls.channels(tally_node::Role::Replica, &folder.replica_places())? {
+        for replica in folder
+            .tls
+            .channels(tally_node::Role::Replica, &folder.replica_places())?
+        {
             asking.spawn(keep_asking(replica, own.clone(), inbox.clone()));
         }
         Ok(Self {

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use tally_api::{adopt_charter, 
-    BlockSummary, Refusal,
+use tally_api::{
+    BlockSummary, Refusal, adopt_charter,
     pb::{self, replica_client::ReplicaClient, tally_client::TallyClient},
 };
 use tally_gateway_machine::{Block, StreamId};
-use tally_node::{Role, NodeFolder, threads};
+use tally_node::{NodeFolder, Role, threads};
 use tally_protocol::HeaderChecker;
 use tally_timing::RETRY_PAUSE;
 use tokio::{
@@ -38,7 +38,9 @@ struct Kind {
 impl Kind {
     fn new(folder: &NodeFolder) -> Result<Self> {
         Ok(Self {
-            replicas: folder.tls.channels(Role::Replica, &folder.replica_places())?,
+            replicas: folder
+                .tls
+                .channels(Role::Replica, &folder.replica_places())?,
             open: None,
         })
     }

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use tally_ledger::Ledger;
-use tally_node::metrics;
+use tally_node::{NodeFolder, Reloaded, metrics};
 use tally_protocol::SigningKey;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
@@ -28,9 +28,20 @@ pub enum Step {
     Stop,
 }
 
+/// An attestation key, after its number.
+pub type Signer = (u8, SigningKey);
+
+pub fn read_signer(folder: &NodeFolder) -> Result<Signer> {
+    let key = folder.signing_key()?;
+    let number = folder.genesis().keys().key_number(&key.public());
+    let path = folder.path().display();
+    let unknown = || format!("the signing key in {path} is not that of a replica of this network");
+    Ok((number.with_context(unknown)?, key))
+}
+
 pub struct Applier {
     pub ledger: Ledger,
-    pub signer: (u8, SigningKey),
+    pub signer: Reloaded<Signer>,
     pub checkpoints: Arc<CheckpointStore>,
     pub driver: Arc<Driver>,
     pub stop: CancellationToken,
@@ -57,7 +68,8 @@ impl Applier {
 
     fn apply(&mut self, block: ClosedBlock) -> Result<()> {
         let block = block.apply(&mut self.ledger)?;
-        let own = block.sign(self.signer.0, &self.signer.1);
+        let (number, key) = &*self.signer.get();
+        let own = block.sign(*number, key);
         (self.driver).tell_progress(|machine, _| machine.handle_signed(&block, own));
         let summary = summarize(&block);
         (self.driver).tell_progress(|machine, now| machine.handle_applied(now, block, summary));

@@ -17,9 +17,10 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{authority, 
+use crate::{
     Settings,
     apply::{Applier, Step},
+    authority,
     backfill::Backfill,
     checkpoint::{CheckpointStore, Schedule},
     chores::Chores,
@@ -128,7 +129,7 @@ async fn start(
     let (height, after) = (storage.restored.header.height, began.elapsed());
     tracing::info!(height, ?after, "loaded the ledger");
     let (genesis, index) = (folder.genesis(), folder.config.index);
-    let signer = (u8::try_from(index)?, folder.signing_key()?);
+    let signer = folder.keep_reading(crate::apply::read_signer)?;
     let joining = shutdown.run_until_cancelled(Restore::wait_to_join(folder, &storage));
     let Some((restore, listener)) = joining.await.transpose()? else {
         return Ok(None);

@@ -310,7 +310,11 @@ impl ReplyKey {
     }
 
     /// `hear_of` is told which charter the gateway has.
-    pub fn open(&self, sealed: &[u8], hear_of: impl FnOnce(u32)) -> Option<(ReplyBody, Option<pb::Directory>)> {
+    pub fn open(
+        &self,
+        sealed: &[u8],
+        hear_of: impl FnOnce(u32),
+    ) -> Option<(ReplyBody, Option<pb::Directory>)> {
         let (fresh, ciphertext) = sealed.split_first_chunk()?;
         let ((key, nonce), mut message) = (self.cipher(fresh), ciphertext.to_vec());
         let message = key.open_in_place(nonce, Aad::empty(), &mut message).ok()?;

@@ -212,7 +212,10 @@ pub fn decode_reply(reply: Bytes) -> Result<(u64, crate::ReplyBody), Refusal> {
 }
 
 /// Also tells `hear_of` which charter the server has.
-pub fn decode_reply_and(reply: Bytes, hear_of: impl FnOnce(u32)) -> Result<(u64, crate::ReplyBody), Refusal> {
+pub fn decode_reply_and(
+    reply: Bytes,
+    hear_of: impl FnOnce(u32),
+) -> Result<(u64, crate::ReplyBody), Refusal> {
     let pb::Reply { id, body, charter } = pb::Reply::decode(reply).map_err(malformed)?;
     hear_of(charter);
     let unknown = || Refusal::new(Cause::Unavailable, "the reply is of an unknown kind");

@@ -18,7 +18,7 @@ pub use response::{
     AccountAnswer, Answer, BlockPage, BlockPathAnswer, CommittedTransaction, LedgerNote, NotesPage,
     NullifiersAnswer, Response, TransactionsPage,
 };
-pub use summary::{adopt_charter, charter_bytes, AccountRow, BlockSummary};
+pub use summary::{AccountRow, BlockSummary, adopt_charter, charter_bytes};
 
 pub mod pb {
     tonic::include_proto!("tally.v1");

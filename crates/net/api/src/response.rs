@@ -126,7 +126,11 @@ impl From<Response> for ReplyBody {
         match answer {
             Answer::Genesis(genesis) => {
                 let json = serde_json::to_string(&genesis).expect("genesis is plain data");
-                Self::Genesis(pb::GetGenesisResponse { height, json, charter: crate::charter_bytes(&genesis) })
+                Self::Genesis(pb::GetGenesisResponse {
+                    height,
+                    json,
+                    charter: crate::charter_bytes(&genesis),
+                })
             }
             Answer::Header(header) => Self::Header(pb::GetHeaderResponse {
                 height,

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use tally_protocol::{
-    AccountId, DecodeError, Genesis, Hash, IntentId, Output, PublicKey, Rejection, SignedHeader, decode,
+    AccountId, DecodeError, Genesis, Hash, IntentId, Output, PublicKey, Rejection, SignedHeader,
+    decode,
 };
 
 use crate::{pb, request::to_bytes};

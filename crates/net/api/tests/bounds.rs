@@ -50,7 +50,10 @@ impl Handler for Holder {
 impl Holder {
     fn answer_all(&self, bytes: usize) {
         let json = "x".repeat(bytes);
-        let reply = ReplyBody::Genesis(pb::GetGenesisResponse { json, ..Default::default() });
+        let reply = ReplyBody::Genesis(pb::GetGenesisResponse {
+            json,
+            ..Default::default()
+        });
         self.held
             .lock()
             .drain(..)
@@ -182,7 +185,11 @@ async fn replies_that_are_given_together_reach_their_own_sessions_within_the_sam
     settle().await;
     let reply = |height| {
         let json = "x".repeat(1 << 20);
-        ReplyBody::Genesis(pb::GetGenesisResponse { height, json, ..Default::default() })
+        ReplyBody::Genesis(pb::GetGenesisResponse {
+            height,
+            json,
+            ..Default::default()
+        })
     };
     Responder::reply_all((0..80).map(|number| {
         let holder = &sessions[number % 2].0;

@@ -19,11 +19,13 @@ use tally_timing::{READING_LIFE, SLOWEST_ANSWER};
 use tokio::time::Instant;
 
 use crate::{
-    Dialer, Gateways, Learned, Link, Patience, Sent, Trust, renewal::Renewal, sent::Done,
+    Dialer, Gateways, Learned, Link, Patience, Sent, Trust,
     delivery::Delivery,
     link::Shared,
     memory::Memory,
     ranking::{LONG_RESTS, Ranking, SHORT_RESTS},
+    renewal::Renewal,
+    sent::Done,
     sockets::{Sockets, System},
 };
 
@@ -64,7 +66,10 @@ impl Servers {
     }
 
     pub fn learned(&self) -> Learned {
-        self.memory.as_ref().map(|it| it.lock().learned()).unwrap_or_default()
+        self.memory
+            .as_ref()
+            .map(|it| it.lock().learned())
+            .unwrap_or_default()
     }
 
     pub fn send_from(self: &Arc<Self>, first: usize, body: CallBody, done: Done) -> Sent {
@@ -161,13 +166,17 @@ impl Client {
 
     /// The same, for these gateways alone and with no regard to charters.
     pub fn to_gateways(authority_pem: &str, addresses: &[String]) -> anyhow::Result<Self> {
-        Ok(Self::back_end(&Gateways::new(authority_pem, addresses, &[])?))
+        Ok(Self::back_end(&Gateways::new(
+            authority_pem,
+            addresses,
+            &[],
+        )?))
     }
 
     fn back_end(gateways: &Gateways) -> Self {
         let link = |(dialer, _): &(Dialer, _)| Link::new(dialer.clone(), Patience::BACK_END);
         let links = gateways.list.iter().map(link).collect();
-Self::build(links, rand::random(), None, Some((gateways, None)))
+        Self::build(links, rand::random(), None, Some((gateways, None)))
     }
 
     pub fn over(links: Vec<Link>) -> anyhow::Result<Self> {
@@ -175,8 +184,13 @@ Self::build(links, rand::random(), None, Some((gateways, None)))
         Ok(Self::build(links, rand::random(), None, None))
     }
 
-    fn build(links: Vec<Link>, seed: u64, memory: Option<Arc<Mutex<Memory>>>, source: Option<(&Gateways, Option<Arc<dyn Sockets>>)>) -> Self {
-let source = source.filter(|(gateways, _)| gateways.trust.genesis().is_some());
+    fn build(
+        links: Vec<Link>,
+        seed: u64,
+        memory: Option<Arc<Mutex<Memory>>>,
+        source: Option<(&Gateways, Option<Arc<dyn Sockets>>)>,
+    ) -> Self {
+        let source = source.filter(|(gateways, _)| gateways.trust.genesis().is_some());
         let start = (Instant::now(), unix_time());
         let ranking = match &memory {
             Some(memory) => Ranking::new(start.1, LONG_RESTS, memory.lock().rests()),
@@ -233,7 +247,8 @@ let source = source.filter(|(gateways, _)| gateways.trust.genesis().is_some());
             || self.silence().is_some_and(|it| it >= SLOWEST_ANSWER)
         {
             Connection::Unreachable
-        } else if self.servers().memory.is_some() && links().all(|link| link.calls_in_flight() == 0) {
+        } else if self.servers().memory.is_some() && links().all(|link| link.calls_in_flight() == 0)
+        {
             Connection::Idle
         } else {
             Connection::Connecting
@@ -276,7 +291,7 @@ let source = source.filter(|(gateways, _)| gateways.trust.genesis().is_some());
         done: impl FnOnce(ReplyBody) + Send + 'static,
     ) -> Sent {
         let (servers, done) = (self.servers(), self.once_up_to_date(Box::new(done)));
-Delivery::start(servers, servers.order(wallet), body, done)
+        Delivery::start(servers, servers.order(wallet), body, done)
     }
 
     /// The server that [`send_as`](Self::send_as) would try first now, if all were up.
@@ -291,7 +306,7 @@ Delivery::start(servers, servers.order(wallet), body, done)
         body: CallBody,
         done: impl FnOnce(ReplyBody) + Send + 'static,
     ) -> Sent {
-(self.servers()).send_from(first, body, self.once_up_to_date(Box::new(done)))
+        (self.servers()).send_from(first, body, self.once_up_to_date(Box::new(done)))
     }
 
     /// Returns once a server is up, or every one has been tried and has failed. A phone connects

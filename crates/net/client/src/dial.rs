@@ -95,7 +95,7 @@ pub(crate) fn public_tls(trust: &Trust, protocol: &[u8]) -> Result<Arc<ClientCon
     let mut tls = ClientConfig::builder_with_provider(provider.into())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .dangerous()
-.with_custom_certificate_verifier(Arc::new(trust.clone()))
+        .with_custom_certificate_verifier(Arc::new(trust.clone()))
         .with_no_client_auth();
     tls.alpn_protocols = vec![protocol.to_vec()];
     // Without early data, resuming saves no round trip.

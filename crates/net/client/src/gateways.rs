@@ -64,7 +64,12 @@ impl Gateways {
             };
             charter.former_gateways.iter().any(is_it)
         };
-        let mut list: Vec<_> = self.list.iter().filter(|it| !is_gone(it)).cloned().collect();
+        let mut list: Vec<_> = self
+            .list
+            .iter()
+            .filter(|it| !is_gone(it))
+            .cloned()
+            .collect();
         let mut is_changed = list.len() != self.list.len();
         for added in &charter.added_gateways {
             let is_listed = list.iter().any(|(dialer, key)| {
@@ -78,7 +83,11 @@ impl Gateways {
         // A client needs a link, even if only to be refused on.
         let is_changed = is_changed && !list.is_empty();
         Self {
-            list: if is_changed { list.into() } else { self.list.clone() },
+            list: if is_changed {
+                list.into()
+            } else {
+                self.list.clone()
+            },
             serial: charter.serial,
             ..self.clone()
         }

@@ -22,7 +22,10 @@ use tokio::{
 };
 use tokio_rustls::TlsStream;
 
-use crate::{Trust, sockets::{Segments, Stream}};
+use crate::{
+    Trust,
+    sockets::{Segments, Stream},
+};
 
 /// An empty HTTP/2 frame of an unassigned type, which RFC 9113 has every peer ignore.
 pub const HTTP2_FILLER: &[u8] = &[0, 0, 0, 0xf0, 0, 0, 0, 0, 0];

@@ -5,13 +5,13 @@ use std::{io, pin::Pin, sync::Arc};
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use tally_protocol::Genesis;
 use tally_api::frames::SESSION_PROTOCOL;
 use tally_client::{
     Client, Dialer, Link, Patience,
-    sockets::{Datagrams, Sockets, Stream, System},
     channel::{Endpoint, HTTP2, KeepAlive},
+    sockets::{Datagrams, Sockets, Stream, System},
 };
+use tally_protocol::Genesis;
 use tonic::transport::Channel;
 
 use crate::{Peer, Role, Tls};

@@ -11,13 +11,16 @@ use anyhow::{Context, Result, bail, ensure};
 use aws_lc_rs::hmac;
 use serde::de::DeserializeOwned;
 use tally_protocol::{
-    Credential, FundedAccount, Genesis, MAX_REPLICAS, SealingKey, SignedCharter, SigningKey, hpke::SealingSecret,
+    Credential, FundedAccount, Genesis, MAX_REPLICAS, SealingKey, SignedCharter, SigningKey,
+    hpke::SealingSecret,
 };
 use tokio::net::TcpListener;
 use tonic::transport::Channel;
 use zeroize::Zeroizing;
 
-use crate::{Certificate, NodeConfig, Peer, ProverConfig, Role, Secret, SecretName, Tls, files, funded};
+use crate::{
+    Certificate, NodeConfig, Peer, ProverConfig, Role, Secret, SecretName, Tls, files, funded,
+};
 
 const CONFIG: &str = "node.toml";
 const GENESIS: &str = "genesis.json";

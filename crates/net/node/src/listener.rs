@@ -264,7 +264,9 @@ impl Door {
                     .try_acquire_many_owned(HTTP2_PLACES - 1)?,
             );
         }
-        let stream = Wire::new(stream, filler).while_trusted_by(self.tls.trust()).ending_after_silence(silence, start.elapsed());
+        let stream = Wire::new(stream, filler)
+            .while_trusted_by(self.tls.trust())
+            .ending_after_silence(silence, start.elapsed());
         let limits = self.port.connect();
         self.open.inc();
         Ok(Connection {

@@ -19,13 +19,18 @@ impl TestAuthority {
     }
 
     pub fn identity(&self, peer: Peer) -> Tls {
-        self.0.issue(peer, &Terms::default()).expect("a new identity")
+        self.0
+            .issue(peer, &Terms::default())
+            .expect("a new identity")
     }
 
     /// An identity that ends with the revocation of `key`.
     pub fn identity_tied_to(&self, peer: Peer, key: PublicKey) -> Tls {
-        let terms = Terms{signing_key: Some(key), ..Terms::default()};
-self.0.issue(peer, &terms).expect("a new identity")
+        let terms = Terms {
+            signing_key: Some(key),
+            ..Terms::default()
+        };
+        self.0.issue(peer, &terms).expect("a new identity")
     }
 
     pub fn certificate_pem(&self) -> &str {

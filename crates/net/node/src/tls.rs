@@ -54,7 +54,9 @@ impl Certificate {
         let key = CertifiedKey::from_der(vec![der], key, &provider())
             .context("the TLS key does not match the certificate")?;
         Ok(Self {
-            peer: node.parse().context("the certificate names no Tally node")?,
+            peer: node
+                .parse()
+                .context("the certificate names no Tally node")?,
             serial,
             expires,
             pem: pem.to_owned(),

@@ -116,8 +116,13 @@ impl Operator {
         let key = Zeroizing::new(files::read_text(&self.folder.secret_path(CA_KEY))?);
         let ca = CertificateAuthority::from_pem(self.folder.tls.authority_pem(), &key)?;
         let host = self.layout.place(peer).ok().map(|place| place.host.clone());
-        let terms = tally_node::Terms{ host, signing_key, serial: self.genesis().charter_serial(), life: None };
-ca.issue(peer, &terms)
+        let terms = tally_node::Terms {
+            host,
+            signing_key,
+            serial: self.genesis().charter_serial(),
+            life: None,
+        };
+        ca.issue(peer, &terms)
     }
 
     pub async fn status(&self, node: Peer) -> Result<NodeStatus> {

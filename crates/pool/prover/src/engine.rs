@@ -5,10 +5,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use tally_kernel::{Executed, KernelError, SealingSecret, Witness, execute_all};
-use tally_node::{Reloaded, NodeFolder, ProveMode, metrics};
+use tally_node::{NodeFolder, ProveMode, Reloaded, metrics};
 use tally_pool_link::wire::{Answer, Sealed, Task, answer};
 use tally_proof::{Effort, Prover};
-use tally_protocol::{Credential, Genesis, Hash, Header, Intent, PublicKey, SealingKey, SigningKey, decode, encode};
+use tally_protocol::{
+    Credential, Genesis, Hash, Header, Intent, PublicKey, SealingKey, SigningKey, decode, encode,
+};
 
 /// The kernel takes under a millisecond on a job this small, so it needs no thread of its own.
 const SMALL_JOB_BYTES: usize = 32 << 10;
@@ -35,7 +37,10 @@ impl Keys {
         ensure!(credential.key == key.public(), "its key is being replaced");
         let pool_secrets = folder.pool_secrets()?;
         Ok(Self {
-            pool_secrets: pool_secrets.iter().map(|it| SealingSecret::new(it)).collect(),
+            pool_secrets: pool_secrets
+                .iter()
+                .map(|it| SealingSecret::new(it))
+                .collect(),
             prover: Prover::new(folder.genesis(), key, credential),
             credential,
         })
@@ -93,7 +98,10 @@ impl Engine {
     /// The key that signs its proofs, and the newest that opens witnesses.
     pub(crate) fn public_keys(&self) -> (PublicKey, Option<SealingKey>) {
         let keys = self.keys.get();
-        (keys.credential.key, keys.pool_secrets.last().map(SealingSecret::public))
+        (
+            keys.credential.key,
+            keys.pool_secrets.last().map(SealingSecret::public),
+        )
     }
 
     /// Fails if it lacks the charter's pool key, as it would then call good witnesses bad.

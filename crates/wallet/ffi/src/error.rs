@@ -50,6 +50,7 @@ impl From<Error> for WalletError {
             | Error::NoSuchOrder(_)
             | Error::TooLate(..)
             | Error::NoRefund(_)
+            | Error::Stopped(_)
             | Error::Short { .. }
             | Error::ClaimedBefore => Self::Invalid,
             Error::Failed(..) | Error::TakenBack(_) | Error::PayerTookItBack => Self::Failed,

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use tally_api::CommittedTransaction;
 use tally_kernel::{Address, Note};
 use tally_protocol::{
-    AccountId, DecodeError, FIRST_VERSION, Hash, HeaderChecker, Intent, IntentId, Output, Receipt,
-    ReceiptError, decode, encode,
+    AccountId, DecodeError, FIRST_VERSION, Genesis, Hash, HeaderChecker, Intent, IntentId, Output,
+    Receipt, ReceiptError, SignedCharter, decode, encode,
 };
 
 use crate::HeldNote;
@@ -24,6 +24,9 @@ pub struct PaymentProof {
     receipt: Vec<u8>,
     #[serde(with = "hex")]
     note: Vec<u8>,
+    /// Only if genesis's keys do not prove the receipt, since older programs refuse it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    charter: Option<SignedCharter>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -71,7 +74,16 @@ impl PaymentProof {
             intent,
             receipt: encode(receipt),
             note: encode(note),
+            charter: None,
         }
+    }
+
+    /// Adds what a verifier needs who knows nothing but genesis.
+    #[must_use]
+    pub fn under(mut self, genesis: &Genesis) -> Self {
+        let is_enough = self.verify(&HeaderChecker::new(genesis.afresh())).is_ok();
+        self.charter = genesis.charter().filter(|_| !is_enough);
+        self
     }
 
     pub fn to_json(&self) -> String {
@@ -86,6 +98,10 @@ impl PaymentProof {
     pub fn verify(&self, headers: &HeaderChecker) -> Result<ProvedPayment, ProofError> {
         if self.version != VERSION {
             return Err(ProofError::UnknownVersion(self.version));
+        }
+        if let Some(charter) = &self.charter {
+            // A false one changes nothing, and the receipt then fails its own check.
+            _ = headers.genesis().adopt(charter);
         }
         let network = headers.genesis().network();
         let intent = Intent::decode(&network, self.intent.clone().into())?;

@@ -58,6 +58,9 @@ pub enum Error {
     UnknownPage,
     #[error("the wallet has not read all that this needs: let it go online")]
     NotRead,
+    /// By a control of the operator's. The notes stay, and can be claimed once it is lifted.
+    #[error("nothing was claimed: {0}")]
+    Stopped(String),
     #[error("the network does not answer: {0}")]
     Unreachable(String),
     #[error(
@@ -120,6 +123,7 @@ impl Error {
             Self::NotInChain(_) | Self::NoSuchOrder(_) | Self::NoSuchPayment(_) => "not_found",
             Self::UnknownCursor { .. } | Self::UnknownPage => "unknown_cursor",
             Self::Rereading | Self::NotRead | Self::Unreachable(_) | Self::Closed => "unavailable",
+            Self::Stopped(_) => "stopped",
             Self::LockedOut => "locked_out",
             Self::NeedsPassphrase | Self::WrongPassphrase => "passphrase",
             Self::InUse(_) => "in_use",

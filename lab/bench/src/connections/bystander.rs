@@ -29,7 +29,7 @@ impl Bystander {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let wallet = {
             let _inside = runtime.enter();
-            Client::to_network(&network)?
+            Client::to_network(network)?
         };
         let (longest, (answers, answered)) =
             (Arc::<Mutex<Duration>>::default(), watch::channel(()));

@@ -32,7 +32,7 @@ pub(crate) struct Crowd {
 
 impl Crowd {
     pub fn dial(network: &ClientFile, count: u32) -> Result<Self> {
-        let dial = |_| Client::to_network(&network);
+        let dial = |_| Client::to_network(network);
         Ok(Self {
             wallets: (0..count).map(dial).collect::<Result<_>>()?,
             headers: Arc::new(HeaderChecker::new(network.genesis.clone())),

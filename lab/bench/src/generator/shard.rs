@@ -113,7 +113,7 @@ pub(super) struct Shard<'a> {
 impl<'a> Shard<'a> {
     pub async fn connect(world: &'a World, index: u32, mail: Mail) -> Result<Self> {
         let (workload, network) = (&*world.workload, &world.network);
-        let shared = Client::to_network(&network)?;
+        let shared = Client::to_network(network)?;
         let all_up = join_all(shared.links().iter().map(Link::wait_until_up));
         _ = tokio::time::timeout(CONNECT_TIMEOUT, all_up).await;
         ensure!(shared.is_up(), "no gateway answers");

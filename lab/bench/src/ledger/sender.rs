@@ -103,7 +103,7 @@ async fn run(plan: Arc<Plan>, index: u64, signer: Signer) -> Result<Observed> {
             nonce: 0,
         })
         .collect();
-    let client = Client::to_network(&network)?;
+    let client = Client::to_network(network)?;
     let reader = CheckedReader::new(client.clone(), network.genesis.clone());
     tokio::time::sleep_until(plan.start.into()).await;
     let (replies, replied) = mpsc::unbounded_channel();

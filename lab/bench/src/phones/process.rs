@@ -76,7 +76,15 @@ async fn obey(orders: pipe::Receiver, news: UnboundedSender<News>) -> Result<()>
                         Ok(response) => response.into(),
                         Err(refusal) => ReplyBody::Refusal(refusal),
                     });
-                    _ = news.send(News::Reply(pb::Reply { id, body, charter: 0 }.encode_to_vec().into()));
+                    _ = news.send(News::Reply(
+                        pb::Reply {
+                            id,
+                            body,
+                            charter: 0,
+                        }
+                        .encode_to_vec()
+                        .into(),
+                    ));
                 });
             }
         }

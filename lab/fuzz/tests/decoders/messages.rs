@@ -136,7 +136,12 @@ fn answers(chain: &Chain) -> Vec<Answer> {
 fn a_reply_that_decodes_can_be_passed_on_unchanged() {
     let encode = |response: Response| {
         let body = Some(response.into());
-        pb::Reply { id: 1, body, charter: 0 }.encode_to_vec()
+        pb::Reply {
+            id: 1,
+            body,
+            charter: 0,
+        }
+        .encode_to_vec()
     };
     let decode = |bytes: &[u8]| pb::Reply::decode(bytes).ok()?.body?.into_response().ok();
     let answers = answers(&Chain::new()).into_iter();

@@ -277,6 +277,10 @@ impl<C: Caller> Jobs<C> {
                 self.suspects.rejected(out.now, job.slot().0, why);
                 Err(Ending::LookUp)
             }
+            Rejection::Frozen | Rejection::OverCeiling | Rejection::NoPermit => {
+                self.suspects.rejected(out.now, job.slot().0, why);
+                Err(Ending::Refuse(refusal_for(why)))
+            }
             _ => Err(Ending::Refuse(refusal_for(why))),
         }
     }

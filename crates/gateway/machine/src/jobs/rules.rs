@@ -185,7 +185,10 @@ impl<C: Caller> Jobs<C> {
         if let Some(why) = sure_rejection(&self.genesis, chain, &job.intent, is_next) {
             return Err(Ending::Refuse(refusal_for(why)));
         }
-        if let Some(refusal) = self.suspects.too_close(chain, &job.intent, job.reference()) {
+        let stopped = self.suspects.stopped(out.now, &job.intent);
+        if let Some(refusal) =
+            stopped.or_else(|| self.suspects.too_close(chain, &job.intent, job.reference()))
+        {
             return Err(Ending::Refuse(refusal));
         }
         let Stage::Waiting {

@@ -17,10 +17,15 @@ use crate::{
     placed::Placed,
 };
 
+/// How long after a control is lifted a gateway may still refuse by it.
+const CONTROL_MEMORY: Duration = tally_timing::RETRY_PAUSE;
+
 struct Suspect {
     at: Instant,
     has_lost_a_note: bool,
     times_late: u32,
+    /// The control that stopped its last transaction.
+    control: Option<Rejection>,
 }
 
 #[derive(Default)]
@@ -38,9 +43,12 @@ impl Suspects {
             at: now,
             has_lost_a_note: false,
             times_late: 0,
+            control: None,
         });
         suspect.at = now;
+        suspect.control = control_of(why).map(|_| why);
         match why {
+            _ if suspect.control.is_some() => {}
             Rejection::NoteSpent => suspect.has_lost_a_note = true,
             _ => suspect.times_late += 1,
         }
@@ -55,6 +63,15 @@ impl Suspects {
         let suspect = self.accounts.get(&intent.slot.0);
         intent.newest_era.is_some()
             && suspect.map_or(self.accounts.len() >= SUSPECTS, |it| it.has_lost_a_note)
+    }
+
+    /// Repeats the ledger's last word for a while, since only the ledger knows the controls.
+    pub fn stopped(&self, now: Instant, intent: &Placed) -> Option<Refusal> {
+        let suspect = self.accounts.get(&intent.slot.0)?;
+        let left = (suspect.at + CONTROL_MEMORY).checked_duration_since(now)?;
+        let is_mint = matches!(intent.supply, Supply::Mint(_));
+        let why = (suspect.control).filter(|why| *why != Rejection::OverCeiling || is_mint)?;
+        Some(refusal_for(why).with_retry_after(left))
     }
 
     /// Refuses what may well be late, if the account's last few transactions were.
@@ -105,5 +122,17 @@ pub(crate) fn sure_rejection(
 }
 
 pub(crate) fn refusal_for(why: Rejection) -> Refusal {
-    Refusal::new(Cause::Malformed, why)
+    match control_of(why) {
+        Some(cause) => Refusal::new(cause, why).with_retry_after(CONTROL_MEMORY),
+        None => Refusal::new(Cause::Malformed, why),
+    }
+}
+
+fn control_of(why: Rejection) -> Option<Cause> {
+    match why {
+        Rejection::Frozen => Some(Cause::Frozen),
+        Rejection::OverCeiling => Some(Cause::OverCeiling),
+        Rejection::NoPermit => Some(Cause::NoPermit),
+        _ => None,
+    }
 }

@@ -40,7 +40,7 @@ impl Attestations {
         let (height, hash) = (message.height, decode("header hash", &message.header_hash)?);
         let all: Vec<Attestation> = decode("attestations", &message.attestations)?;
         ensure!(
-            all.len() <= genesis.replica_count()
+            all.len() <= tally_protocol::MAX_REPLICAS
                 && all.iter().all(|one| one.attests(genesis, &hash)),
             "an attestation of block {height} does not hold"
         );
@@ -139,6 +139,7 @@ impl Replica {
     }
 
     fn release_blocks(&mut self, now: Duration) {
+        self.attesting.quorum.majority = self.genesis.majority();
         while let Some(first) = self.attesting.early.first_entry()
             && first.key().0 <= self.timeline.height()
         {
@@ -147,7 +148,17 @@ impl Replica {
                 self.report(&dissent);
             }
         }
-        while let Some(((block, summary), attestations)) = self.attesting.quorum.poll_attested() {
+        let newest = self.genesis.keys();
+        let prove = |(block, _): &(AppliedBlock, _), all: &[Attestation]| {
+            let view = &block.view;
+            match view.charter() {
+                Some(in_force) => newest.quorum(in_force, view.height(), all),
+                None => newest.quorum(&view.genesis().first_charter(), view.height(), all),
+            }
+        };
+        while let Some(((block, summary), attestations)) =
+            self.attesting.quorum.poll_attested(prove)
+        {
             self.handle_proved(now, block.view.height());
             let (header, leader) = (block.applied.header.clone(), self.leader());
             let signed = SignedHeader {

@@ -2,12 +2,17 @@
 
 use std::collections::VecDeque;
 
-use tally_protocol::{Attestation, Hash};
+use tally_protocol::{Attestation, Hash, Quorum as Proof};
+
+/// After replicas are added, a block waits for this many more for a proof by the first ones, which
+/// is the only kind that a wallet accepts if it knows nothing but genesis.
+const BLOCKS_FOR_BEST: usize = 1;
 
 /// Holds applied blocks, each with a `T`, and releases them in order with their block proofs.
 #[derive(Debug)]
 pub struct Quorum<T> {
-    majority: usize,
+    /// Of the present replicas.
+    pub majority: usize,
     /// The height of the last block released.
     attested: u64,
     waiting: VecDeque<Waiting<T>>,
@@ -87,12 +92,15 @@ impl<T> Quorum<T> {
         })
     }
 
-    /// The next block, once it has a majority's attestations, which come in rising order of replica.
-    pub fn poll_attested(&mut self) -> Option<(T, Vec<Attestation>)> {
-        let majority = self.majority;
-        let mut next = (self.waiting).pop_front_if(|next| next.agreeing.len() >= majority)?;
+    /// The next block, once `prove` finds a proof among its attestations.
+    pub fn poll_attested(
+        &mut self,
+        prove: impl Fn(&T, &[Attestation]) -> Option<Proof>,
+    ) -> Option<(T, Vec<Attestation>)> {
+        let next = self.waiting.front()?;
+        let is_overdue = self.waiting.len() > BLOCKS_FOR_BEST;
+        let proof = prove(&next.block, &next.agreeing).filter(|it| it.is_best || is_overdue)?;
         self.attested += 1;
-        next.agreeing.truncate(majority);
-        Some((next.block, next.agreeing))
+        Some((self.waiting.pop_front()?.block, proof.attestations))
     }
 }

@@ -196,7 +196,11 @@ impl<H: Handler, A: Copy + Eq + Hash> DatagramServer<H, A> {
         let (from, call) = (exchange.from, exchange.call);
         self.known.remove(&(from, call));
         let (id, body) = (exchange.id, Some(reply));
-        let reply = pb::Reply { id, body, charter: self.handler.charter() };
+        let reply = pb::Reply {
+            id,
+            body,
+            charter: self.handler.charter(),
+        };
         let sealed = exchange.key.seal(&reply, None);
         // `Received` has been sent already.
         let signal_cost = cost(&PROBE_PART);

@@ -162,7 +162,11 @@ impl Outbox {
         if let Some(key) = state.datagram_key.take() {
             state.filling.datagram_key(&key);
         }
-        state.filling.push(&pb::Reply { id, body, charter: (self.charter)() });
+        state.filling.push(&pb::Reply {
+            id,
+            body,
+            charter: (self.charter)(),
+        });
         state.replies += 1;
         let written = state.filling.len() - before;
         if state.filling.len() >= FULL_MESSAGE_BYTES {

@@ -220,7 +220,9 @@ impl Exchange<'_> {
     }
 
     fn open(&self, sealed: &[u8]) -> Option<ReplyBody> {
-        let (reply, directory) = self.reply_key.open(sealed, |it| self.link.dialer.trust.hear_of(it))?;
+        let (reply, directory) = self
+            .reply_key
+            .open(sealed, |it| self.link.dialer.trust.hear_of(it))?;
         let mut memory = self.link.memory.lock();
         memory.got_reply(sealed.len());
         memory.set_udp_blocked(false);

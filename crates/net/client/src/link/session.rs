@@ -243,7 +243,9 @@ impl Session<'_> {
             let mut items = Items::of(message);
             while let Some(item) = items.next_item()? {
                 match item {
-                    Item::Encoded(reply) => replies.push(decode_reply_and(reply, |it| link.dialer.trust.hear_of(it))?),
+                    Item::Encoded(reply) => {
+                        replies.push(decode_reply_and(reply, |it| link.dialer.trust.hear_of(it))?)
+                    }
                     Item::DatagramKey(key) if link.on_demand => {
                         if link.state.lock().key.replace(key) != Some(key) {
                             link.memory.lock().learn_key(&link.dialer.address, key);

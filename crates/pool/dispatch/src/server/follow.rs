@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tally_api::pb::{FollowRequest, replica_client::ReplicaClient};
-use tally_api::{adopt_charter, charter_bytes, BlockPathAnswer, BlockSummary, Call};
+use tally_api::{BlockPathAnswer, BlockSummary, Call, adopt_charter, charter_bytes};
 use tally_client::Client;
 use tally_node::{Role, Tls};
 use tally_protocol::{BlockPath, CheckedHeader, Genesis, HeaderChecker};

@@ -33,7 +33,10 @@ use crate::machine::{Config, Dispatcher, LinkId, Output, TICK, Time};
 pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
     let server = Server::new(&folder.tls, folder.genesis(), &folder.ticket_key()?[..]);
     monitor::publish_status(server.shared.clone());
-    let (ticket_key, shared) = (folder.keep_reading(NodeFolder::ticket_key)?, server.shared.clone());
+    let (ticket_key, shared) = (
+        folder.keep_reading(NodeFolder::ticket_key)?,
+        server.shared.clone(),
+    );
     let _ticket_key = AbortOnDropHandle::new(tokio::spawn(async move {
         loop {
             sleep(tally_node::reload::PERIOD).await;
@@ -82,7 +85,7 @@ impl Shared {
 
     fn add_prover(&self, link: LinkId, prover: UnboundedSender<wire::ToProver>) {
         let mut state = self.0.lock();
-        _ = state.charter.clone().map(|it| prover.send(it));
+        _ = state.charter.clone().map(|it| prover.send(it).ok());
         state.provers.insert(link, prover);
     }
 

@@ -2,8 +2,9 @@
 
 use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
 
-use tally_api::Refusal;
+use tally_api::{Cause, Refusal};
 use tally_protocol::AccountId;
+use tally_timing::RETRY_PAUSE;
 use tokio::sync::oneshot;
 
 use super::{Claimed, claims::Wanted};
@@ -129,7 +130,8 @@ impl Waiters {
     /// A long read, such as a restore, may outlast the patience on a link that drops now and then.
     pub fn had_reply(&mut self) {
         if self.orders.is_empty() {
-            self.trouble.take_if(|(_, it)| it.cause().is_temporary());
+            let is_over = |cause: Cause| cause.is_temporary() && !cause.is_control();
+            self.trouble.take_if(|(_, it)| is_over(it.cause()));
         }
     }
 
@@ -145,6 +147,19 @@ impl Waiters {
             return;
         }
         self.end_overdue(now);
+        // A gateway repeats the ledger's word for a while, so only a later refusal is sure to be new.
+        let is_stopped = |(span, refusal): &mut (Range<Time>, Refusal)| {
+            refusal.cause().is_control() && span.end - span.start >= RETRY_PAUSE
+        };
+        if let Some((_, why)) = self.trouble.take_if(is_stopped) {
+            let syncs = std::mem::take(&mut self.syncs);
+            self.fail(|key| match key {
+                Some(key) => Error::Unknown(key, why.to_string()),
+                None => Error::Stopped(why.to_string()),
+            });
+            self.syncs = syncs;
+            return;
+        }
         let waited = now - *self.since.get_or_insert(now);
         let why = match (&self.trouble, silence) {
             (Some((span, refusal)), _) if span.end - span.start >= patience => refusal.to_string(),

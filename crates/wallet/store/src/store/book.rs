@@ -103,7 +103,12 @@ impl Book {
     }
 
     pub fn network(&self) -> Result<ClientFile, Error> {
-        serde_json::from_str(&self.setting::<String>("network")?).map_err(|_| Error::Damaged)
+        let network = serde_json::from_str(&self.setting::<String>("network")?);
+        let network: ClientFile = network.map_err(|_| Error::Damaged)?;
+        if let Some(charter) = self.learned()?.charter() {
+            _ = network.genesis.adopt(charter);
+        }
+        Ok(network)
     }
 
     /// Whether the account has no money and no history.
@@ -112,7 +117,7 @@ impl Book {
         Ok(!self.connection.prepare(used)?.exists([])? && self.balance()?.balance == 0)
     }
 
-    /// It only saves time, so what cannot be read counts as nothing.
+    /// It can all be learned again, so what cannot be read counts as nothing.
     pub(crate) fn learned(&self) -> Result<Learned, Error> {
         let Memory { learned, .. } = self.setting("memory")?;
         Ok(serde_json::from_str(&learned).unwrap_or_default())
@@ -169,7 +174,7 @@ impl Book {
         if self.was_taken_back(&note)? {
             return Err(Error::TakenBack(key.clone()));
         }
-        Ok(PaymentProof::new(intent, &receipt, &note))
+        Ok(PaymentProof::new(intent, &receipt, &note).under(&self.network()?.genesis))
     }
 
     pub(crate) fn has_consumed(&self, position: u64) -> Result<bool, Error> {
