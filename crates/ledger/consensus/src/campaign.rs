@@ -10,10 +10,10 @@ use std::time::Duration;
 use tally_timing::ZONE_ROUND_TRIP;
 use tokio::time::{Instant, sleep_until};
 
-use crate::ReplicaIndex;
 use crate::config::{HEARTBEAT, LEASE, MAX_REPLICAS};
 use crate::log::Vote;
 use crate::node::Node;
+use crate::{ReplicaIndex, ReplicaSet};
 
 /// Time for a pre-vote, a sync and a vote request between zones that are 10 ms apart.
 pub const TURN: Duration = ZONE_ROUND_TRIP.saturating_mul(4);
@@ -24,7 +24,7 @@ const MAX_STRETCH: u32 = 5;
 
 struct Turns {
     me: ReplicaIndex,
-    replicas: u32,
+    voters: ReplicaSet,
     vote: Vote,
     /// The last sign of a leader, or of an election under way.
     quiet_since: Instant,
@@ -36,10 +36,10 @@ struct Turns {
 }
 
 impl Turns {
-    fn new(me: ReplicaIndex, replicas: u32, now: Instant, vote: Vote) -> Self {
+    fn new(me: ReplicaIndex, now: Instant, vote: Vote) -> Self {
         Self {
             me,
-            replicas,
+            voters: ReplicaSet::default(),
             vote,
             quiet_since: now,
             elections: 0,
@@ -76,8 +76,8 @@ impl Turns {
     }
 
     fn first_turn(&self) -> Instant {
-        let rank = rank(self.me, self.replicas, self.vote);
-        let rank = rank + u32::from(self.goes_last) * self.replicas;
+        let rank = rank(self.me, self.voters, self.vote);
+        let rank = rank + u32::from(self.goes_last) * self.voters.len() as u32;
         let wait = LEASE + LEASE_MARGIN + TURN * rank;
         self.quiet_since + wait * self.elections.clamp(1, MAX_STRETCH)
     }
@@ -85,23 +85,26 @@ impl Turns {
 
 /// A replica's place in the order of turns, which starts after the silent leader or, if the term
 /// had none, moves on with the term.
-pub fn rank(replica: ReplicaIndex, replicas: u32, vote: Vote) -> u32 {
-    let last = vote.leader().map_or(vote.term, u64::from) % u64::from(replicas);
-    (replica + replicas - last as u32 - 1) % replicas
+pub fn rank(replica: ReplicaIndex, voters: ReplicaSet, vote: Vote) -> u32 {
+    let last = vote
+        .leader()
+        .unwrap_or((vote.term % u64::from(MAX_REPLICAS)) as u32);
+    let order =
+        (voters.iter().filter(|it| *it > last)).chain(voters.iter().filter(|it| *it <= last));
+    order.take_while(|it| *it != replica).count() as u32
 }
 
 pub async fn take_turns(node: Arc<Node>) -> anyhow::Result<()> {
     let vote = node.log.state.get().vote;
-    let (me, replicas) = (node.config.index, node.config.replicas);
-    let mut turns = Turns::new(me, replicas, Instant::now(), vote);
+    let mut turns = Turns::new(node.config.index, Instant::now(), vote);
     let mut by_raft_in = None;
     loop {
         // A change of vote is noticed within a heartbeat, and only puts the turn off.
         sleep_until(turns.due_at().min(Instant::now() + HEARTBEAT)).await;
         let (may_campaign, vote, leader_heard_at) = {
             let member = node.member.lock();
-            turns.goes_last = member.campaigns_last;
-            let vote = node.standing_vote(&member);
+            (turns.goes_last, turns.voters) = (member.campaigns_last, node.voters());
+            let vote = node.current_vote(&member);
             (member.may_campaign, vote, member.leader_heard_at)
         };
         if by_raft_in.take_if(|term| *term != vote.term).is_some() {

@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use tally_timing::{ELECTION, HICCUP, SLOWEST_ANSWER, SLOWEST_BYTES_PER_SECOND};
 
-use crate::ReplicaIndex;
 use crate::campaign::TURN;
+use crate::{ReplicaIndex, ReplicaSet};
 
 /// The longest payload that may be proposed.
 pub const MAX_PAYLOAD_BYTES: usize = 16 << 20;
 /// Entries are read, sent and synced in groups of this size, or singly if they are longer.
 pub(crate) const BATCH_BYTES: u64 = 1 << 20;
-pub(crate) const MAX_REPLICAS: u32 = 5;
+/// Every replica's index is below this.
+pub const MAX_REPLICAS: u32 = 5;
 
 /// Often enough that the gap between two is small beside a hiccup.
 pub(crate) const HEARTBEAT: Duration = HICCUP.checked_div(4).unwrap();
@@ -34,8 +35,9 @@ pub(crate) fn time_to_send(bytes: usize) -> Duration {
 pub struct Config {
     /// Which replica this is.
     pub index: ReplicaIndex,
-    /// How many there are. It never changes.
-    pub replicas: u32,
+    /// The members of a log that no replica has begun. A log that has begun knows its own, which
+    /// [`Consensus::want`](crate::Consensus::want) changes.
+    pub members: ReplicaSet,
     /// Which of the replicas' logs this is. Log 0 is served by [`Consensus::service`], and any other
     /// by [`MoreLogs`].
     ///
@@ -51,10 +53,10 @@ pub struct Config {
 }
 
 impl Config {
-    pub fn new(index: ReplicaIndex, replicas: u32, folder: impl Into<PathBuf>) -> Self {
+    pub fn new(index: ReplicaIndex, members: ReplicaSet, folder: impl Into<PathBuf>) -> Self {
         Self {
             index,
-            replicas,
+            members,
             log: 0,
             folder: folder.into(),
             retained_bytes: 1 << 30,
@@ -62,22 +64,12 @@ impl Config {
     }
 
     pub(crate) fn validate(&self) -> anyhow::Result<()> {
-        let Self {
-            index, replicas, ..
-        } = *self;
         anyhow::ensure!(
-            replicas % 2 == 1 && replicas <= MAX_REPLICAS,
-            "a cluster has 1, 3 or 5 replicas, not {replicas}"
-        );
-        anyhow::ensure!(
-            index < replicas,
-            "there is no replica {index} among {replicas}"
+            (self.members | ReplicaSet::only(self.index)).is_valid()
+                && self.index < MAX_REPLICAS
+                && !self.members.is_empty(),
+            "a log has at most {MAX_REPLICAS} replicas, numbered from 0"
         );
         Ok(())
-    }
-
-    pub(crate) fn peers(&self) -> impl Iterator<Item = ReplicaIndex> + use<> {
-        let index = self.index;
-        (0..self.replicas).filter(move |peer| *peer != index)
     }
 }

@@ -15,10 +15,10 @@ use crate::disk::FileDisk;
 use crate::grpc::{self, Peers};
 use crate::log::{LogState, next_index};
 use crate::node::{Node, Surroundings};
-use crate::wire::Standing;
+use crate::wire::Role;
 use crate::{
     Bodies, Checkpoint, Config, Machine, Position, Progress, Proposal, ProposeError, ReplicaIndex,
-    Service, Status, proposal,
+    ReplicaSet, Service, Status, proposal,
 };
 
 /// An ordinary election would be over by then.
@@ -38,16 +38,16 @@ impl Consensus {
     pub async fn start(
         config: Config,
         bodies: Bodies,
-        dial: impl Fn(ReplicaIndex) -> anyhow::Result<Channel>,
+        dial: impl Fn(ReplicaIndex) -> anyhow::Result<Channel> + Send + Sync + 'static,
         checkpoint: Option<Checkpoint>,
         machine: impl Machine,
     ) -> anyhow::Result<Self> {
         config.validate()?;
-        let transport = Arc::new(Peers::new(&config, dial)?);
-        let (folder, replicas) = (config.folder.clone(), config.replicas);
+        let transport = Arc::new(Peers::new(&config, dial));
+        let folder = config.folder.clone();
         let position = checkpoint.as_ref().map(|checkpoint| checkpoint.position);
         let open = move || {
-            let opened = FileDisk::open(&folder, replicas, bodies, position)?;
+            let opened = FileDisk::open(&folder, bodies, position)?;
             grpc::clear_staging(&folder)?;
             anyhow::Ok(opened)
         };
@@ -116,6 +116,15 @@ impl Consensus {
         }
     }
 
+    /// Names the replicas that are to be the voters. Tell every replica, once its machine has caught
+    /// up: whichever leads then takes the log there step by step, and [`Status`] shows how far.
+    pub fn want(&self, voters: ReplicaSet) {
+        if voters.is_valid() {
+            self.0.member.lock().wanted = Some(voters);
+            self.0.log.guess_again(voters);
+        }
+    }
+
     /// Whether to stand for election only after every other replica has had its turn.
     pub fn campaign_last(&self, last: bool) {
         self.0.member.lock().campaigns_last = last;
@@ -137,7 +146,7 @@ impl Consensus {
         node.member.lock().handing_over = true;
         node.member.lock().may_campaign = false;
         node.refresh_status();
-        let Some(term) = node.led_term().filter(|_| node.config.replicas > 1) else {
+        let Some(term) = node.led_term().filter(|_| !node.other_voters().is_empty()) else {
             return;
         };
 
@@ -161,9 +170,9 @@ impl Consensus {
     async fn successor(&self) -> Option<ReplicaIndex> {
         let candidate = async |peer| {
             let report = self.0.poll(peer).await.ok()?;
-            (report.standing() == Standing::Open).then_some((report.last, peer))
+            (report.role() == Role::Open).then_some((report.last, peer))
         };
-        let polls: FuturesUnordered<_> = self.0.config.peers().map(candidate).collect();
+        let polls: FuturesUnordered<_> = self.0.other_voters().iter().map(candidate).collect();
         let mut candidates = polls.filter_map(std::future::ready);
         let mut best = candidates.next().await?;
         while let Ok(Some(other)) = timeout(SUCCESSOR_GRACE, candidates.next()).await {

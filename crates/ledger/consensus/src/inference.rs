@@ -16,7 +16,7 @@ use crate::config::CALL_TIMEOUT;
 use crate::log::LogState;
 use crate::node::Node;
 use crate::wire::{Stored, reply, request};
-use crate::{Phase, Position, ReplicaIndex};
+use crate::{Phase, Position, ReplicaIndex, ReplicaSet};
 
 /// Notices on their way to one peer. More are left out, which costs only the gain.
 const MAX_UNANSWERED: usize = 8;
@@ -53,12 +53,22 @@ impl Notices {
         self.token
     }
 
-    /// The last entry that a majority has stored, with this replica, whose mark is `own`.
-    fn committed(&self, replicas: u32, own: Position) -> Option<Position> {
-        let in_term = self.stored.values().filter(|it| it.term == own.term);
-        let mut marks: Vec<_> = in_term.map(|it| own.min(*it)).chain([own]).collect();
+    /// The last entry up to `own`, the mark of replica `me`, that a majority of `voters` has stored.
+    fn committed(&self, voters: ReplicaSet, me: ReplicaIndex, own: Position) -> Option<Position> {
+        let mark = |voter| {
+            if voter == me {
+                Some(own)
+            } else {
+                self.stored.get(&voter).copied()
+            }
+        };
+        let in_term = voters
+            .iter()
+            .filter_map(mark)
+            .filter(|it| it.term == own.term);
+        let mut marks: Vec<_> = in_term.map(|it| own.min(it)).collect();
         marks.sort_unstable();
-        marks.into_iter().nth_back(replicas as usize / 2)
+        marks.into_iter().nth_back(voters.majority() - 1)
     }
 }
 
@@ -72,11 +82,15 @@ pub fn infer(node: &Node) {
     if member.phase != Phase::Open || notices.installs > 0 {
         return;
     }
-    let (own, known) = {
+    let (own, known, voters) = {
         let log = node.log.state.get();
-        (own_mark(&log), log.inferred.max(log.committed))
+        (
+            own_mark(&log),
+            log.inferred.max(log.committed),
+            log.members().voters(),
+        )
     };
-    let committed = own.and_then(|own| notices.committed(node.config.replicas, own));
+    let committed = own.and_then(|own| notices.committed(voters, node.config.index, own));
     if committed > known {
         node.log.state.update(|log| log.inferred = committed);
     }
@@ -109,7 +123,7 @@ pub async fn announce(node: Arc<Node>) -> anyhow::Result<()> {
             continue;
         }
         infer(&node);
-        for peer in node.config.peers().filter(|peer| *peer != leader) {
+        for peer in node.other_voters().without(leader).iter() {
             let (token, unanswered) = peers.entry(peer).or_default();
             if *unanswered < MAX_UNANSWERED {
                 *unanswered += 1;

@@ -17,9 +17,11 @@ mod halt;
 mod inference;
 mod log;
 mod machine;
+mod members;
 mod node;
 mod proposal;
 mod raft;
+mod reshape;
 mod serve;
 #[cfg(test)]
 mod sim;
@@ -33,11 +35,12 @@ mod wire {
     tonic::include_proto!("tally.replication.v1");
 }
 
-pub use config::{Config, MAX_PAYLOAD_BYTES};
+pub use config::{Config, MAX_PAYLOAD_BYTES, MAX_REPLICAS};
 pub use consensus::Consensus;
 pub use grpc::{MoreLogs, Service};
 pub use log::CheckpointMissing;
 pub use machine::{Checkpoint, Committed, Machine, Position};
+pub use members::ReplicaSet;
 pub use proposal::{Proposal, ProposeError};
 pub use status::{Phase, Progress, ReplicaIndex, Status};
 use tally_files as files;

@@ -4,7 +4,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -22,8 +22,11 @@ use crate::raft::{self, Instance, Raft};
 use crate::suspicion::{self, Suspicion};
 use crate::transport::{Staged, Transport};
 use crate::watched::Watched;
-use crate::wire::{Empty, Report, reply, request};
-use crate::{Checkpoint, Config, Machine, Phase, ReplicaIndex, Status, campaign, gate, upkeep};
+use crate::wire::{PollRequest, Report, reply, request};
+use crate::{
+    Checkpoint, Config, Machine, Phase, Position, ReplicaIndex, ReplicaSet, Status, campaign, gate,
+    reshape, upkeep,
+};
 
 /// Everything outside the process: real, or simulated.
 pub struct Surroundings {
@@ -50,6 +53,8 @@ pub struct Member {
     pub caught_up: bool,
     /// The last term that it led and settled the machine for.
     pub settled_term: Option<u64>,
+    /// The voters that the application has asked for.
+    pub wanted: Option<ReplicaSet>,
     pub may_campaign: bool,
     /// It is slow, and lets every other replica have its turn first.
     pub campaigns_last: bool,
@@ -93,7 +98,14 @@ impl Node {
             .iter()
             .for_each(|alarm| tracing::error!(alarm, "repaired a damaged log"));
         let halt = Halt::default();
-        let log = Log::new(config.index, disk, recovered, checkpoint, halt.clone())?;
+        let log = Log::new(
+            config.index,
+            config.members,
+            disk,
+            recovered,
+            checkpoint,
+            halt.clone(),
+        )?;
         let (feeder, feed) = Feeder::new(log.clone(), machine);
         let (proposals, queued) = mpsc::unbounded_channel();
         let node = Arc::new(Self {
@@ -119,6 +131,7 @@ impl Node {
         node.spawn(campaign::take_turns(node.clone()));
         node.spawn(suspicion::replace_silent_leaders(node.clone()));
         node.spawn(inference::announce(node.clone()));
+        node.spawn(reshape::follow_wishes(node.clone()));
         node.spawn(upkeep::publish_status(node.clone()));
         node.spawn(upkeep::catch_up(node.clone()));
         node.spawn(upkeep::settle_when_elected(node.clone()));
@@ -194,6 +207,14 @@ impl Node {
             .context("this replica is rejoining or stopped")
     }
 
+    pub fn voters(&self) -> ReplicaSet {
+        self.log.state.get().members().voters()
+    }
+
+    pub fn other_voters(&self) -> ReplicaSet {
+        self.voters().without(self.config.index)
+    }
+
     /// The term that this process has won, if it knows of no later one.
     pub fn led_term(&self) -> Option<u64> {
         let vote = self.log.state.get().vote;
@@ -201,7 +222,7 @@ impl Node {
     }
 
     /// The vote, without a lead that this replica has given up.
-    pub fn standing_vote(&self, member: &Member) -> Vote {
+    pub fn current_vote(&self, member: &Member) -> Vote {
         let vote = self.log.state.get().vote;
         match member.passed_term == Some(vote.term) {
             true => vote.disowned_by(self.config.index),
@@ -220,7 +241,7 @@ impl Node {
                 raft::majority_silence(&instance.raft).map(|silence| Instant::now() - silence);
             member.majority_heard_at = member.majority_heard_at.max(acked);
         }
-        let vote = self.standing_vote(&member);
+        let vote = self.current_vote(&member);
         let phase = if self.halt.is_halted() {
             Phase::Silent
         } else {
@@ -239,10 +260,17 @@ impl Node {
             .filter(|leader| within(heard_at(*leader), LEADER_SILENCE));
         let open = phase == Phase::Open;
         let settled = member.settled_term == Some(vote.term) && !member.handing_over;
+        let (voters, members) = {
+            let log = self.log.state.get();
+            let all = log.roster.to_poll() | log.roster.settled().all();
+            (log.roster.settled().voters(), all)
+        };
         self.status.send_if_modified(|status| {
             let fresh = Status {
                 phase,
                 waiting_for: member.waiting_for.clone(),
+                voters,
+                members,
                 term: vote.term,
                 leader,
                 leading: open && settled && leader.is_some_and(is_me),
@@ -251,7 +279,7 @@ impl Node {
                 alarms: status.alarms.clone(),
             };
             if (phase, vote.term, leader) != (status.phase, status.term, status.leader) {
-                tracing::info!(%phase, term = vote.term, leader, "the replica's standing changed");
+                tracing::info!(%phase, term = vote.term, leader, "the replica's role changed");
             }
             std::mem::replace(status, fresh) != *status
         });
@@ -267,20 +295,39 @@ impl Node {
     }
 
     pub async fn poll(&self, peer: ReplicaIndex) -> anyhow::Result<Report> {
-        match self
-            .call(peer, request::Kind::Poll(Empty {}), CALL_TIMEOUT)
-            .await?
-        {
+        let checkpoint = self.log.state.get().checkpointed();
+        self.poll_past(peer, checkpoint).await
+    }
+
+    async fn poll_past(
+        &self,
+        peer: ReplicaIndex,
+        checkpoint: Option<Position>,
+    ) -> anyhow::Result<Report> {
+        let request = request::Kind::Poll(PollRequest { checkpoint });
+        match self.call(peer, request, CALL_TIMEOUT).await? {
             reply::Kind::Poll(report) => Ok(report),
             _ => bail!("replica {peer} answered another question"),
         }
     }
 
+    /// Also learns who the members were there.
     pub async fn fetch_checkpoint(&self, peer: ReplicaIndex) -> anyhow::Result<Staged> {
         let own = self.log.state.get().checkpoint.clone();
         let held = own.map(|checkpoint| checkpoint.files).unwrap_or_default();
         let fetched = self.transport.fetch_checkpoint(peer, held).await;
-        fetched.inspect_err(|error| tracing::warn!(peer, "cannot fetch a checkpoint: {error:#}"))
+        let staged = fetched
+            .inspect_err(|error| tracing::warn!(peer, "cannot fetch a checkpoint: {error:#}"))?;
+        let report = self.poll_past(peer, Some(staged.position)).await?;
+        if let Some(roster) = &report.roster {
+            ensure!(
+                !roster.is_guess && report.settled >= Some(staged.position),
+                "the source changed"
+            );
+            self.log.adopt_roster(roster, report.last);
+            self.log.confirm_roster().await?;
+        }
+        Ok(staged)
     }
 }
 

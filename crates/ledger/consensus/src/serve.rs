@@ -16,14 +16,14 @@ use crate::log::Vote;
 use crate::node::Node;
 use crate::raft::{self, Raft, convert};
 use crate::transport::AppendReplies;
-use crate::wire::{self, Report, Standing, reply, request};
+use crate::wire::{self, Report, Role, reply, request};
 use crate::{Phase, Position, Status, inference};
 
 pub async fn call(node: &Node, request: request::Kind) -> anyhow::Result<reply::Kind> {
     use {reply::Kind as Reply, request::Kind as Request};
     ensure!(!node.halt.is_halted(), "this replica has stopped");
     Ok(match request {
-        Request::Poll(_) => Reply::Poll(report(node)),
+        Request::Poll(request) => Reply::Poll(report(node, request.checkpoint)),
         Request::Stored(notice) => {
             let token = node.notices.lock().handle_notice(notice);
             inference::infer(node);
@@ -83,21 +83,25 @@ pub async fn read_index(node: &Node) -> anyhow::Result<Position> {
     Ok(convert::position(*linearizer.read_log_id().log_id()))
 }
 
-fn report(node: &Node) -> Report {
+fn report(node: &Node, checkpoint: Option<Position>) -> Report {
+    let checkpoint = checkpoint.filter(|it| node.log.state.get().contains(*it));
+    node.log.settle_roster(checkpoint);
     let member = node.member.lock();
     node.notices.lock().handle_poll();
     let log = node.log.state.get();
-    let standing = match member.phase {
-        Phase::Silent | Phase::Copying => Standing::Silent,
-        Phase::Held => Standing::Held,
-        Phase::Open if log.vote.leader() == Some(node.config.index) => Standing::Leader,
-        Phase::Open => Standing::Open,
+    let role = match member.phase {
+        Phase::Silent | Phase::Copying => Role::Silent,
+        Phase::Held => Role::Held,
+        Phase::Open if log.vote.leader() == Some(node.config.index) => Role::Leader,
+        Phase::Open => Role::Open,
     };
     Report {
         nonce: node.nonce,
         term: log.vote.term,
         last: log.last(),
-        standing: standing.into(),
+        role: role.into(),
+        roster: Some(log.roster.clone()),
+        settled: log.committed.max(checkpoint),
         suspects: member.suspicion.overdue().is_some(),
         is_reluctant: member.campaigns_last || member.handing_over,
     }
@@ -185,7 +189,8 @@ async fn install(node: &Node, leader: Vote) -> anyhow::Result<Vote> {
             return Ok(log.vote);
         }
     }
-    let snapshot = raft::snapshot(node.config.replicas, Some(staged.position), Some(staged));
+    let roster = node.log.state.get().roster.clone();
+    let snapshot = raft::snapshot(&roster, Some(staged.position), Some(staged));
     let answer = raft
         .install_full_snapshot(convert::raft_vote(leader), snapshot)
         .await?;

@@ -2,7 +2,9 @@
 
 use std::fmt;
 
-/// A replica's place in the cluster's fixed list, from 0.
+use crate::ReplicaSet;
+
+/// A replica's number, from 0.
 pub type ReplicaIndex = u32;
 
 /// How far a replica is through the rejoin gate.
@@ -36,6 +38,10 @@ pub struct Status {
     pub phase: Phase,
     /// The replicas whose answer or log the gate is waiting for.
     pub waiting_for: Vec<ReplicaIndex>,
+    /// As of the newest change that is known to be committed.
+    pub voters: ReplicaSet,
+    /// All that the log may still need to hear from, or sends to.
+    pub members: ReplicaSet,
     pub term: u64,
     pub leader: Option<ReplicaIndex>,
     /// This replica leads `term`, and its machine has settled every entry of earlier terms.

@@ -20,7 +20,7 @@ use crate::config::{HEARTBEAT, LEASE};
 use crate::log::Vote;
 use crate::node::Node;
 use crate::raft::convert;
-use crate::wire::{Report, Standing};
+use crate::wire::{Report, Role};
 use crate::{Position, ReplicaIndex};
 
 const CHECK_EVERY: Duration = ZONE_ROUND_TRIP;
@@ -104,7 +104,7 @@ pub async fn replace_silent_leaders(node: Arc<Node>) -> anyhow::Result<()> {
             _ = node.raft()?.handle_transfer_leader(on_its_behalf).await?;
             answers.clear();
         } else if is_check {
-            let followers = node.config.peers().filter(|peer| *peer != vote.replica);
+            let followers = node.other_voters().without(vote.replica).iter();
             let poll = async |node: Arc<Node>, peer| (peer, node.poll(peer).await);
             polls.extend(followers.map(|peer| poll(node.clone(), peer)));
         }
@@ -130,26 +130,30 @@ fn should_succeed(
     overdue: Duration,
     answers: &BTreeMap<ReplicaIndex, Report>,
 ) -> bool {
-    let replicas = node.config.replicas;
+    let voters = node.voters();
     let agrees = |report: &Report| {
-        report.suspects && report.term == vote.term && report.standing() == Standing::Open
+        report.suspects && report.term == vote.term && report.role() == Role::Open
     };
-    let others: Vec<_> = (answers.iter().filter(|(_, report)| agrees(report)))
-        .map(|(peer, report)| Suspecting {
-            last: report.last,
-            is_reluctant: report.is_reluctant,
-            rank: rank(*peer, replicas, vote),
-        })
-        .collect();
+    let others: Vec<_> = (answers
+        .iter()
+        .filter(|(peer, report)| voters.contains(**peer) && agrees(report)))
+    .map(|(peer, report)| Suspecting {
+        last: report.last,
+        is_reluctant: report.is_reluctant,
+        rank: rank(*peer, voters, vote),
+    })
+    .collect();
     let is_reluctant = node.member.lock().campaigns_last;
     let own = Suspecting {
         last: node.log.state.get().last(),
         is_reluctant,
-        rank: rank(node.config.index, replicas, vote),
+        rank: rank(node.config.index, voters, vote),
     };
     // While some follower is unheard, two may each think themselves the best, so they take turns.
-    let is_its_turn = others.len() as u32 + 2 == replicas || overdue >= TURN * (own.rank + 1) / 2;
-    others.len() as u32 + 1 > replicas / 2
+    let is_its_turn = others.len() + 1 == voters.without(vote.replica).len()
+        || overdue >= TURN * (own.rank + 1) / 2;
+    voters.contains(node.config.index)
+        && others.len() + 1 >= voters.majority()
         && is_its_turn
         && others.iter().all(|other| other.merit() < own.merit())
 }

@@ -11,9 +11,9 @@ use crate::{Position, ReplicaIndex};
 pub type Answer<T> = BoxFuture<'static, anyhow::Result<T>>;
 pub type AppendReplies = BoxStream<'static, anyhow::Result<AppendReply>>;
 
-/// Each lane has its own connection, so that a heartbeat never queues behind megabytes.
+/// Each kind has its own connection, so that a heartbeat never queues behind megabytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
+pub enum Traffic {
     Control,
     Entries,
     Checkpoints,
@@ -34,7 +34,7 @@ pub trait Transport: Send + Sync {
     fn append(
         &self,
         peer: ReplicaIndex,
-        lane: Lane,
+        traffic: Traffic,
         requests: BoxStream<'static, AppendRequest>,
     ) -> Answer<AppendReplies>;
 

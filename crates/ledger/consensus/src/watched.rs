@@ -32,6 +32,13 @@ impl<T> Watched<T> {
         result
     }
 
+    /// Wakes the waiters only if `change` says that it changed something.
+    pub fn update_if(&self, change: impl FnOnce(&mut T) -> bool) {
+        if change(&mut self.value.lock()) {
+            self.changed.notify_waiters();
+        }
+    }
+
     /// Waits until `found` gives something.
     pub async fn wait_for<R>(&self, mut found: impl FnMut(&T) -> Option<R>) -> R {
         loop {

@@ -1,4 +1,4 @@
-//! The vote, and each entry's position and location, in raft-log's checksummed chunks.
+//! The vote, the roster, and each entry's position and location, in raft-log's checksummed chunks.
 
 use std::cmp::Ordering;
 use std::io;
@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
 use raft_log::api::raft_log_writer::RaftLogWriter;
 use raft_log::codeq::{Decode, Encode};
@@ -15,16 +15,16 @@ use raft_log::{RaftLog, chunked_wal};
 
 use super::repair;
 use crate::log::{OnDurable, Recovered, Vote, next_index};
-use crate::{Location, Position, files};
+use crate::members::Roster;
+use crate::{Location, Position, ReplicaSet, files};
 
-const VERSION: u32 = 1;
 /// About 80,000 entries. A chunk is deleted once all of them are purged.
 const CHUNK_BYTES: usize = 4 << 20;
 
 pub struct Index(RaftLog<Records>);
 
 impl Index {
-    pub fn open(folder: &Path, replicas: u32, alarms: &mut Vec<String>) -> anyhow::Result<Self> {
+    pub fn open(folder: &Path, alarms: &mut Vec<String>) -> anyhow::Result<Self> {
         let chunks = folder.join("index");
         files::create_folder(&chunks)?;
         let wal = chunked_wal::Config {
@@ -41,22 +41,7 @@ impl Index {
             log_cache_max_items: Some(0),
             ..Default::default()
         };
-        let mut index = Self(RaftLog::open(Arc::new(config))?);
-
-        match &index.0.log_state().user_data {
-            None => drop(index.0.save_user_data(Some(Borsh((VERSION, replicas))))?),
-            Some(Borsh((version, made_for))) => {
-                ensure!(
-                    *version == VERSION,
-                    "it has format {version}, and this program {VERSION}"
-                );
-                ensure!(
-                    *made_for == replicas,
-                    "it belongs to {made_for} replicas, not {replicas}"
-                );
-            }
-        }
-        Ok(index)
+        Ok(Self(RaftLog::open(Arc::new(config))?))
     }
 
     /// Syncs first: what a killed process wrote may be readable without being durable.
@@ -69,6 +54,7 @@ impl Index {
         let state = self.0.log_state();
         Ok(Recovered {
             vote: state.vote().map(|vote| vote.0.0),
+            roster: state.user_data.as_ref().map(|it| it.0.0.clone()),
             purged: state.purged().map(|purged| purged.0),
             entries: self.entries()?,
             alarms: Vec::new(),
@@ -94,6 +80,13 @@ impl Index {
 
     pub fn save_vote(&mut self, vote: Vote) -> io::Result<()> {
         self.0.save_vote(Borsh(ByTerm(vote))).map(drop)
+    }
+
+    pub fn save_roster(&mut self, roster: &Roster) -> io::Result<()> {
+        (self
+            .0
+            .save_user_data(Some(Borsh(Versioned(roster.clone())))))
+        .map(drop)
     }
 
     pub fn append(&mut self, position: Position, location: Option<Location>) -> io::Result<()> {
@@ -174,8 +167,7 @@ impl raft_log::Types for Records {
     type LogPayload = Borsh<Option<Location>>;
     type Vote = Borsh<ByTerm>;
     type Callback = Group;
-    /// The format's version, and the number of replicas.
-    type UserData = Borsh<(u32, u32)>;
+    type UserData = Borsh<Versioned>;
 
     fn log_index(position: &Self::LogId) -> u64 {
         position.0.index
@@ -183,6 +175,37 @@ impl raft_log::Types for Records {
 
     fn payload_size(_: &Self::LogPayload) -> u64 {
         size_of::<Location>() as u64
+    }
+}
+
+/// The roster behind the format's version. Format 1 is only a count of replicas. It is written for
+/// as long as that says all, so that the log of a network that never changed opens in any release.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Versioned(Roster);
+
+impl BorshSerialize for Versioned {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let count = self.0.first.voters().len() as u32;
+        match self.0 == Roster::new(ReplicaSet::first(count)) {
+            true => (1u32, count).serialize(writer),
+            false => (2u32, &self.0).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for Versioned {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(Self(match u32::deserialize_reader(reader)? {
+            1 => Roster::new(ReplicaSet::first(
+                u32::deserialize_reader(reader)?.min(u32::BITS),
+            )),
+            2 => Roster::deserialize_reader(reader)?,
+            version => {
+                let what =
+                    format!("the log has format {version}, which this program does not know");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, what));
+            }
+        }))
     }
 }
 

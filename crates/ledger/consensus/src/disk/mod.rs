@@ -39,12 +39,11 @@ impl FileDisk {
     /// Opens the log, checks every payload in it, and repairs what a peer can replace. Blocks.
     pub fn open(
         folder: &Path,
-        replicas: u32,
         bodies: Bodies,
         checkpoint: Option<Position>,
     ) -> anyhow::Result<(Self, Recovered)> {
         let mut alarms = Vec::new();
-        let mut index = Index::open(folder, replicas, &mut alarms)
+        let mut index = Index::open(folder, &mut alarms)
             .with_context(|| format!("cannot open the log in {}", folder.display()))?;
         repair::drop_damaged_bodies(&mut index, &bodies, checkpoint, &mut alarms)?;
         let recovered = Recovered {
@@ -141,10 +140,14 @@ fn write_group(
     for (write, completion) in writes.iter().zip(completions) {
         match write {
             Write::Vote(vote) => index.save_vote(*vote)?,
+            Write::Roster(roster) => index.save_roster(roster)?,
             Write::Truncate(from) => index.truncate(*from)?,
             Write::Purge(position) => index.purge(*position)?,
             Write::Append(entries) => {
-                for Entry { position, payload } in entries {
+                for Entry {
+                    position, payload, ..
+                } in entries
+                {
                     let location = payload.as_ref().and_then(|_| locations.next());
                     index.append(*position, location)?;
                     completion.locations.push(location);

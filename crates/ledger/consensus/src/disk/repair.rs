@@ -125,7 +125,7 @@ mod tests {
             paths.sort();
             paths
         };
-        let mut index = Index::open(folder.path(), 3, &mut Vec::new()).unwrap();
+        let mut index = Index::open(folder.path(), &mut Vec::new()).unwrap();
         let mut count = 0;
         while chunks().len() < 2 {
             for index_in_log in count..count + 1000 {
@@ -155,7 +155,7 @@ mod tests {
                 fs::write(&successor, unwritten).unwrap();
 
                 let mut alarms = Vec::new();
-                let mut index = Index::open(folder.path(), 3, &mut alarms).unwrap();
+                let mut index = Index::open(folder.path(), &mut alarms).unwrap();
                 let kept = index.recover().unwrap().entries.len() as u64;
                 assert!(kept > count - 1020, "{kept} of {count}");
                 assert_eq!(alarms.is_empty(), tail == whole && unwritten.is_empty());
@@ -170,7 +170,7 @@ mod tests {
         file.write_all_at(&[0x5a; 40], 1000).unwrap();
         let length = file.metadata().unwrap().len();
 
-        let refusal = Index::open(folder.path(), 3, &mut Vec::new()).err();
+        let refusal = Index::open(folder.path(), &mut Vec::new()).err();
         assert!(refusal.unwrap().to_string().contains("is damaged at byte"));
         assert_eq!(file.metadata().unwrap().len(), length);
     }
@@ -180,7 +180,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let bodies = Bodies::open(&folder.path().join("bodies")).unwrap();
         let locations = bodies.writer().write(&[[7; 100]; 3]).unwrap();
-        let mut index = Index::open(folder.path(), 3, &mut Vec::new()).unwrap();
+        let mut index = Index::open(folder.path(), &mut Vec::new()).unwrap();
         for (index_in_log, location) in (0..).zip(&locations) {
             let position = Position {
                 term: 1,
@@ -196,7 +196,7 @@ mod tests {
         for (length, kept) in [(locations[2].offset, 2), (0, 0)] {
             segment.set_len(length.into()).unwrap();
             let bodies = Bodies::open(&folder.path().join("bodies")).unwrap();
-            let (disk, recovered) = FileDisk::open(folder.path(), 3, bodies, None).unwrap();
+            let (disk, recovered) = FileDisk::open(folder.path(), bodies, None).unwrap();
             assert_eq!(recovered.entries.len(), kept);
             let (queue, thread) = disk.writer.lock().take().unwrap();
             drop(queue);
@@ -210,7 +210,7 @@ mod tests {
         let at = |index| Position { term: 1, index };
         let bodies = Bodies::open(&folder.path().join("bodies")).unwrap();
         let locations = bodies.writer().write(&[[7; 100]; 10]).unwrap();
-        let mut index = Index::open(folder.path(), 3, &mut Vec::new()).unwrap();
+        let mut index = Index::open(folder.path(), &mut Vec::new()).unwrap();
         for (number, location) in (0..).zip(&locations) {
             index.append(at(number), Some(*location)).unwrap();
         }

@@ -1,4 +1,4 @@
-//! The recheck in an election among five.
+//! The recheck in an election among more than three.
 //!
 //! A voter can grant a vote, roll back, rejoin through three replicas that never saw the term,
 //! and vote in it again. So a candidate holds its grants until it has a majority, asks those
@@ -19,10 +19,10 @@ pub struct Ballot {
 }
 
 impl Ballot {
-    /// Returns the voters to ask again, once they make a majority with the candidate.
+    /// Returns the voters to ask again, once there are as many as the candidate has `needed`.
     pub fn handle_grant(
         &mut self,
-        replicas: u32,
+        needed: usize,
         term: u64,
         voter: ReplicaIndex,
         nonce: u64,
@@ -37,16 +37,16 @@ impl Ballot {
             return None;
         }
         self.grants.insert(voter, nonce);
-        is_majority(replicas, self.grants.len()).then(|| self.grants.clone())
+        (self.grants.len() >= needed).then(|| self.grants.clone())
     }
 
     /// `answers` are the nonces that the `asked` voters gave when asked again.
-    pub fn handle_recheck(&mut self, replicas: u32, term: u64, asked: &Grants, answers: &Grants) {
+    pub fn handle_recheck(&mut self, needed: usize, term: u64, asked: &Grants, answers: &Grants) {
         let unchanged = asked
             .keys()
             .filter(|voter| answers.get(voter) == asked.get(voter));
         let unchanged: Vec<_> = unchanged.copied().collect();
-        if term == self.term && is_majority(replicas, unchanged.len()) {
+        if term == self.term && unchanged.len() >= needed {
             self.released.get_or_insert(unchanged);
         }
     }
@@ -61,8 +61,4 @@ impl Ballot {
             false => Some(false),
         }
     }
-}
-
-fn is_majority(replicas: u32, other_voters: usize) -> bool {
-    other_voters + 1 > replicas as usize / 2
 }

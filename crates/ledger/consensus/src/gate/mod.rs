@@ -16,9 +16,10 @@ use std::time::Duration;
 use tally_timing::HICCUP;
 use tokio::time::Instant;
 
-use crate::config::{CALL_TIMEOUT, LEADER_SILENCE};
-use crate::wire::{Report, Standing};
-use crate::{Phase, Position, ReplicaIndex};
+use crate::config::{CALL_TIMEOUT, LEADER_SILENCE, MAX_REPLICAS};
+use crate::members::Roster;
+use crate::wire::{Report, Role};
+use crate::{Phase, Position, ReplicaIndex, ReplicaSet};
 
 /// How often a round asks again.
 const POLL_INTERVAL: Duration = HICCUP;
@@ -31,8 +32,10 @@ const VOUCHING_PEERS: usize = 3;
 pub type RoundId = u64;
 
 /// This replica's own log, as it stands.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Own {
+    /// With all that the answers so far have taught it.
+    pub roster: Roster,
     pub term: u64,
     /// Includes entries that are not flushed yet.
     pub last: Option<Position>,
@@ -75,7 +78,11 @@ struct Bounds {
 }
 
 pub struct Gate {
-    peers: Vec<ReplicaIndex>,
+    me: ReplicaIndex,
+    /// Asked too, since the members that an old disk names may be gone, and these know better.
+    configured: ReplicaSet,
+    /// As of the last tick.
+    roster: Roster,
     phase: Phase,
     round: Option<Round>,
     rounds_started: RoundId,
@@ -89,9 +96,11 @@ pub struct Gate {
 }
 
 impl Gate {
-    pub fn new(peers: impl IntoIterator<Item = ReplicaIndex>) -> Self {
+    pub fn new(me: ReplicaIndex, configured: ReplicaSet) -> Self {
         Self {
-            peers: peers.into_iter().collect(),
+            me,
+            configured,
+            roster: Roster::guess(configured),
             phase: Phase::Silent,
             round: None,
             rounds_started: 0,
@@ -109,13 +118,13 @@ impl Gate {
         let awaited = |peer: &ReplicaIndex| match (&self.round, self.phase) {
             (_, Phase::Open) => false,
             (_, Phase::Copying) => self.copying_from == Some(*peer),
-            (Some(round), _) => !round.answers.contains_key(peer),
+            (Some(round), _) => self.unheard(round).contains(*peer),
             (None, _) => self
                 .sources
                 .get(peer)
                 .is_some_and(|report| report.last >= floor),
         };
-        self.peers.iter().copied().filter(awaited).collect()
+        (0..MAX_REPLICAS).filter(awaited).collect()
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
@@ -123,12 +132,13 @@ impl Gate {
     }
 
     /// Call this often, and after every other `handle_`, once all actions are done.
-    pub fn handle_tick(&mut self, now: Instant, own: Own) {
-        if self
-            .round
-            .as_ref()
-            .is_some_and(|round| now >= round.started_at + ROUND_PATIENCE)
-        {
+    pub fn handle_tick(&mut self, now: Instant, own: &Own) {
+        // Answers from before a change was known say nothing of who else has to be asked.
+        let known = |roster: &Roster| (roster.first, roster.committed.len());
+        let has_learned = known(&self.roster) != known(&own.roster);
+        self.roster.clone_from(&own.roster);
+        let is_old = |round: &Round| has_learned || now >= round.started_at + ROUND_PATIENCE;
+        if self.round.as_ref().is_some_and(is_old) {
             self.abandon_round();
         }
         match (self.phase, self.bounds) {
@@ -148,7 +158,7 @@ impl Gate {
             // It restarted between the rounds, and may have forgotten what it did between them.
             return self.abandon_round();
         }
-        round.answers.insert(peer, report);
+        round.answers.insert(peer, report.clone());
         self.sources.insert(peer, report);
     }
 
@@ -158,7 +168,7 @@ impl Gate {
         self.hold_again();
     }
 
-    fn advance_held(&mut self, now: Instant, own: Own, floor: Option<Position>) {
+    fn advance_held(&mut self, now: Instant, own: &Own, floor: Option<Position>) {
         let leader_seen_at = own.leader_heard_at.max(self.leader_reported_at);
         if own.flushed >= floor {
             self.round = None;
@@ -180,7 +190,11 @@ impl Gate {
         }
     }
 
-    fn take_source(&mut self, own: Own, floor: Option<Position>) -> Option<(ReplicaIndex, Report)> {
+    fn take_source(
+        &mut self,
+        own: &Own,
+        floor: Option<Position>,
+    ) -> Option<(ReplicaIndex, Report)> {
         // A log never holds an entry from a term above its owner's.
         let usable = |last: Position| Some(last) >= floor && last.term <= own.term;
         let sources = self
@@ -191,17 +205,14 @@ impl Gate {
         self.sources.remove_entry(&source)
     }
 
-    fn advance_round(&mut self, now: Instant, own: Own) {
+    fn advance_round(&mut self, now: Instant, own: &Own) {
         let Some(mut round) = self.round.take() else {
             return;
         };
-        let complete = round.answers.len() == self.peers.len();
-        if complete && round.first.is_some() {
-            let floor = round
-                .answers
-                .values()
-                .filter_map(|report| report.last)
-                .max();
+        let (needed, complete) = (self.needed(&round), self.unheard(&round).is_empty());
+        let asked_before = |first: &BTreeMap<_, _>| needed.iter().all(|it| first.contains_key(&it));
+        if complete && round.first.as_ref().is_some_and(asked_before) {
+            let floor = needed.iter().filter_map(|it| round.answers[&it].last).max();
             self.conclude(now, own, &round, floor);
         } else if let Some(leader) = self.vouched_leader(&round) {
             self.conclude(now, own, &round, leader.last);
@@ -220,38 +231,69 @@ impl Gate {
                 .is_none_or(|asked_at| now >= asked_at + POLL_INTERVAL)
             {
                 round.asked_at = Some(now);
-                let poll = |peer: &ReplicaIndex| Action::Poll {
+                let poll = |peer| Action::Poll {
                     round: round.id,
-                    peer: *peer,
+                    peer,
                 };
-                self.actions.extend(self.peers.iter().map(poll));
+                let asked = needed | self.configured.without(self.me);
+                self.actions.extend(asked.iter().map(poll));
             }
             self.round = Some(round);
         }
     }
 
+    /// The peers that must answer.
+    fn needed(&self, round: &Round) -> ReplicaSet {
+        (self.roster.to_poll() | self.pending_voters(round)).without(self.me)
+    }
+
+    fn pending_voters(&self, round: &Round) -> ReplicaSet {
+        let reports = round
+            .answers
+            .values()
+            .chain(round.first.iter().flat_map(BTreeMap::values));
+        let rosters = reports
+            .filter_map(|it| it.roster.as_ref())
+            .chain([&self.roster]);
+        rosters.fold(ReplicaSet::default(), |all, it| {
+            all | self.roster.pending_voters(it)
+        })
+    }
+
+    /// A log begins only with members on which they all agree.
+    fn unheard(&self, round: &Round) -> ReplicaSet {
+        let disputes = |theirs: &Roster| self.roster.is_guess && theirs.first != self.roster.first;
+        let counts = |report: &Report| !report.roster.as_ref().is_some_and(disputes);
+        let needed = self.needed(round).iter();
+        needed
+            .filter(|it| !round.answers.get(it).is_some_and(counts))
+            .collect()
+    }
+
     /// The shortcut that keeps one dead replica of five from shutting restarted ones out. It is
     /// safe only because elections among five recheck their voters: see [`ballot`].
     fn vouched_leader(&self, round: &Round) -> Option<Report> {
+        let voters = self.roster.settled().voters();
         let running = || {
-            round
-                .answers
-                .values()
-                .filter(|r| r.standing() != Standing::Silent)
+            let answers = voters.iter().filter_map(|it| round.answers.get(&it));
+            answers.filter(|it| it.role() != Role::Silent)
         };
-        if self.bounds.is_some() || running().count() < VOUCHING_PEERS {
+        let is_steady =
+            voters.len() == MAX_REPLICAS as usize && self.pending_voters(round).is_empty();
+        if self.bounds.is_some() || !is_steady || running().count() < VOUCHING_PEERS {
             return None;
         }
         let term = running().map(|report| report.term).max()?;
         running()
-            .find(|report| report.standing() == Standing::Leader && report.term == term)
-            .copied()
+            .find(|report| report.role() == Role::Leader && report.term == term)
+            .cloned()
     }
 
-    fn conclude(&mut self, now: Instant, own: Own, round: &Round, floor: Option<Position>) {
-        let reports = || round.answers.values();
+    fn conclude(&mut self, now: Instant, own: &Own, round: &Round, floor: Option<Position>) {
+        let needed = self.needed(round);
+        let reports = || needed.iter().filter_map(|it| round.answers.get(&it));
         let term = reports().map(|report| report.term).fold(own.term, u64::max);
-        let led = reports().any(|r| r.standing() == Standing::Leader && r.term == term);
+        let led = reports().any(|r| r.role() == Role::Leader && r.term == term);
         self.leader_reported_at = led.then_some(now);
         self.bounds = Some(Bounds { term, floor });
         self.hold_again();

@@ -15,12 +15,12 @@ use crate::node::Node;
 const TICK: Duration = Duration::from_millis(10);
 
 pub async fn rejoin(node: Arc<Node>) -> anyhow::Result<()> {
-    let mut gate = Gate::new(node.config.peers());
+    let mut gate = Gate::new(node.config.index, node.config.members);
     let mut polls = FuturesUnordered::new();
     loop {
         // The gate must see the log as its earlier actions left it.
         let action = gate.poll_action().or_else(|| {
-            gate.handle_tick(Instant::now(), own(&node));
+            gate.handle_tick(Instant::now(), &own(&node));
             gate.poll_action()
         });
         node.member.lock().waiting_for = gate.waiting_for();
@@ -31,6 +31,7 @@ pub async fn rejoin(node: Arc<Node>) -> anyhow::Result<()> {
             }
             Some(Action::Silence) => node.stop_raft().await,
             Some(Action::Hold { term }) => {
+                node.log.confirm_roster().await?;
                 if term > node.log.state.get().vote.term {
                     node.log.save_vote(Vote::for_nobody(term)).await?;
                 }
@@ -51,6 +52,9 @@ pub async fn rejoin(node: Arc<Node>) -> anyhow::Result<()> {
                 biased;
                 Some((round, peer, answer)) = polls.next() => {
                     if let Ok(report) = answer {
+                        if let Some(roster) = &report.roster {
+                            node.log.adopt_roster(roster, report.last);
+                        }
                         gate.handle_report(round, peer, report);
                     }
                 }
@@ -64,6 +68,7 @@ fn own(node: &Node) -> Own {
     let leader_heard_at = node.member.lock().leader_heard_at;
     let log = node.log.state.get();
     Own {
+        roster: log.roster.clone(),
         term: log.vote.term,
         last: log.last(),
         flushed: log.flushed(),

@@ -1,9 +1,9 @@
 //! Rules that whole-cluster histories seldom isolate. Those histories are in `sim::cases`.
 
 use super::*;
-use crate::wire::Standing::{Leader, Open, Silent};
+use crate::wire::Role::{Leader, Open, Silent};
 
-fn report(nonce: u64, term: u64, last_index: u64, standing: Standing) -> Report {
+fn report(nonce: u64, term: u64, last_index: u64, role: Role) -> Report {
     let last = Some(Position {
         term: 1,
         index: last_index,
@@ -12,7 +12,7 @@ fn report(nonce: u64, term: u64, last_index: u64, standing: Standing) -> Report 
         nonce,
         term,
         last,
-        standing: standing.into(),
+        role: role.into(),
         ..Report::default()
     }
 }
@@ -21,13 +21,14 @@ fn report(nonce: u64, term: u64, last_index: u64, standing: Standing) -> Report 
 fn answer(gate: &mut Gate, round: RoundId, answers: &[(ReplicaIndex, Report)]) -> Vec<Action> {
     let own = Own {
         term: 4,
+        roster: gate.roster.clone(),
         ..Own::default()
     };
-    gate.handle_tick(Instant::now(), own);
+    gate.handle_tick(Instant::now(), &own);
     answers
         .iter()
-        .for_each(|(peer, report)| gate.handle_report(round, *peer, *report));
-    gate.handle_tick(Instant::now(), own);
+        .for_each(|(peer, report)| gate.handle_report(round, *peer, report.clone()));
+    gate.handle_tick(Instant::now(), &own);
     let actions = std::iter::from_fn(|| gate.poll_action());
     actions
         .filter(|action| !matches!(action, Action::Poll { .. }))
@@ -36,7 +37,7 @@ fn answer(gate: &mut Gate, round: RoundId, answers: &[(ReplicaIndex, Report)]) -
 
 #[tokio::test(start_paused = true)]
 async fn a_late_answer_to_round_one_does_not_count_for_round_two() {
-    let mut gate = Gate::new([1, 2]);
+    let mut gate = Gate::new(0, ReplicaSet::first(3));
     let answers = [(1, report(1, 2, 5, Open)), (2, report(2, 3, 5, Open))];
     assert_eq!(answer(&mut gate, 1, &answers), []);
     assert_eq!(answer(&mut gate, 1, &answers), []);
@@ -45,7 +46,7 @@ async fn a_late_answer_to_round_one_does_not_count_for_round_two() {
 
 #[tokio::test(start_paused = true)]
 async fn a_peer_that_restarts_between_the_rounds_restarts_the_poll() {
-    let mut gate = Gate::new([1, 2]);
+    let mut gate = Gate::new(0, ReplicaSet::first(3));
     answer(
         &mut gate,
         1,
@@ -65,7 +66,7 @@ async fn one_round_is_enough_only_with_three_running_peers_led_in_their_highest_
             (2, report(2, 7, 5, Open)),
             (3, third),
         ];
-        answer(&mut Gate::new([1, 2, 3, 4]), 1, &answers)
+        answer(&mut Gate::new(0, ReplicaSet::first(5)), 1, &answers)
     };
     assert_eq!(one_round(report(3, 7, 2, Open)), [Action::Hold { term: 7 }]);
     assert_eq!(one_round(report(3, 7, 2, Silent)), []);
@@ -75,13 +76,13 @@ async fn one_round_is_enough_only_with_three_running_peers_led_in_their_highest_
 #[test]
 fn a_grant_counts_only_with_a_majority_that_was_rechecked_together() {
     let mut ballot = ballot::Ballot::default();
-    assert_eq!(ballot.handle_grant(5, 3, 1, 11), None);
-    let asked = ballot.handle_grant(5, 3, 2, 22).unwrap();
-    ballot.handle_recheck(5, 3, &asked, &[(1, 11), (2, 99)].into());
+    assert_eq!(ballot.handle_grant(2, 3, 1, 11), None);
+    let asked = ballot.handle_grant(2, 3, 2, 22).unwrap();
+    ballot.handle_recheck(2, 3, &asked, &[(1, 11), (2, 99)].into());
     assert_eq!(ballot.poll_release(3, 1), None);
 
-    let asked = ballot.handle_grant(5, 3, 3, 33).unwrap();
-    ballot.handle_recheck(5, 3, &asked, &[(1, 11), (2, 99), (3, 33)].into());
+    let asked = ballot.handle_grant(2, 3, 3, 33).unwrap();
+    ballot.handle_recheck(2, 3, &asked, &[(1, 11), (2, 99), (3, 33)].into());
     assert_eq!(
         [1, 2, 3].map(|voter| ballot.poll_release(3, voter)),
         [true, false, true].map(Some)

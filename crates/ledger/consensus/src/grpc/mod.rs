@@ -4,7 +4,7 @@ mod more_logs;
 mod receive;
 mod send;
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::future::ready;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -12,6 +12,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use tonic::transport::Channel;
 use tonic::{Request, Response, Status, Streaming};
 
@@ -20,7 +21,7 @@ use self::receive::Staging;
 pub use self::receive::clear_staging;
 use crate::config::BATCH_BYTES;
 use crate::node::Node;
-use crate::transport::{Answer, AppendReplies, Lane, Staged, Transport};
+use crate::transport::{Answer, AppendReplies, Staged, Traffic, Transport};
 use crate::wire::replication_client::ReplicationClient;
 use crate::wire::replication_server::{Replication, ReplicationServer};
 use crate::wire::{self, reply, request};
@@ -30,45 +31,49 @@ const MAX_MESSAGE_BYTES: usize = MAX_PAYLOAD_BYTES + 4 * BATCH_BYTES as usize;
 
 type Client = ReplicationClient<Channel>;
 
-/// A client for each [`Lane`] of each peer.
+type Dial = Box<dyn Fn(ReplicaIndex) -> anyhow::Result<Channel> + Send + Sync>;
+
+/// A client for each [`Traffic`] to each peer, made when it is first needed.
 pub struct Peers {
-    clients: BTreeMap<ReplicaIndex, [Client; 3]>,
+    log: u8,
+    dial: Dial,
+    clients: Mutex<BTreeMap<(ReplicaIndex, u8), Client>>,
     staging: Staging,
 }
 
 impl Peers {
     pub fn new(
         config: &Config,
-        dial: impl Fn(ReplicaIndex) -> anyhow::Result<Channel>,
-    ) -> anyhow::Result<Self> {
-        let client = |peer| {
-            let client = Client::with_origin(dial(peer)?, more_logs::origin(config.log)?);
-            anyhow::Ok(client.max_decoding_message_size(MAX_MESSAGE_BYTES))
-        };
-        let lanes = |peer| Ok((peer, [client(peer)?, client(peer)?, client(peer)?]));
-        let clients = config.peers().map(lanes).collect::<anyhow::Result<_>>()?;
-        Ok(Self {
-            clients,
+        dial: impl Fn(ReplicaIndex) -> anyhow::Result<Channel> + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            log: config.log,
+            dial: Box::new(dial),
+            clients: Mutex::default(),
             staging: Staging::new(&config.folder),
-        })
+        }
     }
 
-    fn client(&self, peer: ReplicaIndex, lane: Lane) -> anyhow::Result<Client> {
-        let lanes = self
-            .clients
-            .get(&peer)
-            .with_context(|| format!("{peer} is not a peer"))?;
-        Ok(lanes[lane as usize].clone())
+    fn client(&self, peer: ReplicaIndex, traffic: Traffic) -> anyhow::Result<Client> {
+        let mut clients = self.clients.lock();
+        let client = match clients.entry((peer, traffic as u8)) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => {
+                let client = Client::with_origin((self.dial)(peer)?, more_logs::origin(self.log)?);
+                new.insert(client.max_decoding_message_size(MAX_MESSAGE_BYTES))
+            }
+        };
+        Ok(client.clone())
     }
 }
 
 impl Transport for Peers {
     fn call(&self, peer: ReplicaIndex, request: request::Kind) -> Answer<reply::Kind> {
-        let lane = match request {
-            request::Kind::Copy(_) | request::Kind::OfferCheckpoint(_) => Lane::Checkpoints,
-            _ => Lane::Control,
+        let traffic = match request {
+            request::Kind::Copy(_) | request::Kind::OfferCheckpoint(_) => Traffic::Checkpoints,
+            _ => Traffic::Control,
         };
-        let client = self.client(peer, lane);
+        let client = self.client(peer, traffic);
         async move {
             let reply = client?
                 .call(wire::Request {
@@ -84,10 +89,10 @@ impl Transport for Peers {
     fn append(
         &self,
         peer: ReplicaIndex,
-        lane: Lane,
+        traffic: Traffic,
         requests: BoxStream<'static, wire::AppendRequest>,
     ) -> Answer<AppendReplies> {
-        let client = self.client(peer, lane);
+        let client = self.client(peer, traffic);
         let requests = Request::new(Appends(requests));
         async move {
             let replies = client?.append(requests).await.map_err(brief)?;
@@ -97,7 +102,10 @@ impl Transport for Peers {
     }
 
     fn fetch_checkpoint(&self, peer: ReplicaIndex, held: Vec<PathBuf>) -> Answer<Staged> {
-        let (client, staging) = (self.client(peer, Lane::Checkpoints), self.staging.clone());
+        let (client, staging) = (
+            self.client(peer, Traffic::Checkpoints),
+            self.staging.clone(),
+        );
         async move { staging.fetch(client?, held).await }.boxed()
     }
 

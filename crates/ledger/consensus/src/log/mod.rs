@@ -1,5 +1,6 @@
 //! The local log: its [`LogState`] in memory, kept ahead of an ordered queue of writes to a [`Disk`].
 
+mod roster;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -18,8 +19,9 @@ use tokio::time::Instant;
 
 pub use self::state::{LogState, Slot, next_index};
 use crate::halt::Halt;
+use crate::members::{Change, Members, Roster};
 use crate::watched::Watched;
-use crate::{Checkpoint, Location, Position, ReplicaIndex};
+use crate::{Checkpoint, Location, Position, ReplicaIndex, ReplicaSet};
 
 /// The newest term that a replica knows, and whom it backs in it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, prost::Message)]
@@ -59,12 +61,15 @@ impl Vote {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
     pub position: Position,
-    /// `None` in the entry that opens a term.
+    /// `None` in the entry that opens a term, and in one that names members.
     pub payload: Option<Bytes>,
+    /// On disk they are in the [`Roster`].
+    pub members: Option<Members>,
 }
 
 pub enum Write {
     Vote(Vote),
+    Roster(Roster),
     Append(Vec<Entry>),
     /// Drops the entries from this index on.
     Truncate(u64),
@@ -87,6 +92,7 @@ pub trait Disk: Send + Sync {
 #[derive(Clone, Debug, Default)]
 pub struct Recovered {
     pub vote: Option<Vote>,
+    pub roster: Option<Roster>,
     pub purged: Option<Position>,
     pub entries: Vec<(Position, Option<Location>)>,
     pub alarms: Vec<String>,
@@ -113,6 +119,7 @@ pub struct Log {
 impl Log {
     pub fn new(
         me: ReplicaIndex,
+        guess: ReplicaSet,
         disk: Arc<dyn Disk>,
         recovered: Recovered,
         checkpoint: Option<Checkpoint>,
@@ -125,7 +132,14 @@ impl Log {
         // A backup from the object store has a checkpoint and no log.
         let unvoted = Vote::for_nobody(resume_at.map_or(0, |at| at.term));
         let vote = recovered.vote.unwrap_or(unvoted).disowned_by(me);
-        let state = LogState::new(vote, recovered.purged, recovered.entries, checkpoint);
+        let roster = recovered.roster.unwrap_or(Roster::guess(guess));
+        let state = LogState::new(
+            vote,
+            roster,
+            recovered.purged,
+            recovered.entries,
+            checkpoint,
+        );
         let log = Self {
             state: Arc::new(Watched::new(state)),
             disk,
@@ -136,6 +150,7 @@ impl Log {
         if let Some(position) = resume_at.filter(|at| !log.state.get().contains(*at)) {
             log.purge(position);
         }
+        log.settle_roster(resume_at);
         Ok(log)
     }
 
@@ -151,6 +166,12 @@ impl Log {
         on_durable: impl FnOnce(io::Result<()>) + Send + 'static,
     ) {
         self.state.update(|state| state.append(&entries));
+        for entry in &entries {
+            if let Some(members) = entry.members {
+                let position = entry.position;
+                self.note_change(Change { position, members });
+            }
+        }
         let positions: Vec<_> = entries.iter().map(|entry| entry.position).collect();
         let state = self.state.clone();
         self.submit(Write::Append(entries), move |written| {
@@ -182,7 +203,9 @@ impl Log {
             )));
         }
         self.state.update(|state| state.truncate(from));
-        self.write_and_wait(Write::Truncate(from)).await
+        self.write_and_wait(Write::Truncate(from)).await?;
+        self.settle_roster(None);
+        Ok(())
     }
 
     /// Drops the entries up to `position`, which a durable checkpoint covers. If the log does not
@@ -195,7 +218,9 @@ impl Log {
         if !self.state.get().contains(position) {
             self.submit(Write::Truncate(first), drop);
         }
+        self.settle_roster(Some(position));
         self.state.update(|state| state.purge(position));
+        self.settle_roster(None);
         self.submit(Write::Purge(position), drop);
     }
 
@@ -211,6 +236,7 @@ impl Log {
         .into_iter();
         let load = |slot: &Slot| Entry {
             position: slot.position,
+            members: slot.members,
             payload: slot
                 .only_on_disk()
                 .map_or_else(|| slot.cached.clone(), |_| read.next()),

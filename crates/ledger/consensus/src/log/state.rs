@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use super::{Entry, Vote};
 use crate::config::BATCH_BYTES;
+use crate::members::{Change, Members, Roster};
 use crate::{Checkpoint, Location, Position};
 
 /// Durable payloads stay in memory up to this size, for followers and a machine that lag a little.
@@ -24,6 +25,7 @@ pub struct Slot {
     pub position: Position,
     pub cached: Option<Bytes>,
     pub location: Option<Location>,
+    pub members: Option<Members>,
     /// The entry's span in a running count of the log's bytes.
     span: Range<u64>,
 }
@@ -41,6 +43,7 @@ impl Slot {
 /// `purged <= checkpoint <= delivered <= max(committed, inferred)`, and `slots` follows `purged` with no gap.
 pub struct LogState {
     pub vote: Vote,
+    pub roster: Roster,
     pub purged: Option<Position>,
     pub checkpoint: Option<Checkpoint>,
     /// The last entry that the machine has taken.
@@ -59,6 +62,7 @@ pub struct LogState {
 impl LogState {
     pub fn new(
         vote: Vote,
+        roster: Roster,
         purged: Option<Position>,
         entries: Vec<(Position, Option<Location>)>,
         checkpoint: Option<Checkpoint>,
@@ -67,6 +71,7 @@ impl LogState {
         let end = next_index(purged) + entries.len() as u64;
         let mut state = Self {
             vote,
+            roster,
             purged,
             checkpoint,
             delivered: resume_at,
@@ -77,7 +82,7 @@ impl LogState {
             first_cached: end,
         };
         for (position, location) in entries {
-            state.push(position, None, location);
+            state.push(position, None, location, state.roster.members_in(position));
         }
         state
     }
@@ -98,6 +103,18 @@ impl LogState {
 
     pub fn contains(&self, position: Position) -> bool {
         self.position_at(position.index) == Some(position)
+    }
+
+    /// The newest change that this log holds or has purged, which is the one that Raft goes by.
+    pub fn last_change(&self) -> Option<Change> {
+        let changes = self.roster.committed.iter().chain(&self.roster.pending);
+        let held = (changes.filter(|it| self.contains(it.position))).max_by_key(|it| it.position);
+        held.copied().or(self.roster.change_at(self.purged))
+    }
+
+    pub fn members(&self) -> Members {
+        self.last_change()
+            .map_or(self.roster.first, |it| it.members)
     }
 
     /// Those of `indexes` that the log holds.
@@ -176,7 +193,7 @@ impl LogState {
 
     pub(super) fn append(&mut self, entries: &[Entry]) {
         for entry in entries {
-            self.push(entry.position, entry.payload.clone(), None);
+            self.push(entry.position, entry.payload.clone(), None, entry.members);
         }
     }
 
@@ -218,7 +235,13 @@ impl LogState {
         self.first_cached = self.first_cached.max(first);
     }
 
-    fn push(&mut self, position: Position, cached: Option<Bytes>, location: Option<Location>) {
+    fn push(
+        &mut self,
+        position: Position,
+        cached: Option<Bytes>,
+        location: Option<Location>,
+        members: Option<Members>,
+    ) {
         let length = cached
             .as_ref()
             .map(Bytes::len)
@@ -229,6 +252,7 @@ impl LogState {
             position,
             cached,
             location,
+            members,
             span,
         });
     }

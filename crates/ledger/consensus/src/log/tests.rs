@@ -56,7 +56,15 @@ fn open(terms: &[u64], checkpoint: Option<Position>) -> (Log, Arc<ManualDisk>) {
     });
     let disk = Arc::new(ManualDisk::default());
     (
-        Log::new(0, disk.clone(), recovered, checkpoint, Halt::default()).unwrap(),
+        Log::new(
+            0,
+            ReplicaSet::first(3),
+            disk.clone(),
+            recovered,
+            checkpoint,
+            Halt::default(),
+        )
+        .unwrap(),
         disk,
     )
 }
@@ -66,6 +74,7 @@ fn a_committed_entry_is_delivered_only_once_it_is_durable_here() {
     let (log, disk) = open(&[], None);
     log.append(
         vec![Entry {
+            members: None,
             position: at(1, 0),
             payload: None,
         }],
@@ -132,7 +141,8 @@ fn the_log_names_every_segment_that_it_points_into() {
                 entries.push((at(1, index), location));
             }
         }
-        let mut named = LogState::new(Vote::for_nobody(1), None, entries, None).segments();
+        let mut named =
+            LogState::new(Vote::for_nobody(1), Roster::default(), None, entries, None).segments();
         named.dedup();
         expected.dedup();
         assert_eq!(named, expected);

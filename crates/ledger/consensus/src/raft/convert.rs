@@ -2,12 +2,14 @@
 
 use anyhow::{Context, ensure};
 use openraft::entry::RaftEntry;
+use openraft::impls::EmptyNode;
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint};
 use openraft::type_config::alias::{CommittedLeaderIdOf, EntryOf, LogIdOf, VoteOf};
-use openraft::{EntryPayload, LogId};
+use openraft::{EntryPayload, LogId, Membership};
 
 use super::{Payload, Types};
 use crate::log::{Entry, Vote, next_index};
+use crate::members::Members;
 use crate::wire::{self, append_reply::Kind};
 use crate::{Position, ReplicaIndex};
 
@@ -41,26 +43,55 @@ pub fn vote(vote: VoteOf<Types>) -> Vote {
     }
 }
 
-pub fn raft_entry(position: Position, payload: Option<Payload>) -> EntryOf<Types> {
-    RaftEntry::new(
-        log_id(position),
-        payload.map_or(EntryPayload::Blank, EntryPayload::Normal),
+pub fn membership(members: Members) -> Membership<ReplicaIndex, EmptyNode> {
+    Membership::new_with_defaults(
+        vec![members.voters().iter().collect()],
+        members.all().iter(),
     )
 }
 
+pub fn raft_entry(
+    position: Position,
+    payload: Option<Payload>,
+    members: Option<Members>,
+) -> EntryOf<Types> {
+    let payload = match members {
+        Some(members) => EntryPayload::Membership(membership(members)),
+        None => payload.map_or(EntryPayload::Blank, EntryPayload::Normal),
+    };
+    RaftEntry::new(log_id(position), payload)
+}
+
 pub fn loaded_entry(entry: Entry) -> EntryOf<Types> {
-    raft_entry(entry.position, entry.payload.map(Payload::Loaded))
+    raft_entry(
+        entry.position,
+        entry.payload.map(Payload::Loaded),
+        entry.members,
+    )
 }
 
 pub fn entry(entry: EntryOf<Types>) -> anyhow::Result<Entry> {
-    let payload = match entry.payload {
-        EntryPayload::Blank => None,
-        EntryPayload::Normal(payload) => Some(payload.into_bytes().context("no payload loaded")?),
-        EntryPayload::Membership(_) => anyhow::bail!("the membership cannot change"),
+    let (payload, members) = match entry.payload {
+        EntryPayload::Blank => (None, None),
+        EntryPayload::Normal(it) => (Some(it.into_bytes().context("no payload loaded")?), None),
+        EntryPayload::Membership(it) => {
+            ensure!(
+                it.get_joint_config().len() == 1,
+                "voters change one at a time"
+            );
+            (
+                None,
+                Some(Members::new(
+                    it.voter_ids().collect(),
+                    it.non_write_voter_ids().collect(),
+                )),
+            )
+        }
     };
     Ok(Entry {
         position: position(entry.log_id),
         payload,
+        members,
     })
 }
 
@@ -68,6 +99,7 @@ pub fn entry_to_wire(entry: Entry) -> wire::Entry {
     wire::Entry {
         position: Some(entry.position),
         payload: entry.payload,
+        members: entry.members,
     }
 }
 
@@ -81,9 +113,19 @@ pub fn entries_from_wire(
         let follows = position.index == next_index(previous) && Some(position) > previous;
         ensure!(follows, "{position} is out of order");
         previous = Some(position);
+        let is_sound = |it: Members| {
+            it.voters().is_valid()
+                && it == Members::new(it.voters(), it.learners())
+                && entry.payload.is_none()
+        };
+        ensure!(
+            entry.members.is_none_or(is_sound),
+            "{position} names no members"
+        );
         Ok(Entry {
             position,
             payload: entry.payload,
+            members: entry.members,
         })
     };
     entries.into_iter().map(check).collect()
@@ -174,6 +216,7 @@ mod tests {
         let entry = |index| wire::Entry {
             position: at(index),
             payload: Some("entry".into()),
+            members: None,
         };
         let sample = wire::AppendRequest {
             leader: Some(Vote {

@@ -88,12 +88,7 @@ impl Instance {
     pub async fn start(node: &Arc<Node>) -> anyhow::Result<Self> {
         let (hold, stores_held) = mpsc::channel(1);
         let log = LogStore::new(node.log.clone(), hold.clone());
-        let commits = Commits::new(
-            node.config.replicas,
-            node.log.clone(),
-            node.feeder.clone(),
-            hold,
-        );
+        let commits = Commits::new(node.log.clone(), node.feeder.clone(), hold);
         let config = Arc::new(config().validate()?);
         let network = Network(Arc::downgrade(node));
         let raft = Raft::new(node.config.index, config, network, log, commits).await?;

@@ -29,7 +29,7 @@ use super::storage::Snapshot;
 use super::{RETRY_INTERVAL, Types, convert, must_be_quiet};
 use crate::config::{BATCH_TIMEOUT, CALL_TIMEOUT, time_to_send};
 use crate::node::Node;
-use crate::transport::{AppendReplies, Lane, Staged};
+use crate::transport::{AppendReplies, Staged, Traffic};
 use crate::wire::{self, reply, request};
 use crate::{Phase, ReplicaIndex};
 
@@ -41,33 +41,33 @@ type Sent<T> = Result<T, RPCError<Types>>;
 pub struct Network(pub Weak<Node>);
 
 impl RaftNetworkFactory<Types> for Network {
-    type Network = Link;
+    type Network = PeerClient;
 
-    async fn new_client(&mut self, peer: ReplicaIndex, _: &EmptyNode) -> Link {
-        Link {
+    async fn new_client(&mut self, peer: ReplicaIndex, _: &EmptyNode) -> PeerClient {
+        PeerClient {
             node: self.0.clone(),
             peer,
-            lane: Lane::Entries,
+            traffic: Traffic::Entries,
         }
     }
 
-    async fn new_heartbeat_client(&mut self, peer: ReplicaIndex, _: &EmptyNode) -> Link {
-        Link {
+    async fn new_heartbeat_client(&mut self, peer: ReplicaIndex, _: &EmptyNode) -> PeerClient {
+        PeerClient {
             node: self.0.clone(),
             peer,
-            lane: Lane::Control,
+            traffic: Traffic::Control,
         }
     }
 }
 
-pub struct Link {
+pub struct PeerClient {
     node: Weak<Node>,
     peer: ReplicaIndex,
-    /// The lane for appends.
-    lane: Lane,
+    /// The kind that its appends are.
+    traffic: Traffic,
 }
 
-impl Link {
+impl PeerClient {
     /// Only an open replica campaigns or leads, so only an open one has anything to send.
     fn node(&self) -> anyhow::Result<Arc<Node>> {
         let node = self.node.upgrade().context("this replica has stopped")?;
@@ -94,7 +94,7 @@ impl Link {
         let reply::Kind::Vote(reply) = node.call(self.peer, request, CALL_TIMEOUT).await? else {
             bail!("the voter answered another question");
         };
-        if reply.granted && !pre_vote && node.config.replicas > 3 {
+        if reply.granted && !pre_vote && node.log.state.get().members().voters().len() > 3 {
             self.recheck(&node, candidacy.term, reply.nonce).await?;
         }
         let vote = reply
@@ -110,10 +110,11 @@ impl Link {
 
     /// Holds this peer's grant until the ballot releases it.
     async fn recheck(&self, node: &Node, term: u64, nonce: u64) -> anyhow::Result<()> {
-        let replicas = node.config.replicas;
+        let needed = node.log.state.get().members().voters();
+        let needed = needed.majority() - usize::from(needed.contains(node.config.index));
         let majority = node
             .ballot
-            .update(|ballot| ballot.handle_grant(replicas, term, self.peer, nonce));
+            .update(|ballot| ballot.handle_grant(needed, term, self.peer, nonce));
         let ask_again = async {
             let Some(asked) = majority else { return };
             let poll = |voter| {
@@ -123,7 +124,7 @@ impl Link {
             let answers = join_all(asked.keys().copied().map(poll)).await;
             let answers = answers.into_iter().flatten().collect();
             node.ballot
-                .update(|ballot| ballot.handle_recheck(replicas, term, &asked, &answers));
+                .update(|ballot| ballot.handle_recheck(needed, term, &asked, &answers));
         };
         let released = node
             .ballot
@@ -146,9 +147,9 @@ impl Link {
             !must_be_quiet(&node.raft()?),
             "this leader has lost its majority"
         );
-        let (me, lane) = (node.config.index, self.lane);
-        let patience = move |bytes| match lane {
-            Lane::Control => CALL_TIMEOUT,
+        let (me, traffic) = (node.config.index, self.traffic);
+        let patience = move |bytes| match traffic {
+            Traffic::Control => CALL_TIMEOUT,
             _ => BATCH_TIMEOUT + time_to_send(bytes),
         };
         // The length of each request that has no reply yet.
@@ -165,14 +166,14 @@ impl Link {
         // Entries wait until the stream is open. On a slow link, those of an attempt that timed out
         // would be in the way of the next attempt, and so on for ever.
         let (opened, open) = oneshot::channel();
-        let requests = match lane {
-            Lane::Control => requests.boxed(),
+        let requests = match traffic {
+            Traffic::Control => requests.boxed(),
             _ => (stream::once(open.map(|open| open.ok().map(|()| requests))))
                 .filter_map(ready)
                 .flatten()
                 .boxed(),
         };
-        let replies = node.transport.append(self.peer, lane, requests);
+        let replies = node.transport.append(self.peer, traffic, requests);
         let replies = timeout(CALL_TIMEOUT, replies).await??;
         _ = opened.send(());
 
@@ -236,7 +237,7 @@ fn unreachable<E: From<Unreachable<Types>>>(error: anyhow::Error) -> E {
     Unreachable::from_string(format_args!("{error:#}")).into()
 }
 
-impl NetVote<Types> for Link {
+impl NetVote<Types> for PeerClient {
     async fn vote(
         &mut self,
         request: VoteRequest<Types>,
@@ -254,7 +255,7 @@ impl NetVote<Types> for Link {
     }
 }
 
-impl NetStreamAppend<Types> for Link {
+impl NetStreamAppend<Types> for PeerClient {
     fn stream_append<'s, S>(
         &'s mut self,
         requests: S,
@@ -270,7 +271,7 @@ impl NetStreamAppend<Types> for Link {
     }
 }
 
-impl NetSnapshot<Types> for Link {
+impl NetSnapshot<Types> for PeerClient {
     type SnapshotData = Option<Staged>;
 
     async fn full_snapshot(
@@ -288,7 +289,7 @@ impl NetSnapshot<Types> for Link {
     }
 }
 
-impl NetTransferLeader<Types> for Link {
+impl NetTransferLeader<Types> for PeerClient {
     async fn transfer_leader(
         &mut self,
         request: TransferLeaderRequest<Types>,
@@ -298,7 +299,7 @@ impl NetTransferLeader<Types> for Link {
     }
 }
 
-impl NetBackoff<Types> for Link {
+impl NetBackoff<Types> for PeerClient {
     fn backoff(&self) -> Option<Backoff> {
         Some(Backoff::new(std::iter::repeat(RETRY_INTERVAL)))
     }

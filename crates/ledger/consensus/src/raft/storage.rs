@@ -9,23 +9,23 @@ use openraft::storage::{EntryResponder, IOFlushed, LogState, RaftLogStorage, Raf
 use openraft::type_config::alias::{
     EntryOf, LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf, VoteOf,
 };
-use openraft::{Membership, RaftLogReader, RaftSnapshotBuilder};
+use openraft::{RaftLogReader, RaftSnapshotBuilder};
 use tokio::sync::mpsc;
 
 use super::{Payload, Types, convert};
 use crate::Position;
 use crate::feeder::Feeder;
 use crate::log::{Log, Slot};
+use crate::members::Roster;
 use crate::transport::Staged;
 
 /// Files travel by a pull from the receiver, so a snapshot has contents only on its way in.
 pub type Snapshot = SnapshotOf<Types, Option<Staged>>;
 
-pub fn snapshot(replicas: u32, at: Option<Position>, staged: Option<Staged>) -> Snapshot {
-    let last_log_id = at.map(convert::log_id);
+pub fn snapshot(roster: &Roster, at: Option<Position>, staged: Option<Staged>) -> Snapshot {
     let meta = SnapshotMetaOf::<Types> {
-        last_log_id,
-        last_membership: membership(replicas),
+        last_log_id: at.map(convert::log_id),
+        last_membership: membership(roster, at),
     };
     Snapshot {
         meta,
@@ -33,11 +33,10 @@ pub fn snapshot(replicas: u32, at: Option<Position>, staged: Option<Staged>) -> 
     }
 }
 
-/// The members are fixed from before the first entry, so no replica ever initializes the cluster,
-/// and an empty one cannot start a second history.
-fn membership(replicas: u32) -> StoredMembershipOf<Types> {
-    let voters = Membership::new_with_defaults(vec![(0..replicas).collect()], []);
-    StoredMembershipOf::<Types>::new(None, voters)
+fn membership(roster: &Roster, committed: Option<Position>) -> StoredMembershipOf<Types> {
+    let change = roster.change_at(committed);
+    let members = convert::membership(change.map_or(roster.first, |it| it.members));
+    StoredMembershipOf::<Types>::new(change.map(|it| convert::log_id(it.position)), members)
 }
 
 pub struct LogStore {
@@ -111,6 +110,7 @@ impl RaftLogReader<Types> for Log {
             convert::raft_entry(
                 slot.position,
                 slot.has_payload().then_some(Payload::Omitted),
+                slot.members,
             )
         };
         let log = self.state.get();
@@ -143,16 +143,14 @@ impl RaftLogReader<Types> for Log {
 /// Raft's state machine, which only notes what is committed. The feeder does the rest.
 #[derive(Clone)]
 pub struct Commits {
-    replicas: u32,
     log: Log,
     feeder: Feeder,
     _hold: mpsc::Sender<()>,
 }
 
 impl Commits {
-    pub fn new(replicas: u32, log: Log, feeder: Feeder, hold: mpsc::Sender<()>) -> Self {
+    pub fn new(log: Log, feeder: Feeder, hold: mpsc::Sender<()>) -> Self {
         Self {
-            replicas,
             log,
             feeder,
             _hold: hold,
@@ -162,7 +160,7 @@ impl Commits {
     fn checkpoint(&self) -> Snapshot {
         // The machine may be ahead of what Raft knows to be committed.
         let log = self.log.state.get();
-        snapshot(self.replicas, log.checkpointed().min(log.committed), None)
+        snapshot(&log.roster, log.checkpointed().min(log.committed), None)
     }
 }
 
@@ -173,9 +171,10 @@ impl RaftStateMachine<Types> for Commits {
     async fn applied_state(
         &mut self,
     ) -> io::Result<(Option<LogIdOf<Types>>, StoredMembershipOf<Types>)> {
+        let log = self.log.state.get();
         Ok((
-            self.log.state.get().committed.map(convert::log_id),
-            membership(self.replicas),
+            log.committed.map(convert::log_id),
+            membership(&log.roster, log.committed),
         ))
     }
 
@@ -190,6 +189,7 @@ impl RaftStateMachine<Types> for Commits {
                 responder.send(());
             }
         }
+        self.log.settle_roster(committed);
         self.log
             .state
             .update(|log| log.committed = log.committed.max(committed));

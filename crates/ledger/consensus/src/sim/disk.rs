@@ -43,8 +43,8 @@ impl SimDisk {
 }
 
 async fn sync(world: &World) {
-    let weather = *world.weather.lock();
-    sleep_ms(if chance(weather.disk_stalls) {
+    let conditions = *world.conditions.lock();
+    sleep_ms(if chance(conditions.disk_stalls) {
         draw(50..800)
     } else {
         draw(1..5)
@@ -63,6 +63,7 @@ async fn store(process: &Process, write: Write) -> io::Result<Vec<Option<Locatio
     step().await;
     match write {
         Write::Vote(vote) => process.write(|image| image.log.vote = Some(vote))?,
+        Write::Roster(roster) => process.write(|image| image.log.roster = Some(roster))?,
         Write::Truncate(from) => {
             process.write(|image| image.log.entries.retain(|(at, _)| at.index < from))?;
         }

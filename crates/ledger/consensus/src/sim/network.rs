@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 
 use super::runtime::{chance, draw, sleep_ms};
 use super::world::{Process, World};
-use crate::transport::{Answer, AppendReplies, Lane, Staged, Transport};
+use crate::transport::{Answer, AppendReplies, Staged, Traffic, Transport};
 use crate::wire::{AppendReply, AppendRequest, reply, request};
 use crate::{ReplicaIndex, serve};
 
@@ -74,18 +74,18 @@ fn matches(matcher: &Option<Matcher>, message: Message) -> bool {
 
 /// Takes a message across, and says whether it arrived.
 async fn carry(world: &World, message: Message) -> bool {
-    let weather = *world.weather.lock();
-    let late = if chance(weather.late) {
+    let conditions = *world.conditions.lock();
+    let late = if chance(conditions.late) {
         draw(0..1200)
     } else {
         0
     };
-    sleep_ms(weather.delay_ms + draw(0..weather.jitter_ms + 1) + late).await;
+    sleep_ms(conditions.delay_ms + draw(0..conditions.jitter_ms + 1) + late).await;
     world
         .rules
         .wait_until(|rules| !matches(&rules.hold, message))
         .await;
-    let arrived = !matches(&world.rules.get().drop, message) && !chance(weather.loss);
+    let arrived = !matches(&world.rules.get().drop, message) && !chance(conditions.loss);
     world.trace((message, arrived));
     arrived
 }
@@ -108,7 +108,7 @@ impl SimTransport {
     }
 
     fn repeats(&self) -> bool {
-        chance(self.0.world.weather.lock().duplication)
+        chance(self.0.world.conditions.lock().duplication)
     }
 
     async fn exchange(
@@ -214,10 +214,10 @@ impl Transport for SimTransport {
     fn append(
         &self,
         peer: ReplicaIndex,
-        lane: Lane,
+        traffic: Traffic,
         requests: BoxStream<'static, AppendRequest>,
     ) -> Answer<AppendReplies> {
-        let topic = if lane == Lane::Control {
+        let topic = if traffic == Traffic::Control {
             Topic::Heartbeat
         } else {
             Topic::Entries

@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use super::disk::Image;
 use super::network::{Rules, Topic};
 use super::runtime::{chance, draw, pick, run, sleep_ms};
-use super::world::{Weather, World};
+use super::world::{Conditions, World};
+use crate::ReplicaSet;
 
 const QUICK_SEEDS: Range<u64> = 0..100;
 const FAULTS_A_RUN: usize = 60;
@@ -24,13 +25,17 @@ struct Outcome {
 }
 
 /// Even seeds run three replicas, and odd ones five.
-fn simulate(seed: u64) -> Outcome {
+fn simulate(seed: u64, members_change: bool) -> Outcome {
     run(seed, async {
-        let world = World::start(if seed.is_multiple_of(2) { 3 } else { 5 });
+        let replicas = if seed.is_multiple_of(2) { 3 } else { 5 };
+        let world = World::with_spares(replicas, u32::from(members_change) * (5 - replicas));
         let load = tokio::spawn(load(world.clone()));
         let mut backups = vec![vec![Image::default()]; world.replicas().len()];
         for _ in 0..FAULTS_A_RUN {
             inject(&world, &backups);
+            if members_change && world.terms_led() > 0 && world.is_as_wanted() {
+                world.want(other_members(world.wanted()));
+            }
             world.wait(draw(0..pick(&[10, 100, 1000, 2000]))).await;
             let index = pick(&world.replicas());
             backups[index as usize].push(world.backup(index));
@@ -45,6 +50,13 @@ fn simulate(seed: u64) -> Outcome {
             counts,
         }
     })
+}
+
+/// At least two stay, so that one of them always remembers that the log has begun.
+fn other_members(now: ReplicaSet) -> ReplicaSet {
+    let mut drawn = std::iter::repeat_with(|| (0..5).filter(|_| chance(0.7)).collect());
+    let fits = |new: &ReplicaSet| *new != now && (*new & now).len() >= 2;
+    drawn.find(fits).expect("there is no end to them")
 }
 
 async fn load(world: Arc<World>) {
@@ -105,7 +117,7 @@ fn inject(world: &Arc<World>, backups: &[Vec<Image>]) {
             ]);
             world.hold_messages(move |message| message.involves(target) && message.topic == topic);
         }
-        13 | 14 => *world.weather.lock() = weather(),
+        13 | 14 => *world.conditions.lock() = conditions(),
         15 | 16 => world.boot_all(),
         _ => {
             world.rules.update(|rules| *rules = Rules::default());
@@ -114,8 +126,8 @@ fn inject(world: &Arc<World>, backups: &[Vec<Image>]) {
     }
 }
 
-fn weather() -> Weather {
-    Weather {
+fn conditions() -> Conditions {
+    Conditions {
         delay_ms: pick(&[0, 1, 5]),
         jitter_ms: pick(&[1, 10, 40]),
         late: pick(&[0.0, 0.005, 0.05]),
@@ -135,6 +147,15 @@ fn seeds() -> Range<u64> {
 
 #[test]
 fn random_faults_lose_no_commit_and_end_in_progress() {
+    simulate_all(false);
+}
+
+#[test]
+fn random_faults_lose_no_commit_while_the_members_change() {
+    simulate_all(true);
+}
+
+fn simulate_all(members_change: bool) {
     let (seeds, failed, counts) = (
         Mutex::new(seeds()),
         Mutex::new(Vec::new()),
@@ -142,7 +163,7 @@ fn random_faults_lose_no_commit_and_end_in_progress() {
     );
     let work = || {
         for seed in std::iter::from_fn(|| seeds.lock().next()) {
-            match catch_unwind(|| simulate(seed)) {
+            match catch_unwind(|| simulate(seed, members_change)) {
                 Err(_) => failed.lock().push(seed),
                 Ok(outcome) => outcome.counts.into_iter().for_each(|(what, count)| {
                     *counts.lock().entry(what).or_insert(0) += count;
@@ -167,10 +188,13 @@ fn random_faults_lose_no_commit_and_end_in_progress() {
 fn a_seed_replays_exactly() {
     for seed in 0..4 {
         assert_eq!(
-            simulate(seed).fingerprint,
-            simulate(seed).fingerprint,
+            simulate(seed, seed > 1).fingerprint,
+            simulate(seed, seed > 1).fingerprint,
             "seed {seed}"
         );
     }
-    assert_ne!(simulate(0).fingerprint, simulate(2).fingerprint);
+    assert_ne!(
+        simulate(0, false).fingerprint,
+        simulate(2, false).fingerprint
+    );
 }

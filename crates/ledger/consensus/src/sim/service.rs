@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use super::cases::script;
 use super::network::Topic;
-use super::world::{Weather, World};
+use super::world::{Conditions, World};
 use crate::ReplicaIndex;
 
 /// The one-way delay between zones that are 10 ms apart.
@@ -16,7 +16,7 @@ const ZONE_DELAY_MS: u64 = 5;
 
 /// How long after `fault` another replica commits, with the cluster across zones.
 async fn failover(world: &Arc<World>, leader: ReplicaIndex, fault: impl FnOnce()) -> Duration {
-    world.weather.lock().delay_ms = ZONE_DELAY_MS;
+    world.conditions.lock().delay_ms = ZONE_DELAY_MS;
     world.wait(200).await;
     world.commit().await;
     let began = Instant::now();
@@ -80,7 +80,7 @@ fn a_leaders_hiccups_and_one_followers_deafness_cause_no_election() {
 #[test]
 fn links_too_slow_for_the_shortest_patience_cause_no_series_of_elections() {
     script(async |world, [_, _, _]| {
-        world.weather.lock().delay_ms = 120;
+        world.conditions.lock().delay_ms = 120;
         world.wait(3000).await;
         let terms = world.terms_led();
         world.wait(60_000).await;
@@ -108,13 +108,13 @@ fn a_planned_stop_hands_over_without_waiting_for_a_time_out() {
 #[test]
 fn slow_disks_and_distant_zones_cause_no_election() {
     script(async |world, [leader, _, _]| {
-        let slow = Weather {
+        let slow = Conditions {
             delay_ms: ZONE_DELAY_MS,
             jitter_ms: 20,
             disk_stalls: 0.3,
-            ..Weather::calm()
+            ..Conditions::calm()
         };
-        *world.weather.lock() = slow;
+        *world.conditions.lock() = slow;
         let terms = world.terms_led();
         let mut proposals = Vec::new();
         for _ in 0..500 {
@@ -154,7 +154,7 @@ fn followers_apply_an_entry_before_the_leaders_word_of_its_commit_could_arrive()
         leader: ReplicaIndex,
         follower: ReplicaIndex,
     ) -> u64 {
-        world.weather.lock().delay_ms = DELAY_MS;
+        world.conditions.lock().delay_ms = DELAY_MS;
         world.commit().await;
         world.wait(500).await;
         let (node, began) = (world.consensus(follower).unwrap().0, Instant::now());

@@ -17,14 +17,16 @@ use super::network::{Message, Rules, SimTransport};
 use super::runtime::{draw, sleep_ms};
 use crate::node::{Node, Surroundings};
 use crate::watched::Watched;
-use crate::{Checkpoint, Config, Consensus, Phase, Position, ProposeError, ReplicaIndex, Status};
+use crate::{
+    Checkpoint, Config, Consensus, Phase, Position, ProposeError, ReplicaIndex, ReplicaSet, Status,
+};
 
 /// How long a healed cluster may take to do anything, in virtual time.
 const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Chances are for each message or sync.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Weather {
+pub struct Conditions {
     pub delay_ms: u64,
     pub jitter_ms: u64,
     pub late: f64,
@@ -33,7 +35,7 @@ pub struct Weather {
     pub disk_stalls: f64,
 }
 
-impl Weather {
+impl Conditions {
     pub fn calm() -> Self {
         Self {
             delay_ms: 1,
@@ -77,7 +79,7 @@ impl Process {
 }
 
 pub struct World {
-    pub weather: Mutex<Weather>,
+    pub conditions: Mutex<Conditions>,
     pub rules: Watched<Rules>,
     pub machines_paused: Watched<bool>,
     pub bodies: Mutex<Vec<Bytes>>,
@@ -85,6 +87,8 @@ pub struct World {
     /// How often the rarer things happened.
     pub counts: Mutex<BTreeMap<&'static str, u64>>,
     hosts: Mutex<Vec<Host>>,
+    /// The voters that every process is told to have.
+    wanted: Mutex<ReplicaSet>,
     acknowledged: Mutex<History>,
     /// The nonce of the process that led each term.
     leaders: Mutex<BTreeMap<u64, u64>>,
@@ -95,14 +99,20 @@ pub struct World {
 
 impl World {
     pub fn start(replicas: u32) -> Arc<Self> {
+        Self::with_spares(replicas, 0)
+    }
+
+    /// The spares run, and are no members at first.
+    pub fn with_spares(replicas: u32, spares: u32) -> Arc<Self> {
         let world = Arc::new(Self {
-            weather: Mutex::new(Weather::calm()),
+            conditions: Mutex::new(Conditions::calm()),
             rules: Watched::default(),
             machines_paused: Watched::default(),
             bodies: Mutex::default(),
             history: Mutex::default(),
             counts: Mutex::default(),
-            hosts: Mutex::new((0..replicas).map(|_| Host::default()).collect()),
+            hosts: Mutex::new((0..replicas + spares).map(|_| Host::default()).collect()),
+            wanted: Mutex::new(ReplicaSet::first(replicas)),
             acknowledged: Mutex::default(),
             leaders: Mutex::default(),
             violation: Mutex::default(),
@@ -160,7 +170,7 @@ impl World {
         };
         let config = Config {
             retained_bytes: 1000,
-            ..Config::new(index, self.replicas().len() as u32, "")
+            ..Config::new(index, self.wanted(), "")
         };
         let surroundings = Surroundings {
             nonce: process.nonce,
@@ -174,6 +184,7 @@ impl World {
             files: Vec::new(),
         });
         let node = Node::start(config, surroundings, checkpoint, machine).unwrap();
+        Consensus(node.clone()).want(self.wanted());
         let host = &mut self.hosts.lock()[index as usize];
         host.node = Some(node);
         host.must_hold = self
@@ -212,7 +223,9 @@ impl World {
         self.check();
         let hosts = self.hosts.lock();
         let stale = hosts.iter().filter(|host| host.stale).count();
-        hosts[index as usize].stale || stale < hosts.len() / 2
+        let is_fixed = !self.counts.lock().contains_key("wishes");
+        let most = if is_fixed { self.wanted().len() / 2 } else { 1 };
+        hosts[index as usize].stale || stale < most
     }
 
     /// Restarts the replica from an older disk.
@@ -239,6 +252,28 @@ impl World {
     }
 
     // Work.
+
+    pub fn wanted(&self) -> ReplicaSet {
+        *self.wanted.lock()
+    }
+
+    pub fn want(&self, voters: ReplicaSet) {
+        *self.wanted.lock() = voters;
+        self.count("wishes");
+        let running = self
+            .replicas()
+            .into_iter()
+            .filter_map(|it| self.consensus(it));
+        running.for_each(|replica| replica.want(voters));
+    }
+
+    /// Whether every wanted replica knows that they are the members, and none is stale.
+    pub fn is_as_wanted(&self) -> bool {
+        let wanted = self.wanted();
+        let agrees = |status: Status| (status.voters, status.members) == (wanted, wanted);
+        let is_stale = self.hosts.lock().iter().any(|host| host.stale);
+        !is_stale && wanted.iter().all(|it| agrees(self.status(it)))
+    }
 
     pub fn checkpoint(self: &Arc<Self>, index: ReplicaIndex) {
         let Some((process, node)) = self.process(index) else {
@@ -307,10 +342,12 @@ impl World {
     /// that was ever acknowledged.
     pub async fn heal_and_verify(self: &Arc<Self>) {
         self.rules.update(|rules| *rules = Rules::default());
-        *self.weather.lock() = Weather::calm();
+        *self.conditions.lock() = Conditions::calm();
         self.boot_all();
+        self.until("the wanted members", || self.is_as_wanted())
+            .await;
         let last = Some(self.commit().await);
-        for index in self.replicas() {
+        for index in self.wanted().iter() {
             let node = self.consensus(index).unwrap().0;
             let applied = || node.log.state.get().delivered >= last;
             self.until("all to catch up", || {

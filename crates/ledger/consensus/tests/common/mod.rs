@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use tally_consensus::{Bodies, Checkpoint, Config, Consensus, Machine, ReplicaIndex};
+use tally_consensus::{Bodies, Checkpoint, Config, Consensus, Machine, ReplicaIndex, ReplicaSet};
 use tally_node::testing::{TestAuthority, loopback_listener};
 use tally_node::{InternalServer, Peer, Role};
 use tempfile::TempDir;
@@ -38,7 +38,7 @@ impl Cluster {
                 .collect(),
             running: (0..replicas).map(|_| None).collect(),
             folder,
-            retained_bytes: Config::new(0, replicas, "").retained_bytes,
+            retained_bytes: Config::new(0, ReplicaSet::default(), "").retained_bytes,
         }
     }
 
@@ -64,12 +64,13 @@ impl Cluster {
         machine: impl Machine,
     ) -> anyhow::Result<()> {
         let tls = self.authority.identity(Peer::replica(index));
-        let dial = |peer: ReplicaIndex| {
-            let address = self.listeners[peer as usize].local_addr()?;
-            tls.channel(Peer::replica(peer), &address.to_string())
+        let addresses = self.listeners.iter().map(|it| it.local_addr());
+        let (addresses, dialer) = (addresses.collect::<Result<Vec<_>, _>>()?, tls.clone());
+        let dial = move |peer: ReplicaIndex| {
+            dialer.channel(Peer::replica(peer), &addresses[peer as usize].to_string())
         };
         let folder = self.folder(index);
-        let mut config = Config::new(index, self.indexes().end, folder.join("log"));
+        let mut config = Config::new(index, self.indexes().collect(), folder.join("log"));
         config.retained_bytes = self.retained_bytes;
         let consensus =
             Consensus::start(config, bodies(&folder), dial, checkpoint, machine).await?;
