@@ -108,7 +108,9 @@ impl Consensus {
     /// Gives up the lead, and asks `successor` to take it. If that fails there is an election.
     pub async fn pass_lead(&self, successor: ReplicaIndex) {
         let node = &self.0;
-        if let (Some(term), Ok(raft)) = (node.led_term(), node.raft()) {
+        if let (Some(term), Ok(raft)) = (node.led_term(), node.raft())
+            && node.voters().contains(successor)
+        {
             node.member.lock().passed_term = Some(term);
             node.refresh_status();
             // It fails only when Raft has stopped, which is noticed elsewhere.

@@ -24,6 +24,7 @@ use tonic::{Streaming, transport::Channel};
 
 use crate::{
     driver::Driver,
+    links::Links,
     machine::Replica,
     wire::{
         BlockEnd, BlockPart, Entry, FetchRequest, block_part::Part, blocks_client::BlocksClient,
@@ -62,8 +63,8 @@ pub fn count(gaps: &[Range<u64>]) -> u64 {
 }
 
 impl Backfill {
-    /// `peers` are the other replicas, each with its index. Ends only if a write fails.
-    pub async fn run(self: Arc<Self>, mut peers: Vec<(usize, Channel)>) -> Result<()> {
+    /// Ends only if a write fails.
+    pub async fn run(self: Arc<Self>, links: Links) -> Result<()> {
         let missing = metrics::gauge("blocks_missing", "Old blocks still to fetch from a peer");
         let damage = metrics::counter("archive_damage", "Damaged blocks and index files found");
         let (mut failures, mut damage_counted) = (0, 0);
@@ -73,6 +74,7 @@ impl Backfill {
             missing.set(count(&gaps) as i64);
             let found = self.archive.damage_count();
             damage.inc_by(found - mem::replace(&mut damage_counted, found));
+            let mut peers = Vec::from_iter(links.peers().iter());
             // A gap that no peer can fill must not hold up the others.
             let Some(gap) = gaps.iter().rev().nth(failures / peers.len()) else {
                 failures = 0;
@@ -80,10 +82,13 @@ impl Backfill {
                 continue;
             };
             // The leader's link is the busiest.
-            let leader = self.driver.ask(Replica::leader).map(|index| index as usize);
-            peers.sort_by_key(|(index, _)| Some(*index) == leader);
-            let (peer, channel) = &peers[failures % peers.len()];
-            match self.fetch(channel, gap.clone(), &mut unfinished).await {
+            let leader = self.driver.ask(Replica::leader);
+            peers.sort_by_key(|index| Some(*index) == leader);
+            let peer = peers[failures % peers.len()];
+            match self
+                .fetch(&links.to(peer)?, gap.clone(), &mut unfinished)
+                .await
+            {
                 Ok(()) => failures %= peers.len(),
                 Err(error) if error.is::<NotStored>() => return Err(error),
                 Err(error) => {

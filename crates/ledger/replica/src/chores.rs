@@ -1,6 +1,6 @@
 //! The part of the driver that waits: for the machine's timer, the logs and the peers.
 
-use std::{collections::BTreeMap, future::ready, sync::Arc};
+use std::{future::ready, sync::Arc};
 
 use anyhow::Result;
 use futures::{
@@ -9,7 +9,7 @@ use futures::{
     stream::{FuturesOrdered, FuturesUnordered},
 };
 use tally_archive::Archive;
-use tally_consensus::{Consensus, Proposal, Status};
+use tally_consensus::{Consensus, Proposal, ReplicaSet, Status};
 use tally_node::metrics::{self, Counter, Gauge};
 use tally_protocol::Header;
 use tokio::{
@@ -17,11 +17,11 @@ use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep_until},
 };
-use tonic::transport::Channel;
 
 use crate::{
     driver::Driver,
     lanes::{HEAD, Lane},
+    links::Links,
     logs::Opener,
     machine::Output,
     peers,
@@ -31,7 +31,8 @@ pub struct Chores {
     driver: Arc<Driver>,
     opener: Opener,
     archive: Arc<Archive>,
-    peers: BTreeMap<usize, Channel>,
+    links: Links,
+    wanted: Option<ReplicaSet>,
     /// By lane.
     logs: Vec<(Consensus, mpsc::UnboundedSender<Proposed>)>,
     running: FuturesUnordered<BoxFuture<'static, ()>>,
@@ -45,12 +46,13 @@ pub struct Chores {
 type Proposed = (u64, Proposal);
 
 impl Chores {
-    pub fn new(opener: Opener, archive: Arc<Archive>, peers: Vec<(usize, Channel)>) -> Self {
+    pub fn new(opener: Opener, archive: Arc<Archive>, links: Links) -> Self {
         Self {
             driver: opener.driver.clone(),
             opener,
             archive,
-            peers: peers.into_iter().collect(),
+            links,
+            wanted: None,
             logs: Vec::new(),
             running: FuturesUnordered::new(),
             is_slow: false,
@@ -83,6 +85,7 @@ impl Chores {
     async fn open(&mut self, lane: Lane) -> Result<()> {
         let log = self.opener.open(lane).await?;
         log.campaign_last(self.is_slow);
+        self.wanted.inspect(|voters| log.want(*voters));
         if self.has_diverged {
             log.hand_over().await;
         }
@@ -113,11 +116,18 @@ impl Chores {
                 });
             }
             Output::Probe(peer) => {
-                let channel = self.peers[&(peer as usize)].clone();
+                let channel = self.links.to(peer);
                 self.running.push(Box::pin(async move {
-                    let answer = peers::progress(&channel).await;
+                    let answer = match channel {
+                        Ok(channel) => peers::progress(&channel).await,
+                        Err(_) => None,
+                    };
                     driver.tell(|machine, now| machine.handle_progress(now, peer, answer));
                 }));
+            }
+            Output::Want(voters) => {
+                self.wanted = Some(voters);
+                self.logs.iter().for_each(|(log, _)| log.want(voters));
             }
             Output::Slow(is_slow) => {
                 self.is_slow = is_slow;

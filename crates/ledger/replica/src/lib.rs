@@ -23,6 +23,7 @@ mod feed;
 mod history;
 mod intake;
 pub mod lanes;
+mod links;
 mod logs;
 pub mod machine;
 mod offers;

@@ -14,7 +14,7 @@ use anyhow::{Context, Result};
 use futures::future::{join_all, select_all};
 use parking_lot::{Mutex, RwLock};
 use tally_consensus::{Bodies, Checkpoint, Config, Consensus, MoreLogs};
-use tally_node::{NodeFolder, Peer};
+use tally_node::NodeFolder;
 use tally_proof::Verifier;
 use tokio::sync::watch;
 
@@ -22,6 +22,7 @@ use crate::{
     driver::Driver,
     intake::{Delivered, Intake},
     lanes::{HEAD, Lane, MAX_LANES, Resume},
+    links,
 };
 
 /// The ledger's newest checkpoint.
@@ -72,14 +73,13 @@ impl Opener {
         if let Some(open) = self.logs.all().get(usize::from(lane)) {
             return Ok(open.clone());
         }
-        let NodeFolder { config, tls, .. } = &self.folder;
-        let dial = |peer: u32| tls.channel(Peer::replica(peer), &config.replicas[peer as usize]);
-        let replicas = self.folder.genesis().replica_count() as u32;
+        let (folder, members) = (self.folder.clone(), links::members(&self.folder));
+        let dial = move |peer| links::dial(&folder, peer);
         let config = Config {
             log: lane,
             // Another lane carries only its part of a flood, and keeps its last bytes for ever after.
             retained_bytes: self.retained_bytes / if lane == HEAD { 1 } else { 4 },
-            ..Config::new(config.index, replicas, dir_of(&self.dir, lane))
+            ..Config::new(self.folder.config.index, members, dir_of(&self.dir, lane))
         };
         let checkpoint = self.logs.saved().and_then(|Saved { resume, files }| {
             let position = resume.position_in(lane)?;

@@ -11,11 +11,12 @@ use tally_api::{
 use tally_node::metrics;
 use tally_proof::Verifier;
 use tokio::sync::watch;
-use tonic::{Status, Streaming, transport::Channel};
+use tonic::{Status, Streaming};
 
 use crate::{
     driver::{Driver, StreamNews},
     lanes::{HEAD, Lane},
+    links::Links,
     machine::{Offer, Sender},
     rules::StreamId,
 };
@@ -25,8 +26,7 @@ pub type Grants = BoxStream<'static, Result<Grant, Status>>;
 pub struct Offers {
     pub driver: Arc<Driver>,
     pub verifier: Arc<Verifier>,
-    /// By index.
-    pub replicas: Vec<Channel>,
+    pub links: Links,
 }
 
 impl Offers {
@@ -81,7 +81,9 @@ impl Offers {
             let ended = open.wait_for(|_| false).await;
             Status::from(ended.err().unwrap_or_else(stopped))
         });
-        let mut client = ReplicaClient::new(self.replicas[leader as usize].clone());
+        let channel = self.links.to(leader);
+        let mut client =
+            ReplicaClient::new(channel.map_err(|it| Status::unavailable(it.to_string()))?);
         let offers = offers.scan((), |(), offered| ready(offered.ok()));
         let grants = tokio::select! {
             opened = client.offer(tally_api::to_lane(lane, offers)) => opened?.into_inner(),

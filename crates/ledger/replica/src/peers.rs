@@ -18,6 +18,7 @@ use tonic::{Request, Response, Status, transport::Channel};
 
 use crate::{
     driver::{Driver, own_date_ms},
+    links::{self, Links},
     machine::{
         ATTESTATIONS_PER_STREAM, Attestations, EARLY_BLOCKS, PROBE_TIMEOUT,
         REOPEN_ATTESTATIONS_AFTER, Replica,
@@ -55,9 +56,8 @@ pub fn server(archive: Arc<Archive>, driver: Arc<Driver>) -> BlocksServer<Servic
 
 /// A new link to each other replica, with its index.
 pub fn channels(folder: &NodeFolder) -> anyhow::Result<Vec<(usize, Channel)>> {
-    let all = folder.replica_channels()?.into_iter().enumerate();
-    let own = folder.config.index as usize;
-    Ok(all.filter(|(index, _)| *index != own).collect())
+    let peers = links::members(folder).without(folder.config.index).iter();
+    (peers.map(|peer| Ok((peer as usize, links::dial(folder, peer)?)))).collect()
 }
 
 /// `None` if the peer does not answer soon.
@@ -67,12 +67,14 @@ pub async fn progress(peer: &Channel) -> Option<ProgressResponse> {
     Some(progress.ok()?.ok()?.into_inner())
 }
 
-/// Gathers one peer's attestations, for good.
-pub async fn gather(driver: Arc<Driver>, (peer, channel): (usize, Channel)) -> anyhow::Result<()> {
-    let mut client = BlocksClient::new(channel);
+/// Gathers one peer's attestations, whenever it is a member.
+pub async fn gather(driver: Arc<Driver>, links: Links, peer: u32) -> anyhow::Result<()> {
     loop {
+        // A replica that replays old blocks gets their proofs from today's members.
+        let is_member = |it: &Replica| (it.members() | links.peers()).contains(peer);
+        driver.wait_until(is_member).await;
         let before = driver.ask(Replica::attested);
-        if let Err(error) = read_attestations(&driver, &mut client, before + 1).await {
+        if let Err(error) = read_attestations(&driver, links.to(peer), before + 1).await {
             tracing::debug!(peer, "no attestations: {error:#}");
         }
         if driver.ask(Replica::attested) == before {
@@ -83,10 +85,11 @@ pub async fn gather(driver: Arc<Driver>, (peer, channel): (usize, Channel)) -> a
 
 async fn read_attestations(
     driver: &Driver,
-    client: &mut BlocksClient<Channel>,
+    channel: anyhow::Result<Channel>,
     from_height: u64,
 ) -> anyhow::Result<()> {
     let genesis = driver.tip.borrow().view.genesis().clone();
+    let mut client = BlocksClient::new(channel?);
     let mut stream = (client.attest(AttestRequest { from_height }).await?).into_inner();
     while let Some(message) = stream.message().await? {
         let is_needed = driver.tell(|machine, now| {

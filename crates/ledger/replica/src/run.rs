@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Result, anyhow, ensure};
 use futures::FutureExt;
-use tally_consensus::{CheckpointMissing, MoreLogs};
+use tally_consensus::{CheckpointMissing, MAX_REPLICAS, MoreLogs, ReplicaSet};
 use tally_history::Keeper;
 use tally_node::{InternalServer, NodeFolder, Role, status};
 use tally_proof::Verifier;
@@ -26,6 +26,7 @@ use crate::{
     chores::Chores,
     driver::Driver,
     history,
+    links::Links,
     logs::{self, Logs, Opener},
     machine::{LaneSettings, Replica, Tip},
     offers::Offers,
@@ -43,10 +44,10 @@ use crate::{
 pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
     let (listed, known) = (
         folder.config.replicas.len(),
-        folder.genesis().replica_count(),
+        folder.genesis().parameters().replicas.len(),
     );
     ensure!(
-        listed == known,
+        listed >= known,
         "node.toml lists {listed} replicas, and genesis has {known}"
     );
     let mut stages = Stages::default();
@@ -134,7 +135,7 @@ async fn start(
     let Some((restore, listener)) = joining.await.transpose()? else {
         return Ok(None);
     };
-    let (for_attestations, for_blocks) = (peers::channels(folder)?, peers::channels(folder)?);
+    let for_attestations = Links::new(folder);
 
     let (restored, archive) = (storage.restored, Arc::new(storage.archive));
     let tip = Tip::new(restored.header, restored.ledger.view().clone());
@@ -189,8 +190,12 @@ async fn start(
         stop: stages.stop.clone(),
     };
     stages.thread("apply", || applier.run(work.steps));
-    for peer in for_attestations {
-        stages.task(peers::gather(driver.clone(), peer));
+    for peer in ReplicaSet::first(MAX_REPLICAS).without(index).iter() {
+        stages.task(peers::gather(
+            driver.clone(),
+            for_attestations.clone(),
+            peer,
+        ));
     }
 
     if let Some(store) = storage.store {
@@ -214,7 +219,9 @@ async fn start(
         });
     }
 
-    let (schedule, orders) = Schedule::new(settings, index, genesis.replica_count() as u32);
+    let members = crate::links::members(folder);
+    let place = members.iter().filter(|it| *it < index).count() as u32;
+    let (schedule, orders) = Schedule::new(settings, place, members.len() as u32);
     let publisher = Publisher::new(
         archive.clone(),
         driver.clone(),
@@ -244,7 +251,7 @@ async fn start(
         archive: archive.clone(),
         driver: driver.clone(),
     };
-    stages.task(Arc::new(backfill).run(for_blocks));
+    stages.task(Arc::new(backfill).run(Links::new(folder)));
     stages.task(async move {
         damaged
             .recv()
@@ -253,12 +260,11 @@ async fn start(
     });
     publish_status(&driver, &archive);
 
-    let replicas = folder.replica_channels()?;
     let service = Service {
         offers: Offers {
             driver: driver.clone(),
             verifier,
-            replicas,
+            links: Links::new(folder),
         },
         driver: driver.clone(),
     };

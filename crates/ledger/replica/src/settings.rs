@@ -37,7 +37,8 @@ impl Default for Settings {
             spread_bytes_per_second,
             checkpoint_blocks: 480,
             checkpoint_transactions: 8_000_000,
-            retained_log_bytes: tally_consensus::Config::new(0, 1, "").retained_bytes,
+            retained_log_bytes: tally_consensus::Config::new(0, Default::default(), "")
+                .retained_bytes,
             recent_block_bytes: tally_archive::Limits::default().recent_bytes,
             resident_eras: tally_ledger::DEFAULT_RESIDENT_ERAS,
             store: tally_history::Settings::default(),

@@ -295,6 +295,8 @@ impl World {
                 );
                 self.begin_term(lane.into(), Some(successor as usize));
             }
+            // Its logs have fixed members. Those of `tally-consensus`'s own simulation change.
+            Output::Want(_) => {}
             Output::Diverged => bail!("P3: replica {index} disagrees with the others"),
         }
         Ok(())

@@ -102,6 +102,7 @@ impl Replica {
     }
 
     pub fn handle_applied(&mut self, now: Duration, block: AppliedBlock, summary: BlockSummary) {
+        self.follow_members(now, &block.view);
         let (header, from) = (block.view.header().clone(), paced_from(&block.view));
         let (hash, own) = self.attesting.own[&header.height];
         (self.timeline).handle_block(block.closed.seen_at, header, from, self.is_caught_up);

@@ -6,9 +6,8 @@ use std::{
     time::Duration,
 };
 
-use tally_consensus::Phase;
+use tally_consensus::{Phase, ReplicaSet};
 use tally_node::NodeStatus;
-use tally_protocol::Genesis;
 use tally_timing::{HICCUP, SLOWEST_ANSWER};
 
 use super::{Output, Permit, Replica};
@@ -48,26 +47,33 @@ enum Probe {
 }
 
 impl Health {
-    pub fn new(now: Duration, index: u32, genesis: &Genesis, height: u64) -> Self {
-        let replicas = genesis.replica_count() as u32;
-        let peers = (0..replicas).filter(|peer| *peer != index);
+    pub fn new(now: Duration, index: u32, height: u64) -> Self {
         Self {
-            clocks: Clocks::new(genesis.majority()),
+            clocks: Clocks::default(),
             permit: Permit {
                 height,
                 proved: height,
                 ..Permit::default()
             },
             issued: Permit::default(),
-            freshness: Freshness::new(genesis.majority()),
-            slowness: Slowness::new(index, replicas),
-            probes: peers.map(|peer| (peer, Probe::DueAt(now))).collect(),
+            freshness: Freshness::default(),
+            slowness: Slowness::new(index, 0),
+            probes: BTreeMap::new(),
             look_at: now + LOOK_EVERY,
             was_serving: false,
             was_slow: false,
             alarm: None,
             stalls: Default::default(),
         }
+    }
+
+    pub fn handle_members(&mut self, now: Duration, me: u32, members: ReplicaSet) {
+        let probe = |peer| (peer, *self.probes.get(&peer).unwrap_or(&Probe::DueAt(now)));
+        self.probes = members.without(me).iter().map(probe).collect();
+        self.clocks.handle_members(members);
+        self.slowness.handle_members(members);
+        self.freshness.handle_members(me, members);
+        self.confirm();
     }
 
     pub fn due_at(&self) -> Duration {
@@ -177,6 +183,9 @@ impl Replica {
         let logs = self.logs.0.iter().map(|log| &log.status);
         let state = match log.phase {
             _ if health.permit.has_diverged => "diverged".to_owned(),
+            Phase::Open if self.is_caught_up && !self.members.contains(self.index) => {
+                "not a member".to_owned()
+            }
             Phase::Open if log.leading => "leader".to_owned(),
             Phase::Open if ready => "follower".to_owned(),
             Phase::Open if log.leader.is_some() => "catching up".to_owned(),
@@ -191,6 +200,7 @@ impl Replica {
         let slow: Vec<_> = (health.slowness.slow())
             .map(|(index, delay, by)| format!("replica-{index}: {delay} ({} ms)", by.as_millis()))
             .collect();
+        let [voters, members] = self.log_members();
         NodeStatus {
             ready,
             state,
@@ -204,6 +214,8 @@ impl Replica {
                 "term": log.term,
                 "leader": log.leader,
                 "lanes": self.lane_details(),
+                "voters": voters,
+                "members": members,
                 "slow": slow,
                 "blocks_missing": missing,
             }),

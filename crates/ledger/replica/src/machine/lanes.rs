@@ -155,15 +155,16 @@ impl Replica {
 
     /// Gives each replica a lane to lead, so that every link carries its part of the batches.
     fn share_out(&mut self, now: Duration, lane: Lane) {
-        let replicas = self.genesis.replica_count() as u32;
-        // Lane n is replica n's, and whoever leads the head changes places with replica 0.
-        let first = match (u32::from(lane) % replicas, self.leader()) {
+        let members = Vec::from_iter(self.members.iter());
+        // Lane n is the nth replica's, and whoever leads the head changes places with the first.
+        let head = members.iter().position(|it| Some(*it) == self.leader());
+        let first = match (usize::from(lane) % members.len(), head) {
             (0, Some(head)) => head,
             (own, Some(head)) if own == head => 0,
             (own, _) => own,
         };
         let log = &mut self.logs[lane];
-        let mut in_turn = (0..replicas).map(|step| (first + step) % replicas);
+        let mut in_turn = (members[first..].iter().chain(&members[..first])).copied();
         let best = in_turn.find(|it| {
             let is_ready = *it == self.index || log.ready_peers >> it & 1 == 1;
             is_ready && self.health.slowness.is_well(now, *it)

@@ -12,6 +12,7 @@ mod health;
 mod intake;
 mod lanes;
 mod lead;
+mod members;
 mod permit;
 mod streams;
 
@@ -19,7 +20,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use tally_api::{Refusal, pb::Grant};
-use tally_consensus::Status;
+use tally_consensus::{ReplicaSet, Status};
 use tally_history::HighWater;
 use tally_ledger::View;
 use tally_protocol::{FIRST_VERSION, Genesis};
@@ -83,6 +84,8 @@ pub enum Output {
         lane: Lane,
         successor: u32,
     },
+    /// Every log should have these voters, also one that is opened later.
+    Want(ReplicaSet),
     /// This replica's headers cannot be trusted. It must not lead again.
     Diverged,
 }
@@ -90,6 +93,9 @@ pub enum Output {
 pub struct Replica {
     index: u32,
     genesis: Genesis,
+    /// As of the last block applied, and as the logs were last told.
+    members: ReplicaSet,
+    wanted: Option<ReplicaSet>,
     logs: Logs,
     spread: Spread,
     /// The ledger has passed all that this replica may have signed before its start.
@@ -117,6 +123,8 @@ impl Replica {
         let (genesis, height) = (tip.genesis().clone(), tip.height());
         let mut replica = Self {
             index,
+            members: ReplicaSet::default(),
+            wanted: None,
             logs: Logs(vec![Log::default()]),
             spread: Spread::new(now, settings.spread_bytes_per_second),
             is_caught_up: false,
@@ -125,10 +133,11 @@ impl Replica {
             streams: Streams::default(),
             intake: Intake::new(height, resume, settings.lanes),
             attesting: Attesting::new(genesis.majority(), height),
-            health: Health::new(now, index, &genesis, height),
+            health: Health::new(now, index, height),
             outputs: VecDeque::new(),
             genesis,
         };
+        replica.follow_members(now, tip);
         replica.open_lanes();
         replica
     }
@@ -156,6 +165,7 @@ impl Replica {
     /// awaited their proofs are dropped, and fetched later like the rest of the gap.
     pub fn handle_installed(&mut self, now: Duration, view: &View, resume: &Resume) {
         self.timeline = timeline(now, view);
+        self.follow_members(now, view);
         self.intake.jump_to(view.height(), resume);
         self.open_lanes();
         self.attesting
@@ -170,6 +180,7 @@ impl Replica {
             (self.logs.lanes()).for_each(|lane| self.sequence(now, date_ms, lane));
             self.hand_out_blocks();
             self.renew_permit();
+            self.ask_for_members();
         }
         self.outputs.pop_front()
     }

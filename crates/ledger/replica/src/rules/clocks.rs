@@ -3,13 +3,14 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use tally_consensus::ReplicaSet;
 use tally_protocol::CLOCK_TOLERANCE_MS;
 use tally_timing::READING_LIFE;
 
 /// An older reading may be of a clock that has been put right since.
 const READING_LASTS: Duration = READING_LIFE.saturating_mul(2);
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Clocks {
     majority: usize,
     /// What each peer's clock last said, and when it was asked.
@@ -17,9 +18,10 @@ pub struct Clocks {
 }
 
 impl Clocks {
-    pub fn new(majority: usize) -> Self {
-        let readings = BTreeMap::new();
-        Self { majority, readings }
+    /// Call it before anything else.
+    pub fn handle_members(&mut self, members: ReplicaSet) {
+        self.majority = members.majority();
+        self.readings.retain(|peer, _| members.contains(*peer));
     }
 
     pub fn handle_reading(&mut self, peer: u32, asked_at: Duration, clock_ms: u64) {

@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use tally_consensus::ReplicaSet;
 use tally_timing::{HICCUP, STALL};
 
 /// How old an answer to a client may be. It is sent elsewhere in time to finish within a stall.
@@ -16,9 +17,10 @@ pub const FRESH_FOR: Duration = STALL.saturating_sub(HICCUP.saturating_mul(5));
 /// Enough for [`FRESH_FOR`] several times over. Forgetting one only delays a confirmation.
 const MAX_CLAIMS: usize = 64;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Freshness {
-    majority: usize,
+    /// How many peers make a majority with this replica. `None` unless it is a member.
+    needed: Option<usize>,
     peers: BTreeMap<u32, Peer>,
 }
 
@@ -38,9 +40,11 @@ struct Claim {
 }
 
 impl Freshness {
-    pub fn new(majority: usize) -> Self {
-        let peers = BTreeMap::new();
-        Self { majority, peers }
+    /// A peer that has signed a block with a later list claims that block, so a replica is never
+    /// fresh by an old one.
+    pub fn handle_members(&mut self, me: u32, members: ReplicaSet) {
+        self.needed = members.contains(me).then_some(members.majority() - 1);
+        self.peers.retain(|peer, _| members.contains(*peer));
     }
 
     /// `signed` is the highest block that this replica had ever signed when it asked, and then the
@@ -74,7 +78,7 @@ impl Freshness {
         }
         let mut confirmed: Vec<_> = self.peers.values().filter_map(|it| it.confirmed).collect();
         confirmed.sort_unstable();
-        let by_majority = confirmed.into_iter().nth_back(self.majority - 2)?;
+        let by_majority = confirmed.into_iter().nth_back(self.needed? - 1)?;
         Some(by_majority + FRESH_FOR)
     }
 
@@ -93,9 +97,25 @@ mod tests {
     const ASKED: Duration = Duration::from_secs(7);
     const LATER: Duration = Duration::from_secs(30);
 
+    fn among(replicas: u32) -> Freshness {
+        let mut freshness = Freshness::default();
+        freshness.handle_members(0, ReplicaSet::first(replicas));
+        freshness
+    }
+
+    #[test]
+    fn a_removed_replica_confirms_nothing_and_is_never_fresh() {
+        let mut freshness = among(3);
+        freshness.handle_answer(ASKED, 1, ASKED, [Some(5), Some(5)]);
+        freshness.handle_members(0, [1, 2, 3].into_iter().collect());
+        assert_eq!(freshness.handle_tip(5), None);
+        freshness.handle_members(0, [0, 2, 3].into_iter().collect());
+        assert_eq!(freshness.handle_tip(5), None);
+    }
+
     #[test]
     fn a_peer_that_is_still_replaying_confirms_nothing() {
-        let mut freshness = Freshness::new(2);
+        let mut freshness = among(3);
         freshness.handle_answer(ASKED, 1, ASKED, [Some(1396), None]);
         assert_eq!(freshness.handle_tip(1396), None);
         freshness.handle_answer(ASKED, 2, ASKED, [Some(1396), Some(1401)]);
@@ -105,7 +125,7 @@ mod tests {
 
     #[test]
     fn a_signed_block_counts_before_its_signer_holds_the_proof() {
-        let mut freshness = Freshness::new(3);
+        let mut freshness = among(5);
         freshness.handle_answer(ASKED, 1, ASKED, [Some(8), Some(7)]);
         freshness.handle_answer(ASKED, 2, ASKED, [Some(8), Some(9)]);
         assert_eq!(freshness.handle_tip(7), None);
@@ -115,7 +135,7 @@ mod tests {
 
     #[test]
     fn an_answer_is_as_old_as_its_question_and_a_minority_renews_nothing() {
-        let mut freshness = Freshness::new(3);
+        let mut freshness = among(5);
         freshness.handle_answer(LATER, 1, ASKED, [Some(5), Some(5)]);
         freshness.handle_answer(LATER, 2, LATER, [Some(5), Some(5)]);
         assert_eq!(freshness.handle_tip(5), Some(ASKED + FRESH_FOR));

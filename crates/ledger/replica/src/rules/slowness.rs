@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, fmt, ops::Index, time::Duration};
 
+use tally_consensus::ReplicaSet;
 use tally_health::{Evidence, Margin, Policy, Rest};
 use tally_timing::{HICCUP, READING_LIFE, RETRY_PAUSE, SLOWEST_ANSWER, STALL, ZONE_ROUND_TRIP};
 
@@ -112,6 +113,13 @@ impl Slowness {
             looked_at: None,
             rest: None,
         }
+    }
+
+    pub fn handle_members(&mut self, members: ReplicaSet) {
+        let known = members | ReplicaSet::only(self.me);
+        self.majority = members.majority();
+        self.replicas.retain(|index, _| known.contains(*index));
+        known.iter().for_each(|index| _ = self.replica(index));
     }
 
     /// A peer is asked one question at a time. One that fails counts as unanswered.

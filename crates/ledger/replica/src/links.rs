@@ -1,0 +1,44 @@
+//! Connections to the other replicas, whoever those are at the time.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use tally_consensus::ReplicaSet;
+use tally_node::{NodeFolder, Peer};
+use tonic::transport::Channel;
+
+/// One connection to each peer, made when it is first needed. Clones share them.
+#[derive(Clone)]
+pub struct Links(Arc<(NodeFolder, Mutex<BTreeMap<u32, Channel>>)>);
+
+/// A new connection. The charter names the address of a replica that `node.toml` does not list.
+pub fn dial(folder: &NodeFolder, peer: u32) -> Result<Channel> {
+    let address = folder.config.replicas.get(peer as usize);
+    (folder.tls).channel(Peer::replica(peer), address.map_or("", String::as_str))
+}
+
+/// By the newest charter that this process knows of.
+pub fn members(folder: &NodeFolder) -> ReplicaSet {
+    (folder.genesis().replicas().iter().map(|it| it.index)).collect()
+}
+
+impl Links {
+    pub fn new(folder: &NodeFolder) -> Self {
+        Self(Arc::new((folder.clone(), Mutex::default())))
+    }
+
+    pub fn peers(&self) -> ReplicaSet {
+        let (folder, _) = &*self.0;
+        members(folder).without(folder.config.index)
+    }
+
+    pub fn to(&self, peer: u32) -> Result<Channel> {
+        let (folder, known) = &*self.0;
+        if let Some(channel) = known.lock().get(&peer) {
+            return Ok(channel.clone());
+        }
+        let channel = dial(folder, peer)?;
+        Ok(known.lock().entry(peer).or_insert(channel).clone())
+    }
+}

@@ -1,0 +1,44 @@
+//! Follows the ledger's list of replicas: who is probed, who counts, and who the logs should have.
+
+use std::time::Duration;
+
+use tally_consensus::ReplicaSet;
+use tally_ledger::View;
+
+use super::{Output, Replica};
+
+/// As of `view`. A newer charter that has come by another way does not count until its block does.
+pub fn members_at(view: &View) -> ReplicaSet {
+    match view.charter() {
+        Some(charter) => charter.replicas.iter().map(|it| it.index).collect(),
+        None => ReplicaSet::first(view.genesis().parameters().replicas.len() as u32),
+    }
+}
+
+impl Replica {
+    pub fn members(&self) -> ReplicaSet {
+        self.members
+    }
+
+    pub(super) fn follow_members(&mut self, now: Duration, view: &View) {
+        let members = members_at(view);
+        if std::mem::replace(&mut self.members, members) != members {
+            self.health.handle_members(now, self.index, members);
+        }
+    }
+
+    /// A ledger that is being replayed passes through lists that are long out of date.
+    pub(super) fn ask_for_members(&mut self) {
+        if self.is_caught_up && self.wanted.replace(self.members) != Some(self.members) {
+            self.outputs.push_back(Output::Want(self.members));
+        }
+    }
+
+    /// For `tally status`: who votes in every log, and who is in any.
+    pub(super) fn log_members(&self) -> [Vec<u32>; 2] {
+        let statuses = || self.logs.0.iter().map(|log| &log.status);
+        let voters = statuses().map(|it| it.voters).reduce(|all, it| all & it);
+        let members = statuses().map(|it| it.members).reduce(|all, it| all | it);
+        [voters, members].map(|set| set.unwrap_or_default().iter().collect())
+    }
+}
