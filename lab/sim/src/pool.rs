@@ -15,7 +15,7 @@ use tally_pool_link::{self as router, Event};
 use tally_protocol::testing::TestNetwork;
 use tally_protocol::{BlockPath, CheckedHeader, Grant, PublicKey, SigningKey};
 use tally_prover::Engine;
-use tally_prover::slots::{self, Link, Slots};
+use tally_prover::slots::{self, Connection, Slots};
 use tally_timing::PROOF;
 
 use crate::network::{Act, LinkId, Network, Node};
@@ -63,8 +63,8 @@ pub fn dispatcher(index: usize, setting: &Setting) -> Dispatcher {
 }
 
 /// Each dispatcher shares a zone with some provers, and with the gateway of its own number.
-fn prover_link(prover: usize, dispatcher: u32, number: u64) -> Link {
-    Link {
+fn prover_link(prover: usize, dispatcher: u32, number: u64) -> Connection {
+    Connection {
         dispatcher,
         is_near: prover % (DISPATCHERS + 1) == dispatcher as usize,
         number,
@@ -286,7 +286,7 @@ impl World {
         });
     }
 
-    fn send_to_dispatcher(&mut self, node: Node, link: Link, message: from_prover::Message) {
+    fn send_to_dispatcher(&mut self, node: Node, link: Connection, message: from_prover::Message) {
         let (to, number) = (link.dispatcher as usize, link.number);
         self.net.send(number, node, "", move |world| {
             world.close_if_lost(to, number);
@@ -299,7 +299,12 @@ impl World {
         });
     }
 
-    fn tell_prover(&mut self, index: usize, link: Link, message: wire::ToProver) -> Result<()> {
+    fn tell_prover(
+        &mut self,
+        index: usize,
+        link: Connection,
+        message: wire::ToProver,
+    ) -> Result<()> {
         let slots = &mut self.provers[index].slots;
         match message.message {
             Some(Message::Task(task)) => slots.handle_task(link, task),

@@ -26,7 +26,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::Engine;
 use crate::gather::Gathered;
-use crate::slots::{Link, Output, Slots};
+use crate::slots::{Connection, Output, Slots};
 use crate::timer::Timer;
 
 /// Enough for the slowest proof that a dispatcher still waits for.
@@ -95,7 +95,7 @@ struct Node {
 
 struct State {
     slots: Slots,
-    outboxes: BTreeMap<Link, UnboundedSender<FromProver>>,
+    outboxes: BTreeMap<Connection, UnboundedSender<FromProver>>,
 }
 
 /// Dropping this drops the node's connections and its jobs.
@@ -178,7 +178,7 @@ impl Node {
         to: &Address,
         stream: impl tokio::io::AsyncRead + tokio::io::AsyncWrite,
     ) -> Result<()> {
-        let link = Link {
+        let link = Connection {
             dispatcher: to.dispatcher,
             is_near: self.setup.directory.is_near(to),
             number: self.setup.links_opened.fetch_add(1, Relaxed),
@@ -233,7 +233,7 @@ impl Node {
         }
     }
 
-    fn work(self: &Arc<Self>, link: Link, task: Task, due: Instant) {
+    fn work(self: &Arc<Self>, link: Connection, task: Task, due: Instant) {
         let node = Arc::downgrade(self);
         let done = move |answer| _ = node.upgrade().map(|it| it.conclude(link, answer, due));
         if self.setup.engine.is_quick(&task) {
@@ -245,7 +245,7 @@ impl Node {
     }
 
     /// Keeps a timer proof until it is due, and sends any other answer now.
-    fn conclude(self: &Arc<Self>, link: Link, answer: Answer, due: Instant) {
+    fn conclude(self: &Arc<Self>, link: Connection, answer: Answer, due: Instant) {
         if !(is_proof(&answer) && self.setup.engine.uses_timer()) {
             return self.finish(link, answer);
         }
@@ -255,7 +255,7 @@ impl Node {
         });
     }
 
-    fn finish(self: &Arc<Self>, link: Link, answer: Answer) {
+    fn finish(self: &Arc<Self>, link: Connection, answer: Answer) {
         if is_proof(&answer) {
             self.setup.engine.count_proof();
         }

@@ -16,7 +16,7 @@ const NO_RETURN: Duration = RETRY_PAUSE;
 
 /// One connection to one dispatcher.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Link {
+pub struct Connection {
     pub dispatcher: u32,
     /// The dispatcher is in this prover's zone.
     pub is_near: bool,
@@ -26,9 +26,9 @@ pub struct Link {
 
 #[derive(Debug)]
 pub enum Output {
-    Send(Link, Message),
+    Send(Connection, Message),
     /// Answer with [`Slots::handle_done`].
-    Work(Link, Task),
+    Work(Connection, Task),
 }
 
 pub struct Slots {
@@ -36,8 +36,8 @@ pub struct Slots {
     /// Spreads the provers of a lost dispatcher over the others.
     seed: u64,
     /// The links that have welcomed this prover, each with the proofs in progress for it.
-    links: BTreeMap<Link, u32>,
-    serving: Option<Link>,
+    links: BTreeMap<Connection, u32>,
+    serving: Option<Connection>,
     /// The dispatcher that it was last called away from, and when.
     left: Option<(u32, Time)>,
     busy: u32,
@@ -70,7 +70,7 @@ impl Slots {
         self.serving.is_some()
     }
 
-    pub fn handle_echo(&mut self, link: Link, echo: u64) {
+    pub fn handle_echo(&mut self, link: Connection, echo: u64) {
         self.outputs
             .push_back(Output::Send(link, Message::Echo(echo)));
         if let Entry::Vacant(new) = self.links.entry(link) {
@@ -82,7 +82,7 @@ impl Slots {
         }
     }
 
-    pub fn handle_closed(&mut self, link: Link) {
+    pub fn handle_closed(&mut self, link: Connection) {
         self.links.remove(&link);
         if self.serving == Some(link) {
             self.spares.clear();
@@ -94,7 +94,7 @@ impl Slots {
         }
     }
 
-    pub fn handle_call(&mut self, now: Time, link: Link, from: u32) {
+    pub fn handle_call(&mut self, now: Time, link: Connection, from: u32) {
         let has_just_left = |(left, at)| left == link.dispatcher && now < at + NO_RETURN;
         if self.serving.is_some_and(|it| it.dispatcher == from)
             && self.links.contains_key(&link)
@@ -111,7 +111,7 @@ impl Slots {
         self.serve(None);
     }
 
-    pub fn handle_task(&mut self, link: Link, task: Task) {
+    pub fn handle_task(&mut self, link: Connection, task: Task) {
         if self.serving != Some(link) {
             self.decline(link, task);
         } else if task.check {
@@ -122,7 +122,7 @@ impl Slots {
         }
     }
 
-    pub fn handle_done(&mut self, link: Link, answer: Answer) {
+    pub fn handle_done(&mut self, link: Connection, answer: Answer) {
         let took_slot = !answer.check;
         self.outputs
             .push_back(Output::Send(link, Message::Answer(answer)));
@@ -146,7 +146,7 @@ impl Slots {
         }
     }
 
-    fn serve(&mut self, link: Option<Link>) {
+    fn serve(&mut self, link: Option<Connection>) {
         let before = std::mem::replace(&mut self.serving, link);
         for link in self.links.keys().copied().collect::<Vec<_>>() {
             self.offer(link);
@@ -157,7 +157,7 @@ impl Slots {
     }
 
     /// Slots that still work for another link are offered as they come free.
-    fn offer(&mut self, to: Link) {
+    fn offer(&mut self, to: Connection) {
         let offer = Offer {
             serving: self.serving.map(|link| link.dispatcher),
             slots: self.slots - (self.busy - self.links[&to]),
@@ -168,7 +168,7 @@ impl Slots {
             .push_back(Output::Send(to, Message::Offer(offer)));
     }
 
-    fn decline(&mut self, link: Link, task: Task) {
+    fn decline(&mut self, link: Connection, task: Task) {
         let answer = Answer {
             job: task.job,
             check: task.check,

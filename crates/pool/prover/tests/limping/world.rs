@@ -9,7 +9,7 @@ use tally_pool_link::wire::{self, answer, from_gateway, to_prover};
 use tally_pool_link::{self as link, Command, Event, Job, Lane, Router, Start, Time};
 use tally_protocol::testing::{TestNetwork, opening_fields};
 use tally_protocol::{AccountId, Namespace};
-use tally_prover::slots::{self, Link, Slots};
+use tally_prover::slots::{self, Connection, Slots};
 use tally_timing::{PROOF, ZONE_ROUND_TRIP};
 
 pub const GATEWAYS: usize = 3;
@@ -50,9 +50,9 @@ enum ToDispatcher {
 enum Happening {
     AtDispatcher(usize, u64, ToDispatcher),
     AtGateway(usize, u64, wire::ToGateway),
-    AtProver(Link, wire::ToProver),
+    AtProver(Connection, wire::ToProver),
     Connected(usize, usize),
-    Done(Link, wire::Answer),
+    Done(Connection, wire::Answer),
 }
 
 struct Host {
@@ -287,7 +287,7 @@ impl World {
                 }
                 machine::Output::ToProver(number, message) => {
                     let arrival = self.cross(at, 1, number, message.encoded_len());
-                    let link = Link {
+                    let link = Connection {
                         dispatcher: at as u32,
                         is_near: self.is_near(at, number as usize),
                         number,
