@@ -8,7 +8,6 @@
 mod accounts;
 mod block;
 mod budget;
-mod bursts;
 mod chain;
 mod feed;
 mod fitness;

@@ -106,11 +106,8 @@ pub const RECEIPT_GROUP: usize = 2048;
 /// stores nothing gets four times as long, since it is probably the log that is slow.
 pub const ROUTE_STALL: Duration = part(STALL, 1, 4);
 
-/// The least time between writes to the pool, and between those of reads to the replicas, unless
-/// `FULL_BURST` messages wait. A payment meets only the first.
-pub const POOL_SPACING: Duration = part(PROOF, 1, 200);
-pub const READ_SPACING: Duration = part(ZONE_ROUND_TRIP, 1, 2);
-pub const FULL_BURST: usize = 256;
+/// Reads go to one replica for this long, so that they share a write, and then to the next.
+pub const READS_TOGETHER: Duration = part(ZONE_ROUND_TRIP, 1, 2);
 
 // Reads, whose work is counted as the bytes of their answers.
 

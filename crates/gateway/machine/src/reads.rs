@@ -11,10 +11,9 @@ use tally_api::{Call, Cause, Refusal, ReplyBody, Request};
 
 use crate::{
     Client,
-    bursts::Bursts,
     limits::{
         CLIENT_READ_WINDOW, LONGEST_READ_WAIT, NOTES_GUESS, PAGE_GUESS, QUEUED_READ_BYTES,
-        READ_SPACING, READ_WINDOW, SMALL_READ,
+        READ_WINDOW, READS_TOGETHER, SMALL_READ,
     },
     replicas::Replicas,
     shares::Shares,
@@ -60,28 +59,13 @@ struct Reader {
     reply_bytes: Option<usize>,
 }
 
+#[derive(Default)]
 struct Queue {
     turns: Turns<ReadId>,
     in_flight: usize,
-    /// Each goes to one replica.
-    bursts: Bursts,
-}
-
-impl Default for Queue {
-    fn default() -> Self {
-        Self {
-            turns: Turns::default(),
-            in_flight: 0,
-            bursts: Bursts::new(READ_SPACING),
-        }
-    }
-}
-
-impl Queue {
-    fn held_until(&self, now: Instant) -> Option<Instant> {
-        let held = (self.bursts).held_until(now, self.turns.len(), self.in_flight == 0);
-        held.filter(|_| !self.turns.is_empty())
-    }
+    /// Which replica takes the reads, counted up, and until when.
+    turn: usize,
+    turn_ends: Option<Instant>,
 }
 
 /// `P` says what each answer is for.
@@ -155,10 +139,6 @@ impl<P> Reads<P> {
         }
     }
 
-    pub fn next_burst(&self, now: Instant) -> Option<Instant> {
-        self.lanes.iter().filter_map(|it| it.held_until(now)).min()
-    }
-
     /// The next read to send. Those that nobody wants any more are dropped on the way.
     pub fn poll(
         &mut self,
@@ -169,7 +149,6 @@ impl<P> Reads<P> {
         for lane in [Lane::Small, Lane::Paged] {
             while self.lanes[lane as usize].in_flight < READ_WINDOW
                 && !replicas.usable().is_empty()
-                && self.lanes[lane as usize].held_until(now).is_none()
                 && let Some(id) = self.lanes[lane as usize].turns.pop()
             {
                 let Some(entry) = self.entries.get_mut(id) else {
@@ -180,8 +159,11 @@ impl<P> Reads<P> {
                     continue;
                 }
                 let queue = &mut self.lanes[lane as usize];
-                queue.bursts.sent(now, 1);
-                let Some(replica) = choose(replicas, entry.tried, queue.bursts.count()) else {
+                if queue.turn_ends <= Some(now) {
+                    (queue.turn, queue.turn_ends) =
+                        (queue.turn.wrapping_add(1), Some(now + READS_TOGETHER));
+                }
+                let Some(replica) = choose(replicas, entry.tried, queue.turn) else {
                     self.waiting.push(id);
                     continue;
                 };

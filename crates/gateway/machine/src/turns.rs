@@ -30,10 +30,6 @@ impl<T: Ord + Copy> Turns<T> {
         self.heap.len()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.heap.is_empty()
-    }
-
     pub fn push(&mut self, holder: &mut LastTurn, cost: usize, item: T) {
         holder.0 = holder.0.max(self.clock) + cost as u64;
         self.pushed += 1;

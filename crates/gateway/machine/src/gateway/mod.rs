@@ -11,12 +11,11 @@ use tally_protocol::{Genesis, PublicKey};
 
 use crate::{
     Block, Caller, Client, Config, Figures, Output, Probed, ReadId, StreamId, Unfit, Verdicts,
-    bursts::Bursts,
     chain::Chain,
     feed::Feed,
     fitness::{Fitness, Signs},
     jobs::{Blocks, Jobs},
-    limits::{LONG_OUTAGE, POOL_SPACING, TICK},
+    limits::{LONG_OUTAGE, TICK},
     listeners::Listeners,
     offers::Offers,
     outbox::{Outbox, Purpose},
@@ -43,7 +42,6 @@ pub struct Gateway<C> {
     listeners: Listeners<C>,
     fitness: Fitness,
     out: Outbox<C>,
-    pool_bursts: Bursts,
     next_tick: Instant,
     next_take_up: Option<Instant>,
 }
@@ -75,7 +73,6 @@ impl<C: Caller> Gateway<C> {
             listeners: Listeners::default(),
             fitness: Fitness::default(),
             out: Outbox::new(now),
-            pool_bursts: Bursts::new(POOL_SPACING),
             next_tick: now,
             genesis,
         }
@@ -280,8 +277,6 @@ impl<C: Caller> Gateway<C> {
             self.replicas.next_probe(),
             self.jobs.next_verification(),
             self.offers.next_opening(),
-            self.out.reads.next_burst(self.out.now),
-            self.commands_held_until(),
             self.next_take_up,
         ];
         others
@@ -371,8 +366,7 @@ impl<C: Caller> Gateway<C> {
         if let Some((peer, bulletin)) = self.jobs.peers.poll(now) {
             return Some(Output::Bulletin(peer, bulletin));
         }
-        if !self.out.commands.is_empty() && self.commands_held_until().is_none() {
-            self.pool_bursts.sent(now, self.out.commands.len());
+        if !self.out.commands.is_empty() {
             return Some(Output::Pool(std::mem::take(&mut self.out.commands)));
         }
         (self
@@ -416,11 +410,6 @@ impl<C: Caller> Gateway<C> {
             .into_iter()
             .flatten()
             .sum()
-    }
-
-    fn commands_held_until(&self) -> Option<Instant> {
-        let waiting = self.out.commands.len();
-        (self.pool_bursts.held_until(self.out.now, waiting, false)).filter(|_| waiting > 0)
     }
 
     fn advance(&mut self) {
