@@ -40,6 +40,9 @@ const AMENDS: u32 = 3;
 const LAGGING_BLOCKS: u64 = LIFETIME_BLOCKS / 6;
 /// Behind the gateway by more, its proofs would too often expire, so it gets no job at all.
 const STALE_BLOCKS: u64 = LIFETIME_BLOCKS / 2;
+/// A link is clogged if a ping has waited this long, and this much has been sent behind it.
+pub(crate) const CLOGGED_AFTER: Duration = TICK.saturating_mul(ROUNDS as u32 / 2);
+const CLOGGED_BYTES: u64 = 1 << 20;
 /// A dispatcher has its share of the provers and the jobs this long after it is taken into use.
 const WARM_UP: Duration = READING_LIFE;
 
@@ -66,6 +69,7 @@ pub(crate) enum Fault {
 struct Round {
     number: u64,
     sent: Time,
+    bytes_before: u64,
     took: Option<Duration>,
 }
 
@@ -85,6 +89,9 @@ pub(crate) struct Dispatcher {
     rounds: VecDeque<Round>,
     /// The last round that has counted for or against it.
     judged: u64,
+    /// Of all jobs on its main lane.
+    bytes_sent: u64,
+    overloaded_until: Time,
 }
 
 impl Dispatcher {
@@ -105,13 +112,26 @@ impl Dispatcher {
         matches!(self.phase, Phase::InUse { .. }) && !self.is_silent && self.can_prove(tip)
     }
 
-    /// An idle dispatcher answers sooner than a loaded one, so only a loaded one is a standard.
+    /// It is at work, and takes jobs in more slowly than they are sent.
+    fn is_clogged(&self, now: Time) -> bool {
+        let oldest = self.rounds.iter().find(|round| round.took.is_none());
+        self.silence.length() < SILENT_AFTER
+            && oldest.is_some_and(|round| {
+                now >= round.sent + CLOGGED_AFTER
+                    && self.bytes_sent - round.bytes_before > CLOGGED_BYTES
+            })
+    }
+
+    /// An idle dispatcher answers sooner than a loaded one, so only a loaded one is a standard. Nor
+    /// is one that is quick only because its jobs are being turned away.
     fn took_under_load(&self, number: u64) -> Option<Duration> {
         let first = self.rounds.front()?.number;
         let round = self.rounds.get(number.checked_sub(first)? as usize)?;
         let is_loaded =
             matches!(self.phase, Phase::InUse { since } if since + WARM_UP <= round.sent);
-        round.took.filter(|_| is_loaded)
+        round
+            .took
+            .filter(|_| is_loaded && self.overloaded_until <= round.sent)
     }
 
     fn take_into_use(&mut self, now: Time) {
@@ -182,6 +202,14 @@ impl Dispatchers {
         (self.all.get(&index)).is_some_and(|it| it.is_in_use(self.tip))
     }
 
+    pub fn count_sent(&mut self, index: u32, bytes: usize) {
+        (self.all.entry(index)).and_modify(|it| it.bytes_sent += bytes as u64);
+    }
+
+    pub fn is_clogged(&self, now: Time, index: u32) -> bool {
+        self.all[&index].is_clogged(now)
+    }
+
     pub fn status_mut(&mut self, index: u32) -> Option<&mut Status> {
         self.all.get_mut(&index)?.status.as_mut()
     }
@@ -198,6 +226,8 @@ impl Dispatchers {
             standard: None,
             rounds: VecDeque::new(),
             judged: 0,
+            bytes_sent: 0,
+            overloaded_until: Time::ZERO,
         };
         self.all.entry(index).or_insert_with(new).is_connected = true;
     }
@@ -228,6 +258,9 @@ impl Dispatchers {
     pub fn judge(&mut self, now: Time) -> Vec<(u32, Fault)> {
         for it in self.all.values_mut() {
             it.silence.check(TICK);
+            if it.is_clogged(now) {
+                it.overloaded_until = now + RETRY_PAUSE;
+            }
         }
         let indexes: Vec<_> = self.connected().map(|(index, _)| index).collect();
         let judge = |index| Some((index, self.judge_one(now, index)?));
@@ -283,6 +316,7 @@ impl Dispatchers {
             it.rounds.push_back(Round {
                 number: self.round,
                 sent: now,
+                bytes_before: it.bytes_sent,
                 took: None,
             });
         }

@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tally_protocol::Hash;
+use tally_timing::RETRY_PAUSE;
 
-use crate::health::{Dispatchers, Fault};
+use crate::health::{CLOGGED_AFTER, Dispatchers, Fault};
 use crate::wire::{self, WHOLE_SHARE, from_gateway::Message as Sent, to_gateway::Message as Heard};
 use crate::{
     Cause, Command, Event, Job, JobId, Maker, Outlook, Reference, Refusal, Start, Time, route,
@@ -233,6 +234,18 @@ impl Router {
             self.unplaced.insert(id);
             return;
         };
+        // A job that has waited already may have been promised, so only new ones are turned away.
+        let is_new = !tracked.was_sent && tracked.job.waited < CLOGGED_AFTER;
+        if is_new && self.dispatchers.is_clogged(now, dispatcher) {
+            let refusal = Refusal {
+                cause: Cause::Full,
+                message: "the pool's dispatchers are not keeping up".to_owned(),
+                retry_after: RETRY_PAUSE / 2,
+                expected_wait: RETRY_PAUSE,
+                ticket: tracked.job.ticket.clone(),
+            };
+            return self.end(id, Event::Refused { job: id, refusal });
+        }
         let prove = tracked.request(now);
         let bytes = prove.sealed.as_ref().map_or(0, wire::Sealed::bytes);
         let lane = match bytes > LARGE_JOB_BYTES || tracked.was_queued {
@@ -240,8 +253,9 @@ impl Router {
             false => Lane::Main,
         };
         (tracked.at, tracked.was_sent) = (Some((dispatcher, lane)), true);
-        if lane == Lane::Main && !prove.moved {
-            self.bytes_this_round += bytes;
+        if lane == Lane::Main {
+            self.dispatchers.count_sent(dispatcher, bytes);
+            self.bytes_this_round += if prove.moved { 0 } else { bytes };
         }
         if let Some(status) = self
             .dispatchers

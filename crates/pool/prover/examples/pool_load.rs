@@ -20,7 +20,7 @@ use tally_node::{Peer, ProveMode, ProverConfig, Role};
 use tally_pool_link::{Command, Event, Job, Start};
 use tally_protocol::{AccountId, Genesis, Intent, SigningKey};
 use tally_prover::Host;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 const PATIENCE: Duration = Duration::from_secs(20);
 /// A job is sent again only after the dispatchers have forgotten its proof.
@@ -41,6 +41,11 @@ struct Args {
     provers: u32,
     #[arg(long, default_value_t = 4)]
     slots: u32,
+    #[arg(long, default_value_t = 2)]
+    dispatchers: u32,
+    /// Links to the pool, each as a gateway has one.
+    #[arg(long, default_value_t = 1)]
+    gateways: u32,
     #[arg(long)]
     fault: Option<Fault>,
 }
@@ -57,7 +62,7 @@ enum Fault {
     Slow,
 }
 
-#[tokio::main(worker_threads = 4)]
+#[tokio::main(worker_threads = 6)]
 async fn main() -> Result<()> {
     let args = Args::parse();
     let dir = tempfile::tempdir()?;
@@ -73,7 +78,10 @@ async fn main() -> Result<()> {
     let cluster = LocalCluster::create(
         &args.program,
         &dir.path().join("net"),
-        Shape::default(),
+        Shape {
+            dispatchers: args.dispatchers,
+            ..Shape::default()
+        },
         spec,
     )?;
     let genesis = cluster.genesis();
@@ -90,10 +98,11 @@ async fn main() -> Result<()> {
         .try_for_each(|node| cluster.start(*node))?;
     cluster.wait_ready(&dispatchers).await?;
     let heard = Arc::<Mutex<Heard>>::default();
-    let hear = heard.clone();
-    let link = PoolLink::spawn(&cluster.folder(Peer::gateway(0))?, move |events| {
-        hear.lock().add(events)
-    })?;
+    let link = |_| {
+        let (heard, folder) = (heard.clone(), cluster.folder(Peer::gateway(0))?);
+        PoolLink::spawn(&folder, move |events| heard.lock().add(events))
+    };
+    let links: Vec<_> = (0..args.gateways).map(link).collect::<Result<_>>()?;
     let host = Host::spawn(
         &args.program,
         &cluster.folder_path(Peer::prover(0)),
@@ -107,16 +116,16 @@ async fn main() -> Result<()> {
     let processes = [
         ("prover host", host.pid()),
         (
-            "dispatcher-1",
+            "the last dispatcher",
             cluster
-                .pid(dispatchers[1])
+                .pid(dispatchers[dispatchers.len() - 1])
                 .context("a dispatcher has exited")?,
         ),
         ("this client", std::process::id()),
     ];
     let before = processes.map(|(_, pid)| usage(pid));
     let ((), injected) = tokio::join!(
-        offer(&args, &link, &heard, &jobs),
+        offer(&args, &links, &heard, &jobs),
         inject(&args, &cluster, &host)
     );
     injected?;
@@ -131,11 +140,11 @@ async fn main() -> Result<()> {
     }
     sleep(Duration::from_millis(200)).await;
     let heard = heard.lock();
-    let by_second = heard
-        .jobs
-        .chunks(args.rate as usize)
-        .map(|jobs| quantile(jobs, 0.99).as_millis());
-    println!("p99 of each second, in ms: {:?}", Vec::from_iter(by_second));
+    let seconds = heard.jobs.chunks(args.rate as usize);
+    let proved = seconds.clone().map(|jobs| proved(jobs).len());
+    println!("proved of each second's: {:?}", Vec::from_iter(proved));
+    let waits = seconds.map(|jobs| quantile(jobs, 0.99).as_millis());
+    println!("their p99, in ms: {:?}", Vec::from_iter(waits));
     for share in [0.5, 0.99, 0.999, 1.0] {
         println!("p{}: {:.1?}", share * 100.0, quantile(&heard.jobs, share));
     }
@@ -175,10 +184,17 @@ impl Heard {
     }
 }
 
+fn proved(jobs: &[(Instant, Duration)]) -> Vec<Duration> {
+    let waits = jobs.iter().map(|(_, wait)| *wait);
+    waits.filter(|wait| *wait != PATIENCE).collect()
+}
+
+/// Of those that were proved.
 fn quantile(jobs: &[(Instant, Duration)], share: f64) -> Duration {
-    let mut waits: Vec<_> = jobs.iter().map(|(_, wait)| *wait).collect();
+    let mut waits = proved(jobs);
     waits.sort_unstable();
-    waits[((waits.len() - 1) as f64 * share) as usize]
+    let index = (waits.len().saturating_sub(1) as f64 * share) as usize;
+    waits.get(index).copied().unwrap_or(PATIENCE)
 }
 
 fn name(number: u32) -> String {
@@ -198,24 +214,33 @@ fn job(genesis: &Genesis, number: u32) -> Result<(Intent, Bytes)> {
 }
 
 /// Sends each job at its time, and waits until all have ended.
-async fn offer(args: &Args, link: &PoolLink, heard: &Mutex<Heard>, jobs: &[(Intent, Bytes)]) {
-    let start = Instant::now();
-    for (number, (intent, sealed)) in (0..args.rate * args.seconds).zip(jobs.iter().cycle()) {
-        sleep_until(start + Duration::from_secs(number.into()) / args.rate).await;
-        heard.lock().jobs.push((Instant::now(), PATIENCE));
-        link.send([Command::Prove(Job {
-            id: number.into(),
-            intent: intent.clone(),
-            sealed_witness: sealed.clone(),
-            anchor_height: None,
-            start: Start::Now,
-            time_left: PATIENCE,
-            waited: Duration::ZERO,
-            own_proof: None,
-            ticket: Bytes::new(),
-        })]);
+async fn offer(args: &Args, links: &[PoolLink], heard: &Mutex<Heard>, jobs: &[(Intent, Bytes)]) {
+    let (start, total) = (Instant::now(), (args.rate * args.seconds) as usize);
+    let mut sent = 0;
+    while sent < total {
+        sleep(Duration::from_millis(1)).await;
+        let due = total.min((start.elapsed().as_secs_f64() * f64::from(args.rate)) as usize);
+        heard.lock().jobs.resize(due, (Instant::now(), PATIENCE));
+        let command = |number: usize| {
+            let (intent, sealed) = jobs[number % jobs.len()].clone();
+            Command::Prove(Job {
+                id: number as u64,
+                intent,
+                sealed_witness: sealed,
+                anchor_height: None,
+                start: Start::Now,
+                time_left: PATIENCE,
+                waited: Duration::ZERO,
+                own_proof: None,
+                ticket: Bytes::new(),
+            })
+        };
+        for (index, link) in links.iter().enumerate() {
+            link.send((sent + index..due).step_by(links.len()).map(command));
+        }
+        sent = due;
     }
-    while heard.lock().ended < (args.rate * args.seconds) as usize {
+    while heard.lock().ended < total {
         sleep(Duration::from_millis(100)).await;
     }
 }

@@ -161,3 +161,30 @@ fn no_job_queues_beside_an_idle_slot_however_few_provers_there_are() {
         assert!(p99(&world, 0..60) < PROOF.mul_f64(1.1), "{provers} provers");
     }
 }
+
+#[test]
+fn twice_what_the_dispatchers_take_in_is_shed_and_the_rest_is_proved_promptly() {
+    for dispatchers in [1, 2, 3] {
+        let mut world = World::new(dispatchers, 2000);
+        world.run(secs(5));
+        assert!(world.slots().iter().all(|it| *it > 7000 / dispatchers));
+        // About 8,000 jobs a second.
+        let bytes_per_second = 10_000_000;
+        (0..dispatchers as usize)
+            .for_each(|it| world.set_fault(it, Fault::SlowIntake { bytes_per_second }));
+        (world.may_shed, world.rate) = (true, 16_000 * dispatchers);
+        world.run(secs(12));
+        world.rate = 0;
+        world.run(secs(3));
+        let waits = Vec::from_iter(world.waits.iter().filter_map(|it| it.1));
+        let (share, longest) = (
+            waits.len() as f64 / world.waits.len() as f64,
+            waits.iter().max(),
+        );
+        println!(
+            "{dispatchers}: {share:.3} proved, in {longest:?} at most, {} resets",
+            world.resets.len()
+        );
+        assert!(share > 0.45 && longest < Some(&secs(2)));
+    }
+}

@@ -32,6 +32,10 @@ pub enum Fault {
         delay: Duration,
         bytes_per_second: u32,
     },
+    /// It reads from the gateways no faster than this, as when its core is full.
+    SlowIntake {
+        bytes_per_second: u32,
+    },
     FarFromProvers,
     /// It answers late while it has over three quarters of the provers.
     Strained,
@@ -72,6 +76,8 @@ pub struct World {
     pub waits: Vec<(Time, Option<Duration>)>,
     /// When a gateway left a dispatcher.
     pub resets: Vec<Time>,
+    /// Whether a job may be refused for want of room.
+    pub may_shed: bool,
     /// Proofs that were started.
     pub proofs: u64,
     /// Jobs that crossed between zones on their way to a dispatcher, and on to a prover.
@@ -110,6 +116,7 @@ impl World {
             rate: 0,
             waits: Vec::new(),
             resets: Vec::new(),
+            may_shed: false,
             proofs: 0,
             crossings: [0; 2],
             zones,
@@ -333,6 +340,8 @@ impl World {
                     let (sent, wait) = &mut self.waits[job as usize];
                     assert_eq!(wait.replace(self.now - *sent), None, "a job ends once");
                 }
+                link::Output::Event(Event::Refused { refusal, .. })
+                    if self.may_shed && refusal.cause == link::Cause::Full => {}
                 link::Output::Event(Event::Refused { refusal, .. }) => panic!("{refusal:?}"),
                 link::Output::Event(_) | link::Output::Dial(_) => {}
             }
@@ -402,6 +411,13 @@ impl World {
         let (free, last_arrival) = &mut dispatcher.link[direction];
         *free = self.now.max(*free);
         let arrival = match dispatcher.fault {
+            Fault::SlowIntake { bytes_per_second }
+                if direction == 0 && link >= FIRST_GATEWAY_LINK =>
+            {
+                *free += Duration::from_secs(bytes as u64) / bytes_per_second;
+                *free + ONE_WAY
+            }
+            Fault::SlowIntake { .. } => return self.now + ONE_WAY,
             Fault::SlowLink {
                 delay,
                 bytes_per_second,
