@@ -78,6 +78,8 @@ pub struct World {
     pub resets: Vec<Time>,
     /// Whether a job may be refused for want of room.
     pub may_shed: bool,
+    /// Gateways from this one on are silent, and the others get their jobs.
+    pub live_gateways: usize,
     /// Proofs that were started.
     pub proofs: u64,
     /// Jobs that crossed between zones on their way to a dispatcher, and on to a prover.
@@ -117,6 +119,7 @@ impl World {
             waits: Vec::new(),
             resets: Vec::new(),
             may_shed: false,
+            live_gateways: GATEWAYS,
             proofs: 0,
             crossings: [0; 2],
             zones,
@@ -171,7 +174,7 @@ impl World {
             self.owed += self.rate;
             (0..self.owed / 1000).for_each(|_| self.send_job());
             self.owed %= 1000;
-            for gateway in 0..GATEWAYS {
+            for gateway in 0..self.live_gateways {
                 if self.is_due(link::TICK, 20 * gateway as u32) {
                     self.routers[gateway].handle_tick(self.now);
                 }
@@ -214,7 +217,8 @@ impl World {
             own_proof: None,
             ticket: Default::default(),
         };
-        self.routers[id as usize % GATEWAYS].handle_command(self.now, Command::Prove(job));
+        self.routers[id as usize % self.live_gateways]
+            .handle_command(self.now, Command::Prove(job));
     }
 
     fn handle(&mut self, happening: Happening) {

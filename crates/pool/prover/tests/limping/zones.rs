@@ -52,6 +52,22 @@ fn a_zone_without_a_dispatcher_lends_its_provers_and_sends_its_jobs() {
 }
 
 #[test]
+fn when_a_gateway_is_gone_the_others_use_its_zone_as_far_as_they_need_it() {
+    for percent in [58, 66, 85] {
+        let mut world = busy(3, percent);
+        world.live_gateways = 2;
+        finish(&mut world);
+        let waits = p99(&world, 5..10);
+        println!(
+            "{percent}%: {waits:?}, {:?} of {}",
+            world.crossings, world.proofs
+        );
+        assert!(waits < PROOF + Duration::from_millis(15));
+        assert_eq!(world.resets.len(), 0);
+    }
+}
+
+#[test]
 fn provers_go_home_when_their_dispatcher_is_back() {
     let mut world = busy(3, 60);
     world.set_fault(1, Fault::Frozen);
