@@ -1,7 +1,5 @@
 //! SHA-256, with a namespace for every use.
 
-use std::sync::Once;
-
 use borsh::BorshSerialize;
 use sha2::{Digest, Sha256};
 
@@ -145,15 +143,29 @@ pub fn hash_pair(left: &Hash, right: &Hash) -> Hash {
 
 /// Hashes neighbours in bulk: `parents[i]` covers `children[2i]` and `children[2i + 1]`.
 pub fn hash_pairs(children: &[Hash], parents: &mut [Hash]) {
-    static CHOOSE_INSTRUCTIONS: Once = Once::new();
-    CHOOSE_INSTRUCTIONS.call_once(|| _ = hashtree_rs::init());
     // The library checks no bounds.
     assert_eq!(children.len(), 2 * parents.len());
     let pairs: &[[u8; 64]] = bytemuck::cast_slice(children);
     let done = hash_most(64, parents, |index, pair| {
         pair.copy_from_slice(&pairs[index])
     });
-    let (children, parents) = (&children[2 * done..], &mut parents[done..]);
+    hash_rest(&children[2 * done..], &mut parents[done..]);
+}
+
+#[cfg(not(feature = "hashtree"))]
+fn hash_rest(children: &[Hash], parents: &mut [Hash]) {
+    for (pair, parent) in bytemuck::cast_slice::<_, [u8; 64]>(children)
+        .iter()
+        .zip(parents)
+    {
+        *parent = Hash(Sha256::digest(pair).into());
+    }
+}
+
+#[cfg(feature = "hashtree")]
+fn hash_rest(children: &[Hash], parents: &mut [Hash]) {
+    static CHOOSE_INSTRUCTIONS: std::sync::Once = std::sync::Once::new();
+    CHOOSE_INSTRUCTIONS.call_once(|| _ = hashtree_rs::init());
     let count = parents.len();
     if count > 0 {
         hashtree_rs::hash(
