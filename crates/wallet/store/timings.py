@@ -21,6 +21,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 from typing import Any, cast
 
@@ -140,6 +141,11 @@ class Server:
         connection.request("POST", f"/v1/{path}", json.dumps(body), self.headers)
         return json.load(connection.getresponse())
 
+    def get(self, path: str) -> Any:
+        connection = http.client.HTTPConnection(self.host)
+        connection.request("GET", f"/v1/{path}", headers=self.headers)
+        return json.load(connection.getresponse())
+
 
 def time_workers(watch: Stopwatch) -> None:
     to = watch.wallet("paid by workers", "new")["address"]
@@ -153,6 +159,37 @@ def time_workers(watch: Stopwatch) -> None:
     with closing(Server(watch, "issuer")) as server, ThreadPoolExecutor(8) as workers:
         name = "serve 20000 payments to 8 workers, in batches of 250"
         watch.time(name, lambda: list(workers.map(work, range(8))))
+
+
+def time_failures(watch: Stopwatch) -> None:
+    """Each failed key is voided in the ledger before it is answered."""
+    to = watch.wallet("short", "new")["address"]
+    watch.wallet("issuer", "pay", to, "1")
+    with closing(Server(watch, "short")) as server:
+        for size in (1, 100, 10_000):
+
+            def fail(size: int = size) -> None:
+                batch = [{"to": to, "amount": 2, "key": f"bill-{size}-{n}"} for n in range(size)]
+                assert all(it["code"] == "overdraft" for it in server.post("batches", batch))
+
+            watch.time(f"serve a batch of {size} overdrafts", fail)
+
+
+def time_look_ups(watch: Stopwatch, shop: str, notes: int) -> None:
+    def named(what: str) -> str:
+        return f"{what}, {notes}"
+
+    watch.wallet(shop, "history", "--limit", "50", name=named("history --limit 50"))
+    with closing(Server(watch, shop)) as server, ThreadPoolExecutor(16) as workers:
+        oldest = server.get("incoming?limit=1")["payments"][0]["note"]
+        for path in ("balance", "history", "statement", "incoming?limit=100"):
+            watch.median(named(f"GET {path}"), partial(server.get, path))
+        watch.median(named("GET a payment"), partial(server.get, f"payments?note={oldest}"))
+        watch.median(named("POST a request"), partial(server.post, "requests", {"amount": 5}))
+        terms = [{"amount": 5}] * 1000
+        made = partial(workers.map, partial(server.post, "requests"), terms)
+        watch.time(named("POST 1000 requests from 16 workers"), lambda: list(made()))
+        watch.wallet(shop, "history", "--limit", "50", name=named("history beside serve"))
 
 
 def time_commands(watch: Stopwatch, notes: int) -> None:
@@ -182,6 +219,7 @@ def time_commands(watch: Stopwatch, notes: int) -> None:
     watch.median(named("pay"), lambda: watch.wallet(shop, "pay", payers["address"], "1"))
     table = watch.run("wallet", "-w", payer, "history", "--csv", name=named("history --csv"))
     assert table.count(",sent,") == notes
+    time_look_ups(watch, shop, notes)
 
     fullest = watch.wallet(payer, "history", "--offline")[1]["height"]
     watch.run("block", "--dir", "net", str(fullest), name=named("block"))
@@ -203,6 +241,9 @@ def time_python(watch: Stopwatch, notes: int) -> None:
     watch.time(f"pay_many from Python, {notes}", lambda: wallet.pay_many(rows))
     watch.time(f"claim from Python, {notes}", shop.claim)
     assert shop.balance().balance == notes
+    watch.time(f"history from Python, {notes}", shop.history)
+    watch.median(f"history_page from Python, {notes}", shop.history_page)
+    watch.median(f"statement from Python, {notes}", shop.statement)
     wallet.release()
     shop.release()
 
@@ -230,6 +271,7 @@ def main() -> None:
                 for notes in args.notes:
                     time_commands(watch, notes)
                 time_workers(watch)
+                time_failures(watch)
                 time_a_phone(watch, args.transactions)
             finally:
                 network.terminate()

@@ -183,8 +183,7 @@ paths:
       summary: Metrics, for Prometheus
       responses:
         "200":
-          description: OpenMetrics text
-          content: {"*/*": {schema: {type: string}}}
+          description: Text, of the type application/openmetrics-text
         default: {$ref: "#/components/responses/Refusal"}
 webhooks:
   payments:
