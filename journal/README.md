@@ -15,6 +15,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 
 - [What a wallet answers when a command may be a repeat](wallet-answers.md)
 - [Bindings](wallet-bindings.md)
+- [A merchant's books and API](wallet-books.md)
 - [When a wallet starts another transaction](wallet-chains.md)
 - [The wallet's file](wallet-file.md)
 - [One sync before a payment leaves](wallet-first-sync.md)
@@ -25,6 +26,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [Records, restores and rotation](wallet-records.md)
 - [The wallet's rules for version 2](wallet-rules.md)
 - [What timing the wallet found](wallet-timings.md)
+- [Making "will never commit" hold on every device](wallet-void-keys.md)
 - [Other examples of the same mistakes](second-examples.md)
 
 ## Links
