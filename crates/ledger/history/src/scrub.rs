@@ -12,6 +12,9 @@ const LISTED_SEGMENTS: usize = 64;
 /// Of the segments, and again of the last backup's files.
 const COMPARED_PIECES: usize = 4;
 const READ_BLOCKS: u64 = 32;
+/// The search around a damaged block ends after this many sound ones in a row. Empty blocks, and
+/// those of other lanes, lie between the blocks of one segment.
+const SOUND_BLOCKS: u32 = 4096;
 /// Steps of 2^64 divided by the golden ratio leave no large stretch unvisited.
 const GOLDEN_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -61,7 +64,7 @@ impl Scrub {
     }
 
     /// Reads blocks below `end`, wherever they are. A damaged one becomes a gap, which a peer
-    /// fills, and so does each damaged neighbour.
+    /// fills, and so does each damaged one near it.
     pub fn blocks(&mut self, store: &Store, archive: &Archive, end: u64) -> Result<()> {
         store.cached.clear();
         let is_lost = |height| match with_remote_reads(|| archive.read(height, StoredBlock::verify))
@@ -71,15 +74,18 @@ impl Scrub {
             Err(error) => Err(error),
         };
         let spread = |heights: &mut dyn Iterator<Item = u64>| {
-            let stops = heights.map(is_lost).find(|it| !matches!(it, Ok(true)));
-            stops.transpose()
+            let mut sound = 0;
+            while let Some(height) = heights.next().filter(|_| sound < SOUND_BLOCKS) {
+                sound = if is_lost(height)? { 0 } else { sound + 1 };
+            }
+            Ok::<_, ReadError>(())
         };
         for _ in 0..READ_BLOCKS {
             self.place = self.place.wrapping_add(GOLDEN_STEP);
             let height = ((u128::from(self.place) * u128::from(end)) >> 64) as u64;
             if is_lost(height)? {
                 spread(&mut (height + 1..end))?;
-                spread(&mut (0..height).rev())?;
+                return Ok(spread(&mut (0..height).rev())?);
             }
         }
         Ok(())

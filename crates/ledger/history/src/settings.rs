@@ -146,11 +146,46 @@ pub struct Place {
 
 pub fn folder_place(folder: PathBuf) -> Result<Place> {
     let name = folder.display().to_string();
+    // An object's name cannot hold all that a path can, such as `..`. The folder itself need not exist.
+    let above = folder.ancestors().skip(1).find(|it| it.is_dir());
+    let above = above.unwrap_or(&folder);
+    let place = || {
+        let client = LocalFileSystem::new_with_prefix(above)?.with_fsync(true);
+        let below = folder.strip_prefix(above)?.to_str();
+        anyhow::Ok((client, Path::parse(below.context("it is not UTF-8")?)?))
+    };
+    let (client, root) = place().with_context(|| format!("cannot keep a store in {name}"))?;
     Ok(Place {
-        client: Arc::new(LocalFileSystem::new().with_fsync(true)),
-        root: Path::from_absolute_path(&folder)
-            .with_context(|| format!("give the store's folder {name} as a full path"))?,
+        client: Arc::new(client),
+        root,
         name,
         folder: Some(folder),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
+
+    use object_store::ObjectStoreExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_replicas_folder_may_have_any_path() {
+        let dir = tempfile::tempdir().unwrap();
+        for name in [&b"a/../b"[..], b"50% off #1/?", b"tab\there", b"\xff"] {
+            let node = dir.path().join(OsStr::from_bytes(name));
+            fs::create_dir_all(dir.path().join("a")).unwrap();
+            fs::create_dir_all(&node).unwrap();
+            let Place { client, root, .. } = Settings::default().place(&node).unwrap();
+            client
+                .put(&root.clone().join("x"), "y".into())
+                .await
+                .unwrap();
+            assert_eq!(fs::read(node.join("object-store/x")).unwrap(), b"y");
+            let listed = client.list_with_delimiter(Some(&root)).await.unwrap();
+            assert_eq!(listed.objects.len(), 1);
+        }
+    }
 }
