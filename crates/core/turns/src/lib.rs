@@ -1,21 +1,47 @@
 //! A queue in which holders take turns by the cost of their items.
 
-use std::{cmp::Reverse, collections::BinaryHeap};
+use std::{cmp::Ordering, collections::BinaryHeap};
 
 /// Self-clocked fair queueing: the next item is the one that would finish first if all holders
 /// were served side by side at one rate. A holder's items keep their order.
-pub(crate) struct Turns<T> {
-    /// By finishing time, then by arrival.
-    heap: BinaryHeap<Reverse<(u64, u64, T)>>,
+pub struct Turns<T> {
+    heap: BinaryHeap<Queued<T>>,
     clock: u64,
     pushed: u64,
 }
 
 /// When a holder's last item finishes, on its queue's clock.
 #[derive(Default)]
-pub(crate) struct LastTurn(u64);
+pub struct LastTurn(u64);
 
-impl<T: Ord> Default for Turns<T> {
+/// The greatest is the first to finish, and then the first to arrive.
+struct Queued<T> {
+    finish: u64,
+    arrival: u64,
+    item: T,
+}
+
+impl<T> Ord for Queued<T> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (other.finish, other.arrival).cmp(&(self.finish, self.arrival))
+    }
+}
+
+impl<T> PartialOrd for Queued<T> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl<T> PartialEq for Queued<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.arrival == other.arrival
+    }
+}
+
+impl<T> Eq for Queued<T> {}
+
+impl<T> Default for Turns<T> {
     fn default() -> Self {
         Self {
             heap: BinaryHeap::new(),
@@ -25,33 +51,43 @@ impl<T: Ord> Default for Turns<T> {
     }
 }
 
-impl<T: Ord + Copy> Turns<T> {
+impl<T> Turns<T> {
     pub fn len(&self) -> usize {
         self.heap.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.heap.is_empty()
     }
 
     pub fn push(&mut self, holder: &mut LastTurn, cost: usize, item: T) {
         holder.0 = holder.0.max(self.clock) + cost as u64;
         self.pushed += 1;
-        self.heap.push(Reverse((holder.0, self.pushed, item)));
+        self.heap.push(Queued {
+            finish: holder.0,
+            arrival: self.pushed,
+            item,
+        });
     }
 
     pub fn is_to_come(&self, turn: &LastTurn) -> bool {
         turn.0 > self.clock
     }
 
-    pub fn peek(&self) -> Option<T> {
-        self.heap.peek().map(|Reverse((.., item))| *item)
-    }
-
     pub fn pop(&mut self) -> Option<T> {
-        let Reverse((finish, _, item)) = self.heap.pop()?;
+        let Queued { finish, item, .. } = self.heap.pop()?;
         self.clock = finish;
         Some(item)
     }
+}
+
+impl<T: Copy> Turns<T> {
+    pub fn peek(&self) -> Option<T> {
+        self.heap.peek().map(|it| it.item)
+    }
 
     pub fn retain(&mut self, mut keep: impl FnMut(T) -> bool) {
-        self.heap.retain(|Reverse((.., item))| keep(*item));
+        self.heap.retain(|it| keep(it.item));
     }
 }
 

@@ -22,7 +22,6 @@ mod placed;
 mod reads;
 mod replicas;
 mod shares;
-mod turns;
 mod types;
 
 pub use block::{Block, Receipts, Waits};

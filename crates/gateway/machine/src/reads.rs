@@ -8,6 +8,7 @@ use std::{collections::VecDeque, time::Instant};
 use foldhash::HashMap;
 use slotmap::SlotMap;
 use tally_api::{Call, Cause, Refusal, ReplyBody, Request};
+use tally_turns::{LastTurn, Turns};
 
 use crate::{
     Client,
@@ -17,7 +18,6 @@ use crate::{
     },
     replicas::Replicas,
     shares::Shares,
-    turns::{LastTurn, Turns},
 };
 
 slotmap::new_key_type! { pub struct ReadId; }

@@ -37,6 +37,8 @@ pub(crate) use self::{
     table::JobId,
     verifying::{Unverified, unverified},
 };
+use tally_turns::Turns;
+
 use self::{
     job::{Account, Lineage, Order},
     margin::Margin,
@@ -52,7 +54,6 @@ use crate::{
     outbox::{Asker, Outbox},
     peers::Peers,
     placed::Slot,
-    turns::Turns,
 };
 
 pub(crate) struct Jobs<C> {

@@ -8,6 +8,7 @@ use tally_api::{Call, Cause, Refusal};
 use tally_pool_link::{self as pool, Command, Start};
 use tally_proof::Batcher;
 use tally_protocol::{Batch, MAX_BATCH_BYTES, Rejection};
+use tally_turns::LastTurn;
 
 use super::{
     Ending, JobId, Jobs,
@@ -23,7 +24,6 @@ use crate::{
     limits::{ATTEMPTS, SMALLEST_FULL_BATCH_BYTES},
     outbox::{Outbox, Purpose},
     reads::too_many_reads,
-    turns::LastTurn,
 };
 
 enum Ground {

@@ -9,13 +9,10 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use tally_proof::{Proved, Verifier, VerifyError};
 use tally_protocol::{Intent, Reference, Transaction};
+use tally_turns::{LastTurn, Turns};
 
 use super::{JobId, job::Stage, table::Table};
-use crate::{
-    Client,
-    limits::VERIFY_BATCH,
-    turns::{LastTurn, Turns},
-};
+use crate::{Client, limits::VERIFY_BATCH};
 
 /// A transaction and its proof.
 pub(crate) type Unverified = (Transaction, Bytes);

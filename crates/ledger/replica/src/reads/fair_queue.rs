@@ -1,8 +1,9 @@
-//! A queue in which each sender takes its turn, however much it has sent.
+//! Bounded [`Turns`] that threads can wait on.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use parking_lot::{Condvar, Mutex};
+use tally_turns::{LastTurn, Turns};
 
 pub struct FairQueue<Sender, Job> {
     state: Mutex<State<Sender, Job>>,
@@ -12,19 +13,17 @@ pub struct FairQueue<Sender, Job> {
 }
 
 struct State<Sender, Job> {
-    jobs: BTreeMap<Sender, VecDeque<Job>>,
-    /// Each sender that has a job, the next to be served first.
-    turns: VecDeque<Sender>,
-    count: usize,
+    jobs: Turns<(Sender, Job)>,
+    /// Each that has jobs, with their number.
+    senders: BTreeMap<Sender, (LastTurn, usize)>,
     is_closed: bool,
 }
 
 impl<Sender: Ord + Copy, Job> FairQueue<Sender, Job> {
     pub fn new(most_each: usize, most_in_all: usize) -> Self {
         let state = State {
-            jobs: BTreeMap::new(),
-            turns: VecDeque::new(),
-            count: 0,
+            jobs: Turns::default(),
+            senders: BTreeMap::new(),
             is_closed: false,
         };
         Self {
@@ -38,17 +37,16 @@ impl<Sender: Ord + Copy, Job> FairQueue<Sender, Job> {
     /// Wakes one thread for them all. Returns the jobs for which there is no room.
     pub fn push(&self, new: impl IntoIterator<Item = (Sender, Job)>) -> Vec<Job> {
         let (mut state, mut refused) = (self.state.lock(), Vec::new());
+        let State { jobs, senders, .. } = &mut *state;
         for (sender, job) in new {
-            let waiting = state.jobs.get(&sender).map_or(0, VecDeque::len);
-            if waiting >= self.most_each || state.count >= self.most_in_all {
+            let waiting = senders.get(&sender).map_or(0, |(_, waiting)| *waiting);
+            if waiting >= self.most_each || jobs.len() >= self.most_in_all {
                 refused.push(job);
                 continue;
             }
-            if waiting == 0 {
-                state.turns.push_back(sender);
-            }
-            state.jobs.entry(sender).or_default().push_back(job);
-            state.count += 1;
+            let (turn, waiting) = senders.entry(sender).or_default();
+            *waiting += 1;
+            jobs.push(turn, 1, (sender, job));
         }
         drop(state);
         self.filled.notify_one();
@@ -60,20 +58,18 @@ impl<Sender: Ord + Copy, Job> FairQueue<Sender, Job> {
         /// With more than this left behind, a thread calls another to help.
         const SHARED_BACKLOG: usize = 96;
         let mut state = self.state.lock();
-        let is_idle = |state: &mut State<_, _>| state.count == 0 && !state.is_closed;
+        let is_idle = |state: &mut State<_, _>| state.jobs.is_empty() && !state.is_closed;
         self.filled.wait_while(&mut state, is_idle);
-        let sender = state.turns.pop_front()?;
-        let jobs = state.jobs.get_mut(&sender)?;
-        let job = jobs.pop_front();
-        match jobs.is_empty() {
-            true => drop(state.jobs.remove(&sender)),
-            false => state.turns.push_back(sender),
+        let (sender, job) = state.jobs.pop()?;
+        let (_, waiting) = state.senders.get_mut(&sender)?;
+        *waiting -= 1;
+        if *waiting == 0 {
+            state.senders.remove(&sender);
         }
-        state.count -= 1;
-        if state.count > SHARED_BACKLOG {
+        if state.jobs.len() > SHARED_BACKLOG {
             self.filled.notify_one();
         }
-        job
+        Some(job)
     }
 
     pub fn close(&self) {
