@@ -1,12 +1,12 @@
-//! `tally credential`: issue, list and revoke keys on a running network.
+//! `tally credential`: issue, list, revoke and replace keys on a running network.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use tally_cluster::{Layout, NetworkSpec, Operator};
-use tally_node::{ClientFile, Peer, ProverConfig, Role};
+use tally_cluster::{NetworkSpec, Operator};
+use tally_node::{Peer, ProverConfig, Role};
 use tally_page::views::parse_account;
-use tally_protocol::{AccountId, Grant, Parameters};
+use tally_protocol::{AccountId, Grant};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -32,6 +32,18 @@ enum Command {
         #[arg(long)]
         issued_elsewhere: bool,
     },
+    /// Replace a key that may have been stolen, while payments go on.
+    Replace(crate::replace::Args),
+    /// Write new certificates into the nodes' folders. A running node takes them up by itself.
+    Renew {
+        /// Such as gateway-1 [default: every node]
+        nodes: Vec<Peer>,
+        /// How long they last.
+        #[arg(long, default_value_t = Operator::CERTIFICATE_DAYS, value_parser = clap::value_parser!(u32).range(1..=36_500))]
+        days: u32,
+    },
+    /// Tell wallets of gateways that were issued or revoked while the ledger could not be told.
+    Publish,
 }
 
 #[derive(clap::Subcommand)]
@@ -68,9 +80,8 @@ struct NewNode {
     /// Where the node will run, as HOST or HOST@ZONE.
     #[arg(long)]
     host: String,
-    /// It takes the lowest ports from this one that the network does not use on that host.
-    #[arg(long, default_value_t = Layout::DEFAULT_FIRST_PORT, value_parser = clap::value_parser!(u16).range(1..))]
-    first_port: u16,
+    #[command(flatten)]
+    ports: crate::replicas::Ports,
     /// Where to write its folder [default: beside the operator's]
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
@@ -79,7 +90,13 @@ struct NewNode {
 pub async fn run(args: Args) -> Result<()> {
     let mut operator = Operator::open(&args.dir)?;
     match args.command {
-        Command::Issue(kind) => issue(&mut operator, kind),
+        Command::Issue(kind) => issue(&mut operator, kind).await,
+        Command::Replace(args) => crate::replace::run(&mut operator, args).await,
+        Command::Renew { nodes, days } => renew(&operator, nodes, days),
+        Command::Publish => operator
+            .publish()
+            .await
+            .map(|()| println!("Wallets now learn the present gateways.")),
         Command::List => list(&operator).await,
         Command::Revoke {
             name_or_key,
@@ -88,7 +105,20 @@ pub async fn run(args: Args) -> Result<()> {
     }
 }
 
-fn issue(operator: &mut Operator, kind: Kind) -> Result<()> {
+fn renew(operator: &Operator, mut nodes: Vec<Peer>, days: u32) -> Result<()> {
+    if nodes.is_empty() {
+        nodes.extend(operator.layout().0.iter().map(|place| place.node));
+    }
+    operator.renew(&nodes, Duration::from_hours(24) * days)?;
+    println!(
+        "Renewed {} certificates for {days} days. Copy the nodes' folders in {} over the running ones.",
+        nodes.len(),
+        operator.network_dir().display()
+    );
+    Ok(())
+}
+
+async fn issue(operator: &mut Operator, kind: Kind) -> Result<()> {
     let (role, node, prover) = match kind {
         Kind::Prover { node, slots } => (
             Role::Prover,
@@ -113,7 +143,7 @@ fn issue(operator: &mut Operator, kind: Kind) -> Result<()> {
         }
     };
     let out = node.out.as_deref();
-    let folder = operator.issue_node(role, &node.host, node.first_port, prover, out)?;
+    let folder = operator.issue_node(role, &node.host, node.ports.first_port, prover, out)?;
     let path = folder.path().display();
     println!(
         "Issued {}. On {}, run: tally {role} --dir {path}",
@@ -121,7 +151,7 @@ fn issue(operator: &mut Operator, kind: Kind) -> Result<()> {
         node.host
     );
     if role == Role::Gateway {
-        refresh_client_file(operator)?;
+        announce_gateways(operator).await?;
     }
     Ok(())
 }
@@ -156,15 +186,13 @@ async fn revoke(operator: &mut Operator, name_or_key: &str, issued_elsewhere: bo
         .with_context(|| {
             format!("{name_or_key:?} is neither a public key nor a name in `tally credential list`")
         })?;
-    let Parameters {
-        authority,
-        issuer,
-        replicas,
-        ..
-    } = operator.genesis().parameters();
+    let (authority, charter) = (
+        operator.genesis().parameters().authority,
+        operator.genesis().keys(),
+    );
     ensure!(
-        ![authority, issuer].contains(&&key) && !replicas.contains(&key),
-        "that key is in genesis, and revoking would not stop it: only a prover's, device's or gateway's key can be revoked"
+        ![authority, charter.issuer].contains(&key) && !charter.replica_keys.contains(&key),
+        "that key is in genesis or the charter, and revoking would not stop it: see `tally credential replace`"
     );
     ensure!(
         line.is_some() || issued_elsewhere,
@@ -185,18 +213,21 @@ async fn revoke(operator: &mut Operator, name_or_key: &str, issued_elsewhere: bo
     if let Ok(node) = name.parse::<Peer>() {
         operator.forget(node)?;
         if node.role == Role::Gateway {
-            refresh_client_file(operator)?;
+            announce_gateways(operator).await?;
         }
     }
     Ok(())
 }
 
-fn refresh_client_file(operator: &Operator) -> Result<()> {
-    let path = operator.network_dir().join(ClientFile::FILE_NAME);
-    operator.client_file().write(&path)?;
-    println!(
-        "The list of gateways changed: give wallets the new {}.",
-        path.display()
-    );
+async fn announce_gateways(operator: &Operator) -> Result<()> {
+    operator.write_client_file()?;
+    match operator.publish().await {
+        Ok(()) => println!(
+            "The list of gateways changed. Wallets learn it from the network, and client.json has it."
+        ),
+        Err(why) => println!(
+            "The list of gateways changed, and client.json has it. Wallets have not been told ({why:#}): run `tally credential publish` later."
+        ),
+    }
     Ok(())
 }

@@ -3,6 +3,7 @@
 #[macro_use]
 extern crate anstream;
 
+mod control;
 mod credential;
 mod demo;
 mod init;
@@ -12,6 +13,8 @@ mod network;
 mod notices;
 mod page;
 mod process;
+mod replace;
+mod replicas;
 mod serve;
 mod status;
 mod up;
@@ -97,8 +100,12 @@ enum Command {
     Account(look_up::AccountArgs),
     /// Show whether a note is spent, with a checked proof either way.
     Nullifier(look_up::NullifierArgs),
-    /// Issue, list and revoke prover, device and gateway credentials.
+    /// Issue, list, revoke and replace keys, and renew certificates.
     Credential(credential::Args),
+    /// Add, remove or move replicas of a running network.
+    Replicas(replicas::Args),
+    /// Freeze an account, cap the supply, or ask for a permit to open an account.
+    Control(control::Args),
     /// Save, check and restore backups of a replica's data.
     Backup(tally_backup::Args),
 }
@@ -149,6 +156,8 @@ async fn run(command: Command) -> Result<()> {
         #[cfg(feature = "lab")]
         Command::BenchPhones => tally_bench::phones::run().await,
         Command::Status(args) => status::run(args).await,
+        Command::Replicas(args) => replicas::run(args).await,
+        Command::Control(args) => control::run(args).await,
         Command::Lanes(args) => lanes::run(args).await,
         Command::Upgrade(args) => upgrade::run(args).await,
         Command::Audit(args) => tally_audit::run(args).await,

@@ -131,7 +131,7 @@ pub async fn run(Args { wallet, command }: Args) -> Result<()> {
 
 async fn execute(wallet: &Wallet, command: Command) -> Result<()> {
     match command {
-        Command::New(args) => setup::new(wallet, args),
+        Command::New(args) => setup::new(wallet, args).await,
         Command::Restore(args) => setup::restore(wallet, args).await,
         Command::Address => {
             let address = Book::open(&wallet.path)?.address()?;

@@ -8,6 +8,8 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
+use tally_api::Call;
+use tally_client::Client;
 use tally_node::{ClientFile, Secret, files};
 use tally_wallet::{Book, Keys, OpenWallet, Seed, Store, Unpublished, new_phrase};
 use zeroize::Zeroizing;
@@ -83,7 +85,7 @@ impl SeedSource {
     }
 }
 
-pub fn new(wallet: &Wallet, args: NewArgs) -> Result<()> {
+pub async fn new(wallet: &Wallet, args: NewArgs) -> Result<()> {
     let network = args.network.read()?;
     ensure!(
         args.source.issuer_key.is_some() || !HAD_NO_OUTPUT.load(Ordering::Relaxed),
@@ -91,8 +93,14 @@ pub fn new(wallet: &Wallet, args: NewArgs) -> Result<()> {
     );
     let (seed, phrase) = if args.source.issuer_key.is_some() {
         let seed = args.source.read()?;
-        let is_issuer = seed.first_owner() == network.genesis.parameters().issuer;
-        ensure!(is_issuer, "that is not the key of this network's issuer");
+        let is_issuer = || seed.first_owner() == network.genesis.keys().issuer;
+        if !is_issuer() {
+            // Any answer brings the newest charter.
+            _ = Client::to_network(&network)?
+                .call(Call::TIP.at_least(0))
+                .await;
+        }
+        ensure!(is_issuer(), "that is not the key of this network's issuer");
         (seed, None)
     } else {
         let phrase = new_phrase(&mut rand::rng());
@@ -111,7 +119,16 @@ pub fn new(wallet: &Wallet, args: NewArgs) -> Result<()> {
     // A wallet whose phrase nobody has seen would take money that no restore brings back.
     let printed = wallet.print(&json, text);
     let made = printed.and_then(|()| anyhow::Ok(file.publish()?));
-    made.context("no wallet was made")
+    made.context("no wallet was made")?;
+    if phrase.is_none() && network.genesis.charter().is_some() {
+        // The file must hold the charter before it will mint.
+        let open = OpenWallet::open(&wallet.path, wallet.options(passphrase)?).await?;
+        let synced = open.sync().await;
+        open.close().await;
+        synced
+            .context("the wallet is made, but must go online once: run `tally wallet balance`")?;
+    }
+    Ok(())
 }
 
 pub async fn restore(wallet: &Wallet, args: RestoreArgs) -> Result<()> {
@@ -130,6 +147,11 @@ pub async fn restore(wallet: &Wallet, args: RestoreArgs) -> Result<()> {
 
 pub async fn rotate(wallet: &Wallet, source: SeedSource) -> Result<()> {
     let seed = source.read()?;
+    if source.issuer_key.is_some() {
+        eprintln!(
+            "This locks out a stolen wallet file. If issuer.key itself is stolen, only `tally credential replace issuer` stops it."
+        );
+    }
     let rotate = async |open: &OpenWallet| Ok((open.rotate(&seed).await?, open.address().await?));
     let (commit, address) = wallet.with(rotate).await?;
     let text = format!(

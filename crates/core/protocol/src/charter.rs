@@ -226,6 +226,32 @@ impl Charter {
         (self.retired.iter()).any(|it| it.node == node && issued_under < it.serial)
     }
 
+    /// In words.
+    pub fn changes_from(&self, earlier: &Self) -> Vec<String> {
+        let members = self.replicas.iter().map(|it| it.index.to_string());
+        let members = format!("replicas {}", members.collect::<Vec<_>>().join(" "));
+        let changes = [
+            (self.replicas != earlier.replicas, &*members),
+            (self.key_sets != earlier.key_sets, "attestation keys"),
+            (self.pool != earlier.pool, "the pool's key"),
+            (self.issuer != earlier.issuer, "the issuer"),
+            (
+                self.tls_authorities != earlier.tls_authorities,
+                "TLS authorities",
+            ),
+            (
+                self.added_gateways != earlier.added_gateways,
+                "added gateways",
+            ),
+        ];
+        let changed = changes.iter().filter(|it| it.0).map(|it| it.1.to_owned());
+        let retired = self
+            .retired
+            .iter()
+            .filter(|it| !earlier.retired.contains(it));
+        (changed.chain(retired.map(|it| format!("certificates of {}", it.node)))).collect()
+    }
+
     /// Whether this may take the place of `earlier`. It checks no signature.
     pub fn check_follows(&self, earlier: &Self) -> Result<(), CharterError> {
         let (keys, replicas) = (&self.replica_keys, &self.replicas);

@@ -151,10 +151,7 @@ impl fmt::Display for Directive {
             Self::Upgrade { version, height } => write!(f, "version {version} from block {height}"),
             Self::Restored { time_ms } => write!(f, "restored from a backup at {time_ms} ms"),
             Self::Lanes { count } => write!(f, "keep {count} lanes"),
-            Self::Charter(charter) => {
-                let (serial, replicas) = (charter.serial, charter.replicas.len());
-                write!(f, "charter {serial}, with {replicas} replicas")
-            }
+            Self::Charter(charter) => write!(f, "charter {}", charter.serial),
             Self::Control { control, .. } => control.fmt(f),
             Self::Permit(accounts) => {
                 f.write_str("permit")?;

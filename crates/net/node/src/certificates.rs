@@ -64,8 +64,9 @@ impl CertificateAuthority {
         &self.certificate_pem
     }
 
-    pub fn certificate_der(&self) -> Result<Vec<u8>> {
-        Ok(CertificateDer::from_pem_slice(self.certificate_pem.as_bytes())?.to_vec())
+    /// A certificate as a charter lists it.
+    pub fn der_of(certificate_pem: &str) -> Result<Vec<u8>> {
+        Ok(CertificateDer::from_pem_slice(certificate_pem.as_bytes())?.to_vec())
     }
 
     pub fn key_pem(&self) -> Zeroizing<String> {

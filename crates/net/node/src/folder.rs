@@ -121,7 +121,7 @@ impl NodeFolder {
     pub fn write_identity(path: &Path, tls: &Tls, genesis: &Genesis) -> Result<()> {
         let certificate = tls.certificate();
         files::create_private_dir(&path.join(SECRETS))?;
-        write_charter(path, genesis)?;
+        Self::write_charter(path, genesis)?;
         files::write_public(&path.join(AUTHORITY_CERTIFICATE), tls.authority_pem())?;
         files::write_secret(&path.join(SECRETS).join(TLS_KEY), &certificate.key_pem)?;
         files::write_public(&path.join(CERTIFICATE), &certificate.pem)
@@ -155,7 +155,15 @@ impl NodeFolder {
 
     /// Keeps the newest charter, so that the next start finds replicas that have moved.
     pub fn save_charter(&self) -> Result<()> {
-        write_charter(&self.path, &self.genesis)
+        Self::write_charter(&self.path, &self.genesis)
+    }
+
+    pub fn write_charter(folder: &Path, genesis: &Genesis) -> Result<()> {
+        let stored = stored_charter(folder)?.map_or(0, |it| it.serial);
+        match genesis.charter().filter(|it| it.serial > stored) {
+            Some(charter) => files::write_json(&folder.join(CHARTER), &charter),
+            None => Ok(()),
+        }
     }
 
     /// A clone that does not keep the folder's lock.
@@ -315,14 +323,6 @@ fn read_certificate(folder: &Path) -> Result<Certificate> {
 fn stored_charter(folder: &Path) -> Result<Option<SignedCharter>> {
     let path = folder.join(CHARTER);
     path.exists().then(|| files::read_json(&path)).transpose()
-}
-
-fn write_charter(folder: &Path, genesis: &Genesis) -> Result<()> {
-    let stored = stored_charter(folder)?.map_or(0, |it| it.serial);
-    match genesis.charter().filter(|it| it.serial > stored) {
-        Some(charter) => files::write_json(&folder.join(CHARTER), &charter),
-        None => Ok(()),
-    }
 }
 
 fn read_config(folder: &Path) -> Result<NodeConfig> {

@@ -3,21 +3,23 @@
 use std::collections::VecDeque;
 use std::io;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use tally_protocol::{
-    AccountId, Block, Directive, EMPTY_COMMITMENT, Entry, FIRST_VERSION, FundedAccount, Genesis,
-    Hash, Header, Intent, LIFETIME_BLOCKS, PublicKey, Reference, Supply,
+    AccountId, Block, EMPTY_COMMITMENT, Entry, FIRST_VERSION, FundedAccount, Genesis, Hash, Header,
+    Intent, LIFETIME_BLOCKS, PublicKey, Reference, Supply,
 };
 
+use crate::orders::Orders;
 use crate::spent::Spent;
 use crate::{Report, Violation};
 
 pub(crate) struct Books {
+    genesis: Genesis,
     issuer: AccountId,
     /// Each account's nonce and commitment.
     accounts: HashMap<AccountId, (u64, Hash)>,
     spent: Spent,
-    revoked: HashSet<PublicKey>,
+    orders: Orders,
     /// The heights and hashes of the blocks that a transaction may refer to, newest first.
     recent: VecDeque<(u64, Hash)>,
     parent: Header,
@@ -29,13 +31,14 @@ impl Books {
     pub fn new(genesis: &Genesis, funded: &[FundedAccount], header: &Header) -> Self {
         let (accounts, supply) = (funded.len() as u64, header.supply);
         Self {
-            issuer: genesis.issuer_account(),
+            genesis: genesis.clone(),
+            issuer: Orders::new(genesis).issuer(genesis),
             accounts: funded
                 .iter()
                 .map(|row| (row.account, (0, row.commitment)))
                 .collect(),
             spent: Spent::default(),
-            revoked: HashSet::default(),
+            orders: Orders::new(genesis),
             recent: [(header.height, header.hash())].into(),
             parent: header.clone(),
             report: Report {
@@ -56,8 +59,9 @@ impl Books {
             let batch = match &judged.entry {
                 Entry::Batch(batch) => batch,
                 Entry::Directive(signed) => {
-                    if let Directive::Revoke(key) = signed.directive {
-                        self.revoked.insert(key);
+                    if let Some(order) = self.orders.obey(&signed.directive) {
+                        self.report.orders.push((header.height, order));
+                        self.issuer = self.orders.issuer(&self.genesis);
                     }
                     continue;
                 }
@@ -67,8 +71,8 @@ impl Books {
             for (index, intent) in batch.intents().iter().enumerate() {
                 if judged.is_accepted(index) {
                     self.check_time(header, intent, batch.window_of(index));
-                    self.transaction(intent, [batch.gateway(), batch.prover_of(index)])?;
                     supply = supply.and_then(|supply| intent.supply().apply_to(supply));
+                    self.transaction(intent, [batch.gateway(), batch.prover_of(index)], supply)?;
                 } else {
                     self.report.rejected += 1;
                 }
@@ -83,6 +87,18 @@ impl Books {
         {
             let what = format_args!("its version or its clock has gone back");
             self.report.flag(Violation::WrongBlock, what);
+        }
+        let (in_force, attestations) = (&self.orders.charter, &block.signed.attestations);
+        // Before any charter, the check of the header has said all there is to say.
+        if in_force.serial > 0
+            && self
+                .genesis
+                .keys()
+                .quorum(in_force, header.height, attestations)
+                .is_none()
+        {
+            let what = format_args!("its proof rests on a key that had been removed");
+            self.report.flag(Violation::BadProof, what);
         }
         if header.restored_ms != self.parent.restored_ms {
             self.report.restores.push(header.height);
@@ -112,13 +128,18 @@ impl Books {
         (self.report).flag(Violation::StaleCommitted, format_args!("{id} {why}"));
     }
 
-    fn transaction(&mut self, intent: &Intent, keys: [&PublicKey; 2]) -> io::Result<()> {
+    fn transaction(
+        &mut self,
+        intent: &Intent,
+        keys: [&PublicKey; 2],
+        supply: Option<u64>,
+    ) -> io::Result<()> {
         let (report, id) = (&mut self.report, intent.id());
         report.transactions += 1;
         report.notes_made += intent.outputs().len() as u64;
         report.notes_spent += intent.nullifiers().len() as u64;
 
-        if keys.iter().any(|key| self.revoked.contains(key)) {
+        if keys.iter().any(|key| self.orders.revoked.contains(key)) {
             report.flag(
                 Violation::RevokedCommitted,
                 format_args!("{id} rests on a revoked key"),
@@ -132,6 +153,10 @@ impl Books {
         if nonce.checked_add(1) != Some(new.0) || commitment != intent.old_commitment() {
             let what = format_args!("{id} does not follow the state of {}", intent.account());
             report.flag(Violation::BrokenChain, what);
+        }
+        let opens = (nonce, commitment) == (0, EMPTY_COMMITMENT) && intent.account() != self.issuer;
+        if let Some(why) = self.orders.forbids(intent, supply, opens) {
+            report.flag(Violation::ForbiddenCommitted, format_args!("{id} {why}"));
         }
         for nullifier in intent.nullifiers() {
             if !self.spent.insert(&nullifier)? {

@@ -11,6 +11,7 @@ mod auditor;
 mod books;
 mod chain;
 mod command;
+mod orders;
 mod replay;
 mod report;
 mod spent;

@@ -25,6 +25,8 @@ pub struct Report {
     pub supply: u64,
     /// The blocks that record a restore which lost committed blocks.
     pub restores: Vec<u64>,
+    /// Each revocation, charter, control and permit that counted, after its block.
+    pub orders: Vec<(u64, String)>,
     pub violations: Violations,
     /// The first few violations, in words.
     pub findings: Vec<String>,
@@ -36,6 +38,7 @@ pub enum Violation {
     BrokenChain,
     StaleCommitted,
     RevokedCommitted,
+    ForbiddenCommitted,
     WrongSupply,
     BadProof,
     WrongBlock,
@@ -50,6 +53,8 @@ pub struct Violations {
     pub stale_committed: u64,
     /// Transactions proved or folded by a key that was revoked by then.
     pub revoked_committed: u64,
+    /// Transactions that a freeze, the ceiling or the lack of a permit should have stopped.
+    pub forbidden_committed: u64,
     pub wrong_supplies: u64,
     /// Block proofs, batch proofs and directives that do not hold.
     pub bad_proofs: u64,
@@ -63,6 +68,7 @@ impl Violations {
             + self.broken_chains
             + self.stale_committed
             + self.revoked_committed
+            + self.forbidden_committed
             + self.wrong_supplies
             + self.bad_proofs
             + self.wrong_blocks
@@ -82,6 +88,7 @@ impl Report {
             Violation::BrokenChain => &mut counts.broken_chains,
             Violation::StaleCommitted => &mut counts.stale_committed,
             Violation::RevokedCommitted => &mut counts.revoked_committed,
+            Violation::ForbiddenCommitted => &mut counts.forbidden_committed,
             Violation::WrongSupply => &mut counts.wrong_supplies,
             Violation::BadProof => &mut counts.bad_proofs,
             Violation::WrongBlock => &mut counts.wrong_blocks,
@@ -127,6 +134,9 @@ impl fmt::Display for Report {
                 f,
                 "restored      from a backup before block {height}, losing what came after it"
             )?;
+        }
+        for (height, order) in &self.orders {
+            writeln!(f, "ordered       in block {height}: {order}")?;
         }
         write!(f, "violations    {}", self.violations.total())?;
         self.findings

@@ -8,7 +8,7 @@ use tally_node::{NodeConfig, NodeFolder, Peer, ProverConfig, Role, files};
 use tally_pool_link::wire::MAX_DISPATCHERS;
 use tally_protocol::{AccountId, Credential, Grant, PublicKey, SealingKey};
 
-use crate::Operator;
+use crate::{Layout, Operator, Place};
 
 const REGISTER: &str = "issued.json";
 
@@ -22,16 +22,21 @@ pub struct Issued {
     /// A gateway's, for `client.json`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub datagram_key: Option<SealingKey>,
+    /// A gateway's, if it came after genesis or has been revoked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub address: Option<String>,
 }
 
 impl Operator {
     pub fn issued(&self) -> Result<Vec<Issued>> {
-        let path = self.folder().path().join(REGISTER);
-        if path.exists() {
-            files::read_json(&path)
-        } else {
-            Ok(Vec::new())
-        }
+        self.read_file(REGISTER)
+    }
+
+    /// The caller holds the lock.
+    pub(crate) fn amend_register(&self, change: impl FnOnce(&mut Vec<Issued>)) -> Result<()> {
+        let mut issued = self.issued()?;
+        change(&mut issued);
+        files::write_json(&self.folder().path().join(REGISTER), &issued)
     }
 
     pub(crate) fn register(
@@ -40,14 +45,25 @@ impl Operator {
         credential: &Credential,
         datagram_key: Option<SealingKey>,
     ) -> Result<()> {
-        let mut issued = self.issued()?;
-        issued.push(Issued {
+        let line = Issued {
             name,
             grant: credential.grant,
             key: credential.key,
             datagram_key,
-        });
-        files::write_json(&self.folder().path().join(REGISTER), &issued)
+            address: None,
+        };
+        self.amend_register(|issued| issued.push(line))
+    }
+
+    /// Has the next charter list `node`, if it is a gateway. The caller holds the lock.
+    fn register_address(&self, node: Peer) -> Result<()> {
+        let Some(address) = self.layout().place(node).ok().and_then(Place::address) else {
+            return Ok(());
+        };
+        self.amend_register(|issued| {
+            let lines = issued.iter_mut().filter(|it| it.name == node.to_string());
+            lines.for_each(|line| line.address = Some(address.clone()));
+        })
     }
 
     /// Writes to `out` a key with which one account's device proves for itself.
@@ -77,7 +93,7 @@ impl Operator {
     ) -> Result<NodeFolder> {
         ensure!(
             matches!(role, Role::Gateway | Role::Prover | Role::Dispatcher),
-            "the set of {role}s is fixed"
+            "a {role} is not added this way"
         );
         let _lock = self.lock()?;
         let mut layout = Self::open(self.folder().path())?.layout().clone();
@@ -104,6 +120,7 @@ impl Operator {
         };
         let beside = self.network_dir().join(node.to_string());
         let folder = grown.issue_folder(out.unwrap_or(&beside), config)?;
+        grown.register_address(node)?;
         grown.save()?;
         *self = grown;
         Ok(folder)
@@ -115,11 +132,24 @@ impl Operator {
         Self::create(folder, self.layout().clone())?.save()
     }
 
-    /// Drops a gateway or a prover from the list of nodes.
+    /// Drops a node from the list.
     pub fn forget(&mut self, node: Peer) -> Result<()> {
+        let lock = self.lock()?;
+        self.register_address(node)?;
+        drop(lock);
+        self.change_layout(|layout| {
+            layout.0.retain(|place| place.node != node);
+            Ok(())
+        })
+    }
+
+    pub(crate) fn change_layout(
+        &mut self,
+        change: impl FnOnce(&mut Layout) -> Result<()>,
+    ) -> Result<()> {
         let _lock = self.lock()?;
         let mut layout = Self::open(self.folder().path())?.layout().clone();
-        layout.0.retain(|place| place.node != node);
+        change(&mut layout)?;
         *self = Self::create(self.folder().clone(), layout)?;
         self.save()
     }

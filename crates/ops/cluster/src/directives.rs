@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures::future::select_ok;
 use tally_api::{
-    BlockSummary, MAX_MESSAGE_BYTES,
+    BlockSummary, MAX_MESSAGE_BYTES, adopt_charter,
     pb::{FollowRequest, replica_client::ReplicaClient},
 };
 use tally_protocol::{CheckedHeader, Directive, Entry, PublicKey, VERSION};
@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use crate::{Operator, Orderer};
 
 /// Outlasts several elections.
-const ORDER_TIMEOUT: Duration = RESTART.saturating_mul(3);
+pub(crate) const ORDER_TIMEOUT: Duration = RESTART.saturating_mul(3);
 /// Outlasts an election and a replica's restart.
 const READ_TIMEOUT: Duration = RESTART;
 /// An upgrade counts only if it names a later block than its own.
@@ -97,7 +97,7 @@ impl Operator {
             .await
     }
 
-    async fn keep_trying<T>(
+    pub(crate) async fn keep_trying<T>(
         &self,
         limit: Duration,
         attempt: impl AsyncFn() -> Result<T>,
@@ -122,8 +122,9 @@ impl Operator {
                     ..FollowRequest::default()
                 };
                 let mut feed = replica.follow(request).await?.into_inner();
-                let summary =
-                    BlockSummary::try_from(feed.message().await?.context("the feed ended")?)?;
+                let summary = feed.message().await?.context("the feed ended")?;
+                adopt_charter(self.genesis(), &summary.charter)?;
+                let summary = BlockSummary::try_from(summary)?;
                 let tip = summary.header.check(self.genesis())?;
                 anyhow::Ok(ChainState {
                     tip,

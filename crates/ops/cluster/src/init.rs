@@ -126,17 +126,12 @@ pub fn init(dir: &Path, layout: Layout, mut spec: NetworkSpec) -> Result<Operato
         if place.node.role == Role::Replica {
             let key = &attesters[place.node.index as usize];
             node.save_secret(SecretName::Signing, key)?;
-            let store = node.config.settings.get("store");
-            if store.is_none_or(|it| it.get("location").is_none()) {
-                files::create_private_dir(&node.path().join(NodeFolder::DEFAULT_STORE))?;
-            }
         }
     }
     operator.save()?;
+    operator.key_record(|record| record.is_upgraded = true)?;
     // Last, so that its presence means that the whole network was written.
-    operator
-        .client_file()
-        .write(&dir.join(tally_node::ClientFile::FILE_NAME))?;
+    operator.write_client_file()?;
     Ok(operator)
 }
 

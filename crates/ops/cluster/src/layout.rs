@@ -190,7 +190,9 @@ impl Layout {
                 .all(|other| other.is_loopback() == place.is_loopback()),
             "{node} on {host} could not reach the other nodes: all hosts must be loopback, or none"
         );
-        self.0.push(place);
+        let is_later = |it: &Place| it.node.role == node.role && it.node.index > node.index;
+        let at = self.0.iter().position(is_later).unwrap_or(self.0.len());
+        self.0.insert(at, place);
         Ok(())
     }
 
@@ -203,7 +205,21 @@ impl Layout {
         place.with_context(|| format!("the network has no {node}"))
     }
 
+    /// Replicas are known by their places in this list, so a removed one leaves an empty string.
     pub fn addresses(&self, role: Role) -> Vec<String> {
-        self.of(role).filter_map(Place::address).collect()
+        self.spaced(role, self.of(role).filter_map(Place::address).collect())
+    }
+
+    /// `addresses` has one for each node of `role`.
+    pub(crate) fn spaced(&self, role: Role, addresses: Vec<String>) -> Vec<String> {
+        if role == Role::Replica && !addresses.is_empty() {
+            let mut spaced = Vec::new();
+            for (place, address) in self.of(role).zip(addresses) {
+                spaced.resize(place.node.index as usize, String::new());
+                spaced.push(address);
+            }
+            return spaced;
+        }
+        addresses
     }
 }

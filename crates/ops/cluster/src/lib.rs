@@ -1,6 +1,8 @@
 //! Makes a network's keys and folders ([`init`]), and runs one as real processes on this machine
 //! ([`LocalCluster`]).
 
+mod charters;
+mod controls;
 mod credentials;
 mod directives;
 mod funding;
@@ -14,9 +16,12 @@ mod orderer;
 mod ports;
 mod process;
 mod reading;
+mod replacing;
+mod replicas;
 mod report;
 mod survey;
 
+pub use controls::accounts_in;
 pub use credentials::Issued;
 pub use funding::Funded;
 pub use init::{NetworkSpec, Route, init};

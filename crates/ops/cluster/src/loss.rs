@@ -9,7 +9,7 @@ use anyhow::{Result, anyhow, ensure};
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tally_api::pb::{Disk, GetDiskRequest, Loss, restore_client::RestoreClient};
-use tally_node::{NodeFolder, files};
+use tally_node::NodeFolder;
 use tally_protocol::{Directive, FIRST_VERSION, PublicKey};
 use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
 use tokio::time::{sleep, timeout};
@@ -37,7 +37,9 @@ impl Operator {
     /// Has replicas that wait after a restore record the loss, and revoke again every key that this
     /// folder knows to be revoked, and `others`. Returns the keys, once the replicas serve.
     pub async fn resume_after_loss(&self, others: &[PublicKey]) -> Result<BTreeSet<PublicKey>> {
-        let replicas = self.folder().replica_channels()?;
+        let replicas = self.folder().replica_channels()?.into_iter().enumerate();
+        let is_there = |(index, _): &(usize, _)| !self.folder().config.replicas[*index].is_empty();
+        let replicas: Vec<_> = replicas.filter(is_there).collect();
         let ask = async |mut it: RestoreClient<_>| it.get_disk(GetDiskRequest {}).await;
         let disks = each_replica(&replicas, ask).await?;
         let lost = disks.iter().filter(|disk| disk.is_lost).count();
@@ -73,34 +75,34 @@ impl Operator {
             let is_first = |disk: &Disk| disk.version == u32::from(FIRST_VERSION);
             let upgrade = newest.filter(is_first).map(|it| upgrade_after(it.height));
             let revocations = revoked.iter().copied().map(Directive::Revoke);
-            let all = upgrade.into_iter().chain(revocations);
+            let all = upgrade
+                .into_iter()
+                .chain(revocations)
+                .chain(self.standing_orders()?);
             Ok(all.chain([Directive::Restored { time_ms }]).collect())
         };
         self.order("loss", START_TIMEOUT, needed).await?;
         Ok(revoked)
     }
 
+    pub(crate) fn recorded_as_revoked(&self) -> Result<BTreeSet<PublicKey>> {
+        Ok(self.read_file::<Record>(RECORD)?.revoked)
+    }
+
     fn amend(&self, change: impl FnOnce(&mut Record)) -> Result<Record> {
-        let (_lock, path) = (self.lock()?, self.folder().path().join(RECORD));
-        let before: Record = match path.try_exists()? {
-            true => files::read_json(&path)?,
-            false => Record::default(),
-        };
-        let mut record = before.clone();
-        change(&mut record);
-        if record != before {
-            files::write_json(&path, &record)?;
-        }
-        Ok(record)
+        self.amend_file(RECORD, |record: &mut Record| {
+            change(record);
+            record.clone()
+        })
     }
 }
 
 /// Allows each replica a little time to start.
 async fn each_replica<T>(
-    replicas: &[Channel],
+    replicas: &[(usize, Channel)],
     call: impl AsyncFn(RestoreClient<Channel>) -> tonic::Result<tonic::Response<T>>,
 ) -> Result<Vec<T>> {
-    let ask = async |(index, channel): (usize, &Channel)| {
+    let ask = async |(index, channel): &(usize, Channel)| {
         let keep_asking = async {
             loop {
                 match call(RestoreClient::new(channel.clone())).await {
@@ -116,7 +118,7 @@ async fn each_replica<T>(
         };
         timeout(RESTART, keep_asking).await.map_err(silent)
     };
-    try_join_all(replicas.iter().enumerate().map(ask)).await
+    try_join_all(replicas.iter().map(ask)).await
 }
 
 /// The time of the last loss of blocks in the chain that a replica's peers are on, or 0. `None` if

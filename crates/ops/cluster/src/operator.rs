@@ -1,12 +1,13 @@
 //! The operator's folder: the authority's keys, and the list of the network's nodes.
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{collections::BTreeMap, fs, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use serde::{Serialize, de::DeserializeOwned};
 use tally_client::{CheckedReader, Client};
 use tally_node::{
     CertificateAuthority, CertifiedKey, ClientFile, NodeConfig, NodeFolder, NodeStatus, Peer, Role,
-    Scraper, Secret, SecretName, Tls, files, funded,
+    Scraper, Secret, SecretName, Terms, Tls, files, funded,
 };
 use tally_protocol::{
     Credential, Directive, Genesis, Grant, PublicKey, SignedDirective, SigningKey,
@@ -109,20 +110,53 @@ impl Operator {
 
     /// Makes a new TLS identity.
     pub fn identity(&self, peer: Peer) -> Result<Tls> {
-        self.identity_tied_to(peer, None)
+        self.certificate_for(peer, None, Self::usual_life())
     }
 
-    fn identity_tied_to(&self, peer: Peer, signing_key: Option<PublicKey>) -> Result<Tls> {
+    pub(crate) fn usual_life() -> Duration {
+        Duration::from_hours(24) * Self::CERTIFICATE_DAYS
+    }
+
+    /// Only a server's expires: nothing would warn of another's.
+    pub(crate) fn certificate_for(
+        &self,
+        peer: Peer,
+        signing_key: Option<PublicKey>,
+        life: Duration,
+    ) -> Result<Tls> {
         let key = Zeroizing::new(files::read_text(&self.folder.secret_path(CA_KEY))?);
         let ca = CertificateAuthority::from_pem(self.folder.tls.authority_pem(), &key)?;
         let host = self.layout.place(peer).ok().map(|place| place.host.clone());
-        let terms = tally_node::Terms {
+        let terms = Terms {
+            life: host.is_some().then_some(life),
             host,
             signing_key,
-            serial: self.genesis().charter_serial(),
-            life: None,
+            serial: self.latest_serial()?,
         };
         ca.issue(peer, &terms)
+    }
+
+    pub(crate) fn read_file<T: DeserializeOwned + Default>(&self, name: &str) -> Result<T> {
+        let path = self.folder.path().join(name);
+        match path.try_exists()? {
+            true => files::read_json(&path),
+            false => Ok(T::default()),
+        }
+    }
+
+    /// Changes one of the folder's records, under its lock.
+    pub(crate) fn amend_file<T, R>(&self, name: &str, change: impl FnOnce(&mut T) -> R) -> Result<R>
+    where
+        T: Serialize + DeserializeOwned + Default + Clone + PartialEq,
+    {
+        let _lock = self.lock()?;
+        let before: T = self.read_file(name)?;
+        let mut record = before.clone();
+        let result = change(&mut record);
+        if record != before {
+            files::write_json(&self.folder.path().join(name), &record)?;
+        }
+        Ok(result)
     }
 
     pub async fn status(&self, node: Peer) -> Result<NodeStatus> {
@@ -153,10 +187,7 @@ impl Operator {
 
     /// Reads the chain through the gateways, as a wallet would. Call it inside a Tokio runtime.
     pub fn reader(&self) -> Result<CheckedReader> {
-        let client = Client::to_gateways(
-            self.folder.tls.authority_pem(),
-            &self.folder.config.gateways,
-        )?;
+        let client = Client::to_network(&self.client_file())?;
         Ok(CheckedReader::new(client, self.genesis().clone()))
     }
 
@@ -183,7 +214,8 @@ impl Operator {
                     }
                     Ok(address)
                 })
-                .collect()
+                .collect::<Result<_>>()
+                .map(|all| self.layout.spaced(role, all))
         };
         let role = node.role;
         Ok(NodeConfig {
@@ -204,13 +236,21 @@ impl Operator {
     /// Writes a node's folder with new keys. A replica's attestation key is the caller's to add.
     pub(crate) fn issue_folder(&self, path: &Path, config: NodeConfig) -> Result<NodeFolder> {
         ensure!(!path.exists(), "{} already exists", path.display());
+        self.write_folder(path, config)
+    }
+
+    pub(crate) fn write_folder(&self, path: &Path, config: NodeConfig) -> Result<NodeFolder> {
         let peer = config.peer();
         let key = match peer.role {
             Role::Gateway => Some(self.certify(Grant::Gateway)?),
             Role::Prover => Some(self.certify(Grant::Prover)?),
             _ => None,
         };
-        let tls = self.identity_tied_to(peer, key.as_ref().map(|key| key.credential.key))?;
+        let tls = self.certificate_for(
+            peer,
+            key.as_ref().map(|key| key.credential.key),
+            Self::usual_life(),
+        )?;
         let node = NodeFolder::create(path, config, tls, self.genesis().clone())?;
         if let Some(key) = key {
             node.save_secret(SecretName::Signing, &key.secret)?;
@@ -221,9 +261,19 @@ impl Operator {
         }
         let share = |name| node.save_secret(name, &self.folder.secret(name)?);
         match peer.role {
-            Role::Replica => self.share_funded_accounts(path)?,
+            Role::Replica => {
+                self.share_funded_accounts(path)?;
+                let store = node.config.settings.get("store");
+                if store.is_none_or(|it| it.get("location").is_none()) {
+                    files::create_private_dir(&path.join(NodeFolder::DEFAULT_STORE))?;
+                }
+            }
             Role::Dispatcher => share(SecretName::Ticket)?,
-            Role::Prover => share(SecretName::Pool)?,
+            Role::Prover => {
+                for (number, secret) in self.folder.pool_secrets()?.iter().enumerate() {
+                    secret.write(&node.secret_path(&NodeFolder::pool_key_name(number)))?;
+                }
+            }
             Role::Gateway | Role::Scaler | Role::Operator | Role::Monitor => {}
         }
         Ok(node)
@@ -235,6 +285,8 @@ impl Operator {
             self.folder.path().join(funded::FILE_NAME),
             node.join(funded::FILE_NAME),
         );
+        // Copying onto an earlier link would empty the original.
+        _ = fs::remove_file(&to);
         fs::hard_link(&from, &to)
             .or_else(|_| fs::copy(&from, &to).map(drop))
             .with_context(|| format!("cannot copy {}", from.display()))

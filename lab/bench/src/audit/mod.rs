@@ -56,7 +56,7 @@ impl Violations {
             (&mut self.stale_committed, replay.stale_committed),
             (
                 &mut self.forged_committed,
-                replay.bad_proofs + replay.revoked_committed,
+                replay.bad_proofs + replay.revoked_committed + replay.forbidden_committed,
             ),
             (&mut self.value_drift, replay.wrong_supplies),
             (&mut self.replica_disagreements, replay.wrong_blocks),

@@ -302,7 +302,7 @@ components:
             (it failed or was cancelled on another device), impossible (such as an unusable address). With the
             other outcomes: reclaimed, repeat, too_late, unknown. With `error`: invalid, key_reused, id_reused,
             expired, not_refundable, not_reclaimable, not_found, unknown_cursor, unauthorized, read_only,
-            unavailable, overloaded, storage, locked_out.
+            unavailable, overloaded, storage, locked_out, stopped (by a control of the operator).
         key: {type: [string, "null"]}
         error: {type: string, description: For people. Its wording may change}
     Receipt:

@@ -2,6 +2,7 @@
 
 mod answers;
 mod books;
+mod controls;
 mod devices;
 mod finality;
 mod losses;
@@ -13,6 +14,7 @@ mod phones;
 mod phrases;
 mod serving;
 mod slow_links;
+mod thefts;
 mod twice;
 mod waits;
 

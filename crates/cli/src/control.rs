@@ -1,0 +1,116 @@
+//! `tally control`: freeze accounts, cap the supply, and ask for permits.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tally_cluster::{Operator, accounts_in};
+use tally_node::files;
+use tally_page::views::parse_account;
+use tally_protocol::Control;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The network's folder, or the operator's.
+    #[arg(long, global = true, default_value = ".")]
+    dir: PathBuf,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Accept no transaction of an account. It can still be paid, but cannot claim.
+    Freeze {
+        /// Its id or address.
+        account: String,
+    },
+    /// Accept its transactions again.
+    Unfreeze {
+        /// Its id or address.
+        account: String,
+    },
+    /// Accept no mint that takes the supply above an amount.
+    Ceiling {
+        #[arg(required_unless_present = "remove")]
+        amount: Option<u64>,
+        #[arg(long, conflicts_with = "amount")]
+        remove: bool,
+    },
+    /// Say whether an account needs a permit to open. Open accounts never do.
+    Permits { setting: Setting },
+    /// Let accounts open.
+    Permit {
+        /// Their ids or addresses.
+        #[arg(required_unless_present = "file")]
+        accounts: Vec<String>,
+        /// A file with one on each line.
+        #[arg(long)]
+        file: Option<PathBuf>,
+    },
+    /// Show the controls in force.
+    Show {
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Setting {
+    On,
+    Off,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let operator = Operator::open(&args.dir)?;
+    let parse = |account: &str| parse_account(&operator.genesis().network(), account.trim());
+    let control = match args.command {
+        Command::Freeze { account } => Control::Freeze(parse(&account)?),
+        Command::Unfreeze { account } => Control::Unfreeze(parse(&account)?),
+        Command::Ceiling { amount, .. } => Control::Ceiling(amount),
+        Command::Permits { setting } => Control::RequirePermits(setting == Setting::On),
+        Command::Permit { accounts, file } => {
+            let listed = file.as_deref().map(files::read_text).transpose()?;
+            let listed = listed
+                .iter()
+                .flat_map(|it| it.lines().filter(|it| !it.trim().is_empty()));
+            let all = accounts.iter().map(String::as_str).chain(listed);
+            let named =
+                |text| parse(text).with_context(|| format!("{text:.80?} is not an account"));
+            let accounts = all.map(named).collect::<Result<Vec<_>>>()?;
+            ensure!(!accounts.is_empty(), "the file names no account");
+            operator.permit(&accounts).await?;
+            println!(
+                "Accounts that may now open, or are open: {}.",
+                accounts.len()
+            );
+            return Ok(());
+        }
+        Command::Show { json } => return show(&operator, json).await,
+    };
+    let height = operator.control(control).await?;
+    println!("In force as of block {height}: {control}.");
+    Ok(())
+}
+
+async fn show(operator: &Operator, as_json: bool) -> Result<()> {
+    let rules = operator.rules(&[]).await?;
+    let frozen: Vec<_> = accounts_in(&rules.frozen).collect();
+    if as_json {
+        let shown = json!({
+            "height": rules.height,
+            "ceiling": rules.ceiling,
+            "requires_permits": rules.requires_permits,
+            "unused_permits": rules.unused_permits,
+            "frozen": frozen,
+        });
+        println!("{shown}");
+        return Ok(());
+    }
+    println!("As of block {}:", rules.height);
+    println!("{}", Control::Ceiling(rules.ceiling));
+    let permits = Control::RequirePermits(rules.requires_permits);
+    println!("{permits} ({} unused)", rules.unused_permits);
+    frozen.iter().for_each(|it| println!("frozen: {it}"));
+    Ok(())
+}

@@ -1,0 +1,154 @@
+//! The operator's controls, as wallets meet them.
+
+use tally_cluster::Orderer;
+use tally_node::{Peer, Role};
+use tally_protocol::{Control, Directive, Entry};
+
+use super::{Person, Town};
+use crate::harness::{PATIENCE, eventually};
+
+async fn control(town: &Town, args: &[&str]) -> String {
+    let args = [&["control"], args].concat();
+    town.network.tally(&args).await.success()
+}
+
+async fn is_stopped(person: &Person, args: &[&str], rule: &str) -> i32 {
+    let (code, answer) = person.refusal(args).await;
+    let error = answer["error"].as_str().unwrap();
+    assert!(error.contains(rule), "{answer}");
+    code
+}
+
+/// A gateway repeats the ledger's last refusal for a moment.
+async fn goes_through(person: &Person, args: &[&str]) {
+    let done = async || person.run(args).await.0.status.success().then_some(());
+    eventually("the control is lifted", done).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_frozen_account_is_told_why_and_an_unfreeze_takes_no_answer_back() {
+    let (town, issuer) = Town::start_with(|_, spec| {
+        let settings = toml::toml! { checkpoint_blocks = 8 };
+        spec.settings.push((Role::Replica, settings));
+    })
+    .await;
+    let (ada, bob) = (town.person("ada").await, town.person("bob").await);
+    issuer.pay(&ada, 100, &[]).await;
+    ada.json(&["claim"]).await;
+
+    control(&town, &["freeze", &ada.address]).await;
+    let rent = [
+        "pay",
+        &bob.address,
+        "30",
+        "--key",
+        "rent",
+        "--give-up",
+        "600",
+    ];
+    assert_eq!(
+        is_stopped(&ada, &rent, "frozen").await,
+        3,
+        "it may yet commit"
+    );
+    issuer.pay(&ada, 5, &[]).await;
+
+    // The freeze is part of the ledger's state, and so of its checkpoints.
+    town.network
+        .wait_for_height(town.network.tip().await.height + 20)
+        .await;
+    town.network.stop_all().await.unwrap();
+    town.network.start_all().await.unwrap();
+    is_stopped(&ada, &rent, "frozen").await;
+    assert_eq!(bob.money().await, [0, 0, 0]);
+
+    control(&town, &["unfreeze", &ada.address]).await;
+    goes_through(&ada, &rent).await;
+    assert_eq!(bob.money().await, [0, 30, 0], "it is paid once");
+
+    // Every gateway may order a directive, and the first freeze is there for all to read.
+    let account = ada
+        .address
+        .parse::<tally_kernel::Address>()
+        .unwrap()
+        .account;
+    let (serial, control) = (1, Control::Freeze(account));
+    let again = town
+        .network
+        .operator()
+        .sign(Directive::Control { serial, control });
+    let gateway = town.network.folder(Peer::gateway(0)).unwrap();
+    let orderer = Orderer::new(gateway.replica_channels().unwrap());
+    let entry = Entry::Directive(again.unwrap()).to_bytes();
+    orderer.order(entry, PATIENCE).await.unwrap();
+    ada.pay(&bob, 1, &[]).await;
+
+    let audit = town.network.tally(&["audit"]).await.success();
+    assert_eq!(
+        audit.matches(&format!(": freeze {account}")).count(),
+        1,
+        "{audit}"
+    );
+    assert!(audit.contains(&format!(": unfreeze {account}")), "{audit}");
+    town.network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_issuer_mints_up_to_the_ceiling_and_no_further() {
+    let (town, issuer) = Town::start().await;
+    let ceiling = town.network.tip().await.supply + 50;
+    control(&town, &["ceiling", &ceiling.to_string()]).await;
+    issuer.json(&["mint", "50"]).await;
+    let more = ["mint", "1", "--key", "more", "--give-up", "600"];
+    is_stopped(&issuer, &more, "ceiling").await;
+    assert_eq!(town.network.tip().await.supply, ceiling);
+
+    // A mint that waits must not keep the issuer from anything else.
+    issuer.json(&["cancel", "more"]).await;
+    control(&town, &["ceiling", "1"]).await;
+    issuer.json(&["redeem", "10"]).await;
+    issuer.pay(&town.person("ada").await, 5, &[]).await;
+    assert!(control(&town, &["show"]).await.contains("a ceiling of 1 "));
+
+    control(&town, &["ceiling", "--remove"]).await;
+    goes_through(&issuer, &["mint", "100", "--key", "later"]).await;
+    assert_eq!(town.network.tip().await.supply, ceiling + 90);
+    town.network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_account_opens_only_with_a_permit_once_they_are_required() {
+    let (town, issuer) = Town::start().await;
+    let [ada, bob] = [town.person("ada").await, town.person("bob").await];
+    issuer.pay(&ada, 10, &[]).await;
+    ada.json(&["claim"]).await;
+    control(&town, &["permits", "on"]).await;
+
+    ada.pay(&bob, 4, &[]).await;
+    is_stopped(&bob, &["claim"], "permit").await;
+    assert_eq!(bob.money().await, [0, 4, 0]);
+
+    let list = town.write(
+        "checked.txt",
+        format!("{}\r\n\r\n{}\r\n", ada.address, bob.address),
+    );
+    control(&town, &["permit", "--file", &list]).await;
+    let shown = town
+        .network
+        .tally(&["control", "show", "--json"])
+        .await
+        .json();
+    assert_eq!(shown["unused_permits"], 1, "an open account needs none");
+    goes_through(&bob, &["claim"]).await;
+    assert_eq!(bob.money().await, [4, 0, 0]);
+    let shown = town
+        .network
+        .tally(&["control", "show", "--json"])
+        .await
+        .json();
+    assert_eq!(shown["unused_permits"], 0);
+
+    let wrong = town.network.tally(&["control", "permit", "bob"]).await;
+    wrong.fails_with("\"bob\" is not an account");
+    town.network.finish().await;
+}

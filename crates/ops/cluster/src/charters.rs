@@ -1,0 +1,210 @@
+//! Signing the next charter, and getting it into the chain.
+
+use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use futures::future::select_ok;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tally_api::{
+    adopt_charter,
+    pb::{GetRulesRequest, Rules, authority_client::AuthorityClient},
+};
+use tally_node::{ClientFile, NodeFolder, Peer, Role};
+use tally_protocol::{
+    AccountId, Charter, Control, Directive, Grant, ListedGateway, SignedCharter, decode,
+};
+use tally_timing::SLOWEST_ANSWER;
+use tokio::time::timeout;
+
+use crate::{NodeReport, Operator, directives::ORDER_TIMEOUT};
+
+const RECORD: &str = "keys.json";
+/// Older ones are left to the expiry of their certificates.
+const FORMER_GATEWAYS: usize = 200;
+
+/// What the operator's folder remembers of its own orders.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct KeyRecord {
+    /// The highest that a charter or a certificate has been given. None is given to two charters.
+    pub serial: u32,
+    /// Certificates from this serial on are the newest TLS authority's.
+    pub authority_serial: u32,
+    /// Every replica has been seen to read charters and controls, so one that is down does too.
+    pub is_upgraded: bool,
+    /// Each with its serial, to be ordered again after a loss of blocks.
+    pub controls: Vec<(u64, Control)>,
+}
+
+impl Operator {
+    pub(crate) fn key_record<T>(&self, change: impl FnOnce(&mut KeyRecord) -> T) -> Result<T> {
+        self.amend_file(RECORD, change)
+    }
+
+    /// The same without the folder's lock, for a caller that holds it.
+    pub(crate) fn latest_serial(&self) -> Result<u32> {
+        let record: KeyRecord = self.read_file(RECORD)?;
+        Ok(record.serial.max(self.genesis().charter_serial()))
+    }
+
+    /// What the directives so far have come to, with which of `accounts` lack a permit.
+    pub async fn rules(&self, accounts: &[AccountId]) -> Result<Rules> {
+        let read = async || self.read_rules(accounts).await;
+        self.keep_trying(ORDER_TIMEOUT / 3, read).await
+    }
+
+    pub(crate) async fn read_rules(&self, accounts: &[AccountId]) -> Result<Rules> {
+        let request = GetRulesRequest {
+            accounts: accounts.iter().flat_map(|it| it.0).collect(),
+        };
+        let ask = |channel| {
+            let mut replica = AuthorityClient::new(channel).max_decoding_message_size(usize::MAX);
+            let request = request.clone();
+            Box::pin(async move { replica.get_rules(request).await })
+        };
+        let replicas = self.folder().replica_channels()?;
+        let answer = timeout(SLOWEST_ANSWER, select_ok(replicas.into_iter().map(ask))).await;
+        let silent = "no replica answered";
+        let rules = answer.context(silent)?.context(silent)?.0.into_inner();
+        adopt_charter(self.genesis(), &rules.charter)?;
+        self.folder().save_charter()?;
+        Ok(rules)
+    }
+
+    /// A replica that cannot read a directive would part from the others, and a gateway or a
+    /// dispatcher could not follow the chain. `leaving` may be dead, as they are about to be shut out.
+    pub async fn check_upgraded(&self, leaving: &[Peer]) -> Result<()> {
+        let was_upgraded = self.key_record(|record| record.is_upgraded)?;
+        let mut is_upgraded = true;
+        for NodeReport { node, status, .. } in self.reports().await {
+            if status.state != NodeReport::UNREACHABLE {
+                ensure!(
+                    status.directives >= Directive::KINDS,
+                    "{node} runs an older program: restart every node with this one first"
+                );
+            } else if node.role == Role::Replica && !was_upgraded {
+                ensure!(
+                    leaving.contains(&node),
+                    "{node} does not answer, and must first be seen to run this program"
+                );
+                is_upgraded = false;
+            }
+        }
+        self.key_record(|record| record.is_upgraded |= is_upgraded)
+    }
+
+    /// Orders a charter that `change` makes from the one in force, and returns once it holds.
+    /// `change` runs again if another charter gets there first.
+    pub(crate) async fn amend_charter(
+        &self,
+        change: impl Fn(&mut Charter) -> Result<()>,
+    ) -> Result<()> {
+        // The serial that it was made from, and the charter.
+        let proposed: Mutex<Option<(u32, Arc<Charter>)>> = Mutex::default();
+        let refusal = Mutex::new(None);
+        let needed = async || {
+            let rules = self.read_rules(&[]).await?;
+            let in_force = match rules.charter.is_empty() {
+                true => self.genesis().first_charter().into(),
+                false => decode::<SignedCharter>("charter", &rules.charter)?.charter,
+            };
+            let newest = self.genesis().charter_serial();
+            ensure!(
+                in_force.serial == newest,
+                "the ledger lacks charter {newest}"
+            );
+            let mut proposed = proposed.lock();
+            match &*proposed {
+                Some((_, next)) if *next == in_force => return Ok(Vec::new()),
+                Some((base, _)) if *base == in_force.serial => {}
+                _ => match self.next_charter(&in_force, rules.height, &change) {
+                    Ok(next) => *proposed = Some((in_force.serial, next.into())),
+                    Err(error) => *refusal.lock() = Some(error),
+                },
+            }
+            let next = proposed.iter().filter(|_| refusal.lock().is_none());
+            Ok(next.map(|it| Directive::Charter(it.1.clone())).collect())
+        };
+        self.order("change", ORDER_TIMEOUT, needed).await?;
+        refusal.into_inner().map_or(Ok(()), Err)?;
+        self.write_client_file()
+    }
+
+    /// `in_force` held at `height`.
+    fn next_charter(
+        &self,
+        in_force: &Charter,
+        height: u64,
+        change: impl Fn(&mut Charter) -> Result<()>,
+    ) -> Result<Charter> {
+        let serial = self.key_record(|record| {
+            record.serial = record.serial.max(in_force.serial) + 1;
+            record.serial
+        })?;
+        let mut next = Charter {
+            serial,
+            time_ms: SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64,
+            ..in_force.clone()
+        };
+        next.end_broken_sets(height);
+        self.list_gateways(&mut next)?;
+        change(&mut next)?;
+        next.check_follows(in_force)?;
+        Ok(next)
+    }
+
+    /// Adds what this folder's register knows. Another copy of it may have listed more.
+    fn list_gateways(&self, charter: &mut Charter) -> Result<()> {
+        let revoked: BTreeSet<_> = self.recorded_as_revoked()?;
+        for line in self.issued()? {
+            let (Grant::Gateway, Some(address)) = (line.grant, line.address) else {
+                continue;
+            };
+            let listed = ListedGateway {
+                address,
+                datagram_key: line.datagram_key,
+            };
+            if !revoked.contains(&line.key) {
+                if !charter.added_gateways.contains(&listed) {
+                    charter.added_gateways.push(listed);
+                }
+            } else if !charter.has_retired(&line.name, 0) {
+                charter.retire(line.name);
+                charter.former_gateways.push(listed);
+            }
+        }
+        let former = &mut charter.former_gateways;
+        charter.added_gateways.retain(|it| !former.contains(it));
+        former.drain(..former.len().saturating_sub(FORMER_GATEWAYS));
+        Ok(())
+    }
+
+    /// Tells wallets of the gateways that have been issued or revoked.
+    pub async fn publish(&self) -> Result<()> {
+        self.check_upgraded(&[]).await?;
+        self.read_rules(&[]).await?;
+        self.amend_charter(|_| Ok(())).await
+    }
+
+    /// For wallets that are yet to be made.
+    pub fn write_client_file(&self) -> Result<()> {
+        (self.client_file()).write(&self.network_dir().join(ClientFile::FILE_NAME))
+    }
+
+    /// Gives `node`'s folder the newest charter.
+    pub(crate) fn share_charter(&self, node: Peer) -> Result<()> {
+        NodeFolder::write_charter(&self.folder_of(node), self.genesis())
+    }
+
+    /// What a chain that has lost blocks must be told again. Each counts only once.
+    pub(crate) fn standing_orders(&self) -> Result<Vec<Directive>> {
+        let charter = self
+            .genesis()
+            .charter()
+            .map(|it| it.to_directive().directive);
+        let controls = self.key_record(|record| record.controls.clone())?;
+        let control = |(serial, control)| Directive::Control { serial, control };
+        Ok((charter.into_iter().chain(controls.into_iter().map(control))).collect())
+    }
+}

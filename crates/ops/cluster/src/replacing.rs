@@ -1,0 +1,235 @@
+//! Renewing certificates, and replacing keys. New files go into the nodes' folders beside the
+//! operator's, which need hold nothing else. A running node takes up what is copied over its own.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use tally_node::{CertificateAuthority, NodeFolder, Peer, Role, Secret, SecretName, files};
+use tally_protocol::{Charter, Grant, PublicKey, SealingKey};
+
+use crate::{NodeReport, Operator, operator::CA_KEY};
+
+/// Marks a register's line whose key has been replaced.
+const OLD: &str = ".old";
+
+impl Operator {
+    /// A year, and a month in which to renew it.
+    pub const CERTIFICATE_DAYS: u32 = 397;
+
+    pub fn folder_of(&self, node: Peer) -> PathBuf {
+        self.network_dir().join(node.to_string())
+    }
+
+    /// Gives each of `nodes` a new TLS key, and a certificate that lasts for `life`.
+    pub fn renew(&self, nodes: &[Peer], life: Duration) -> Result<()> {
+        for &node in nodes {
+            self.layout().place(node)?;
+            let name = node.to_string();
+            let line = self.issued()?.into_iter().find(|it| it.name == name);
+            let tls = self.certificate_for(node, line.map(|it| it.key), life)?;
+            NodeFolder::write_identity(&self.folder_of(node), &tls, self.genesis())?;
+        }
+        Ok(())
+    }
+
+    /// Shuts out every certificate that `node` has had, and gives it a new one.
+    pub(crate) fn recertify(&self, charter: &mut Charter, node: Peer) -> Result<()> {
+        charter.retire(node.to_string());
+        match node.role {
+            // Their folders are wherever `issue monitor` put them.
+            Role::Monitor => Ok(()),
+            _ => self.renew(&[node], Self::usual_life()),
+        }
+    }
+
+    /// For a dispatcher, the scaler or the monitors, which have no other key of their own.
+    pub async fn replace_certificate(&self, node: Peer) -> Result<()> {
+        if node.role != Role::Monitor {
+            self.layout().place(node)?;
+        }
+        self.check_upgraded(&[node]).await?;
+        (self.amend_charter(|charter| self.recertify(charter, node))).await
+    }
+
+    pub fn replace_ticket_key(&self) -> Result<()> {
+        self.share_secret(
+            Role::Dispatcher,
+            SecretName::Ticket.file_name(),
+            &Secret::generate(),
+        )
+    }
+
+    fn share_secret(&self, role: Role, name: &str, secret: &Secret) -> Result<()> {
+        secret.write(&self.folder().secret_path(name))?;
+        let mut folders = self.layout().of(role).map(|it| self.folder_of(it.node));
+        folders.try_for_each(|folder| NodeFolder::write_secret(&folder, name, secret))
+    }
+
+    /// Gives the provers a new pool key beside their old ones. Wallets are not told yet.
+    pub fn prepare_pool_key(&self) -> Result<()> {
+        let number = self.folder().pool_secrets()?.len();
+        self.share_secret(
+            Role::Prover,
+            &NodeFolder::pool_key_name(number),
+            &Secret::generate(),
+        )
+    }
+
+    /// Has wallets seal their witnesses to the newest pool key.
+    pub async fn finish_pool_key(&self) -> Result<()> {
+        let secrets = self.folder().pool_secrets()?;
+        let key = SealingKey::from_secret(secrets.last().context("there is a first key")?);
+        ensure!(
+            secrets.len() > 1,
+            "no new pool key has been made: leave out --finish first"
+        );
+        self.check_upgraded(&[]).await?;
+        self.check_taken_up(|it| {
+            it.node.role != Role::Prover || it.status.details["pool_key"] == key.to_string()
+        })
+        .await?;
+        self.amend_charter(|charter| {
+            charter.pool = key;
+            Ok(())
+        })
+        .await
+    }
+
+    /// Gives a prover's folder, which any number of provers may share, a new signing key and TLS key.
+    /// The old ones still hold.
+    pub fn prepare_prover_key(&self, node: Peer) -> Result<()> {
+        self.layout().place(node)?;
+        let (key, name, folder) = (
+            self.certify(Grant::Prover)?,
+            node.to_string(),
+            self.folder_of(node),
+        );
+        let lock = self.lock()?;
+        self.amend_register(|lines| {
+            let replaced = lines.iter_mut().filter(|it| it.name == name);
+            replaced.for_each(|line| line.name += OLD);
+        })?;
+        self.register(name, &key.credential, None)?;
+        drop(lock);
+        NodeFolder::write_secret(&folder, SecretName::Signing.file_name(), &key.secret)?;
+        NodeFolder::write_credential(&folder, &key.credential)?;
+        self.renew(&[node], Self::usual_life())
+    }
+
+    /// Revokes the keys that the prover's folder had before.
+    pub async fn finish_prover_key(&self, node: Peer) -> Result<()> {
+        let (issued, name) = (self.issued()?, format!("{node}{OLD}"));
+        let old: Vec<_> = issued
+            .iter()
+            .filter(|it| it.name == name)
+            .map(|it| it.key)
+            .collect();
+        ensure!(
+            !old.is_empty(),
+            "{node} has no new key: leave out --finish first"
+        );
+        let is_old = |report: &NodeReport| {
+            (old.iter()).any(|key| report.status.details["signing_key"] == key.to_string())
+        };
+        self.check_taken_up(|it| !is_old(it)).await?;
+        for key in old {
+            self.revoke(key).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes the account whose first owner key is `owner` the only one that mints and redeems. With
+    /// none, it makes a key and keeps it as `issuer.key`.
+    pub async fn replace_issuer(&self, owner: Option<PublicKey>) -> Result<()> {
+        self.check_upgraded(&[]).await?;
+        let path = self.folder().secret_path(SecretName::Issuer.file_name());
+        let (secret, next) = (Secret::generate(), path.with_extension("key.new"));
+        let issuer = match owner {
+            Some(owner) => owner,
+            None => {
+                secret.write(&next)?;
+                tally_wallet_machine::Seed::from_bytes(*secret).first_owner()
+            }
+        };
+        self.amend_charter(|charter| {
+            // The old account may hold money, which only its own key can move.
+            let kept = path.with_file_name(format!("issuer-before-{}.key", charter.serial));
+            if path.exists() {
+                Secret::read(&path)?.write(&kept)?;
+            }
+            charter.issuer = issuer;
+            Ok(())
+        })
+        .await?;
+        if owner.is_none() {
+            std::fs::rename(next, path)?;
+        }
+        Ok(())
+    }
+
+    /// Has everyone trust a new TLS authority beside the old, and renews every certificate under it.
+    pub async fn prepare_tls_authority(&mut self) -> Result<()> {
+        self.check_upgraded(&[]).await?;
+        let new = CertificateAuthority::generate()?;
+        self.amend_charter(|charter| {
+            let trusted = &mut charter.tls_authorities;
+            if trusted.is_empty() {
+                trusted.push(CertificateAuthority::der_of(
+                    self.folder().tls.authority_pem(),
+                )?);
+            }
+            trusted.insert(0, CertificateAuthority::der_of(new.certificate_pem())?);
+            Ok(())
+        })
+        .await?;
+        // Only certificates of the new authority get this serial, or a higher one.
+        self.key_record(|record| {
+            record.serial += 1;
+            record.authority_serial = record.serial;
+        })?;
+        let (folder, terms) = (self.folder(), Default::default());
+        files::write_secret(&folder.secret_path(CA_KEY), new.key_pem().as_bytes())?;
+        NodeFolder::write_identity(
+            folder.path(),
+            &new.issue(folder.peer(), &terms)?,
+            self.genesis(),
+        )?;
+        *self = Self::open(folder.path())?;
+        let nodes: Vec<_> = self.layout().0.iter().map(|it| it.node).collect();
+        self.renew(&nodes, Self::usual_life())?;
+        self.write_client_file()
+    }
+
+    /// Ends the trust in every TLS authority but the newest.
+    pub async fn finish_tls_authority(&self) -> Result<()> {
+        let serial = self.key_record(|record| record.authority_serial)?;
+        ensure!(
+            serial > 0,
+            "no new TLS authority has been made: leave out --finish first"
+        );
+        self.check_taken_up(|it| it.status.certificate >= serial)
+            .await?;
+        self.amend_charter(|charter| {
+            charter.tls_authorities.truncate(1);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Waits a little for every node that answers to run on its new files.
+    async fn check_taken_up(&self, has: impl Fn(&NodeReport) -> bool) -> Result<()> {
+        let check = async || {
+            let reports = self.reports().await;
+            let answers = |it: &&NodeReport| it.status.state != NodeReport::UNREACHABLE;
+            match reports.iter().filter(answers).find(|it| !has(it)) {
+                Some(NodeReport { node, .. }) => bail!(
+                    "{node} still runs on its old keys: copy {} over its folder first",
+                    self.folder_of(*node).display()
+                ),
+                None => Ok(()),
+            }
+        };
+        self.keep_trying(3 * tally_node::reload::PERIOD, check)
+            .await
+    }
+}

@@ -1,0 +1,254 @@
+//! Adding, removing and moving replicas on a running network, and replacing their keys.
+
+use std::fs;
+
+use anyhow::{Context, Result, bail, ensure};
+use tally_node::{NodeConfig, NodeFolder, Peer, Role, Secret, SecretName, files};
+use tally_protocol::{Charter, MAX_REPLICAS, MIN_REPLICAS, Member};
+
+use crate::{NodeReport, Operator, directives::ORDER_TIMEOUT};
+
+/// The keys to a replica's object store.
+const STORE_KEYS: &str = "store.toml";
+
+impl Operator {
+    /// Writes a folder for a replica on each of `hosts`, and makes it a member. Each votes once it
+    /// runs and has caught up.
+    pub async fn add_replicas(&mut self, hosts: &[String], first_port: u16) -> Result<Vec<Peer>> {
+        self.check_upgraded(&[]).await?;
+        self.rules(&[]).await?;
+        let before = self.genesis().keys();
+        let is_free = |index: &u32| {
+            (before.replicas.iter().chain(&before.leaving)).all(|it| it.index != *index)
+        };
+        let free = (0..MAX_REPLICAS as u32).filter(is_free).map(Peer::replica);
+        let added: Vec<_> = free.take(hosts.len()).collect();
+        ensure!(
+            added.len() == hosts.len(),
+            "a network has at most {MAX_REPLICAS} replicas: remove or move one"
+        );
+        let members = before.replicas.iter().map(|it| Peer::replica(it.index));
+        self.check_enough(
+            &members.collect::<Vec<_>>(),
+            before.replicas.len() + added.len(),
+        )
+        .await?;
+        // An earlier try may have left a folder, which has never run.
+        for node in &added {
+            let data = self.folder_of(*node).join("data");
+            ensure!(
+                !data.exists(),
+                "{} is an earlier replica's: move it away",
+                data.display()
+            );
+        }
+        self.change_layout(|layout| {
+            layout.0.retain(|place| !added.contains(&place.node));
+            (added.iter().zip(hosts))
+                .try_for_each(|(node, host)| layout.add(*node, host, first_port))
+        })?;
+        self.amend_charter(|charter| {
+            let mut members = charter.replicas.clone();
+            for &node in &added {
+                ensure!(
+                    charter.member(node.index).is_none(),
+                    "{node} has just been added"
+                );
+                self.make_replica_folder(node)?;
+                members.push(self.member(node, self.new_replica_key(charter, node)?)?);
+            }
+            charter.set_replicas(members);
+            Ok(())
+        })
+        .await?;
+        added
+            .iter()
+            .try_for_each(|node| self.share_charter(*node))?;
+        Ok(added)
+    }
+
+    /// Returns once no log counts them and their keys are worth nothing. They may be stopped then.
+    pub async fn remove_replicas(&mut self, nodes: &[Peer]) -> Result<()> {
+        self.check_upgraded(nodes).await?;
+        self.rules(&[]).await?;
+        let before = self.genesis().keys();
+        let is_named = |it: &Member| nodes.contains(&Peer::replica(it.index));
+        for node in nodes {
+            let mut known = before.replicas.iter().chain(&before.leaving);
+            ensure!(
+                known.any(|it| Peer::replica(it.index) == *node),
+                "the network has no {node} among its replicas"
+            );
+        }
+        let staying = before.replicas.iter().filter(|it| !is_named(it));
+        let staying: Vec<_> = staying.map(|it| Peer::replica(it.index)).collect();
+        ensure!(
+            staying.len() >= MIN_REPLICAS,
+            "at least {MIN_REPLICAS} replicas must stay"
+        );
+        if before.replicas.iter().any(is_named) {
+            self.check_enough(&staying, staying.len()).await?;
+            self.amend_charter(|charter| {
+                let (leaving, staying): (Vec<_>, _) =
+                    charter.replicas.iter().cloned().partition(is_named);
+                charter.leaving.extend(leaving);
+                charter.set_replicas(staying);
+                Ok(())
+            })
+            .await?;
+        }
+        // Until then a replica that restarts must still be able to ask them.
+        let dropped = async || {
+            let mut reports = self.reports().await;
+            reports.retain(|it| staying.contains(&it.node) && it.status.ready);
+            ensure!(
+                reports.len() > staying.len() / 2,
+                "most replicas do not serve"
+            );
+            for NodeReport { node, status, .. } in &reports {
+                let members = status.details["members"].as_array();
+                let counts = |it: &Peer| members.is_none_or(|all| all.contains(&it.index.into()));
+                ensure!(!nodes.iter().any(counts), "{node} still counts it");
+            }
+            Ok(())
+        };
+        (self.keep_trying(ORDER_TIMEOUT, dropped).await)
+            .context("the removal is not finished, and is safe to repeat")?;
+        self.amend_charter(|charter| {
+            charter.leaving.retain(|it| !is_named(it));
+            nodes.iter().for_each(|it| charter.retire(it.to_string()));
+            Ok(())
+        })
+        .await?;
+        nodes.iter().try_for_each(|node| self.forget(*node))
+    }
+
+    /// Shuts out the replica's old machine, and has everyone dial `host`. Returns whether it keeps
+    /// its attestation key, which it does if its folder is at hand.
+    pub async fn move_replica(&mut self, node: Peer, host: &str, first_port: u16) -> Result<bool> {
+        self.check_can_spare(node).await?;
+        let kept = NodeFolder::inspect(self.folder_of(node)).ok();
+        let kept = kept.filter(|folder| folder.signing_key().is_ok());
+        self.change_layout(|layout| {
+            layout.0.retain(|place| place.node != node);
+            layout.add(node, host, first_port)
+        })?;
+        self.amend_charter(|charter| {
+            let mut key = charter
+                .member(node.index)
+                .context("it has just been removed")?
+                .key;
+            if let Some(mut folder) = kept.clone() {
+                folder.config = NodeConfig {
+                    settings: folder.config.settings,
+                    ..self.node_config(node, &mut None)?
+                };
+                folder.save_config()?;
+            } else {
+                self.make_replica_folder(node)?;
+                key = self.new_replica_key(charter, node)?;
+            }
+            set_member(charter, self.member(node, key)?);
+            self.recertify(charter, node)
+        })
+        .await?;
+        self.finish_change_of(node).await?;
+        Ok(kept.is_some())
+    }
+
+    /// Gives a replica a new attestation key and a new TLS key, and ends the old ones at once.
+    pub async fn replace_replica_keys(&self, node: Peer) -> Result<()> {
+        self.check_can_spare(node).await?;
+        self.amend_charter(|charter| {
+            let member = charter
+                .member(node.index)
+                .context("it has just been removed")?
+                .clone();
+            let key = self.new_replica_key(charter, node)?;
+            set_member(charter, Member { key, ..member });
+            self.recertify(charter, node)
+        })
+        .await?;
+        self.finish_change_of(node).await
+    }
+
+    /// Only once a change holds is it known up to which block the old keys prove headers.
+    async fn finish_change_of(&self, node: Peer) -> Result<()> {
+        self.share_charter(node)?;
+        let mut ended = Charter::clone(&self.genesis().keys());
+        ended.end_broken_sets(0);
+        if ended != *self.genesis().keys() {
+            (self.amend_charter(|_| Ok(())).await).context("run `tally credential publish`")?;
+        }
+        Ok(())
+    }
+
+    async fn check_can_spare(&self, node: Peer) -> Result<()> {
+        self.check_upgraded(&[node]).await?;
+        self.rules(&[]).await?;
+        let members = self.genesis().replicas().into_iter();
+        let (named, others): (Vec<_>, Vec<_>) = members
+            .map(|it| Peer::replica(it.index))
+            .partition(|it| *it == node);
+        ensure!(
+            !named.is_empty(),
+            "the network has no {node} among its replicas"
+        );
+        self.check_enough(&others, others.len() + 1).await
+    }
+
+    /// Payments would stop unless those of `staying` that serve are a majority of `count` replicas.
+    async fn check_enough(&self, staying: &[Peer], count: usize) -> Result<()> {
+        let serves = |it: &&NodeReport| it.status.ready && staying.contains(&it.node);
+        let serving = self.reports().await.iter().filter(serves).count();
+        if serving <= count / 2 {
+            bail!(
+                "only {serving} of the {count} replicas would serve after that change, so payments would stop"
+            );
+        }
+        Ok(())
+    }
+
+    /// With the settings of another replica whose folder is at hand.
+    fn make_replica_folder(&self, node: Peer) -> Result<()> {
+        let others = self.layout().of(Role::Replica).filter(|it| it.node != node);
+        let mut others = others.filter_map(|it| NodeFolder::inspect(self.folder_of(it.node)).ok());
+        let (model, mut config) = (others.next(), self.node_config(node, &mut None)?);
+        config.settings = model
+            .as_ref()
+            .map(|it| it.config.settings.clone())
+            .unwrap_or_default();
+        let folder = self.write_folder(&self.folder_of(node), config)?;
+        let keys = model.map(|it| it.secret_path(STORE_KEYS));
+        match keys.filter(|path| path.exists()) {
+            Some(keys) => files::write_secret(&folder.secret_path(STORE_KEYS), fs::read(keys)?),
+            None => Ok(()),
+        }
+    }
+
+    /// It is on disk before any charter names it.
+    fn new_replica_key(&self, charter: &mut Charter, node: Peer) -> Result<u8> {
+        let (secret, name) = (Secret::generate(), SecretName::Signing.file_name());
+        NodeFolder::write_secret(&self.folder_of(node), name, &secret)?;
+        Ok(charter.add_key(secret.signing_key().public())?)
+    }
+
+    fn member(&self, node: Peer, key: u8) -> Result<Member> {
+        let place = self.layout().place(node)?;
+        Ok(Member {
+            index: node.index,
+            key,
+            address: place.address().unwrap_or_default(),
+            zone: place.zone.clone(),
+        })
+    }
+}
+
+fn set_member(charter: &mut Charter, member: Member) {
+    let others = charter
+        .replicas
+        .iter()
+        .filter(|it| it.index != member.index);
+    let members = others.chain([&member]).cloned().collect();
+    charter.set_replicas(members);
+}
