@@ -11,7 +11,6 @@ mod audit;
 mod clock;
 mod command;
 pub mod connections;
-mod delay;
 pub mod draws;
 mod generator;
 mod history;

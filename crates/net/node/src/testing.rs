@@ -1,6 +1,7 @@
 //! Throwaway identities and ports for tests.
 
 mod proxy;
+pub mod relay;
 
 use std::net::Ipv4Addr;
 

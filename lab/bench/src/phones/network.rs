@@ -10,13 +10,12 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use tally_client::sockets::{Datagrams, Sockets, Stream, System};
+use tally_node::testing::relay::carry;
 use tokio::{
     io::{ReadBuf, duplex, split},
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     time::{Instant, sleep, sleep_until},
 };
-
-use crate::delay::carry;
 
 const STREAM_BUFFER_BYTES: usize = 64 << 10;
 /// No larger datagram crosses the internet whole.

@@ -4,21 +4,21 @@
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use parking_lot::Mutex;
 use tally_cluster::Route;
-use tally_node::{Peer, Role};
+use tally_node::{
+    Peer, Role,
+    testing::relay::{Bottleneck, Way, relay},
+};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::watch,
     time::{Instant, sleep_until},
 };
 
-use crate::delay::{Way, carry};
-
 /// Every prover may connect in the same moment.
 const BACKLOG: u32 = 4096;
 const SLOW_DELAY: Duration = Duration::from_millis(100);
-const SLOW_BYTES_PER_S: f64 = 2e6;
+const SLOW_BYTES_PER_S: u32 = 2_000_000;
 /// What a slow link may take ahead of its rate, so that a timer's coarseness does not lower it.
 const SLOW_BUFFER: Duration = Duration::from_millis(10);
 
@@ -27,20 +27,8 @@ const SLOW_BUFFER: Duration = Duration::from_millis(10);
 pub enum Harm {
     CutOff,
     CutFrom(Peer),
-    Slow(Arc<SlowLink>),
-}
-
-/// When each direction, out and in, will have passed all that it has taken.
-#[derive(Default)]
-pub struct SlowLink([Mutex<Option<Instant>>; 2]);
-
-impl SlowLink {
-    /// When these bytes will have passed.
-    fn reserve(&self, direction: usize, bytes: usize, now: Instant) -> Instant {
-        let mut free = self.0[direction].lock();
-        let start = free.map_or(now, |free| free.max(now));
-        *free.insert(start + Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_S))
-    }
+    /// Out, and in.
+    Slow(Arc<[Bottleneck; 2]>),
 }
 
 #[derive(Default)]
@@ -115,7 +103,7 @@ pub fn prover_link(dispatcher: u32, port: u16) -> Peer {
 }
 
 impl Wire {
-    async fn connect(mut self, mut caller: TcpStream, target: &str) -> io::Result<()> {
+    async fn connect(mut self, caller: TcpStream, target: &str) -> io::Result<()> {
         let mut back = self.clone();
         back.ends.reverse();
         // The handshake's two packets.
@@ -124,16 +112,9 @@ impl Wire {
                 sleep_until(arrival).await;
             }
         }
-        let mut callee = TcpStream::connect(target).await?;
-        caller.set_nodelay(true)?;
-        callee.set_nodelay(true)?;
-        let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
-        let ended = tokio::try_join!(
-            carry(from_caller, to_callee, self.clone()),
-            carry(from_callee, to_caller, back)
-        );
+        let ended = relay(caller, target, [self.clone(), back]).await;
         self.take(0).await;
-        ended.map(drop)
+        ended
     }
 }
 
@@ -155,7 +136,7 @@ impl Way for Wire {
             let (mut passed, mut delay) = (None, Duration::ZERO);
             for (direction, end) in ends.iter().enumerate() {
                 if let Some(Harm::Slow(link)) = harms.get(end) {
-                    passed = passed.max(Some(link.reserve(direction, bytes, Instant::now())));
+                    passed = passed.max(Some(link[direction].reserve(bytes, SLOW_BYTES_PER_S)));
                     delay += SLOW_DELAY;
                 }
             }

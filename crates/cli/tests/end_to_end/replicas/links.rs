@@ -2,22 +2,17 @@
 
 use std::{sync::Arc, time::Duration};
 
-use parking_lot::Mutex;
-use tally_node::Peer;
+use tally_node::{
+    Peer,
+    testing::relay::{Bottleneck, Way, relay},
+};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::{
-        TcpListener, TcpStream,
-        tcp::{OwnedReadHalf, OwnedWriteHalf},
-    },
-    sync::{mpsc, watch},
+    net::TcpListener,
+    sync::watch,
     time::{Instant, sleep_until},
 };
 
 use super::{ALL, Replicas};
-
-const PACKET_BYTES: usize = 16 << 10;
-const PACKETS_UNDER_WAY: usize = 64;
 
 #[derive(Clone, Copy, Default)]
 pub enum Trouble {
@@ -36,8 +31,8 @@ pub enum Trouble {
 #[derive(Default)]
 pub struct Links {
     trouble: watch::Sender<Trouble>,
-    /// When the slow replica's link is next free, out and in.
-    free_at: Mutex<[Option<Instant>; 2]>,
+    /// The slow replica's link, out and in.
+    bottlenecks: [Bottleneck; 2],
 }
 
 impl Links {
@@ -58,7 +53,7 @@ impl Links {
     }
 
     pub fn set(&self, trouble: Trouble) {
-        *self.free_at.lock() = [None; 2];
+        self.bottlenecks.iter().for_each(Bottleneck::clear);
         self.trouble.send_replace(trouble);
     }
 
@@ -67,64 +62,38 @@ impl Links {
         let (address, links) = (listener.local_addr().unwrap().to_string(), self.clone());
         tokio::spawn(async move {
             while let Ok((caller, _)) = listener.accept().await {
-                let Ok(callee) = TcpStream::connect(&target).await else {
-                    continue;
-                };
-                _ = caller.set_nodelay(true).and(callee.set_nodelay(true));
-                let (caller, callee) = (caller.into_split(), callee.into_split());
-                tokio::spawn(links.clone().carry([from, to], caller.0, callee.1));
-                tokio::spawn(links.clone().carry([to, from], callee.0, caller.1));
+                let ways = [[from, to], [to, from]].map(|ends| Wire(links.clone(), ends));
+                let target = target.clone();
+                tokio::spawn(async move { relay(caller, &target, ways).await });
             }
         });
         address
     }
+}
 
-    async fn carry(
-        self: Arc<Self>,
-        ends: [Peer; 2],
-        mut from: OwnedReadHalf,
-        mut to: OwnedWriteHalf,
-    ) {
-        let (packets, mut under_way) =
-            mpsc::channel::<(Option<Instant>, Vec<u8>)>(PACKETS_UNDER_WAY);
-        tokio::spawn(async move {
-            while let Some((arrives, packet)) = under_way.recv().await {
-                if let Some(arrives) = arrives {
-                    sleep_until(arrives).await;
-                }
-                to.write_all(&packet).await.ok()?;
-            }
-            Some(())
-        });
-        let (mut trouble, mut packet) = (self.trouble.subscribe(), [0; PACKET_BYTES]);
-        while let Ok(length @ 1..) = from.read(&mut packet).await {
-            let is_cut = |it: &Trouble| matches!(it, Trouble::Cut(cut) if ends.iter().all(|end| cut.contains(end)));
-            let now = *trouble.wait_for(|it| !is_cut(it)).await.unwrap();
-            let mut arrives = None;
-            if let Trouble::Slow {
-                replica,
-                bytes_per_second,
-                delay,
-            } = now
-                && let Some(way) = ends.iter().position(|end| *end == replica)
-            {
-                let takes = Duration::from_secs(length as u64) / bytes_per_second;
-                let sent = {
-                    let free_at = &mut self.free_at.lock()[way];
-                    *free_at.insert(free_at.unwrap_or(Instant::now()).max(Instant::now()) + takes)
-                };
-                tokio::select! {
-                    () = sleep_until(sent) => arrives = Some(sent + delay),
-                    _ = trouble.changed() => {}
-                }
-            }
-            if packets
-                .send((arrives, packet[..length].to_vec()))
-                .await
-                .is_err()
-            {
-                break;
-            }
+/// From one replica to another.
+struct Wire(Arc<Links>, [Peer; 2]);
+
+impl Way for Wire {
+    const PIECE_BYTES: usize = 16 << 10;
+    const PIECES: usize = 64;
+
+    async fn take(&mut self, bytes: usize) -> Option<Instant> {
+        let (Self(links, ends), mut trouble) = (&*self, self.0.trouble.subscribe());
+        let is_cut = |it: &Trouble| matches!(it, Trouble::Cut(cut) if ends.iter().all(|end| cut.contains(end)));
+        let Trouble::Slow {
+            replica,
+            bytes_per_second,
+            delay,
+        } = *trouble.wait_for(|it| !is_cut(it)).await.unwrap()
+        else {
+            return None;
+        };
+        let way = ends.iter().position(|end| *end == replica)?;
+        let sent = links.bottlenecks[way].reserve(bytes, bytes_per_second);
+        tokio::select! {
+            () = sleep_until(sent) => Some(sent + delay),
+            _ = trouble.changed() => None,
         }
     }
 }

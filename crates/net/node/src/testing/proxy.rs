@@ -13,20 +13,15 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::{
-        TcpListener, TcpStream, UdpSocket,
-        tcp::{OwnedReadHalf, OwnedWriteHalf},
-    },
-    sync::mpsc,
+    net::{TcpListener, UdpSocket},
     task::JoinSet,
     time::{Instant, sleep_until},
 };
 
-use super::loopback_listener;
-
-/// What a 1,500-byte packet carries.
-const SEGMENT_BYTES: usize = 1448;
+use super::{
+    loopback_listener,
+    relay::{Bottleneck, Way, relay},
+};
 
 #[derive(Debug, Clone, Default)]
 pub struct Conditions {
@@ -56,18 +51,17 @@ impl Traffic {
     }
 }
 
-/// It buffers all that it is sent, so a sender sees nothing of how slowly its bytes move.
 /// Dropping it cuts the link.
 pub struct Proxy {
     pub address: String,
-    link: Arc<Link>,
+    path: Arc<Path>,
     _tasks: JoinSet<io::Result<()>>,
 }
 
-struct Link {
+struct Path {
     conditions: Conditions,
     /// Up, then down.
-    busy_until: [Mutex<Instant>; 2],
+    bottlenecks: [Bottleneck; 2],
     traffic: Mutex<Traffic>,
     /// TCP connections from before this are silent.
     forgotten_at: Mutex<Option<Instant>>,
@@ -83,48 +77,44 @@ impl Proxy {
         let server: SocketAddr = server.parse().expect("an ip:port");
         let (listener, address) = loopback_listener();
         let socket = bind_udp(address.parse().expect("an ip:port")).expect("a free UDP port");
-        let link = Arc::new(Link {
+        let path = Arc::new(Path {
             conditions,
-            busy_until: [UP, DOWN].map(|_| Instant::now().into()),
+            bottlenecks: Default::default(),
             traffic: Mutex::default(),
             forgotten_at: Mutex::default(),
             has_vanished: false.into(),
         });
         let mut tasks = JoinSet::new();
-        tasks.spawn(link.clone().relay_tcp(listener, server));
-        tasks.spawn(link.clone().relay_udp(socket, server));
+        tasks.spawn(path.clone().relay_tcp(listener, server));
+        tasks.spawn(path.clone().relay_udp(socket, server));
         Self {
             address,
-            link,
+            path,
             _tasks: tasks,
         }
     }
 
     /// From now on nothing passes, and nothing is closed.
     pub fn vanish(&self) {
-        self.link.has_vanished.store(true, Relaxed);
+        self.path.has_vanished.store(true, Relaxed);
     }
 
     /// The same for the TCP connections that are open now, as when a router forgets them.
     pub fn forget_connections(&self) {
-        *self.link.forgotten_at.lock() = Some(Instant::now());
+        *self.path.forgotten_at.lock() = Some(Instant::now());
     }
 
     pub fn traffic(&self) -> Traffic {
-        self.link.traffic.lock().clone()
+        self.path.traffic.lock().clone()
     }
 }
 
-impl Link {
+impl Path {
     /// When bytes that enter now come out.
     fn arrival(&self, direction: usize, bytes: usize) -> Instant {
         let rate = self.conditions.bytes_per_second;
-        let sending = rate.map_or(Duration::ZERO, |rate| {
-            Duration::from_secs(bytes as u64) / rate
-        });
-        let mut busy_until = self.busy_until[direction].lock();
-        *busy_until = busy_until.max(Instant::now()) + sending;
-        *busy_until + self.conditions.round_trip / 2
+        let passed = rate.map(|rate| self.bottlenecks[direction].reserve(bytes, rate));
+        passed.unwrap_or_else(Instant::now) + self.conditions.round_trip / 2
     }
 
     async fn relay_tcp(
@@ -134,64 +124,14 @@ impl Link {
     ) -> io::Result<()> {
         let mut relays = JoinSet::new();
         loop {
-            let (client, link) = (listener.accept().await?.0, self.clone());
-            relays.spawn(async move {
-                let server = TcpStream::connect(server).await?;
-                client.set_nodelay(true)?;
-                server.set_nodelay(true)?;
-                let ((from_client, to_client), (from_server, to_server)) =
-                    (client.into_split(), server.into_split());
-                tokio::select! {
-                    ended = link.pass(UP, from_client, to_server) => ended,
-                    ended = link.pass(DOWN, from_server, to_client) => ended,
-                }
+            let client = listener.accept().await?.0;
+            let ways = [UP, DOWN].map(|direction| TcpWay {
+                path: self.clone(),
+                direction,
+                opened_at: Instant::now(),
             });
+            relays.spawn(async move { relay(client, &server.to_string(), ways).await });
         }
-    }
-
-    async fn pass(
-        &self,
-        direction: usize,
-        mut from: OwnedReadHalf,
-        mut to: OwnedWriteHalf,
-    ) -> io::Result<()> {
-        let (buffer, mut buffered) = mpsc::unbounded_channel();
-        let (flight, mut flying) = mpsc::unbounded_channel();
-        let read = async move {
-            let mut segment = [0; SEGMENT_BYTES];
-            while let length @ 1.. = from.read(&mut segment).await? {
-                _ = buffer.send(segment[..length].to_vec());
-            }
-            Ok(())
-        };
-        // One segment at a time, so that connections take turns.
-        let send = async move {
-            while let Some(segment) = buffered.recv().await {
-                self.traffic.lock().tcp_bytes += segment.len();
-                let arrival = self.arrival(direction, segment.len());
-                _ = flight.send((arrival, segment));
-                if self.conditions.bytes_per_second.is_some() {
-                    sleep_until(
-                        arrival - self.conditions.round_trip / 2 - Duration::from_millis(5),
-                    )
-                    .await;
-                }
-            }
-            Ok(())
-        };
-        let opened_at = Instant::now();
-        let deliver = async move {
-            while let Some((arrival, segment)) = flying.recv().await {
-                if arrival > Instant::now() {
-                    sleep_until(arrival).await;
-                }
-                if !self.has_vanished.load(Relaxed) && *self.forgotten_at.lock() < Some(opened_at) {
-                    to.write_all(&segment).await?;
-                }
-            }
-            Ok(())
-        };
-        tokio::try_join!(read, send, deliver).map(drop)
     }
 
     async fn relay_udp(
@@ -207,11 +147,11 @@ impl Link {
                 let back = place
                     .insert(bind_udp((Ipv4Addr::LOCALHOST, 0).into())?)
                     .clone();
-                let (link, front) = (self.clone(), front.clone());
+                let (path, front) = (self.clone(), front.clone());
                 relays.spawn(async move {
                     let mut packet = vec![0; 1 << 16];
                     while let Ok(length) = back.recv(&mut packet).await {
-                        link.forward(DOWN, &packet[..length], &front, client);
+                        path.forward(DOWN, &packet[..length], &front, client);
                     }
                 });
             }
@@ -237,6 +177,30 @@ impl Link {
             });
         }
         seen.push(packet.to_vec());
+    }
+}
+
+struct TcpWay {
+    path: Arc<Path>,
+    direction: usize,
+    opened_at: Instant,
+}
+
+impl Way for TcpWay {
+    /// What a 1,500-byte packet carries. Connections take turns at that size.
+    const PIECE_BYTES: usize = 1448;
+
+    async fn take(&mut self, bytes: usize) -> Option<Instant> {
+        let path = &self.path;
+        path.traffic.lock().tcp_bytes += bytes;
+        if path.has_vanished.load(Relaxed) || *path.forgotten_at.lock() >= Some(self.opened_at) {
+            std::future::pending::<()>().await;
+        }
+        let arrival = path.arrival(self.direction, bytes);
+        if path.conditions.bytes_per_second.is_some() {
+            sleep_until(arrival - path.conditions.round_trip / 2 - Duration::from_millis(5)).await;
+        }
+        Some(arrival)
     }
 }
 

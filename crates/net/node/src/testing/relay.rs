@@ -1,22 +1,24 @@
-//! Carries a stream's bytes in order, each piece after a delay.
+//! What every slow link is made of: a stream's bytes are carried in order, each piece after a delay
+//! that a [`Way`] decides.
 
 use std::{io, time::Duration};
 
-use futures::StreamExt;
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
+    net::TcpStream,
     sync::mpsc,
     time::{Instant, sleep_until},
 };
+use tokio_stream::StreamExt;
 use tokio_util::io::ReaderStream;
-
-/// Pieces on their way. A sender that has this many out waits, as for a full window.
-const PIECES: usize = 1024;
 
 /// One direction of a link.
 pub trait Way: Send {
     /// The most that is taken from the sender at once.
     const PIECE_BYTES: usize;
+    /// A sender that has this many pieces out waits, as for a full window.
+    const PIECES: usize = 1024;
 
     /// Waits until the link has taken this many bytes, and says when they arrive.
     /// `None` is at once. The stream's end is 0 bytes.
@@ -31,13 +33,46 @@ impl Way for Duration {
     }
 }
 
+/// A rate that several streams share.
+#[derive(Default)]
+pub struct Bottleneck {
+    free_at: Mutex<Option<Instant>>,
+}
+
+impl Bottleneck {
+    /// When these bytes will have passed, behind all that it has taken.
+    pub fn reserve(&self, bytes: usize, bytes_per_second: u32) -> Instant {
+        let mut free_at = self.free_at.lock();
+        let start = free_at.unwrap_or_else(Instant::now).max(Instant::now());
+        *free_at.insert(start + Duration::from_secs(bytes as u64) / bytes_per_second)
+    }
+
+    pub fn clear(&self) {
+        *self.free_at.lock() = None;
+    }
+}
+
+/// Joins `caller` to `target`, with the way there and the way back, until both have ended.
+pub async fn relay<W: Way>(mut caller: TcpStream, target: &str, ways: [W; 2]) -> io::Result<()> {
+    let mut callee = TcpStream::connect(target).await?;
+    caller.set_nodelay(true)?;
+    callee.set_nodelay(true)?;
+    let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
+    let [there, back] = ways;
+    let (there, back) = (
+        carry(from_caller, to_callee, there),
+        carry(from_callee, to_caller, back),
+    );
+    tokio::try_join!(there, back).map(drop)
+}
+
 /// Returns once the stream's end has been passed on. A reset travels as an end.
 pub async fn carry<W: Way>(
     from: impl AsyncRead + Unpin,
     mut to: impl AsyncWrite + Unpin,
     mut way: W,
 ) -> io::Result<()> {
-    let (sent, mut on_the_way) = mpsc::channel(PIECES);
+    let (sent, mut on_the_way) = mpsc::channel(W::PIECES);
     let send = async move {
         let mut pieces = ReaderStream::with_capacity(from, W::PIECE_BYTES);
         while let Some(Ok(piece)) = pieces.next().await {
