@@ -54,7 +54,7 @@ struct Copy {
     since: Instant,
     is_silent: bool,
     was_silent: bool,
-    /// Its server is alive, and has held this payment for too long.
+    /// Its server is alive, and has held this call for too long.
     is_overdue: bool,
 }
 
@@ -174,11 +174,22 @@ impl Delivery {
 
     /// A live server has `held` this payment for too long. Returns `false` to be told again.
     pub fn overdue_on(self: &Arc<Self>, server: usize, held: Duration) -> bool {
+        self.hedge(server, |servers| servers.may_copy(server, held))
+    }
+
+    /// Copies this read if the client has left `server`. Returns `false` if it has not.
+    pub fn follow_payments(self: &Arc<Self>, server: usize) -> bool {
+        self.hedge(server, |servers| {
+            servers.ranking.lock().is_resting(servers.now(), server)
+        })
+    }
+
+    fn hedge(self: &Arc<Self>, server: usize, may_copy: impl FnOnce(&Servers) -> bool) -> bool {
         let mut is_handled = true;
         self.step(|servers, progress| {
             let is_elsewhere = |it: &Copy| it.server != server && !it.is_silent && !it.is_overdue;
             let has_hope = progress.copies.iter().any(is_elsewhere);
-            is_handled = has_hope || servers.may_copy(server, held);
+            is_handled = has_hope || may_copy(servers);
             let copies = progress.copies.iter_mut();
             (copies.filter(|it| it.server == server)).for_each(|it| it.is_overdue = is_handled);
             if is_handled && !has_hope {

@@ -132,6 +132,8 @@ pub(super) struct State {
     pub racing: Vec<u64>,
     /// No earlier flight can still become overdue.
     pub first_in_time: u64,
+    /// Earlier reads have been copied elsewhere.
+    pub first_read: u64,
     idle_ping: Duration,
     pub expects_money: bool,
     /// The phone woke, and this server has not been heard since.
@@ -172,6 +174,7 @@ impl State {
             cancels: Vec::new(),
             racing: Vec::new(),
             first_in_time: 0,
+            first_read: 0,
             idle_ping: patience.idle_ping,
             expects_money: false,
             is_doubted: false,
@@ -400,6 +403,17 @@ impl State {
             }
         }
         None
+    }
+
+    /// The first read or subscription from `first_read` on.
+    pub fn next_read(&mut self) -> Option<Carried> {
+        self.flights
+            .range(self.first_read..)
+            .find_map(|(&id, flight)| {
+                self.first_read = id;
+                let is_read = matches!(flight.wait, Wait::Read | Wait::Subscription);
+                flight.caller.delivery().filter(|_| is_read)
+            })
     }
 
     /// `None` if the server owes nothing.

@@ -100,8 +100,17 @@ impl Shared {
         (silent.iter()).for_each(|(delivery, index)| delivery.silent_on(*index));
         if verdict == Verdict::Waiting {
             self.report_overdue(now);
+            self.move_reads();
         }
         verdict
+    }
+
+    /// A read may take any time, so it is judged by how its server does with payments.
+    fn move_reads(&self) {
+        let next = || self.state.lock().next_read().filter(|_| !self.on_demand);
+        while next().is_some_and(|(delivery, index)| delivery.follow_payments(index)) {
+            self.state.lock().first_read += 1;
+        }
     }
 
     fn report_overdue(&self, now: Instant) {

@@ -89,6 +89,19 @@ async fn a_payment_that_a_live_gateway_sits_on_is_copied_to_another_and_then_wit
 }
 
 #[tokio::test]
+async fn reads_follow_payments_away_from_a_live_gateway_that_sits_on_both() {
+    let network = Network::serve([Script::Holds, Script::Pays(9)]).await;
+    let client = network.back_end().await;
+    let (sender, mut replies) = tokio::sync::mpsc::unbounded_channel();
+    for call in [Call::TIP.at_least(0).into(), payment(500)] {
+        let sender = sender.clone();
+        client.send_from(0, call, move |body| _ = sender.send(body));
+    }
+    eventually("both are answered", || replies.len() == 2).await;
+    assert_eq!(replies.recv().await, Some(receipt(9)));
+}
+
+#[tokio::test]
 async fn a_call_on_one_link_fails_when_its_server_goes_silent_and_works_once_it_is_back() {
     let (thaw, frozen) = mpsc::channel();
     let (client, network) = connect([Script::Freezes(frozen.into())]).await;
