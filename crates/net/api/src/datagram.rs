@@ -34,6 +34,8 @@ pub const MAX_AGE: Duration = SLOWEST_ROUND_TRIP.saturating_mul(3);
 /// How far ahead of the gateway's clock a phone's may be: an idle one drifts by up to 2 s. A gateway
 /// that has just started must send phones to a session for this long.
 pub const MAX_LEAD: Duration = Duration::from_millis(2500);
+/// The longest that a datagram may wait for a payment's outcome.
+pub const MAX_OUTCOME_WAIT_MS: u32 = 10_000;
 
 const MAX_REPLY_PACKETS: u8 = MAX_REQUEST_PACKETS * AMPLIFICATION as u8;
 const HEAD_BYTES: usize = 13;
@@ -224,7 +226,7 @@ pub fn may_carry(call: &CallBody) -> bool {
     let is_brief = match call {
         CallBody::GetBlock(_) | CallBody::GetTransactions(_) => false,
         CallBody::GetNotes(call) => call.wait_ms == 0,
-        CallBody::GetOutcome(call) => call.wait_ms == 0,
+        CallBody::GetOutcome(call) => call.wait_ms <= MAX_OUTCOME_WAIT_MS,
         CallBody::GetNullifiers(call) => call.nullifiers.len() <= MAX_LISTED,
         CallBody::GetNotePaths(call) => call.positions.len() <= MAX_LISTED,
         _ => true,

@@ -219,12 +219,14 @@ impl Shared {
         caller: Caller,
     ) -> Result<u64, (Caller, Refusal)> {
         let (now, on_demand) = (Instant::now(), self.on_demand);
-        let doubts_datagrams = on_demand && self.memory.lock().doubts_datagrams();
-        let outlook = Outlook {
-            on_demand,
-            doubts_datagrams,
-            has_just_answered: on_demand && self.has_just_answered(),
-        };
+        let outlook = on_demand.then(|| {
+            let (has_just_answered, memory) = (self.has_just_answered(), self.memory.lock());
+            Outlook {
+                doubts_datagrams: memory.doubts_datagrams(),
+                round_trip: memory.round_trip().smoothed(),
+                has_just_answered,
+            }
+        });
         self.change(|state| {
             if let Err(refusal) = state.admit(now, &body, &caller, self.on_demand) {
                 return Err((caller, refusal));

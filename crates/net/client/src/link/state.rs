@@ -8,7 +8,7 @@ use tally_api::{
     pb,
 };
 use tally_protocol::SealingKey;
-use tally_timing::{READING_LIFE, SLOWEST_ROUND_TRIP, STALL};
+use tally_timing::{PHONE_ROUND_TRIP, READING_LIFE, SLOWEST_ROUND_TRIP, STALL};
 use tokio::{task::AbortHandle, time::Instant};
 
 use super::{
@@ -29,6 +29,9 @@ pub(super) const LINGER: Duration = SLOWEST_ROUND_TRIP.saturating_mul(10);
 const EXPECTING_PING: Duration = Duration::from_secs(4);
 /// The same while it waits for a payment's outcome, which it does at one gateway only.
 const OUTCOME_PING: Duration = STALL.checked_div(2).unwrap();
+/// Beyond this round trip, the three that open a session may outlast the pool's queue, so a phone
+/// waits for its outcome by datagram. Others spare the room that all datagrams share.
+const FAR: Duration = PHONE_ROUND_TRIP.saturating_mul(2);
 /// A larger payment is not worth sending twice.
 const SMALL_PAYMENT_BYTES: usize = 8 << 10;
 
@@ -99,10 +102,10 @@ pub(super) struct NewDatagram {
     pub probes_first: bool,
 }
 
-/// What the link's owner knows as it adds a call.
+/// What a phone knows as it adds a call.
 pub(super) struct Outlook {
-    pub on_demand: bool,
     pub doubts_datagrams: bool,
+    pub round_trip: Duration,
     pub has_just_answered: bool,
 }
 
@@ -221,7 +224,13 @@ impl State {
         }
     }
 
-    pub fn add(&mut self, now: Instant, body: CallBody, caller: Caller, outlook: Outlook) -> u64 {
+    pub fn add(
+        &mut self,
+        now: Instant,
+        mut body: CallBody,
+        caller: Caller,
+        outlook: Option<Outlook>,
+    ) -> u64 {
         self.last_id += 1;
         let (id, wait) = (self.last_id, Wait::of(&body));
         let is_racing = matches!(caller, Caller::Delivery(_, true));
@@ -238,12 +247,24 @@ impl State {
         };
         self.flights.insert(id, flight);
 
+        let Some(outlook) = outlook else {
+            self.unwritten.insert(id, body);
+            return id;
+        };
         let heard_within = |time| self.datagram_heard_at.is_some_and(|at| now - at < time);
         let udp_works = heard_within(LINGER);
         if !heard_within(READING_LIFE) {
             self.datagrams_in_a_row = 0;
         }
+        let is_far = outlook.round_trip > FAR;
+        if let CallBody::GetOutcome(call) = &mut body
+            && is_far
+            && !self.is_open
+        {
+            call.wait_ms = call.wait_ms.min(datagram::MAX_OUTCOME_WAIT_MS);
+        }
         let by_datagram = !self.is_open
+            && (wait != Wait::Outcome || is_far)
             && self.key.is_some()
             && self.datagrams_in_a_row < MAX_DATAGRAMS_IN_A_ROW
             && self.flights.len() <= MAX_DATAGRAMS_AT_ONCE
@@ -263,7 +284,7 @@ impl State {
             self.unwritten.insert(id, body);
         }
         let is_fresh = self.heard_at.is_some_and(|at| now - at < READING_LIFE);
-        if outlook.on_demand && wait == Wait::SmallPayment && self.is_open && !is_fresh {
+        if wait == Wait::SmallPayment && self.is_open && !is_fresh {
             // A session has no acknowledgement, so the answer to this stands for one.
             self.liveness.want_ping();
         }

@@ -241,3 +241,15 @@ async fn a_subscribed_phone_is_silent_for_minutes_and_needs_under_200_kb_a_day()
     let day = (24 * 20) * (ping + 3 * 72) + 24 * 2000;
     assert!(ping > 0 && day < 200_000, "a ping takes {ping} bytes");
 }
+
+#[tokio::test]
+async fn a_distant_phone_waits_for_an_outcome_without_opening_a_session() {
+    let wait = Script::AnswersAfter(Duration::from_secs(2));
+    let (phone, _proxy, network) = behind(wait, Conditions::default()).await;
+    let call = Call::Outcome {
+        intent: vec![1; 400].into(),
+        wait_ms: 60_000,
+    };
+    phone.call(call.at_least(0)).await.unwrap();
+    assert_eq!(network.servers[0].by_datagram(), [true]);
+}
