@@ -3,13 +3,18 @@
 use std::hint::black_box;
 
 use foldhash::HashMap;
+use rayon::prelude::*;
 use tally_api::AccountRow;
 use tally_protocol::{AccountId, EMPTY_COMMITMENT, Hash};
+
+use crate::limits::ROWS_ON_ONE_CORE;
 
 /// One table of millions would stop the gateway for a tenth of a second whenever it grew.
 const TABLES: usize = 256;
 /// Rows that are looked up side by side before they are changed.
 const FETCHED: usize = 64;
+/// Each core reads all of a block's rows to find its own, so more would gain little.
+const MOST_CORES: usize = 8;
 
 /// The half of an account's id that the feed carries.
 pub(crate) type AccountKey = [u8; 16];
@@ -90,19 +95,55 @@ impl Accounts {
             return false;
         }
         self.newest = self.newest.max(height);
-        for (index, row) in rows.iter().enumerate() {
-            if index.is_multiple_of(FETCHED) {
-                for row in rows[index..].iter().take(FETCHED) {
-                    black_box(self.get(&row.account));
-                }
-            }
+        if rows.len() < ROWS_ON_ONE_CORE {
+            merge_into(&mut self.tables, 0, rows.iter());
+            return true;
+        }
+        let each = TABLES.div_ceil(rayon::current_num_threads().min(MOST_CORES));
+        (self.tables.par_chunks_mut(each).enumerate()).for_each(|(part, tables)| {
+            let rows = (rows.iter()).filter(|row| usize::from(row.account[0]) / each == part);
+            merge_into(tables, part * each, rows);
+        });
+        true
+    }
+}
+
+/// `tables` begin with the one numbered `first`.
+fn merge_into<'a>(
+    tables: &mut [HashMap<AccountKey, State>],
+    first: usize,
+    rows: impl Iterator<Item = &'a AccountRow>,
+) {
+    let table_of = |row: &AccountRow| usize::from(row.account[0]) - first;
+    for rows in rows.collect::<Vec<_>>().chunks(FETCHED) {
+        for row in rows {
+            black_box(tables[table_of(row)].get(&row.account).copied());
+        }
+        for row in rows {
             let state = State::new(row.nonce(), &row.commitment);
-            let table = &mut self.tables[usize::from(row.account[0])];
-            let known = table.entry(row.account).or_insert(state);
+            let known = tables[table_of(row)].entry(row.account).or_insert(state);
             if known.nonce < state.nonce {
                 *known = state;
             }
         }
-        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tally_protocol::Namespace;
+
+    use super::*;
+
+    #[test]
+    fn a_block_that_is_shared_among_cores_leaves_each_account_at_its_highest_nonce() {
+        let id = |index: usize| AccountId(Namespace::AccountId.hash(&(index as u32)).0);
+        let row = |nonce| move |index| AccountRow::new(&id(index), nonce, &Hash([nonce as u8; 32]));
+        let rows = [2, 3, 1].map(|nonce| (0..ROWS_ON_ONE_CORE).map(row(nonce)));
+        let mut accounts = Accounts::new(0);
+        assert!(accounts.merge(1, &Vec::from_iter(rows.into_iter().flatten())));
+        assert_eq!(accounts.len(), ROWS_ON_ONE_CORE);
+        let highest = Some(State::new(3, &[3; 32]));
+        assert!((0..ROWS_ON_ONE_CORE).all(|index| accounts.get(&key_of(&id(index))) == highest));
     }
 }

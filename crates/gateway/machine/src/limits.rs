@@ -63,6 +63,12 @@ pub const BACKLOG: Duration = part(HICCUP, 2, 1);
 pub const BACKLOG_TICKS: usize = 6;
 /// So many jobs are no queue, however slowly they leave.
 pub const SMALLEST_BACKLOG: usize = 64;
+/// The same for jobs on their way to a proof, which may take this long with no queue. So provers that
+/// are merely slow shed nothing at the evening peak.
+pub const SMALLEST_PROVING_BACKLOG: usize = 4096;
+pub const SLOW_PROOF: Duration = part(PROOF, 5, 4);
+/// Those who are shed come back no sooner, or refusing them would become the load.
+pub const SHED_PAUSE: Duration = RETRY_PAUSE;
 /// A queue of the wrong length is put right in about this long. It must be well over the time of a
 /// proof, by which the queue lags the door.
 pub const BACKLOG_CORRECTION: Duration = part(PROOF, 4, 1);
@@ -100,6 +106,8 @@ pub const CLOSING_MARGIN: Duration = part(BATCH_SPACING, 2, 1);
 pub const VERIFY_BATCH: usize = 512;
 /// With little credit left a batch may still be this large, or a slow leader would get small ones.
 pub const SMALLEST_FULL_BATCH_BYTES: usize = 64 << 10;
+/// A block of more transactions is shared among the cores, since every gateway reads all of it.
+pub const ROWS_ON_ONE_CORE: usize = 32 << 10;
 /// Receipts are handed out in groups of this many, which can go to different cores.
 pub const RECEIPT_GROUP: usize = 2048;
 /// With work waiting and no word for this long, another replica is tried. One that answers and

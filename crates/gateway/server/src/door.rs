@@ -14,7 +14,10 @@ use tally_api::{
     pb,
     serve::{Handler, Incoming, Responder},
 };
-use tally_gateway_machine::{Caller, Client, Decoded, Figures, limits::BACKLOG};
+use tally_gateway_machine::{
+    Caller, Client, Decoded, Figures,
+    limits::{BACKLOG, SHED_PAUSE},
+};
 use tally_node::NodeFolder;
 use tally_protocol::Genesis;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
@@ -42,7 +45,7 @@ pub(crate) struct Calls {
 impl Calls {
     /// As the machine takes them. While it is far behind, calls are refused before they cost it anything.
     pub fn report_wait(&self, now: Instant, is_last: bool) {
-        (self.is_behind).store(!is_last && now > self.came + BACKLOG, Relaxed);
+        (self.is_behind).store(!is_last && now > self.came + 2 * BACKLOG, Relaxed);
     }
 }
 
@@ -87,7 +90,8 @@ impl Handler for Door {
         let (Ok(room), false) = (room, self.is_behind.load(Relaxed)) else {
             for Incoming { responder, .. } in incoming {
                 let why = "calls are coming faster than this gateway can take them";
-                self.refuse(responder, Refusal::new(Cause::Overloaded, why));
+                let refusal = Refusal::new(Cause::Overloaded, why);
+                self.refuse(responder, refusal.with_retry_after(SHED_PAUSE / 2));
             }
             return;
         };

@@ -11,7 +11,7 @@ use tally_gateway_machine::{
     limits::TICK,
 };
 use tally_node::{NodeFolder, Tls, threads};
-use tally_pool_link::Event;
+use tally_pool_link::{Command, Event};
 use tally_proof::Verifier;
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc, watch},
@@ -55,7 +55,8 @@ pub(crate) struct Driver {
     inbox: Inbox,
     inputs: mpsc::UnboundedReceiver<Input>,
     verifier: Arc<Verifier>,
-    pool: PoolLink,
+    /// The table bounds it.
+    pool: mpsc::UnboundedSender<Vec<Command>>,
     streams: Streams,
     peers: Peers,
     tls: Tls,
@@ -92,12 +93,20 @@ impl Driver {
         let peers = Peers::new(folder, &inbox)?;
         let home = threads::home();
         let _links_at_home = home.enter();
+        let link = PoolLink::spawn(folder, move |events| {
+            _ = pool_inbox.send(Input::Pool(events))
+        })?;
+        let (pool, mut commands) = mpsc::unbounded_channel();
+        // Routing takes a lock that the links share, so it leaves a crowded thread with them.
+        tokio::spawn(threads::movable(Box::pin(async move {
+            while let Some(commands) = commands.recv().await {
+                link.send(commands);
+            }
+        })));
         let driver = Self {
             machine,
             verifier: Arc::new(Verifier::new(folder.genesis().clone())),
-            pool: PoolLink::spawn(folder, move |events| {
-                _ = pool_inbox.send(Input::Pool(events))
-            })?,
+            pool,
             streams,
             peers,
             tls: folder.tls.clone(),
@@ -223,7 +232,7 @@ impl Driver {
                 let metrics = self.metrics.clone();
                 spawn_blocking(move || hand_out(receipts, &metrics));
             }
-            Output::Pool(commands) => self.pool.send(commands),
+            Output::Pool(commands) => _ = self.pool.send(commands),
             Output::Verify(batch) if batch.proofs() <= PROOFS_IN_PLACE => {
                 let verdicts = batch.run(&self.verifier);
                 self.machine.handle_verdicts(now, verdicts);

@@ -1,16 +1,19 @@
 //! Sheds an overload at the door, before a proof or a link is spent on it.
 //!
-//! Whatever is narrowest, work piles up in this gateway: proofs wait for its cores, or batches for the
-//! credit, which follows the replicas' links and disks. Once such a queue stands, as CoDel tells that
-//! from a burst, new jobs are let in at the rate at which jobs leave. The pool's queue is no such
-//! sign, as waiting there wastes nothing.
+//! Whatever is narrowest, this gateway's jobs pile up before it: on the way to the provers, for its own
+//! cores, or for the credit, which follows the replicas' links and disks. Once such a queue stands, as
+//! CoDel tells that from a burst, new jobs are let in at the rate at which jobs leave. The pool's own
+//! queue is no such sign, as waiting there wastes nothing.
 
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
 };
 
-use crate::limits::{BACKLOG, BACKLOG_CORRECTION, BACKLOG_TICKS, SMALLEST_BACKLOG, TICK};
+use crate::limits::{
+    BACKLOG, BACKLOG_CORRECTION, BACKLOG_TICKS, SLOW_PROOF, SMALLEST_BACKLOG,
+    SMALLEST_PROVING_BACKLOG, TICK,
+};
 
 /// One tick.
 #[derive(Clone, Copy)]
@@ -19,6 +22,8 @@ struct Span {
     sent: usize,
     /// The fewest jobs that waited at any moment.
     least_jobs: usize,
+    /// At its end, those that the pool had neither proved nor said that it had queued.
+    proving: usize,
 }
 
 struct Shedding {
@@ -42,6 +47,7 @@ impl Span {
             began,
             sent: 0,
             least_jobs: jobs,
+            proving: 0,
         }
     }
 }
@@ -66,7 +72,8 @@ impl Admission {
         self.open.least_jobs = self.open.least_jobs.min(waiting);
     }
 
-    pub fn tick(&mut self, now: Instant, waiting: usize, blocks_come: bool) {
+    pub fn tick(&mut self, now: Instant, [proving, waiting]: [usize; 2], blocks_come: bool) {
+        self.open.proving = proving;
         self.open.least_jobs = self.open.least_jobs.min(waiting);
         (self.past).push_front(std::mem::replace(&mut self.open, Span::new(now, waiting)));
         self.past.truncate(BACKLOG_TICKS);
@@ -82,7 +89,10 @@ impl Admission {
         let rate = sent.max(1) as f64 / (now - oldest.began).as_secs_f64();
         let backlog_of = |span: &Span| {
             let jobs = span.least_jobs.saturating_sub(SMALLEST_BACKLOG);
-            Duration::from_secs_f64(jobs as f64 / rate)
+            let proving = span.proving.saturating_sub(SMALLEST_PROVING_BACKLOG);
+            let [for_credit, for_proof] =
+                [jobs, proving].map(|it| Duration::from_secs_f64(it as f64 / rate));
+            for_credit + for_proof.saturating_sub(SLOW_PROOF)
         };
         let stands = self.past.iter().all(|it| backlog_of(it) > BACKLOG / 2);
         // A ledger that has just stalled sends nothing, and one that is full does.

@@ -17,7 +17,7 @@ use super::{
 use crate::{
     Block, Caller, Output, Receipts, Waits,
     chain::Chain,
-    limits::{ATTEMPTS, JUNK_COST, RECEIPT_GROUP},
+    limits::{ATTEMPTS, JUNK_COST, LONGEST_JOB, RECEIPT_GROUP},
     offers::millis,
     outbox::Outbox,
 };
@@ -38,12 +38,14 @@ impl<C: Caller> Jobs<C> {
         let Some(job) = self.table.get_mut(id) else {
             return;
         };
+        let is_check = matches!(event, Event::Checked { .. });
+        self.proving -= usize::from(job.is_being_proved() && !is_check);
         let Stage::Pooled { ready_at, .. } = &mut job.stage else {
             return;
         };
         match event {
             Event::Queued { wait, .. } => {
-                *ready_at = out.now.checked_add(wait);
+                *ready_at = Some(out.now + wait.min(LONGEST_JOB));
                 self.accept(chain, out, id);
             }
             Event::Checked { .. } => self.found_owners(id),
@@ -163,15 +165,16 @@ impl<C: Caller> Jobs<C> {
     /// `chain` has the block. Returns how many of its transactions came from other gateways.
     pub fn settle(&mut self, chain: &Chain, out: &mut Outbox<C>, block: &Block) -> usize {
         let (mut receipts, mut foreign) = (Receipts::of(block), block.changes.len());
-        let decided = block.changes.iter().zip(block.transactions.leaves());
-        for ((row, accepted), index) in decided.zip(0u32..) {
-            if self.table.len() == 0 {
-                break;
-            }
-            if (index as usize).is_multiple_of(FETCHED) {
-                let rows = block.changes[index as usize..].iter().take(FETCHED);
+        let concerning = self.table.concerned_by(&block.changes);
+        for (place, &index) in concerning.iter().enumerate() {
+            if place.is_multiple_of(FETCHED) {
+                let rows = concerning[place..]
+                    .iter()
+                    .take(FETCHED)
+                    .map(|it| &block.changes[*it]);
                 (self.table).fetch_slots(rows.map(|row| (row.account, row.nonce())));
             }
+            let (row, accepted) = (&block.changes[index], &block.transactions.leaves()[index]);
             let mut is_first = true;
             for id in Rivals::from_slice(self.table.rivals(&(row.account, row.nonce()))) {
                 if self.table[id].intent.id().0 != accepted.0 {
@@ -204,7 +207,7 @@ impl<C: Caller> Jobs<C> {
                 }
                 for waiter in job.waiters.drain(..) {
                     match waiter.asker.min_height <= block.header.height {
-                        true => receipts.callers.push((index, waiter.asker.caller)),
+                        true => receipts.callers.push((index as u32, waiter.asker.caller)),
                         false => look_up(chain, out, waiter.asker, &job.intent),
                     }
                 }

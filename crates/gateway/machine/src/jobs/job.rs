@@ -224,6 +224,18 @@ impl<C> Job<C> {
         matches!(self.stage, Stage::Pooled { .. })
     }
 
+    /// As far as the gateway knows, nothing keeps it from a prover.
+    pub fn is_being_proved(&self) -> bool {
+        matches!(
+            self.stage,
+            Stage::Pooled {
+                is_held: false,
+                ready_at: None,
+                ..
+            }
+        )
+    }
+
     /// It has a proof, or the pool may be making one.
     pub fn has_started(&self) -> bool {
         !matches!(

@@ -71,6 +71,8 @@ pub(crate) struct Jobs<C> {
     to_copy: VecDeque<JobId>,
     blocks: Blocks,
     pub admission: Admission,
+    /// The jobs that [`Job::is_being_proved`].
+    proving: usize,
     /// False while no dispatcher has been reached for a while.
     has_pool: bool,
     /// Every job is in one of these, so each is in order of time.
@@ -116,6 +118,7 @@ impl<C: Caller> Jobs<C> {
             verifying: Verifying::new(now, config.cores),
             to_send: Turns::default(),
             admission: Admission::new(now),
+            proving: 0,
             has_pool: true,
             reviews: VecDeque::new(),
             queued_reviews: VecDeque::new(),
@@ -215,6 +218,7 @@ impl<C: Caller> Jobs<C> {
     /// Takes a job out of the table and the pool, and marks those that depended on it.
     fn remove(&mut self, out: &mut Outbox<C>, id: JobId) -> Option<Job<C>> {
         let job = self.table.remove(id)?;
+        self.proving -= usize::from(job.is_being_proved());
         if job.is_pooled() {
             out.commands.push(Command::Withdraw(pool_id(id)));
         }

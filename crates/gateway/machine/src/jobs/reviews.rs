@@ -32,7 +32,11 @@ impl<C: Caller> Jobs<C> {
         self.junk.forget_paid(now);
         self.suspects.tick(now);
         self.verifying.tick();
-        (self.admission).tick(now, self.backlog(), blocks == Blocks::Coming);
+        (self.admission).tick(
+            now,
+            [self.proving, self.backlog()],
+            blocks == Blocks::Coming,
+        );
         // In an outage nothing else would clear these of jobs that have ended.
         self.early.retain(|id| self.table.get(*id).is_some());
         if self.to_send.len() > 2 * self.table.len() {

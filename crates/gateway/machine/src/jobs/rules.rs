@@ -123,6 +123,7 @@ impl<C: Caller> Jobs<C> {
             Stage::Pooled { is_held, .. } if *is_held && parents >= Lineage::Owners => {
                 out.commands.push(Command::Release(pool_id(id)));
                 *is_held = false;
+                self.proving += usize::from(job.is_being_proved());
             }
             Stage::Verified { order, .. } if *order == Order::Queued && parents < Lineage::Sent => {
                 *order = Order::NotYet;
@@ -247,6 +248,7 @@ impl<C: Caller> Jobs<C> {
             is_check_asked: is_held,
             ready_at: None,
         };
+        self.proving += usize::from(!is_held);
         Ok(())
     }
 

@@ -40,12 +40,15 @@ impl Verification {
     }
 }
 
+/// Verdicts are taken only between the machine's turns, and no core should wait for that.
+const BATCHES_PER_CORE: usize = 2;
+
 /// The pool's proofs go first and apart, since one forgery slows its whole batch.
 pub(super) struct Verifying {
     pooled: VecDeque<JobId>,
     submitted: Turns<JobId>,
     last_turns: HashMap<Client, LastTurn>,
-    free_cores: usize,
+    free_places: usize,
     /// For the pool's proofs and for the submitted ones: when a batch that is not full may begin.
     next_batch: [Instant; 2],
 }
@@ -56,7 +59,7 @@ impl Verifying {
             pooled: VecDeque::new(),
             submitted: Turns::default(),
             last_turns: HashMap::default(),
-            free_cores: cores.max(1),
+            free_places: BATCHES_PER_CORE * cores.max(1),
             next_batch: [now; 2],
         }
     }
@@ -69,13 +72,13 @@ impl Verifying {
         (self.submitted).push(self.last_turns.entry(client).or_default(), 1, job);
     }
 
-    /// While a core is free they wait only to be gathered.
+    /// Less than a batch may be waiting only to be gathered.
     pub fn backlog(&self) -> usize {
-        (self.pooled.len() + self.submitted.len()) * usize::from(self.free_cores == 0)
+        (self.pooled.len() + self.submitted.len()).saturating_sub(VERIFY_BATCH)
     }
 
     pub fn finished(&mut self) {
-        self.free_cores += 1;
+        self.free_places += 1;
     }
 
     pub fn tick(&mut self) {
@@ -89,7 +92,7 @@ impl Verifying {
     }
 
     pub fn next_batch(&self) -> Option<Instant> {
-        let ready = self.waiting().filter(|it| it.0 > 0 && self.free_cores > 0);
+        let ready = self.waiting().filter(|it| it.0 > 0 && self.free_places > 0);
         ready.map(|(_, at)| at).min()
     }
 
@@ -100,7 +103,7 @@ impl Verifying {
         table: &mut Table<C>,
     ) -> Option<Verification> {
         let is_due = |(len, at): (usize, Instant)| len >= VERIFY_BATCH || (len > 0 && now >= at);
-        let kind = (self.waiting().position(is_due)).filter(|_| self.free_cores > 0)?;
+        let kind = (self.waiting().position(is_due)).filter(|_| self.free_places > 0)?;
         let ids = std::iter::from_fn(|| match kind {
             0 => self.pooled.pop_front(),
             _ => self.submitted.pop(),
@@ -110,7 +113,7 @@ impl Verifying {
             _ => None,
         };
         let batch = ids.filter_map(proof).take(VERIFY_BATCH).collect();
-        self.free_cores -= 1;
+        self.free_places -= 1;
         self.next_batch[kind] = now + spacing;
         Some(Verification(batch))
     }

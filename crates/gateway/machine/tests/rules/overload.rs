@@ -77,3 +77,16 @@ fn a_stall_a_burst_and_a_slow_ledger_shed_nothing() {
     world.run(1500);
     assert_eq!(refused(&phones), 0);
 }
+
+#[test]
+fn a_full_link_to_the_pool_is_kept_full_and_its_queue_short() {
+    let mut world = World::new();
+    world.pool.link_time = Duration::from_micros(200);
+    offer(&mut world, 10, 5000);
+    let (flood, logged) = offer(&mut world, 10, 2000);
+    assert!(
+        logged >= 9500 && refused(&flood) > flood.len() / 3,
+        "{logged} of 10,000"
+    );
+    assert!(world.figures().jobs < 8000);
+}

@@ -1,6 +1,9 @@
 //! A pool with slots to spare, whose kernel accepts one witness.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 use tally_pool_link::{Cause, Command, Event, Job, JobId, Maker, Outlook, Refusal, Start};
 use tally_protocol::Reference;
@@ -15,6 +18,9 @@ pub struct Pool {
     pub wait: Duration,
     pub is_unreachable: bool,
     pub is_full: bool,
+    /// How long each job occupies the link to the pool, which says nothing of that.
+    pub link_time: Duration,
+    link_free: Option<Instant>,
     /// The worst place in the queue that any job has claimed.
     pub least_waited: Option<Duration>,
     /// So many of the next proofs are forged.
@@ -94,7 +100,10 @@ impl World {
             });
             self.check(job);
         }
-        self.after(wait, move |it| {
+        let free =
+            self.pool.link_free.map_or(self.now, |at| at.max(self.now)) + self.pool.link_time;
+        self.pool.link_free = Some(free);
+        self.after(wait + (free - self.now), move |it| {
             let Some(intent) = it.pool.jobs.get(&job).map(|job| job.intent.clone()) else {
                 return;
             };
