@@ -131,6 +131,48 @@ async fn a_payment_accepted_in_an_outage_commits_after_its_phone_has_left() {
 }
 
 #[tokio::test]
+async fn an_accepted_chain_outlives_its_gateway_though_no_folder_lists_the_gateways() {
+    let network = Network::start().await;
+    for gateway in network.nodes_of(Role::Gateway) {
+        network.stop(gateway).await.unwrap();
+        let mut folder = network.folder(gateway).unwrap();
+        folder.config.gateways.clear();
+        folder.save_config().unwrap();
+    }
+    network.start_all().await.unwrap();
+    let payments = chain(&network, &mut network.account(), 3).await;
+    detail_becomes(&network, "peers", |it| it == 1).await;
+    network
+        .commit(&chain(&network, &mut network.account(), 1).await[0])
+        .await;
+    let replicas = network.nodes_of(Role::Replica);
+    replicas.iter().for_each(|it| network.kill(*it));
+    let gateway = network.gateway(0);
+    let calls = payments
+        .iter()
+        .map(|it| gateway.ask(network.prove(it).at_least(0)));
+    for outcome in join_all(calls).await {
+        assert!(
+            matches!(outcome, Ok(Outcome::Accepted { .. })),
+            "{outcome:?}"
+        );
+    }
+    network.kill(Peer::gateway(0));
+    replicas.iter().for_each(|it| network.start(*it).unwrap());
+
+    let last = &payments[2].intent;
+    let is_paid = async || {
+        let outcome = network.gateway(1).ask(outcome_of(last).at_least(0)).await;
+        outcome
+            .ok()
+            .filter(|it| matches!(it, Outcome::Committed(_)))
+    };
+    network.receipt(last, eventually("the chain commits", is_paid).await);
+    network.start(Peer::gateway(0)).unwrap();
+    network.finish().await;
+}
+
+#[tokio::test]
 async fn a_subscription_brings_each_note_once_and_ends_with_its_connection() {
     let network = Network::start().await;
     let (mut payer, payee, gateway) = (network.account(), network.account(), network.gateway(0));

@@ -27,7 +27,7 @@ mod types;
 pub use block::{Block, Receipts, Waits};
 pub use fitness::{Trouble, Unfit};
 pub use gateway::Gateway;
-pub use jobs::{Verdicts, Verification};
+pub use jobs::{Overload, Verdicts, Verification};
 pub use reads::{Lane, Read, ReadId};
 pub use replicas::Probed;
 pub use types::{Caller, Client, Config, Decoded, Figures, Output, StreamId};

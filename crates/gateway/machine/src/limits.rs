@@ -67,8 +67,10 @@ pub const SMALLEST_BACKLOG: usize = 64;
 /// are merely slow shed nothing at the evening peak.
 pub const SMALLEST_PROVING_BACKLOG: usize = 4096;
 pub const SLOW_PROOF: Duration = part(PROOF, 5, 4);
-/// Those who are shed come back no sooner, or refusing them would become the load.
-pub const SHED_PAUSE: Duration = RETRY_PAUSE;
+/// Those who are shed wait this long at first, and longer as the overload lasts. A refusal costs a tenth
+/// of a payment, so with short pauses the retries would become the load.
+pub const SHED_PAUSE: Duration = part(RETRY_PAUSE, 1, 2);
+pub const LONGEST_SHED_PAUSE: Duration = part(RETRY_PAUSE, 5, 1);
 /// A queue of the wrong length is put right in about this long. It must be well over the time of a
 /// proof, by which the queue lags the door.
 pub const BACKLOG_CORRECTION: Duration = part(PROOF, 4, 1);

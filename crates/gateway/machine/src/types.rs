@@ -7,7 +7,7 @@ use tally_pool_link::Command;
 use tally_protocol::{Credential, Genesis, Intent, NetworkId, SigningKey};
 
 use crate::{
-    Read, Receipts, Trouble, Unfit, Verification,
+    Overload, Read, Receipts, Trouble, Unfit, Verification,
     jobs::{Unverified, unverified},
     placed::Placed,
 };
@@ -144,15 +144,15 @@ pub struct Figures {
     pub jobs: usize,
     pub job_bytes: usize,
     /// Some new jobs are refused, since more come than leave.
-    pub is_shedding: bool,
+    pub overload: Option<Overload>,
     /// How much longer than usual a payment would take at any gateway.
     pub shared_delay: Duration,
     /// Other gateways' jobs, kept in case they fail.
     pub dormant_jobs: usize,
     /// Nobody is told "accepted", since no other gateway takes copies.
     pub lacks_standby: bool,
-    /// The other gateways that are silent, or send wallets away.
-    pub unwell_peers: Vec<u32>,
+    /// The other gateways that it knows of.
+    pub peers: usize,
     pub listeners: usize,
     pub reads: usize,
     pub accounts: usize,

@@ -37,7 +37,7 @@ const GAUGES: [(&str, &str, Reading); 11] = [
     (
         "gateway_shedding",
         "1 while new jobs are refused because more come than leave",
-        |it| it.is_shedding.into(),
+        |it| it.overload.is_some().into(),
     ),
     (
         "gateway_dormant_jobs",
@@ -129,7 +129,11 @@ impl Default for Metrics {
 
 impl Metrics {
     pub fn count(&self, refusal: &Refusal) {
-        self.refusals[refusal.cause() as usize].inc();
+        self.count_many(refusal, 1);
+    }
+
+    pub fn count_many(&self, refusal: &Refusal, calls: usize) {
+        self.refusals[refusal.cause() as usize].inc_by(calls as u64);
     }
 
     pub fn observe(&self, waits: &[Waits]) {

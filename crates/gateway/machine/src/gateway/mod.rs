@@ -355,7 +355,7 @@ impl<C: Caller> Gateway<C> {
         }
         let spacing = self.offers.batch_spacing(now);
         // No other gateway should send its wallets to one that has no room.
-        let has_room = self.fitness.unfit().is_none() && self.jobs.admission.backlog().is_none();
+        let has_room = self.fitness.unfit().is_none() && self.jobs.admission.overload().is_none();
         let delay = has_room.then(|| self.replicas.own_delay());
         if let Some(offered) = self.offers.poll(now, self.fitness.pool_wait(), delay) {
             return Some(Output::Offer(offered));
@@ -406,10 +406,14 @@ impl<C: Caller> Gateway<C> {
     fn shared_delay(&self) -> Duration {
         let ledgers = self.chain.as_ref().map(|it| it.extra_wait(&self.genesis));
         let pools = Some(self.fitness.pool_wait()).filter(|it| *it != Duration::MAX);
-        [ledgers, pools, self.jobs.admission.backlog()]
-            .into_iter()
-            .flatten()
-            .sum()
+        [
+            ledgers,
+            pools,
+            self.jobs.admission.overload().map(|it| it.backlog),
+        ]
+        .into_iter()
+        .flatten()
+        .sum()
     }
 
     fn advance(&mut self) {

@@ -10,9 +10,11 @@ use std::{
     time::{Duration, Instant},
 };
 
+use tally_api::{Cause, Refusal};
+
 use crate::limits::{
-    BACKLOG, BACKLOG_CORRECTION, BACKLOG_TICKS, SLOW_PROOF, SMALLEST_BACKLOG,
-    SMALLEST_PROVING_BACKLOG, TICK,
+    BACKLOG, BACKLOG_CORRECTION, BACKLOG_TICKS, LONGEST_SHED_PAUSE, SHED_PAUSE, SLOW_PROOF,
+    SMALLEST_BACKLOG, SMALLEST_PROVING_BACKLOG, TICK,
 };
 
 /// One tick.
@@ -26,7 +28,23 @@ struct Span {
     proving: usize,
 }
 
+/// What the door may know of an overload, so that it can refuse most of a flood more cheaply.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Overload {
+    pub jobs_per_second: u64,
+    /// How long work queues.
+    pub backlog: Duration,
+    pause: Duration,
+}
+
+impl Overload {
+    pub fn refusal(&self) -> Refusal {
+        Refusal::new(Cause::Overloaded, "the network is full").with_retry_after(self.pause)
+    }
+}
+
 struct Shedding {
+    began: Instant,
     /// Jobs a second.
     rate: f64,
     tokens: f64,
@@ -61,9 +79,12 @@ impl Admission {
         }
     }
 
-    /// How long work queues, while jobs are being shed.
-    pub fn backlog(&self) -> Option<Duration> {
-        self.shedding.as_ref().map(|it| it.backlog)
+    pub fn overload(&self) -> Option<Overload> {
+        self.shedding.as_ref().map(|it| Overload {
+            jobs_per_second: it.rate as u64,
+            backlog: it.backlog,
+            pause: (SHED_PAUSE + 2 * (self.open.began - it.began)).min(LONGEST_SHED_PAUSE),
+        })
     }
 
     /// After a batch. `waiting` jobs have a proof and are in none.
@@ -108,6 +129,7 @@ impl Admission {
             return;
         }
         let shedding = self.shedding.get_or_insert(Shedding {
+            began: now,
             rate,
             tokens: 0.0,
             filled: now,

@@ -17,7 +17,7 @@ use crate::{
     chain::Chain,
     limits::{
         ACCEPT_AFTER, CALLERS_OF_JOB, LONGEST_JOB, QUEUED_REVIEW_PERIOD, REVIEW_PERIOD, RIVALS,
-        RIVALS_OF_CLIENT, SHED_PAUSE,
+        RIVALS_OF_CLIENT,
     },
     outbox::{Asker, Outbox},
     placed::Placed,
@@ -123,8 +123,7 @@ impl<C: Caller> Jobs<C> {
         } else if !self.table.has_room_for(job) {
             (Cause::Overloaded, "the ledger is taking all that it can")
         } else if !self.admission.admits(now, || self.table.is_heavy(job)) {
-            let why = "more is offered than the network can carry";
-            return Some(Refusal::new(Cause::Overloaded, why).with_retry_after(SHED_PAUSE));
+            return self.admission.overload().map(|it| it.refusal());
         } else {
             return None;
         };

@@ -29,7 +29,6 @@ use tally_api::{Call, Cause, Refusal};
 use tally_pool_link::Command;
 use tally_protocol::{Genesis, Intent, PublicKey};
 
-pub use self::verifying::{Verdicts, Verification};
 pub(crate) use self::{
     admission::Admission,
     job::Job,
@@ -39,6 +38,10 @@ pub(crate) use self::{
 };
 use tally_turns::Turns;
 
+pub use self::{
+    admission::Overload,
+    verifying::{Verdicts, Verification},
+};
 use self::{
     job::{Account, Lineage, Order},
     margin::Margin,
@@ -140,10 +143,10 @@ impl<C: Caller> Jobs<C> {
             committed: self.totals.committed,
             proved_again: self.totals.proved_again,
             taken_up: self.totals.taken_up,
-            is_shedding: self.admission.backlog().is_some(),
+            overload: self.admission.overload(),
             dormant_jobs: self.peers.dormant_jobs(),
             lacks_standby: !self.peers.is_alone() && !self.peers.any_takes_copies(),
-            unwell_peers: self.peers.unwell(),
+            peers: self.peers.count(),
             ..Figures::default()
         }
     }

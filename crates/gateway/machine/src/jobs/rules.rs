@@ -182,8 +182,7 @@ impl<C: Caller> Jobs<C> {
             self.early.push(id);
             return Ok(());
         }
-        let is_next = job.account == Account::Extended;
-        if let Some(why) = sure_rejection(&self.genesis, chain, &job.intent, is_next) {
+        if let Some(why) = sure_rejection(&self.genesis, chain, job) {
             return Err(Ending::Refuse(refusal_for(why)));
         }
         let stopped = self.suspects.stopped(out.now, &job.intent);

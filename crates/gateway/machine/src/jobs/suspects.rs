@@ -10,6 +10,7 @@ use foldhash::HashMap;
 use tally_api::{Cause, Refusal};
 use tally_protocol::{Genesis, LIFETIME_BLOCKS, Reference, Rejection, Supply};
 
+use super::job::{Account, Job};
 use crate::{
     accounts::AccountKey,
     chain::Chain,
@@ -101,20 +102,20 @@ impl Suspects {
     }
 }
 
-/// What the ledger is sure to say of an intent whose blocks the gateway has. With `is_next` it
-/// extends its account's state.
-pub(crate) fn sure_rejection(
+/// What the ledger is sure to say of a job whose blocks the gateway has.
+pub(crate) fn sure_rejection<C>(
     genesis: &Genesis,
     chain: &Chain,
-    intent: &Placed,
-    is_next: bool,
+    job: &Job<C>,
 ) -> Option<Rejection> {
+    // The kernel refuses such a witness by itself, and names the rule.
+    let intent = job.witness().is_none().then_some(&job.intent)?;
     let tip = chain.tip();
     if intent.newest_era > Some(genesis.era_of(tip.next_position())) {
         return Some(Rejection::UnknownEra);
     }
     // Only the issuer changes the supply, so its next transaction meets the tip's.
-    let meets_tip = is_next && chain.accounts.newest() <= tip.height;
+    let meets_tip = job.account == Account::Extended && chain.accounts.newest() <= tip.height;
     let breaks_supply = intent.supply != Supply::Unchanged
         && (intent.account() != genesis.issuer_account()
             || (meets_tip && intent.supply.apply_to(tip.supply).is_none()));

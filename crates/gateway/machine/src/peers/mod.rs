@@ -191,6 +191,10 @@ impl Peers {
         matches!(self.state, State::Well | State::Slow)
     }
 
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
     /// The network has no other gateway.
     pub fn is_alone(&self) -> bool {
         self.all.is_empty()
@@ -277,15 +281,5 @@ impl Peers {
             .values()
             .map(|it| it.incoming.dormant.bytes())
             .sum()
-    }
-
-    /// Those that wallets should not try: they have long been silent, or send wallets away.
-    pub fn unwell(&self) -> Vec<u32> {
-        let is_unwell = |it: &Peer| match &it.word {
-            Some(word) => word.state() != State::Well,
-            None => it.silence.length() >= PEER_SILENCE,
-        };
-        let unwell = self.all.iter().filter(|(_, it)| is_unwell(it));
-        unwell.map(|(peer, _)| *peer).collect()
     }
 }

@@ -53,7 +53,7 @@ fn at_twice_the_credit_the_ledger_stays_full_no_proof_is_wasted_and_a_phone_gets
     assert_eq!(refused(&offer(&mut world, 1, 1000).0), 0);
     world.run(500);
     assert_eq!(
-        (world.figures().jobs, world.figures().is_shedding),
+        (world.figures().jobs, world.figures().overload.is_some()),
         (0, false)
     );
     assert_eq!(world.pool.proofs, world.ledger.logged);

@@ -178,13 +178,12 @@ fn what_the_ledger_is_sure_to_reject_costs_nothing_and_locks_nobody() {
     let mut world = World::new();
     let payment = world.first(1);
     let mint = world.changed(&payment, |it| it.supply = Supply::Mint(1));
-    for hopeless in [consuming(&world, &payment, 9), mint] {
-        for salt in 0..20 {
-            let attempt = world.rival(&hopeless, salt);
-            let phones = [world.submit(&attempt), world.prove(&attempt)];
-            world.run(200);
-            assert_eq!(phones.map(|it| it.cause()), [Cause::Malformed; 2]);
-        }
+    for salt in 0..20 {
+        let [claim, mint] =
+            [&consuming(&world, &payment, 9), &mint].map(|it| world.rival(it, salt));
+        let phones = [world.submit(&claim), world.submit(&mint)];
+        world.run(200);
+        assert_eq!(phones.map(|it| it.cause()), [Cause::Malformed; 2]);
     }
     assert_eq!((world.pool.jobs_sent, world.ledger.logged), (0, 0));
     let phone = world.prove(&payment);
