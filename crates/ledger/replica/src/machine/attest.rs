@@ -115,6 +115,10 @@ impl Replica {
 
     /// Those of a block more than [`EARLY_BLOCKS`] past [`Self::signed`] are dropped.
     pub fn handle_attestations(&mut self, now: Duration, peers: Attestations) {
+        if peers.all.len() > 1 {
+            // It comes from an archive, so some replica has shown the block.
+            self.handle_proved(now, peers.height);
+        }
         if peers.height <= self.signed() + EARLY_BLOCKS {
             let keyed = |one: Attestation| ((peers.height, one.replica), (peers.hash, one));
             (self.attesting.early).extend(peers.all.into_iter().map(keyed));
@@ -150,12 +154,16 @@ impl Replica {
             }
         }
         let newest = self.genesis.keys();
+        let (counted, proved) = (self.counted, self.health.permit.proved);
         let prove = |(block, _): &(AppliedBlock, _), all: &[Attestation]| {
-            let view = &block.view;
-            match view.charter() {
-                Some(in_force) => newest.quorum(in_force, view.height(), all),
-                None => newest.quorum(&view.genesis().first_charter(), view.height(), all),
-            }
+            let (view, first) = (&block.view, block.view.genesis().first_charter());
+            let in_force = view.charter().map_or(&first, |it| it);
+            // Fewer may make a proof once replicas were added. Freshness needs a majority all the same.
+            let members = in_force.replicas.iter().chain(&newest.replicas);
+            let signers = members.filter(|it| all.iter().any(|one| one.replica == it.key));
+            let is_known = counted.has_majority_in(signers.map(|it| it.index).collect());
+            let may_show = is_known || view.height() <= proved || view.charter().is_none();
+            may_show.then(|| newest.quorum(in_force, view.height(), all))?
         };
         while let Some(((block, summary), attestations)) =
             self.attesting.quorum.poll_attested(prove)

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use tally_consensus::ReplicaSet;
 use tally_ledger::View;
+use tally_protocol::MIN_REPLICAS;
 
 use super::{Output, Replica};
+use crate::lanes::HEAD;
 
 /// As of `view`. A newer charter that has come by another way does not count until its block does.
 pub fn members_at(view: &View) -> ReplicaSet {
@@ -21,9 +23,20 @@ impl Replica {
     }
 
     pub(super) fn follow_members(&mut self, now: Duration, view: &View) {
-        let members = members_at(view);
-        if std::mem::replace(&mut self.members, members) != members {
-            self.health.handle_members(now, self.index, members);
+        self.members = members_at(view);
+        self.count_members(now);
+    }
+
+    /// A newcomer counts once it votes. Until it has caught up it can stand in for nobody.
+    pub(super) fn count_members(&mut self, now: Duration) {
+        let voting = self.members & self.logs[HEAD].status.voters;
+        let counted = if voting.len() < MIN_REPLICAS {
+            self.members
+        } else {
+            voting
+        };
+        if std::mem::replace(&mut self.counted, counted) != counted {
+            self.health.handle_members(now, self.index, counted);
         }
     }
 

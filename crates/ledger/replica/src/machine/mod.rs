@@ -96,6 +96,8 @@ pub struct Replica {
     /// As of the last block applied, and as the logs were last told.
     members: ReplicaSet,
     wanted: Option<ReplicaSet>,
+    /// The members of which a majority is needed to show a block or to serve.
+    counted: ReplicaSet,
     logs: Logs,
     spread: Spread,
     /// The ledger has passed all that this replica may have signed before its start.
@@ -125,6 +127,7 @@ impl Replica {
             index,
             members: ReplicaSet::default(),
             wanted: None,
+            counted: ReplicaSet::default(),
             logs: Logs(vec![Log::default()]),
             spread: Spread::new(now, settings.spread_bytes_per_second),
             is_caught_up: false,
@@ -159,6 +162,7 @@ impl Replica {
         if !log.status.leading || log.lead.term() != log.status.term {
             self.stop_leading(now, lane);
         }
+        self.count_members(now);
     }
 
     /// The ledger has jumped to a peer's checkpoint, after [`Self::handle_installing`]. Blocks that
