@@ -16,6 +16,7 @@ mod links;
 #[cfg(feature = "lab")]
 mod live_page;
 mod look_ups;
+mod membership;
 mod monitoring;
 mod offering;
 mod operations;

@@ -1,0 +1,170 @@
+//! The operator changes the replicas while payments go on, and none of those fails.
+
+use std::{
+    net::TcpListener,
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+};
+
+use futures::future::join_all;
+use tally_node::{Peer, Role};
+
+use crate::harness::{Network, eventually};
+
+const PAYERS: usize = 6;
+
+/// A network on which several accounts pay without a pause.
+struct Busy<'a> {
+    network: &'a Network,
+    paid: AtomicU64,
+}
+
+async fn while_paying(network: &Network, changes: impl AsyncFnOnce(&Busy)) {
+    let (paid, is_done) = (AtomicU64::new(0), AtomicBool::new(false));
+    let (busy, merchant) = (Busy { network, paid }, network.account());
+    let first = network.pay(&mut network.account(), &merchant, 1).await;
+    let pay = async |_| {
+        let mut payer = network.account();
+        while !is_done.load(Relaxed) {
+            network.pay(&mut payer, &merchant, 1).await;
+            busy.paid.fetch_add(1, Relaxed);
+        }
+    };
+    let change = async {
+        changes(&busy).await;
+        busy.sees_payments().await;
+        is_done.store(true, Relaxed);
+    };
+    tokio::join!(join_all((0..PAYERS).map(pay)), change);
+    let headers = network.reader.headers();
+    first.receipt.check(headers, first.intent.id()).unwrap();
+}
+
+impl Busy<'_> {
+    async fn sees_payments(&self) {
+        let goal = self.paid.load(Relaxed) + 3 * PAYERS as u64;
+        let reached = async || (self.paid.load(Relaxed) >= goal).then_some(());
+        eventually("payments go on", reached).await;
+    }
+
+    async fn run(&self, args: &[&str]) {
+        self.network.tally(args).await.success();
+    }
+
+    /// Runs a command that gives replicas new ports.
+    async fn run_with_ports(&self, args: &[&str]) {
+        let are_free = |first: &u16| {
+            (*first..first + 4).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok())
+        };
+        // Below the ports that the system hands out by itself.
+        let mut drawn = std::iter::repeat_with(|| rand::random_range(10_000..30_000));
+        let first = drawn.find(are_free).unwrap().to_string();
+        self.run(&[args, &["--first-port", &first]].concat()).await;
+    }
+
+    fn start(&self, replicas: &[u32]) {
+        (replicas.iter()).for_each(|it| self.network.start(Peer::replica(*it)).unwrap());
+    }
+
+    fn kill(&self, replicas: &[u32]) {
+        (replicas.iter()).for_each(|it| self.network.kill(Peer::replica(*it)));
+    }
+
+    /// Each of them serves, and has just these as its logs' members.
+    async fn settles_on(&self, replicas: &[u32]) {
+        let wanted = serde_json::json!(replicas);
+        let agree = async || {
+            let operator = tally_cluster::Operator::open(self.network.dir()).unwrap();
+            let mut reports = operator.reports().await.into_iter();
+            let agrees = |report: tally_cluster::NodeReport| {
+                let details = &report.status.details;
+                let has_them = details["voters"] == wanted && details["members"] == wanted;
+                report.node.role != Role::Replica || (report.status.ready && has_them)
+            };
+            reports.all(agrees).then_some(())
+        };
+        eventually("the replicas have settled", agree).await;
+        self.sees_payments().await;
+    }
+}
+
+#[tokio::test]
+async fn three_replicas_become_five_and_then_another_three() {
+    let network = Network::start().await;
+    while_paying(&network, async |busy| {
+        (busy.run_with_ports(&["replicas", "add", "127.0.0.1,127.0.0.1"])).await;
+        busy.sees_payments().await;
+        busy.start(&[3, 4]);
+        busy.settles_on(&[0, 1, 2, 3, 4]).await;
+
+        // Only the newcomers' votes and keys make a majority now.
+        busy.kill(&[0, 1]);
+        busy.sees_payments().await;
+        busy.start(&[0, 1]);
+        busy.settles_on(&[0, 1, 2, 3, 4]).await;
+
+        busy.run(&["replicas", "remove", "replica-0,replica-1"])
+            .await;
+        busy.kill(&[0, 1]);
+        busy.settles_on(&[2, 3, 4]).await;
+
+        // Most of the replicas that its genesis names are gone.
+        busy.kill(&[2]);
+        network.wipe(Peer::replica(2)).unwrap();
+        busy.start(&[2]);
+        busy.settles_on(&[2, 3, 4]).await;
+        busy.kill(&[3]);
+        busy.sees_payments().await;
+        busy.start(&[3]);
+        busy.settles_on(&[2, 3, 4]).await;
+    })
+    .await;
+    network.finish().await;
+}
+
+#[tokio::test]
+async fn the_leader_is_removed_and_a_dead_replica_is_replaced() {
+    let network = Network::start().await;
+    while_paying(&network, async |busy| {
+        let leader = network.wait_for_leader().await.unwrap();
+        let others = Vec::from_iter((0..3).filter(|it| *it != leader.index));
+        for is_dead in [false, true] {
+            if is_dead {
+                busy.kill(&[leader.index]);
+            }
+            busy.run(&["replicas", "remove", &leader.to_string()]).await;
+            busy.kill(&[leader.index]);
+            busy.settles_on(&others).await;
+            std::fs::remove_dir_all(network.folder_path(leader)).unwrap();
+            busy.run_with_ports(&["replicas", "add", "127.0.0.1"]).await;
+            busy.start(&[leader.index]);
+            busy.settles_on(&[0, 1, 2]).await;
+        }
+        // The test's own list has that replica at its old ports.
+        busy.kill(&[leader.index]);
+    })
+    .await;
+    network.finish().await;
+}
+
+#[tokio::test]
+async fn a_replica_gets_new_keys_and_another_moves() {
+    let network = Network::start().await;
+    while_paying(&network, async |busy| {
+        busy.run(&["credential", "replace", "replica-0"]).await;
+        busy.settles_on(&[0, 1, 2]).await;
+        (busy.run_with_ports(&["replicas", "move", "replica-1", "127.0.0.1"])).await;
+        busy.kill(&[1]);
+        network.wipe(Peer::replica(1)).unwrap();
+        busy.start(&[1]);
+        busy.settles_on(&[0, 1, 2]).await;
+
+        // The new key and the new address are both needed now.
+        busy.kill(&[2]);
+        busy.sees_payments().await;
+        busy.start(&[2]);
+        busy.settles_on(&[0, 1, 2]).await;
+        busy.kill(&[1]);
+    })
+    .await;
+    network.finish().await;
+}
