@@ -81,9 +81,8 @@ impl Refusal {
 
     pub fn http_status(&self) -> StatusCode {
         match (self.status, &*self.code) {
-            (Outcome::Unknown | Outcome::Accepted, _) | (_, "unavailable" | "overloaded") => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
+            (Outcome::Unknown | Outcome::Accepted, _)
+            | (_, "unavailable" | "overloaded" | "stopped") => StatusCode::SERVICE_UNAVAILABLE,
             (_, "storage" | "locked_out") => StatusCode::INTERNAL_SERVER_ERROR,
             (_, "unauthorized") => StatusCode::UNAUTHORIZED,
             (_, "read_only") => StatusCode::FORBIDDEN,

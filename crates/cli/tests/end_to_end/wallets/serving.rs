@@ -156,3 +156,26 @@ async fn a_second_payment_of_a_request_is_flagged_and_refunded_once() {
     );
     town.network.finish().await;
 }
+
+#[tokio::test]
+async fn a_server_is_healthy_only_while_the_ledger_answers_and_posts_nothing_in_the_clear() {
+    let (town, issuer) = Town::start().await;
+    let in_the_clear = [
+        "serve",
+        "--listen",
+        "127.0.0.1:0",
+        "--webhook",
+        "ftp://localhost/paid",
+    ];
+    issuer
+        .run(&in_the_clear)
+        .await
+        .fails_with("its URL is https");
+    let mut server = Server::start(&issuer).await;
+    server.token.clear();
+    assert_eq!(server.ok("GET /health", json!({})).await["status"], "ok");
+    assert_eq!(server.ask("GET /metrics", json!({})).await.0, 401);
+    town.network.kill_all();
+    let (status, answer) = server.ask("GET /health", json!({})).await;
+    assert_eq!((status, &answer["code"]), (503, &json!("unavailable")));
+}

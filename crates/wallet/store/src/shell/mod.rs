@@ -145,15 +145,22 @@ impl OpenWallet {
     }
 
     /// Takes the gateways from a newer `client.json` of the same network. Calls under way go on.
-    pub async fn set_network(&self, network: ClientFile) -> Result<(), Error> {
-        let client = connect(&network, Learned::default())?;
-        let own = client.clone();
-        self.with(move |driver| {
+    pub async fn set_network(&self, mut network: ClientFile) -> Result<(), Error> {
+        let client = self.with(move |driver| {
+            let genesis = driver.handles.headers.genesis();
+            if network.genesis == *genesis {
+                // The charter that the client learns must reach the wallet's own checks.
+                _ = network.genesis.charter().map(|it| genesis.adopt(&it));
+                network.genesis = genesis.clone();
+            }
+            driver.note_what_was_learned();
+            let learned = serde_json::from_str(&driver.store.memory.learned).unwrap_or_default();
+            let client = connect(&network, learned)?;
             driver.store.set_network(&network)?;
-            driver.replace_client(own);
-            Ok(())
-        })
-        .await?;
+            driver.replace_client(client.clone());
+            Ok(client)
+        });
+        let client = client.await?;
         *self.client.lock().unwrap_or_else(PoisonError::into_inner) = client;
         Ok(())
     }

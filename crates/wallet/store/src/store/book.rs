@@ -119,7 +119,7 @@ impl Book {
 
     /// It can all be learned again, so what cannot be read counts as nothing.
     pub(crate) fn learned(&self) -> Result<Learned, Error> {
-        let Memory { learned, .. } = self.setting("memory")?;
+        let Memory { learned, .. } = self.optional_setting("memory")?.unwrap_or_default();
         Ok(serde_json::from_str(&learned).unwrap_or_default())
     }
 
