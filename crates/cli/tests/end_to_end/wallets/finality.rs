@@ -4,11 +4,11 @@ use std::{env, process::Stdio};
 
 use serde_json::{Value, json};
 use tally_node::Role;
-use tally_wallet::Status;
+use tally_wallet::{Book, Fate, Limit, Status};
 use tokio::process::Command;
 
 use super::{Person, Town, serving::Server};
-use crate::harness::{Ran, TALLY, text};
+use crate::harness::{Ran, TALLY, eventually, text};
 
 impl Town {
     fn stop_proving(&self) {
@@ -47,8 +47,24 @@ impl Person {
     /// Starts a payment that cannot end, and is closed once its file holds that.
     async fn pay_and_close(&self, mut payment: tokio::process::Child) {
         let is_saved = async || (self.count_sent(Status::Pending) > 0).then_some(());
-        crate::harness::eventually("the payment is saved", is_saved).await;
+        eventually("the payment is saved", is_saved).await;
         payment.kill().await.unwrap();
+    }
+
+    /// From then on it sends the payment no more.
+    async fn has_cancelled(&self, key: &str) {
+        let fate = || Book::open(&self.file).unwrap().fate(&key.parse().unwrap());
+        let is_saved = async || {
+            matches!(
+                fate(),
+                Ok(Some(Fate::Pending {
+                    limit: Limit::Cancelled,
+                    ..
+                }))
+            )
+            .then_some(())
+        };
+        eventually("the cancel is saved", is_saved).await;
     }
 
     fn under(&self, program: &str, script: &str, args: &[&str]) -> Command {
@@ -153,10 +169,9 @@ async fn a_refund_or_a_request_that_has_ended_is_tried_again_only_on_demand() {
     let key = format!("refund-{:.32}-3", note.as_str().unwrap());
     let cancel = async {
         let is_saved = async || (shop.count_sent(Status::Pending) > 0).then_some(());
-        crate::harness::eventually("the refund is saved", is_saved).await;
+        eventually("the refund is saved", is_saved).await;
         let restart = async {
-            // The cancel is on its way, and the refund no longer is.
-            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            shop.has_cancelled(&key).await;
             town.drop_jobs().await;
             town.start_proving().await;
         };
@@ -189,7 +204,7 @@ async fn a_payout_leaves_out_a_cancelled_row_until_it_is_told_otherwise() {
     firm.pay_and_close(firm.spawn(&payout)).await;
     town.drop_jobs().await;
     let cancel = firm.spawn(&["cancel", "may:2"]);
-    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    firm.has_cancelled("may:2").await;
     town.drop_jobs().await;
     town.start_proving().await;
     Ran(cancel.wait_with_output().await.unwrap()).success();
