@@ -193,14 +193,19 @@ impl Way for TcpWay {
     async fn take(&mut self, bytes: usize) -> Option<Instant> {
         let path = &self.path;
         path.traffic.lock().tcp_bytes += bytes;
-        if path.has_vanished.load(Relaxed) || *path.forgotten_at.lock() >= Some(self.opened_at) {
-            std::future::pending::<()>().await;
+        if bytes == 0 {
+            return None;
         }
         let arrival = path.arrival(self.direction, bytes);
         if path.conditions.bytes_per_second.is_some() {
             sleep_until(arrival - path.conditions.round_trip / 2 - Duration::from_millis(5)).await;
         }
         Some(arrival)
+    }
+
+    fn is_losing(&self) -> bool {
+        let path = &self.path;
+        path.has_vanished.load(Relaxed) || *path.forgotten_at.lock() >= Some(self.opened_at)
     }
 }
 

@@ -23,6 +23,11 @@ pub trait Way: Send {
     /// Waits until the link has taken this many bytes, and says when they arrive.
     /// `None` is at once. The stream's end is 0 bytes.
     fn take(&mut self, bytes: usize) -> impl Future<Output = Option<Instant>> + Send;
+
+    /// What it takes now never arrives, though the stream's end does.
+    fn is_losing(&self) -> bool {
+        false
+    }
 }
 
 impl Way for Duration {
@@ -52,18 +57,17 @@ impl Bottleneck {
     }
 }
 
-/// Joins `caller` to `target`, with the way there and the way back, until both have ended.
+/// Joins `caller` to `target`, with the way there and the way back, until either has ended.
 pub async fn relay<W: Way>(mut caller: TcpStream, target: &str, ways: [W; 2]) -> io::Result<()> {
     let mut callee = TcpStream::connect(target).await?;
     caller.set_nodelay(true)?;
     callee.set_nodelay(true)?;
     let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
     let [there, back] = ways;
-    let (there, back) = (
-        carry(from_caller, to_callee, there),
-        carry(from_callee, to_caller, back),
-    );
-    tokio::try_join!(there, back).map(drop)
+    tokio::select! {
+        ended = carry(from_caller, to_callee, there) => ended,
+        ended = carry(from_callee, to_caller, back) => ended,
+    }
 }
 
 /// Returns once the stream's end has been passed on. A reset travels as an end.
@@ -76,7 +80,10 @@ pub async fn carry<W: Way>(
     let send = async move {
         let mut pieces = ReaderStream::with_capacity(from, W::PIECE_BYTES);
         while let Some(Ok(piece)) = pieces.next().await {
-            _ = sent.send((way.take(piece.len()).await, piece)).await;
+            let arrival = way.take(piece.len()).await;
+            if !way.is_losing() {
+                _ = sent.send((arrival, piece)).await;
+            }
         }
         _ = sent.send((way.take(0).await, Default::default())).await;
         Ok(())
