@@ -57,6 +57,7 @@ pub async fn run(args: Args) -> Result<()> {
     let _lock = lock(&args.dir)?;
     let named_page = args.page.map(tally_node::bind).transpose()?;
     let cluster = open_or_create(&args)?;
+    cluster.operator().renew_expiring()?;
     let page = named_page.map_or_else(|| bind_page(&args.dir), Ok)?;
     expose_gateways(&cluster, args.public_host.as_deref())?;
     let pool = start_pool(&args, &cluster).await?;

@@ -8,7 +8,7 @@ use crate::harness::{Network, TALLY, eventually};
 const SCALER: Peer = Peer::new(Role::Scaler, 0);
 
 /// Each node is a file in the scaler's folder, and every start is written down.
-fn file_provider(nodes: u32) -> Settings {
+pub fn file_provider(nodes: u32) -> Settings {
     let shell = |script| ["sh", "-c", script, "sh"].map(str::to_owned).to_vec();
     let commands = Commands {
         start: shell("touch \"$@\"; printf '%s\\n' \"$@\" >> started"),

@@ -93,6 +93,13 @@ fn the_formats_match_the_published_vectors() {
     });
     let batcher = Batcher::new(genesis, key(21), test.certify(Grant::Gateway, &key(21)));
     let batch = Entry::decode(&network, batcher.fold(&[proved]).unwrap()).unwrap();
+    let mut charter = genesis.first_charter();
+    let mut members = charter.replicas.clone();
+    (charter.serial, members[2].key) = (2, charter.add_key(key(23).public()).unwrap());
+    charter.set_replicas(members);
+    charter.end_broken_sets(7);
+    charter.retire("replica-2".to_owned());
+    let charter = Directive::Charter(charter.into()).sign(&network, &test.authority);
     let directive =
         Entry::Directive(Directive::Revoke(key(22).public()).sign(&network, &test.authority));
 
@@ -135,6 +142,7 @@ fn the_formats_match_the_published_vectors() {
         "transaction": { "reference_header": bytes(&reference), "anchor_path": anchor_path, "reference": bytes(&transaction.reference), "id": transaction.id() },
         "intent": { "bytes": hex::encode(intent.bytes()), "id": id },
         "witness": { "bytes": bytes(&witness), "sealed": hex::encode(sealed_witness) },
+        "charter": bytes(&charter.to_charter().unwrap()),
         "proof": hex::encode(proof),
         "entries": {
             "batch": hex::encode(batch.to_bytes()), "directive": hex::encode(directive.to_bytes()),

@@ -1,20 +1,13 @@
 //! A running node reads its keys again every second, so that replacing one needs no restart.
 
-use std::{
-    sync::Arc,
-    thread,
-    time::{Duration, SystemTime, UNIX_EPOCH},
-};
+use std::{sync::Arc, thread, time::Duration};
 
 use anyhow::Result;
 use parking_lot::RwLock;
 
-use crate::{NodeFolder, metrics, status};
+use crate::{NodeFolder, metrics, status, tls::DAY};
 
 pub const PERIOD: Duration = Duration::from_secs(1);
-const DAY: i64 = 24 * 3600;
-/// Long enough to outlast a holiday.
-const WARNING: i64 = 30 * DAY;
 
 /// The latest value that could be read. Clones share it.
 pub struct Reloaded<T>(Arc<RwLock<Arc<T>>>);
@@ -44,8 +37,9 @@ impl NodeFolder {
         let (folder, value) = (self.unlocked(), Reloaded::fixed(read(self)?));
         let wanted = Arc::downgrade(&value.0);
         let keep_reading = move || {
-            while let Some(value) = (thread::sleep(PERIOD), wanted.upgrade()).1 {
-                if let Ok(new) = read(&folder) {
+            while wanted.strong_count() > 0 {
+                thread::sleep(PERIOD);
+                if let (Ok(new), Some(value)) = (read(&folder), wanted.upgrade()) {
                     *value.write() = new.into();
                 }
             }
@@ -65,15 +59,14 @@ impl NodeFolder {
         let folder = self.unlocked();
         status::publish_keys(move |status| {
             let certificate = folder.tls.certificate();
-            let now = SystemTime::now().duration_since(UNIX_EPOCH);
-            let seconds = certificate.expires - now.unwrap_or_default().as_secs() as i64;
+            let seconds = certificate.seconds_left();
             left.set(seconds);
             status.charter = folder.genesis().charter_serial();
             status.certificate = certificate.serial;
-            if seconds < WARNING && status.alarm.is_none() {
+            if certificate.is_due() && status.alarm.is_none() {
                 let when = match seconds {
                     ..=0 => "has expired".to_owned(),
-                    _ => format!("expires within {} days", seconds / DAY + 1),
+                    _ => format!("expires within {} days", (seconds - 1) / DAY + 1),
                 };
                 status.alarm = Some(format!(
                     "its certificate {when}: run `tally credential renew`"

@@ -1,6 +1,6 @@
 //! A node's TLS identity, which can be renewed while it is in use.
 
-use std::{collections::HashSet, fmt, sync::Arc};
+use std::{collections::HashSet, fmt, sync::Arc, time::SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::RwLock;
@@ -18,6 +18,8 @@ use zeroize::Zeroizing;
 
 use crate::Peer;
 
+pub(crate) const DAY: i64 = 24 * 3600;
+
 /// A node's certificate and key, and whom it trusts. Clones share them.
 #[derive(Clone)]
 pub struct Tls(Arc<Identity>);
@@ -34,7 +36,7 @@ pub struct Certificate {
     /// The charter that it was issued under.
     pub serial: u32,
     /// In seconds since 1970.
-    pub expires: i64,
+    expires: i64,
     pub pem: String,
     pub key_pem: Zeroizing<String>,
     key: Arc<CertifiedKey>,
@@ -63,6 +65,20 @@ impl Certificate {
             key_pem: Zeroizing::new(key_pem.to_owned()),
             key: key.into(),
         })
+    }
+
+    /// Below 0 once it has expired.
+    pub fn seconds_left(&self) -> i64 {
+        self.expires
+            - SystemTime::UNIX_EPOCH
+                .elapsed()
+                .unwrap_or_default()
+                .as_secs() as i64
+    }
+
+    /// Whether it is time to renew it, with a holiday to spare.
+    pub fn is_due(&self) -> bool {
+        self.seconds_left() < 30 * DAY
     }
 }
 

@@ -8,7 +8,7 @@ use tally_protocol::testing::{
     TestNetwork, key, opening_fields, transaction, version_1_transaction,
 };
 use tally_protocol::{
-    AccountId, Block, Close, Directive, Entry, FundedAccount, Grant, Hash, IntentFields,
+    AccountId, Block, Close, Control, Directive, Entry, FundedAccount, Grant, Hash, IntentFields,
     JudgedEntry, Nullifier, Supply, Transaction,
 };
 
@@ -314,4 +314,41 @@ fn a_missing_block_or_another_funded_list_stops_the_audit() {
         commitment: Hash([1; 32]),
     };
     assert!(Auditor::new(genesis, vec![stranger]).is_err());
+}
+
+#[test]
+fn a_transaction_that_a_control_forbids_is_flagged() {
+    let account = AccountId([1; 32]);
+    for control in [
+        Control::Freeze(account),
+        Control::RequirePermits(true),
+        Control::Ceiling(Some(9)),
+    ] {
+        let mut chain = Chain::new();
+        let mut fields = chain.opening(1);
+        if let Control::Ceiling(_) = control {
+            (fields.account, fields.supply) =
+                (chain.network.genesis.issuer_account(), Supply::Mint(10));
+        }
+        chain.close(vec![
+            chain.directive(Directive::Control { serial: 1, control }),
+        ]);
+        assert_eq!(chain.audit().orders, [(1, control.to_string())]);
+        assert_eq!(chain.force(&fields).forbidden_committed, 1, "{control}");
+    }
+}
+
+#[test]
+fn a_block_proved_by_a_removed_key_is_flagged() {
+    let mut chain = Chain::new();
+    let mut charter = chain.network.genesis.first_charter();
+    let mut members = charter.replicas.clone();
+    (charter.serial, members[0].key) = (1, charter.add_key(key(99).public()).unwrap());
+    charter.set_replicas(members);
+    chain.close(Vec::new());
+    chain.close(vec![chain.directive(Directive::Charter(charter.into()))]);
+    assert_eq!(
+        chain.audit().findings,
+        ["block 2: its proof rests on a key that had been removed"]
+    );
 }

@@ -32,6 +32,22 @@ impl Operator {
         Ok(())
     }
 
+    /// For a network whose folders are all at hand.
+    pub fn renew_expiring(&self) -> Result<()> {
+        let is_due = |node: &Peer| {
+            let folder = NodeFolder::inspect(self.folder_of(*node));
+            folder.is_ok_and(|it| it.tls.certificate().is_due())
+        };
+        let due: Vec<_> = self
+            .layout()
+            .0
+            .iter()
+            .map(|it| it.node)
+            .filter(is_due)
+            .collect();
+        self.renew(&due, Self::usual_life())
+    }
+
     /// Shuts out every certificate that `node` has had, and gives it a new one.
     pub(crate) fn recertify(&self, charter: &mut Charter, node: Peer) -> Result<()> {
         charter.retire(node.to_string());

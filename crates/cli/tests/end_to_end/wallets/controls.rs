@@ -5,7 +5,7 @@ use tally_node::{Peer, Role};
 use tally_protocol::{Control, Directive, Entry};
 
 use super::{Person, Town};
-use crate::harness::{PATIENCE, eventually};
+use crate::harness::{Network, PATIENCE, eventually};
 
 async fn control(town: &Town, args: &[&str]) -> String {
     let args = [&["control"], args].concat();
@@ -72,21 +72,34 @@ async fn a_frozen_account_is_told_why_and_an_unfreeze_takes_no_answer_back() {
         .parse::<tally_kernel::Address>()
         .unwrap()
         .account;
-    let (serial, control) = (1, Control::Freeze(account));
-    let again = town
-        .network
-        .operator()
-        .sign(Directive::Control { serial, control });
+    let first = Directive::Control {
+        serial: 1,
+        control: Control::Freeze(account),
+    };
+    let again = town.network.operator().sign(first);
     let gateway = town.network.folder(Peer::gateway(0)).unwrap();
     let orderer = Orderer::new(gateway.replica_channels().unwrap());
     let entry = Entry::Directive(again.unwrap()).to_bytes();
     orderer.order(entry, PATIENCE).await.unwrap();
     ada.pay(&bob, 1, &[]).await;
 
+    // A payment whose time runs out under a freeze is not made after it.
+    control(&town, &["freeze", &ada.address]).await;
+    let late = ["pay", &bob.address, "7", "--key", "late", "--give-up", "3"];
+    let (first, _) = ada.refusal(&late).await;
+    let clock_ms = town.network.tip().await.clock_ms;
+    let is_past = async || (town.network.tip().await.clock_ms > clock_ms + 4000).then_some(());
+    eventually("its time runs out", is_past).await;
+    control(&town, &["unfreeze", &ada.address]).await;
+    let has_failed = async || (ada.refusal(&late).await.0 == 4).then_some(());
+    eventually("it is known to have failed", has_failed).await;
+    assert!([3, 4].contains(&first));
+    assert_eq!(bob.money().await, [0, 31, 0]);
+
     let audit = town.network.tally(&["audit"]).await.success();
     assert_eq!(
         audit.matches(&format!(": freeze {account}")).count(),
-        1,
+        2,
         "{audit}"
     );
     assert!(audit.contains(&format!(": unfreeze {account}")), "{audit}");
@@ -151,4 +164,45 @@ async fn an_account_opens_only_with_a_permit_once_they_are_required() {
     let wrong = town.network.tally(&["control", "permit", "bob"]).await;
     wrong.fails_with("\"bob\" is not an account");
     town.network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_new_is_ordered_while_a_replica_may_run_an_older_program() {
+    let (network, replica) = (Network::start().await, Peer::replica(2));
+    // The operator's folder of an older network has no record of any upgrade.
+    std::fs::remove_file(network.dir().join("operator/keys.json")).unwrap();
+    network.stop(replica).await.unwrap();
+    let ceiling = ["control", "ceiling", "5"];
+    network
+        .tally(&ceiling)
+        .await
+        .fails_with("replica-2 does not answer");
+
+    let place = network.operator().layout().place(replica).unwrap();
+    let listener = tally_node::bind(place.listen_on(place.metrics_port)).unwrap();
+    let status = axum::routing::get(async || r#"{"ready":true,"state":"follower","protocol":2}"#);
+    let old = tokio::spawn(
+        axum::serve(listener, axum::Router::new().route("/status", status)).into_future(),
+    );
+    for command in [
+        &ceiling[..],
+        &["credential", "replace", "issuer"],
+        &["credential", "replace", "replica-2"],
+        &["replicas", "add", "127.0.0.1"],
+        &["replicas", "remove", "replica-2"],
+    ] {
+        network
+            .tally(command)
+            .await
+            .fails_with("replica-2 runs an older program");
+    }
+    old.abort();
+    assert!(
+        !network
+            .tally(&["audit"])
+            .await
+            .success()
+            .contains("ordered")
+    );
+    network.finish().await;
 }

@@ -12,7 +12,7 @@ use tally_wallet::Book;
 use tokio_util::sync::CancellationToken;
 
 use super::{Person, Town};
-use crate::harness::{Network, PATIENCE, eventually, run, settle, text};
+use crate::harness::{Network, eventually, run, settle, text};
 
 async fn credential(network: &Network, args: &[&str]) -> String {
     let args = [&["credential"], args].concat();
@@ -78,6 +78,16 @@ async fn reaches_a_replica(folder: &NodeFolder, network: &Network) -> bool {
 async fn is_shut_out(stolen: &NodeFolder, network: &Network) {
     let refused = async || (!reaches_a_replica(stolen, network).await).then_some(());
     eventually("every replica refuses the stolen certificate", refused).await;
+}
+
+/// The first of two, below those that the system hands out.
+fn free_ports() -> u16 {
+    let is_free = |port: u16| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let drawn = std::iter::repeat_with(|| rand::random_range(10_000..20_000));
+    drawn
+        .take(100)
+        .find(|it| is_free(*it) && is_free(it + 1))
+        .unwrap()
 }
 
 fn known_to(person: &Person) -> Genesis {
@@ -308,8 +318,7 @@ async fn the_tls_authority_is_replaced_and_a_wallet_that_slept_through_it_connec
 async fn wallets_learn_a_new_gateway_and_refuse_a_revoked_one() {
     let (town, issuer) = Town::start().await;
     let (network, ada) = (&town.network, town.person("ada").await);
-    let port = tally_node::testing::loopback_listener().1;
-    let port = port.rsplit(':').next().unwrap();
+    let port = &free_ports().to_string();
     credential(
         network,
         &[
@@ -323,6 +332,11 @@ async fn wallets_learn_a_new_gateway_and_refuse_a_revoked_one() {
     )
     .await;
     network.start(Peer::gateway(2)).unwrap();
+    let added = network.client_of(format!("127.0.0.1:{port}"));
+    eventually("it serves", async || {
+        added.call(Call::TIP.at_least(0)).await.ok()
+    })
+    .await;
 
     // An app that stays open while both of the gateways that it was given are revoked.
     let open = tally_wallet::OpenWallet::open(&ada.file, Default::default())
@@ -363,12 +377,8 @@ async fn a_certificate_warns_before_it_expires_and_is_renewed_without_a_restart(
         };
         eventually("the alarm changes", alarm).await
     };
-    let shown = network.folder(gateway).unwrap().tls.certificate().expires as u64;
-    let now = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap();
-    assert_eq!(
-        (Duration::from_secs(shown) + PATIENCE - now).as_secs() / 86_400,
-        397
-    );
+    let issued = network.folder(gateway).unwrap().tls.certificate();
+    assert_eq!((issued.seconds_left() - 1) / 86_400, 396);
 
     credential(network, &["renew", "gateway-0", "--days", "20"]).await;
     assert!(
@@ -408,5 +418,59 @@ async fn a_certificate_warns_before_it_expires_and_is_renewed_without_a_restart(
     while_paying(&town, &issuer, renew).await;
     assert!(reaches_a_replica(&network.folder(gateway).unwrap(), network).await);
     assert_eq!(network.pids(), pids);
+    town.network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stolen_monitors_folder_is_refused() {
+    let network = Network::start().await;
+    let (dir, dispatcher) = (tempfile::tempdir().unwrap(), Peer::dispatcher(0));
+    let issue = async |name: &str| {
+        let out = dir.path().join(name);
+        credential(&network, &["issue", "monitor", "--out", text(&out)]).await;
+        tally_node::Scraper::new(&NodeFolder::inspect(out).unwrap().tls).unwrap()
+    };
+    // Only a port that is not on loopback asks for a certificate.
+    network.stop(dispatcher).await.unwrap();
+    let (mut folder, port) = (network.folder(dispatcher).unwrap(), free_ports());
+    folder.config.metrics = Some(([0, 0, 0, 0], port).into());
+    folder.save_config().unwrap();
+    network.start(dispatcher).unwrap();
+    let (stolen, address) = (issue("stolen").await, format!("127.0.0.1:{port}"));
+    let read = async |by: &tally_node::Scraper| by.status(dispatcher, &address, false).await;
+    eventually("the monitor reads", async || read(&stolen).await.ok()).await;
+
+    credential(&network, &["replace", "monitor"]).await;
+    eventually("it is refused", async || read(&stolen).await.err()).await;
+    read(&issue("new").await).await.unwrap();
+    network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stolen_scalers_folder_is_refused() {
+    let (town, _) = Town::start_with(|shape, spec| {
+        shape.scaler = true;
+        spec.settings.push((
+            Role::Scaler,
+            toml::Table::try_from(crate::scaling::file_provider(0)).unwrap(),
+        ));
+    })
+    .await;
+    let (network, scaler) = (&town.network, Peer::new(Role::Scaler, 0));
+    let sees = async |folder: &NodeFolder| {
+        let figures = tally_dispatch::PoolAdmin::connect(folder)
+            .unwrap()
+            .figures()
+            .await;
+        figures.iter().flatten().count()
+    };
+    let stolen = steal(&town, scaler);
+    assert_eq!(sees(&stolen).await, 2);
+    credential(network, &["replace", "scaler-0"]).await;
+    eventually("it is refused", async || {
+        (sees(&stolen).await == 0).then_some(())
+    })
+    .await;
+    assert_eq!(sees(&network.folder(scaler).unwrap()).await, 2);
     town.network.finish().await;
 }

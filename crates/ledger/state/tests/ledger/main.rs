@@ -1,4 +1,5 @@
 mod checkpoints;
+mod controls;
 mod model;
 mod properties;
 mod rules;

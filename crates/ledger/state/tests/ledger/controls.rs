@@ -1,0 +1,98 @@
+//! Controls and a change of issuer, each from its place in the log.
+
+use tally_ledger::{Checkpoints, Ledger, Outlook};
+use tally_protocol::{
+    AccountId, Charter, Control, Directive, Entry, IntentFields, Rejection, Supply, testing::key,
+};
+
+use crate::support::{Chain, account};
+
+fn control(chain: &Chain, serial: u64, control: Control) -> Entry {
+    chain.directive(Directive::Control { serial, control })
+}
+
+fn change(chain: &Chain, account: AccountId, supply: Supply) -> IntentFields {
+    IntentFields {
+        supply,
+        ..chain.next(account)
+    }
+}
+
+#[test]
+fn a_freeze_is_never_a_never_and_cannot_be_ordered_again() {
+    let mut chain = Chain::new(4, 100);
+    let freeze = control(&chain, 1, Control::Freeze(account(0)));
+    let (first, other) = (chain.next(account(0)), chain.next(account(1)));
+    let verdicts = chain.close(&[freeze.clone(), chain.batch(&[&first, &other])]);
+    assert_eq!(verdicts, [Err(Rejection::Frozen), Ok(())]);
+    let outlook = chain.view().outlook(&chain.intent(&first)).unwrap();
+    assert_eq!(outlook, Outlook::Possible);
+
+    let (unfreeze, batch) = (
+        control(&chain, 2, Control::Unfreeze(account(0))),
+        chain.batch(&[&first]),
+    );
+    let verdicts = chain.close(&[batch.clone(), unfreeze, freeze, batch]);
+    assert_eq!(verdicts, [Err(Rejection::Frozen), Ok(())]);
+}
+
+#[test]
+fn a_ceiling_stops_only_mints_that_pass_it() {
+    let mut chain = Chain::new(4, 100);
+    let issuer = chain.network.genesis.issuer_account();
+    for (serial, ceiling, supply, verdict) in [
+        (1, Some(50), Supply::Mint(11), Err(Rejection::OverCeiling)),
+        (2, Some(50), Supply::Mint(10), Ok(())),
+        (3, Some(0), Supply::Redeem(1), Ok(())),
+        (4, Some(0), Supply::Unchanged, Ok(())),
+        (5, None, Supply::Mint(100), Ok(())),
+    ] {
+        let order = control(&chain, serial, Control::Ceiling(ceiling));
+        let batch = chain.batch(&[&change(&chain, issuer, supply)]);
+        assert_eq!(chain.close(&[order, batch]), [verdict]);
+    }
+    assert_eq!(chain.view().header().supply, 149);
+}
+
+#[test]
+fn only_an_unopened_account_needs_a_permit_and_a_restart_keeps_all_that_was_ordered() {
+    let mut chain = Chain::new(4, 100);
+    let (genesis, owner) = (chain.network.genesis.clone(), key(77).public());
+    let (old_issuer, issuer) = (
+        genesis.issuer_account(),
+        AccountId::derive(&genesis.network(), &owner),
+    );
+    let charter = Charter {
+        serial: 1,
+        issuer: owner,
+        ..genesis.first_charter()
+    };
+    chain.close(&[
+        chain.batch(&[&change(&chain, old_issuer, Supply::Mint(1))]),
+        control(&chain, 1, Control::RequirePermits(true)),
+        chain.directive(Directive::Permit(vec![account(10)])),
+        chain.directive(Directive::Charter(charter.into())),
+    ]);
+
+    let dir = tempfile::tempdir().unwrap();
+    let mut checkpoints = Checkpoints::open(dir.path()).unwrap();
+    checkpoints.write(chain.view(), Vec::new()).unwrap();
+    let (checkpoints, afresh) = (Checkpoints::open(dir.path()).unwrap(), genesis.afresh());
+    chain.ledger = Ledger::from_checkpoint(afresh.clone(), checkpoints.latest().unwrap()).unwrap();
+    assert_eq!(afresh.issuer_account(), issuer);
+
+    let [funded, permitted, stranger] = [0, 10, 11].map(|it| chain.next(account(it)));
+    let [old_mint, mint] = [old_issuer, issuer].map(|it| change(&chain, it, Supply::Mint(1)));
+    assert_eq!(
+        chain.commit(&[&funded, &permitted, &stranger, &old_mint, &mint]),
+        [
+            Ok(()),
+            Ok(()),
+            Err(Rejection::NoPermit),
+            Err(Rejection::Supply),
+            Ok(())
+        ]
+    );
+    assert!(chain.view().controls().permits.is_empty());
+    assert_eq!(chain.commit(&[&chain.next(account(10))]), [Ok(())]);
+}
