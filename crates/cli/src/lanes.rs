@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use tally_cluster::Operator;
-use tally_replica::lanes::MAX_LANES;
+use tally_replica::lanes::LAST_LANE;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -12,7 +12,7 @@ pub struct Args {
     #[arg(long)]
     dir: PathBuf,
     /// How many there are to be. None is ever taken away [default: one for each replica]
-    #[arg(long, value_parser = clap::value_parser!(u8).range(2..=i64::from(MAX_LANES)))]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=i64::from(LAST_LANE)))]
     count: Option<u8>,
 }
 

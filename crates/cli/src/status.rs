@@ -81,12 +81,8 @@ fn print_lanes(reports: &[NodeReport]) {
     let leaders = ready.filter_map(NodeReport::lane_leaders).next();
     let name =
         |leader: &Option<u64>| leader.map_or("nobody".to_owned(), |it| format!("replica-{it}"));
-    if let Some(leaders @ [_, _, ..]) = leaders.as_deref() {
+    if let Some(leaders @ [_, ..]) = leaders.as_deref() {
         let names = Vec::from_iter(leaders.iter().map(name));
-        println!(
-            "\nThe {} lanes are led by {}.",
-            names.len(),
-            names.join(", ")
-        );
+        println!("\nThe lanes are led by {}.", names.join(", "));
     }
 }

@@ -186,7 +186,7 @@ impl World {
     pub fn strike_lanes(&mut self) {
         let lane = self.net.rng.random_range(0..self.logs.len());
         match (self.logs[HEAD].leader, self.logs[lane].leader) {
-            (Some(leader), _) if self.replicas[leader].lanes() < LANES => {
+            (Some(leader), _) if self.replicas[leader].lanes() <= LANES => {
                 self.net.note(Node::Replica(leader), "lanes added");
                 self.direct(Directive::Lanes { count: LANES });
             }

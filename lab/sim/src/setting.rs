@@ -15,7 +15,7 @@ use tally_wallet_machine::{Keys, Seed};
 pub type Time = Duration;
 
 pub const GATEWAYS: usize = 2;
-/// The most that a run has, the head included.
+/// The most that a run has, beside the head.
 pub const LANES: u8 = 3;
 pub const DISPATCHERS: usize = 2;
 /// Account 0 is the issuer, the next ones are funded, and the rest must be paid to open.

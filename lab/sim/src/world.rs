@@ -75,7 +75,7 @@ pub fn run(seed: u64, print_trace: bool) -> Result<Summary> {
     let mut setting = Setting::draw(&mut net.rng, 0)?;
     // No lanes; lanes that are always used; lanes that come and go with the load; and lanes added later.
     let (lanes, spread_bytes_per_second) =
-        [(1, u64::MAX), (LANES, 0), (LANES, 20_000), (1, 0)][seed as usize % 4];
+        [(0, u64::MAX), (LANES, 0), (LANES, 20_000), (0, 0)][seed as usize % 4];
     setting.lanes = LaneSettings {
         lanes,
         spread_bytes_per_second,
@@ -134,7 +134,7 @@ impl World {
                 .collect(),
             oracle: Oracle::new(&setting)?,
             rogue: Rogue::new(&setting),
-            logs: (0..LANES).map(|_| Log::default()).collect(),
+            logs: (0..=LANES).map(|_| Log::default()).collect(),
             repairs: Vec::new(),
             epoch,
             disks,

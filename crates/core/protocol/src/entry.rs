@@ -134,7 +134,7 @@ pub enum Directive {
     /// The replicas were restored at `time_ms` from a backup that lacks committed blocks. The
     /// header's `restored_ms` rises to that.
     Restored { time_ms: u64 },
-    /// The replicas keep at least this many logs, the head included. No rule of a block changes.
+    /// The replicas keep at least this many logs beside the first. No rule of a block changes.
     Lanes { count: u8 },
     /// The network's keys from here on, if it may follow the charter in force.
     Charter(Arc<Charter>),

@@ -28,6 +28,8 @@ struct Stream {
     id: StreamId,
     replica: usize,
     lane: u8,
+    /// It takes no new batch, and is replaced once it has none left.
+    is_ending: bool,
     opened: Instant,
     heard: Instant,
     /// How many of the unstored batches it has carried.
@@ -64,7 +66,7 @@ impl Offers {
     pub fn new(now: Instant, index: u32) -> Self {
         Self {
             index,
-            lanes: 1,
+            lanes: 0,
             avoid_lane_until: now,
             lane_leader: None,
             stream: None,
@@ -136,8 +138,9 @@ impl Offers {
         } else if stored > 0 {
             (self.stuck_since, self.failures) = (Some(now), 0);
         }
-        self.lanes = grant.lanes.clamp(1, u8::MAX.into());
+        self.lanes = grant.lanes.min(u8::MAX.into());
         self.hear_of_leader(now, lane, Some(grant.leader));
+        self.end_if_done(now);
         true
     }
 
@@ -149,10 +152,40 @@ impl Offers {
     }
 
     fn wanted_lane(&self, now: Instant) -> u8 {
-        match now < self.avoid_lane_until {
-            true => HEAD,
-            false => (self.index % self.lanes) as u8,
+        match self.index.checked_rem(self.lanes) {
+            Some(before) if now >= self.avoid_lane_until => before as u8 + 1,
+            _ => HEAD,
         }
+    }
+
+    fn end_if_done(&mut self, now: Instant) {
+        if self.unstored.is_empty() && self.stream.take_if(|it| it.is_ending).is_some() {
+            self.open_at = now;
+        }
+    }
+
+    /// A busy stream has no moment with nothing under way, and copies add to the load that made
+    /// it move. So one that works is first left to finish.
+    fn steer_among_lanes(&mut self, now: Instant, replicas: &Replicas) {
+        let (wanted, Some(stream)) = (self.wanted_lane(now), &self.stream) else {
+            return;
+        };
+        let (lane, replica) = (stream.lane, stream.replica);
+        if lane != HEAD && self.has_stalled(now, stream, replicas) {
+            (self.stream, self.open_at) = (None, now);
+            return self.leave_lane(now);
+        }
+        // Two leaders may differ on whether to spread, so even a calm return is for a while.
+        if lane != HEAD && wanted == HEAD {
+            self.leave_lane(now);
+        }
+        let is_relayed = |leader| leader != replica && replicas.answers(now, leader);
+        let is_astray =
+            lane != wanted || (lane != HEAD && self.lane_leader.is_some_and(is_relayed));
+        if let Some(stream) = &mut self.stream {
+            stream.is_ending = is_astray;
+        }
+        self.end_if_done(now);
     }
 
     fn leave_lane(&mut self, now: Instant) {
@@ -175,25 +208,21 @@ impl Offers {
     /// Goes to the leader while that is well, and otherwise through a follower.
     pub fn steer<C: Caller>(&mut self, replicas: &Replicas, out: &mut Outbox<C>) {
         let (now, usable) = (out.now, replicas.usable());
-        // Two leaders may differ on whether to spread, so even a calm return is for a while.
-        let is_over = |it| self.wanted_lane(now) == HEAD || self.has_stalled(now, it, replicas);
-        if (self.stream.as_ref()).is_some_and(|it| it.lane != HEAD && is_over(it)) {
-            self.leave_lane(now);
-        }
+        self.steer_among_lanes(now, replicas);
         let lane = self.wanted_lane(now);
-        let direct = match lane {
-            HEAD => self.leader.filter(|_| now >= self.avoid_leader_until),
-            // The replicas give each lane to the one that follows the leader of the lane before.
-            _ => (self.lane_leader).or(self
-                .leader
-                .map(|it| (it + usize::from(lane)) % replicas.count())),
+        let direct = match lane.checked_sub(1) {
+            None => {
+                (self.leader).filter(|it| usable.contains(it) && now >= self.avoid_leader_until)
+            }
+            // Unless one is unwell, each replica leads a lane in turn.
+            Some(before) => (self.lane_leader).or(Some(usize::from(before) % replicas.count())),
         };
-        let direct = direct.filter(|it| usable.contains(it));
         let mut working = None;
         match &self.stream {
             None if now < self.open_at => return,
             None => {}
-            Some(stream) if stream.lane != lane => {}
+            Some(stream) if stream.lane != HEAD && replicas.answers(now, stream.replica) => return,
+            Some(stream) if stream.lane != HEAD => working = Some(stream.replica),
             Some(stream) if self.has_stalled(now, stream, replicas) => {
                 self.failures += 1;
                 if self.leader == Some(stream.replica) {
@@ -204,11 +233,8 @@ impl Offers {
                 let is_better = self.failures == 0 && direct.is_some_and(|it| it != stream.replica);
                 let is_unwell = !usable.is_empty() && !usable.contains(&stream.replica);
                 // A move sends the unstored batches twice, so it waits for a moment with none.
-                // A busy lane has no such moment.
-                let since =
-                    (self.stuck_since).map(|it| if lane == HEAD { it } else { stream.opened });
-                let is_free =
-                    since.is_none_or(|since| now >= since.max(stream.opened) + 2 * HICCUP);
+                let is_free = (self.stuck_since)
+                    .is_none_or(|since| now >= since.max(stream.opened) + 2 * HICCUP);
                 // Nothing is lost by leaving a stream that has carried nothing, or whose replica is gone.
                 let is_idle = is_better && stream.credit_bytes == 0;
                 let is_dead = is_unwell && !replicas.answers(now, stream.replica);
@@ -245,6 +271,7 @@ impl Offers {
             id,
             replica,
             lane,
+            is_ending: false,
             opened: now,
             heard: now,
             carried: 0,
@@ -278,7 +305,8 @@ impl Offers {
 
     /// The credit left for a new batch.
     pub fn room(&self) -> usize {
-        let stream = (self.stream.as_ref()).filter(|it| it.carried == self.unstored.len());
+        let stream =
+            (self.stream.as_ref()).filter(|it| it.carried == self.unstored.len() && !it.is_ending);
         stream.map_or(0, |it| {
             it.credit_bytes.saturating_sub(it.sent_bytes) as usize
         })

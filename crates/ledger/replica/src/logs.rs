@@ -21,7 +21,7 @@ use tokio::sync::watch;
 use crate::{
     driver::Driver,
     intake::{Delivered, Intake},
-    lanes::{HEAD, Lane, MAX_LANES, Resume},
+    lanes::{HEAD, LAST_LANE, Lane, Resume},
     links,
 };
 
@@ -61,10 +61,9 @@ fn dir_of(head: &Path, lane: Lane) -> PathBuf {
     }
 }
 
-/// How many lanes have a folder, the head included.
-pub fn lanes_on_disk(head: &Path) -> u8 {
-    let last = (1..MAX_LANES).rfind(|lane| dir_of(head, *lane).exists());
-    last.unwrap_or(HEAD) + 1
+pub fn last_lane_on_disk(head: &Path) -> Lane {
+    let last = (1..=LAST_LANE).rfind(|lane| dir_of(head, *lane).exists());
+    last.unwrap_or(HEAD)
 }
 
 impl Opener {

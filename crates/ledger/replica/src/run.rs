@@ -140,7 +140,9 @@ async fn start(
     let (restored, archive) = (storage.restored, Arc::new(storage.archive));
     let tip = Tip::new(restored.header, restored.ledger.view().clone());
     let lanes = LaneSettings {
-        lanes: settings.lanes.max(logs::lanes_on_disk(&storage.log_dir)),
+        lanes: settings
+            .lanes
+            .max(logs::last_lane_on_disk(&storage.log_dir)),
         spread_bytes_per_second: settings.spread_bytes_per_second,
     };
     let resume = restored.saved.as_ref().map(|saved| &saved.resume);

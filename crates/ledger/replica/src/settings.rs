@@ -17,8 +17,8 @@ pub struct Settings {
     pub recent_block_bytes: usize,
     /// How many of the newest nullifier trees stay in memory.
     pub resident_eras: usize,
-    /// The fewest logs that carry batches, the head included. Every replica's program must know of
-    /// lanes before this is over 1, so raise it on a running network with `tally lanes`.
+    /// The fewest lanes beside the head. Every replica's program must know of
+    /// lanes before this is over 0, so raise it on a running network with `tally lanes`.
     pub lanes: u8,
     /// While blocks bring this much, the gateways spread over the lanes.
     pub spread_bytes_per_second: u64,

@@ -11,11 +11,17 @@ use tokio::time::sleep;
 use crate::{NodeReport, Operator, Orderer};
 
 impl NodeReport {
-    /// Each lane's leader as this replica sees it, from the head on. `None` if it did not answer,
+    /// Each lane's leader as this replica sees it, from lane 1 on. `None` if it did not answer,
     /// or its program knows of no lanes.
     pub fn lane_leaders(&self) -> Option<Vec<Option<u64>>> {
         let lanes = self.status.details["lanes"].as_array()?;
-        Some(lanes.iter().map(|lane| lane["leader"].as_u64()).collect())
+        Some(
+            lanes
+                .iter()
+                .skip(1)
+                .map(|lane| lane["leader"].as_u64())
+                .collect(),
+        )
     }
 }
 

@@ -26,7 +26,7 @@ async fn pay_in_each_lane(replicas: &Replicas, paid: &mut Vec<Paid>) {
 #[tokio::test]
 async fn lanes_are_added_to_a_running_network_and_outlast_restarts_and_an_empty_disk() {
     let mut replicas = Replicas::start_with(toml::toml! {
-        lanes = 1
+        lanes = 0
         checkpoint_blocks = 3
         retained_log_bytes = 0
     })
@@ -47,7 +47,7 @@ async fn lanes_are_added_to_a_running_network_and_outlast_restarts_and_an_empty_
     replicas.start(ALL[2]).unwrap();
     replicas.wait_ready(&ALL).await.unwrap();
     add_lanes().await.success();
-    replicas.lanes = 3;
+    replicas.lanes = 4;
     pay_in_each_lane(&replicas, &mut paid).await;
 
     replicas.kill_all();
@@ -61,11 +61,7 @@ async fn lanes_are_added_to_a_running_network_and_outlast_restarts_and_an_empty_
 #[tokio::test]
 async fn each_replica_comes_to_lead_one_lane_and_the_others_take_over_when_it_dies() {
     let replicas = Replicas::start().await;
-    let shared_out = async || {
-        let mut leaders = leaders(&replicas, ALL[0]).await?;
-        leaders.sort_unstable();
-        (leaders == [0, 1, 2]).then_some(())
-    };
+    let shared_out = async || (leaders(&replicas, ALL[0]).await? == [0, 1, 2]).then_some(());
     eventually("the lanes are shared out", shared_out).await;
     let mut paid = Vec::new();
     replicas.kill(ALL[1]);

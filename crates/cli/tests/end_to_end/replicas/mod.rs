@@ -52,7 +52,7 @@ pub struct Replicas {
     prover: Prover,
     folder: Batcher,
     verifier: Verifier,
-    /// Batches go to so many lanes in turn.
+    /// Batches go to so many lanes in turn, the head included.
     pub lanes: u8,
     batches: AtomicU8,
     _dir: TempDir,
@@ -99,7 +99,7 @@ impl Replicas {
             prover: harness::prover(genesis, &operator.certify(Grant::Prover).unwrap()),
             folder: Batcher::new(genesis, gateway.secret.signing_key(), gateway.credential),
             verifier: Verifier::new(genesis.clone()),
-            lanes: 3,
+            lanes: 4,
             batches: AtomicU8::new(1),
             cluster,
             _dir: dir,

@@ -18,8 +18,10 @@ fn a_gateway_keeps_to_its_lane_for_as_long_as_the_grants_say() {
         (world.offer_streams, world.figures().unfit),
         (streams, None)
     );
-    world.lanes = 1;
-    assert!(keep_paying(&mut world, 1000) <= 150);
+    world.lanes = 0;
+    let batches = world.batches;
+    assert!(keep_paying(&mut world, 1000) <= 300);
+    assert!(world.batches <= batches + 20, "a batch was sent twice");
     assert_eq!(world.figures().offers_to, Some(0));
 }
 

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_consensus::Position;
 
-use super::{Lane, MAX_LANES};
+use super::{LAST_LANE, Lane};
 
 /// Of one lane, in memory and not yet cut. More waits in its log, unless a cut needs it.
 const MAX_WAITING_BYTES: usize = 64 << 20;
@@ -79,7 +79,7 @@ impl<T> Braid<T> {
 
     /// There are never fewer lanes than before.
     pub fn widen(&mut self, lanes: usize) {
-        let others = lanes.clamp(self.lanes().into(), MAX_LANES.into()) - 1;
+        let others = lanes.clamp(self.lanes().into(), 1 + usize::from(LAST_LANE)) - 1;
         self.lanes.resize_with(others, || Waiting {
             placed: Reach::default(),
             cut: 0,

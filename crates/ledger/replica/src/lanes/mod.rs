@@ -17,8 +17,8 @@ pub use mark::Mark;
 pub type Lane = u8;
 
 pub const HEAD: Lane = 0;
-/// The head included. Each costs every replica two threads, and three connections to each other.
-pub const MAX_LANES: u8 = 16;
+/// Each costs every replica two threads, and three connections to each other.
+pub const LAST_LANE: Lane = 15;
 
 /// Where each log stood at one close.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -30,7 +30,7 @@ pub struct Intake {
 impl Intake {
     pub fn new(height: u64, resume: Option<&Resume>, lanes: u8) -> Self {
         let mut braid = Braid::new(resume.map_or(&[], |it| &it.placed));
-        braid.widen(lanes.into());
+        braid.widen(1 + usize::from(lanes));
         Self {
             taken: resume.map(|it| it.close),
             braid,
@@ -75,7 +75,7 @@ impl Replica {
                 if let Entry::Directive(signed) = &entry
                     && let Directive::Lanes { count } = signed.directive
                 {
-                    intake.braid.widen(count.into());
+                    intake.braid.widen(1 + usize::from(count));
                 }
                 intake.open.push((entry, location));
             }

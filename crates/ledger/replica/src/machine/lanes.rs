@@ -22,7 +22,7 @@ const REST_AFTER_PASSING: Duration = RESTART;
 
 #[derive(Clone, Copy, Debug)]
 pub struct LaneSettings {
-    /// The fewest lanes, the head included. A directive or a cut may name more.
+    /// The fewest lanes beside the head. A directive or a cut may name more.
     pub lanes: u8,
     pub spread_bytes_per_second: u64,
 }
@@ -30,7 +30,7 @@ pub struct LaneSettings {
 impl Default for LaneSettings {
     fn default() -> Self {
         Self {
-            lanes: 1,
+            lanes: 0,
             spread_bytes_per_second: Spread::FROM_BYTES_PER_SECOND,
         }
     }
@@ -156,13 +156,7 @@ impl Replica {
     /// Gives each replica a lane to lead, so that every link carries its part of the batches.
     fn share_out(&mut self, now: Duration, lane: Lane) {
         let members = Vec::from_iter(self.members.iter());
-        // Lane n is the nth replica's, and whoever leads the head changes places with the first.
-        let head = members.iter().position(|it| Some(*it) == self.leader());
-        let first = match (usize::from(lane) % members.len(), head) {
-            (0, Some(head)) => head,
-            (own, Some(head)) if own == head => 0,
-            (own, _) => own,
-        };
+        let first = usize::from(lane - 1) % members.len();
         let log = &mut self.logs[lane];
         let mut in_turn = (members[first..].iter().chain(&members[..first])).copied();
         let best = in_turn.find(|it| {

@@ -141,11 +141,7 @@ impl Replica {
     }
 
     pub(super) fn sequence(&mut self, now: Duration, date_ms: u64, lane: Lane) {
-        let lanes = if self.spread.is_on(now) {
-            self.lanes().into()
-        } else {
-            1
-        };
+        let lanes = u32::from(self.lanes() - 1) * u32::from(self.spread.is_on(now));
         let lead = &mut self.logs[lane].lead;
         let Some(sequencer) = &mut lead.sequencer else {
             return;

@@ -1,7 +1,8 @@
 //! Whether the gateways should spread over the lanes.
 //!
 //! A batch in a lane is committed twice over, there and by its cut, which costs a round trip and a
-//! half. So they all use the head until its links come under load.
+//! half. So they all use the head until its links come under load. Then they all leave it, so that
+//! no close waits behind batches.
 
 use std::time::Duration;
 

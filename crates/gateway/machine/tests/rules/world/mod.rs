@@ -168,7 +168,7 @@ impl World {
             feed_is_frozen: false,
             stores_nothing: false,
             credit_per_block: 2 << 20,
-            lanes: 1,
+            lanes: 0,
             places_nothing: false,
             others_delay_ms: Some(1),
             others_are_busy: false,

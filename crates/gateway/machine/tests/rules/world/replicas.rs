@@ -205,7 +205,7 @@ impl World {
         let grant = pb::Grant {
             stored: offers.stored,
             credit_bytes: offers.credit,
-            leader: (self.leader as u32 + u32::from(offers.lane)) % 3,
+            leader: (offers.lane.checked_sub(1)).map_or(self.leader as u32, u32::from),
             lanes: self.lanes,
             placed: offers.placed,
             others_delay_ms: self.others_delay_ms,
