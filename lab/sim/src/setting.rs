@@ -78,7 +78,7 @@ impl Setting {
             resident_eras: pick(rng, &[0, 1, 2]),
             page_size: pick(rng, &[1, 3, 1024]),
             lanes: LaneSettings::default(),
-            gateway_indexes: [0; GATEWAYS],
+            gateway_indexes: [0, 1],
         })
     }
 
