@@ -335,6 +335,7 @@ impl Offers {
         }
         self.last_offer = now;
         Some(Offered {
+            copied_to: 0,
             entries: batch.cloned().into_iter().collect(),
             pool_wait_ms: millis(pool_wait),
             delay_ms: delay.map(millis),

@@ -197,7 +197,10 @@ impl Driver {
                 Err(_) => machine.handle_stream_ended(now, stream, None),
             },
             Input::AccountsLoaded(stream) => machine.handle_accounts_loaded(stream),
-            Input::Grant(stream, grant) => machine.handle_grant(now, stream, &grant),
+            Input::Grant(stream, grant) => {
+                self.streams.copies.send_to(grant.copy_to);
+                machine.handle_grant(now, stream, &grant);
+            }
             Input::Roster(entries) => {
                 for entry in entries {
                     if let Some(shares_zone) = self.peers.meet(&entry) {

@@ -1,6 +1,7 @@
 //! The gateway: the only server that wallets speak to. Its rules are in `tally-gateway-machine`,
 //! and this crate does their I/O. It keeps nothing on disk.
 
+mod copies;
 mod door;
 mod driver;
 mod metrics;

@@ -20,7 +20,10 @@ use tokio_stream::wrappers::UnboundedReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Status, transport::Channel};
 
-use crate::driver::{Inbox, Input};
+use crate::{
+    copies::Copies,
+    driver::{Inbox, Input},
+};
 
 /// The ids, changes and notes of about a million transactions.
 const MAX_SUMMARY_BYTES: usize = 512 << 20;
@@ -84,6 +87,7 @@ pub(crate) struct Streams {
     blocks: Kind,
     accounts: Kind,
     offers: Kind,
+    pub copies: Copies,
     _warming: JoinSet<()>,
     /// The credit bounds its batches, and a stream that takes nothing is soon replaced.
     offered: mpsc::UnboundedSender<pb::Offered>,
@@ -98,6 +102,8 @@ impl Streams {
         }
         Ok(Self {
             _warming: warming,
+            // These connections carry nothing else, unless a follower relays the offers.
+            copies: Copies::new(offers.replicas.clone()),
             inbox,
             headers: Arc::new(HeaderChecker::new(folder.genesis().clone())),
             blocks,
@@ -171,7 +177,8 @@ impl Streams {
         });
     }
 
-    pub fn offer(&self, offered: pb::Offered) {
+    pub fn offer(&self, mut offered: pb::Offered) {
+        self.copies.send(&mut offered);
         _ = self.offered.send(offered);
     }
 }

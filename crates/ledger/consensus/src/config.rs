@@ -6,7 +6,7 @@ use std::time::Duration;
 use tally_timing::{ELECTION, HICCUP, SLOWEST_ANSWER, SLOWEST_BYTES_PER_SECOND};
 
 use crate::campaign::TURN;
-use crate::{ReplicaIndex, ReplicaSet};
+use crate::{ReplicaIndex, ReplicaSet, Stash};
 
 /// The longest payload that may be proposed.
 pub const MAX_PAYLOAD_BYTES: usize = 16 << 20;
@@ -31,7 +31,7 @@ pub(crate) fn time_to_send(bytes: usize) -> Duration {
     Duration::from_secs(bytes as u64 / SLOWEST_BYTES_PER_SECOND)
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Config {
     /// Which replica this is.
     pub index: ReplicaIndex,
@@ -50,6 +50,7 @@ pub struct Config {
     /// How much log to keep before the checkpoint, so that a follower that was briefly away needs
     /// no checkpoint. The default is over two minutes at 15,000 transactions a second.
     pub retained_bytes: u64,
+    pub stash: Stash,
 }
 
 impl Config {
@@ -59,6 +60,7 @@ impl Config {
             members,
             log: 0,
             folder: folder.into(),
+            stash: Stash::default(),
             retained_bytes: 1 << 30,
         }
     }

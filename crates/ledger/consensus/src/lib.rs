@@ -25,6 +25,7 @@ mod reshape;
 mod serve;
 #[cfg(test)]
 mod sim;
+mod stash;
 mod status;
 mod suspicion;
 mod transport;
@@ -37,11 +38,12 @@ mod wire {
 
 pub use config::{Config, MAX_PAYLOAD_BYTES, MAX_REPLICAS};
 pub use consensus::Consensus;
-pub use grpc::{MoreLogs, Service};
+pub use grpc::{MoreLogs, Service, WAIT_FOR_COPIES};
 pub use log::CheckpointMissing;
 pub use machine::{Checkpoint, Committed, Machine, Position};
 pub use members::ReplicaSet;
 pub use proposal::{Proposal, ProposeError};
+pub use stash::Stash;
 pub use status::{Phase, Progress, ReplicaIndex, Status};
 use tally_files as files;
 pub use tally_files::{Bodies, BodyWriter, Location};

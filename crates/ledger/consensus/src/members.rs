@@ -18,6 +18,15 @@ impl ReplicaSet {
         (0..count).collect()
     }
 
+    /// Bit `i` stands for replica `i`.
+    pub fn from_bits(bits: u32) -> Self {
+        Self(bits)
+    }
+
+    pub fn bits(self) -> u32 {
+        self.0
+    }
+
     pub fn only(replica: ReplicaIndex) -> Self {
         Self(1u32.checked_shl(replica).unwrap_or(0))
     }

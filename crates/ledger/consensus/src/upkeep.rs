@@ -83,6 +83,7 @@ pub async fn settle_when_elected(node: Arc<Node>) -> anyhow::Result<()> {
 pub async fn purge(node: Arc<Node>) -> anyhow::Result<()> {
     loop {
         sleep(PURGE_INTERVAL).await;
+        node.config.stash.forget_old();
         let Ok(raft) = node.raft() else { continue };
         let known = raft
             .metrics()

@@ -13,6 +13,7 @@ use std::{
 use parking_lot::{Mutex, RwLock};
 use tally_api::{Refusal, pb::Grant};
 use tally_archive::Archive;
+use tally_consensus::Stash;
 use tally_node::{
     NodeStatus,
     metrics::{self, Histogram},
@@ -33,6 +34,7 @@ pub struct Driver {
     /// What reads are answered from.
     pub tip: watch::Sender<Arc<Tip>>,
     pub feed: Feed,
+    pub stash: Stash,
     pub store: OnceLock<Arc<tally_history::Store>>,
     /// The machine bounds what is in each of these.
     pub steps: blocking::Sender<Step>,
@@ -89,6 +91,7 @@ impl Driver {
             }),
             tip: watch::Sender::new(tip),
             feed: Feed::default(),
+            stash: Stash::default(),
             store: OnceLock::new(),
             steps: steps.0,
             events: events.0,

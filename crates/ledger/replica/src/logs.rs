@@ -76,6 +76,7 @@ impl Opener {
         let dial = move |peer| links::dial(&folder, peer);
         let config = Config {
             log: lane,
+            stash: self.driver.stash.clone(),
             // Another lane carries only its part of a flood, and keeps its last bytes for ever after.
             retained_bytes: self.retained_bytes / if lane == HEAD { 1 } else { 4 },
             ..Config::new(self.folder.config.index, members, dir_of(&self.dir, lane))

@@ -8,6 +8,7 @@ use tally_api::{
     Cause, Refusal,
     pb::{Grant, Offered, replica_client::ReplicaClient},
 };
+use tally_consensus::ReplicaSet;
 use tally_node::metrics;
 use tally_proof::Verifier;
 use tokio::sync::watch;
@@ -126,6 +127,14 @@ impl Open {
         (self.driver).tell(|machine, now| machine.handle_offer(now, self.stream, offer));
     }
 
+    fn take(&self, offered: Offered) -> Result<(), Refusal> {
+        for entry in offered.entries.iter().filter(|_| offered.copied_to != 0) {
+            (self.driver.stash).note_copies(entry, ReplicaSet::from_bits(offered.copied_to));
+        }
+        self.give(Offer::check(&self.verifier, offered)?);
+        Ok(())
+    }
+
     /// Takes offers until there is a grant to send.
     async fn next_grant(
         &mut self,
@@ -140,7 +149,7 @@ impl Open {
                     return self.read_news();
                 }
                 Some(offered) = offered => match offered? {
-                    Some(offered) => self.give(Offer::check(&self.verifier, offered)?),
+                    Some(offered) => self.take(offered)?,
                     None => *offers = None,
                 },
             }

@@ -7,8 +7,8 @@ use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use tally_api::{
     AccountRow, MAX_MESSAGE_BYTES, charter_bytes,
     pb::{
-        AccountsPage, AccountsRequest, BlockSummary, FollowRequest, Offered, OrderRequest,
-        OrderResponse,
+        AccountsPage, AccountsRequest, BlockSummary, Copied, CopyTaken, FollowRequest, Offered,
+        OrderRequest, OrderResponse,
         replica_server::{Replica, ReplicaServer},
     },
 };
@@ -55,6 +55,7 @@ impl Service {
 #[tonic::async_trait]
 impl Replica for Service {
     type OfferStream = Grants;
+    type CopyStream = BoxStream<'static, Result<CopyTaken, Status>>;
     type FollowStream = BoxStream<'static, Result<BlockSummary, Status>>;
     type AccountsStream = BoxStream<'static, Result<AccountsPage, Status>>;
 
@@ -81,6 +82,19 @@ impl Replica for Service {
             .serve(request.into_inner(), sender, lane)
             .await?;
         Ok(grants.into())
+    }
+
+    async fn copy(
+        &self,
+        request: Request<Streaming<Copied>>,
+    ) -> Result<Response<Self::CopyStream>, Status> {
+        Peer::require(&request, CLIENTS)?;
+        let stash = self.driver.stash.clone();
+        let keep = move |copied: Copied| {
+            stash.put(copied.entry);
+            CopyTaken {}
+        };
+        Ok(request.into_inner().map_ok(keep).boxed().into())
     }
 
     async fn follow(

@@ -1,6 +1,7 @@
 //! The transport over gRPC, from both ends.
 
 mod more_logs;
+mod naming;
 mod receive;
 mod send;
 
@@ -17,6 +18,8 @@ use tonic::transport::Channel;
 use tonic::{Request, Response, Status, Streaming};
 
 pub use self::more_logs::MoreLogs;
+use self::naming::Namer;
+pub use self::naming::WAIT_FOR_COPIES;
 use self::receive::Staging;
 pub use self::receive::clear_staging;
 use crate::config::BATCH_BYTES;
@@ -25,7 +28,7 @@ use crate::transport::{Answer, AppendReplies, Staged, Traffic, Transport};
 use crate::wire::replication_client::ReplicationClient;
 use crate::wire::replication_server::{Replication, ReplicationServer};
 use crate::wire::{self, reply, request};
-use crate::{Config, MAX_PAYLOAD_BYTES, ReplicaIndex, serve};
+use crate::{Config, MAX_PAYLOAD_BYTES, ReplicaIndex, Stash, serve};
 
 const MAX_MESSAGE_BYTES: usize = MAX_PAYLOAD_BYTES + 4 * BATCH_BYTES as usize;
 
@@ -38,6 +41,8 @@ pub struct Peers {
     log: u8,
     dial: Dial,
     clients: Mutex<BTreeMap<(ReplicaIndex, u8), Client>>,
+    stash: Stash,
+    namers: Mutex<BTreeMap<ReplicaIndex, Arc<Namer>>>,
     staging: Staging,
 }
 
@@ -50,6 +55,8 @@ impl Peers {
             log: config.log,
             dial: Box::new(dial),
             clients: Mutex::default(),
+            stash: config.stash.clone(),
+            namers: Mutex::default(),
             staging: Staging::new(&config.folder),
         }
     }
@@ -93,10 +100,28 @@ impl Transport for Peers {
         requests: BoxStream<'static, wire::AppendRequest>,
     ) -> Answer<AppendReplies> {
         let client = self.client(peer, traffic);
-        let requests = Request::new(Appends(requests));
+        let (stash, namer) = (
+            self.stash.clone(),
+            self.namers.lock().entry(peer).or_default().clone(),
+        );
         async move {
-            let replies = client?.append(requests).await.map_err(brief)?;
-            Ok(replies.into_inner().map_err(brief).boxed())
+            if traffic != Traffic::Entries || !namer.may_try() {
+                let replies = client?.append(Appends(requests)).await.map_err(brief)?;
+                return Ok(replies.into_inner().map_err(brief).boxed());
+            }
+            let naming = namer.clone();
+            let requests = requests.map(move |mut append| {
+                naming.name(&stash, peer, &mut append);
+                append
+            });
+            let replies = client?.append_naming(Appends(requests.boxed())).await;
+            let replies = replies
+                .inspect_err(|it| namer.handle_refusal(it))
+                .map_err(brief)?;
+            let replies = replies
+                .into_inner()
+                .inspect_err(move |it| namer.handle_failure(it));
+            Ok(replies.map_err(brief).boxed())
         }
         .boxed()
     }
@@ -150,6 +175,7 @@ type Served<T> = Result<Response<T>, Status>;
 #[tonic::async_trait]
 impl Replication for Handler {
     type AppendStream = BoxStream<'static, Result<wire::AppendReply, Status>>;
+    type AppendNamingStream = Self::AppendStream;
     type FetchCheckpointStream = BoxStream<'static, Result<wire::CheckpointPart, Status>>;
 
     async fn call(&self, request: Request<wire::Request>) -> Served<wire::Reply> {
@@ -168,6 +194,19 @@ impl Replication for Handler {
             .scan((), |(), request| ready(request.ok()));
         let replies = serve::append(self.0.clone(), requests).map_err(unavailable)?;
         Ok(Response::new(replies.map_err(unavailable).boxed()))
+    }
+
+    async fn append_naming(
+        &self,
+        request: Request<Streaming<wire::AppendRequest>>,
+    ) -> Served<Self::AppendStream> {
+        let (requests, failure) =
+            naming::made_whole(self.0.config.stash.clone(), request.into_inner());
+        let replies = serve::append(self.0.clone(), requests).map_err(unavailable)?;
+        // Earlier appends are answered first.
+        Ok(Response::new(
+            replies.map_err(unavailable).chain(failure.map(Err)).boxed(),
+        ))
     }
 
     async fn fetch_checkpoint(

@@ -137,6 +137,7 @@ pub fn append_to_wire(request: AppendEntriesRequest<Types>) -> anyhow::Result<wi
         .into_iter()
         .map(|raft| entry(raft).map(entry_to_wire));
     Ok(wire::AppendRequest {
+        names: Vec::new(),
         leader: Some(vote(request.vote)),
         previous: request.prev_log_id.map(position),
         entries: entries.collect::<Result<_, _>>()?,
@@ -219,6 +220,7 @@ mod tests {
             members: None,
         };
         let sample = wire::AppendRequest {
+            names: Vec::new(),
             leader: Some(Vote {
                 won: true,
                 ..Vote::for_nobody(2)

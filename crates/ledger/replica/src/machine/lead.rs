@@ -142,6 +142,12 @@ impl Replica {
 
     pub(super) fn sequence(&mut self, now: Duration, date_ms: u64, lane: Lane) {
         let lanes = u32::from(self.lanes() - 1) * u32::from(self.spread.is_on(now));
+        let copies = lanes == 0 && self.spread.is_on(now);
+        let copy_to = if copies {
+            self.members.without(self.index).bits()
+        } else {
+            0
+        };
         let lead = &mut self.logs[lane].lead;
         let Some(sequencer) = &mut lead.sequencer else {
             return;
@@ -165,7 +171,14 @@ impl Replica {
             });
         }
         while let Some((stream, grant)) = sequencer.poll_grant(now) {
-            (self.outputs).push_back(Output::Grant(stream, Grant { lanes, ..grant }));
+            (self.outputs).push_back(Output::Grant(
+                stream,
+                Grant {
+                    lanes,
+                    copy_to,
+                    ..grant
+                },
+            ));
         }
     }
 }

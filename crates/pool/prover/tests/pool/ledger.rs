@@ -104,6 +104,7 @@ type Reply<T> = Result<Response<T>, Status>;
 #[tonic::async_trait]
 impl Replica for Ledger {
     type OfferStream = Stream<pb::Grant>;
+    type CopyStream = Stream<pb::CopyTaken>;
     type FollowStream = Stream<pb::BlockSummary>;
     type AccountsStream = Stream<pb::AccountsPage>;
 
@@ -129,6 +130,10 @@ impl Replica for Ledger {
     }
 
     async fn offer(&self, _: Request<Streaming<pb::Offered>>) -> Reply<Self::OfferStream> {
+        Err(Status::unimplemented("it only serves headers"))
+    }
+
+    async fn copy(&self, _: Request<Streaming<pb::Copied>>) -> Reply<Self::CopyStream> {
         Err(Status::unimplemented("it only serves headers"))
     }
 

@@ -208,6 +208,7 @@ impl World {
             leader: (offers.lane.checked_sub(1)).map_or(self.leader as u32, u32::from),
             lanes: self.lanes,
             placed: offers.placed,
+            copy_to: 0,
             others_delay_ms: self.others_delay_ms,
             open_for_us: self.closes.duration_since(self.now).as_micros() as u32,
         };

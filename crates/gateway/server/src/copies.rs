@@ -1,0 +1,100 @@
+//! Sends each batch straight to the followers too, while the leader asks for that. The leader then
+//! only names the batch to them, and its links carry next to nothing.
+//!
+//! Nothing here waits or retries: a follower that was sent no copy gets the batch from the leader.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use tally_api::pb::{Copied, Offered, replica_client::ReplicaClient};
+use tally_node::threads;
+use tally_timing::{RETRY_PAUSE, STALL};
+use tokio::{sync::mpsc, time::sleep};
+use tokio_stream::wrappers::UnboundedReceiverStream;
+use tokio_util::task::AbortOnDropHandle;
+use tonic::{Status, transport::Channel};
+
+/// A follower waits this long for a copy. One that is so far behind is sent no more, which also
+/// bounds what waits for it.
+const LATE_AFTER: Duration = STALL.checked_div(4).unwrap();
+
+pub(crate) struct Copies {
+    replicas: Vec<Channel>,
+    followers: BTreeMap<usize, (Shared, AbortOnDropHandle<()>)>,
+}
+
+/// Absent while no stream is open.
+type Shared = Arc<Mutex<Option<Stream>>>;
+
+struct Stream {
+    queue: mpsc::UnboundedSender<Copied>,
+    /// When each copy was queued that has not been answered.
+    unanswered: VecDeque<Instant>,
+}
+
+impl Copies {
+    pub fn new(replicas: Vec<Channel>) -> Self {
+        let followers = BTreeMap::new();
+        Self {
+            replicas,
+            followers,
+        }
+    }
+
+    /// Bit `i` stands for replica `i`.
+    pub fn send_to(&mut self, followers: u32) {
+        let is_wanted = |index: &usize| followers.checked_shr(*index as u32).unwrap_or(0) & 1 == 1;
+        self.followers.retain(|index, _| is_wanted(index));
+        for index in (0..self.replicas.len()).filter(is_wanted) {
+            self.followers.entry(index).or_insert_with(|| {
+                let stream = Shared::default();
+                let kept = keep_open(self.replicas[index].clone(), stream.clone());
+                (
+                    stream,
+                    AbortOnDropHandle::new(threads::others().spawn(kept)),
+                )
+            });
+        }
+    }
+
+    /// Notes in `offered` who was sent its entries.
+    pub fn send(&self, offered: &mut Offered) {
+        let now = Instant::now();
+        let is_prompt =
+            |it: &&mut Stream| (it.unanswered.front()).is_none_or(|at| now < *at + LATE_AFTER);
+        for (index, (stream, _)) in &self.followers {
+            if let Some(stream) = stream.lock().as_mut().filter(is_prompt) {
+                for entry in offered.entries.iter().cloned() {
+                    _ = stream.queue.send(Copied { entry });
+                    stream.unanswered.push_back(now);
+                }
+                offered.copied_to |= 1 << index;
+            }
+        }
+    }
+}
+
+async fn keep_open(replica: Channel, stream: Shared) {
+    loop {
+        if let Err(status) = carry(replica.clone(), &stream).await {
+            tracing::debug!(%status, "a stream of copies ended");
+        }
+        *stream.lock() = None;
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+async fn carry(replica: Channel, stream: &Shared) -> Result<(), Status> {
+    let ((queue, queued), mut client) = (mpsc::unbounded_channel(), ReplicaClient::new(replica));
+    let mut answers = (client.copy(UnboundedReceiverStream::new(queued)).await?).into_inner();
+    let unanswered = VecDeque::new();
+    *stream.lock() = Some(Stream { queue, unanswered });
+    while answers.message().await?.is_some() {
+        stream.lock().as_mut().map(|it| it.unanswered.pop_front());
+    }
+    Ok(())
+}
