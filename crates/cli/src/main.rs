@@ -7,7 +7,6 @@ mod control;
 mod credential;
 mod demo;
 mod init;
-mod lanes;
 mod look_up;
 mod network;
 mod notices;
@@ -88,8 +87,6 @@ enum Command {
     Status(status::Args),
     /// Move a running network to this program's version of the protocol.
     Upgrade(upgrade::Args),
-    /// Add lanes to a running network, so that its replicas share the work of leading.
-    Lanes(lanes::Args),
     /// Replay the chain from genesis, and recheck every proof, account, nullifier and root.
     Audit(tally_audit::Args),
     /// Serve a network's read-only live page.
@@ -158,7 +155,6 @@ async fn run(command: Command) -> Result<()> {
         Command::Status(args) => status::run(args).await,
         Command::Replicas(args) => replicas::run(args).await,
         Command::Control(args) => control::run(args).await,
-        Command::Lanes(args) => lanes::run(args).await,
         Command::Upgrade(args) => upgrade::run(args).await,
         Command::Audit(args) => tally_audit::run(args).await,
         Command::Page(args) => page::run(args).await,

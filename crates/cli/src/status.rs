@@ -37,7 +37,6 @@ pub async fn run(args: Args) -> Result<()> {
     } else {
         println!("{}.\n", survey.verdict());
         print_table(&survey.reports);
-        print_lanes(&survey.reports);
     }
     check(&survey)
 }
@@ -73,16 +72,5 @@ fn print_table(reports: &[NodeReport]) {
             status.state
         );
         println!("{}", line.trim_end());
-    }
-}
-
-fn print_lanes(reports: &[NodeReport]) {
-    let ready = reports.iter().filter(|it| it.status.ready);
-    let leaders = ready.filter_map(NodeReport::lane_leaders).next();
-    let name =
-        |leader: &Option<u64>| leader.map_or("nobody".to_owned(), |it| format!("replica-{it}"));
-    if let Some(leaders @ [_, ..]) = leaders.as_deref() {
-        let names = Vec::from_iter(leaders.iter().map(name));
-        println!("\nThe lanes are led by {}.", names.join(", "));
     }
 }

@@ -7,11 +7,11 @@ use rand::prelude::*;
 use tally_protocol::{Directive, Entry};
 
 use crate::gateway::Gateway;
-use crate::log::{HEAD, Member, length_at};
+use crate::log::{HEAD, Member};
 use crate::network::{Act, Node, Weather};
 use crate::pool::{self, Prover};
 use crate::replica::Replica;
-use crate::setting::{DISPATCHERS, GATEWAYS, LANES, millis, pick};
+use crate::setting::{DISPATCHERS, GATEWAYS, millis, pick};
 use crate::world::World;
 
 impl World {
@@ -172,30 +172,14 @@ impl World {
         if self.logs[HEAD].leader.is_some() {
             let index = self.net.rng.random_range(0..self.provers.len());
             self.net.note(Node::Prover(index), "revocations");
-            self.direct(Directive::Revoke(self.provers[index].key));
-        }
-    }
-
-    fn direct(&mut self, directive: Directive) {
-        let network = &self.setting.network;
-        let signed = directive.sign(&network.genesis.network(), &network.authority);
-        (self.logs[HEAD].entries).push(Entry::Directive(signed).to_bytes());
-    }
-
-    /// Adds the lanes, or deposes a lane's leader alone.
-    pub fn strike_lanes(&mut self) {
-        let lane = self.net.rng.random_range(0..self.logs.len());
-        match (self.logs[HEAD].leader, self.logs[lane].leader) {
-            (Some(leader), _) if self.replicas[leader].lanes() <= LANES => {
-                self.net.note(Node::Replica(leader), "lanes added");
-                self.direct(Directive::Lanes { count: LANES });
-            }
-            (_, Some(leader)) if lane != HEAD => {
-                self.net
-                    .note(Node::Replica(leader), "lanes' leaders deposed alone");
-                self.depose(lane);
-            }
-            _ => {}
+            let (network, authority) = (
+                self.setting.genesis().network(),
+                &self.setting.network.authority,
+            );
+            let signed = Directive::Revoke(self.provers[index].key).sign(&network, authority);
+            self.logs[HEAD]
+                .entries
+                .push(Entry::Directive(signed).to_bytes());
         }
     }
 
@@ -205,10 +189,10 @@ impl World {
         let (net, setting) = (&mut self.net, &self.setting);
         match node {
             Node::Replica(index) => self.reopen_replica(index)?,
-            Node::Dispatcher(index) => self.dispatchers[index] = pool::dispatcher(index, setting),
             Node::Gateway(index) => {
                 self.gateways[index] = Gateway::new(index, self.epoch, net, setting)
             }
+            Node::Dispatcher(index) => self.dispatchers[index] = pool::dispatcher(index, setting),
             Node::Prover(index) => self.provers[index] = Prover::new(net, setting)?,
             Node::Device(index) => {
                 let device = &mut self.devices[index];
@@ -258,13 +242,11 @@ impl World {
             staging.as_deref(),
             &self.setting,
         )?;
-        for lane in 0..self.logs.len() {
-            self.logs[lane].members[index] = Member::after(length_at(&replica.resume, lane));
-            if self.logs[lane].leader == Some(index) {
-                self.begin_term(lane, None);
-            }
-        }
+        self.logs[HEAD].members[index] = Member::after(replica.tip_taken);
         self.replicas.insert(index, replica);
+        if self.logs[HEAD].leader == Some(index) {
+            self.begin_term(HEAD, None);
+        }
         let backfill =
             move |world: &mut World| world.replicas[index].backfill(&world.setting, &world.oracle);
         if staging.is_none() {

@@ -48,7 +48,7 @@ impl Gateway {
     pub fn new(index: usize, epoch: Instant, net: &mut Network, setting: &Setting) -> Self {
         let key = SigningKey::from_seed(&net.rng.random());
         let config = Config {
-            index: setting.gateway_indexes[index],
+            index: index as u32,
             genesis: setting.genesis().clone(),
             credential: setting.network.certify(Grant::Gateway, &key),
             key,
@@ -215,15 +215,11 @@ impl World {
                 };
                 self.list_accounts(node, replica, take, ended(stream));
             }
-            Output::OpenOffers {
-                stream,
-                replica,
-                lane,
-            } => {
+            Output::OpenOffers { stream, replica } => {
                 self.net.hang_up(self.gateways[index].offers.0, node);
                 let link = (self.net).open(node, Node::Replica(replica), SILENCE, ended(stream));
                 self.gateways[index].offers = (link, stream);
-                self.open_stream(node, replica, link, lane);
+                self.open_stream(node, replica, link);
             }
             Output::Bulletin(peer, bulletin) => {
                 let (peer, net) = (peer as usize, &mut self.net);

@@ -9,7 +9,6 @@ use anyhow::Result;
 use bytes::Bytes;
 use rand::prelude::*;
 use tally_consensus::{Phase, Position, Status};
-use tally_replica::lanes::Resume;
 use tally_timing::HICCUP;
 
 use crate::network::{Act, Node};
@@ -85,21 +84,7 @@ fn position(length: usize) -> Position {
     Position { term, index }
 }
 
-/// How much of a log a checkpoint covers.
-pub fn length_at(resume: &Option<Resume>, id: LogId) -> usize {
-    let position = resume.as_ref().and_then(|it| it.position_in(id as u8));
-    position.map_or(0, |it| it.index as usize)
-}
-
 impl Log {
-    /// The member goes on after a checkpoint, if that is ahead of what it has delivered.
-    pub fn jump(&mut self, index: usize, length: usize) -> bool {
-        let member = &mut self.members[index];
-        let is_ahead = member.delivered < length;
-        member.delivered = member.delivered.max(length);
-        is_ahead
-    }
-
     /// The next entry that is committed and on the member's own disk.
     pub fn deliver(&mut self, index: usize) -> Option<(Position, Bytes)> {
         let member = &mut self.members[index];
@@ -162,8 +147,7 @@ impl World {
         let (net, log, all) = (&mut self.net, &mut self.logs[id], 0..self.replicas.len());
         let can_lead = |index: &usize| {
             let hears = |peer: &usize| net.connects(Node::Replica(*index), Node::Replica(*peer));
-            let has_it = usize::from(self.replicas[*index].lanes()) > id;
-            has_it && all.clone().filter(hears).count() >= self.setting.genesis().majority()
+            all.clone().filter(hears).count() >= self.setting.genesis().majority()
         };
         let mut candidates: Vec<usize> = all.clone().filter(can_lead).collect();
         match log.leader {
@@ -177,7 +161,14 @@ impl World {
             Some(_) if candidates.is_empty() => log.has_lapsed = true,
             Some(leader) => {
                 net.note(Node::Replica(leader), "leaders deposed");
-                self.depose(id);
+                let kept = net.rng.random_range(log.committed..=log.entries.len());
+                log.entries.truncate(kept);
+                for member in &mut log.members {
+                    member.stored = member.stored.min(kept);
+                    member.replays_to = member.replays_to.map(|end| end.min(kept));
+                    (member.unsynced.iter_mut()).for_each(|(end, _)| *end = kept.min(*end));
+                }
+                self.begin_term(id, None);
             }
             None => {
                 candidates.shuffle(&mut net.rng);
@@ -190,19 +181,6 @@ impl World {
                 }
             }
         }
-    }
-
-    /// What was not committed may be cut anywhere.
-    pub fn depose(&mut self, id: LogId) {
-        let (net, log) = (&mut self.net, &mut self.logs[id]);
-        let kept = net.rng.random_range(log.committed..=log.entries.len());
-        log.entries.truncate(kept);
-        for member in &mut log.members {
-            member.stored = member.stored.min(kept);
-            member.replays_to = member.replays_to.map(|end| end.min(kept));
-            (member.unsynced.iter_mut()).for_each(|(end, _)| *end = kept.min(*end));
-        }
-        self.begin_term(id, None);
     }
 
     pub fn begin_term(&mut self, id: LogId, leader: Option<usize>) {

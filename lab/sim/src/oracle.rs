@@ -4,13 +4,12 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
 use tally_api::{Answer, Call, Refusal, Response};
 use tally_audit::{Auditor, Report};
 use tally_ledger::Applied;
 use tally_protocol::{
-    Batch, Block, CLOCK_TOLERANCE_MS, Entry, Genesis, Hash, Header, Intent, IntentId, Outcome,
-    PublicKey, Rejection, Tag,
+    Block, CLOCK_TOLERANCE_MS, Entry, Genesis, Header, Intent, IntentId, Outcome, PublicKey,
+    Rejection, Tag,
 };
 use tally_wallet_machine::{Failure, Key};
 
@@ -44,10 +43,6 @@ pub struct Oracle {
     /// How often each stream has carried each proof, and the ledger has rejected each intent.
     carried: HashMap<(LinkId, IntentId, u64, PublicKey), u32>,
     rejected: HashMap<IntentId, u32>,
-    /// The batch that each one's gateway had sent before it, the last of each gateway, and those in blocks.
-    sent_after: HashMap<Hash, Option<Hash>>,
-    last_sent: HashMap<PublicKey, Hash>,
-    judged: HashSet<Hash>,
     orders: BTreeMap<Key, Fate>,
     /// The furthest that the chain clock has been ahead of true time.
     lead_ms: u64,
@@ -77,9 +72,6 @@ impl Oracle {
             attempts: HashMap::new(),
             carried: HashMap::new(),
             rejected: HashMap::new(),
-            sent_after: HashMap::new(),
-            last_sent: HashMap::new(),
-            judged: HashSet::new(),
             orders: BTreeMap::new(),
             lead_ms: 0,
         })
@@ -184,13 +176,6 @@ impl Oracle {
         Ok(())
     }
 
-    pub fn sent(&mut self, batch: &Bytes) {
-        if let Ok(batch) = Batch::decode(&self.genesis.network(), batch.clone()) {
-            let before = || self.last_sent.insert(*batch.gateway(), batch.digest());
-            self.sent_after.entry(batch.digest()).or_insert_with(before);
-        }
-    }
-
     pub fn applied(&mut self, replica: usize, header: &Header) -> Result<()> {
         let (height, first) = (header.height, self.signed.entry(header.height));
         let is_same = first.or_insert_with(|| header.clone()) == header;
@@ -229,12 +214,6 @@ impl Oracle {
             let Entry::Batch(batch) = &judged.entry else {
                 continue;
             };
-            let before = self.sent_after.get(&batch.digest()).copied().flatten();
-            ensure!(
-                before.is_none_or(|it| self.judged.contains(&it)),
-                "a batch in block {height} has passed one that its gateway sent earlier"
-            );
-            self.judged.insert(batch.digest());
             for (index, (intent, verdict)) in batch.intents().iter().zip(verdicts).enumerate() {
                 let age = height.saturating_sub(batch.window_of(index).0.height);
                 let late_ms = i128::from(header.clock_ms) - i128::from(intent.deadline());

@@ -8,15 +8,12 @@ use tally_kernel::{AccountState, SealingSecret};
 use tally_proof::{Prover, Verifier};
 use tally_protocol::testing::TestNetwork;
 use tally_protocol::{FundedAccount, Genesis, Grant, HeaderChecker, Parameters, SigningKey};
-use tally_replica::machine::LaneSettings;
 use tally_wallet_machine::{Keys, Seed};
 
 /// Time since the run began.
 pub type Time = Duration;
 
 pub const GATEWAYS: usize = 2;
-/// The most that a run has, beside the head.
-pub const LANES: u8 = 3;
 pub const DISPATCHERS: usize = 2;
 /// Account 0 is the issuer, the next ones are funded, and the rest must be paid to open.
 pub const ACCOUNTS: usize = 6;
@@ -38,10 +35,6 @@ pub struct Setting {
     pub resident_eras: usize,
     /// The most notes in a page of a mailbox.
     pub page_size: u32,
-    /// At the start. A directive may add more.
-    pub lanes: LaneSettings,
-    /// They choose each gateway's lane and feed.
-    pub gateway_indexes: [u32; GATEWAYS],
 }
 
 impl Setting {
@@ -77,8 +70,6 @@ impl Setting {
             queue_bytes: pick(rng, &[24 << 10, 2 << 30]),
             resident_eras: pick(rng, &[0, 1, 2]),
             page_size: pick(rng, &[1, 3, 1024]),
-            lanes: LaneSettings::default(),
-            gateway_indexes: [0, 1],
         })
     }
 

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tally_dispatch::machine::Dispatcher;
-use tally_replica::machine::LaneSettings;
 use tally_timing::{HICCUP, STALL};
 use tally_wallet_machine::Proving;
 
@@ -18,7 +17,7 @@ use crate::oracle::Oracle;
 use crate::pool::{self, Prover};
 use crate::replica::Replica;
 use crate::rogue::Rogue;
-use crate::setting::{ACCOUNTS, DISPATCHERS, FUNDED, GATEWAYS, ISSUER, LANES, Setting, Time, pick};
+use crate::setting::{ACCOUNTS, DISPATCHERS, FUNDED, GATEWAYS, ISSUER, Setting, Time, pick};
 use crate::users::ACCOUNT_OF_DEVICE;
 
 const TICK: Duration = HICCUP;
@@ -72,17 +71,7 @@ pub struct World {
 /// Runs one seed. The error names the promise that was broken, and when.
 pub fn run(seed: u64, print_trace: bool) -> Result<Summary> {
     let mut net = Network::new(seed, print_trace);
-    let mut setting = Setting::draw(&mut net.rng, 0)?;
-    // No lanes; lanes that are always used; lanes that come and go with the load; and lanes added later.
-    let (lanes, spread_bytes_per_second) =
-        [(0, u64::MAX), (LANES, 0), (LANES, 20_000), (0, 0)][seed as usize % 4];
-    setting.lanes = LaneSettings {
-        lanes,
-        spread_bytes_per_second,
-    };
-    if spread_bytes_per_second < u64::MAX {
-        setting.gateway_indexes = pick(&mut net.rng, &[[0, 1], [1, 2], [2, 5]]);
-    }
+    let setting = Setting::draw(&mut net.rng, 0)?;
     let mut world = World::new(net, setting)?;
     let outcome = (world.run_until(WARM_UP))
         .and_then(|()| world.pay_while_one_limps())
@@ -134,7 +123,7 @@ impl World {
                 .collect(),
             oracle: Oracle::new(&setting)?,
             rogue: Rogue::new(&setting),
-            logs: (0..=LANES).map(|_| Log::default()).collect(),
+            logs: vec![Log::default()],
             repairs: Vec::new(),
             epoch,
             disks,
@@ -204,9 +193,6 @@ impl World {
             }
             if self.net.chance(faults) {
                 self.strike();
-            }
-            if self.setting.lanes.spread_bytes_per_second < u64::MAX && self.net.chance(0.03) {
-                self.strike_lanes();
             }
         }
         self.net.trace(format_args!("healing"));

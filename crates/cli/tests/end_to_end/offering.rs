@@ -4,8 +4,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tally_api::{
     Cause, Refusal,
-    pb::{Grant, Offered, replica_client::ReplicaClient},
-    to_lane,
+    pb::{Offered, replica_client::ReplicaClient},
 };
 use tally_timing::SLOWEST_ANSWER;
 use tokio::{sync::oneshot, time::timeout};
@@ -14,45 +13,25 @@ use tonic::transport::Channel;
 use crate::harness::eventually;
 
 /// Returns once a majority has stored the entry, which goes on a stream of its own.
-pub async fn offer(replica: ReplicaClient<Channel>, entry: Bytes) -> Result<(), Refusal> {
-    offer_in(0, replica, entry).await
-}
-
-/// In any lane but the head, it waits for the entry's place too.
-pub async fn offer_in(
-    lane: u8,
-    mut replica: ReplicaClient<Channel>,
-    entry: Bytes,
-) -> Result<(), Refusal> {
+pub async fn offer(mut replica: ReplicaClient<Channel>, entry: Bytes) -> Result<(), Refusal> {
     let (send, sent) = oneshot::channel();
     let offers = stream::once(sent).filter_map(async |sent| sent.ok());
-    let mut grants = replica.offer(to_lane(lane, offers)).await?.into_inner();
+    let mut grants = replica.offer(offers).await?.into_inner();
     let ended = || Refusal::new(Cause::Unavailable, "the stream has ended");
     while grants.message().await?.ok_or_else(ended)?.credit_bytes == 0 {}
     _ = send.send(Offered {
         entries: vec![entry],
         ..Offered::default()
     });
-    let count = |grant: Grant| {
-        if lane == 0 {
-            grant.stored
-        } else {
-            grant.placed
-        }
-    };
-    while count(grants.message().await?.ok_or_else(ended)?) == 0 {}
+    while grants.message().await?.ok_or_else(ended)?.stored == 0 {}
     Ok(())
 }
 
 /// Tries each replica in turn. The batch may be stored twice, which is harmless.
 pub async fn store(replicas: &[Channel], batch: Bytes) {
-    store_in(0, replicas, batch).await;
-}
-
-pub async fn store_in(lane: u8, replicas: &[Channel], batch: Bytes) {
     let try_each = async || {
         for channel in replicas {
-            let offered = offer_in(lane, ReplicaClient::new(channel.clone()), batch.clone());
+            let offered = offer(ReplicaClient::new(channel.clone()), batch.clone());
             match timeout(SLOWEST_ANSWER, offered).await {
                 Ok(Ok(())) => return Some(()),
                 Ok(Err(refusal)) => assert!(refusal.cause().is_temporary(), "{refusal}"),

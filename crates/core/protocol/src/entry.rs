@@ -10,7 +10,7 @@ use crate::{
     NetworkId, PublicKey, Signature, SigningKey, decode, encode,
 };
 
-// An entry's first byte. Those from 128 on are left to the replicas, for marks that no block holds.
+// An entry's first byte.
 pub(crate) const BATCH: u8 = 1;
 const DIRECTIVE: u8 = 2;
 const VERSION_1_CLOSE: u8 = 3;
@@ -134,8 +134,6 @@ pub enum Directive {
     /// The replicas were restored at `time_ms` from a backup that lacks committed blocks. The
     /// header's `restored_ms` rises to that.
     Restored { time_ms: u64 },
-    /// The replicas keep at least this many logs beside the first. No rule of a block changes.
-    Lanes { count: u8 },
     /// The network's keys from here on, if it may follow the charter in force.
     Charter(Arc<Charter>),
     /// It counts only if `serial` is above every earlier one, so nobody can repeat an old order.
@@ -150,7 +148,6 @@ impl fmt::Display for Directive {
             Self::Revoke(key) => write!(f, "revoke {key}"),
             Self::Upgrade { version, height } => write!(f, "version {version} from block {height}"),
             Self::Restored { time_ms } => write!(f, "restored from a backup at {time_ms} ms"),
-            Self::Lanes { count } => write!(f, "keep {count} lanes"),
             Self::Charter(charter) => write!(f, "charter {}", charter.serial),
             Self::Control { control, .. } => control.fmt(f),
             Self::Permit(accounts) => {
@@ -164,7 +161,7 @@ impl fmt::Display for Directive {
 impl Directive {
     /// How many kinds this program reads. A node says so in its status, as one that is handed a
     /// kind that it cannot read must stop.
-    pub const KINDS: u8 = 7;
+    pub const KINDS: u8 = 6;
 
     pub fn sign(self, network: &NetworkId, authority: &SigningKey) -> SignedDirective {
         SignedDirective {

@@ -28,6 +28,9 @@ pub const RESTART: Duration = Duration::from_secs(10);
 pub const RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// How long a figure that a peer reported, or that was measured, still says how things stand.
 pub const READING_LIFE: Duration = Duration::from_secs(1);
+/// The most that a gateway's copy of a batch comes after the batch has reached the leader. A
+/// follower waits this long for it, and a gateway sends none while its copies take longer.
+pub const LATEST_COPY: Duration = HICCUP.saturating_mul(5);
 /// How long a carrier's network remembers an idle TCP connection.
 pub const IDLE_CONNECTION: Duration = Duration::from_secs(300);
 

@@ -2,9 +2,6 @@
 //!
 //! A new stream begins with every unstored batch, in order. So a child never passes its parent,
 //! and a batch may be stored twice, which is harmless.
-//!
-//! While the grants say so, the stream goes to this gateway's lane in place of the head. A batch
-//! there counts as stored only once it is placed, for until then another lane could pass it.
 
 use std::{
     collections::VecDeque,
@@ -22,14 +19,9 @@ use crate::{
     replicas::Replicas,
 };
 
-const HEAD: u8 = 0;
-
 struct Stream {
     id: StreamId,
     replica: usize,
-    lane: u8,
-    /// It takes no new batch, and is replaced once it has none left.
-    is_ending: bool,
     opened: Instant,
     heard: Instant,
     /// How many of the unstored batches it has carried.
@@ -42,14 +34,7 @@ struct Stream {
 pub(crate) struct Offers {
     stream: Option<Stream>,
     unstored: VecDeque<Bytes>,
-    /// This gateway's, which chooses its lane.
-    index: u32,
-    lanes: u32,
-    /// Its lane is left alone until then.
-    avoid_lane_until: Instant,
-    /// Of the head, and of this gateway's lane.
     leader: Option<usize>,
-    lane_leader: Option<usize>,
     /// A leader that answers probes and stored nothing is gone round until then.
     avoid_leader_until: Instant,
     /// Streams that ended or stalled since anything last went well.
@@ -63,12 +48,8 @@ pub(crate) struct Offers {
 }
 
 impl Offers {
-    pub fn new(now: Instant, index: u32) -> Self {
+    pub fn new(now: Instant) -> Self {
         Self {
-            index,
-            lanes: 0,
-            avoid_lane_until: now,
-            lane_leader: None,
             stream: None,
             unstored: VecDeque::new(),
             leader: None,
@@ -79,10 +60,6 @@ impl Offers {
             last_offer: now,
             last_call: now,
         }
-    }
-
-    pub fn forget(&mut self, now: Instant) {
-        *self = Self::new(now, self.index);
     }
 
     pub fn target(&self) -> Option<usize> {
@@ -124,11 +101,7 @@ impl Offers {
             self.last_call = last_call;
         }
         stream.heard = now;
-        let (lane, stored) = match stream.lane {
-            HEAD => (HEAD, grant.stored),
-            lane => (lane, grant.placed),
-        };
-        let stored = (stored.saturating_sub(stream.stored) as usize).min(stream.carried);
+        let stored = (grant.stored.saturating_sub(stream.stored) as usize).min(stream.carried);
         self.unstored.drain(..stored);
         stream.carried -= stored;
         stream.stored += stored as u64;
@@ -138,91 +111,28 @@ impl Offers {
         } else if stored > 0 {
             (self.stuck_since, self.failures) = (Some(now), 0);
         }
-        self.lanes = grant.lanes.min(u8::MAX.into());
-        self.hear_of_leader(now, lane, Some(grant.leader));
-        self.end_if_done(now);
+        self.leader_is(now, Some(grant.leader));
         true
     }
 
-    fn hear_of_leader(&mut self, now: Instant, lane: u8, leader: Option<u32>) {
-        match lane {
-            HEAD => self.leader_is(now, leader),
-            _ => self.lane_leader = leader.map(|leader| leader as usize),
-        }
-    }
-
-    fn wanted_lane(&self, now: Instant) -> u8 {
-        match self.index.checked_rem(self.lanes) {
-            Some(before) if now >= self.avoid_lane_until => before as u8 + 1,
-            _ => HEAD,
-        }
-    }
-
-    fn end_if_done(&mut self, now: Instant) {
-        if self.unstored.is_empty() && self.stream.take_if(|it| it.is_ending).is_some() {
-            self.open_at = now;
-        }
-    }
-
-    /// A busy stream has no moment with nothing under way, and copies add to the load that made
-    /// it move. So one that works is first left to finish.
-    fn steer_among_lanes(&mut self, now: Instant, replicas: &Replicas) {
-        let (wanted, Some(stream)) = (self.wanted_lane(now), &self.stream) else {
-            return;
-        };
-        let (lane, replica) = (stream.lane, stream.replica);
-        if lane != HEAD && self.has_stalled(now, stream, replicas) {
-            (self.stream, self.open_at) = (None, now);
-            return self.leave_lane(now);
-        }
-        // Two leaders may differ on whether to spread, so even a calm return is for a while.
-        if lane != HEAD && wanted == HEAD {
-            self.leave_lane(now);
-        }
-        let is_relayed = |leader| leader != replica && replicas.answers(now, leader);
-        let is_astray =
-            lane != wanted || (lane != HEAD && self.lane_leader.is_some_and(is_relayed));
-        if let Some(stream) = &mut self.stream {
-            stream.is_ending = is_astray;
-        }
-        self.end_if_done(now);
-    }
-
-    fn leave_lane(&mut self, now: Instant) {
-        (self.avoid_lane_until, self.lane_leader, self.failures) = (now + PROBATION, None, 0);
-    }
-
     pub fn stream_ended(&mut self, now: Instant, id: StreamId, leader: Option<u32>) {
-        if let Some(Stream { lane, .. }) = self.stream.take_if(|stream| stream.id == id) {
+        if self.stream.take_if(|stream| stream.id == id).is_some() {
             self.open_at = now + (ZONE_ROUND_TRIP * self.failures).min(HICCUP / 2);
             self.failures += 1;
             self.stuck_since.get_or_insert(now);
-            self.hear_of_leader(now, lane, leader);
-            // One end may be no more than a change of the lane's leader.
-            if lane != HEAD && self.failures > 1 {
-                self.leave_lane(now);
-            }
+            self.leader_is(now, leader);
         }
     }
 
     /// Goes to the leader while that is well, and otherwise through a follower.
     pub fn steer<C: Caller>(&mut self, replicas: &Replicas, out: &mut Outbox<C>) {
         let (now, usable) = (out.now, replicas.usable());
-        self.steer_among_lanes(now, replicas);
-        let lane = self.wanted_lane(now);
-        let direct = match lane.checked_sub(1) {
-            None => {
-                (self.leader).filter(|it| usable.contains(it) && now >= self.avoid_leader_until)
-            }
-            // Unless one is unwell, each replica leads a lane in turn.
-            Some(before) => (self.lane_leader).or(Some(usize::from(before) % replicas.count())),
-        };
+        let direct =
+            (self.leader).filter(|it| usable.contains(it) && now >= self.avoid_leader_until);
         let mut working = None;
         match &self.stream {
             None if now < self.open_at => return,
             None => {}
-            Some(stream) if stream.lane != HEAD && replicas.answers(now, stream.replica) => return,
-            Some(stream) if stream.lane != HEAD => working = Some(stream.replica),
             Some(stream) if self.has_stalled(now, stream, replicas) => {
                 self.failures += 1;
                 if self.leader == Some(stream.replica) {
@@ -250,7 +160,7 @@ impl Offers {
             routes.retain(|it| replicas.answers(now, *it));
         }
         routes.sort_by_key(|it| {
-            let is_avoided = lane == HEAD && self.leader == Some(*it) && direct.is_none();
+            let is_avoided = self.leader == Some(*it) && direct.is_none();
             (direct != Some(*it), is_avoided, !usable.contains(it))
         });
         if routes.is_empty() {
@@ -263,15 +173,13 @@ impl Offers {
             return;
         }
         let id = out.new_stream();
-        if lane == HEAD && self.leader != Some(replica) && self.failures > 0 {
+        if self.leader != Some(replica) && self.failures > 0 {
             self.avoid_leader_until = now + PROBATION;
         }
         self.stuck_since.get_or_insert(now);
         self.stream = Some(Stream {
             id,
             replica,
-            lane,
-            is_ending: false,
             opened: now,
             heard: now,
             carried: 0,
@@ -282,7 +190,6 @@ impl Offers {
         out.outputs.push_back(Output::OpenOffers {
             stream: id,
             replica,
-            lane,
         });
         self.last_offer = now.checked_sub(TICK).unwrap_or(now);
     }
@@ -305,8 +212,7 @@ impl Offers {
 
     /// The credit left for a new batch.
     pub fn room(&self) -> usize {
-        let stream =
-            (self.stream.as_ref()).filter(|it| it.carried == self.unstored.len() && !it.is_ending);
+        let stream = (self.stream.as_ref()).filter(|it| it.carried == self.unstored.len());
         stream.map_or(0, |it| {
             it.credit_bytes.saturating_sub(it.sent_bytes) as usize
         })

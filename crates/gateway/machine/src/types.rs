@@ -123,7 +123,6 @@ pub enum Output<C> {
     OpenOffers {
         stream: StreamId,
         replica: usize,
-        lane: u8,
     },
     /// On the stream that was opened last.
     Offer(pb::Offered),

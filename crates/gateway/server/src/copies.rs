@@ -6,24 +6,23 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use parking_lot::Mutex;
 use tally_api::pb::{Copied, Offered, replica_client::ReplicaClient};
 use tally_node::threads;
-use tally_timing::{RETRY_PAUSE, STALL};
+use tally_timing::{LATEST_COPY, RETRY_PAUSE};
 use tokio::{sync::mpsc, time::sleep};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Status, transport::Channel};
 
-/// A follower waits this long for a copy. One that is so far behind is sent no more, which also
-/// bounds what waits for it.
-const LATE_AFTER: Duration = STALL.checked_div(4).unwrap();
-
 pub(crate) struct Copies {
     replicas: Vec<Channel>,
+    /// Bit `i` stands for replica `i`.
+    wanted: u32,
+    /// A stream stays once it is there, since a copy that was promised must still go out.
     followers: BTreeMap<usize, (Shared, AbortOnDropHandle<()>)>,
 }
 
@@ -38,18 +37,16 @@ struct Stream {
 
 impl Copies {
     pub fn new(replicas: Vec<Channel>) -> Self {
-        let followers = BTreeMap::new();
         Self {
             replicas,
-            followers,
+            wanted: 0,
+            followers: BTreeMap::new(),
         }
     }
 
-    /// Bit `i` stands for replica `i`.
     pub fn send_to(&mut self, followers: u32) {
-        let is_wanted = |index: &usize| followers.checked_shr(*index as u32).unwrap_or(0) & 1 == 1;
-        self.followers.retain(|index, _| is_wanted(index));
-        for index in (0..self.replicas.len()).filter(is_wanted) {
+        self.wanted = followers;
+        for index in (0..self.replicas.len()).filter(|it| followers >> it & 1 == 1) {
             self.followers.entry(index).or_insert_with(|| {
                 let stream = Shared::default();
                 let kept = keep_open(self.replicas[index].clone(), stream.clone());
@@ -61,12 +58,15 @@ impl Copies {
         }
     }
 
-    /// Notes in `offered` who was sent its entries.
+    /// Notes in `offered` who was sent its entries. A follower whose copies are late is left out,
+    /// which also bounds what waits for it.
     pub fn send(&self, offered: &mut Offered) {
         let now = Instant::now();
         let is_prompt =
-            |it: &&mut Stream| (it.unanswered.front()).is_none_or(|at| now < *at + LATE_AFTER);
-        for (index, (stream, _)) in &self.followers {
+            |it: &&mut Stream| (it.unanswered.front()).is_none_or(|at| now < *at + LATEST_COPY);
+        for (index, (stream, _)) in
+            (self.followers.iter()).filter(|(it, _)| self.wanted >> *it & 1 == 1)
+        {
             if let Some(stream) = stream.lock().as_mut().filter(is_prompt) {
                 for entry in offered.entries.iter().cloned() {
                     _ = stream.queue.send(Copied { entry });

@@ -269,11 +269,7 @@ impl Driver {
                 request,
             } => self.streams.follow(stream, replica, request),
             Output::LoadAccounts { stream, replica } => self.streams.load_accounts(stream, replica),
-            Output::OpenOffers {
-                stream,
-                replica,
-                lane,
-            } => self.streams.open_offers(stream, replica, lane),
+            Output::OpenOffers { stream, replica } => self.streams.open_offers(stream, replica),
             Output::Bulletin(peer, bulletin) => self.peers.send(peer, bulletin),
             Output::Offer(offered) => self.streams.offer(offered),
         }

@@ -158,16 +158,13 @@ impl Streams {
         });
     }
 
-    pub fn open_offers(&mut self, stream: StreamId, replica: usize, lane: u8) {
+    pub fn open_offers(&mut self, stream: StreamId, replica: usize) {
         let (mut client, inbox) = (self.offers.client(replica), self.inbox.clone());
         let (offered, queue) = mpsc::unbounded_channel();
         self.offered = offered;
         self.offers.start(&self.inbox, stream, async move {
             let mut grants = client
-                .offer(tally_api::to_lane(
-                    lane,
-                    UnboundedReceiverStream::new(queue),
-                ))
+                .offer(UnboundedReceiverStream::new(queue))
                 .await?
                 .into_inner();
             while let Some(grant) = grants.message().await? {

@@ -38,12 +38,6 @@ pub struct Config {
     /// The members of a log that no replica has begun. A log that has begun knows its own, which
     /// [`Consensus::want`](crate::Consensus::want) changes.
     pub members: ReplicaSet,
-    /// Which of the replicas' logs this is. Log 0 is served by [`Consensus::service`], and any other
-    /// by [`MoreLogs`].
-    ///
-    /// [`Consensus::service`]: crate::Consensus::service
-    /// [`MoreLogs`]: crate::MoreLogs
-    pub log: u8,
     /// Holds the log's index and checkpoints on their way in. It must be on the same file system
     /// as the machine's checkpoints.
     pub folder: PathBuf,
@@ -58,7 +52,6 @@ impl Config {
         Self {
             index,
             members,
-            log: 0,
             folder: folder.into(),
             stash: Stash::default(),
             retained_bytes: 1 << 30,

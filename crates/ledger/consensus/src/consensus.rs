@@ -136,7 +136,7 @@ impl Consensus {
     /// may be deleted as soon as this returns. One older than the newest is ignored.
     pub fn checkpointed(&self, checkpoint: Checkpoint) {
         self.0.log.state.update(|log| {
-            if Some(checkpoint.position) >= log.checkpointed() {
+            if Some(checkpoint.position) > log.checkpointed() {
                 log.checkpoint = Some(checkpoint);
             }
         });

@@ -38,7 +38,7 @@ mod wire {
 
 pub use config::{Config, MAX_PAYLOAD_BYTES, MAX_REPLICAS};
 pub use consensus::Consensus;
-pub use grpc::{MoreLogs, Service, WAIT_FOR_COPIES};
+pub use grpc::Service;
 pub use log::CheckpointMissing;
 pub use machine::{Checkpoint, Committed, Machine, Position};
 pub use members::ReplicaSet;

@@ -92,7 +92,7 @@ pub async fn follow_wishes(node: Arc<Node>) -> anyhow::Result<()> {
         match next_step(members, wanted, survey(&node, members.all(), earlier).await) {
             Some(Step::PassLead(heir)) => Consensus(node.clone()).pass_lead(heir).await,
             Some(Step::Change(members)) => {
-                tracing::info!(log = node.config.log, voters = ?members.voters(), learners = ?members.learners(), "changing the members");
+                tracing::info!(voters = ?members.voters(), learners = ?members.learners(), "changing the members");
                 let unchanged = [
                     Precondition::CommittedLeaderId {
                         committed_leader_id: convert::term_id(status.term),

@@ -5,6 +5,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::hash::Hash;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -31,7 +32,9 @@ type Tail = [u8; 32];
 /// Clones share their contents.
 #[derive(Clone, Default)]
 pub struct Stash {
-    copies: Arc<Watched<Newest<Digest, Bytes>>>,
+    /// With how many appends may name each. A gateway offers a batch again to a new leader.
+    copies: Arc<Watched<Newest<Digest, (Bytes, u32)>>>,
+    taken: Arc<AtomicU64>,
     /// On the leader: the followers that were sent a copy, and have not been sent its name.
     copied_to: Arc<Mutex<Newest<Tail, ReplicaSet>>>,
 }
@@ -40,7 +43,15 @@ impl Stash {
     /// On a follower: keeps a copy for the append that will name it.
     pub fn put(&self, payload: Bytes) {
         let (digest, bytes) = (blake3::hash(&payload), payload.len());
-        (self.copies).update(|copies| copies.insert(digest, payload, bytes));
+        self.copies.update(|copies| {
+            let before = copies.values.get(&digest).map_or(0, |((_, uses), _)| *uses);
+            copies.insert(digest, (payload, before.saturating_add(1)), bytes);
+        });
+    }
+
+    /// How many entries this follower has had from copies.
+    pub fn taken(&self) -> u64 {
+        self.taken.load(Relaxed)
     }
 
     /// On the leader, before it proposes `payload`.
@@ -63,12 +74,16 @@ impl Stash {
     }
 
     pub(crate) async fn take(&self, digest: &Digest) -> Bytes {
-        let find = |copies: &Newest<_, Bytes>| Some(copies.values.get(digest)?.0.clone());
+        let find = |copies: &Newest<_, (Bytes, _)>| Some(copies.values.get(digest)?.0.0.clone());
         let payload = self.copies.wait_for(find).await;
         self.copies.update_if(|copies| {
-            copies.remove(digest);
+            match copies.values.get_mut(digest) {
+                Some(((_, uses @ 2..), _)) => *uses -= 1,
+                _ => copies.remove(digest),
+            }
             false
         });
+        self.taken.fetch_add(1, Relaxed);
         payload
     }
 
@@ -134,7 +149,9 @@ mod tests {
         let take = |payload: &Bytes| stash.take(&blake3::hash(payload)).now_or_never();
         let [taken, old, crowded_out] = [1, 2, 3].map(|byte| Bytes::from(vec![byte; 1000]));
         stash.put(taken.clone());
-        assert_eq!([take(&taken), take(&taken)], [Some(taken), None]);
+        stash.put(taken.clone());
+        let thrice = [take(&taken), take(&taken), take(&taken)];
+        assert_eq!(thrice, [Some(taken.clone()), Some(taken), None]);
 
         stash.put(old.clone());
         tokio::time::advance(2 * KEPT_FOR).await;
@@ -143,7 +160,7 @@ mod tests {
 
         stash.put(crowded_out.clone());
         let large = MAX_BYTES - OVERHEAD_BYTES;
-        (stash.copies).update(|it| it.insert(blake3::hash(&old), old.clone(), large));
+        (stash.copies).update(|it| it.insert(blake3::hash(&old), (old.clone(), 1), large));
         assert_eq!([take(&crowded_out), take(&old)], [None, Some(old.clone())]);
     }
 }

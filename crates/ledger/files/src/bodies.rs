@@ -365,9 +365,7 @@ impl BodyWriter {
                 Some(full) => {
                     full.file.sync_data()?;
                     self.uncache_flooded(u32::MAX);
-                    // Several logs share a flood, so each one's segments fill more slowly.
-                    let writers = self.bodies.folder.growing.lock().len() as u32;
-                    self.flooded = (full.created.elapsed() < FLOOD * writers).then_some(full.file);
+                    self.flooded = (full.created.elapsed() < FLOOD).then_some(full.file);
                     OpenSegment::create(&self.bodies)?
                 }
                 None => OpenSegment::create(&self.bodies)?,

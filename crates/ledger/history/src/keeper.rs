@@ -23,8 +23,7 @@ const LOOK_EVERY: Duration = READING_LIFE;
 /// The running replica.
 pub trait Host {
     fn height(&self) -> u64;
-    /// The segments that the logs' durable entries are in. The first is the oldest of the log that
-    /// closes blocks.
+    /// The segments that the log's durable entries are in, oldest first.
     fn log_segments(&self) -> Vec<u64>;
     /// How long the log's oldest unsynced write has waited.
     fn log_delay(&self) -> Duration;

@@ -12,8 +12,8 @@ const LISTED_SEGMENTS: usize = 64;
 /// Of the segments, and again of the last backup's files.
 const COMPARED_PIECES: usize = 4;
 const READ_BLOCKS: u64 = 32;
-/// The search around a damaged block ends after this many sound ones in a row. Empty blocks, and
-/// those of other lanes, lie between the blocks of one segment.
+/// The search around a damaged block ends after this many sound ones in a row. Empty blocks lie
+/// between the blocks of one segment.
 const SOUND_BLOCKS: u32 = 4096;
 /// Steps of 2^64 divided by the golden ratio leave no large stretch unvisited.
 const GOLDEN_STEP: u64 = 0x9e37_79b9_7f4a_7c15;

@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use tally_consensus::Checkpoint;
 use tally_ledger::Ledger;
 use tally_node::{NodeFolder, Reloaded, metrics};
 use tally_protocol::SigningKey;
@@ -17,14 +18,13 @@ use crate::{
     checkpoint::CheckpointStore,
     driver::Driver,
     feed::summarize,
-    logs::Saved,
     machine::{ClosedBlock, Tip},
     publish::Event,
 };
 
 pub enum Step {
     Apply(ClosedBlock),
-    Install(PathBuf, oneshot::Sender<Result<Saved>>),
+    Install(PathBuf, oneshot::Sender<Result<Checkpoint>>),
     Stop,
 }
 
@@ -76,16 +76,14 @@ impl Applier {
         Ok(())
     }
 
-    fn install(&mut self, staging: &Path) -> Result<Saved> {
+    fn install(&mut self, staging: &Path) -> Result<Checkpoint> {
         let restored = (self.checkpoints).install(self.ledger.view().genesis(), staging)?;
-        let saved = restored.saved.context("a checkpoint has a position")?;
         self.ledger = restored.ledger;
         let tip = Tip::new(restored.header, self.ledger.view().clone());
-        (self.driver)
-            .tell_progress(|machine, now| machine.handle_installed(now, &tip.view, &saved.resume));
+        (self.driver).tell_progress(|machine, now| machine.handle_installed(now, &tip.view));
         // No block is attested until this thread has applied another, so these two keep their place.
         self.driver.feed.interrupt();
         _ = self.driver.events.send(Event::Installed(tip));
-        Ok(saved)
+        restored.checkpoint.context("a checkpoint has a position")
     }
 }

@@ -10,15 +10,14 @@ use std::{
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tally_archive::Archive;
+use tally_consensus::{Consensus, Position};
 use tally_ledger::{Checkpoint, Checkpoints, StorageError};
 use tally_node::metrics;
-use tally_protocol::Genesis;
+use tally_protocol::{Genesis, encode};
 
 use crate::{
     Settings,
     cadence::Cadence,
-    lanes::Resume,
-    logs::{Logs, Saved},
     machine::Tip,
     storage::{Bookmark, Restored},
 };
@@ -29,8 +28,8 @@ const PRESSING_LOG_BYTES: u64 = 8 << 20;
 const MOST_PAUSES: usize = 20;
 const PAUSE: Duration = Duration::from_millis(10);
 
-/// A tip to save, and where the logs go on from it.
-pub type Order = (Arc<Tip>, Resume);
+/// A tip to save, and the position of its close.
+pub type Order = (Arc<Tip>, Position);
 
 /// Passes on the tips that are due to be saved.
 pub struct Schedule {
@@ -46,8 +45,9 @@ impl Schedule {
         (Self { cadence, orders }, ordered)
     }
 
-    pub fn handle_block(&mut self, tip: Arc<Tip>, resume: Resume, transactions: u64) {
-        if self.cadence.is_due_after(transactions) && self.orders.try_send((tip, resume)).is_ok() {
+    pub fn handle_block(&mut self, tip: Arc<Tip>, position: Position, transactions: u64) {
+        if self.cadence.is_due_after(transactions) && self.orders.try_send((tip, position)).is_ok()
+        {
             self.cadence.handle_saved();
         }
     }
@@ -85,37 +85,36 @@ impl CheckpointStore {
         &self,
         orders: mpsc::Receiver<Order>,
         archive: &Archive,
-        logs: &Arc<Logs>,
+        consensus: &Consensus,
     ) -> Result<()> {
         let seconds = metrics::histogram("checkpoint_seconds", "The time to write a checkpoint");
-        let busy = logs.clone();
+        let log = consensus.clone();
         self.checkpoints.lock().set_pause(move || {
-            let pauses =
-                (0..MOST_PAUSES).take_while(|_| busy.unsynced_bytes() > PRESSING_LOG_BYTES);
+            let pauses = (0..MOST_PAUSES).take_while(|_| log.unsynced_bytes() > PRESSING_LOG_BYTES);
             pauses.for_each(|_| thread::sleep(PAUSE));
         });
         for order in orders {
             let start = Instant::now();
             // The log before a checkpoint may go, and is then no way to get its blocks back.
             archive.sync()?;
-            (self.write(order, logs)).context("cannot write a checkpoint")?;
+            (self.write(order, consensus)).context("cannot write a checkpoint")?;
             seconds.observe(start.elapsed().as_secs_f64());
         }
         Ok(())
     }
 
-    fn write(&self, (tip, resume): Order, logs: &Logs) -> Result<(), StorageError> {
+    fn write(&self, (tip, position): Order, consensus: &Consensus) -> Result<(), StorageError> {
         let bookmark = Bookmark {
-            resume,
+            position,
             block_proof: tip.header.signed().attestations.clone(),
         };
         let mut checkpoints = self.checkpoints.lock();
-        let checkpoint = match checkpoints.write(&tip.view, bookmark.to_bytes()) {
+        let checkpoint = match checkpoints.write(&tip.view, encode(&bookmark)) {
             Err(StorageError::Superseded { .. }) => return Ok(()),
             written => written?,
         };
-        let (resume, files) = (bookmark.resume, checkpoint.files());
-        logs.checkpointed(Saved { resume, files });
+        let files = checkpoint.files();
+        consensus.checkpointed(tally_consensus::Checkpoint { position, files });
         *self.fresh.lock() = Some(checkpoint);
         tracing::debug!(height = tip.header.height, "wrote a checkpoint");
         checkpoints.prune()

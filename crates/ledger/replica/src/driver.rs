@@ -24,7 +24,6 @@ use crate::{
     apply::Step,
     backfill,
     feed::Feed,
-    lanes::Lane,
     machine::{Output, Permit, Replica, Sender, Tip},
     publish::Event,
     rules::StreamId,
@@ -42,7 +41,7 @@ pub struct Driver {
     chores: mpsc::UnboundedSender<Output>,
     /// The machine is due sooner than it was.
     pub sooner: Notify,
-    /// An entry has been delivered, or a block signed, applied or published.
+    /// A block has been signed, applied or published.
     progressed: Notify,
     state: Mutex<State>,
     permit: RwLock<Permit>,
@@ -78,14 +77,13 @@ pub fn own_date_ms() -> u64 {
 }
 
 impl Driver {
-    /// The machine's clock starts now, at zero.
-    pub fn new(machine: Replica, tip: Arc<Tip>) -> (Arc<Self>, Work) {
+    pub fn new(index: u32, tip: Arc<Tip>) -> (Arc<Self>, Work) {
         let (steps, events) = (blocking::channel(), blocking::channel());
         let chores = mpsc::unbounded_channel();
         let help = "From learning of a committed close to sending its block to the gateways";
         let driver = Self {
             state: Mutex::new(State {
-                machine,
+                machine: Replica::new(Duration::ZERO, index, &tip.view),
                 streams: BTreeMap::new(),
                 streams_opened: 0,
             }),
@@ -173,18 +171,14 @@ impl Driver {
     }
 
     /// It must be [closed](Self::close_stream).
-    pub fn open_stream(
-        &self,
-        sender: Sender,
-        lane: Lane,
-    ) -> (StreamId, watch::Receiver<StreamNews>) {
+    pub fn open_stream(&self, sender: Sender) -> (StreamId, watch::Receiver<StreamNews>) {
         let (stream, news) = {
             let state = &mut *self.state.lock();
             state.streams_opened += 1;
             let stream = state.streams_opened;
             (stream, state.streams.entry(stream).or_default().subscribe())
         };
-        self.tell(|machine, now| machine.handle_opened(now, stream, sender, lane));
+        self.tell(|machine, now| machine.handle_opened(now, stream, sender));
         (stream, news)
     }
 
@@ -218,6 +212,7 @@ impl Driver {
         let store_alarm = self.store.get().and_then(|store| store.alarm());
         let alarms = Vec::from_iter(archive.latest_damage().into_iter().chain(store_alarm));
         let mut status = self.tell(|machine, now| machine.status(now, missing, alarms));
+        status.details["copies_used"] = self.stash.taken().into();
         status.details["mailbox_runs"] = serde_json::json!(archive.mailbox_runs());
         status
     }

@@ -3,14 +3,15 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
+use tally_consensus::Consensus;
 use tally_history::HighWater;
 use tally_node::NodeFolder;
 use tokio::task::spawn_blocking;
 
-use crate::{driver::Driver, logs::Logs};
+use crate::driver::Driver;
 
 pub struct Host {
-    pub logs: Arc<Logs>,
+    pub consensus: Consensus,
     pub driver: Arc<Driver>,
 }
 
@@ -20,11 +21,11 @@ impl tally_history::Host for Host {
     }
 
     fn log_segments(&self) -> Vec<u64> {
-        self.logs.segments()
+        self.consensus.segments()
     }
 
     fn log_delay(&self) -> Duration {
-        self.logs.disk_delay()
+        self.consensus.disk_delay()
     }
 
     fn last_loss_ms(&self) -> Option<u64> {

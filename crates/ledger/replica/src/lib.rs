@@ -5,7 +5,7 @@
 //!
 //! 1. `offers` checks the gateways' entries, which the leader proposes to the log with a close after
 //!    every block interval.
-//! 2. `intake` takes committed entries from the `logs`, one for each of the [`lanes`], and checks those that another replica proposed.
+//! 2. `intake` takes committed entries, and checks those that another replica proposed.
 //! 3. `apply` has the ledger judge the block at its close, and signs the header.
 //! 4. `peers` trades signatures. With a majority's, the block goes to the `feed`.
 //! 5. `publish` puts it in the archive and makes it the tip that `reads` answer from, by [`Answers`].
@@ -22,9 +22,7 @@ mod driver;
 mod feed;
 mod history;
 mod intake;
-pub mod lanes;
 mod links;
-mod logs;
 pub mod machine;
 mod offers;
 mod peers;
@@ -51,4 +49,4 @@ pub use reads::{Answers, Failure};
 pub use run::run;
 pub use service::accounts_page;
 pub use settings::Settings;
-pub use storage::{ARCHIVE, BODIES, Bookmark, LEDGER, Restored};
+pub use storage::{ARCHIVE, BODIES, Bookmark, LEDGER};

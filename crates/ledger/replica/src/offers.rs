@@ -16,7 +16,6 @@ use tonic::{Status, Streaming};
 
 use crate::{
     driver::{Driver, StreamNews},
-    lanes::{HEAD, Lane},
     links::Links,
     machine::{Offer, Sender},
     rules::StreamId,
@@ -31,16 +30,11 @@ pub struct Offers {
 }
 
 impl Offers {
-    pub async fn serve(
-        &self,
-        offers: Streaming<Offered>,
-        by: Sender,
-        lane: Lane,
-    ) -> Result<Grants, Status> {
-        let mut open = self.open(by, lane);
+    pub async fn serve(&self, offers: Streaming<Offered>, by: Sender) -> Result<Grants, Status> {
+        let mut open = self.open(by);
         let routed = open.wait_for(|news| news.grant.is_some() || news.relay_to.is_some());
         if let Some(leader) = routed.await?.relay_to {
-            return self.relay(open, (leader, lane), offers).await;
+            return self.relay(open, leader, offers).await;
         }
         open.news.mark_changed();
         let next = async |(mut open, mut offers): (Open, _)| {
@@ -54,15 +48,15 @@ impl Offers {
     /// flood keeps a revocation out.
     pub async fn order(&self, directive: Bytes) -> Result<(), Refusal> {
         let offer = Offer::directive(&self.verifier, directive)?;
-        let mut open = self.open(Sender::Direct, HEAD);
+        let mut open = self.open(Sender::Direct);
         (open.wait_for(|news| news.grant.is_some_and(|it| it.credit_bytes > 0))).await?;
         open.give(offer);
         (open.wait_for(|news| news.grant.is_some_and(|it| it.stored > 0))).await?;
         Ok(())
     }
 
-    fn open(&self, sender: Sender, lane: Lane) -> Open {
-        let (stream, news) = self.driver.open_stream(sender, lane);
+    fn open(&self, sender: Sender) -> Open {
+        let (stream, news) = self.driver.open_stream(sender);
         Open {
             driver: self.driver.clone(),
             verifier: self.verifier.clone(),
@@ -75,7 +69,7 @@ impl Offers {
     async fn relay(
         &self,
         mut open: Open,
-        (leader, lane): (u32, Lane),
+        leader: u32,
         offers: Streaming<Offered>,
     ) -> Result<Grants, Status> {
         let mut ended = Box::pin(async move {
@@ -87,7 +81,7 @@ impl Offers {
             ReplicaClient::new(channel.map_err(|it| Status::unavailable(it.to_string()))?);
         let offers = offers.scan((), |(), offered| ready(offered.ok()));
         let grants = tokio::select! {
-            opened = client.offer(tally_api::to_lane(lane, offers)) => opened?.into_inner(),
+            opened = client.offer(offers) => opened?.into_inner(),
             refusal = &mut ended => return Err(refusal),
         };
         Ok(stream::select(grants, stream::once(ended).map(Err)).boxed())

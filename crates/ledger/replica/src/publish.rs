@@ -61,7 +61,7 @@ impl Publisher {
     }
 
     fn publish(&mut self, attested: AttestedBlock) -> Result<()> {
-        let (block, resume) = (&attested.block, attested.block.closed.resume.clone());
+        let (block, position) = (&attested.block, attested.block.closed.position);
         refuse(&self.tls, block.revoked());
         let ordered = block.applied.verdicts.iter().map(Vec::len).sum::<usize>() as u64;
         let tip = attested.archive(&self.archive)?;
@@ -70,7 +70,7 @@ impl Publisher {
         let accepted = u64::from(tip.header.transaction_count);
         self.committed.inc_by(accepted);
         self.rejected.inc_by(ordered - accepted);
-        self.schedule.handle_block(tip, resume, ordered);
+        self.schedule.handle_block(tip, position, ordered);
         Ok(())
     }
 

@@ -177,7 +177,7 @@ impl Restore {
     pub async fn hold(self: Arc<Self>, driver: Arc<Driver>) -> Result<()> {
         let (mut tips, mut announced) = (driver.tip.subscribe(), self.disk.subscribe());
         loop {
-            if driver.ask(Replica::is_whole) && self.disk().is_lost {
+            if driver.ask(Replica::is_caught_up) && self.disk().is_lost {
                 self.set_caught_up()?;
             }
             announced.mark_unchanged();

@@ -1,13 +1,10 @@
 //! Starts a replica's stages, and stops them together.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Instant};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::FutureExt;
-use tally_consensus::{CheckpointMissing, MAX_REPLICAS, MoreLogs, ReplicaSet};
+use tally_consensus::{CheckpointMissing, Config, Consensus, MAX_REPLICAS, ReplicaSet};
 use tally_history::Keeper;
 use tally_node::{InternalServer, NodeFolder, Role, status};
 use tally_proof::Verifier;
@@ -26,9 +23,9 @@ use crate::{
     chores::Chores,
     driver::Driver,
     history,
-    links::Links,
-    logs::{self, Logs, Opener},
-    machine::{LaneSettings, Replica, Tip},
+    intake::Intake,
+    links::{self, Links},
+    machine::Tip,
     offers::Offers,
     peers,
     publish::{Event, Publisher},
@@ -51,7 +48,7 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
         "node.toml lists {listed} replicas, and genesis has {known}"
     );
     let mut stages = Stages::default();
-    let logs = match start(&folder, &mut stages, &shutdown).await {
+    let consensus = match start(&folder, &mut stages, &shutdown).await {
         Err(error)
             if error.is::<CheckpointMissing>() && storage::lost_its_ledger(&folder.data_dir()) =>
         {
@@ -66,21 +63,21 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
         }
         started => started?,
     };
-    let Some(logs) = logs else {
+    let Some(consensus) = consensus else {
         return Ok(());
     };
 
     let mut errors = Vec::new();
     tokio::select! {
-        () = shutdown.cancelled() => logs.hand_over().await,
-        _ = logs.failed() => {}
+        () = shutdown.cancelled() => consensus.hand_over().await,
+        _ = consensus.failed() => {}
         Some(ended) = stages.running.join_next() => errors.extend(ended?.err()),
     }
     stages.stop.cancel();
-    logs.stop().await;
+    consensus.stop().await;
     if !shutdown.is_cancelled() {
         // A failed log also ends the stages that it feeds, cleanly, and they may be noticed first.
-        errors.extend(logs.failed().now_or_never());
+        errors.extend(consensus.failed().now_or_never());
     }
     while let Some(ended) = stages.running.join_next().await {
         errors.extend(ended?.err());
@@ -122,7 +119,7 @@ async fn start(
     folder: &NodeFolder,
     stages: &mut Stages,
     shutdown: &CancellationToken,
-) -> Result<Option<Arc<Logs>>> {
+) -> Result<Option<Consensus>> {
     let settings: Settings = folder.settings()?;
     let opened = (folder.clone(), settings.clone());
     let began = Instant::now();
@@ -139,15 +136,8 @@ async fn start(
 
     let (restored, archive) = (storage.restored, Arc::new(storage.archive));
     let tip = Tip::new(restored.header, restored.ledger.view().clone());
-    let lanes = LaneSettings {
-        lanes: settings
-            .lanes
-            .max(logs::last_lane_on_disk(&storage.log_dir)),
-        spread_bytes_per_second: settings.spread_bytes_per_second,
-    };
-    let resume = restored.saved.as_ref().map(|saved| &saved.resume);
-    let machine = Replica::new(Duration::ZERO, index, &tip.view, resume, lanes);
-    let (driver, work) = Driver::new(machine, tip);
+    let (driver, work) = Driver::new(index, tip);
+    driver.tell(|machine, _| machine.copy_from(settings.copy_bytes_per_second));
     if let Some(alarm) = storage.alarm {
         driver.tell(|machine, _| machine.raise_alarm(alarm));
     }
@@ -158,29 +148,26 @@ async fn start(
     let (damage, mut damaged) = mpsc::channel(1);
     let reads = Reads::start(driver.clone(), archive.clone(), damage)?;
 
-    let opener = Opener {
-        folder: folder.clone(),
-        dir: storage.log_dir,
-        retained_bytes: settings.retained_log_bytes,
-        bodies: storage.bodies,
+    let intake = Intake {
         verifier: verifier.clone(),
         driver: driver.clone(),
-        service: MoreLogs::default(),
-        logs: Arc::new(Logs::default()),
     };
-    let (logs, more_logs) = (opener.logs.clone(), opener.service.clone());
-    restored
-        .saved
-        .into_iter()
-        .for_each(|it| logs.checkpointed(it));
-    for lane in 0..driver.ask(Replica::lanes) {
-        if let Err(error) = opener.open(lane).await {
-            logs.stop().await;
-            return Err(error);
-        }
-    }
+    let config = Config {
+        retained_bytes: settings.retained_log_bytes,
+        stash: driver.stash.clone(),
+        ..Config::new(index, links::members(folder), storage.log_dir)
+    };
+    let dialer = folder.clone();
+    let dial = move |peer| links::dial(&dialer, peer);
+    let consensus = Consensus::start(config, storage.bodies, dial, restored.checkpoint, intake);
+    let consensus = consensus.await.context("cannot open the log")?;
     tracing::info!(after = ?began.elapsed(), "opened the log");
-    let chores = Chores::new(opener, archive.clone(), for_attestations.clone());
+    let chores = Chores::new(
+        driver.clone(),
+        consensus.clone(),
+        archive.clone(),
+        for_attestations.clone(),
+    );
     stages.task(chores.run(work.chores));
 
     let checkpoints = Arc::new(CheckpointStore::new(storage.checkpoints));
@@ -202,7 +189,7 @@ async fn start(
 
     if let Some(store) = storage.store {
         let host = history::Host {
-            logs: logs.clone(),
+            consensus: consensus.clone(),
             driver: driver.clone(),
         };
         let keeper = Keeper::new(
@@ -241,7 +228,7 @@ async fn start(
         _ = steps.send(Step::Stop);
         _ = events.send(Event::Stop);
     });
-    let (synced, log) = (archive.clone(), logs.clone());
+    let (synced, log) = (archive.clone(), consensus.clone());
     stages.thread("checkpoint", move || {
         checkpoints.write_all(orders, &synced, &log)?;
         Ok(synced.sync()?)
@@ -271,16 +258,15 @@ async fn start(
         driver: driver.clone(),
     };
     let server = InternalServer::new(&folder.tls)
-        .service(logs.all()[0].service(), &[Role::Replica])
+        .service(consensus.service(), &[Role::Replica])
         .service(authority::server(driver.clone()), authority::CALLERS)
-        .service(more_logs, &[Role::Replica])
         .service(peers::server(archive, driver), &[Role::Replica])
         .service(service.into_server(), service::CALLERS)
         .service(restore.service(), restore::CALLERS)
         .service(tally_node::roster::service(), tally_node::roster::CALLERS)
         .calls(reads, service::READERS);
     (stages.running).spawn(server.serve(listener, stages.stop.clone()));
-    Ok(Some(logs))
+    Ok(Some(consensus))
 }
 
 /// Holds neither, so that a stopped replica's files are closed.

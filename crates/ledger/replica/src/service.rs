@@ -76,11 +76,7 @@ impl Replica for Service {
             Role::Replica => Sender::Direct,
             _ => Sender::Gateway,
         };
-        let lane = tally_api::lane_of(&request)?;
-        let grants = self
-            .offers
-            .serve(request.into_inner(), sender, lane)
-            .await?;
+        let grants = self.offers.serve(request.into_inner(), sender).await?;
         Ok(grants.into())
     }
 

@@ -2,8 +2,6 @@
 
 use serde::Deserialize;
 
-use crate::machine::LaneSettings;
-
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
@@ -17,30 +15,22 @@ pub struct Settings {
     pub recent_block_bytes: usize,
     /// How many of the newest nullifier trees stay in memory.
     pub resident_eras: usize,
-    /// The fewest lanes beside the head. Every replica's program must know of
-    /// lanes before this is over 0, so raise it on a running network with `tally lanes`.
-    pub lanes: u8,
-    /// While blocks bring this much, the gateways spread over the lanes.
-    pub spread_bytes_per_second: u64,
+    /// While blocks bring this much, gateways send their batches straight to the followers too.
+    pub copy_bytes_per_second: u64,
     /// Where old blocks and backups go.
     pub store: tally_history::Settings,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        let LaneSettings {
-            lanes,
-            spread_bytes_per_second,
-        } = LaneSettings::default();
         Self {
-            lanes,
-            spread_bytes_per_second,
             checkpoint_blocks: 480,
             checkpoint_transactions: 8_000_000,
             retained_log_bytes: tally_consensus::Config::new(0, Default::default(), "")
                 .retained_bytes,
             recent_block_bytes: tally_archive::Limits::default().recent_bytes,
             resident_eras: tally_ledger::DEFAULT_RESIDENT_ERAS,
+            copy_bytes_per_second: crate::rules::Copying::FROM_BYTES_PER_SECOND,
             store: tally_history::Settings::default(),
         }
     }

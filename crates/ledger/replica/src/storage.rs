@@ -7,50 +7,26 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use tally_archive::{Archive, Limits};
-use tally_consensus::Bodies;
+use tally_consensus::{Bodies, Position};
 pub use tally_files::{ARCHIVE, BODIES, LEDGER};
 use tally_history::Store;
 use tally_ledger::{ApplyError, Checkpoint, Checkpoints, Ledger, StorageError};
 use tally_node::NodeFolder;
-use tally_protocol::{Attestation, CheckedHeader, Genesis, SignedHeader, decode, encode};
+use tally_protocol::{Attestation, CheckedHeader, Genesis, SignedHeader, decode};
 
-use crate::{Settings, lanes::Resume, logs::Saved};
+use crate::Settings;
 
 const LOG: &str = "log";
 const DAMAGED: &str = "damaged";
 
 /// What a checkpoint holds beside the ledger's state.
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Bookmark {
-    pub resume: Resume,
+    /// Of the close of the checkpoint's block.
+    pub position: Position,
     pub block_proof: Vec<Attestation>,
-}
-
-impl Bookmark {
-    /// The lanes come last and only if there are any, so a program that knows of none reads the rest.
-    pub fn to_bytes(&self) -> Vec<u8> {
-        let Resume { close, placed } = &self.resume;
-        let mut bytes = encode(&(close, &self.block_proof));
-        if !placed.is_empty() {
-            bytes.extend(encode(placed));
-        }
-        bytes
-    }
-
-    pub fn from_bytes(mut bytes: &[u8]) -> Result<Self> {
-        let (close, block_proof) = BorshDeserialize::deserialize(&mut bytes)
-            .context("a checkpoint's bookmark is malformed")?;
-        let placed = match bytes {
-            [] => Vec::new(),
-            lanes => decode("checkpoint's lanes", lanes)?,
-        };
-        let resume = Resume { close, placed };
-        Ok(Self {
-            resume,
-            block_proof,
-        })
-    }
 }
 
 /// A ledger at an attested block.
@@ -58,12 +34,12 @@ pub struct Restored {
     pub ledger: Ledger,
     pub header: CheckedHeader,
     /// `None` at genesis.
-    pub saved: Option<Saved>,
+    pub checkpoint: Option<tally_consensus::Checkpoint>,
 }
 
 impl Restored {
     pub fn from_checkpoint(genesis: &Genesis, checkpoint: &Checkpoint) -> Result<Self> {
-        let bookmark = Bookmark::from_bytes(checkpoint.position())?;
+        let bookmark: Bookmark = decode("checkpoint's bookmark", checkpoint.position())?;
         let ledger = Ledger::from_checkpoint(genesis.clone(), checkpoint)?;
         let signed = SignedHeader {
             header: checkpoint.header().clone(),
@@ -72,8 +48,8 @@ impl Restored {
         Ok(Self {
             ledger,
             header: signed.check(genesis)?,
-            saved: Some(Saved {
-                resume: bookmark.resume,
+            checkpoint: Some(tally_consensus::Checkpoint {
+                position: bookmark.position,
                 files: checkpoint.files(),
             }),
         })
@@ -139,7 +115,7 @@ fn open_ledger(folder: &NodeFolder, settings: &Settings) -> Result<(Checkpoints,
         None => Restored {
             ledger: Ledger::from_genesis(genesis.clone(), folder.funded_accounts()?)?,
             header: CheckedHeader::genesis(genesis),
-            saved: None,
+            checkpoint: None,
         },
     };
     checkpoints.prune()?;

@@ -43,8 +43,6 @@ impl Directives {
             }
             // The header keeps that.
             Directive::Restored { .. } => {}
-            // The replicas keep that.
-            Directive::Lanes { .. } => {}
             Directive::Charter(ref next) => {
                 let follows = match charter {
                     Some(earlier) => next.check_follows(earlier),

@@ -4,14 +4,12 @@
 pub mod datagram;
 pub mod frames;
 pub mod gather;
-mod lane;
 mod refusal;
 mod request;
 mod response;
 pub mod serve;
 mod summary;
 
-pub use lane::{lane_of, to_lane};
 pub use pb::{Refusal, call::Body as CallBody, refusal::Cause, reply::Body as ReplyBody};
 pub use request::{Call, Request};
 pub use response::{

@@ -112,9 +112,6 @@ pub fn init(dir: &Path, layout: Layout, mut spec: NetworkSpec) -> Result<Operato
     for place in &operator.layout().0 {
         let mut config = operator.node_config(place.node, &mut spec.route)?;
         config.prover = (place.node.role == Role::Prover).then_some(spec.prover);
-        if place.node.role == Role::Replica {
-            (config.settings).insert("lanes".into(), (attesters.len() as i64).into());
-        }
         let settings = spec
             .settings
             .iter()

@@ -7,7 +7,6 @@ mod credentials;
 mod directives;
 mod funding;
 mod init;
-mod lanes;
 mod layout;
 mod local;
 mod loss;

@@ -22,9 +22,9 @@ use tally_consensus::{Bodies, Position};
 use tally_ledger::{Checkpoint, Checkpoints, DEFAULT_RESIDENT_ERAS, Ledger, View};
 use tally_node::{NodeFolder, Role};
 use tally_protocol::{
-    Attestation, CheckedHeader, Hash, Header, ListTree, Parameters, SignedHeader,
+    Attestation, CheckedHeader, Hash, Header, ListTree, Parameters, SignedHeader, encode,
 };
-use tally_replica::{ARCHIVE, BODIES, Bookmark, LEDGER, lanes::Resume};
+use tally_replica::{ARCHIVE, BODIES, Bookmark, LEDGER};
 
 use blocks::{Filler, close_after};
 
@@ -91,15 +91,12 @@ impl Growth {
             .collect::<Result<_>>()?;
         let attested = attest(&last, &replicas)?;
         let bookmark = Bookmark {
-            resume: Resume {
-                close: Position { term: 0, index: 0 },
-                placed: Vec::new(),
-            },
+            position: Position { term: 0, index: 0 },
             block_proof: attested.signed().attestations.clone(),
         };
         let mut checkpoints =
             Checkpoints::open(&dir)?.with_resident_eras(self.resident_eras.into());
-        let checkpoint = checkpoints.write(ledger.view(), bookmark.to_bytes())?;
+        let checkpoint = checkpoints.write(ledger.view(), encode(&bookmark))?;
         checkpoints.prune()?;
         for replica in &replicas {
             hand_over(replica, &checkpoint, &attested, &peaks)?;

@@ -9,22 +9,20 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
-use rand::prelude::*;
+use anyhow::{Result, bail, ensure};
 use tally_archive::{Archive, Limits};
 use tally_consensus::{Bodies, BodyWriter};
 use tally_ledger::{Checkpoint, Checkpoints, Ledger};
-use tally_protocol::{Block, CheckedHeader, Entry, JudgedEntry, Tag};
-use tally_replica::lanes::{Logged, Resume};
+use tally_protocol::{Block, CheckedHeader, JudgedEntry, Tag, decode, encode};
 use tally_replica::machine::{
     self, Attestations, AttestedBlock, ClosedBlock, EARLY_BLOCKS, Output, Permit,
 };
-use tally_replica::{Bookmark, Feed, Restored, Tip, recall_headers, summarize};
+use tally_replica::{Feed, Tip, recall_headers, summarize};
 use tally_timing::HICCUP;
 
 use self::offers::Sink;
 pub use self::serving::{Heard, SILENCE};
-use crate::log::{HEAD, length_at};
+use crate::log::HEAD;
 use crate::network::{LinkId, Node};
 use crate::oracle::Oracle;
 use crate::setting::{Setting, Time, millis};
@@ -44,8 +42,8 @@ pub struct Replica {
     pub archive: Archive,
     bodies: BodyWriter,
     pub tip: Arc<Tip>,
-    /// Where the logs go on after the tip.
-    pub resume: Option<Resume>,
+    /// The number of entries in the log up to the tip's close.
+    pub tip_taken: usize,
     permit: Permit,
     feed: Feed,
     subscribers: BTreeMap<LinkId, serving::Subscriber>,
@@ -68,18 +66,15 @@ impl Replica {
         let mut checkpoints =
             Checkpoints::open(dir.join("ledger"))?.with_resident_eras(setting.resident_eras);
         staging.map(|it| checkpoints.install(it)).transpose()?;
-        let (ledger, header, resume) = match checkpoints.latest() {
+        let (ledger, header, taken) = match checkpoints.latest() {
             Some(checkpoint) => {
-                let restored = Restored::from_checkpoint(genesis, checkpoint)?;
-                (
-                    restored.ledger,
-                    restored.header,
-                    restored.saved.map(|it| it.resume),
-                )
+                let (taken, signed): (usize, _) = decode("position", checkpoint.position())?;
+                let ledger = Ledger::from_checkpoint(genesis.clone(), checkpoint)?;
+                (ledger, setting.headers.check(signed)?, taken)
             }
             None => {
                 let ledger = Ledger::from_genesis(genesis.clone(), setting.funded.clone())?;
-                (ledger, CheckedHeader::genesis(genesis), None)
+                (ledger, CheckedHeader::genesis(genesis), 0)
             }
         };
         let bodies = Bodies::open(&dir.join("bodies"))?;
@@ -91,13 +86,7 @@ impl Replica {
             ..Limits::default()
         };
         Ok(Self {
-            machine: machine::Replica::new(
-                now,
-                index as u32,
-                ledger.view(),
-                resume.as_ref(),
-                setting.lanes,
-            ),
+            machine: machine::Replica::new(now, index as u32, ledger.view()),
             unapplied: VecDeque::new(),
             archive: Archive::open(&dir.join("archive"), bodies.clone(), genesis, limits)?,
             bodies: bodies.writer(),
@@ -108,7 +97,7 @@ impl Replica {
             gatherers: BTreeMap::new(),
             attestations: BTreeMap::new(),
             tip: Tip::new(header, ledger.view().clone()),
-            resume,
+            tip_taken: taken,
             fresh: None,
             ledger,
             checkpoints,
@@ -119,31 +108,8 @@ impl Replica {
         self.tip.header.height
     }
 
-    pub fn lanes(&self) -> u8 {
-        self.machine.lanes()
-    }
-
     pub fn checkpoint_files(&self) -> Option<Vec<PathBuf>> {
         self.checkpoints.latest().map(Checkpoint::files)
-    }
-
-    fn write_checkpoint(&mut self) -> Result<()> {
-        let is_new = self
-            .checkpoints
-            .latest()
-            .is_none_or(|it| it.height() < self.height());
-        if let Some(resume) = self.resume.clone().filter(|_| is_new) {
-            self.archive.sync()?;
-            let block_proof = self.tip.header.signed().attestations.clone();
-            let bookmark = Bookmark {
-                resume,
-                block_proof,
-            }
-            .to_bytes();
-            self.fresh = Some(self.checkpoints.write(&self.tip.view, bookmark)?);
-            self.checkpoints.prune()?;
-        }
-        Ok(())
     }
 
     /// Fetches the blocks that it lacks, and waits in real time until they are indexed.
@@ -184,8 +150,7 @@ impl World {
 
     pub fn poll_replica(&mut self, index: usize) -> Result<()> {
         let (now, date_ms) = (self.net.now, self.date_ms(index));
-        let delays = self.logs.iter().map(|it| it.members[index].disk_delay(now));
-        let disk_delay = delays.max().unwrap_or_default();
+        let disk_delay = self.logs[HEAD].members[index].disk_delay(now);
         (self.replicas[index].machine).handle_timeout(now, disk_delay);
         loop {
             while let Some(output) = self.replicas[index].machine.poll_output(now, date_ms) {
@@ -202,39 +167,26 @@ impl World {
         Ok(())
     }
 
-    /// Gives the machine one input that a log or a peer has ready, if there is any.
+    /// Gives the machine one input that the log or a peer has ready, if there is any.
     fn give_waiting_input(&mut self, index: usize) -> Result<bool> {
-        let it = &mut self.replicas[index];
-        let fits = |next: &mut Attestations| next.height <= it.machine.signed() + EARLY_BLOCKS;
-        if let Some(next) = (it.attestations.values_mut()).find_map(|it| it.pop_front_if(fits)) {
-            it.machine.handle_attestations(self.net.now, next);
-            return Ok(true);
-        }
-        for lane in 0..it.lanes() {
-            if self.give_input_of_log(index, lane)? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    fn give_input_of_log(&mut self, index: usize, lane: u8) -> Result<bool> {
-        let (it, log) = (&mut self.replicas[index], &mut self.logs[usize::from(lane)]);
+        let (it, log) = (&mut self.replicas[index], &mut self.logs[HEAD]);
         let (machine, now) = (&mut it.machine, self.net.now);
-        let is_settled = usize::from(lane) != HEAD || machine.is_settled();
-        if let Some(status) = log.poll_status(now, index, is_settled) {
-            machine.handle_log(now, lane, status);
+        let fits = |next: &mut Attestations| next.height <= machine.signed() + EARLY_BLOCKS;
+        if let Some(next) = (it.attestations.values_mut()).find_map(|it| it.pop_front_if(fits)) {
+            machine.handle_attestations(now, next);
+        } else if let Some(status) = log.poll_status(now, index, machine.is_settled()) {
+            machine.handle_log(now, status);
         } else if let Some((term, stored)) = log.poll_outcome(index) {
-            machine.handle_outcome(now, lane, term, stored);
-        } else if machine.has_room(lane)
+            machine.handle_outcome(now, term, stored);
+        } else if machine.has_room()
             && let Some((position, bytes)) = log.deliver(index)
         {
             let location = it.bodies.append(std::slice::from_ref(&bytes))?[0];
-            let logged = match machine.take_checked(lane, &bytes) {
+            let entry = match machine.take_checked(&bytes) {
                 Some(checked) => checked,
-                None => Logged::check(&self.setting.verifier, bytes)?,
+                None => (self.setting.verifier.verify_entry_bytes(bytes)?).into_inner(),
             };
-            machine.handle_committed(now, lane, (position, location), anyhow::Ok(logged));
+            machine.handle_committed(now, position, location, anyhow::Ok(entry));
         } else {
             return Ok(false);
         }
@@ -244,25 +196,15 @@ impl World {
     fn carry_out_for_replica(&mut self, index: usize, output: Output) -> Result<()> {
         let (it, node) = (&mut self.replicas[index], Node::Replica(index));
         match output {
-            Output::OpenLane(_) => {}
-            Output::Propose {
-                lane,
-                term,
-                entries,
-            } => {
-                let id = usize::from(lane);
-                if self.logs[id].is_led_by(index, term) {
+            Output::Propose { term, entries } => {
+                if self.logs[HEAD].is_led_by(index, term) {
                     for entry in entries {
-                        if Entry::is_close(&entry) {
-                            self.slip_in_before(index, &entry)?;
-                        } else if id != HEAD {
-                            self.net.note(node, "batches sent to a lane");
-                        }
-                        self.logs[id].entries.push(entry);
+                        self.slip_in_before(index, &entry)?;
+                        self.logs[HEAD].entries.push(entry);
                     }
-                    self.replicate(id, index);
+                    self.replicate(HEAD, index);
                 }
-                self.logs[id].note_proposal(index, term);
+                self.logs[HEAD].note_proposal(index, term);
             }
             Output::RecallHeaders { term, heights } => {
                 (it.machine).handle_recalled(term, &recall_headers(&it.archive, &heights));
@@ -282,18 +224,10 @@ impl World {
             Output::Probe(peer) => self.probe(index, peer),
             Output::Permit(permit) => it.permit = permit,
             Output::EndFeeds => it.feed.end_streams(),
-            Output::Slow(is_slow) => {
-                (self.logs.iter_mut()).for_each(|it| it.members[index].campaigns_last = is_slow)
-            }
-            Output::PassLead { lane, successor } => {
-                self.net.note(
-                    node,
-                    match lane.into() {
-                        HEAD => "slow leaders that handed over",
-                        _ => "lanes passed to another leader",
-                    },
-                );
-                self.begin_term(lane.into(), Some(successor as usize));
+            Output::Slow(is_slow) => self.logs[HEAD].members[index].campaigns_last = is_slow,
+            Output::PassLead(successor) => {
+                self.net.note(node, "slow leaders that handed over");
+                self.begin_term(HEAD, Some(successor as usize));
             }
             // Its logs have fixed members. Those of `tally-consensus`'s own simulation change.
             Output::Want(_) => {}
@@ -313,48 +247,12 @@ impl World {
             it.ledger.adopt(&fresh)?;
         }
         if self.net.chance(0.001) {
-            it.write_checkpoint()?;
-        }
-        if it.lanes() > 1 && self.net.chance(0.05) {
-            self.catch_up_by_checkpoint(index)?;
+            it.archive.sync()?;
+            let position = encode(&(it.tip_taken, it.tip.header.signed()));
+            it.fresh = Some(it.checkpoints.write(&it.tip.view, position)?);
+            it.checkpoints.prune()?;
         }
         Ok(())
-    }
-
-    /// One log of a running replica that is behind brings a peer's checkpoint. The others go on
-    /// from where they were.
-    fn catch_up_by_checkpoint(&mut self, index: usize) -> Result<()> {
-        let (node, rng) = (Node::Replica(index), &mut self.net.rng);
-        let lane = rng.random_range(0..self.replicas[index].lanes().into());
-        let peer = rng.random_range(0..self.replicas.len());
-        let (own, resume) = (&self.replicas[index], &self.replicas[peer].resume);
-        let length = length_at(resume, lane);
-        let is_far = own.height() + 10 < self.replicas[peer].height() && own.unapplied.is_empty();
-        let is_needed = is_far && length_at(&own.resume, lane) < length;
-        if !(is_needed
-            && self.net.connects(node, Node::Replica(peer))
-            && self.logs[lane].jump(index, length))
-        {
-            return Ok(());
-        }
-        self.net
-            .note(node, "checkpoints that one log of several brought");
-        self.replicas[peer].write_checkpoint()?;
-        let files = self.replicas[peer].checkpoint_files().unwrap_or_default();
-        let it = &mut self.replicas[index];
-        it.machine.handle_installing();
-        let checkpoint = it.checkpoints.install(&self.disks[index].stage(&files)?)?;
-        let restored = Restored::from_checkpoint(self.setting.genesis(), &checkpoint)?;
-        let resume = restored
-            .saved
-            .context("a checkpoint has a position")?
-            .resume;
-        (it.machine).handle_installed(self.net.now, restored.ledger.view(), &resume);
-        it.tip = Tip::new(restored.header, restored.ledger.view().clone());
-        (it.ledger, it.resume, it.fresh) = (restored.ledger, Some(resume), None);
-        it.feed.interrupt();
-        it.machine.handle_published(it.tip.header.height);
-        it.backfill(&self.setting, &self.oracle)
     }
 
     fn apply(&mut self, index: usize) -> Result<()> {
@@ -379,7 +277,7 @@ impl World {
             entries: entries.collect(),
         };
         (self.oracle).published(&mut self.net, Node::Replica(index), whole, &block.applied)?;
-        it.resume = Some(block.closed.resume.clone());
+        it.tip_taken = block.closed.position.index as usize;
         it.tip = attested.archive(&it.archive)?;
         it.machine.handle_published(it.tip.header.height);
         Ok(())

@@ -11,22 +11,22 @@ use crate::world::World;
 
 /// Where a stream's offers go.
 pub enum Sink {
-    /// They wait in the socket, for this lane.
-    Unread(u8, Vec<Offered>),
+    /// They wait in the socket.
+    Unread(Vec<Offered>),
     Machine,
     Relay(LinkId),
 }
 
 impl World {
-    pub fn open_stream(&mut self, from: Node, index: usize, link: LinkId, lane: u8) {
+    pub fn open_stream(&mut self, from: Node, index: usize, link: LinkId) {
         self.net.send(link, from, "opens a stream", move |world| {
             let (it, node) = (&mut world.replicas[index], Node::Replica(index));
             let sender = match from {
                 Node::Gateway(_) => Sender::Gateway,
                 _ => Sender::Direct,
             };
-            it.streams.insert(link, Sink::Unread(lane, Vec::new()));
-            it.machine.handle_opened(world.net.now, link, sender, lane);
+            it.streams.insert(link, Sink::Unread(Vec::new()));
+            it.machine.handle_opened(world.net.now, link, sender);
             (world.net).if_lost(link, node, move |world| world.end_stream(index, link, None));
             Ok(())
         });
@@ -36,9 +36,6 @@ impl World {
         let Some(Node::Replica(index)) = self.net.peer(link, from) else {
             return;
         };
-        if let Node::Gateway(_) = from {
-            (offered.entries.iter()).for_each(|batch| self.oracle.sent(batch));
-        }
         let what = match offered.entries.len() {
             0 => "",
             _ => "offers a batch",
@@ -51,7 +48,7 @@ impl World {
     fn read_offer(&mut self, index: usize, link: LinkId, offered: Offered) -> Result<()> {
         let it = &mut self.replicas[index];
         match it.streams.get_mut(&link) {
-            Some(Sink::Unread(_, unread)) => unread.push(offered),
+            Some(Sink::Unread(unread)) => unread.push(offered),
             Some(&mut Sink::Relay(onward)) => self.offer(Node::Replica(index), onward, offered),
             Some(Sink::Machine) => {
                 let offer = Offer::check(&self.setting.verifier, offered)?;
@@ -65,7 +62,7 @@ impl World {
 
     pub(super) fn read_stream(&mut self, index: usize, link: LinkId, into: Sink) -> Result<()> {
         let sink = self.replicas[index].streams.get_mut(&link);
-        if let Some(Sink::Unread(_, unread)) = sink.map(|sink| std::mem::replace(sink, into)) {
+        if let Some(Sink::Unread(unread)) = sink.map(|sink| std::mem::replace(sink, into)) {
             (unread.into_iter()).try_for_each(|it| self.read_offer(index, link, it))?;
         }
         Ok(())
@@ -73,13 +70,10 @@ impl World {
 
     pub(super) fn relay(&mut self, index: usize, link: LinkId, leader: usize) -> Result<()> {
         let node = Node::Replica(index);
-        let Some(&Sink::Unread(lane, _)) = self.replicas[index].streams.get(&link) else {
-            return Ok(());
-        };
         self.net.note(node, "streams relayed by a follower");
         let lost = move |world: &mut World| world.end_stream(index, link, None);
         let onward = self.net.open(node, Node::Replica(leader), SILENCE, lost);
-        self.open_stream(node, leader, onward, lane);
+        self.open_stream(node, leader, onward);
         self.read_stream(index, link, Sink::Relay(onward))
     }
 

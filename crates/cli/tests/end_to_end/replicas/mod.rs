@@ -2,9 +2,9 @@
 //! kept in memory or in the log, so that a few seconds reach what takes a real network hours.
 
 mod backfill;
+mod copies;
 mod disks;
 mod history;
-mod lanes;
 mod limping;
 mod links;
 mod offers;
@@ -14,11 +14,7 @@ mod reads;
 mod restores;
 mod store;
 
-use std::{
-    ops::Deref,
-    path::PathBuf,
-    sync::atomic::{AtomicU8, Ordering::Relaxed},
-};
+use std::{ops::Deref, path::PathBuf};
 
 use bytes::Bytes;
 use tally_api::{Answer, Call, NotesPage, Refusal, pb::replica_client::ReplicaClient};
@@ -52,9 +48,6 @@ pub struct Replicas {
     prover: Prover,
     folder: Batcher,
     verifier: Verifier,
-    /// Batches go to so many lanes in turn, the head included.
-    pub lanes: u8,
-    batches: AtomicU8,
     _dir: TempDir,
     _turn: SemaphorePermit<'static>,
 }
@@ -99,8 +92,6 @@ impl Replicas {
             prover: harness::prover(genesis, &operator.certify(Grant::Prover).unwrap()),
             folder: Batcher::new(genesis, gateway.secret.signing_key(), gateway.credential),
             verifier: Verifier::new(genesis.clone()),
-            lanes: 4,
-            batches: AtomicU8::new(1),
             cluster,
             _dir: dir,
             _turn: turn,
@@ -177,8 +168,7 @@ impl Replicas {
     /// Orders them in one batch that refers to the tip, which it returns.
     pub async fn order(&self, intents: &[Intent]) -> CheckedHeader {
         let tip = self.tip().await;
-        let lane = self.batches.fetch_add(1, Relaxed) % self.lanes;
-        offering::store_in(lane, &self.channels, self.batch(&tip, intents)).await;
+        offering::store(&self.channels, self.batch(&tip, intents)).await;
         tip
     }
 

@@ -13,13 +13,13 @@ use tonic::Streaming;
 use super::{ALL, INTERVAL_MS, Replicas, final_outcome};
 use crate::harness::{PATIENCE, eventually};
 
-struct Offer {
-    offers: mpsc::UnboundedSender<pb::Offered>,
+pub struct Offer {
+    pub offers: mpsc::UnboundedSender<pb::Offered>,
     grants: Streaming<pb::Grant>,
 }
 
 impl Offer {
-    async fn open(replicas: &Replicas, through: Peer) -> Self {
+    pub async fn open(replicas: &Replicas, through: Peer) -> Self {
         let open = async || {
             let (offers, offered) = mpsc::unbounded();
             let grants = replicas.service(through).offer(offered).await.ok()?;
@@ -33,11 +33,14 @@ impl Offer {
         _ = self.offers.unbounded_send(pb::Offered {
             entries,
             pool_wait_ms,
-            delay_ms: None,
+            ..pb::Offered::default()
         });
     }
 
-    async fn until(&mut self, wanted: impl Fn(&pb::Grant) -> bool) -> Result<pb::Grant, Refusal> {
+    pub async fn until(
+        &mut self,
+        wanted: impl Fn(&pb::Grant) -> bool,
+    ) -> Result<pb::Grant, Refusal> {
         let grant = async {
             loop {
                 let grant = self

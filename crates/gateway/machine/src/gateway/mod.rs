@@ -67,7 +67,7 @@ impl<C: Caller> Gateway<C> {
             is_asking_for_paths: false,
             replicas: Replicas::new(now, genesis.keys().index_limit(), near_replicas),
             feed: Feed::new(now, index),
-            offers: Offers::new(now, index),
+            offers: Offers::new(now),
             jobs,
             next_take_up: None,
             listeners: Listeners::default(),
@@ -161,7 +161,7 @@ impl<C: Caller> Gateway<C> {
         self.listeners.refuse_all(out, &refusal);
         self.chain = None;
         self.feed.forget(now);
-        self.offers.forget(now);
+        self.offers = Offers::new(now);
         self.replicas.forget_heights();
         self.judge();
     }

@@ -6,7 +6,7 @@ use tally_gateway_machine::{Config, Trouble, Unfit};
 use crate::world::{Phone, World, config};
 
 /// Pays every 50 ms for so long. Returns the longest wait for a receipt, in ms.
-pub fn keep_paying(world: &mut World, ms: u64) -> u64 {
+fn keep_paying(world: &mut World, ms: u64) -> u64 {
     let (mut waiting, mut longest) = (Vec::new(), 0);
     let end = world.clock_ms() + ms;
     while world.clock_ms() < end || !waiting.is_empty() {

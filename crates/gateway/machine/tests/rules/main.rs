@@ -4,7 +4,6 @@ mod bounds;
 mod chains;
 mod chaos;
 mod health;
-mod lanes;
 mod listening;
 mod overload;
 mod payments;

@@ -1,6 +1,5 @@
 //! The transport over gRPC, from both ends.
 
-mod more_logs;
 mod naming;
 mod receive;
 mod send;
@@ -17,9 +16,7 @@ use parking_lot::Mutex;
 use tonic::transport::Channel;
 use tonic::{Request, Response, Status, Streaming};
 
-pub use self::more_logs::MoreLogs;
 use self::naming::Namer;
-pub use self::naming::WAIT_FOR_COPIES;
 use self::receive::Staging;
 pub use self::receive::clear_staging;
 use crate::config::BATCH_BYTES;
@@ -38,7 +35,6 @@ type Dial = Box<dyn Fn(ReplicaIndex) -> anyhow::Result<Channel> + Send + Sync>;
 
 /// A client for each [`Traffic`] to each peer, made when it is first needed.
 pub struct Peers {
-    log: u8,
     dial: Dial,
     clients: Mutex<BTreeMap<(ReplicaIndex, u8), Client>>,
     stash: Stash,
@@ -52,7 +48,6 @@ impl Peers {
         dial: impl Fn(ReplicaIndex) -> anyhow::Result<Channel> + Send + Sync + 'static,
     ) -> Self {
         Self {
-            log: config.log,
             dial: Box::new(dial),
             clients: Mutex::default(),
             stash: config.stash.clone(),
@@ -66,7 +61,7 @@ impl Peers {
         let client = match clients.entry((peer, traffic as u8)) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(new) => {
-                let client = Client::with_origin((self.dial)(peer)?, more_logs::origin(self.log)?);
+                let client = Client::new((self.dial)(peer)?);
                 new.insert(client.max_decoding_message_size(MAX_MESSAGE_BYTES))
             }
         };

@@ -10,7 +10,7 @@ use futures::channel::oneshot;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tally_timing::{RESTART, STALL};
+use tally_timing::{LATEST_COPY, RESTART};
 use tokio::time::{Instant, timeout};
 use tonic::{Code, Status, Streaming};
 
@@ -18,10 +18,8 @@ use crate::ReplicaIndex;
 use crate::stash::{Digest, Stash};
 use crate::wire::{AppendRequest, Name};
 
-/// How long an append waits for copies that may be on their way. Later entries wait behind it.
-pub const WAIT_FOR_COPIES: Duration = STALL.checked_div(4).unwrap();
 /// A follower that missed a copy twice in this time is sent whole entries for as long. So a sender
-/// that lies about its copies costs it a tenth of its time.
+/// that lies about its copies costs it about a tenth of its time.
 const REST: Duration = RESTART;
 const NO_COPY: Code = Code::NotFound;
 
@@ -85,7 +83,7 @@ pub fn made_whole(
     let (report, failure) = oneshot::channel();
     let next = async |(stash, mut appends, report): (Stash, Streaming<_>, oneshot::Sender<_>)| {
         let append = appends.message().await.ok()??;
-        let whole = timeout(WAIT_FOR_COPIES, restore(&stash, append)).await;
+        let whole = timeout(LATEST_COPY, restore(&stash, append)).await;
         match whole.context("a copy did not come").flatten() {
             Ok(append) => Some((append, (stash, appends, report))),
             Err(error) => {

@@ -13,7 +13,6 @@ use tally_timing::HICCUP;
 
 use super::{AppliedBlock, AttestedBlock, Output, Replica, paced_from};
 use crate::{
-    lanes::HEAD,
     rules::{Dissent, Quorum},
     wire::Attested,
 };
@@ -106,7 +105,7 @@ impl Replica {
         let (header, from) = (block.view.header().clone(), paced_from(&block.view));
         let (hash, own) = self.attesting.own[&header.height];
         (self.timeline).handle_block(block.closed.seen_at, header, from, self.is_caught_up);
-        if let Some(sequencer) = &mut self.logs[HEAD].lead.sequencer {
+        if let Some(sequencer) = &mut self.lead.sequencer {
             sequencer.handle_applied(&self.timeline);
         }
         (self.attesting.quorum).handle_applied(hash, own, (block, summary));
@@ -169,7 +168,7 @@ impl Replica {
             self.attesting.quorum.poll_attested(prove)
         {
             self.handle_proved(now, block.view.height());
-            let (header, leader) = (block.applied.header.clone(), self.leader());
+            let (header, leader) = (block.applied.header.clone(), self.log.leader);
             let signed = SignedHeader {
                 header,
                 attestations,

@@ -5,21 +5,20 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Result;
 use tally_api::pb::BlockSummary;
 use tally_archive::{Archive, NewBlock};
-use tally_consensus::Location;
+use tally_consensus::{Location, Position};
 use tally_ledger::{Applied, ApplyError, Ledger, View};
 use tally_protocol::{
     Attestation, CheckedHeader, Close, Directive, Entry, JudgedEntry, PublicKey, SignedHeader,
     SigningKey,
 };
 
-use crate::lanes::Resume;
-
 /// Its close is committed.
 pub struct ClosedBlock {
     pub entries: Vec<Entry>,
     pub locations: Vec<Location>,
     pub close: Close,
-    pub resume: Resume,
+    /// Of its close.
+    pub position: Position,
     /// When this replica learned that the close was committed.
     pub seen_at: Duration,
 }

@@ -1,10 +1,6 @@
 //! Asks each peer how it is doing, and acts on the answers: serves or not, and leads or hands over.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    mem,
-    time::Duration,
-};
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use tally_consensus::{Phase, ReplicaSet};
 use tally_node::NodeStatus;
@@ -12,7 +8,6 @@ use tally_timing::{HICCUP, SLOWEST_ANSWER};
 
 use super::{Output, Permit, Replica};
 use crate::{
-    lanes::HEAD,
     rules::{
         Behind, Clocks, Delays, Freshness, LOOK_EVERY, PeerReport, STALLED_AFTER, Slowness, Stall,
     },
@@ -29,7 +24,7 @@ pub struct Health {
     /// The last one that the owner was given.
     issued: Permit,
     freshness: Freshness,
-    pub slowness: Slowness,
+    slowness: Slowness,
     probes: BTreeMap<u32, Probe>,
     look_at: Duration,
     was_serving: bool,
@@ -117,7 +112,6 @@ impl Replica {
             clock_ms: date_ms,
             delays_us: own.delays.0.map(|delay| delay.as_micros() as u64).into(),
             resting: own.is_resting,
-            ..self.report_lanes(now)
         }
     }
 
@@ -141,15 +135,15 @@ impl Replica {
         (health.clocks).handle_reading(peer, asked_at, answer.clock_ms);
         (health.freshness).handle_answer(now, peer, asked_at, [own, answer.signed]);
         health.confirm();
-        self.hear_of_lanes(now, peer, &answer);
         self.handle_proved(now, answer.attested);
     }
 
     /// This replica or a peer holds a proof of block `height`.
     pub fn handle_proved(&mut self, now: Duration, height: u64) {
         self.health.permit.proved = height.max(self.health.permit.proved);
-        self.sequencers()
-            .for_each(|it| it.handle_proved(now, height));
+        if let Some(sequencer) = &mut self.lead.sequencer {
+            sequencer.handle_proved(now, height);
+        }
     }
 
     /// Reads are now answered from block `height`.
@@ -177,10 +171,9 @@ impl Replica {
 
     /// What `tally status` shows. The archive lacks `missing` blocks, and the stores have `alarms`.
     pub fn status(&mut self, now: Duration, missing: u64, alarms: Vec<String>) -> NodeStatus {
-        let ready = self.serves(now) && self.leader().is_some();
+        let ready = self.serves(now) && self.log.leader.is_some();
         let stall = self.stall(now, ready, missing);
-        let (log, health) = (&self.logs[HEAD].status, &self.health);
-        let logs = self.logs.0.iter().map(|log| &log.status);
+        let (log, health) = (&self.log, &self.health);
         let state = match log.phase {
             _ if health.permit.has_diverged => "diverged".to_owned(),
             Phase::Open if self.is_caught_up && !self.members.contains(self.index) => {
@@ -194,28 +187,25 @@ impl Replica {
         };
         let alarms: Vec<_> = (health.alarm.clone().into_iter())
             .chain(health.permit.hold.map(str::to_owned).or(stall))
-            .chain(logs.clone().flat_map(|log| log.alarms.clone()))
+            .chain(log.alarms.clone())
             .chain(alarms)
             .collect();
         let slow: Vec<_> = (health.slowness.slow())
             .map(|(index, delay, by)| format!("replica-{index}: {delay} ({} ms)", by.as_millis()))
             .collect();
-        let [voters, members] = self.log_members();
+        let [voters, members] = [log.voters, log.members].map(|set| Vec::from_iter(set.iter()));
         NodeStatus {
             ready,
             state,
             height: Some(self.height()),
             leader: log.leading,
-            waiting_for: Vec::from_iter(BTreeSet::from_iter(
-                logs.flat_map(|log| log.waiting_for.clone()),
-            )),
+            waiting_for: log.waiting_for.clone(),
             alarm: (!alarms.is_empty()).then(|| alarms.join("; ")),
             details: serde_json::json!({
                 "term": log.term,
                 "leader": log.leader,
-                "lanes": self.lane_details(),
-                "voters": voters,
-                "members": members,
+            "voters": voters,
+            "members": members,
                 "slow": slow,
                 "blocks_missing": missing,
             }),
@@ -250,16 +240,12 @@ impl Replica {
         if mem::replace(&mut health.was_slow, verdict.is_some()) != verdict.is_some() {
             self.outputs.push_back(Output::Slow(verdict.is_some()));
         }
-        if let Some((_, delay, by)) = verdict.filter(|_| self.logs[HEAD].status.leading)
+        if let Some((_, delay, by)) = verdict.filter(|_| self.log.leading)
             && let Some(successor) = health.slowness.poll_successor(now)
         {
             tracing::warn!(successor, ?by, "handing over the lead, since {delay}");
-            self.outputs.push_back(Output::PassLead {
-                lane: HEAD,
-                successor,
-            });
+            self.outputs.push_back(Output::PassLead(successor));
         }
-        self.look_at_lanes(now);
     }
 
     fn stall(&mut self, now: Duration, ready: bool, missing: u64) -> Option<String> {
@@ -269,8 +255,7 @@ impl Replica {
             height,
             fetched_bytes,
         };
-        let fetched = self.logs.0.iter().map(|log| log.status.fetched_bytes);
-        let lag = behind(proved.saturating_sub(height), fetched.sum());
+        let lag = behind(proved.saturating_sub(height), self.log.fetched_bytes);
         let [tip, old_blocks] = &mut self.health.stalls;
         let tip = tip.handle_look(now, (!ready).then_some(lag));
         let old_blocks = old_blocks.handle_look(now, (missing > 0).then(|| behind(missing, 0)));

@@ -1,4 +1,4 @@
-//! Follows the ledger's list of replicas: who is probed, who counts, and who the logs should have.
+//! Follows the ledger's list of replicas: who is probed, who counts, and who the log should have.
 
 use std::time::Duration;
 
@@ -7,7 +7,6 @@ use tally_ledger::View;
 use tally_protocol::MIN_REPLICAS;
 
 use super::{Output, Replica};
-use crate::lanes::HEAD;
 
 /// As of `view`. A newer charter that has come by another way does not count until its block does.
 pub fn members_at(view: &View) -> ReplicaSet {
@@ -29,7 +28,7 @@ impl Replica {
 
     /// A newcomer counts once it votes. Until it has caught up it can stand in for nobody.
     pub(super) fn count_members(&mut self, now: Duration) {
-        let voting = self.members & self.logs[HEAD].status.voters;
+        let voting = self.members & self.log.voters;
         let counted = if voting.len() < MIN_REPLICAS {
             self.members
         } else {
@@ -45,13 +44,5 @@ impl Replica {
         if self.is_caught_up && self.wanted.replace(self.members) != Some(self.members) {
             self.outputs.push_back(Output::Want(self.members));
         }
-    }
-
-    /// For `tally status`: who votes in every log, and who is in any.
-    pub(super) fn log_members(&self) -> [Vec<u32>; 2] {
-        let statuses = || self.logs.0.iter().map(|log| &log.status);
-        let voters = statuses().map(|it| it.voters).reduce(|all, it| all & it);
-        let members = statuses().map(|it| it.members).reduce(|all, it| all | it);
-        [voters, members].map(|set| set.unwrap_or_default().iter().collect())
     }
 }

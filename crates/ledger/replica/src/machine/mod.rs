@@ -10,7 +10,6 @@ mod attest;
 mod blocks;
 mod health;
 mod intake;
-mod lanes;
 mod lead;
 mod members;
 mod permit;
@@ -25,33 +24,20 @@ use tally_history::HighWater;
 use tally_ledger::View;
 use tally_protocol::{FIRST_VERSION, Genesis};
 
-use self::{
-    attest::Attesting,
-    health::Health,
-    intake::Intake,
-    lanes::{Log, Logs},
-    streams::Streams,
-};
+use self::{attest::Attesting, health::Health, intake::Intake, lead::Lead, streams::Streams};
 pub use self::{
     attest::{ATTESTATIONS_PER_STREAM, Attestations, EARLY_BLOCKS, REOPEN_ATTESTATIONS_AFTER},
     blocks::{AppliedBlock, AttestedBlock, ClosedBlock, Tip},
     health::{PROBE_TIMEOUT, stalled},
-    lanes::LaneSettings,
     permit::Permit,
     streams::{Offer, Sender},
 };
-use crate::{
-    lanes::{HEAD, Lane, Resume},
-    rules::{Spread, StreamId, Timeline},
-};
+use crate::rules::{Copying, StreamId, Timeline};
 
 /// What the machine asks of its owner, in order.
 pub enum Output {
-    /// Keep one more log from now on, and give this machine its status and its entries.
-    OpenLane(Lane),
-    /// Append to a log in `term` or not at all. Answer each with [`Replica::handle_outcome`], in order.
+    /// Append to the log in `term` or not at all. Answer each with [`Replica::handle_outcome`], in order.
     Propose {
-        lane: Lane,
         term: u64,
         entries: Vec<Bytes>,
     },
@@ -62,7 +48,7 @@ pub enum Output {
     },
     /// The first one also says that this replica takes the stream's offers itself.
     Grant(StreamId, Grant),
-    /// Join the stream to one of this replica's own to `leader`, both ways and in the same lane.
+    /// Join the stream to one of this replica's own to `leader`, both ways.
     Relay {
         stream: StreamId,
         leader: u32,
@@ -80,11 +66,8 @@ pub enum Output {
     EndFeeds,
     /// Whether this replica is slow, and so stands last in elections.
     Slow(bool),
-    PassLead {
-        lane: Lane,
-        successor: u32,
-    },
-    /// Every log should have these voters, also one that is opened later.
+    PassLead(u32),
+    /// The log should have these voters.
     Want(ReplicaSet),
     /// This replica's headers cannot be trusted. It must not lead again.
     Diverged,
@@ -93,13 +76,13 @@ pub enum Output {
 pub struct Replica {
     index: u32,
     genesis: Genesis,
-    /// As of the last block applied, and as the logs were last told.
+    /// As of the last block applied, and as the log was last told.
     members: ReplicaSet,
     wanted: Option<ReplicaSet>,
     /// The members of which a majority is needed to show a block or to serve.
     counted: ReplicaSet,
-    logs: Logs,
-    spread: Spread,
+    /// What the log last said of itself.
+    log: Status,
     /// The ledger has passed all that this replica may have signed before its start.
     is_caught_up: bool,
     /// A block that was committed before the start, until the ledger is known to have reached it.
@@ -107,6 +90,8 @@ pub struct Replica {
     /// Of the blocks that the ledger has applied.
     timeline: Timeline,
     streams: Streams,
+    lead: Lead,
+    copying: Copying,
     intake: Intake,
     attesting: Attesting,
     health: Health,
@@ -114,64 +99,59 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// `tip` is the ledger's state, and has its block proof. The logs `resume` after it, unless it is genesis.
-    pub fn new(
-        now: Duration,
-        index: u32,
-        tip: &View,
-        resume: Option<&Resume>,
-        settings: LaneSettings,
-    ) -> Self {
+    /// `tip` is the ledger's state, and has its block proof.
+    pub fn new(now: Duration, index: u32, tip: &View) -> Self {
         let (genesis, height) = (tip.genesis().clone(), tip.height());
         let mut replica = Self {
             index,
             members: ReplicaSet::default(),
             wanted: None,
             counted: ReplicaSet::default(),
-            logs: Logs(vec![Log::default()]),
-            spread: Spread::new(now, settings.spread_bytes_per_second),
+            log: Status::default(),
             is_caught_up: false,
             high_water: None,
             timeline: timeline(now, tip),
             streams: Streams::default(),
-            intake: Intake::new(height, resume, settings.lanes),
+            lead: Lead::default(),
+            copying: Copying::new(now),
+            intake: Intake::new(height),
             attesting: Attesting::new(genesis.majority(), height),
             health: Health::new(now, index, height),
             outputs: VecDeque::new(),
             genesis,
         };
         replica.follow_members(now, tip);
-        replica.open_lanes();
         replica
     }
 
-    /// The head says `leading` or `caught_up` only after it has seen [`Self::is_settled`].
-    pub fn handle_log(&mut self, now: Duration, lane: Lane, status: Status) {
-        if lane == HEAD && !self.is_caught_up && (status.caught_up || status.leading) {
+    /// Gateways are asked to copy their batches to the followers while blocks bring this much.
+    pub fn copy_from(&mut self, bytes_per_second: u64) {
+        self.copying.from_bytes_per_second = bytes_per_second;
+    }
+
+    /// The log says `leading` or `caught_up` only after it has seen [`Self::is_settled`].
+    pub fn handle_log(&mut self, now: Duration, log: Status) {
+        if !self.is_caught_up && (log.caught_up || log.leading) {
             self.is_caught_up = true;
             let reached = HighWater::of(self.timeline.last());
-            // Blocks that a lane's batches are missing from are not the ones that were committed.
-            let is_whole = self.intake.skipped_since_ms != Some(self.timeline.last().restored_ms);
-            self.high_water.take_if(|it| *it <= reached && is_whole);
+            self.high_water.take_if(|it| *it <= reached);
             if self.high_water.is_some() {
                 self.handle_hold(Some("committed blocks are missing"));
             }
         }
-        let log = &mut self.logs[lane];
-        log.status = status;
-        if !log.status.leading || log.lead.term() != log.status.term {
-            self.stop_leading(now, lane);
+        self.log = log;
+        if !self.log.leading || self.lead.term() != self.log.term {
+            self.stop_leading(now);
         }
         self.count_members(now);
     }
 
     /// The ledger has jumped to a peer's checkpoint, after [`Self::handle_installing`]. Blocks that
     /// awaited their proofs are dropped, and fetched later like the rest of the gap.
-    pub fn handle_installed(&mut self, now: Duration, view: &View, resume: &Resume) {
+    pub fn handle_installed(&mut self, now: Duration, view: &View) {
         self.timeline = timeline(now, view);
         self.follow_members(now, view);
-        self.intake.jump_to(view.height(), resume);
-        self.open_lanes();
+        self.intake = Intake::new(view.height());
         self.attesting
             .jump_to(self.genesis.majority(), view.height());
     }
@@ -179,9 +159,9 @@ impl Replica {
     /// `date_ms` is this machine's date, in ms since 1970.
     pub fn poll_output(&mut self, now: Duration, date_ms: u64) -> Option<Output> {
         if self.outputs.is_empty() {
-            (self.logs.lanes()).for_each(|lane| self.start_leading(now, date_ms, lane));
+            self.start_leading(now, date_ms);
             self.route_streams(now);
-            (self.logs.lanes()).for_each(|lane| self.sequence(now, date_ms, lane));
+            self.sequence(now, date_ms);
             self.hand_out_blocks();
             self.renew_permit();
             self.ask_for_members();
@@ -191,13 +171,11 @@ impl Replica {
 
     /// When to call [`Self::handle_timeout`], if no input comes first.
     pub fn poll_timeout(&self) -> Duration {
-        let leads = self.logs.0.iter().filter_map(|log| log.lead.due_at());
-        leads.fold(self.health.due_at(), Ord::min)
+        (self.lead.due_at().into_iter()).fold(self.health.due_at(), Ord::min)
     }
 
-    /// Of the head.
     pub fn leader(&self) -> Option<u32> {
-        self.logs[HEAD].status.leader
+        self.log.leader
     }
 
     /// Call it before the log is opened. If the log ends below that block, the replica is held.

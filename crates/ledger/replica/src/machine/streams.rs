@@ -6,12 +6,13 @@ use bytes::Bytes;
 use tally_api::{Cause, Refusal, pb::Offered};
 use tally_proof::Verifier;
 use tally_protocol::Entry;
+use tally_timing::ELECTION;
 
 use super::{Output, Replica};
-use crate::{
-    lanes::{HEAD, Lane},
-    rules::StreamId,
-};
+use crate::rules::StreamId;
+
+/// A stream waits out an election, which spares its gateway a search.
+const WAIT_FOR_LEADER: Duration = ELECTION.checked_div(2).unwrap();
 
 /// Who opened a stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,7 +64,7 @@ fn check(verifier: &Verifier, bytes: Bytes) -> Result<Entry, Refusal> {
     Ok(verifier.verify_entry_bytes(bytes)?.into_inner())
 }
 
-pub type Streams = BTreeMap<StreamId, (Lane, Route)>;
+pub type Streams = BTreeMap<StreamId, Route>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Route {
@@ -74,64 +75,47 @@ pub enum Route {
 
 impl Replica {
     /// `stream` has not been used before. Its offers wait for its first grant.
-    pub fn handle_opened(&mut self, now: Duration, stream: StreamId, sender: Sender, lane: Lane) {
-        if lane >= self.lanes() {
-            let why = "this replica has not heard of that lane";
-            return self.end_stream(stream, Refusal::new(Cause::Unavailable, why));
-        }
-        let until = self.logs[lane].wait_until(now, lane);
-        (self.streams).insert(stream, (lane, Route::Waiting { sender, until }));
+    pub fn handle_opened(&mut self, now: Duration, stream: StreamId, sender: Sender) {
+        let until = now + WAIT_FOR_LEADER;
+        (self.streams).insert(stream, Route::Waiting { sender, until });
     }
 
     pub fn handle_closed(&mut self, stream: StreamId) {
         self.streams.remove(&stream);
-        self.sequencers().for_each(|it| it.handle_ended(stream));
+        if let Some(sequencer) = &mut self.lead.sequencer {
+            sequencer.handle_ended(stream);
+        }
     }
 
     pub fn handle_offer(&mut self, now: Duration, stream: StreamId, offer: Offer) {
-        if let Some(&(lane, Route::Taken)) = self.streams.get(&stream)
-            && let Err(refusal) = self.take_offer(now, lane, stream, offer)
+        if self.streams.get(&stream) == Some(&Route::Taken)
+            && let Err(refusal) = self.take_offer(now, stream, offer)
         {
             self.end_stream(stream, refusal);
         }
     }
 
-    fn take_offer(
-        &mut self,
-        now: Duration,
-        lane: Lane,
-        stream: StreamId,
-        offer: Offer,
-    ) -> Result<(), Refusal> {
-        let lead = &mut self.logs[lane].lead;
-        if let (Some(sequencer), Some(hint)) = (&mut lead.sequencer, &offer.hint) {
+    fn take_offer(&mut self, now: Duration, stream: StreamId, offer: Offer) -> Result<(), Refusal> {
+        if let (Some(sequencer), Some(hint)) = (&mut self.lead.sequencer, &offer.hint) {
             sequencer.handle_hint(now, stream, hint);
         }
         let no_credit = "the sender has no credit left in this block";
         for entry in offer.entries {
-            match (&entry, self.health.permit.hold) {
-                (Entry::Batch(_), Some(why)) => return Err(Refusal::new(Cause::Unavailable, why)),
-                (Entry::Directive(_), _) if lane != HEAD => {
-                    return Err(Refusal::new(
-                        Cause::Malformed,
-                        "only the head takes directives",
-                    ));
-                }
-                _ => {}
+            if let (Entry::Batch(_), Some(why)) = (&entry, self.health.permit.hold) {
+                return Err(Refusal::new(Cause::Unavailable, why));
             }
-            (lead.take(now, stream, entry))
+            (self.lead.take(now, stream, entry))
                 .map_err(|_| Refusal::new(Cause::Overloaded, no_credit))?;
         }
         Ok(())
     }
 
     pub(super) fn route_streams(&mut self, now: Duration) {
+        let other_leader = self.log.leader.filter(|leader| *leader != self.index);
+        let term = self.log.term;
         let mut ended = Vec::new();
-        for (&stream, (lane, route)) in &mut self.streams {
-            let log = &mut self.logs[*lane];
-            let other_leader = log.status.leader.filter(|leader| *leader != self.index);
-            let term = log.status.term;
-            match (*route, &mut log.lead.sequencer, other_leader) {
+        for (&stream, route) in &mut self.streams {
+            match (*route, &mut self.lead.sequencer, other_leader) {
                 (Route::Waiting { .. }, Some(sequencer), _) => {
                     sequencer.handle_opened(stream);
                     *route = Route::Taken;
@@ -150,20 +134,16 @@ impl Replica {
                 (Route::Waiting { until, .. }, _, None) if now < until => {}
                 (Route::Taken, ..) => {}
                 (_, _, Some(leader)) if *route == (Route::Relayed { leader, term }) => {}
-                _ => ended.push((stream, *lane)),
+                _ => ended.push(stream),
             }
         }
-        (ended.into_iter())
-            .for_each(|(stream, lane)| self.end_stream(stream, self.not_leader(lane)));
+        (ended.into_iter()).for_each(|stream| self.end_stream(stream, self.not_leader()));
     }
 
-    pub(super) fn end_taken_streams(&mut self, lane: Lane) {
-        let taken = self
-            .streams
-            .iter()
-            .filter(|(_, it)| **it == (lane, Route::Taken));
+    pub(super) fn end_taken_streams(&mut self) {
+        let taken = self.streams.iter().filter(|(_, it)| **it == Route::Taken);
         for stream in Vec::from_iter(taken.map(|(stream, _)| *stream)) {
-            self.end_stream(stream, self.not_leader(lane));
+            self.end_stream(stream, self.not_leader());
         }
     }
 
@@ -172,10 +152,10 @@ impl Replica {
         self.outputs.push_back(Output::EndStream(stream, refusal));
     }
 
-    fn not_leader(&self, lane: Lane) -> Refusal {
+    fn not_leader(&self) -> Refusal {
         let why = "this replica does not lead, and what it has not reported as stored may still be";
         Refusal {
-            leader: self.logs[lane].status.leader,
+            leader: self.log.leader,
             ..Refusal::new(Cause::NotLeader, why)
         }
     }

@@ -3,22 +3,21 @@
 mod admission;
 mod clocks;
 mod closer;
+mod copying;
 mod freshness;
-mod lane_pace;
 mod quorum;
 mod sequencer;
 mod slowness;
-mod spread;
 mod stall;
 mod timeline;
 
 pub use admission::{Admission, MAX_UNPROVED_BLOCKS, NoCredit, StreamId};
 pub use clocks::Clocks;
 pub use closer::{Closer, PoolWait};
+pub use copying::Copying;
 pub use freshness::{FRESH_FOR, Freshness};
 pub use quorum::{Dissent, Quorum};
-pub use sequencer::{GATHER_FOR, Hint, Sequencer};
+pub use sequencer::{GATHER_FOR, Sequencer};
 pub use slowness::{Delay, Delays, LOOK_EVERY, PeerReport, Slowness};
-pub use spread::Spread;
 pub use stall::{Behind, STALLED_AFTER, Stall};
 pub use timeline::Timeline;

@@ -175,12 +175,6 @@ impl Slowness {
         })
     }
 
-    /// Whether a replica serves and is not slow, as far as this one knows.
-    pub fn is_well(&self, now: Duration, replica: u32) -> bool {
-        let serves = |(index, report): (u32, PeerReport)| index == replica && report.is_serving;
-        self.reports(now).any(serves) && self.replicas[&replica].verdict.is_none()
-    }
-
     /// For the leader, after a look: the follower to hand over to, if it should.
     pub fn poll_successor(&mut self, now: Duration) -> Option<u32> {
         let (me, own) = (&self.replicas[&self.me], self.own_report().delays);

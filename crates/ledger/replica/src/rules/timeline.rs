@@ -64,11 +64,6 @@ impl Timeline {
         &self.last
     }
 
-    /// About how long the next block stays open: the longest promise that is known to bind it.
-    pub fn interval(&self) -> Duration {
-        (self.promises.values().copied()).fold(self.genesis.shortest_interval(), Ord::max)
-    }
-
     pub fn height(&self) -> u64 {
         self.last.height
     }

@@ -120,9 +120,6 @@ pub struct World {
     /// Offers are lost on every route.
     pub stores_nothing: bool,
     pub credit_per_block: u64,
-    pub lanes: u32,
-    /// The lanes beside the head store batches, and no cut takes those.
-    pub places_nothing: bool,
     pub others_delay_ms: Option<u32>,
     /// Each block has a transaction of another gateway's.
     pub others_are_busy: bool,
@@ -168,8 +165,6 @@ impl World {
             feed_is_frozen: false,
             stores_nothing: false,
             credit_per_block: 2 << 20,
-            lanes: 0,
-            places_nothing: false,
             others_delay_ms: Some(1),
             others_are_busy: false,
             snapshot_time: MS,
@@ -277,11 +272,7 @@ impl World {
                 replica, request, ..
             } => self.follow(replica, request),
             Output::LoadAccounts { stream, .. } => self.load_accounts(stream),
-            Output::OpenOffers {
-                stream,
-                replica,
-                lane,
-            } => self.open_offers(stream, replica, lane),
+            Output::OpenOffers { stream, replica } => self.open_offers(stream, replica),
             Output::Offer(offered) => self.offer(offered),
             Output::Bulletin(peer, bulletin) => self.bulletins.push((peer, bulletin)),
         }

@@ -34,9 +34,7 @@ pub(super) struct Follower {
 pub(super) struct Offers {
     stream: StreamId,
     replica: usize,
-    lane: u8,
     stored: u64,
-    placed: u64,
     received: u64,
     credit: u64,
 }
@@ -147,13 +145,11 @@ impl World {
         });
     }
 
-    pub(super) fn open_offers(&mut self, stream: StreamId, replica: usize, lane: u8) {
+    pub(super) fn open_offers(&mut self, stream: StreamId, replica: usize) {
         self.offers = Some(Offers {
             stream,
             replica,
-            lane,
             stored: 0,
-            placed: 0,
             received: 0,
             credit: self.credit_per_block,
         });
@@ -179,9 +175,6 @@ impl World {
             offers.received += entry.len() as u64;
             offers.stored += 1;
             self.batches += 1;
-            if offers.lane != 0 && self.places_nothing {
-                continue;
-            }
             let network = self.ledger.network.genesis.network();
             self.ledger.store(&Batch::decode(&network, entry).unwrap());
         }
@@ -191,9 +184,6 @@ impl World {
     pub(super) fn renew_credit(&mut self) {
         if let Some(offers) = &mut self.offers {
             offers.credit = offers.credit.max(offers.received + self.credit_per_block);
-            if !self.places_nothing {
-                offers.placed = offers.stored;
-            }
         }
         self.grant();
     }
@@ -205,12 +195,10 @@ impl World {
         let grant = pb::Grant {
             stored: offers.stored,
             credit_bytes: offers.credit,
-            leader: (offers.lane.checked_sub(1)).map_or(self.leader as u32, u32::from),
-            lanes: self.lanes,
-            placed: offers.placed,
-            copy_to: 0,
+            leader: self.leader as u32,
             others_delay_ms: self.others_delay_ms,
             open_for_us: self.closes.duration_since(self.now).as_micros() as u32,
+            ..pb::Grant::default()
         };
         let stream = offers.stream;
         self.answer_after(offers.replica, move |it, _| {

@@ -1,8 +1,7 @@
-//! Whether the gateways should spread over the lanes.
+//! Whether the gateways should send their batches to the followers too.
 //!
-//! A batch in a lane is committed twice over, there and by its cut, which costs a round trip and a
-//! half. So they all use the head until its links come under load. Then they all leave it, so that
-//! no close waits behind batches.
+//! That takes the batches off the leader's links, and triples what each gateway sends. So it is
+//! asked for only while those links are under load. Every replica keeps count, so a new leader knows.
 
 use std::time::Duration;
 
@@ -12,19 +11,19 @@ use tally_timing::RESTART;
 const LASTS: Duration = RESTART;
 
 #[derive(Debug)]
-pub struct Spread {
-    from_bytes_per_second: u64,
+pub struct Copying {
+    pub from_bytes_per_second: u64,
     last_close: Duration,
     until: Duration,
 }
 
-impl Spread {
+impl Copying {
     /// A third of what the slowest link that was measured carries, and twice the evening's peak.
     pub const FROM_BYTES_PER_SECOND: u64 = 14 << 20;
 
-    pub fn new(now: Duration, from_bytes_per_second: u64) -> Self {
+    pub fn new(now: Duration) -> Self {
         Self {
-            from_bytes_per_second,
+            from_bytes_per_second: Self::FROM_BYTES_PER_SECOND,
             last_close: now,
             until: now,
         }
