@@ -73,6 +73,11 @@ impl NodeFolder {
                 ));
             }
         });
+        self.keep_trust_current()
+    }
+
+    /// Only the certificate and the charter, for a tool that runs for long.
+    pub fn keep_trust_current(&self) -> Result<Reloaded<()>> {
         self.keep_reading(|folder| {
             // A folder may be read-only. The next handshake then brings the charter again.
             _ = folder.read_charter().and_then(|()| folder.save_charter());

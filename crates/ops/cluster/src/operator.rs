@@ -6,8 +6,8 @@ use anyhow::{Context, Result, ensure};
 use serde::{Serialize, de::DeserializeOwned};
 use tally_client::{CheckedReader, Client};
 use tally_node::{
-    CertificateAuthority, CertifiedKey, ClientFile, NodeConfig, NodeFolder, NodeStatus, Peer, Role,
-    Scraper, Secret, SecretName, Terms, Tls, files, funded,
+    CertificateAuthority, CertifiedKey, ClientFile, NodeConfig, NodeFolder, NodeStatus, Peer,
+    Reloaded, Role, Scraper, Secret, SecretName, Terms, Tls, files, funded,
 };
 use tally_protocol::{
     Credential, Directive, Genesis, Grant, PublicKey, SignedDirective, SigningKey,
@@ -24,6 +24,7 @@ pub struct Operator {
     folder: NodeFolder,
     layout: Layout,
     scraper: Scraper,
+    _trust: Reloaded<()>,
 }
 
 impl Operator {
@@ -43,6 +44,7 @@ impl Operator {
         folder.config.gateways = layout.addresses(Role::Gateway);
         Ok(Self {
             scraper: Scraper::new(&folder.tls)?,
+            _trust: folder.keep_trust_current()?,
             folder,
             layout,
         })
