@@ -35,6 +35,11 @@ impl Orders {
             Directive::Charter(next) if next.check_follows(&self.charter).is_ok() => {
                 let changes = next.changes_from(&self.charter).join(", ");
                 self.charter = next.clone();
+                let changes = if changes.is_empty() {
+                    "no change"
+                } else {
+                    &changes
+                };
                 return Some(format!("charter {}: {changes}", next.serial));
             }
             Directive::Control { serial, control } if *serial > self.serial => {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tally_node::{NodeConfig, NodeFolder, Peer, Role, Secret, SecretName, files};
 use tally_protocol::{Charter, MAX_REPLICAS, MIN_REPLICAS, Member};
 
-use crate::{NodeReport, Operator, directives::ORDER_TIMEOUT};
+use crate::{Layout, NodeReport, Operator, directives::ORDER_TIMEOUT};
 
 /// The keys to a replica's object store.
 const STORE_KEYS: &str = "store.toml";
@@ -129,10 +129,14 @@ impl Operator {
         self.check_can_spare(node).await?;
         let kept = NodeFolder::inspect(self.folder_of(node)).ok();
         let kept = kept.filter(|folder| folder.signing_key().is_ok());
-        self.change_layout(|layout| {
+        let relocate = |layout: &mut Layout| {
             layout.0.retain(|place| place.node != node);
             layout.add(node, host, first_port)
-        })?;
+        };
+        let mut layout = self.layout().clone();
+        relocate(&mut layout)?;
+        // The order itself may need the replica at its old address, if it leads.
+        let moved = Self::create(self.folder().clone(), layout)?;
         self.amend_charter(|charter| {
             let mut key = charter
                 .member(node.index)
@@ -141,17 +145,18 @@ impl Operator {
             if let Some(mut folder) = kept.clone() {
                 folder.config = NodeConfig {
                     settings: folder.config.settings,
-                    ..self.node_config(node, &mut None)?
+                    ..moved.node_config(node, &mut None)?
                 };
                 folder.save_config()?;
             } else {
-                self.make_replica_folder(node)?;
+                moved.make_replica_folder(node)?;
                 key = self.new_replica_key(charter, node)?;
             }
-            set_member(charter, self.member(node, key)?);
-            self.recertify(charter, node)
+            set_member(charter, moved.member(node, key)?);
+            moved.recertify(charter, node)
         })
         .await?;
+        self.change_layout(relocate)?;
         self.finish_change_of(node).await?;
         Ok(kept.is_some())
     }
