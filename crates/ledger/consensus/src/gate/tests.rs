@@ -1,6 +1,7 @@
 //! Rules that whole-cluster histories seldom isolate. Those histories are in `sim::cases`.
 
 use super::*;
+use crate::members::{Change, Members};
 use crate::wire::Role::{Leader, Open, Silent};
 
 fn report(nonce: u64, term: u64, last_index: u64, role: Role) -> Report {
@@ -71,6 +72,26 @@ async fn one_round_is_enough_only_with_three_running_peers_led_in_their_highest_
     assert_eq!(one_round(report(3, 7, 2, Open)), [Action::Hold { term: 7 }]);
     assert_eq!(one_round(report(3, 7, 2, Silent)), []);
     assert_eq!(one_round(report(3, 8, 2, Open)), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_voter_must_answer_until_another_change_is_committed() {
+    let removal = |index| Change {
+        position: Position { term: 1, index },
+        members: Members::of(ReplicaSet::first(3)),
+    };
+    let answers = [(1, report(1, 2, 5, Open)), (2, report(2, 2, 5, Open))];
+    for (changes, waiting_for) in [(1, vec![3]), (2, vec![])] {
+        let mut gate = Gate::new(0, ReplicaSet::first(3));
+        gate.roster = Roster {
+            committed: (0..changes).map(removal).collect(),
+            ..Roster::new(ReplicaSet::first(4))
+        };
+        answer(&mut gate, 1, &answers);
+        let holds = answer(&mut gate, 2, &answers) == [Action::Hold { term: 4 }];
+        assert_eq!(holds, waiting_for.is_empty());
+        assert!(holds || gate.waiting_for() == waiting_for);
+    }
 }
 
 #[test]

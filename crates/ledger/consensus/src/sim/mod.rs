@@ -4,6 +4,7 @@
 //! [`service`] checks what callers rely on, and [`random`] draws faults.
 
 mod cases;
+mod changes;
 mod disk;
 mod machine;
 mod network;
