@@ -62,6 +62,9 @@ An entry describes the program as it was when it was written. [The manual](../RE
 ## Replication
 
 - [The rejoin gate on real openraft](rejoin-gate.md)
+- [Changing the replicas behind the rejoin gate](changing-replicas.md)
+- [The replica as one state machine](replica-machine.md)
+- [A silent leader, and commits that followers work out](faster-failover.md)
 - [Elections: random time-outs against taking turns](elections.md)
 - [Sealing blocks and attesting them](sealing-and-attesting.md)
 - [The chain clock, and blocks that stretch](closing-blocks.md)
