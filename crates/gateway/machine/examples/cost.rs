@@ -128,7 +128,7 @@ impl Bench {
         let decode = |call: Call| Decoded::new(&self.tip.network, call.at_least(0), 2).unwrap();
         let calls = calls.map(|call| (Client::Connection(client), decode(call), Phone([0; 6])));
         let calls = calls.collect();
-        self.step(|gateway, now| gateway.handle_calls(now, calls));
+        self.step(|gateway, now| gateway.handle_calls(now, now, calls));
     }
 }
 

@@ -45,7 +45,7 @@ impl Caller for Wallet {
 
 pub(crate) struct Calls {
     pub calls: Vec<(Client, Decoded, Wallet)>,
-    came: Instant,
+    pub came: Instant,
     is_behind: Arc<AtomicBool>,
     _room: OwnedSemaphorePermit,
 }
@@ -53,7 +53,7 @@ pub(crate) struct Calls {
 impl Calls {
     /// As the machine takes them. While it is far behind, calls are refused before they cost it anything.
     pub fn report_wait(&self, now: Instant, is_last: bool) {
-        (self.is_behind).store(!is_last && now > self.came + 2 * BACKLOG, Relaxed);
+        (self.is_behind).store(!is_last && now > self.came + 3 * BACKLOG, Relaxed);
     }
 }
 
@@ -135,7 +135,7 @@ impl Door {
         drop(earned);
         self.refuse_all(
             incoming.extract_if(.., |it| is_job(it)).collect(),
-            overload.refusal(),
+            overload.refusal(rand::random()),
         );
     }
 }
@@ -147,7 +147,11 @@ impl Handler for Door {
         let (Ok(room), false) = (room, self.is_behind.load(Relaxed)) else {
             let why = "calls are coming faster than this gateway can take them";
             let refusal = Refusal::new(Cause::Overloaded, why).with_retry_after(SHED_PAUSE);
-            return self.refuse_all(incoming, refusal);
+            let overload = self.figures.borrow().overload;
+            return self.refuse_all(
+                incoming,
+                overload.map_or(refusal, |it| it.refusal(rand::random())),
+            );
         };
         if incoming.is_empty() {
             return;

@@ -151,7 +151,7 @@ impl Driver {
             {
                 taken += batch.calls.len();
                 batch.report_wait(now, calls.is_empty());
-                self.machine.handle_calls(now, batch.calls);
+                self.machine.handle_calls(now, batch.came, batch.calls);
             }
             self.machine.handle_timeout(now);
             if now >= next_report {

@@ -242,6 +242,7 @@ impl<C: Caller> Gateway<C> {
             let others = grant
                 .others_delay_ms
                 .map(|ms| Duration::from_millis(ms.into()));
+            let others = others.filter(|_| !self.jobs.admission.is_at_full_stretch());
             (self.fitness).hear_of_others(now, others, self.replicas.own_delay());
         }
     }
@@ -355,7 +356,9 @@ impl<C: Caller> Gateway<C> {
         }
         let spacing = self.offers.batch_spacing(now);
         // No other gateway should send its wallets to one that has no room.
-        let has_room = self.fitness.unfit().is_none() && self.jobs.admission.overload().is_none();
+        let has_room = self.fitness.unfit().is_none()
+            && self.jobs.admission.overload().is_none()
+            && !self.jobs.admission.is_at_full_stretch();
         let delay = has_room.then(|| self.replicas.own_delay());
         if let Some(offered) = self.offers.poll(now, self.fitness.pool_wait(), delay) {
             return Some(Output::Offer(offered));

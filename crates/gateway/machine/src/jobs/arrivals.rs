@@ -123,7 +123,10 @@ impl<C: Caller> Jobs<C> {
         } else if !self.table.has_room_for(job) {
             (Cause::Overloaded, "the ledger is taking all that it can")
         } else if !self.admission.admits(now, || self.table.is_heavy(job)) {
-            return self.admission.overload().map(|it| it.refusal());
+            return self
+                .admission
+                .overload()
+                .map(|it| it.refusal(job.intent.id().0[0]));
         } else {
             return None;
         };
