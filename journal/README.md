@@ -43,6 +43,9 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [When a gateway sends its wallets away](gateway-health.md)
 - [One table for every transaction under way](gateway-table.md)
 - [The gateway](gateway.md)
+- [A second gateway for accepted jobs](standby.md)
+- [No account is locked](no-locks.md)
+- [Shedding an overload](shedding.md)
 - [One thread for a server's messages](home-thread.md)
 - [An overload that outlived its cause](batch-collapse.md)
 - [Outcomes that came late](late-verdicts.md)

@@ -46,3 +46,18 @@ and for the rest of the fault. The run of the old servers was not valid, as its 
 
 At a twentieth of the rate, the faulty gateway began to refuse about 1.5 s after each of the last two faults began, never changed its mind
 during them, and was back about 3 s after their end. The other gateway never refused.
+
+## Lost packets, zones and a dead leader
+
+The two comparisons now come from `tally-health`, and gateways do dial each other, for [standby](standby.md).
+
+- **A lossy link looked well.** The delay was the best replica's smoothed round trip, and with a fifth of the packets lost one of three is
+  nearly always lucky. A probe that takes 100 ms longer than the last is now a spike. Spikes count only while every reachable replica has had
+  one within 2 s, so one lossy replica or one pause counts for nothing. We did not use TCP's own count of retransmissions, which misses
+  loss on the way in, nor phones' links, which strangers can make look bad.
+- **All gateways followed one replica**, the first to answer at the start. A feed now comes from the gateway's zone, or else from a
+  follower chosen by the gateway's index.
+- **Offers could go back to a dead leader**, which counted as reachable for 400 ms, and stall there for half a second. They now skip any replica
+  whose probe is overdue, move at once on word of a new leader, and find their connections already open.
+- **A far leader was always stalled.** Half a second of silence was a stall even with a round trip of 600 ms, so the stream flapped. The
+  simulation showed it once its gateways had different feeds: 111 of 197 proofs committed. The round trip is now added.
