@@ -175,7 +175,7 @@ impl Admission {
             (BACKLOG.as_secs_f64() - backlog.as_secs_f64()) / BACKLOG_CORRECTION.as_secs_f64();
         let rate = leaving * (1.0 + room).max(0.0);
         // Not all that is let in leaves, so with no queue the door opens by itself.
-        it.rate = match backlog.is_zero() {
+        it.rate = match backlog < BACKLOG / 4 {
             true => rate
                 .max(it.rate * OPENING)
                 .clamp(LEAST_RATE, f64::from(u32::MAX)),

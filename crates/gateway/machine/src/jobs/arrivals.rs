@@ -81,8 +81,10 @@ impl<C: Caller> Jobs<C> {
             self.join(out, id, waiter);
             return self.accept(chain, out, id);
         }
-        // A late copy is owed its receipt, whatever is short.
-        if (chain.accounts.get(&slot.0)).is_some_and(|state| slot.1 <= state.nonce) {
+        // A late copy is owed its receipt or its "never", whatever is short.
+        if job.intent.deadline <= chain.tip().clock_ms
+            || (chain.accounts.get(&slot.0)).is_some_and(|state| slot.1 <= state.nonce)
+        {
             return look_up(chain, out, waiter.asker, &job.intent);
         }
         if let Some(refusal) = self.refusal_at_door(now, &job) {
