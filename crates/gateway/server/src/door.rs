@@ -147,11 +147,7 @@ impl Handler for Door {
         let (Ok(room), false) = (room, self.is_behind.load(Relaxed)) else {
             let why = "calls are coming faster than this gateway can take them";
             let refusal = Refusal::new(Cause::Overloaded, why).with_retry_after(SHED_PAUSE);
-            let overload = self.figures.borrow().overload;
-            return self.refuse_all(
-                incoming,
-                overload.map_or(refusal, |it| it.refusal(rand::random())),
-            );
+            return self.refuse_all(incoming, refusal);
         };
         if incoming.is_empty() {
             return;
