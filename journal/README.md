@@ -61,6 +61,9 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [The pool on real processes, against its simulation](pool-real-runs.md)
 - [Sharing provers and jobs among active dispatchers](pool-routing.md)
 - [Sizing the pool](scaler.md)
+- [Proving in the gateway's zone, and leaving the silent sooner](pool-zones.md)
+- [Payrolls, surges, and more than a dispatcher can take](pool-overload.md)
+- [One health rule, named time-outs, and one dispatcher](said-once-in-the-pool.md)
 
 ## Replication
 
