@@ -174,6 +174,11 @@ impl Archive {
         self.fills.fetch_add(1, Ordering::SeqCst);
         let written = store.write(index_writer, &built);
         self.fills.fetch_add(1, Ordering::SeqCst);
+        let newest = built.iter().map(|(block, _)| block.header().height).max();
+        if store.gaps(newest.unwrap_or(0)).is_empty() {
+            // A segment that is still open can never leave the disk.
+            (*entry_writer, *index_writer) = (store.bodies.writer(), store.indexes.writer());
+        }
         written
     }
 
