@@ -11,7 +11,7 @@ use tally_protocol::{
 };
 
 use crate::judge::{Judge, Verdict};
-use crate::leaves::Account;
+use crate::leaves::{Account, Spent};
 use crate::manifest::SavedEra;
 use crate::tree::{LEAVES_PER_LOAD, Tree};
 use crate::view::{State, Summary, era_roots};
@@ -80,6 +80,23 @@ pub fn funding(funded: Vec<FundedAccount>, opening_balance: u64) -> Result<Fundi
     })
 }
 
+impl State {
+    fn new(
+        genesis: Genesis,
+        summary: Summary,
+        accounts: Tree<Account>,
+        eras: Vec<Tree<Spent>>,
+    ) -> Self {
+        Self {
+            genesis: Arc::new(genesis),
+            summary,
+            accounts,
+            era_roots: era_roots(&eras),
+            eras,
+        }
+    }
+}
+
 impl Ledger {
     /// The state at block 0. The funded accounts may come in any order.
     pub fn from_genesis(
@@ -93,14 +110,8 @@ impl Ledger {
             return Err(FundingError::Mismatch);
         }
         let eras = vec![Tree::default()];
-        let (summary, era_roots) = (Summary::genesis(&genesis), era_roots(&eras));
-        Ok(Self::new(State {
-            genesis: Arc::new(genesis),
-            summary,
-            accounts,
-            eras,
-            era_roots,
-        }))
+        let summary = Summary::genesis(&genesis);
+        Ok(Self::new(State::new(genesis, summary, accounts, eras)))
     }
 
     /// Reads the accounts and the recent eras into memory, and checks both roots.
@@ -131,23 +142,17 @@ impl Ledger {
                 },
             )
         });
-        let (accounts, eras) = (accounts?, eras?);
-        let era_roots = era_roots(&eras);
-        if accounts.root() != summary.header.account_root
-            || era_roots.root() != summary.header.nullifier_root
+        let state = State::new(genesis, summary, accounts?, eras?);
+        let header = &state.summary.header;
+        if state.accounts.root() != header.account_root
+            || state.era_roots.root() != header.nullifier_root
         {
             return Err(StorageError::damaged(
                 &checkpoint.path(),
                 "its trees have other roots",
             ));
         }
-        Ok(Self::new(State {
-            genesis: Arc::new(genesis),
-            summary,
-            accounts,
-            eras,
-            era_roots,
-        }))
+        Ok(Self::new(state))
     }
 
     fn new(state: State) -> Self {

@@ -130,13 +130,14 @@ impl Survey {
         let judged = self
             .of(Role::Replica)
             .filter_map(|it| it.status.details["slow"].as_array());
-        let slow = judged
+        let slow: BTreeMap<_, _> = judged
             .flatten()
-            .filter_map(|it| it.as_str()?.split_once(':'));
-        let slow: BTreeMap<_, _> = slow.collect();
-        let slow = slow
-            .into_iter()
-            .map(|(node, why)| Reason::new(format!("{node} is slow"), format!(":{why}")));
+            .map(|it| (it["replica"].as_u64(), it))
+            .collect();
+        let slow = slow.into_iter().filter_map(|(index, it)| {
+            let detail = format!(": {} ({} ms)", it["why"].as_str()?, it["ms"]);
+            Some(Reason::new(format!("replica-{} is slow", index?), detail))
+        });
         no_spare
             .into_iter()
             .chain(queue)

@@ -26,8 +26,10 @@ async fn assert_is_left(replicas: &Replicas, slow: Peer, why: &str) {
     eventually("another replica leads", replaced).await;
     for replica in ALL {
         let says_why = async || {
-            let said = replicas.status(replica).await.ok()?.details["slow"].to_string();
-            said.contains(&format!("{slow}: {why}")).then_some(())
+            let said = replicas.status(replica).await.ok()?.details["slow"].take();
+            let mut said = said.as_array()?.iter();
+            let said = said.find(|it| it["replica"] == slow.index)?;
+            said["why"].as_str()?.starts_with(why).then_some(())
         };
         eventually("the status says why", says_why).await;
     }

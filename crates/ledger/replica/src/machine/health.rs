@@ -191,7 +191,7 @@ impl Replica {
             .chain(alarms)
             .collect();
         let slow: Vec<_> = (health.slowness.slow())
-            .map(|(index, delay, by)| format!("replica-{index}: {delay} ({} ms)", by.as_millis()))
+            .map(|(index, delay, by)| serde_json::json!({"replica": index, "why": delay.to_string(), "ms": by.as_millis() as u64}))
             .collect();
         let [voters, members] = [log.voters, log.members].map(|set| Vec::from_iter(set.iter()));
         NodeStatus {
