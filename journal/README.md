@@ -96,6 +96,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [Backups](backups.md)
 - [A restore that loses blocks](lost-blocks.md)
 - [History in object storage](object-store.md)
+- [Backups that restore the real chain](true-backups.md)
 
 ## Operating, measuring and testing
 

@@ -39,6 +39,8 @@ is on the state, not on a message, so a crash or a new leader in between changes
 
 ## What it does not cover
 
+[A later entry](true-backups.md) closes these three.
+
 - Every disk emptied, with no backup restored, looks like a new network.
 - A disk rolled back by other means, such as a volume's snapshot, carries no mark. The rejoin gate makes that safe for a minority only.
 - A version 1 header has no `restored_ms`. Revocations are kept there, but the loss shows only in the block's entries.

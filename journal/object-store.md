@@ -2,6 +2,8 @@
 
 A replica's disk grew by 425 bytes a transaction, or 44 TB a year, and the chain stopped when it was full. A backup needed a stopped replica.
 
+[A later entry](true-backups.md) changes the default, the backups and what is read again.
+
 ## What goes to the store
 
 | Option | For | Against |

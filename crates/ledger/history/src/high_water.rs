@@ -39,7 +39,7 @@ impl HighWater {
             found.send(Self { chain, height }).ok()
         });
         let noted = fs::read_to_string(folder.path().join(FILE)).ok();
-        let noted = noted.and_then(|line| Self::parse(&line));
+        let noted = noted.and_then(|line| Self::parse(&line, folder));
         (noted.max(backed_up.recv_timeout(SLOWEST_ANSWER).ok())).unwrap_or_default()
     }
 
@@ -48,17 +48,19 @@ impl HighWater {
         let mut options = fs::File::options();
         let options = options.write(true).create(true).truncate(false);
         let file = options.open(folder.path().join(FILE))?;
-        file.write_all_at(self.line().as_bytes(), 0)
+        file.write_all_at(self.line(folder).as_bytes(), 0)
     }
 
-    fn line(&self) -> String {
-        let numbers = format!("{:020} {:020}", self.chain, self.height);
+    /// It names the network, since a volume may have served another.
+    fn line(&self, folder: &NodeFolder) -> String {
+        let network = folder.genesis().network();
+        let numbers = format!("{:020} {:020} {network}", self.chain, self.height);
         format!("{numbers} {}\n", digest(numbers.as_bytes()))
     }
 
-    fn parse(line: &str) -> Option<Self> {
+    fn parse(line: &str, folder: &NodeFolder) -> Option<Self> {
         let mut numbers = line.split(' ').flat_map(str::parse);
         let (chain, height) = (numbers.next()?, numbers.next()?);
-        Some(Self { chain, height }).filter(|it| it.line() == line)
+        Some(Self { chain, height }).filter(|it| it.line(folder) == line)
     }
 }
