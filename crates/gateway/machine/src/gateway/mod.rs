@@ -1,16 +1,17 @@
 //! The machine itself: it hands each input to the part that it concerns, and collects the outputs.
 
+mod blocks;
 mod calls;
 
 use std::time::{Duration, Instant};
 
-use tally_api::{AccountRow, Answer, Call, Cause, Refusal, ReplyBody, Response, pb};
-use tally_pool_link::{Command, Event};
+use tally_api::{Answer, ReplyBody, Response, pb};
+use tally_pool_link::Event;
 use tally_proof::Batcher;
 use tally_protocol::{Genesis, PublicKey};
 
 use crate::{
-    Block, Caller, Client, Config, Figures, Output, Probed, ReadId, StreamId, Unfit, Verdicts,
+    Caller, Client, Config, Figures, Output, ReadId, StreamId, Unfit, Verdicts,
     chain::Chain,
     feed::Feed,
     fitness::{Fitness, Signs},
@@ -125,115 +126,6 @@ impl<C: Caller> Gateway<C> {
                     chain.start_paths(&answer);
                 }
             }
-        }
-    }
-
-    pub fn handle_probe(&mut self, now: Instant, replica: usize, mut probed: Probed) {
-        self.out.now = now;
-        if let Probed::Tip { restored_ms, .. } = probed
-            && !self.is_of_this_history(restored_ms)
-        {
-            probed = Probed::Refused;
-        }
-        self.replicas.end_probe(now, replica, probed);
-        if let Some(chain) = &mut self.chain {
-            chain.compare(now, &self.replicas);
-        }
-        self.steer();
-    }
-
-    /// A restore that lost blocks starts a new history, and all that was known of the old one goes.
-    fn is_of_this_history(&mut self, restored_ms: u64) -> bool {
-        if restored_ms > self.restored_ms {
-            self.restored_ms = restored_ms;
-            self.forget_chain();
-        }
-        restored_ms == self.restored_ms
-    }
-
-    fn forget_chain(&mut self) {
-        let (now, out) = (self.out.now, &mut self.out);
-        let refusal = Refusal::new(
-            Cause::Unavailable,
-            "the ledger has been restored from a backup",
-        );
-        self.jobs.send_away(out, &refusal, true);
-        self.listeners.refuse_all(out, &refusal);
-        self.chain = None;
-        self.feed.forget(now);
-        self.offers = Offers::new(now);
-        self.replicas.forget_heights();
-        self.judge();
-    }
-
-    pub fn handle_block(&mut self, now: Instant, mut block: Block) {
-        self.out.now = now;
-        if !self.is_of_this_history(block.header.restored_ms) {
-            return;
-        }
-        if (self.chain.as_ref()).is_some_and(|chain| chain.is_replaced_by(&block.header)) {
-            return self.forget_chain();
-        }
-        let (header, signed) = (block.header.clone(), block.signed.clone());
-        let chain = match &mut self.chain {
-            // A stream's first summary lists every revoked key, even if its block is known.
-            Some(chain) if header.height <= chain.height() => {
-                return chain.revoked.extend(block.revoked);
-            }
-            Some(chain) if header.parent == chain.tip().hash() => {
-                chain.push(now, header, signed, block.notes.take());
-                chain
-            }
-            chain => {
-                let revoked = chain.take().map(|old| old.revoked).unwrap_or_default();
-                self.feed.stop_loading();
-                self.jobs.doubt_all();
-                let chain = chain.insert(Chain::new(now, header, signed));
-                chain.revoked = revoked;
-                chain
-            }
-        };
-        let (height, out) = (chain.height(), &mut self.out);
-        chain.revoked.extend(&block.revoked);
-        self.replicas.grow(now, self.genesis.keys().index_limit());
-        chain.compare(now, &self.replicas);
-        _ = chain.accounts.merge(height, &block.changes);
-        let foreign = self.jobs.settle(chain, out, &block);
-        self.jobs.advance(chain, out);
-        self.listeners.match_tip(chain, out);
-        out.commands.push(Command::Tip { height });
-        if self.listeners.need_notes(now) && !chain.has_paths() && !self.is_asking_for_paths {
-            let call = Call::BlockPath {
-                block: height.saturating_sub(1),
-            };
-            self.is_asking_for_paths = out.ask(ITSELF, call.at_least(height), Purpose::Paths);
-        }
-        self.feed.block_came(now, block.leader);
-        self.offers.leader_is(now, block.leader);
-        self.fitness
-            .block_came(now, foreign > 0, self.offers.stuck_since());
-        self.judge();
-        self.steer();
-    }
-
-    pub fn handle_accounts(
-        &mut self,
-        now: Instant,
-        stream: StreamId,
-        height: u64,
-        rows: &[AccountRow],
-    ) {
-        if let Some(chain) = self.chain.as_mut().filter(|_| self.feed.is_loading(stream))
-            && !chain.accounts.merge(height, rows)
-        {
-            self.feed.stream_ended(now, stream);
-        }
-    }
-
-    pub fn handle_accounts_loaded(&mut self, stream: StreamId) {
-        if let Some(chain) = self.chain.as_mut().filter(|_| self.feed.is_loading(stream)) {
-            chain.accounts.set_whole();
-            self.feed.stop_loading();
         }
     }
 
