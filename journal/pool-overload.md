@@ -42,7 +42,7 @@ Our first version made gateways leave dispatchers: one that was being spared ans
 the intake of two dispatchers, there were 6 resets and 42% of the jobs were proved. Now an overloaded dispatcher is no standard, and with the provers evenly spread 58% are proved within 1.2 s with no reset.
 If one dispatcher has all the provers as the flood begins, it is still left once: 48% are proved, within 2.9 s.
 
-On real processes: `pool_load --gateways 3 --slots 64 --seconds 8`, with a prover for every 200 jobs a second, one run each (407c0c0).
+On real processes: `pool_load --gateways 3 --slots 64 --seconds 8`, with a prover for every 200 jobs a second, one run each (407c0c0, whose dispatchers did not nap).
 
 | Dispatchers | Offered a second | Proved | p99 in the pool | A dispatcher's CPU for each job it serves |
 |---|---|---|---|---|

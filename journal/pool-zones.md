@@ -48,8 +48,9 @@ The evening peak for 20 s without its payroll, on one quiet 32-core machine, in 
 
 | A dispatcher's turn | p50, ms | p99, ms | Dispatchers, µs a transaction | All servers |
 |---|---|---|---|---|
-| 2 ms (77567ad) | 361, 354, 356 | 519, 511, 515 | 33, 33, 37 | 171, 160, 180 |
-| **None** (f18dadf) | 354, 351, 353 | 513, 508, 510 | 52, 48, 51 | 192, 175, 190 |
+| **2 ms** (77567ad) | 361, 354, 356 | 519, 511, 515 | 33, 33, 37 | 171, 160, 180 |
+| None (f18dadf) | 354, 351, 353 | 513, 508, 510 | 52, 48, 51 | 192, 175, 190 |
 
-That is 3 to 6 ms for 9% more CPU, where we had calculated 8 ms. We took the time. A real prover never napped. A timer prover sleeps for up to 1 ms
+That is 3 to 6 ms for 9% more CPU, where we had calculated 8 ms. We first took the time. Then the calm p99 in three zones turned out to be 535 ms against a target of 560, while
+other changes had taken the servers to 200 µs and more. So the naps are back. A real prover never napped. A timer prover sleeps for up to 1 ms
 to end its timers on time, and gathers its kernel runs inside the proof's 200 ms; both stay.
