@@ -34,6 +34,8 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [A payment in a cold phone's first packets](first-packets.md)
 - [Sessions without HTTP/2, and what a connection may hold](lean-sessions.md)
 - [Slow links, silent servers and slow gateways](slow-links.md)
+- [Answering a datagram once](replayed-datagrams.md)
+- [Phones through any one failure](one-failure-phones.md)
 - [15,000 connections on one gateway](connections.md)
 - [Roles in certificates](tls-roles.md)
 
