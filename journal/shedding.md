@@ -29,10 +29,18 @@ audit. In virtual time, with the credit or the link to the pool as the narrowest
 
 ## What is not met
 
-The aim was 90% of the limit at twice the limit. On the whole path, with the gateway's own threads as the narrowest stage, we have about 80% at 1.2 times.
-The rate holds at first, and sags once the first deadlines pass. Each payment that was shed must then learn its "never" from a replica, and relaying that
-costs the gateway's one thread nearly as much as a payment.
+The aim was 90% of the limit at twice the limit. The whole path does not meet it. The rate holds at first, and sags once the first deadlines pass. Each payment
+that was shed must then learn its "never" from a replica, and relaying that costs the gateway's one thread about as much as a payment.
+
+| With the last version above, one run each | Limit | Offered | Committed a second |
+|---|---|---|---|
+| 2 gateways | About 90,000 | 110,000 | About 80% of the limit |
+| 8 gateways, 6 dispatchers and 3 replicas of 8 cores | About 180,000 | 290,000 | 130,000 to 170,000 for 10 s, then 27,000 to 110,000. 279,000 outcomes were learned late, and the generator ran late |
+
+The same 8 gateways carried 150,000 a second calmly, at a mean of 360 ms from call to receipt. That run was not audited.
+
+So a gateway now answers one "never" itself: the deadline has passed at a fresh tip, and its own copy shows the account short of the nonce. That is the very rule that a
+replica applies, on the same facts. A transaction that consumes notes still goes to a replica. **This has not been measured on separate machines.**
 
 Pinned to one core and offered 2.4 times its limit, a gateway fell to under a fifth of it, in the third version. A refusal costs it 3.5 µs against 40 for a payment,
-so the floor there is about 85% even if nobody retried or asked. Two things would help: answering "never" for a passed deadline from the gateway's own copy of the
-accounts, and running sessions at a lower priority than the feed and the pool's links.
+so the floor there is about 85% even if nobody retried or asked. Running sessions at a lower priority than the feed and the pool's links is the next thing to try.

@@ -14,9 +14,10 @@ use tally_protocol::{
 };
 
 use crate::{
-    accounts::Accounts,
+    accounts::{Accounts, State},
     block::Notes,
     limits::{FRESH_FOR, RECENT_BLOCKS, RECENT_NOTE_BYTES, SILENCE},
+    placed::Placed,
     replicas::Replicas,
 };
 
@@ -126,6 +127,18 @@ impl Chain {
     pub fn time_until(&self, now: Instant, deadline: u64) -> Duration {
         let at_tip = Duration::from_millis(deadline.saturating_sub(self.tip().clock_ms));
         at_tip.saturating_sub(now.duration_since(self.tip_came))
+    }
+
+    /// The tip is past the intent's deadline, and its account has not reached its nonce.
+    pub fn has_expired(&self, intent: &Placed) -> bool {
+        let (account, nonce) = &intent.slot;
+        // Only a row that a replica sent is evidence, and not the lack of one.
+        let is_short = |state: State| state != State::UNOPENED && state.nonce < *nonce;
+        // A replica would first name a note that is spent.
+        intent.newest_era.is_none()
+            && intent.version == self.tip().version
+            && intent.deadline <= self.tip().clock_ms
+            && self.accounts.get(account).is_some_and(is_short)
     }
 
     /// No later block can hold a transaction with this reference.

@@ -3,8 +3,7 @@
 //! An event changes a job's facts and marks it. [`Jobs::advance`] then moves every marked job as far
 //! as the rules in `rules.rs` allow, and marks the children and rivals that this concerns.
 //!
-//! The gateway never says "never". A job that has not committed here ends in a refusal, or its
-//! callers are answered by a replica.
+//! A job that has not committed here ends in a refusal, or its callers are told by `look_up`.
 
 mod admission;
 mod arrivals;
@@ -25,7 +24,7 @@ use std::{
 };
 
 use slotmap::Key;
-use tally_api::{Call, Cause, Refusal};
+use tally_api::{Call, Cause, Refusal, ReplyBody, pb};
 use tally_pool_link::Command;
 use tally_protocol::{Genesis, Intent, PublicKey};
 
@@ -56,7 +55,7 @@ use crate::{
     limits::REVIEW_PERIOD,
     outbox::{Asker, Outbox},
     peers::Peers,
-    placed::Slot,
+    placed::{Placed, Slot},
 };
 
 pub(crate) struct Jobs<C> {
@@ -300,8 +299,23 @@ fn pool_id(id: JobId) -> tally_pool_link::JobId {
     id.data().as_ffi()
 }
 
-/// The replica must know all that this gateway does.
-fn look_up<C: Caller>(chain: &Chain, out: &mut Outbox<C>, asker: Asker<C>, intent: &Intent) {
+/// Has a replica say what became of the intent. It must know all that this gateway does.
+///
+/// Every payment that an overload has shed asks once its deadline has passed, and relaying those would
+/// cost more than the payments did. So that one answer is given from the gateway's own copy.
+fn look_up<C: Caller>(chain: &Chain, out: &mut Outbox<C>, asker: Asker<C>, intent: &Placed) {
+    if chain.has_expired(intent) && chain.can_answer(out.now, asker.min_height) {
+        let never = pb::Never {
+            reason: pb::never::Reason::Expired.into(),
+            ..pb::Never::default()
+        };
+        let response = pb::OutcomeResponse {
+            height: chain.height(),
+            outcome: Some(pb::outcome_response::Outcome::Never(never)),
+            tip: chain.signed.clone(),
+        };
+        return out.reply(asker.caller, ReplyBody::Outcome(response));
+    }
     let min_height = asker.min_height.max(chain.accounts.newest());
     out.forward(
         asker.caller,

@@ -90,3 +90,25 @@ fn a_full_link_to_the_pool_is_kept_full_and_its_queue_short() {
     );
     assert!(world.figures().jobs < 8000);
 }
+
+#[test]
+fn a_passed_deadline_costs_no_replica_a_read_unless_the_payment_may_have_committed() {
+    let mut world = World::new();
+    let (opening, deadline) = (world.first(1), world.clock_ms() + 1000);
+    let paid = world.changed(&world.child(&opening), |it| it.deadline = deadline);
+    let shed = world.child(&paid);
+    [&opening, &paid]
+        .into_iter()
+        .for_each(|it| world.commit_elsewhere(it));
+    world.run(500);
+    let early = world.await_outcome(&shed, 0);
+    world.run(800);
+    let reads = world.reads();
+    let late = [world.await_outcome(&shed, 0), world.prove(&shed)];
+    world.run(10);
+    assert!(early.is_pending() && late.iter().all(Phone::is_never));
+    assert_eq!(world.reads(), reads);
+    let asker = world.await_outcome(&paid, 0);
+    world.run(10);
+    world.receipt(&asker, &paid);
+}
