@@ -6,7 +6,10 @@ use std::{
     ops::Deref,
     path::Path,
     process::Output,
-    sync::atomic::{AtomicU8, Ordering::Relaxed},
+    sync::{
+        LazyLock,
+        atomic::{AtomicU8, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -36,8 +39,11 @@ const ISSUER_SEED: u8 = 255;
 /// Long enough for any healthy step on a busy machine.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
-/// Each network is nine processes.
-static NETWORKS_AT_ONCE: Semaphore = Semaphore::const_new(4);
+/// Each network is nine processes, which mostly wait.
+static NETWORKS_AT_ONCE: LazyLock<Semaphore> = LazyLock::new(|| {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    Semaphore::new((cores / 4).max(4))
+});
 
 pub async fn turn() -> SemaphorePermit<'static> {
     NETWORKS_AT_ONCE.acquire().await.unwrap()
