@@ -105,6 +105,8 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [The baseline](baseline.md)
 - [Breaking the system on purpose](deliberate-breaks.md)
 - [What the fault runs found](fault-runs.md)
+- [Failures that similar systems have had](known-failures.md)
+- [Measuring one failure at a time, on separate machines](failures-in-three-zones.md)
 - [Fuzzing](fuzzing.md)
 - [Saying whether payments work](health-at-a-glance.md)
 - [A benchmark with real phones and limping machines](honest-benchmark.md)

@@ -77,7 +77,8 @@ impl Replicas {
         let old = self.segments();
         while old.iter().any(|path| path.exists()) {
             self.pay(100).await;
-            assert!(self.tip().await.height < 3000, "old segments stay");
+            let left: Vec<_> = old.iter().filter(|path| path.exists()).collect();
+            assert!(self.tip().await.height < 3000, "these stay: {left:#?}");
         }
         paid
     }
