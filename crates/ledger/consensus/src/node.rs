@@ -135,6 +135,7 @@ impl Node {
         node.spawn(upkeep::publish_status(node.clone()));
         node.spawn(upkeep::catch_up(node.clone()));
         node.spawn(upkeep::settle_when_elected(node.clone()));
+        node.spawn(upkeep::stay_ready_to_lead(node.clone()));
         node.spawn(upkeep::purge(node.clone()));
         node.tasks.spawn(node.clone().wind_down());
         node.tasks.close();

@@ -41,6 +41,11 @@ pub trait Transport: Send + Sync {
     /// `held` are local files that the peer's checkpoint may share.
     fn fetch_checkpoint(&self, peer: ReplicaIndex, held: Vec<PathBuf>) -> Answer<Staged>;
 
+    /// Opens the connection that entries would take to `peer`, if it is not open.
+    fn prepare(&self, _peer: ReplicaIndex) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
     /// How much of checkpoints has arrived since the start.
     fn fetched_bytes(&self) -> u64 {
         0

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
+use tally_timing::RETRY_PAUSE;
 use tokio::time::{sleep, timeout};
 
 use crate::config::{CALL_TIMEOUT, HEARTBEAT};
@@ -21,6 +23,15 @@ pub async fn publish_status(node: Arc<Node>) -> anyhow::Result<()> {
     loop {
         node.refresh_status();
         sleep(HEARTBEAT).await;
+    }
+}
+
+/// A new leader's first entries would else wait for a handshake with each follower.
+pub async fn stay_ready_to_lead(node: Arc<Node>) -> anyhow::Result<()> {
+    loop {
+        sleep(RETRY_PAUSE).await;
+        let prepare = |peer| timeout(CALL_TIMEOUT, node.transport.prepare(peer));
+        join_all(node.other_voters().iter().map(prepare)).await;
     }
 }
 

@@ -3,10 +3,15 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::Result;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tally_consensus::ReplicaSet;
 use tally_node::{NodeFolder, Peer};
+use tally_timing::RETRY_PAUSE;
+use tokio::time::sleep;
 use tonic::transport::Channel;
+
+use crate::peers;
 
 /// One connection to each peer, made when it is first needed. Clones share them.
 #[derive(Clone)]
@@ -31,6 +36,15 @@ impl Links {
     pub fn peers(&self) -> ReplicaSet {
         let (folder, _) = &*self.0;
         members(folder).without(folder.config.index)
+    }
+
+    /// For connections that are first needed when a leader has gone, and have no time for a handshake.
+    pub async fn keep_open(self) -> Result<()> {
+        loop {
+            let channels = Vec::from_iter(self.peers().iter().filter_map(|it| self.to(it).ok()));
+            join_all(channels.iter().map(peers::progress)).await;
+            sleep(RETRY_PAUSE).await;
+        }
     }
 
     pub fn to(&self, peer: u32) -> Result<Channel> {

@@ -249,11 +249,13 @@ async fn start(
     });
     publish_status(&driver, &archive);
 
+    let for_relays = Links::new(folder);
+    stages.task(for_relays.clone().keep_open());
     let service = Service {
         offers: Offers {
             driver: driver.clone(),
             verifier,
-            links: Links::new(folder),
+            links: for_relays,
         },
         driver: driver.clone(),
     };

@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
+use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
@@ -127,6 +128,16 @@ impl Transport for Peers {
             self.staging.clone(),
         );
         async move { staging.fetch(client?, held).await }.boxed()
+    }
+
+    fn prepare(&self, peer: ReplicaIndex) -> BoxFuture<'static, ()> {
+        let client = self.client(peer, Traffic::Entries);
+        // An empty request is refused, and does nothing else.
+        Box::pin(async move {
+            if let Ok(mut client) = client {
+                _ = client.call(wire::Request::default()).await;
+            }
+        })
     }
 
     fn fetched_bytes(&self) -> u64 {

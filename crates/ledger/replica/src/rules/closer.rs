@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tally_protocol::{Close, FIRST_VERSION, LIFETIME_BLOCKS, Pace};
-use tally_timing::{READING_LIFE, ZONE_ROUND_TRIP};
+use tally_timing::{HICCUP, READING_LIFE, ZONE_ROUND_TRIP};
 
 use super::{Timeline, timeline::binding};
 
@@ -13,9 +13,11 @@ const MARGIN: f64 = 1.2;
 /// restart stretches nothing, and a real outage soon stretches blocks fully.
 const WAIT_PER_SILENCE: u32 = 3;
 
-/// A new leader's first block stays open for the batches that the last one never stored: a grant's
-/// way to a gateway through a follower, and theirs back. They would else wait a whole interval more.
-const RESEND_WAIT: Duration = ZONE_ROUND_TRIP.saturating_mul(3);
+/// A new leader's first block stays open for the batches that the last one never stored, which would
+/// else wait a whole interval more. It waits this long for the first, and then for those that come
+/// from another zone or through a follower.
+const FIRST_BATCH_WAIT: Duration = HICCUP;
+const OTHER_BATCHES_WAIT: Duration = ZONE_ROUND_TRIP.saturating_mul(2);
 
 /// How long a payment waits for the pool, as the gateways report it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,7 +60,7 @@ impl Closer {
         Some(Self {
             height: timeline.height(),
             closed_at: timeline.seen_at,
-            ready_at: now + RESEND_WAIT,
+            ready_at: now + FIRST_BATCH_WAIT,
             carried_ms: timeline.elapsed_ms(now, majority_ms)? - since_seen,
             promises,
             behind_since: None,
@@ -69,6 +71,10 @@ impl Closer {
     /// Call it as blocks are applied, to learn of an upgrade.
     pub fn handle_applied(&mut self, timeline: &Timeline) {
         self.timeline.paced_from = timeline.paced_from;
+    }
+
+    pub fn handle_batch(&mut self, now: Duration) {
+        self.ready_at = self.ready_at.min(now + OTHER_BATCHES_WAIT);
     }
 
     /// The height of the last close.

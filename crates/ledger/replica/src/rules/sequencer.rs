@@ -111,6 +111,7 @@ impl Sequencer {
     ) -> Result<u64, NoCredit> {
         let stream = self.streams.get_mut(&id).ok_or(NoCredit)?;
         self.admission.admit(id, entry.len())?;
+        self.closer.handle_batch(now);
         if self.gathered.is_empty() {
             self.gathered_since = now;
         }

@@ -205,3 +205,15 @@ fn closes_keep_the_old_form_and_interval_until_the_upgrades_height() {
     assert_eq!(chain.gaps(2, CALM), [ms(125); 2]);
     assert_eq!(chain.tip.clock_ms, 9 * 250 + 2 * 125);
 }
+
+#[test]
+fn a_new_leaders_first_block_waits_for_the_batches_that_are_sent_again_but_not_for_long() {
+    let mut chain = Chain::new();
+    chain.close(CALM);
+    chain.wait(ms(300));
+    let mut closer = Closer::new(chain.now, &chain.timeline, None).unwrap();
+    assert_eq!(closer.due_at() - chain.now, ms(100));
+    closer.handle_batch(chain.now + ms(15));
+    closer.handle_batch(chain.now + ms(30));
+    assert_eq!(closer.due_at() - chain.now, ms(35));
+}
