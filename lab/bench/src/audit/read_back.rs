@@ -78,6 +78,7 @@ pub async fn read_back(
         .replica_links(&operator.config.replicas)?
         .into_iter()
         .enumerate()
+        .filter(|(index, _)| genesis.keys().member(*index as u32).is_some())
         .map(connect)
         .collect::<Result<_>>()?;
     let tips = join_all(
