@@ -108,6 +108,11 @@ impl Feed {
         });
     }
 
+    /// A replica that has just started may serve before it has attested a block of its own.
+    pub async fn wait_for_a_block(&self) {
+        _ = (self.0.subscribe().wait_for(|it| !it.summaries.is_empty())).await;
+    }
+
     pub fn subscribe(
         &self,
         wanted: FollowRequest,

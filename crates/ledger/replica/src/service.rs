@@ -15,7 +15,8 @@ use tally_api::{
 use tally_ledger::View;
 use tally_node::{Peer, Role};
 use tally_protocol::AccountId;
-use tokio::task::spawn_blocking;
+use tally_timing::ELECTION;
+use tokio::{task::spawn_blocking, time::timeout};
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::{
@@ -98,6 +99,7 @@ impl Replica for Service {
         request: Request<FollowRequest>,
     ) -> Result<Response<Self::FollowStream>, Status> {
         let genesis = self.driver.serving_tip()?.view.genesis().clone();
+        _ = timeout(ELECTION, self.driver.feed.wait_for_a_block()).await;
         let mut sent = 0;
         let add_charter = move |mut summary: BlockSummary| {
             let serial = genesis.charter_serial();
