@@ -43,7 +43,7 @@ loses liveness: if only the leaver has the newest entry when the leader dies, no
 | All five | None | 1 2 | 3 | 2, 0 | 22,000 | No recheck in elections |
 
 The shipped rule held in all. Two rollbacks at once among five changing members were too many states, so that is not searched. We tried random
-walks for it, 400,000 with up to four terms and three restarts. They found nothing, but they also missed each of three weaker rules that the exhaustive search refutes, so we deleted them.
+walks for it, 400,000 with up to four terms and three restarts. They found nothing, but they also missed each of three weaker rules that exhaustive searches refute, so we deleted them.
 
 The simulation of the real code ran 1,500 seeds with about 4,400 changes and 11,000 rollbacks, one replica stale at a time, and lost nothing.
 
@@ -53,6 +53,18 @@ The simulation of the real code ran 1,500 seeds with about 4,400 changes and 11,
 - Old wallets need proofs by two of the first three keys, so two replicas of five could show a block. A majority made of the other three would then have called itself fresh without it. A block is now shown only once a majority has signed it, whichever signatures its proof carries.
 
 Neither has a test of its own. Replicas learn who votes at slightly different times, so a partition within one step of a change can let two of them serve a tip that is no longer the newest. What they serve is still a prefix of the chain.
+
+## At the evening peak
+
+On separate machines in three zones 10 ms apart, with 17,400 transactions a second for 130 s: two replicas were added at 30 s, and two of the first three removed at 85 s.
+The newcomers were following about 10 s after their start, on a chain that was a minute old. The removal took 3 s.
+
+| Run | Unpaid | p99 | p99 of the 5 s with the addition, and the removal | Audit |
+|---|---|---|---|---|
+| 1 | 0 | 571 ms | 641 and 794 ms | Failed: the benchmark counted the two removed replicas as disagreeing about every block |
+| 2, with that mended. The leader was among the removed | 0 | 570 ms | 737 and 773 ms | Clean |
+
+At other times the p99 was about 540 ms. We did not find out why an addition shows at all.
 
 ## What it costs
 
