@@ -3,10 +3,11 @@
 use std::{
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
+    thread::{self, JoinHandle},
     time::Instant,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use tally_consensus::Checkpoint;
 use tally_ledger::Ledger;
 use tally_node::{NodeFolder, Reloaded, metrics};
@@ -21,6 +22,9 @@ use crate::{
     machine::{ClosedBlock, Tip},
     publish::Event,
 };
+
+/// The summary of a larger block takes milliseconds, so the ledger goes on to the next meanwhile.
+const SUMMARIZED_IN_PLACE: u32 = 8000;
 
 pub enum Step {
     Apply(ClosedBlock),
@@ -50,30 +54,47 @@ pub struct Applier {
 impl Applier {
     pub fn run(mut self, steps: mpsc::Receiver<Step>) -> Result<()> {
         let apply_seconds = metrics::histogram("apply_seconds", "The ledger's time for a block");
+        let mut summarizing = None;
         for step in steps {
             match step {
                 Step::Apply(block) if !self.stop.is_cancelled() => {
                     let start = Instant::now();
-                    self.apply(block)?;
+                    summarizing = self.apply(block, summarizing)?;
                     apply_seconds.observe(start.elapsed().as_secs_f64());
                 }
-                Step::Install(staging, done) => _ = done.send(self.install(&staging)),
+                Step::Install(staging, done) => {
+                    finish(summarizing.take())?;
+                    _ = done.send(self.install(&staging));
+                }
                 Step::Apply(_) | Step::Stop => break,
             }
             self.checkpoints
                 .offer_fresh(|fresh| self.ledger.adopt(fresh))?;
         }
-        Ok(())
+        finish(summarizing)
     }
 
-    fn apply(&mut self, block: ClosedBlock) -> Result<()> {
+    fn apply(&mut self, block: ClosedBlock, before: Summarizing) -> Result<Summarizing> {
         let block = block.apply(&mut self.ledger)?;
+        finish(before)?;
         let (number, key) = &*self.signer.get();
         let own = block.sign(*number, key);
         (self.driver).tell_progress(|machine, _| machine.handle_signed(&block, own));
-        let summary = summarize(&block);
-        (self.driver).tell_progress(|machine, now| machine.handle_applied(now, block, summary));
-        Ok(())
+        let is_small = block.applied.header.transaction_count <= SUMMARIZED_IN_PLACE;
+        let driver = self.driver.clone();
+        let pass_on = move || {
+            let summary = summarize(&block);
+            driver.tell_progress(|machine, now| machine.handle_applied(now, block, summary));
+        };
+        if is_small {
+            pass_on();
+            return Ok(None);
+        }
+        Ok(Some(
+            thread::Builder::new()
+                .name("summary".into())
+                .spawn(pass_on)?,
+        ))
     }
 
     fn install(&mut self, staging: &Path) -> Result<Checkpoint> {
@@ -86,4 +107,11 @@ impl Applier {
         _ = self.driver.events.send(Event::Installed(tip));
         restored.checkpoint.context("a checkpoint has a position")
     }
+}
+
+type Summarizing = Option<JoinHandle<()>>;
+
+fn finish(summarizing: Summarizing) -> Result<()> {
+    let ended = summarizing.map_or(Ok(()), JoinHandle::join);
+    ended.map_err(|_| anyhow!("a block's summary could not be made"))
 }
