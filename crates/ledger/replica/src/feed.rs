@@ -48,8 +48,11 @@ impl Recent {
 /// All of a block's summary but its header, which has no proof yet.
 pub fn summarize(block: &AppliedBlock) -> BlockSummary {
     let accepted = block.applied.transactions.leaves();
-    let (mut changes, mut rejected) = (Vec::with_capacity(accepted.len()), Vec::new());
-    let mut notes = Vec::new();
+    // A large block's summary is megabytes, and fresh memory costs more than filling it.
+    let mut changes = Vec::with_capacity(accepted.len() * size_of::<AccountRow>());
+    let intents = block.closed.entries.iter().flat_map(Entry::intents);
+    let mut notes = Vec::with_capacity(intents.map(|it| it.output_bytes().len()).sum());
+    let mut rejected = Vec::new();
     let intents = block.closed.entries.iter().flat_map(Entry::read_intents);
     for (intent, verdict) in intents.zip(block.applied.verdicts.iter().flatten()) {
         if let Err(rejection) = verdict {
@@ -57,14 +60,15 @@ pub fn summarize(block: &AppliedBlock) -> BlockSummary {
             continue;
         }
         let (account, commitment) = (intent.account(), intent.new_commitment());
-        changes.push(AccountRow::new(&account, intent.nonce(), &commitment));
+        let row = AccountRow::new(&account, intent.nonce(), &commitment);
+        changes.extend_from_slice(bytemuck::bytes_of(&row));
         notes.extend_from_slice(intent.output_bytes());
     }
     BlockSummary {
         accepted: Bytes::copy_from_slice(bytemuck::cast_slice(accepted)),
         rejected: encode(&rejected).into(),
         revoked: pack(block.revoked()),
-        changes: Bytes::copy_from_slice(bytemuck::cast_slice(&changes)),
+        changes: changes.into(),
         notes: notes.into(),
         ..BlockSummary::default()
     }
