@@ -57,8 +57,10 @@ impl<L: Leaf> Subtree<L> {
 }
 
 /// What builds a batch's new nodes once their hashes are known. Children come before their parent.
-enum Step<'a, L> {
-    Keep(&'a Subtree<L>),
+enum Step<L> {
+    /// Cloned while planning. Counting a reference waits for every earlier write, and the writes of
+    /// new nodes miss the cache.
+    Keep(Subtree<L>),
     Empty,
     Bucket(Range<usize>, Cell),
     Fork(Cell),
@@ -102,7 +104,7 @@ impl<L: Leaf> Writer<L> {
         for step in steps {
             let (cell, newest, node) = match step {
                 Step::Keep(old) => {
-                    built.push(old.clone());
+                    built.push(old);
                     continue;
                 }
                 Step::Empty => {
@@ -134,20 +136,20 @@ impl<L: Leaf> Writer<L> {
         built.pop().expect("the last step is the root")
     }
 
-    fn plan_subtree<'a>(
+    fn plan_subtree(
         &mut self,
-        old: &'a Subtree<L>,
+        old: &Subtree<L>,
         leaves: &[L],
         depth: usize,
         cell: Cell,
         upcoming: &mut Upcoming<L>,
-        steps: &mut Vec<Step<'a, L>>,
+        steps: &mut Vec<Step<L>>,
     ) {
         let first = self.slots.len();
         match &old.node {
             _ if leaves.is_empty() => {
                 self.plan.known(cell, &old.hash);
-                return steps.push(Step::Keep(old));
+                return steps.push(Step::Keep(old.clone()));
             }
             Node::Stored(_) => panic!("{NOT_FETCHED}"),
             Node::Fork(children) => {

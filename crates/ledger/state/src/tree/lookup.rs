@@ -64,11 +64,17 @@ impl<L: Leaf> Tree<L> {
         }
     }
 
-    /// Looks up keys whose paths are in memory.
+    /// Looks up sorted keys whose paths are in memory.
     pub fn get_each(&self, keys: &[Key], found: &mut [Option<L>]) {
         let batches = keys.par_chunks(WALKS).zip(found.par_chunks_mut(WALKS));
         batches.with_max_len(1).for_each(|(keys, found)| {
-            let (at, depth) = (&self.root, 0);
+            // The keys are sorted, so all of them go the way that the first and the last share.
+            let (mut at, mut depth) = (&self.root, 0);
+            while let Node::Fork(children) = &at.node
+                && side(&keys[0], depth) == side(&keys[keys.len() - 1], depth)
+            {
+                (at, depth) = (&children[side(&keys[0], depth)], depth + 1);
+            }
             let mut walks: Vec<_> = keys.iter().map(|key| Walk { key, at, depth }).collect();
             descend(&mut walks, |_| {});
             for Walk { key, at, depth } in &walks {

@@ -12,7 +12,7 @@ use super::overlap::prefetch_fork;
 use super::{Leaf, Node, Subtree};
 
 /// Of each size. More would not stay in the cache.
-const MOST_BUCKETS: usize = 128;
+const MOST_BUCKETS: usize = 1024;
 const MOST_FORKS: usize = 4096;
 /// Dead nodes that are fetched at once.
 const STEP: usize = 64;
