@@ -83,6 +83,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [Catching up over a slow link](catching-up.md)
 - [Rebuilding a replica](rebuilding-a-replica.md)
 - [Bodies through the leader, or straight to each replica](direct-bodies.md)
+- [Lanes against copies](lanes.md)
 - [What a replica spends, and how long a close takes](replica-costs.md)
 
 ## State and storage
