@@ -118,6 +118,7 @@ impl Bench {
             leader: Some(0),
             changes: intents.iter().map(row).collect(),
             notes: Default::default(),
+            charter: Default::default(),
         };
         let block =
             Block::check(&HeaderChecker::new(self.network.genesis.clone()), summary).unwrap();

@@ -50,6 +50,8 @@ pub struct BlockSummary {
     pub changes: Vec<AccountRow>,
     /// The block's outputs, back to back, if they were asked for.
     pub notes: Bytes,
+    /// The newest charter, for a follower that has yet to get it. See [`adopt_charter`].
+    pub charter: Bytes,
 }
 
 impl BlockSummary {
@@ -78,7 +80,7 @@ impl From<BlockSummary> for pb::BlockSummary {
             leader: summary.leader,
             changes: Bytes::copy_from_slice(bytemuck::cast_slice(&summary.changes)),
             notes: summary.notes,
-            charter: Bytes::new(),
+            charter: summary.charter,
         }
     }
 }
@@ -114,6 +116,7 @@ impl TryFrom<pb::BlockSummary> for BlockSummary {
             leader: summary.leader,
             changes: AccountRow::unpack(&summary.changes)?.to_vec(),
             notes: summary.notes,
+            charter: summary.charter,
         })
     }
 }

@@ -179,6 +179,7 @@ fn a_block_summary_that_decodes_encodes_to_the_same_fields() {
         leader: Some(1),
         changes: vec![AccountRow::new(&chain.address.account, 1, &id.into()); 2],
         notes: vec![0; 50].into(),
+        charter: Default::default(),
     });
     fuzz(&[sample.encode_to_vec()], |bytes| {
         let Ok(wire) = pb::BlockSummary::decode(bytes) else {

@@ -166,6 +166,7 @@ impl Ledger {
             leader: None,
             changes: intents.iter().map(row).collect(),
             notes: notes.into(),
+            charter: Default::default(),
         };
         self.blocks.push(Block { summary, intents });
     }
