@@ -206,3 +206,27 @@ async fn nothing_new_is_ordered_while_a_replica_may_run_an_older_program() {
     );
     network.finish().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_brings_back_no_replaced_key_and_lifts_no_control() {
+    let (town, old_issuer) = Town::start().await;
+    town.back_up().await;
+    for what in ["issuer", "replica-1"] {
+        town.network
+            .tally(&["credential", "replace", what])
+            .await
+            .success();
+    }
+    control(&town, &["freeze", &old_issuer.address]).await;
+    town.lose_every_disk().await;
+
+    let rules = town.network.operator().rules(&[]).await.unwrap();
+    assert_eq!(
+        rules.charter,
+        tally_api::charter_bytes(town.network.genesis())
+    );
+    assert!(!rules.charter.is_empty());
+    let ada = town.person("ada").await;
+    is_stopped(&old_issuer, &["pay", &ada.address, "1"], "frozen").await;
+    town.network.finish().await;
+}

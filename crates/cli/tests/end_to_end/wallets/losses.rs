@@ -18,7 +18,7 @@ impl Town {
             .success();
     }
 
-    async fn back_up(&self) {
+    pub(super) async fn back_up(&self) {
         let source = self.network.wait_for_leader().await.unwrap();
         self.network.stop_all().await.unwrap();
         self.on_backup("save", source).await;
@@ -26,7 +26,7 @@ impl Town {
     }
 
     /// Returns once the chain has passed its old height.
-    async fn lose_every_disk(&self) {
+    pub(super) async fn lose_every_disk(&self) {
         let network = &self.network;
         let old_height = network.tip().await.height;
         network.stop_all().await.unwrap();
