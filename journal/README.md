@@ -10,6 +10,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [Sealing that a third party can check](sealing.md)
 - [Nullifiers: memory against disk](nullifier-split.md)
 - [The block interval](block-interval.md)
+- [One signed document for every key](charters.md)
 
 ## Wallets
 

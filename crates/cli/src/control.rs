@@ -9,17 +9,10 @@ use tally_node::files;
 use tally_page::views::parse_account;
 use tally_protocol::Control;
 
-#[derive(clap::Args)]
-pub struct Args {
-    /// The network's folder, or the operator's.
-    #[arg(long, global = true, default_value = ".")]
-    dir: PathBuf,
-    #[command(subcommand)]
-    command: Command,
-}
+pub type Args = crate::network::OperatorArgs<Command>;
 
 #[derive(clap::Subcommand)]
-enum Command {
+pub enum Command {
     /// Accept no transaction of an account. It can still be paid, but cannot claim.
     Freeze {
         /// Its id or address.
@@ -56,7 +49,7 @@ enum Command {
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-enum Setting {
+pub enum Setting {
     On,
     Off,
 }

@@ -8,17 +8,10 @@ use tally_node::{Peer, ProverConfig, Role};
 use tally_page::views::parse_account;
 use tally_protocol::{AccountId, Grant};
 
-#[derive(clap::Args)]
-pub struct Args {
-    /// The network's folder, or the operator's.
-    #[arg(long, global = true, default_value = ".")]
-    dir: PathBuf,
-    #[command(subcommand)]
-    command: Command,
-}
+pub type Args = crate::network::OperatorArgs<Command>;
 
 #[derive(clap::Subcommand)]
-enum Command {
+pub enum Command {
     /// Make a new key and certify it. No running node needs to be told.
     #[command(subcommand)]
     Issue(Kind),
@@ -47,7 +40,7 @@ enum Command {
 }
 
 #[derive(clap::Subcommand)]
-enum Kind {
+pub enum Kind {
     /// A folder for `tally prover`.
     Prover {
         #[command(flatten)]
@@ -76,7 +69,7 @@ enum Kind {
 }
 
 #[derive(clap::Args)]
-struct NewNode {
+pub struct NewNode {
     /// Where the node will run, as HOST or HOST@ZONE.
     #[arg(long)]
     host: String,

@@ -1,4 +1,4 @@
-//! The argument that names a network to a command that has no folder of its own.
+//! The arguments that name a network.
 
 use std::path::PathBuf;
 
@@ -22,4 +22,14 @@ impl NetworkArg {
     pub fn read(&self) -> Result<ClientFile> {
         ClientFile::read(&self.network)
     }
+}
+
+/// For a group of the operator's commands.
+#[derive(clap::Args)]
+pub struct OperatorArgs<C: clap::Subcommand> {
+    /// The network's folder, or the operator's.
+    #[arg(long, global = true, default_value = ".")]
+    pub dir: PathBuf,
+    #[command(subcommand)]
+    pub command: C,
 }

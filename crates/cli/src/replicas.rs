@@ -1,22 +1,13 @@
 //! `tally replicas`: change which replicas a running network has, and where they run.
 
-use std::path::PathBuf;
-
 use anyhow::Result;
 use tally_cluster::{Layout, Operator};
 use tally_node::Peer;
 
-#[derive(clap::Args)]
-pub struct Args {
-    /// The network's folder, or the operator's.
-    #[arg(long, global = true, default_value = ".")]
-    dir: PathBuf,
-    #[command(subcommand)]
-    command: Command,
-}
+pub type Args = crate::network::OperatorArgs<Command>;
 
 #[derive(clap::Subcommand)]
-enum Command {
+pub enum Command {
     /// Write a folder for each new replica. It votes once it runs and has caught up.
     Add {
         /// Where each will run, as HOST or HOST@ZONE.

@@ -124,7 +124,12 @@ async fn the_issuer_mints_up_to_the_ceiling_and_no_further() {
     assert!(control(&town, &["show"]).await.contains("a ceiling of 1 "));
 
     control(&town, &["ceiling", "--remove"]).await;
-    goes_through(&issuer, &["mint", "100", "--key", "later"]).await;
+    let later = issuer.run(&["mint", "100"]).await;
+    assert_eq!(
+        later.0.stderr, b"",
+        "a new intent is not refused by a lifted control"
+    );
+    later.success();
     assert_eq!(town.network.tip().await.supply, ceiling + 90);
     town.network.finish().await;
 }

@@ -281,7 +281,7 @@ impl<C: Caller> Jobs<C> {
                 Err(Ending::LookUp)
             }
             Rejection::Frozen | Rejection::OverCeiling | Rejection::NoPermit => {
-                self.suspects.rejected(out.now, job.slot().0, why);
+                self.suspects.stop(out.now, &job.intent, why);
                 Err(Ending::Refuse(refusal_for(why)))
             }
             _ => Err(Ending::Refuse(refusal_for(why))),

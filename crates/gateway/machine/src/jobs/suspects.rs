@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use tally_api::{Cause, Refusal};
-use tally_protocol::{Genesis, LIFETIME_BLOCKS, Reference, Rejection, Supply};
+use tally_protocol::{Genesis, IntentId, LIFETIME_BLOCKS, Reference, Rejection, Supply};
 
 use super::job::{Account, Job};
 use crate::{
@@ -18,15 +18,15 @@ use crate::{
     placed::Placed,
 };
 
-/// How long after a control is lifted a gateway may still refuse by it.
+/// How long after a control is lifted a gateway may still refuse an intent that it stopped.
 const CONTROL_MEMORY: Duration = tally_timing::RETRY_PAUSE;
 
 struct Suspect {
     at: Instant,
     has_lost_a_note: bool,
     times_late: u32,
-    /// The control that stopped its last transaction.
-    control: Option<Rejection>,
+    /// Its last intent that a control stopped, and when.
+    stopped: Option<(IntentId, Rejection, Instant)>,
 }
 
 #[derive(Default)]
@@ -44,12 +44,11 @@ impl Suspects {
             at: now,
             has_lost_a_note: false,
             times_late: 0,
-            control: None,
+            stopped: None,
         });
         suspect.at = now;
-        suspect.control = control_of(why).map(|_| why);
         match why {
-            _ if suspect.control.is_some() => {}
+            _ if control_of(why).is_some() => {}
             Rejection::NoteSpent => suspect.has_lost_a_note = true,
             _ => suspect.times_late += 1,
         }
@@ -66,12 +65,19 @@ impl Suspects {
             && suspect.map_or(self.accounts.len() >= SUSPECTS, |it| it.has_lost_a_note)
     }
 
-    /// Repeats the ledger's last word for a while, since only the ledger knows the controls.
+    pub fn stop(&mut self, now: Instant, intent: &Placed, why: Rejection) {
+        self.rejected(now, intent.slot.0, why);
+        if let Some(suspect) = self.accounts.get_mut(&intent.slot.0) {
+            suspect.stopped = Some((intent.id(), why, now));
+        }
+    }
+
+    /// Repeats the ledger's word on this very intent for a while, or anyone who has seen it could
+    /// fill the log with copies. Only the ledger knows the controls.
     pub fn stopped(&self, now: Instant, intent: &Placed) -> Option<Refusal> {
-        let suspect = self.accounts.get(&intent.slot.0)?;
-        let left = (suspect.at + CONTROL_MEMORY).checked_duration_since(now)?;
-        let is_mint = matches!(intent.supply, Supply::Mint(_));
-        let why = (suspect.control).filter(|why| *why != Rejection::OverCeiling || is_mint)?;
+        let stopped = self.accounts.get(&intent.slot.0)?.stopped;
+        let (_, why, at) = stopped.filter(|(id, ..)| *id == intent.id())?;
+        let left = (at + CONTROL_MEMORY).checked_duration_since(now)?;
         Some(refusal_for(why).with_retry_after(left))
     }
 
