@@ -33,7 +33,7 @@ message, tries again, and fails at its deadline.
 
 Gateways do not copy the controls, since the permits can run to millions. So a stopped attempt costs a proof, as an open account's empty transaction does.
 Unused, controls cost the judge one comparison a transaction. With a million accounts and blocks of 20,000 on two cores of a busy machine, the `measure` example
-took 66 to 79 ms of CPU a block before the change and 66 to 86 ms after it, in 5 alternate runs of each. That noise would hide a few percent.
+took 66 to 79 ms of CPU a block before the change and 66 to 86 ms after it, in 5 alternate runs of each. Five more on all cores, in the other order, gave 75 to 96 and 74 to 100 ms. That noise would hide a few percent.
 
 ## Under load
 
