@@ -12,13 +12,14 @@ from typing import Any, BinaryIO, Self, get_args
 
 from tally.v1 import public_pb2 as api
 
+from protocol.charters import REPLICA_NAMES
 from protocol.encoding import Reader, uint
 from protocol.headers import Genesis, Header
 
 SETTING, FUNDED, EVENTS, BLOCKS = "setting.json", "funded.bin", "events.jsonl", "blocks.bin"
 FAULTS = "faults.jsonl"
-PULSE, PHONE, LEFT_ALONE = "pulse", "phone", "left alone"
-"""Three scenarios that the checks know by name."""
+PULSE, PHONE, LEFT_ALONE, CONTROLLED = "pulse", "phone", "left alone", "controlled"
+"""The scenarios that the checks know by name."""
 ACCEPTED_ALONE_SECONDS = 20
 """How long after sending it the client leaves an accepted job alone."""
 EFFECTS = ("unwell", "restart", "clock", "old release")
@@ -130,7 +131,8 @@ class Setting:
     accounts: set[bytes]
     mailboxes: set[bytes]
     """The client's own accounts and mailboxes, whose history the checks keep."""
-    nodes: list[str]
+    nodes: dict[str, str]
+    """Each one's zone, which may be empty."""
 
     @classmethod
     def load(cls, folder: Path) -> Self:
@@ -203,7 +205,7 @@ class Record:
         record.faults = [
             Fault(**json.loads(line)) for line in (folder / FAULTS).read_text().splitlines()
         ]
-        nodes = Setting.load(folder).nodes
+        nodes = [*Setting.load(folder).nodes, *REPLICA_NAMES]
         for fault in record.faults:
             if fault.effect not in EFFECTS or fault.end < fault.start or {*fault.nodes} - {*nodes}:
                 raise SystemExit(f"{FAULTS}: {fault} has an unknown effect or node, or no length")

@@ -22,6 +22,7 @@ from protocol.headers import (
     proved_spend,
 )
 from protocol.pages import proved_page
+from protocol.proofs import signed_charter
 from protocol.transactions import MAX_LIFETIME, Intent, intent_id
 from record import UNCERTIFIED
 
@@ -32,11 +33,12 @@ STATUS_OF_CAUSE = {
         "PERMISSION_DENIED": "UNKNOWN_KEY REVOKED_KEY",
         "NOT_FOUND": "NOT_FOUND",
         "RESOURCE_EXHAUSTED": "OVERLOADED RATE_LIMITED POOL_FULL",
-        "UNAVAILABLE": "UNAVAILABLE BEHIND NOT_HERE_YET",
+        "UNAVAILABLE": "UNAVAILABLE BEHIND NOT_HERE_YET FROZEN OVER_CEILING NO_PERMIT",
         "FAILED_PRECONDITION": "STALE_REFERENCE",
     }.items()
     for cause in causes.split()
 }
+CONTROL_CAUSES = ("FROZEN", "OVER_CEILING", "NO_PERMIT")
 PASSING = ("RESOURCE_EXHAUSTED", "UNAVAILABLE")
 ONLY_REFUSALS = {*STATUS_OF_CAUSE.values()} - {"UNAVAILABLE"}
 """Statuses that a lost connection does not give."""
@@ -52,7 +54,10 @@ class Answers:
         self.seen: Counter[str] = Counter()
         # Other reads may be passed on from a replica, which can be ahead of the gateway.
         self.own_tips: defaultdict[str, list[Decoded]] = defaultdict(list)
+        self.built_after: dict[bytes, int] = {}
         for each in exchanges:
+            floor = getattr(each.call, each.asked).min_height
+            self.built_after[each.intent] = min(floor, self.built_after.get(each.intent, floor))
             if each.answered == "header" and not each.call.get_header.ByteSize():
                 self.own_tips[each.exchange.server].append(each)
 
@@ -88,11 +93,17 @@ class Answers:
         self.seen[f"refused {cause}"] += 1
         status, said = STATUS_OF_CAUSE.get(cause), f"{each}: {cause}, {refusal.message}"
         prove_yourself = cause == "POOL_FULL" and not refusal.ticket
-        unhinted = status == "RESOURCE_EXHAUSTED" and not (refusal.retry_after_ms or prove_yourself)
+        unhinted = (status == "RESOURCE_EXHAUSTED" or cause in CONTROL_CAUSES) and not (
+            refusal.retry_after_ms or prove_yourself
+        )
         if unhinted or not status or each.exchange.status not in ("", status):
             self.findings.add(Check.REFUSAL_FORM, said)
         elif cause == "STALE_REFERENCE":
             self.check_stale(each)
+        elif cause in CONTROL_CAUSES:
+            account = Intent.decode(each.intent).account
+            if not self.chain.controls.held_since(cause, account, self.built_after[each.intent]):
+                self.findings.add(Check.STOPPED_IS_TRUE, said)
         elif each.exchange.honest and status not in PASSING:
             self.findings.add(Check.HONEST_NOT_REFUSED, said)
         if cause in ("STALE_REFERENCE", "POOL_FULL") and each.intent:
@@ -146,6 +157,7 @@ class Answers:
         match each.asked:
             case "get_genesis":
                 require(json.loads(reply.genesis.json) == self.genesis.json, "another genesis")
+                self.check_charter(each, reply.genesis)
             case "get_header":
                 named = call.get_header.block if call.get_header.HasField("block") else each.height
                 self.header(each, reply.header.header, named)
@@ -177,6 +189,12 @@ class Answers:
                     self.check_transactions(each, call.get_transactions, reply.transactions)
                 except Invalid as error:
                     self.findings.add(Check.HISTORY, f"{each}: {error}")
+
+    def check_charter(self, each: Decoded, answer: api.GetGenesisResponse) -> None:
+        charter, taken = signed_charter(self.genesis, answer.charter), self.chain.charters
+        due = max(ordered.serial for height, ordered in taken if height <= answer.height)
+        if charter.serial < due or charter not in (ordered for _, ordered in taken):
+            self.findings.add(Check.NEWEST_CHARTER, f"{each}: {charter.serial}, where {due} holds")
 
     def check_mailbox(
         self, each: Decoded, asked: api.GetNotesRequest, answer: api.NotesResponse

@@ -6,6 +6,7 @@ from dataclasses import replace
 from itertools import pairwise
 
 from checks.decoded import Decoded
+from protocol.charters import Charter
 from record import Fault, Record
 
 Period = tuple[float, float]
@@ -14,11 +15,16 @@ UNWELL = ("unwell", "restart")
 
 
 class Faults:
-    def __init__(self, nodes: list[str], record: Record, exchanges: list[Decoded]) -> None:
+    def __init__(
+        self,
+        nodes: dict[str, str],
+        charters: list[tuple[float, Charter]],
+        record: Record,
+        exchanges: list[Decoded],
+    ) -> None:
         self.unix_at_zero = zero = record.clocks[0].unix_at_zero
         self._nodes = nodes
-        self._replicas = sum(role(node) == "replica" for node in nodes)
-        self.gateways = sum(role(node) == "gateway" for node in nodes)
+        self._charters = charters
         answered = defaultdict(list)
         for each in exchanges:
             if each.height is not None:
@@ -56,14 +62,28 @@ class Faults:
     def gateways_hit(self, start: float, end: float) -> set[str]:
         return {node for node in self._hit(start, end, *UNWELL) if role(node) == "gateway"}
 
+    def spare_a_standby(self, gateways: set[str]) -> bool:
+        """Whether these are at most one gateway, or of one zone, and not all that there are."""
+        zones = {self._nodes[node] or node for node in gateways}
+        all_zones = {zone or node for node, zone in self._nodes.items() if role(node) == "gateway"}
+        if len(gateways) == 1:
+            return sum(role(node) == "gateway" for node in self._nodes) > 1
+        return len(zones) <= 1 and zones != all_zones
+
+    def _voters(self, at: float) -> list[set[str]]:
+        """The replicas then, and those that may still vote while some are leaving."""
+        _, charter = [self._charters[0], *(each for each in self._charters if each[0] <= at)][-1]
+        members = {member.name for member in charter.replicas}
+        return [members, members | {member.name for member in charter.leaving}]
+
     def by_old_release(self, each: Decoded) -> bool:
         """Excuses the three faults of release 447d41e that README.md names, and nothing else."""
         exchange = each.exchange
         return exchange.server in self._hit(exchange.sent, exchange.ended, "old release")
 
     def most_clocks_wrong(self, start: float, end: float) -> bool:
-        wrong = sum(role(node) == "replica" for node in self._hit(start, end, "clock"))
-        return 2 * wrong > self._replicas
+        wrong = self._hit(start, end, "clock")
+        return any(2 * len(wrong & voters) > len(voters) for voters in self._voters(start))
 
     def hides_time(self, start: float, end: float) -> bool:
         """A leader that has just restarted takes the time that has passed from the date."""
@@ -72,13 +92,15 @@ class Faults:
     def enough_well(self, gateway: str = "") -> list[Period]:
         """When most replicas, a dispatcher, a prover and this gateway, or any, had no fault."""
         edges = {edge for fault in self._faults for edge in (fault.start, fault.end)}
+        edges |= {at for at, _ in self._charters[1:]}
         periods: list[Period] = []
         for start, end in pairwise([-math.inf, *sorted(edges), math.inf]):
             middle = (start + end) / 2
             unwell = self._hit(middle, middle, *UNWELL)
             well = Counter(role(node) for node in self._nodes if node not in unwell)
             others = all(well[each] for each in ("gateway", "dispatcher", "prover"))
-            if others and gateway not in unwell and 2 * well["replica"] > self._replicas:
+            most = all(2 * len(voters - unwell) > len(voters) for voters in self._voters(middle))
+            if others and gateway not in unwell and most:
                 periods.append(
                     (periods.pop()[0] if periods and periods[-1][1] == start else start, end)
                 )

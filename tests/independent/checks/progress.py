@@ -118,9 +118,9 @@ def check_jobs_go_on(
             since = accepted[0].exchange.ended
             dues = ((max(start, since) + PROMPT_SECONDS, end) for start, end in well)
             due = next((due for due, end in dues if due <= end), math.inf)
-            # It is held in two gateways' memory, so losing two may lose it.
+            # It is held in two gateways' memory, so losing two zones may lose it.
             hit = faults.gateways_hit(sent, due)
-            if due <= sent + ACCEPTED_ALONE_SECONDS and len(hit) <= (faults.gateways > 1):
+            if due <= sent + ACCEPTED_ALONE_SECONDS and faults.spare_a_standby(hit):
                 bereft = job.exchange.server in hit
                 if bereft and faults.by_old_release(job):
                     continue

@@ -7,11 +7,23 @@ from dataclasses import dataclass, field
 
 from tally.v1 import public_pb2 as api
 
+from checks.controls import Controls
 from checks.findings import Check, Findings
 from checks.state_roots import ACCOUNT_TREE, Changes, StateRoots
-from protocol.encoding import ZERO, Invalid, decode, named_hash, uint
+from protocol.charters import LARGEST_CHARTER, Charter
+from protocol.encoding import ZERO, Invalid, Reader, decode, named_hash, uint
 from protocol.headers import Header, Reference, SignedHeader
-from protocol.proofs import RESTORED, REVOKE, UPGRADE, Batch, Directive, decode_entry
+from protocol.proofs import (
+    CHARTER,
+    CONTROL,
+    PERMIT,
+    RESTORED,
+    REVOKE,
+    UPGRADE,
+    Batch,
+    Directive,
+    decode_entry,
+)
 from protocol.transactions import MAX_LIFETIME, Intent, Output
 from protocol.trees import GrowingList, list_root
 from record import Setting, block_digest
@@ -38,6 +50,10 @@ class Chain:
     """All headers and nullifiers, and the history of the client's own accounts and mailboxes."""
 
     headers: list[Header] = field(default_factory=list)
+    signed: list[SignedHeader] = field(default_factory=list)
+    charters: list[tuple[int, Charter]] = field(default_factory=list)
+    """Each one that the ledger took, with its block's height."""
+    controls: Controls = field(default_factory=Controls)
     hashes: list[bytes] = field(default_factory=list)
     digests: list[bytes] = field(default_factory=list)
     spent: dict[bytes, int] = field(default_factory=dict)
@@ -71,7 +87,8 @@ class Replay:
         self.setting = setting
         self.genesis = setting.genesis
         self.findings = findings
-        self.chain = Chain()
+        self.chain = Chain(charters=[(0, self.genesis.first_charter)])
+        self.issuer = self.genesis.issuer_account
         self.chain_tree = GrowingList()
         self.supply = self.genesis.header.supply
         self.revoked: set[bytes] = set()
@@ -90,10 +107,7 @@ class Replay:
         version = max(version for version, height in self.upgrades if height <= len(headers))
         first_position = headers[-1].end_position() if headers else 0
         block = OpenBlock(len(headers), first_position, version, header.clock_ms)
-        try:
-            signed.committed(self.genesis)
-        except Invalid as error:
-            self.findings.add(Check.BLOCK_PROOF, f"block {block.height}: {error}")
+        self.chain.signed.append(signed)
         if not headers:
             block.changes[ACCOUNT_TREE] = [key + value for key, value in self.accounts.items()]
         for entry in served.entries:
@@ -176,6 +190,15 @@ class Replay:
             version, height = struct.unpack("<BQ", directive.body)
             if height > block.height:
                 self.upgrades.append((version, height))
+        elif directive.kind == CHARTER:
+            charter, charters = decode(Charter.read, directive.body), self.chain.charters
+            if charter.may_follow(charters[-1][1]) and len(directive.body) <= LARGEST_CHARTER:
+                charters.append((block.height, charter))
+                self.issuer = self.genesis.account_of(charter.issuer)
+        elif directive.kind == CONTROL:
+            self.chain.controls.obey(directive.body, block.height)
+        elif directive.kind == PERMIT:
+            self.chain.controls.permits.update(decode(Reader.hashes, directive.body))
 
     def broken_rules(
         self,
@@ -210,10 +233,12 @@ class Replay:
             if max(map(era_of, nullifiers)) > block.first_position // self.genesis.era_size:
                 broken.append(Check.LEDGER_RULES)
         if intent.minted and not (
-            intent.account == self.genesis.issuer_account
-            and 0 <= self.supply + intent.minted < 1 << 64
+            intent.account == self.issuer and 0 <= self.supply + intent.minted < 1 << 64
         ):
             broken.append(Check.VALUE)
+        needs_permit = commitment == ZERO and intent.account != self.issuer
+        if self.chain.controls.stop(intent, self.supply, needs_permit=needs_permit):
+            broken.append(Check.CONTROLS_HOLD)
         return broken
 
     def accept(self, block: OpenBlock, transaction: bytes, intent: Intent) -> None:

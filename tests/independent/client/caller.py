@@ -9,10 +9,20 @@ from tally.v1 import public_pb2 as api
 from client.phone import fits_datagram, send_datagram
 from client.servers import Gateway, Network, Server
 from protocol.datagrams import Request
-from protocol.headers import Header, committed_header
+from protocol.encoding import Reader
+from protocol.headers import Header, SignedHeader, committed_header
+from protocol.proofs import signed_charter
 from record import Exchange, Recorder
 
 READ_SECONDS = 2.0
+CHARTER_TRIES = 5
+
+
+def header_of(reply: api.Reply) -> SignedHeader | None:
+    body = getattr(reply, reply.WhichOneof("body") or "refusal")
+    # A receipt begins with its header.
+    fields = (getattr(body, name, b"") for name in ("tip", "header", "committed"))
+    return next((SignedHeader.read(Reader(signed)) for signed in fields if signed), None)
 
 
 class Caller:
@@ -39,7 +49,7 @@ class Caller:
         if not isinstance(server, Gateway):
             sent = time.monotonic()
             reply, status = await server.unary(call, seconds)
-            return self._note(server, sent, call, reply, status, honest, "unary")
+            return await self._note(server, sent, call, reply, status, honest, "unary")
         datagram = ["datagram"] if server.datagram_key and fits_datagram(call) else []
         way = way or self.rng.choice(["unary", "gRPC session", "TLS session", *datagram])
         sent, status = time.monotonic(), ""
@@ -50,7 +60,7 @@ class Caller:
             reply, status = await server.unary(call, seconds)
         else:
             reply = await server.streamed(call, seconds, over_grpc=way == "gRPC session")
-        return self._note(server, sent, call, reply, status, honest, way)
+        return await self._note(server, sent, call, reply, status, honest, way)
 
     async def ask_by_datagram(
         self,
@@ -63,10 +73,10 @@ class Caller:
     ) -> api.Reply:
         sent = time.monotonic()
         reply = await send_datagram(gateway, request, seconds, self.recorder)
-        self._note(gateway, sent, request.call, reply, "", honest, way)
+        await self._note(gateway, sent, request.call, reply, "", honest, way)
         return reply if reply.id == request.call.id else api.Reply()
 
-    def _note(
+    async def _note(
         self,
         server: Server,
         sent: float,
@@ -82,7 +92,25 @@ class Caller:
         )
         if (kind := reply.WhichOneof("body")) not in (None, "refusal"):
             self.height = max(self.height, getattr(reply, str(kind)).height)
+        if reply.HasField("genesis"):
+            self.network.learn(signed_charter(self.network.genesis, reply.genesis.charter))
+        elif not call.HasField("get_genesis"):
+            await self._follow_charter(reply)
         return reply
+
+    async def _follow_charter(self, reply: api.Reply) -> None:
+        """Asks for the newest charter if the reply names one, or its header needs one."""
+        genesis, header = self.network.genesis, header_of(reply)
+        signers = [key for key, _ in header.attestations] if header else []
+        for _ in range(CHARTER_TRIES):
+            known = genesis.charter
+            proved = not (header and signers) or (
+                signers[-1] < len(known.replica_keys)
+                and known.has_majority(signers, header.header.height)
+            )
+            if proved and reply.charter <= known.serial:
+                return
+            await self.insist(api.Call(get_genesis=api.GetGenesisRequest()))
 
     async def insist(self, call: api.Call) -> api.Reply:
         """Repeats a read until some gateway answers it."""

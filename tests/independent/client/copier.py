@@ -51,12 +51,13 @@ class Copier:
                 self._recorder.add(Copy(replica.name, height, block_digest(block), closing=False))
 
 
-def reread(folder: Path, replica_index: int, blocks: int, patience: float) -> list[Copy]:
+def reread(folder: Path, name: str, address: str, blocks: int, patience: float) -> list[Copy]:
     """Runs in a process of its own. It gives up after `patience` seconds with no block."""
 
     async def read_all() -> list[Copy]:
         network = Network(folder)
-        replica = network.replicas[replica_index]
+        network.addresses[name] = address
+        replica = network.replica(name)
         heights, copies, progressed = iter(range(blocks)), [], time.monotonic()
 
         async def read() -> None:

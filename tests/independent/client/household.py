@@ -42,7 +42,9 @@ def pool_job(transaction: Transaction, ticket: bytes = b"") -> api.Call:
     witness = transaction.witness
     request = api.ProveRequest(
         intent=transaction.intent.encode(),
-        sealed_witness=witness.sealed_to(transaction.plan.wallet.genesis.pool, transaction.id),
+        sealed_witness=witness.sealed_to(
+            transaction.plan.wallet.genesis.charter.pool, transaction.id
+        ),
         ticket=ticket,
         anchor_height=witness.anchor.height if witness.anchor else None,
     )

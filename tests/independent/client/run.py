@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from itertools import product
 from pathlib import Path
 
-from client import forgeries, scenarios, watchers
+from client import controls, forgeries, scenarios, watchers
 from client.caller import Caller
 from client.copier import Copier, reread
 from client.household import Household
@@ -27,7 +27,6 @@ WEIGHTS: dict[Scenario, int] = {
     scenarios.claim: 6,
     scenarios.pay_and_claim_in_bulk: 1,
     scenarios.rotate_key: 1,
-    scenarios.change_supply: 2,
     scenarios.race_two_devices: 3,
     scenarios.race_claim_and_reclaim: 3,
     scenarios.spend_twice: 3,
@@ -63,6 +62,7 @@ class Options:
     seconds: float
     households: int
     seed: int
+    controls: bool
     patience: float
     """How long the network may take to finish everything, once `seconds` are over."""
 
@@ -87,7 +87,7 @@ class Run:
         if network.genesis.header.version == 1:
             raise SystemExit("This network began at version 1. A run needs a new network.")
         self.rng = random.Random(options.seed)
-        housed = 2 * options.households
+        housed = 2 * (1 + options.households)
         self.habits = list(product(watchers.HABITS, network.gateways))
         owners = [network.issuer, *(Signer() for _ in range(housed + len(self.habits) - 1))]
         self.wallets = [Wallet(network.genesis, network.authority, owner) for owner in owners]
@@ -97,7 +97,7 @@ class Run:
         self.recorder = Recorder(options.out, setting, network.operator / "funded.bin")
         self.recorder.add(Clock(time.time() - time.monotonic()))
         self.callers: list[Caller] = []
-        self.homes = [
+        self.treasury, *self.homes = [
             Household(self.caller(), self.wallets[first : first + 2])
             for first in range(0, housed, 2)
         ]
@@ -116,7 +116,7 @@ class Run:
             self.recorder.add(Trouble(f"{what} stopped at a false answer: {error}"))
 
     async def fund(self) -> None:
-        treasury, issuer = self.homes[0], self.wallets[0]
+        treasury, issuer = self.treasury, self.wallets[0]
         notes = [treasury.note_for(wallet, OPENING_BALANCE) for wallet in self.wallets]
         mint = Plan(issuer, "mint", pays=notes, minted=OPENING_BALANCE * len(notes))
         if not await treasury.carry_out(mint):
@@ -124,16 +124,29 @@ class Run:
         for caller in self.callers:
             caller.height = treasury.caller.height
 
-    async def use_network(self) -> None:
+    async def watch_servers(self, copier: Copier) -> None:
+        """Probes every server, and samples every replica's blocks, from when each is known."""
+        servers, watched = self.network.servers, 0
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                for server in servers[watched:]:
+                    tasks.create_task(watchers.probe(self.caller(), server, 0.1))
+                    if server not in self.network.gateways:
+                        tasks.create_task(copier.sample(server))
+                watched = len(servers)
+                await asyncio.sleep(0.1)
+
+    async def use_network(self, copier: Copier) -> None:
         options, network = self.options, self.network
-        probers = [(self.caller(), server, 0.1) for server in network.servers]
-        probers += [(self.caller(), server, 2) for server in network.uncertified]
         await asyncio.wait_for(self.fund(), options.patience)
-        watching = [watchers.probe(*prober) for prober in probers]
+        watching = [watchers.probe(self.caller(), server, 2) for server in network.uncertified]
+        watching.append(self.watch_servers(copier))
         watching += [watchers.listen(self.caller(), home.wallets[0]) for home in self.homes]
         tasks = [*map(asyncio.create_task, watching)]
         until, limit = time.monotonic() + options.seconds, options.seconds + options.patience
         paying = [play(home, until) for home in self.homes]
+        others = self.wallets[len(self.treasury.wallets) :]
+        paying.append(controls.govern(self.treasury, others, until, controls=options.controls))
         paying += [
             watchers.keep_paying(home, *habit, until)
             for home, habit in zip(self.payers, self.habits, strict=True)
@@ -149,12 +162,14 @@ class Run:
             await asyncio.sleep(0.1)
 
     async def reread_replicas(self, blocks: int) -> None:
-        count, loop = len(self.network.replicas), asyncio.get_running_loop()
+        names, loop = [each.name for each in self.network.replicas], asyncio.get_running_loop()
         folder, patience = self.options.network, self.options.patience
-        with ProcessPoolExecutor(count, multiprocessing.get_context("spawn")) as pool:
+        with ProcessPoolExecutor(len(names), multiprocessing.get_context("spawn")) as pool:
             readers = [
-                loop.run_in_executor(pool, reread, folder, replica, blocks, patience)
-                for replica in range(count)
+                loop.run_in_executor(
+                    pool, reread, folder, name, self.network.addresses[name], blocks, patience
+                )
+                for name in names
             ]
             for copies in await asyncio.gather(*readers):
                 for copy in copies:
@@ -164,13 +179,11 @@ class Run:
 async def run(options: Options) -> None:
     this = Run(options)
     copier = Copier(this.network, this.recorder, this.rng)
-    copying = [asyncio.create_task(copier.follow())]
-    copying += [asyncio.create_task(copier.sample(replica)) for replica in this.network.replicas]
+    copying = asyncio.create_task(copier.follow())
     try:
-        await this.use_network()
+        await this.use_network(copier)
         await this.within(options.patience, "copying the chain", this.copy_to_the_tip(copier))
-        for task in copying:
-            task.cancel()
+        copying.cancel()
         await this.reread_replicas(copier.copied)
     finally:
         for gateway in this.network.gateways:

@@ -55,13 +55,6 @@ async def rotate_key(home: Household, wallet: Wallet, _: Wallet) -> None:
     await home.carry_out(Plan(wallet, "rotate key", new_owner=wallet.another_owner()))
 
 
-async def change_supply(home: Household, _: Wallet, __: Wallet) -> None:
-    for wallet in home.wallets:
-        if wallet.account == home.genesis.issuer_account:
-            await home.carry_out(Plan(wallet, "mint", minted=home.rng.randint(1, 1000)))
-            await home.carry_out(Plan(wallet, "redeem", minted=-home.rng.randint(1, 1000)))
-
-
 async def race_two_devices(home: Household, payer: Wallet, payee: Wallet) -> None:
     plans = [payment(home, payer, payee, "two devices") for _ in range(2)]
     for plan, won in zip(plans, await home.race(*plans), strict=True):

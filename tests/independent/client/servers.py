@@ -13,6 +13,7 @@ from tally.v1 import public_pb2 as api
 from tally.v1 import replica_pb2
 
 from client.sessions import GrpcSession, Session, TlsSession
+from protocol.charters import Charter
 from protocol.crypto import Signer, first_owner
 from protocol.headers import Genesis
 from record import UNCERTIFIED
@@ -122,7 +123,7 @@ class Network:
 
         trusted = public["authority_pem"].encode()
         as_anyone = grpc.ssl_channel_credentials(trusted)
-        as_operator = grpc.ssl_channel_credentials(
+        self._as_operator = grpc.ssl_channel_credentials(
             trusted,
             (self.operator / "secrets/tls.key").read_bytes(),
             (self.operator / "cert.pem").read_bytes(),
@@ -133,18 +134,37 @@ class Network:
             for at, address in enumerate(public["gateways"])
         ]
         nodes = json.loads((self.operator / "nodes.json").read_text())
-        self.nodes: list[str] = [node["node"] for node in nodes]
-        replicas = {
+        self.nodes: dict[str, str] = {node["node"]: node.get("zone", "") for node in nodes}
+        self.addresses = {
             node["node"]: f"{node['host']}:{node['port']}"
             for node in nodes
             if node["node"].startswith("replica-")
         }
-        self.replicas = [Server(name, at, name, as_operator) for name, at in replicas.items()]
+        self.replicas: list[Server] = []
+        """Those of the newest charter."""
+        self.servers: list[Server] = [*self.gateways]
+        """With every replica that there has been, as a removed one must not answer wrongly."""
+        self._dialled: dict[tuple[str, str], Server] = {}
+        self.learn(self.genesis.charter)
         self.uncertified = [
-            Server(name + UNCERTIFIED, at, name, as_anyone) for name, at in replicas.items()
+            Server(name + UNCERTIFIED, at, name, as_anyone) for name, at in self.addresses.items()
         ]
         """The replicas again, dialled with no certificate."""
-        self.servers: list[Server] = [*self.gateways, *self.replicas]
+
+    def learn(self, charter: Charter) -> None:
+        if charter.serial < self.genesis.charter.serial:
+            return
+        self.genesis.charter = charter
+        self.addresses |= {each.name: each.address for each in charter.replicas if each.address}
+        names = [each.name for each in charter.replicas]
+        self.replicas = [self.replica(name) for name in names if name in self.addresses]
+
+    def replica(self, name: str) -> Server:
+        place = name, self.addresses[name]
+        if place not in self._dialled:
+            self._dialled[place] = Server(*place, name, self._as_operator)
+            self.servers.append(self._dialled[place])
+        return self._dialled[place]
 
     def _secret(self, name: str) -> bytes:
         return bytes.fromhex((self.operator / f"secrets/{name}.key").read_text())

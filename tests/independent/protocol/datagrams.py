@@ -12,7 +12,7 @@ from protocol.crypto import context_for, decrypt
 from protocol.encoding import require
 
 PACKET_START = struct.Struct(">B8sHBB")
-PART_SIZE = 1219
+PART_SIZE = 1200 - PACKET_START.size
 MOST_REQUEST_PACKETS = 4
 REQUEST, ARRIVED, REPLY, TOO_LARGE, USE_A_SESSION = range(1, 6)
 SUITE = bytes.fromhex("00 0020 0001 0001")

@@ -4,6 +4,7 @@ import struct
 from dataclasses import dataclass
 from typing import Any, NamedTuple, Self
 
+from protocol.charters import Charter
 from protocol.crypto import signed_by
 from protocol.encoding import ZERO, Reader, decode, named_hash, require, sequence, uint
 from protocol.trees import ACCOUNTS, SPENT, read_sparse_proof, root_by_path
@@ -67,8 +68,8 @@ class Genesis:
         given, funding = json["parameters"], json["funding"]
         self.json = json
         self.authority = bytes.fromhex(given["authority"])
-        self.pool = bytes.fromhex(given["pool"])
-        self.replicas = [bytes.fromhex(key) for key in given["replicas"]]
+        pool = bytes.fromhex(given["pool"])
+        replicas = [bytes.fromhex(key) for key in given["replicas"]]
         self.block_interval_ms: int = given["block_interval_ms"]
         began_old = given["version"] == 1
         self.shortest_interval_ms = -(-self.block_interval_ms // (2 if began_old else 1))
@@ -78,12 +79,14 @@ class Genesis:
         issuer, funded_root = bytes.fromhex(given["issuer"]), bytes.fromhex(funding["account_root"])
         parameters = (
             struct.pack("<BQ", given["version"], given["time_ms"])
-            + (self.authority + issuer + self.pool + sequence(self.replicas))
+            + (self.authority + issuer + pool + sequence(replicas))
             + struct.pack("<IQ", self.block_interval_ms, self.era_size)
             + struct.pack("<Q?", self.work_rounds, self.allow_timer_proofs)
         )
         funded = uint(funding["accounts"], 8) + uint(funding["opening_balance"], 8) + funded_root
         self.network = named_hash("network", parameters)
+        self.first_charter = self.charter = Charter.first(replicas, pool, issuer)
+        """The newest that is known, by which headers are checked."""
         self.issuer_account = self.account_of(issuer)
         self.header = Header(
             version=given["version"],
@@ -134,11 +137,12 @@ class SignedHeader:
         require(self.header.network == genesis.network, "the header is another network's")
         signers = [replica for replica, _ in self.attestations]
         require(signers == sorted(set(signers)), "the attestations do not rise")
-        require(2 * len(signers) > len(genesis.replicas), "no majority attests the header")
-        require(signers[-1] < len(genesis.replicas), "an attestation is by no replica")
+        charter, keys = genesis.charter, genesis.charter.replica_keys
+        require(charter.has_majority(signers, self.header.height), "no majority attests the header")
+        require(signers[-1] < len(keys), "an attestation is by no replica")
         digest = self.header.hash()
         for replica, signature in self.attestations:
-            require(signed_by(genesis.replicas[replica], digest, signature), "a false attestation")
+            require(signed_by(keys[replica], digest, signature), "a false attestation")
         return self.header
 
 

@@ -2,14 +2,16 @@
 
 from dataclasses import dataclass
 
+from protocol.charters import Charter
 from protocol.crypto import Signer, signed_by
-from protocol.encoding import ZERO, Reader, named_hash, require, uint
+from protocol.encoding import ZERO, Reader, decode, named_hash, require, uint
 from protocol.headers import Genesis, Reference
 from protocol.transactions import intent_id
 
 PROVER_GRANT, DEVICE_GRANT, GATEWAY_GRANT = b"\0", b"\1", b"\2"
 BATCH, DIRECTIVE = b"\1", b"\2"
-REVOKE, UPGRADE, RESTORED = b"\0", b"\1", b"\2"
+REVOKE, UPGRADE, RESTORED, CHARTER, CONTROL, PERMIT = (uint(kind, 1) for kind in range(6))
+FREEZE, UNFREEZE, CEILING, REQUIRE_PERMITS = (uint(kind, 1) for kind in range(4))
 
 
 def credential_digest(genesis: Genesis, grant: bytes, key: bytes) -> bytes:
@@ -34,7 +36,19 @@ class Prover:
 
 
 def revocation(genesis: Genesis, authority: Signer, key: bytes) -> bytes:
-    directive = REVOKE + key
+    return signed_directive(genesis, authority, REVOKE + key)
+
+
+def signed_charter(genesis: Genesis, signed: bytes) -> Charter:
+    """As `GetGenesis` gives it."""
+    if not signed:
+        return genesis.first_charter
+    digest = directive_digest(genesis, CHARTER + signed[:-64])
+    require(signed_by(genesis.authority, digest, signed[-64:]), "the charter's signature fails")
+    return decode(Charter.read, signed[:-64])
+
+
+def signed_directive(genesis: Genesis, authority: Signer, directive: bytes) -> bytes:
     return DIRECTIVE + directive + authority.sign(directive_digest(genesis, directive))
 
 

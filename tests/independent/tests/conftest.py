@@ -11,9 +11,12 @@ from pathlib import Path
 import pytest
 from local_network import NODES, LocalNetwork
 
+from checks.findings import Findings
+from main import judge
+
 MAIN = Path(__file__).parent.parent / "main.py"
 SEED = 1
-SECONDS = 70
+SECONDS = 95
 CALM_SECONDS = 15
 
 
@@ -21,6 +24,8 @@ CALM_SECONDS = 15
 class ShortRun:
     record: Path
     crashed: list[str]
+    only_in_store: list[str]
+    """The replicas that kept their oldest blocks nowhere else."""
 
 
 @pytest.fixture(scope="session")
@@ -30,6 +35,7 @@ def short_run(tmp_path_factory: pytest.TempPathFactory) -> ShortRun:
     network, record = LocalNetwork(old or tally, scratch / "network"), scratch / "record"
     seconds = SECONDS + (2 * CALM_SECONDS if old else 0)
     options = [f"--network={network.folder}", f"--out={record}", f"--seconds={seconds}"]
+    options += ["--no-controls"] if old else []
     try:
         network.start(*NODES)
         network.recover()
@@ -47,4 +53,9 @@ def short_run(tmp_path_factory: pytest.TempPathFactory) -> ShortRun:
     finally:
         network.close()
     network.save_faults(record)
-    return ShortRun(record, network.crashed)
+    return ShortRun(record, network.crashed, network.only_in_store())
+
+
+@pytest.fixture(scope="session")
+def findings(short_run: ShortRun) -> Findings:
+    return judge(short_run.record, follow=False, processes=2)

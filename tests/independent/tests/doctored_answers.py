@@ -34,7 +34,7 @@ def a_replica_holds_another_block(run: Run) -> None:
 @flagged_as(Check.BLOCK_TIME)
 def blocks_stay_ahead_once_the_clocks_are_right_again(run: Run) -> None:
     start = run.record.exchanges[0].sent + run.record.clocks[0].unix_at_zero - 3600
-    run.record.faults = [Fault(start, start + 10, run.setting.nodes, "clock")]
+    run.record.faults = [Fault(start, start + 10, [*run.setting.nodes], "clock")]
     run.record.clocks[0].unix_at_zero -= 3600
 
 

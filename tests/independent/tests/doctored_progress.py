@@ -88,6 +88,14 @@ def an_accepted_job_dies_with_its_gateway(run: Run) -> None:
     run.add_fault(*accept_and_drop(run), "restart")
 
 
+@flagged_as(Check.ACCEPTED_OUTLIVES)
+def an_accepted_job_dies_with_a_zone_of_two_gateways(run: Run) -> None:
+    start, end, gateway = accept_and_drop(run)
+    run.setting.nodes |= {gateway: "lost", "gateway-9": "lost"}
+    for node in gateway, "gateway-9":
+        run.add_fault(start, end, node, "restart")
+
+
 @flagged_as(Check.JOB_GOES_ON)
 def a_job_is_dropped_after_a_poll_heard_accepted(run: Run) -> None:
     early = run.record.exchanges[0].sent - 6

@@ -17,6 +17,15 @@ from record import FAULTS, Fault
 COUNTS = {"replica": 3, "gateway": 2, "dispatcher": 2, "prover": 2}
 NODES = [f"{role}-{index}" for role, count in COUNTS.items() for index in range(count)]
 REPLICAS = NODES[: COUNTS["replica"]]
+SMALL_SETTINGS = """
+[settings]
+checkpoint_blocks = 20
+retained_log_bytes = 4096
+
+[settings.store]
+location = "object-store"
+local_bytes = 262144
+"""
 
 
 def hold_ports(count: int) -> tuple[int, ExitStack]:
@@ -47,17 +56,34 @@ class LocalNetwork:
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         self.crashed: list[str] = []
         self.faults: list[Fault] = []
-        first_port, self._ports = hold_ports(2 * len(NODES))
+        first_port, self._ports = hold_ports(2 * (len(NODES) + 1))
+        self._first_port = f"--first-port={first_port}"
         hosts = [f"--{role}s={','.join(['127.0.0.1'] * count)}" for role, count in COUNTS.items()]
         # Short blocks and small eras let a short run reach expiries, and eras that are on disk.
         genesis = ["--block-interval-ms=100", "--era-size=32", "--work-rounds=1000"]
-        self.run("init", *hosts, *genesis, f"--first-port={first_port}", "--bench-wallets=100")
+        self.run("init", *hosts, *genesis, self._first_port, "--bench-wallets=100")
         for replica in REPLICAS:
-            with (folder / replica / "node.toml").open("a") as settings:
-                settings.write("\n[settings]\ncheckpoint_blocks = 20\nretained_log_bytes = 4096\n")
+            self.keep_little(replica)
+
+    def keep_little(self, replica: str) -> None:
+        """So that peers catch up from checkpoints, and old blocks come from the object store."""
+        path = self.folder / replica / "node.toml"
+        path.write_text(path.read_text().split("[settings")[0] + SMALL_SETTINGS)
+        (self.folder / replica / "object-store").mkdir(exist_ok=True)
+
+    def only_in_store(self) -> list[str]:
+        def size(folder: Path) -> int:
+            return sum(path.stat().st_size for path in folder.rglob("*") if path.is_file())
+
+        return [
+            replica
+            for replica in REPLICAS
+            if 2 * size(self.folder / replica / "data/bodies")
+            < sum(map(size, (self.folder / replica / "object-store").rglob("segments")))
+        ]
 
     def run(self, command: str, *arguments: str) -> None:
-        line = [self.tally, command, f"--dir={self.folder}", *arguments]
+        line = [self.tally, *command.split(), f"--dir={self.folder}", *arguments]
         subprocess.run(line, check=True, stdout=subprocess.DEVNULL)
 
     def start(self, *nodes: str) -> None:
@@ -153,6 +179,20 @@ class LocalNetwork:
             self.restart(gateway)
         time.sleep(6)
 
+    def change_replicas_and_keys(self) -> None:
+        self.run("credential replace", "pool")
+        with self.fault("restart", "replica-3"):
+            self.run("replicas add", "127.0.0.1", self._first_port)
+            self.keep_little("replica-3")
+            self.start("replica-3")
+        self.recover()
+        with self.fault("restart", "replica-1"):
+            self.run("credential replace", "replica-1")
+        self.recover()
+        self.run("credential replace", "pool", "--finish")
+        self.run("replicas remove", "replica-0")  # It is left running, and must not mislead.
+        self.recover()
+
     def suffer(self, rng: random.Random) -> None:
         """One fault of each kind, on targets drawn at random."""
         rolled_back, old_disk = rng.choice(REPLICAS), self.folder / "old-disk"
@@ -176,4 +216,5 @@ class LocalNetwork:
         rebuilt = rng.choice(REPLICAS)
         self.swap_disk(rebuilt, None)
         self.recover()
+        self.change_replicas_and_keys()
         self.damage(rebuilt, rng)

@@ -1,15 +1,10 @@
+import os
 from typing import Any
 
 import pytest
 from conftest import ShortRun
 
 from checks.findings import Check, Findings
-from main import judge
-
-
-@pytest.fixture(scope="module")
-def findings(short_run: ShortRun) -> Findings:
-    return judge(short_run.record, follow=False, processes=2)
 
 
 @pytest.mark.parametrize("check", Check, ids=[check.name for check in Check])
@@ -22,6 +17,10 @@ def test_the_run_tried_everything(short_run: ShortRun, findings: Findings) -> No
 
     checked: dict[str, Any] = findings.figures
     assert checked["chain"]["eras"] > 2
+    assert short_run.only_in_store
+    assert checked["keys"]["removed_keys"] > 1 and checked["keys"]["pool_keys"] > 1
+    stops = {"refused FROZEN", "refused OVER_CEILING", "refused NO_PERMIT"}
+    assert "TALLY_OLD" in os.environ or stops <= checked["answers"].keys()
     assert checked["client"]["forged"]
     scenarios = {"pay", "claim", "two devices", "near expiry", "old anchor", "chain", "replayed"}
     assert scenarios <= checked["client"]["committed"].keys()

@@ -6,7 +6,7 @@ from pathlib import Path
 from protocol.crypto import SealingKey, Signer
 from protocol.encoding import decode, domain, named_hash, uint
 from protocol.headers import REFERENCE, Genesis, Receipt, Reference
-from protocol.proofs import PROVER_GRANT, Prover, decode_entry, revocation
+from protocol.proofs import PROVER_GRANT, Prover, decode_entry, revocation, signed_charter
 from protocol.transactions import Address, Intent, Note, Witness, intent_id, transaction_id
 from protocol.trees import EMPTY, list_root, with_leaves
 
@@ -71,6 +71,13 @@ def test_proof_and_entries() -> None:
     assert all(entry.proof_holds for entry in entries)
     digests = b"".join(entry.digest for entry in entries)
     assert named_hash("entries", digests) == vector("entries", "hash")
+
+
+def test_charter() -> None:
+    charter = signed_charter(GENESIS, bytes.fromhex(VECTORS["charter"]))
+    assert charter.may_follow(GENESIS.first_charter)
+    assert charter.has_majority([1, 2], 7)
+    assert not charter.has_majority([1, 2], 8)
 
 
 def test_trees_and_receipt() -> None:
