@@ -102,7 +102,8 @@ class Answers:
             self.check_stale(each)
         elif cause in CONTROL_CAUSES:
             account = Intent.decode(each.intent).account
-            if not self.chain.controls.held_since(cause, account, self.built_after[each.intent]):
+            held = self.chain.controls.held_since(cause, account, self.built_after[each.intent])
+            if not held or intent_id(self.genesis.network, each.intent) not in self.chain.rejected:
                 self.findings.add(Check.STOPPED_IS_TRUE, said)
         elif each.exchange.honest and status not in PASSING:
             self.findings.add(Check.HONEST_NOT_REFUSED, said)
