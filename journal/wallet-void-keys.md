@@ -18,11 +18,17 @@ device afterwards. So a true "never" costs a transaction, and cannot be given wh
 | Void only if the account is known to have several devices | The first device cannot know of a restored one that has made no transaction, or of a copied file |
 | **Void first, then answer** (chosen) | A failure takes a proof, and is "unknown" while the pool is down |
 
-That price is needless where no other device can know the key. The command line's random keys skip the void by themselves. An app that draws its
+That price is needless where no other device can know the key. An app that draws its
 own keys can say so (`alone`), and the benchmark's phones do. It is off by default, since a broken promise is silent.
 
-An account that has never received money can make no transaction, so its overdraft stays local. We found no way round that without a new kind of transaction.
+The command line's random keys skipped the void at first, but the answer prints the key, and a second device then paid it.
+
+An account that has never received money can make no transaction. At first its failure stayed local, and so could be taken back. Letting a void open the account
+would let any stranger fill the ledger's state for free, and is a change of the kernel that old provers refuse. So the order is dropped with a refusal that promises nothing.
 The random runs caught our first version of this exception, which also applied when another device had just opened the account.
+
+Failures that 447d41e stored stay local. Voiding them on migration would make transactions that nobody asked for, 12 keys at a time, ahead of real payments.
+Voiding one when it is repeated would turn a stored "failed" into "unknown" while the pool is down.
 
 ## The bytes
 

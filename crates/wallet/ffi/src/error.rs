@@ -4,7 +4,7 @@ use tally_wallet::Error;
 #[derive(Debug, thiserror::Error, uniffi::Error)]
 #[uniffi(flat_error)]
 pub enum WalletError {
-    /// Bad input. Nothing has changed.
+    /// Bad input, or an account that has never had money. Nothing has changed.
     #[error("{0}")]
     Invalid(String),
     /// The payment will never commit, or its payer has taken it back.
@@ -52,6 +52,7 @@ impl From<Error> for WalletError {
             | Error::NoRefund(_)
             | Error::Stopped(_)
             | Error::Short { .. }
+            | Error::Unfunded
             | Error::ClaimedBefore => Self::Invalid,
             Error::Failed(..) | Error::TakenBack(_) | Error::PayerTookItBack => Self::Failed,
             Error::Partly { .. } => Self::Partial,

@@ -242,6 +242,9 @@ pub enum Failure {
     /// See `Wallet::withdraw`. It is no final answer.
     #[error("it was stopped, to be checked against what another device has paid")]
     Withdrawn,
+    /// No final answer either: such an account can make no transaction, and so void no key.
+    #[error("the account has never had money")]
+    Unfunded,
 }
 
 #[cfg(test)]

@@ -26,6 +26,11 @@ pub enum Error {
     Repeat(Key, Box<Commit>),
     #[error("nothing was paid: the payments come to {needed}, and the wallet has {available}")]
     Short { needed: u128, available: u64 },
+    /// It could not void the key, so this is a refusal and no final answer.
+    #[error(
+        "nothing was paid (overdraft): the account has never had money. This device has dropped the order, and its key can still be used"
+    )]
+    Unfunded,
     #[error("{paid} of the payments are made, and {} are not. First, {cause}", unpaid.len())]
     Partly {
         paid: usize,
@@ -105,9 +110,9 @@ impl Error {
             Self::Refused(OrderError::NotReclaimable) => "not_reclaimable",
             Self::Refused(OrderError::TooManyOrders) => "overloaded",
             Self::Refused(_) | Self::Request(_) | Self::Proof(_) | Self::Setup(_) => "invalid",
-            Self::Failed(_, Failure::Overdraft | Failure::NotOpen) | Self::Short { .. } => {
-                "overdraft"
-            }
+            Self::Failed(_, Failure::Overdraft | Failure::NotOpen)
+            | Self::Short { .. }
+            | Self::Unfunded => "overdraft",
             Self::Failed(_, Failure::GaveUp) => "gave_up",
             Self::Failed(_, Failure::Cancelled) => "cancelled",
             Self::Failed(_, Failure::Voided) => "voided",

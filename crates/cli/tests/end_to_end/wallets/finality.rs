@@ -135,6 +135,30 @@ async fn a_key_that_one_device_cancelled_or_gave_up_is_not_paid_by_a_phone_that_
 }
 
 #[tokio::test]
+async fn no_key_that_was_called_failed_is_paid_elsewhere_be_it_drawn_or_of_a_new_account() {
+    let (town, issuer) = Town::start().await;
+    let phone = town.person("phone").await;
+    let tablet = town.restore("tablet", &phone).await;
+    let rent = ["pay", &issuer.address, "500", "--key", "rent"];
+    let (code, answer) = phone.refusal(&rent).await;
+    assert_eq!(
+        (code, &answer["status"], &answer["code"]),
+        (1, &json!("error"), &json!("overdraft"))
+    );
+    assert_eq!(phone.count_sent(Status::Failed), 0);
+
+    issuer.pay(&phone, 100, &[]).await;
+    let (code, answer) = phone.refusal(&rent[..3]).await;
+    assert_eq!(code, 4);
+    issuer.pay(&phone, 1000, &[]).await;
+    let drawn = [&rent[..4], &[answer["key"].as_str().unwrap()]].concat();
+    assert_eq!(tablet.refusal(&drawn).await.1["code"], "voided");
+    assert_eq!(tablet.json(&rent).await["repeat"], false);
+    assert_eq!(phone.json(&rent).await["repeat"], true);
+    town.network.finish().await;
+}
+
+#[tokio::test]
 async fn a_refund_or_a_request_that_has_ended_is_tried_again_only_on_demand() {
     let (town, issuer) = Town::start().await;
     let (shop, ann) = (

@@ -97,7 +97,7 @@ async fn every_command_answers_by_the_restored_chain_and_names_what_was_lost() {
 }
 
 #[tokio::test]
-async fn a_payment_of_money_that_was_lost_ends_as_failed() {
+async fn a_payment_of_money_that_was_lost_ends_as_an_overdraft() {
     let (town, issuer) = Town::start().await;
     let phone = town.person("phone").await;
     town.back_up().await;
@@ -107,5 +107,7 @@ async fn a_payment_of_money_that_was_lost_ends_as_failed() {
     // The account is not open, so it waits for its deadline, and for longer than its patience.
     let limits = ["--give-up", "10", "--timeout", "5"];
     let pay = [&["pay", &issuer.address, "50"][..], &limits].concat();
-    assert_eq!(phone.refusal(&pay).await.1["status"], "failed");
+    let (_, answer) = phone.refusal(&pay).await;
+    assert!(answer["status"] == "error" && answer["code"] == "overdraft");
+    assert_eq!(phone.money().await, [0, 0, 0]);
 }

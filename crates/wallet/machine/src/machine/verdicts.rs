@@ -100,9 +100,14 @@ impl Step<'_> {
 
     /// Ends the order, if it is doomed.
     fn fail(&mut self, key: &Key) {
-        if let Some(Stage::Doomed(failure)) = self.work.orders.get(key).map(|it| it.stage)
+        let found = self.work.orders.get(key).map(|it| (it.stage, it.voiding));
+        if let Some((Stage::Doomed(cause), voiding)) = found
             && let Some(order) = self.work.orders.remove(key)
         {
+            let failure = match voiding {
+                Voiding::Impossible => Failure::Unfunded,
+                _ => cause,
+            };
             self.save(Change::Failed(order, failure));
             let key = key.clone();
             self.tell(Event::Failed { key, failure });

@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tally_api::{Call, Cause, Refusal};
 use tally_protocol::{Intent, NeverReason};
-use tally_wallet_machine::{Action, Event, Key, Payment, Proving, Time};
+use tally_wallet_machine::{Action, Event, Failure, Key, Payment, Proving, Time};
 
 use crate::{
     chain::{OPENING_BALANCE, seed},
@@ -23,8 +23,8 @@ struct Tap {
     /// Each attempt that was built, and whether its deadline was known to be right.
     attempts: Vec<(Intent, bool)>,
     paid: Option<bool>,
-    /// Such an account can write nothing to the ledger.
-    failed_unopened: bool,
+    /// It was told that the answer is not final.
+    is_refused: bool,
 }
 
 struct Run {
@@ -189,6 +189,7 @@ impl Run {
     }
 
     fn observe(&mut self, d: usize, event: Event, clock_is_right: bool) {
+        let mut is_refused = false;
         let (key, paid) = match event {
             Event::Submitted { transaction, keys } => {
                 for key in keys {
@@ -199,7 +200,10 @@ impl Run {
                 return;
             }
             Event::Committed { key, .. } => (key, true),
-            Event::Failed { key, .. } => (key, false),
+            Event::Failed { key, failure } => {
+                is_refused = failure == Failure::Unfunded;
+                (key, false)
+            }
             Event::LockedOut => return self.locked_out[d] = true,
             Event::BlocksLost { .. } => return assert!(self.lost_blocks, "run {}", self.number),
             _ => return,
@@ -208,7 +212,8 @@ impl Run {
             self.taps.get_mut(&(key, d)).unwrap(),
             self.devices[d].progress().state,
         );
-        tap.failed_unopened = !paid && state.is_none_or(|it| it.is_unopened());
+        assert!(!is_refused || state.is_none_or(|it| it.is_unopened()));
+        tap.is_refused = is_refused;
         let told = tap.paid.replace(paid);
         assert_eq!(told, None, "run {}: a key was answered twice", self.number);
     }
@@ -290,7 +295,7 @@ impl Run {
                     let is_void = owner.store.voided.contains(key);
                     let is_dead = !owner.store.paid.contains(key) && is_void;
                     assert!(
-                        is_dead || tap.failed_unopened,
+                        is_dead || tap.is_refused,
                         "run {run}: {key} failed and lives"
                     );
                 }

@@ -333,6 +333,7 @@ impl Driver {
                 let error = match (self.requests.take_failed(&key), failure) {
                     (Some(repeat), _) => repeat,
                     (_, Failure::KeyReused) => OrderError::KeyReused(key.clone()).into(),
+                    (_, Failure::Unfunded) => Error::Unfunded,
                     _ => Error::Failed(key.clone(), failure),
                 };
                 self.waiters.end(&key, Err(error));

@@ -52,7 +52,7 @@ impl OpenWallet {
         if let Some((key, is_repeat)) = earlier? {
             let outcome = match (terms.again, is_repeat) {
                 (true, _) => None,
-                (_, true) => Some(self.order_until_answered(&key, &action, terms, false).await),
+                (_, true) => Some(self.order_until_answered(&key, &action, terms).await),
                 (_, false) => Some(self.order(key.clone(), action.clone()).await),
             };
             match outcome {
@@ -65,7 +65,7 @@ impl OpenWallet {
             }
         }
         let key = Key::random();
-        let commit = self.order_until_answered(&key, &action, terms, true);
+        let commit = self.order_until_answered(&key, &action, terms);
         commit.await.map(|commit| (key.clone(), commit))
     }
 
@@ -95,7 +95,7 @@ impl OpenWallet {
             again: false,
             ..terms
         };
-        match self.order_until_answered(&key, &action, once, false).await {
+        match self.order_until_answered(&key, &action, once).await {
             Ok(commit) if commit.repeat && !was_cut_off => {
                 self.answered(key.clone()).await?;
                 Err(Error::Repeat(key, commit.into()))
@@ -121,7 +121,6 @@ impl OpenWallet {
         key: &Key,
         action: &Action,
         terms: Terms,
-        is_new_key: bool,
     ) -> Result<Commit, Error> {
         let keys = [key.clone()].into_iter().chain(request_of(action));
         self.catch_up_on_repeats(terms, keys.collect()).await?;
@@ -129,9 +128,6 @@ impl OpenWallet {
         let (key, action) = (key.clone(), action.clone());
         let placed = self.with(move |driver| {
             let placed = driver.place(vec![(key.clone(), action)], terms)?;
-            if is_new_key {
-                driver.wallet.keep_local(&key);
-            }
             let until = driver.now() + REPEATED_WITHIN;
             let cut_off = driver.cut_off();
             cut_off.retain(|it| it.key != key);

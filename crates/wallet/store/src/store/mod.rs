@@ -206,7 +206,9 @@ impl Store {
                     let (order, fate) = (&open.order, Fate::pending(open));
                     put_open_order(&db, &order.key, &order.action, fate)?;
                 }
-                Change::Failed(order, Failure::Withdrawn) => forget_order(&db, &order.key)?,
+                Change::Failed(order, Failure::Withdrawn | Failure::Unfunded) => {
+                    forget_order(&db, &order.key)?
+                }
                 Change::Failed(order, _) if self.is_unfinished_row(&order.key)? => {
                     forget_order(&db, &order.key)?;
                 }
