@@ -100,7 +100,7 @@ pub async fn run(args: Args) -> Result<()> {
 
 fn renew(operator: &Operator, mut nodes: Vec<Peer>, days: u32) -> Result<()> {
     if nodes.is_empty() {
-        nodes.extend(operator.layout().0.iter().map(|place| place.node));
+        nodes = operator.key_holders()?;
     }
     operator.renew(&nodes, Duration::from_hours(24) * days)?;
     println!(

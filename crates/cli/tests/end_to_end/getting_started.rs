@@ -317,3 +317,29 @@ async fn up_outlives_its_provers_and_keeps_its_pages_port() {
     assert_eq!(up.page, page);
     up.ctrl_c().await;
 }
+
+#[tokio::test]
+async fn the_provers_of_up_get_every_new_key() {
+    let (_turn, dir) = (turn().await, tempfile::tempdir().unwrap());
+    let up = Up::start(dir.path()).await;
+    let credential = async |args: &[&str]| {
+        let command = [&["credential"], args, &["--dir", text(dir.path())]].concat();
+        run(&command).await.success();
+    };
+    let certificate = || fs::read(dir.path().join("prover-0/cert.pem")).unwrap();
+    let first = certificate();
+    credential(&["renew"]).await;
+    assert_ne!(certificate(), first);
+    for what in ["pool", "prover-0", "tls-authority"] {
+        credential(&["replace", what]).await;
+        credential(&["replace", what, "--finish"]).await;
+    }
+    for command in &up.commands {
+        shell(command).await;
+    }
+    credential(&["revoke", "prover-0"]).await;
+    credential(&["replace", "pool"]).await;
+    let has = |name| dir.path().join("prover-0/secrets").join(name).exists();
+    assert!(has("pool-1.key") && !has("pool-2.key"));
+    up.ctrl_c().await;
+}

@@ -20,10 +20,34 @@ impl Operator {
         self.network_dir().join(node.to_string())
     }
 
+    /// The listed nodes, and unrevoked provers that have only a folder here, as under `tally up`.
+    pub fn key_holders(&self) -> Result<Vec<Peer>> {
+        let listed = self.layout().0.iter().map(|place| place.node);
+        let (mut issued, revoked) = (self.issued()?, self.recorded_as_revoked()?);
+        issued.retain(|line| !revoked.contains(&line.key));
+        let unlisted = issued
+            .iter()
+            .filter_map(|line| line.name.parse::<Peer>().ok())
+            .filter(|&node| {
+                node.role == Role::Prover
+                    && self.layout().place(node).is_err()
+                    && self.folder_of(node).exists()
+            });
+        Ok(listed.chain(unlisted).collect())
+    }
+
+    fn check_holds_keys(&self, node: Peer) -> Result<()> {
+        ensure!(
+            self.key_holders()?.contains(&node),
+            "the network has no {node}"
+        );
+        Ok(())
+    }
+
     /// Gives each of `nodes` a new TLS key, and a certificate that lasts for `life`.
     pub fn renew(&self, nodes: &[Peer], life: Duration) -> Result<()> {
         for &node in nodes {
-            self.layout().place(node)?;
+            self.check_holds_keys(node)?;
             let name = node.to_string();
             let line = self.issued()?.into_iter().find(|it| it.name == name);
             let tls = self.certificate_for(node, line.map(|it| it.key), life)?;
@@ -38,13 +62,7 @@ impl Operator {
             let folder = NodeFolder::inspect(self.folder_of(*node));
             folder.is_ok_and(|it| it.tls.certificate().is_due())
         };
-        let due: Vec<_> = self
-            .layout()
-            .0
-            .iter()
-            .map(|it| it.node)
-            .filter(is_due)
-            .collect();
+        let due: Vec<_> = self.key_holders()?.into_iter().filter(is_due).collect();
         self.renew(&due, Self::usual_life())
     }
 
@@ -77,7 +95,8 @@ impl Operator {
 
     fn share_secret(&self, role: Role, name: &str, secret: &Secret) -> Result<()> {
         secret.write(&self.folder().secret_path(name))?;
-        let mut folders = self.layout().of(role).map(|it| self.folder_of(it.node));
+        let holders = self.key_holders()?.into_iter().filter(|it| it.role == role);
+        let mut folders = holders.map(|it| self.folder_of(it));
         folders.try_for_each(|folder| NodeFolder::write_secret(&folder, name, secret))
     }
 
@@ -114,7 +133,7 @@ impl Operator {
     /// Gives a prover's folder, which any number of provers may share, a new signing key and TLS key.
     /// The old ones still hold.
     pub fn prepare_prover_key(&self, node: Peer) -> Result<()> {
-        self.layout().place(node)?;
+        self.check_holds_keys(node)?;
         let (key, name, folder) = (
             self.certify(Grant::Prover)?,
             node.to_string(),
@@ -211,8 +230,7 @@ impl Operator {
             self.genesis(),
         )?;
         *self = Self::open(folder.path())?;
-        let nodes: Vec<_> = self.layout().0.iter().map(|it| it.node).collect();
-        self.renew(&nodes, Self::usual_life())?;
+        self.renew(&self.key_holders()?, Self::usual_life())?;
         self.write_client_file()
     }
 
