@@ -169,7 +169,10 @@ impl Chain {
 
     /// Counts every attempt so far as alive, and gives a serial that stands for them all.
     pub fn forget_commits(&mut self) -> Serial {
-        self.abandoned.clear();
+        // They are still this wallet's own, but one that commits no longer ends those before it.
+        self.abandoned
+            .iter_mut()
+            .for_each(|(_, serial)| *serial = 0);
         self.last_exposed = self.next_serial();
         self.last_exposed
     }
@@ -232,10 +235,11 @@ impl Step<'_> {
             }
             None => {
                 self.drop_attempts(0);
-                let mut abandoned = self.work.chain.abandoned.iter();
-                abandoned
-                    .find(|(own, _)| *own == id)
-                    .map(|(_, serial)| *serial)
+                let abandoned = &mut self.work.chain.abandoned;
+                let place = abandoned.iter().position(|(own, _)| *own == id);
+                place
+                    .and_then(|it| abandoned.remove(it))
+                    .map(|(_, serial)| serial)
             }
         };
         let chain = &mut self.work.chain;

@@ -61,6 +61,23 @@ fn a_payment_on_a_lost_state_notices_and_is_made_once_on_the_true_one() {
 }
 
 #[test]
+fn a_payment_that_brings_the_news_of_a_loss_is_not_taken_for_another_devices() {
+    for case in [(true, 0), (true, 50)] {
+        let mut world = World::new();
+        let mut phone = world.device(0);
+        world.close(10);
+        phone.sync();
+        world.finish(&mut [&mut phone]);
+        world.lose_blocks(5, case);
+        let mut phone = phone.restarted();
+        world.pay(&mut phone, "k", world.keys(1).address(), 10);
+        let own =
+            |it: &Event| matches!(it, Event::Committed { transaction, .. } if transaction.own);
+        assert_eq!((losses(&phone), phone.count(own)), ([1, 1], 1), "{case:?}");
+    }
+}
+
+#[test]
 fn a_shop_forgets_a_lost_note_and_finds_the_one_that_took_its_position() {
     let ways: [fn(&mut Device); 3] = [|it| it.sync(), |it| it.claim(), |it| it.set_watching(true)];
     for (case, look) in RESTORES
