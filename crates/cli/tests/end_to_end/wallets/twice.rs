@@ -103,3 +103,20 @@ async fn a_key_that_another_device_has_paid_is_never_called_failed_or_cancelled(
     }
     town.network.finish().await;
 }
+
+#[tokio::test]
+async fn an_expired_request_that_another_device_paid_in_time_is_not_called_unpaid() {
+    let (town, issuer) = Town::start().await;
+    let phone = town.funded(&issuer, "phone", 1000).await;
+    let tablet = town.restore("tablet", &phone).await;
+    let laptop = town.restore("laptop", &phone).await;
+    let uri = format!("tally:{}?amount=10&id=tea", issuer.address);
+    phone.json(&["pay", &uri, "--key", "mine"]).await;
+
+    let expired = format!("{uri}&req-expires=1");
+    let refused = tablet.refusal(&["pay", &expired]).await;
+    assert_eq!(status_and_key(&refused), (5, "repeat", "mine"));
+    let paid = laptop.json(&["pay", &expired, "--key", "mine"]).await;
+    assert_eq!(paid["repeat"], true);
+    town.network.finish().await;
+}

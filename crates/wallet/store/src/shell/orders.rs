@@ -79,9 +79,9 @@ impl OpenWallet {
     ) -> Result<Vec<Placed>, Error> {
         let keys = orders.iter().map(|(key, _)| key.clone());
         let requests = orders.iter().filter_map(|(_, action)| request_of(action));
-        self.catch_up_on_repeats(terms, keys.chain(requests).collect())
-            .await?;
+        let keys = keys.chain(requests).collect();
         let terms = self.on_own_clock(terms).await?;
+        self.catch_up_on_repeats(terms, keys).await?;
         self.with(move |it| it.place(orders, terms)).await
     }
 
@@ -192,13 +192,15 @@ impl OpenWallet {
 
     /// What the file says of a key that has ended may be out of date: another device may have paid
     /// under it or taken the payment back, or the network lost its block.
-    /// And a new try would be ended by a void that the wallet has yet to read.
+    /// And a new try would be ended by a void that the wallet has yet to read. An expired request is
+    /// refused with no attempt, which would have shown that another device paid it in time.
     pub(super) async fn catch_up_on_repeats(
         &self,
         terms: Terms,
         keys: Vec<Key>,
     ) -> Result<(), Error> {
-        if terms.retry_failed || self.read(move |book| book.has_ended_any(&keys)).await? {
+        let must_look = terms.retry_failed || terms.time_left().is_zero();
+        if must_look || self.read(move |book| book.has_ended_any(&keys)).await? {
             self.catch_up().await?;
         }
         Ok(())

@@ -123,8 +123,9 @@ impl OpenWallet {
         terms: Terms,
     ) -> Result<Commit, Error> {
         let keys = [key.clone()].into_iter().chain(request_of(action));
-        self.catch_up_on_repeats(terms, keys.collect()).await?;
+        let keys = keys.collect();
         let terms = self.on_own_clock(terms).await?;
+        self.catch_up_on_repeats(terms, keys).await?;
         let (key, action) = (key.clone(), action.clone());
         let placed = self.with(move |driver| {
             let placed = driver.place(vec![(key.clone(), action)], terms)?;
