@@ -101,3 +101,19 @@ Both are single runs on the quiet Zen 3 machine with 32 cores, with the longer t
   would still have to read every block, and a second gateway does the same.
 - **Three times the peak** collapsed to 24,000 a second. The generator and the provers took 21 cores, and no home thread passed 62%. Once jobs wait, the gateway asks for a check of
   each, which doubles the work of a timer prover, though not of a real one. An earlier build carried 38,500 a second at a p99 of 537 ms.
+
+## Is it a gateway's limit?
+
+Yes. Two gateways on 4-core virtual machines, in one run of `bench-ledger`, took 55,000 to 120,000 transactions a second each. The task that owns the machine was busy for 71 to 90% of the time,
+while the process used 1.8 to 2.3 of its 4 cores. The home thread had a quarter of the profile's samples, about 6 µs for each transaction, and none of its functions had more than a ninth of that. On the whole path
+it is about 10 µs, and a gateway ends at 45,000 to 50,000 a second whether it has 2 cores or 4. Its time by the clock was well above its CPU time, and we did not find what it waited for.
+
+That does not yet show that it is the 18% lost against release 0.1.0 on one machine. The test for that is `bench-ledger --gateways 4`, which has not been run on a quiet machine.
+
+Three things left the thread, and none has been timed alone:
+
+- Routing to the dispatchers, about a tenth of its work on the whole path, moves away when it is crowded.
+- A block of over 32,768 transactions is merged into the accounts, and searched for the gateway's own jobs, on several cores. By the profile a row took about 0.2 µs with 2 million accounts, which would be a fifth of the thread at a million a second.
+- A flood is refused on the sessions' threads ([shedding.md](shedding.md)).
+
+The gateway's naps stay. The calm p99 in three zones is 535 ms with them, against an aim of 560, and the tables above show what they save.

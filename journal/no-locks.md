@@ -25,3 +25,8 @@ A sibling: 32 onlookers could fill a job's list of callers, so that its owner's 
 The owner's signature is inside the sealed witness, so a gateway cannot tell the owner's job from a stranger's until a prover has opened it.
 A stranger who sends 64 false rivals in those few milliseconds pushes one attempt out, and the wallet sends it again. Only a signature on
 the intent itself would end that, which is a change to the protocol's bytes.
+
+## Controls
+
+A gateway first repeated a control's refusal for 2 s, to keep a frozen account from filling the log. The independent check then saw a new mint refused
+as over a ceiling that had been removed. Only the very intent that was stopped now hears the refusal again. The account's others wait out those 2 s, and the ledger judges them.

@@ -191,6 +191,10 @@ impl<C: Caller> Jobs<C> {
         {
             return Err(Ending::Refuse(refusal));
         }
+        // Its reviews bring it back.
+        if self.suspects.must_wait(now, &job.intent) {
+            return Ok(());
+        }
         let Stage::Waiting {
             vetting,
             unverified,

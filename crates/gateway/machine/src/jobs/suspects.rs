@@ -81,6 +81,15 @@ impl Suspects {
         Some(refusal_for(why).with_retry_after(left))
     }
 
+    /// The account's other intents wait as long, or a new salt would get each of them into the log.
+    pub fn must_wait(&self, now: Instant, intent: &Placed) -> bool {
+        let is_mint = matches!(intent.supply, Supply::Mint(_));
+        let stopped = self.accounts.get(&intent.slot.0).and_then(|it| it.stopped);
+        stopped.is_some_and(|(_, why, at)| {
+            now < at + CONTROL_MEMORY && (why != Rejection::OverCeiling || is_mint)
+        })
+    }
+
     /// Refuses what may well be late, if the account's last few transactions were.
     pub fn too_close(
         &self,

@@ -323,3 +323,20 @@ fn a_client_that_retries_without_pause_has_its_refusals_held() {
     world.run(0);
     assert_eq!(other.cause(), Cause::Unavailable);
 }
+
+#[test]
+fn a_frozen_account_cannot_fill_the_log_and_is_never_refused_once_it_has_thawed() {
+    let mut world = World::new();
+    let intent = world.first(1);
+    world.ledger.frozen = Some(intent.account());
+    let first = world.submit(&intent);
+    world.run(200);
+    assert_eq!(first.cause(), Cause::Frozen);
+    let next = world.rival(&intent, 1);
+    let phone = world.submit(&next);
+    world.run(1000);
+    assert_eq!(world.ledger.logged, 1);
+    world.ledger.frozen = None;
+    world.run(1800);
+    world.receipt(&phone, &next);
+}

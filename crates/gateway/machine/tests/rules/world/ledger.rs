@@ -25,6 +25,7 @@ pub struct Ledger {
     pub spent: BTreeSet<Nullifier>,
     pub revoked: Vec<PublicKey>,
     pub restored_ms: u64,
+    pub frozen: Option<AccountId>,
     /// Stored, and in no block yet.
     pub open: Vec<(Intent, Reference, PublicKey)>,
     /// Transactions that have reached the log, accepted or not.
@@ -41,6 +42,7 @@ impl Ledger {
             spent: BTreeSet::new(),
             revoked: Vec::new(),
             restored_ms: 0,
+            frozen: None,
             open: Vec::new(),
             logged: 0,
         };
@@ -100,6 +102,8 @@ impl Ledger {
                 Rejection::RevokedProver
             } else if self.state(&intent) != (intent.nonce() - 1, intent.old_commitment()) {
                 Rejection::StaleAccount
+            } else if self.frozen == Some(intent.account()) {
+                Rejection::Frozen
             } else if intent.nullifiers().any(|it| it.era > 0) {
                 Rejection::UnknownEra
             } else if intent.nullifiers().any(|it| self.spent.contains(&it)) {
