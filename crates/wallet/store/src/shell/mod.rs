@@ -155,7 +155,10 @@ impl OpenWallet {
             }
             driver.note_what_was_learned();
             let learned = serde_json::from_str(&driver.store.memory.learned).unwrap_or_default();
-            let client = connect(&network, learned)?;
+            let client = {
+                let _runtime = driver.handles.runtime.enter();
+                connect(&network, learned)?
+            };
             driver.store.set_network(&network)?;
             driver.replace_client(client.clone());
             Ok(client)
