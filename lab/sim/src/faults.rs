@@ -7,7 +7,7 @@ use rand::prelude::*;
 use tally_protocol::{Directive, Entry};
 
 use crate::gateway::Gateway;
-use crate::log::{HEAD, Member};
+use crate::log::Member;
 use crate::network::{Act, Node, Weather};
 use crate::pool::{self, Prover};
 use crate::replica::Replica;
@@ -17,7 +17,7 @@ use crate::world::World;
 impl World {
     /// One fault of the storm.
     pub fn strike(&mut self) {
-        let (nodes, leader) = (self.nodes(), self.logs[HEAD].leader.map(Node::Replica));
+        let (nodes, leader) = (self.nodes(), self.log.leader.map(Node::Replica));
         let node = leader
             .filter(|_| self.net.chance(0.15))
             .unwrap_or_else(|| pick(&mut self.net.rng, &nodes));
@@ -70,7 +70,7 @@ impl World {
 
     /// One machine is unwell, in a way that the others must work around.
     pub fn limp(&mut self, lasts: Duration) {
-        let (rng, leader) = (&mut self.net.rng, self.logs[HEAD].leader.unwrap_or(0));
+        let (rng, leader) = (&mut self.net.rng, self.log.leader.unwrap_or(0));
         let follower = (leader + rng.random_range(1..self.replicas.len())) % self.replicas.len();
         let gateway = Node::Gateway(rng.random_range(0..GATEWAYS));
         let dispatcher = Node::Dispatcher(rng.random_range(0..DISPATCHERS));
@@ -169,7 +169,7 @@ impl World {
     }
 
     fn revoke_a_prover(&mut self) {
-        if self.logs[HEAD].leader.is_some() {
+        if self.log.leader.is_some() {
             let index = self.net.rng.random_range(0..self.provers.len());
             self.net.note(Node::Prover(index), "revocations");
             let (network, authority) = (
@@ -177,9 +177,7 @@ impl World {
                 &self.setting.network.authority,
             );
             let signed = Directive::Revoke(self.provers[index].key).sign(&network, authority);
-            self.logs[HEAD]
-                .entries
-                .push(Entry::Directive(signed).to_bytes());
+            self.log.entries.push(Entry::Directive(signed).to_bytes());
         }
     }
 
@@ -242,10 +240,10 @@ impl World {
             staging.as_deref(),
             &self.setting,
         )?;
-        self.logs[HEAD].members[index] = Member::after(replica.tip_taken);
+        self.log.members[index] = Member::after(replica.tip_taken);
         self.replicas.insert(index, replica);
-        if self.logs[HEAD].leader == Some(index) {
-            self.begin_term(HEAD, None);
+        if self.log.leader == Some(index) {
+            self.begin_term(None);
         }
         let backfill =
             move |world: &mut World| world.replicas[index].backfill(&world.setting, &world.oracle);

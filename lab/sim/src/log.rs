@@ -18,11 +18,6 @@ use crate::world::World;
 /// A leader that no majority has heard for this long is one no more.
 const LEASE: Duration = HICCUP.saturating_mul(4);
 
-/// Which of the world's logs.
-pub type LogId = usize;
-/// The log of closes and directives.
-pub const HEAD: LogId = 0;
-
 #[derive(Default)]
 pub struct Log {
     pub entries: Vec<Bytes>,
@@ -143,8 +138,8 @@ impl Log {
 }
 
 impl World {
-    pub fn hold_elections(&mut self, id: LogId) {
-        let (net, log, all) = (&mut self.net, &mut self.logs[id], 0..self.replicas.len());
+    pub fn hold_elections(&mut self) {
+        let (net, log, all) = (&mut self.net, &mut self.log, 0..self.replicas.len());
         let can_lead = |index: &usize| {
             let hears = |peer: &usize| net.connects(Node::Replica(*index), Node::Replica(*peer));
             all.clone().filter(hears).count() >= self.setting.genesis().majority()
@@ -168,7 +163,7 @@ impl World {
                     member.replays_to = member.replays_to.map(|end| end.min(kept));
                     (member.unsynced.iter_mut()).for_each(|(end, _)| *end = kept.min(*end));
                 }
-                self.begin_term(id, None);
+                self.begin_term(None);
             }
             None => {
                 candidates.shuffle(&mut net.rng);
@@ -177,33 +172,30 @@ impl World {
                     (member.received() < log.committed, member.campaigns_last)
                 };
                 if let Some(winner) = candidates.into_iter().min_by_key(rank) {
-                    self.begin_term(id, Some(winner));
+                    self.begin_term(Some(winner));
                 }
             }
         }
     }
 
-    pub fn begin_term(&mut self, id: LogId, leader: Option<usize>) {
-        let log = &mut self.logs[id];
+    pub fn begin_term(&mut self, leader: Option<usize>) {
+        let log = &mut self.log;
         (log.term, log.leader, log.has_lapsed) = (log.term + 1, leader, false);
         log.lease_ends = self.net.now + LEASE * u32::from(leader.is_some());
         log.acknowledged.clear();
-        (self.net).trace(format_args!(
-            "{leader:?} leads term {} of log {id}",
-            log.term
-        ));
+        (self.net).trace(format_args!("{leader:?} leads term {}", log.term));
     }
 
     /// Tells every replica how long the log is and how much of it is committed.
-    pub fn replicate(&mut self, id: LogId, leader: usize) {
-        let log = &self.logs[id];
+    pub fn replicate(&mut self, leader: usize) {
+        let log = &self.log;
         if !log.is_led_by(leader, log.term) {
             return;
         }
         let (term, length, committed) = (log.term, log.entries.len(), log.committed);
         for index in 0..self.replicas.len() {
             self.tell(leader, index, "", move |world| {
-                let (log, now) = (&mut world.logs[id], world.net.now);
+                let (log, now) = (&mut world.log, world.net.now);
                 if log.term != term {
                     return Ok(());
                 }
@@ -214,14 +206,14 @@ impl World {
                 if length > member.received() {
                     member.unsynced.push_back((length, now));
                 }
-                world.write(id, index)
+                world.write(index)
             });
         }
     }
 
     /// Acknowledges what is stored, and starts one write for all that is not.
-    fn write(&mut self, id: LogId, index: usize) -> Result<()> {
-        let log = &mut self.logs[id];
+    fn write(&mut self, index: usize) -> Result<()> {
+        let log = &mut self.log;
         let (member, term) = (&mut log.members[index], log.term);
         let (stored, node) = (member.stored, Node::Replica(index));
         if !member.is_writing && !member.unsynced.is_empty() {
@@ -229,18 +221,18 @@ impl World {
             let (appends, delay) = (member.unsynced.len(), self.net.machine(node).disk_delay);
             let delay = delay + millis(&mut self.net.rng, 1..4);
             self.net.after(node, delay, move |world| {
-                let member = &mut world.logs[id].members[index];
+                let member = &mut world.log.members[index];
                 let synced = member.unsynced.drain(..appends).map(|(end, _)| end);
                 member.stored = synced.fold(member.stored, usize::max);
                 member.is_writing = false;
-                world.write(id, index)
+                world.write(index)
             });
         }
         let is_news = log.acknowledged.get(&index) < Some(&stored);
         if let Some((leader, _)) = member.heard.filter(|(_, heard)| is_news && *heard == term) {
             self.tell(index, leader, "has stored", move |world| {
-                if world.logs[id].term == term {
-                    world.acknowledge(id, leader, index, stored);
+                if world.log.term == term {
+                    world.acknowledge(leader, index, stored);
                 }
                 Ok(())
             });
@@ -248,8 +240,8 @@ impl World {
         Ok(())
     }
 
-    fn acknowledge(&mut self, id: LogId, leader: usize, index: usize, stored: usize) {
-        let log = &mut self.logs[id];
+    fn acknowledge(&mut self, leader: usize, index: usize, stored: usize) {
+        let log = &mut self.log;
         let known = log.acknowledged.entry(index).or_default();
         *known = stored.max(*known);
         let mut all = Vec::from_iter(log.acknowledged.values().copied());
@@ -257,7 +249,7 @@ impl World {
         let by_majority = (all.into_iter()).nth_back(self.setting.genesis().majority() - 1);
         if let Some(committed) = by_majority.filter(|it| *it > log.committed) {
             log.committed = committed;
-            self.replicate(id, leader);
+            self.replicate(leader);
         }
     }
 

@@ -14,7 +14,6 @@ use tally_protocol::{
 };
 
 use crate::device::Question;
-use crate::log::HEAD;
 use crate::network::Node;
 use crate::setting::{Setting, Time, millis, pick};
 use crate::world::World;
@@ -130,7 +129,7 @@ impl World {
             let proof = rogue.prover.prove(transaction.id(), Effort::Timer);
             let proved = self.setting.verifier.verify(transaction, &proof)?;
             let batch = rogue.batcher.fold([&proved])?;
-            self.logs[HEAD].entries.push(batch);
+            self.log.entries.push(batch);
         }
         Ok(())
     }

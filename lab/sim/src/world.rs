@@ -57,7 +57,7 @@ pub struct World {
     pub epoch: Instant,
     pub setting: Setting,
     pub oracle: Oracle,
-    pub logs: Vec<Log>,
+    pub log: Log,
     pub replicas: Vec<Replica>,
     pub disks: Vec<Disk>,
     pub gateways: Vec<Gateway>,
@@ -123,17 +123,14 @@ impl World {
                 .collect(),
             oracle: Oracle::new(&setting)?,
             rogue: Rogue::new(&setting),
-            logs: vec![Log::default()],
+            log: Log::default(),
             repairs: Vec::new(),
             epoch,
             disks,
             setting,
             net,
         };
-        for log in &mut world.logs {
-            log.members
-                .resize_with(world.replicas.len(), Member::default);
-        }
+        (world.log.members).resize_with(world.replicas.len(), Member::default);
         (world.nodes().into_iter()).try_for_each(|node| world.start(node))?;
         Ok(world)
     }
@@ -327,7 +324,7 @@ impl World {
         let due = Vec::from_iter(self.repairs.extract_if(.., |(time, _)| *time <= until));
         due.into_iter().try_for_each(|(_, repair)| repair(self))?;
         self.net.tick();
-        (0..self.logs.len()).for_each(|log| self.hold_elections(log));
+        self.hold_elections();
         Ok(())
     }
 

@@ -22,7 +22,6 @@ use tally_timing::HICCUP;
 
 use self::offers::Sink;
 pub use self::serving::{Heard, SILENCE};
-use crate::log::HEAD;
 use crate::network::{LinkId, Node};
 use crate::oracle::Oracle;
 use crate::setting::{Setting, Time, millis};
@@ -140,7 +139,7 @@ impl World {
         let node = Node::Replica(index);
         (self.net).every(node, HICCUP / 4, move |world| world.keep_checkpoints(index));
         self.net.every(node, HICCUP / 2, move |world| {
-            (0..world.logs.len()).for_each(|log| world.replicate(log, index));
+            world.replicate(index);
             Ok(())
         });
         for peer in (0..self.replicas.len()).filter(|peer| *peer != index) {
@@ -150,7 +149,7 @@ impl World {
 
     pub fn poll_replica(&mut self, index: usize) -> Result<()> {
         let (now, date_ms) = (self.net.now, self.date_ms(index));
-        let disk_delay = self.logs[HEAD].members[index].disk_delay(now);
+        let disk_delay = self.log.members[index].disk_delay(now);
         (self.replicas[index].machine).handle_timeout(now, disk_delay);
         loop {
             while let Some(output) = self.replicas[index].machine.poll_output(now, date_ms) {
@@ -169,7 +168,7 @@ impl World {
 
     /// Gives the machine one input that the log or a peer has ready, if there is any.
     fn give_waiting_input(&mut self, index: usize) -> Result<bool> {
-        let (it, log) = (&mut self.replicas[index], &mut self.logs[HEAD]);
+        let (it, log) = (&mut self.replicas[index], &mut self.log);
         let (machine, now) = (&mut it.machine, self.net.now);
         let fits = |next: &mut Attestations| next.height <= machine.signed() + EARLY_BLOCKS;
         if let Some(next) = (it.attestations.values_mut()).find_map(|it| it.pop_front_if(fits)) {
@@ -197,14 +196,14 @@ impl World {
         let (it, node) = (&mut self.replicas[index], Node::Replica(index));
         match output {
             Output::Propose { term, entries } => {
-                if self.logs[HEAD].is_led_by(index, term) {
+                if self.log.is_led_by(index, term) {
                     for entry in entries {
                         self.slip_in_before(index, &entry)?;
-                        self.logs[HEAD].entries.push(entry);
+                        self.log.entries.push(entry);
                     }
-                    self.replicate(HEAD, index);
+                    self.replicate(index);
                 }
-                self.logs[HEAD].note_proposal(index, term);
+                self.log.note_proposal(index, term);
             }
             Output::RecallHeaders { term, heights } => {
                 (it.machine).handle_recalled(term, &recall_headers(&it.archive, &heights));
@@ -224,12 +223,12 @@ impl World {
             Output::Probe(peer) => self.probe(index, peer),
             Output::Permit(permit) => it.permit = permit,
             Output::EndFeeds => it.feed.end_streams(),
-            Output::Slow(is_slow) => self.logs[HEAD].members[index].campaigns_last = is_slow,
+            Output::Slow(is_slow) => self.log.members[index].campaigns_last = is_slow,
             Output::PassLead(successor) => {
                 self.net.note(node, "slow leaders that handed over");
-                self.begin_term(HEAD, Some(successor as usize));
+                self.begin_term(Some(successor as usize));
             }
-            // Its logs have fixed members. Those of `tally-consensus`'s own simulation change.
+            // Its log has fixed members. Those of `tally-consensus`'s own simulation change.
             Output::Want(_) => {}
             Output::Diverged => bail!("P3: replica {index} disagrees with the others"),
         }
