@@ -25,4 +25,4 @@ mod world;
 
 pub use accepted::leave_at_accepted;
 pub use overload::{Goodput, overload};
-pub use world::{Summary, run};
+pub use world::{Summary, run, slow_gateway};

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use rand::prelude::*;
 use tally_dispatch::machine::Dispatcher;
 use tally_timing::{HICCUP, STALL};
 use tally_wallet_machine::Proving;
@@ -74,7 +75,7 @@ pub fn run(seed: u64, print_trace: bool) -> Result<Summary> {
     let setting = Setting::draw(&mut net.rng, 0)?;
     let mut world = World::new(net, setting)?;
     let outcome = (world.run_until(WARM_UP))
-        .and_then(|()| world.pay_while_one_limps())
+        .and_then(|()| world.pay_while_one_limps(World::limp))
         .and_then(|()| world.storm())
         .and_then(|()| world.settle());
     let settled_after = outcome.with_context(|| format!("at {:.3?}", world.net.now))?;
@@ -82,6 +83,18 @@ pub fn run(seed: u64, print_trace: bool) -> Result<Summary> {
         fingerprint: world.net.fingerprint(),
         settled_after,
         counts: world.net.counts,
+    })
+}
+
+/// Only the first limp, with a fault that few seeds draw: a gateway's links are at their slowest.
+pub fn slow_gateway(seed: u64) -> Result<()> {
+    let mut net = Network::new(seed, false);
+    let setting = Setting::draw(&mut net.rng, 0)?;
+    let mut world = World::new(net, setting)?;
+    world.run_until(WARM_UP)?;
+    world.pay_while_one_limps(|world, _| {
+        let gateway = Node::Gateway(world.net.rng.random_range(0..GATEWAYS));
+        world.net.machine(gateway).link_delay = Duration::from_millis(300);
     })
 }
 
@@ -136,9 +149,9 @@ impl World {
     }
 
     /// Taps must get their receipts in time, and watchers their notes.
-    fn pay_while_one_limps(&mut self) -> Result<()> {
+    fn pay_while_one_limps(&mut self, limp: fn(&mut Self, Duration)) -> Result<()> {
         FUNDED.for_each(|index| self.devices[index].wallet.set_proving(Proving::Pool));
-        self.limp(LIMP);
+        limp(self, LIMP);
         let (began, mut tapped_at) = (self.net.now, [Time::ZERO; ACCOUNTS]);
         while self.net.now < began + LIMP {
             for index in FUNDED {
@@ -224,7 +237,7 @@ impl World {
         self.run_until(healed + QUIET)?;
         self.claim_all_and_sync()?;
         // Whatever the nodes remember of the storm must not keep them from leaving a sick one.
-        self.pay_while_one_limps()?;
+        self.pay_while_one_limps(Self::limp)?;
         self.claim_all_and_sync()?;
         self.check_balances()?;
         Ok(settled - healed)

@@ -66,3 +66,10 @@ fn no_accepted_payment_fails_when_its_phone_has_left_and_a_gateway_or_a_zone_is_
         assert!(owed >= 30, "seed {seed}: only {owed} were accepted");
     }
 }
+
+#[test]
+fn taps_get_their_receipts_in_time_when_all_of_a_gateways_links_turn_slow() {
+    for seed in 0..24 {
+        tally_sim::slow_gateway(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    }
+}

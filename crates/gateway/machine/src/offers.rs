@@ -172,6 +172,11 @@ impl Offers {
         if working == Some(replica) {
             return;
         }
+        if working
+            .is_some_and(|it| replicas.serves(it) && !replicas.is_worth_moving(now, it, replica))
+        {
+            return;
+        }
         let id = out.new_stream();
         if self.leader != Some(replica) && self.failures > 0 {
             self.avoid_leader_until = now + PROBATION;

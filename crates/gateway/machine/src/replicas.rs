@@ -67,6 +67,12 @@ impl Replica {
         self.delay.max(unanswered.unwrap_or_default())
     }
 
+    /// By the last probe alone, or by the open one once that has taken longer.
+    fn latest_round_trip(&self, now: Instant) -> Duration {
+        let unanswered = self.expected.map(|_| now.duration_since(self.sent));
+        self.last_sample.max(unanswered.unwrap_or_default())
+    }
+
     /// One block once is only a race with the others.
     fn is_current(&self) -> bool {
         self.height().is_some() && self.lag < 2
@@ -135,6 +141,13 @@ impl Replicas {
     pub fn answers(&self, now: Instant, replica: usize) -> bool {
         let it = &self.all[replica];
         self.is_reachable(replica) && it.delay_at(now) <= REPLICA_MARGIN.limit(it.delay)
+    }
+
+    /// A new stream waits a round trip for its first answer. That is worth it if it is short, or much
+    /// shorter than the old one's. When the gateway's own link turns slow, neither holds.
+    pub fn is_worth_moving(&self, now: Instant, from: usize, to: usize) -> bool {
+        let [old, new] = [from, to].map(|it| self.all[it].latest_round_trip(now));
+        new <= HICCUP || old > REPLICA_MARGIN.limit(new)
     }
 
     pub fn serves(&self, replica: usize) -> bool {
