@@ -248,7 +248,9 @@ impl Step<'_> {
         let tip = tip.and_then(|tip| self.check_tip(&asked, tip).ok());
         let expected = Duration::from_millis(refusal.expected_wait_ms.into());
         let now = self.now;
-        let Some(attempt) = self.fit_to_wait(serial, expected) else {
+        // A reclaim moment is not put off for a queue that the device need not join.
+        let wait = expected.min(self.own_proof_time().unwrap_or(Duration::MAX));
+        let Some(attempt) = self.fit_to_wait(serial, wait) else {
             return;
         };
         (attempt.expected_at, attempt.turned_away) = (Some(now + expected), true);

@@ -336,3 +336,20 @@ fn a_cancel_does_not_wait_behind_a_queued_claim() {
     world.run(2, &mut [&mut payer]);
     assert_eq!(payer.outcome("k"), Some(Err(Failure::Cancelled)));
 }
+
+#[test]
+fn a_long_queue_does_not_put_off_the_reclaim_of_what_the_phone_proves_itself() {
+    let mut world = World::new();
+    let mut payer = world.device(0);
+    payer.set_proving(Proving::Either(SECOND));
+    payer.network = Box::new(|call| match call {
+        Call::Prove { .. } => full(2, 100),
+        _ => Fate::Deliver,
+    });
+    world.tap_reclaimable(&mut payer, "k", world.keys(1).address(), 80);
+    world.finish(&mut [&mut payer]);
+    let held = payer.notes().next().unwrap();
+    let from = held.note.reclaim.unwrap().from;
+    let window_ms = from.clock_ms(world.chain.genesis()) - held.clock_ms;
+    assert!((20_000..=50_000).contains(&window_ms), "{window_ms}");
+}
