@@ -41,7 +41,9 @@ pub struct Stash {
 
 impl Stash {
     /// On a follower: keeps a copy for the append that will name it.
-    pub fn put(&self, payload: Bytes) {
+    pub fn put(&self, payload: &[u8]) {
+        // A part of a message would keep all of the message's buffer alive, uncounted.
+        let payload = Bytes::copy_from_slice(payload);
         let (digest, bytes) = (blake3::hash(&payload), payload.len());
         self.copies.update(|copies| {
             let before = copies.values.get(&digest).map_or(0, |((_, uses), _)| *uses);
@@ -148,17 +150,17 @@ mod tests {
         let stash = Stash::default();
         let take = |payload: &Bytes| stash.take(&blake3::hash(payload)).now_or_never();
         let [taken, old, crowded_out] = [1, 2, 3].map(|byte| Bytes::from(vec![byte; 1000]));
-        stash.put(taken.clone());
-        stash.put(taken.clone());
+        stash.put(&taken);
+        stash.put(&taken);
         let thrice = [take(&taken), take(&taken), take(&taken)];
         assert_eq!(thrice, [Some(taken.clone()), Some(taken), None]);
 
-        stash.put(old.clone());
+        stash.put(&old);
         tokio::time::advance(2 * KEPT_FOR).await;
         stash.forget_old();
         assert_eq!((take(&old), stash.copies.get().bytes), (None, 0));
 
-        stash.put(crowded_out.clone());
+        stash.put(&crowded_out);
         let large = MAX_BYTES - OVERHEAD_BYTES;
         (stash.copies).update(|it| it.insert(blake3::hash(&old), (old.clone(), 1), large));
         assert_eq!([take(&crowded_out), take(&old)], [None, Some(old.clone())]);

@@ -88,7 +88,7 @@ impl Replica for Service {
         Peer::require(&request, CLIENTS)?;
         let stash = self.driver.stash.clone();
         let keep = move |copied: Copied| {
-            stash.put(copied.entry);
+            stash.put(&copied.entry);
             CopyTaken {}
         };
         Ok(request.into_inner().map_ok(keep).boxed().into())
