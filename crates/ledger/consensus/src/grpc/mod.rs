@@ -3,6 +3,8 @@
 mod naming;
 mod receive;
 mod send;
+#[cfg(test)]
+mod tests;
 
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::future::ready;
@@ -10,12 +12,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
+use futures::channel::oneshot;
 use futures::future::BoxFuture;
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tonic::transport::Channel;
-use tonic::{Request, Response, Status, Streaming};
+use tonic::{Code, Request, Response, Status, Streaming};
 
 use self::naming::Namer;
 use self::receive::Staging;
@@ -101,23 +104,29 @@ impl Transport for Peers {
             self.namers.lock().entry(peer).or_default().clone(),
         );
         async move {
-            if traffic != Traffic::Entries || !namer.may_try() {
-                let replies = client?.append(Appends(requests)).await.map_err(brief)?;
-                return Ok(replies.into_inner().map_err(brief).boxed());
+            let mut client = client?;
+            if traffic == Traffic::Entries {
+                // The appends are held back, since a follower of an earlier release refuses this call.
+                let (release, held) = oneshot::channel::<BoxStream<'static, _>>();
+                let held = stream::once(held).filter_map(|it| ready(it.ok())).flatten();
+                match client.append_naming(Appends(held.boxed())).await {
+                    Ok(replies) => {
+                        let naming = namer.clone();
+                        let named = requests.map(move |mut append| {
+                            naming.name(&stash, peer, &mut append);
+                            append
+                        });
+                        _ = release.send(named.boxed());
+                        let replies =
+                            (replies.into_inner()).inspect_err(move |it| namer.handle_failure(it));
+                        return Ok(replies.map_err(brief).boxed());
+                    }
+                    Err(status) if status.code() == Code::Unimplemented => {}
+                    Err(status) => return Err(brief(status)),
+                }
             }
-            let naming = namer.clone();
-            let requests = requests.map(move |mut append| {
-                naming.name(&stash, peer, &mut append);
-                append
-            });
-            let replies = client?.append_naming(Appends(requests.boxed())).await;
-            let replies = replies
-                .inspect_err(|it| namer.handle_refusal(it))
-                .map_err(brief)?;
-            let replies = replies
-                .into_inner()
-                .inspect_err(move |it| namer.handle_failure(it));
-            Ok(replies.map_err(brief).boxed())
+            let replies = client.append(Appends(requests)).await.map_err(brief)?;
+            Ok(replies.into_inner().map_err(brief).boxed())
         }
         .boxed()
     }

@@ -31,20 +31,9 @@ pub struct Namer(Mutex<Record>);
 struct Record {
     failed_at: Option<Instant>,
     whole_until: Option<Instant>,
-    /// Its program knows no names.
-    is_old: bool,
 }
 
 impl Namer {
-    /// Whether to open the next stream as one that may have names.
-    pub fn may_try(&self) -> bool {
-        !std::mem::take(&mut self.0.lock().is_old)
-    }
-
-    pub fn handle_refusal(&self, status: &Status) {
-        self.0.lock().is_old = status.code() == Code::Unimplemented;
-    }
-
     pub fn handle_failure(&self, status: &Status) {
         let (record, now) = (&mut *self.0.lock(), Instant::now());
         if status.code() == NO_COPY
