@@ -26,7 +26,11 @@ pub(crate) async fn against_chain(
     observed: &Observed,
 ) -> Result<Vec<Finding>> {
     let folder = operator.folder();
-    let replicas = folder.tls.replica_client(&folder.config.replicas)?;
+    let members = operator.genesis().replicas();
+    let places = folder.replica_places();
+    let link = |index: u32| folder.tls.replica_link(index, &places[index as usize]);
+    let links = members.iter().map(|it| link(it.index));
+    let replicas = Client::over(links.collect::<Result<_>>()?)?;
     let reader = |client| CheckedReader::new(client, operator.genesis().clone());
     let any = Arc::new(reader(replicas.clone()));
     any.header(
@@ -39,7 +43,7 @@ pub(crate) async fn against_chain(
     let tip = any.tip().await?;
 
     let mut findings = Vec::new();
-    for (index, link) in replicas.links().iter().enumerate() {
+    for (index, link) in members.iter().map(|it| it.index).zip(replicas.links()) {
         let replica = reader(Client::over(vec![link.clone()])?);
         let header = header_once_caught_up(&replica, tip.height).await;
         if header
