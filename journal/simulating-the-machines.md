@@ -67,3 +67,25 @@ nothing in 12 seeds, since few calls were repeated while a commit was slow. A re
 witnesses. One failed, for the race between twins above. Then 900 seeds of 7690430 committed 219,722 transactions, and none failed.
 
 A seed takes about 2 s of CPU in a debug build. The test suite took 27 s on a loaded machine.
+
+## After the faster failover
+
+Seeds 0 to 319 of bf78824 failed four times, in three ways. With the two fixes below, only 281 of them still fails.
+
+| Seeds | Fault | Fix |
+|---|---|---|
+| 57, 160, and earlier 8 of a1bb6d7 | When all of a gateway's links turned slow, each replica in turn looked the worst. The gateway left a working stream for another, and each move cost it a round trip of 600 ms without credit. Taps took over 3 s | It moves only if the new round trip is short, or under half the old one |
+| 143 | A phone that proves in 1 s gave its attempt four times the wait that the pool had quoted. The reclaim window counts from that deadline, so 15 s became 109 s | A phone that the pool turns away goes by its own proving time, if that is shorter |
+| 281 | Two phones of one account always prove for themselves, in about 4 s and 5.5 s, and both have a backlog. The quicker wins most nonces. The account commits every 4 to 6 s, but one order is open 90 s after the storm | **None.** It is the race between twins above, and the seed still fails |
+
+Seed 8 had stopped failing when the random draws changed, and we took that for no fix. With its fault forced, 300 ms on a gateway's links,
+17 first limps of 200 failed. After the fix none of 1,000 did, and the test suite now forces 24. The simulated phone makes this stricter than life,
+because it never copies an overdue payment to a second gateway as the real client does. We left it so, as that would have hidden the fault.
+
+The log's own simulation passed 1,500 seeds with fixed members and 1,500 with changing ones, which acknowledged 745,010 entries through 25,224 rollbacks.
+
+Neither simulation covers [copies](../docs/copies.md), so we read that path. We found no way to acknowledge a wrong or missing copy, and two lesser faults:
+
+- A copy kept its whole message's buffer alive but counted only its own bytes, so a gateway that padded its messages could pass the limit of 512 MiB.
+  The stash now copies the bytes. We did not time that.
+- Every other stream of entries to a follower of the last release failed, and cost a pause of 100 ms. The leader now falls back within one attempt.
