@@ -266,11 +266,13 @@ impl Node {
             let all = log.roster.to_poll() | log.roster.settled().all();
             (log.roster.settled().voters(), all)
         };
+        let possible_voters = voters | self.voters();
         self.status.send_if_modified(|status| {
             let fresh = Status {
                 phase,
                 waiting_for: member.waiting_for.clone(),
                 voters,
+                possible_voters,
                 members,
                 term: vote.term,
                 leader,

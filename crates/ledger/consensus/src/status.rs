@@ -40,6 +40,8 @@ pub struct Status {
     pub waiting_for: Vec<ReplicaIndex>,
     /// As of the newest change that is known to be committed.
     pub voters: ReplicaSet,
+    /// Those, and the voters of any later change in the log.
+    pub possible_voters: ReplicaSet,
     /// All that the log may still need to hear from, or sends to.
     pub members: ReplicaSet,
     pub term: u64,

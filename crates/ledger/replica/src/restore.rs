@@ -10,7 +10,7 @@
 use std::{
     fs, io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Instant,
 };
 
@@ -22,6 +22,7 @@ use tally_api::pb::{
     restore_client::RestoreClient,
     restore_server::{self, RestoreServer},
 };
+use tally_consensus::ReplicaSet;
 use tally_files::{ANNOUNCED_LOSS, RESTORED_MARK};
 use tally_history::HighWater;
 use tally_ledger::View;
@@ -58,6 +59,8 @@ const TOO_OLD: &str = "this disk comes from a backup made before the network las
 pub struct Restore {
     data_dir: PathBuf,
     disk: watch::Sender<(Disk, Loss)>,
+    /// Once the replica has joined.
+    driver: OnceLock<Arc<Driver>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,6 +89,23 @@ fn way_to_join(own: &Disk, peers: &[Option<Disk>]) -> Option<Joining> {
         return Some(Joining::Together);
     }
     (is_minority && !is_too_old(own, peers)).then_some(Joining::AsMinority)
+}
+
+/// The peers' answers, by index, less those of replicas that were added and do not vote yet: their
+/// empty disks have lost nothing. A change of voters is stored by a majority of the old ones first,
+/// so if those kept their disks, one of them names the new ones.
+fn those_that_count(me: u32, peers: Vec<(u32, Option<Disk>)>) -> Vec<(u32, Option<Disk>)> {
+    let answers = || peers.iter().filter_map(|(_, disk)| disk.as_ref());
+    let kept = || answers().filter(|disk| !disk.is_lost);
+    let voters = ReplicaSet::from_bits(kept().fold(0, |all, disk| all | disk.voters));
+    let is_sure = !voters.is_empty() && kept().all(|disk| disk.voters != 0);
+    if !is_sure || answers().any(|disk| disk.is_held) {
+        return peers;
+    }
+    let answer_of = |voter| peers.iter().find(|(index, _)| *index == voter)?.1;
+    (voters.without(me).iter())
+        .map(|voter| (voter, answer_of(voter)))
+        .collect()
 }
 
 fn is_too_old(own: &Disk, peers: &[Option<Disk>]) -> bool {
@@ -125,7 +145,9 @@ impl Restore {
             let _stops_server = stop.drop_guard_ref();
             let meanwhile = TcpListener::from_std(listener.try_clone()?)?;
             tokio::spawn(server.serve(meanwhile, stop.clone()));
-            let way = restore.ask_until_allowed(&peers::channels(folder)?).await;
+            let way = restore
+                .ask_until_allowed(folder.config.index, &peers::channels(folder)?)
+                .await;
             restore.join(way)?;
         }
         Ok((restore, TcpListener::from_std(listener)?))
@@ -165,7 +187,11 @@ impl Restore {
             ..Disk::default()
         };
         let disk = watch::Sender::new((disk, loss));
-        Ok(Self { data_dir, disk })
+        Ok(Self {
+            data_dir,
+            disk,
+            driver: OnceLock::new(),
+        })
     }
 
     pub fn service(self: &Arc<Self>) -> RestoreServer<Self> {
@@ -175,6 +201,7 @@ impl Restore {
     /// Holds the replica while its tip does not show the last loss, and notes when its log has
     /// caught up. It never ends by itself.
     pub async fn hold(self: Arc<Self>, driver: Arc<Driver>) -> Result<()> {
+        _ = self.driver.set(driver.clone());
         let (mut tips, mut announced) = (driver.tip.subscribe(), self.disk.subscribe());
         loop {
             if driver.ask(Replica::is_caught_up) && self.disk().is_lost {
@@ -233,21 +260,26 @@ impl Restore {
         self.disk.borrow().0
     }
 
-    async fn ask_until_allowed(&self, peers: &[(usize, Channel)]) -> Joining {
+    async fn ask_until_allowed(&self, me: u32, peers: &[(usize, Channel)]) -> Joining {
         let began = Instant::now();
         loop {
             let answers = join_all(peers.iter().map(|(_, channel)| ask(channel))).await;
             (answers.iter().flatten()).for_each(|peer| self.raise_high_water(high_water(peer)));
             let own = self.disk();
+            let indexes = peers.iter().map(|(index, _)| *index as u32);
+            let (indexes, answers): (Vec<_>, Vec<_>) =
+                those_that_count(me, indexes.zip(answers).collect())
+                    .into_iter()
+                    .unzip();
             if let Some(way) = way_to_join(&own, &answers) {
                 return way;
             }
-            let silent = peers
+            let silent = indexes
                 .iter()
                 .zip(&answers)
                 .filter(|(_, disk)| disk.is_none());
             let known = || answers.iter().flatten().chain([&own]);
-            let is_loss = 2 * known().filter(|disk| disk.is_lost).count() > peers.len()
+            let is_loss = 2 * known().filter(|disk| disk.is_lost).count() > answers.len()
                 && known().any(|disk| disk.has_history);
             let too_old = is_too_old(&own, &answers).then_some(TOO_OLD);
             let alarm = is_loss.then_some(WHAT_TO_DO).or(too_old);
@@ -258,7 +290,7 @@ impl Restore {
                     "silent"
                 }
                 .to_owned(),
-                waiting_for: silent.map(|((index, _), _)| *index as u32).collect(),
+                waiting_for: silent.map(|(index, _)| *index).collect(),
                 alarm: (alarm.map(str::to_owned))
                     .or_else(|| (began.elapsed() > STALLED_AFTER).then(|| stalled("is silent"))),
                 ..NodeStatus::default()
@@ -294,6 +326,8 @@ impl restore_server::Restore for Restore {
     async fn get_disk(&self, _: Request<GetDiskRequest>) -> Result<Response<Disk>, Status> {
         let mut disk = self.disk();
         disk.has_history |= storage::has_entries(&self.data_dir)?;
+        let voters = self.driver.get().map(|it| it.ask(Replica::possible_voters));
+        disk.voters = voters.map_or(0, ReplicaSet::bits);
         Ok(disk.into())
     }
 
@@ -358,6 +392,7 @@ mod tests {
         version: 0,
         high_water_chain: 0,
         high_water_height: 0,
+        voters: 0,
     };
     const RESTORED: Disk = Disk {
         has_history: true,
@@ -388,6 +423,19 @@ mod tests {
             assert!(!may_join(&own, &[RESTORED, EMPTY].map(Some)));
             assert!(!may_join(&own, &[KEPT, KEPT, RESTORED, EMPTY].map(Some)));
         }
+    }
+
+    #[test]
+    fn added_replicas_count_as_lost_only_once_a_kept_log_says_that_they_vote() {
+        let joins = |me, said: [u32; 2]| {
+            let [first, third] = said.map(|voters| Disk { voters, ..KEPT });
+            let all = (0..).zip([first, EMPTY, third, EMPTY, EMPTY].map(Some));
+            let peers = those_that_count(me, all.filter(|(index, _)| *index != me).collect());
+            may_join(&EMPTY, &Vec::from_iter(peers.into_iter().map(|it| it.1)))
+        };
+        assert!(joins(1, [0b111, 0b111]));
+        assert!(!joins(1, [0b111, 0b11111]) && !joins(1, [0b111, 0]));
+        assert!(!joins(3, [0b111, 0b111]), "it waits for replica 1");
     }
 
     #[test]

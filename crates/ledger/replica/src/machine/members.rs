@@ -21,6 +21,10 @@ impl Replica {
         self.members
     }
 
+    pub fn possible_voters(&self) -> ReplicaSet {
+        self.log.possible_voters
+    }
+
     pub(super) fn follow_members(&mut self, now: Duration, view: &View) {
         self.members = members_at(view);
         self.count_members(now);
