@@ -49,7 +49,8 @@ fn parse(text: &str, layout: &Layout, start_unix_ms: u64, run_end: Ms) -> Result
             until.is_none_or(|until| until >= from),
             "`until` is before `from`"
         );
-        for &node in &told.hit {
+        // A replica may have been removed since.
+        for &node in told.hit.iter().filter(|node| node.role != Role::Replica) {
             layout.place(node)?;
         }
         let indexes = |role| {

@@ -54,7 +54,7 @@ impl<C: Caller> Jobs<C> {
         }
         let (is_safe, will_be) = match job.promise {
             _ if !is_checked => (false, false),
-            Promise::Copied(copy) if self.peers.counts(copy) => {
+            Promise::Copied(copy) if self.peers.will_do(copy) => {
                 (self.peers.is_confirmed(copy), true)
             }
             _ => (self.peers.is_alone(), self.peers.any_takes_copies()),

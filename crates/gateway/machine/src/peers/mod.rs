@@ -171,7 +171,12 @@ impl Peers {
     pub fn tick(&mut self, now: Instant, state: State, accounts: Option<&Accounts>) {
         let has_changed = std::mem::replace(&mut self.state, state) != state;
         let can_take_up = self.can_take_up();
+        let reaches_other_zone =
+            (self.all.values()).any(|it| !it.shares_zone && it.rank(self.run).is_some());
         for peer in self.all.values_mut() {
+            if reaches_other_zone && peer.shares_zone {
+                self.has_voided |= peer.outgoing.void_all();
+            }
             if peer.silence.check(TICK) >= PEER_SILENCE && peer.word.take().is_some() {
                 self.has_voided |= peer.outgoing.void_all();
             }
@@ -200,8 +205,20 @@ impl Peers {
         self.all.is_empty()
     }
 
+    /// Whether a copy at this peer is enough to say "accepted". One in this zone would be lost with
+    /// it, so it is only a stopgap unless the network has no other zone.
+    fn is_enough(&self, peer: &Peer) -> bool {
+        !peer.shares_zone || self.all.values().all(|it| it.shares_zone)
+    }
+
+    /// Not counting stopgaps.
     pub fn any_takes_copies(&self) -> bool {
-        self.all.values().any(|it| it.rank(self.run).is_some())
+        (self.all.values()).any(|it| it.rank(self.run).is_some() && self.is_enough(it))
+    }
+
+    /// It counts, and is no stopgap.
+    pub fn will_do(&self, copy: CopyId) -> bool {
+        self.counts(copy) && self.is_enough(&self.all[&copy.peer])
     }
 
     pub fn counts(&self, copy: CopyId) -> bool {

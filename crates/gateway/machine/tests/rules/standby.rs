@@ -129,6 +129,21 @@ fn nobody_is_told_accepted_until_a_second_gateway_has_the_job() {
 }
 
 #[test]
+fn a_zone_that_is_cut_off_tells_nobody_accepted() {
+    let mut network = Network::new(&[0, 0, 1]);
+    network.cuts = vec![(0, 2), (2, 0), (1, 2), (2, 1)];
+    network.run(2000);
+    let intent = network.worlds[0].first(1);
+    let phone = network.worlds[0].prove(&intent);
+    network.run(4000);
+    assert!(phone.waits());
+    network.cuts.clear();
+    network.run(600);
+    assert!(phone.is_accepted());
+    assert_eq!(network.dormant()[2], 1);
+}
+
+#[test]
 fn a_child_is_copied_with_ancestors_that_nobody_was_promised() {
     let mut network = Network::new(&[0, 1, 2]);
     let chain = network.worlds[0].chain(1, 20);
