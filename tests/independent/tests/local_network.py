@@ -17,6 +17,7 @@ from record import FAULTS, Fault
 COUNTS = {"replica": 3, "gateway": 2, "dispatcher": 2, "prover": 2}
 NODES = [f"{role}-{index}" for role, count in COUNTS.items() for index in range(count)]
 REPLICAS = NODES[: COUNTS["replica"]]
+NEWCOMERS = ["replica-3", "replica-4"]
 SMALL_SETTINGS = """
 [settings]
 checkpoint_blocks = 20
@@ -56,7 +57,7 @@ class LocalNetwork:
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         self.crashed: list[str] = []
         self.faults: list[Fault] = []
-        first_port, self._ports = hold_ports(2 * (len(NODES) + 1))
+        first_port, self._ports = hold_ports(2 * (len(NODES) + len(NEWCOMERS)))
         self._first_port = f"--first-port={first_port}"
         hosts = [f"--{role}s={','.join(['127.0.0.1'] * count)}" for role, count in COUNTS.items()]
         # Short blocks and small eras let a short run reach expiries, and eras that are on disk.
@@ -179,18 +180,19 @@ class LocalNetwork:
             self.restart(gateway)
         time.sleep(6)
 
-    def change_replicas_and_keys(self) -> None:
+    def change_replicas_and_keys(self, emptied: str) -> None:
         self.run("credential replace", "pool")
-        with self.fault("restart", "replica-3"):
-            self.run("replicas add", "127.0.0.1", self._first_port)
-            self.keep_little("replica-3")
-            self.start("replica-3")
+        # The newcomers start late. Their disks and the emptied one are not a lost majority.
+        with self.fault("restart", *NEWCOMERS):
+            self.run("replicas add", "127.0.0.1,127.0.0.1", self._first_port)
+            self.swap_disk(emptied, None)
+            self.start(*NEWCOMERS)
         self.recover()
         with self.fault("restart", "replica-1"):
             self.run("credential replace", "replica-1")
         self.recover()
         self.run("credential replace", "pool", "--finish")
-        self.run("replicas remove", "replica-0")  # It is left running, and must not mislead.
+        self.run("replicas remove", "replica-0,replica-4")  # They run on, and must not mislead.
         self.recover()
 
     def suffer(self, rng: random.Random) -> None:
@@ -214,7 +216,5 @@ class LocalNetwork:
         self.restart(*NODES)
         self.recover()
         rebuilt = rng.choice(REPLICAS)
-        self.swap_disk(rebuilt, None)
-        self.recover()
-        self.change_replicas_and_keys()
+        self.change_replicas_and_keys(rebuilt)
         self.damage(rebuilt, rng)
