@@ -99,9 +99,11 @@ def an_accepted_job_dies_with_a_zone_of_two_gateways(run: Run) -> None:
 @flagged_as(Check.JOB_GOES_ON)
 def a_job_is_dropped_after_a_poll_heard_accepted(run: Run) -> None:
     early = run.record.exchanges[0].sent - 6
-    left = run.built(LEFT_ALONE) & {
-        each.call.get_outcome.intent for each in map(Decoded.of, run.record.exchanges)
-    }
+    calls: dict[bytes, list[str | None]] = {intent: [] for intent in run.built(LEFT_ALONE)}
+    for each in map(Decoded.of, run.record.exchanges):
+        calls.get(each.intent, []).append(each.asked)
+    # A job that was sent again before its first poll was not left alone.
+    left = {intent for intent, asked in calls.items() if asked[:2] == ["prove", "get_outcome"]}
     with run.answer(lambda each: each.asked == "prove" and each.intent in left) as job:
         job.reply.Clear()
         job.exchange.ended = job.exchange.sent = early
