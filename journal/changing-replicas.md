@@ -69,3 +69,12 @@ At other times the p99 was about 540 ms. We did not find out why an addition sho
 ## What it costs
 
 With one of three dead, a newcomer cannot pass the gate, so the dead one is removed or moved first.
+
+## Added replicas counted as lost disks
+
+The independent check added two replicas to three and, before they started, emptied one of the three. The rule that keeps a majority of empty disks from joining then counted three empty disks of five, though two had never voted.
+All three waited for `backup resume`, and the next restart stopped the chain. Each part had been tested alone.
+
+A new replica cannot vouch for itself, since it looks the same once it has voted and lost its disk. So the replicas that kept their disks say who votes, by the newest change in their logs, committed or not. A change is stored by a
+majority of the old voters before the new ones can commit anything, so a kept majority always includes one that knows of it. If any of them cannot say, or a loss has been announced, every member counts as before.
+This is argued and tested, but it is not in the model's search.

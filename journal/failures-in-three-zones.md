@@ -47,6 +47,27 @@ One run each, with faults held for 23 s. Each cell is the p99 of the first 10 s 
 The host of one prover machine took 23% of its time in the last run, which may explain its spikes. These runs also found that a back end's reads stayed
 with a slow gateway after its payments had left, so that 65 claims took 5 to 19 s. That is mended.
 
+## The full runs
+
+8ea3229, for 430 s with each fault held for a minute. Four networks ran side by side, each with its own seed, and [performance.md](../docs/performance.md#through-one-failure) has the
+table. The zone was partitioned and then killed, without a loss of power, and held the leader in two of the runs. All four were valid and clean, with every tap paid and no election that a fault did not cause.
+
+- The thin and the lossy link cost more in their first 10 s than at f5b8cf8: 1,025 to 1,090 ms against 777, and 851 to 974 against 721. In between, a back end became slower to call a gateway late, which ended
+  its storms of copies under load. We did not time that change alone.
+- Ordinary phones' 717 ms for the rest of a gateway's absence is gone. We never found its cause.
+- In one run the busiest merchant's claims had a p99 of 5.8 s, against 0.6 to 1.1 s in the others. We did not trace it.
+
+## Payrolls, with the generator on other machines
+
+[On one machine](pool-overload.md) the generator's own work had seemed to explain the slow bystanders. It is not the whole cause. With `payrolls.toml` at full length on these machines (1fa0d51, 1,002 provers), the run was valid and
+the worst 10 s had a p99 of **2,065 ms**, where calm is 525. The first payrolls slowed taps for 6 s, to 2.3 s at the worst, and the second for 2 s, to 836 ms. Since the same burst costs so much less the second time, we suspect
+something that is cold or must grow, but we have no profile of it.
+
+## The whole path
+
+1fa0d51, with 3 replicas of 6 cores, 9 gateways, 6 dispatchers, 900 timer provers of 48 slots and 9 million wallets, in three zones, for 70 s with no extra reads. It committed 152,626 transactions/s at a p99 of 730 ms, with every tap paid and a
+clean audit. Eight load machines were not enough: the generator was late in 15 seconds, so the run is **invalid**.
+
 ## 1,000 provers that really work
 
 413d0db, on 125 machines of 8 cores, one process to a core. We set the work to the mean of what 25 of the machines did in 200 ms with all cores busy, which ranged

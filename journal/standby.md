@@ -47,3 +47,9 @@ gateway and its standby, lose the job, as the phone's own resubmission is then a
 
 `standby.rs` among the machine's tests joins up to four gateways. The simulation's `leave_at_accepted` has 100 phones queue about 200
 payments and leave, and then loses a gateway in six ways. On real processes, an accepted chain outlives its gateway in an outage.
+
+## A standby in the same zone
+
+The independent check cut one zone off from the others, while phones still reached it. Its gateways fell back on each other and said "accepted", and the job committed only after the heal. Had the zone died, it was lost.
+
+Our first fix never used a gateway of the same zone. That failed a test that was right: a job that has been promised already is safer with such a copy than with none. So the copy is still made, but it promises nothing, and it moves once another zone answers.
