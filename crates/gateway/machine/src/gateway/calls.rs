@@ -129,11 +129,16 @@ impl<C: Caller> Gateway<C> {
                 Cause::Unavailable,
                 "the network has not been upgraded to version 2 yet".to_owned(),
             ),
-            _ if needed > highest + BLOCKS_AHEAD => (
+            _ if needed <= highest + BLOCKS_AHEAD => return None,
+            // It cannot tell where the chain is, and the caller should leave it.
+            _ if self.replicas.reachable() == 0 => (
+                Cause::Unavailable,
+                "this gateway reaches no replica".to_owned(),
+            ),
+            _ => (
                 Cause::Behind,
                 format!("the chain is at block {highest}, and the call needs {needed}"),
             ),
-            _ => return None,
         };
         Some(Refusal::new(cause, why))
     }
