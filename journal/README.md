@@ -121,4 +121,5 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [Reading the servers after the rewrite](server-review.md)
 - [Leaving the single machine](several-machines.md)
 - [The simulation](simulation.md)
+- [Simulating the real machines](simulating-the-machines.md)
 - [Version 2 in three zones](three-zones.md)

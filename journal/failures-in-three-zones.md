@@ -88,3 +88,9 @@ connections, and a process here may open 20,000 files: 72 gateways. Both tries w
 
 So the target is not shown. The second try also shows that a network whose every machine is short of CPU does not shed its way back to calm when pings, and not payments, are the load.
 Pings are 250,000 a second here, fourteen times the transactions. A real crowd of that size would mostly be in the background, which the workload file cannot say.
+
+## What it costs in calm
+
+Twenty calm minutes in three zones (1fa0d51, 12.2 million taps) had a p99 of 539 ms, where 447d41e had 619. On one machine, in three short runs that alternated with 447d41e, the waits were the same, but the servers' CPU for a transaction
+was 146, 153 and 143 µs against 115, 113 and 111. That is 30% more, where we had allowed 10%. Gateways took 17 µs more and replicas 16. Listeners' second connections and pings, and the store that is now on by default, are the likely causes;
+we did not time either alone. Each of the new runs also ended with 10 or 11 claims unfinished after 6 s, and the old ones with none. Runs that waited 20 s had none. We did not trace them.
