@@ -44,18 +44,18 @@ impl Dispatcher {
         let mut wanted = slots_to_take(me, &demand, &slots);
         let share = share_of(me, &demand, &slots);
         let is_stray = |it: &Prover| it.offer.is_near && !it.offer.serves_near;
+        // Whoever calls first gets those of an unused dispatcher. They are shared out later.
+        let is_unused = |index| demand.get(&index).is_none_or(|demand| *demand == 0);
         if wanted.is_empty() {
-            elsewhere.retain(|(_, _, prover)| is_stray(prover));
+            elsewhere.retain(|(_, from, prover)| is_unused(*from) || is_stray(prover));
         }
         // Those who gain by the move come first. One that did not come when called goes last.
         elsewhere.sort_by_key(|(_, _, it)| (it.offer.serves_near, !it.offer.is_near, it.called));
         let mut calls = Vec::new();
         for (link, from, prover) in elsewhere {
             let (size, left) = (f64::from(prover.size), wanted.entry(from).or_default());
-            // Whoever calls first gets those of an unused dispatcher. They are shared out later.
-            let is_unused = demand.get(&from).is_none_or(|demand| *demand == 0);
             let comes_home = is_stray(prover) && near_slots + WORTH_MOVING * size <= share;
-            if is_unused || comes_home || *left > WORTH_MOVING * size {
+            if is_unused(from) || comes_home || *left > WORTH_MOVING * size {
                 *left -= size;
                 near_slots += if prover.offer.is_near { size } else { 0.0 };
                 calls.push((link, from));

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod admission;
+mod balance;
 mod chaos;
 mod leases;
 mod overload;

@@ -22,7 +22,7 @@ pub const fn secs(count: u64) -> Duration {
 }
 
 const FORGED: &[u8] = b"forged";
-const GATEWAY: LinkId = u64::MAX;
+pub const GATEWAY: LinkId = u64::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Refusal {
