@@ -57,6 +57,7 @@ def a_gateway_with_no_fault_sends_wallets_away_for_half_a_minute(run: Run) -> No
 
 def accept_and_drop(run: Run) -> tuple[float, float, str]:
     """A job's own call hears `accepted`, 12 s before it commits."""
+    run.record.faults = [each for each in run.record.faults if each.effect != "old release"]
     left = run.built(LEFT_ALONE)
     job = next(
         each
