@@ -136,8 +136,8 @@ impl Chain {
         let is_short = |state: State| state != State::UNOPENED && state.nonce < *nonce;
         // A replica would first name a note that is spent.
         intent.newest_era.is_none()
-            && intent.version == self.tip().version
             && intent.deadline <= self.tip().clock_ms
+            && intent.version() == self.tip().version
             && self.accounts.get(account).is_some_and(is_short)
     }
 

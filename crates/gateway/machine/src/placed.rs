@@ -17,7 +17,6 @@ pub(crate) struct Placed {
     pub old_commitment: Hash,
     pub new_commitment: Hash,
     pub deadline: u64,
-    pub version: u8,
     pub supply: Supply,
     /// Of the notes that it consumes, if there are any.
     pub newest_era: Option<u32>,
@@ -31,7 +30,6 @@ impl From<Intent> for Placed {
             old_commitment: intent.old_commitment(),
             new_commitment: intent.new_commitment(),
             deadline: intent.deadline(),
-            version: intent.version(),
             supply: intent.supply(),
             newest_era: intent.nullifiers().map(|it| it.era).max(),
             intent,

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tally_api::{Call, Refusal, ReplyBody, Request, pb};
+use tally_api::{Call, Cause, Refusal, ReplyBody, Request, pb};
 use tally_pool_link::Command;
-use tally_protocol::{Credential, Genesis, Intent, NetworkId, SigningKey};
+use tally_protocol::{Credential, Genesis, Intent, NetworkId, SigningKey, VERSION};
 
 use crate::{
     Overload, Read, Receipts, Trouble, Unfit, Verification,
@@ -55,11 +55,10 @@ pub struct Decoded {
     /// A transaction's has been moved here from the request.
     pub(crate) intent: Option<Placed>,
     pub(crate) unverified: Option<Box<Unverified>>,
-    /// The protocol version that the caller speaks.
-    pub(crate) version: u32,
 }
 
 impl Decoded {
+    /// `version` is the protocol's, as the caller speaks it.
     pub fn new(network: &NetworkId, mut request: Request, version: u32) -> Result<Self, Refusal> {
         let bytes = match &mut request.call {
             Call::Outcome { intent, .. } => Some(intent.clone()),
@@ -71,6 +70,12 @@ impl Decoded {
         let intent = bytes
             .map(|bytes| Intent::decode(network, bytes))
             .transpose()?;
+        // A wallet that has been upgraded still asks what became of its old attempts.
+        let sent = (intent.as_ref()).filter(|_| !matches!(request.call, Call::Outcome { .. }));
+        if version < VERSION.into() || sent.is_some_and(|it| it.version() != VERSION) {
+            let why = "this wallet speaks version 1 of the protocol: upgrade it";
+            return Err(Refusal::new(Cause::Malformed, why));
+        }
         let unverified = match (&request.call, &intent) {
             (
                 &Call::Submit {
@@ -86,7 +91,6 @@ impl Decoded {
             request,
             intent: intent.map(Placed::from),
             unverified,
-            version,
         })
     }
 }

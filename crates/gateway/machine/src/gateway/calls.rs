@@ -103,18 +103,11 @@ impl<C: Caller> Gateway<C> {
     }
 
     fn refusal_at_door(&self, call: &Decoded) -> Option<Refusal> {
-        const UPGRADE: &str = "this wallet speaks version 1 of the protocol: upgrade it";
-        let is_upgraded = (self.chain.as_ref()).is_some_and(|it| it.tip().version == VERSION);
         let (is_transaction, block) = match &call.request.call {
             Call::Prove { anchor_height, .. } => (true, *anchor_height),
             Call::Submit { reference, .. } => (true, Some(reference.height)),
             _ => (false, None),
         };
-        let is_old = call.version < VERSION.into()
-            || (is_transaction && (call.intent.as_ref()).is_some_and(|it| it.version != VERSION));
-        if is_old && is_upgraded {
-            return Some(Refusal::new(Cause::Malformed, UPGRADE));
-        }
         if let Some(unfit) =
             (self.fitness.unfit()).filter(|it| is_transaction || it.affects_reads())
         {
@@ -123,9 +116,8 @@ impl<C: Caller> Gateway<C> {
         let chain = self.chain.as_ref().filter(|_| is_transaction)?;
         let highest = chain.height().max(self.replicas.highest().unwrap_or(0));
         let needed = call.request.min_height.max(block.unwrap_or(0));
-        let (cause, why) = match (is_upgraded, is_old) {
-            (false, true) => (Cause::Unavailable, UPGRADE.to_owned()),
-            (false, false) => (
+        let (cause, why) = match chain.tip().version {
+            ..VERSION => (
                 Cause::Unavailable,
                 "the network has not been upgraded to version 2 yet".to_owned(),
             ),

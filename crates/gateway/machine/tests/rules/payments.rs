@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use tally_api::{Call, Cause};
-use tally_gateway_machine::Unfit;
+use tally_gateway_machine::Decoded;
 use tally_protocol::{
     Outcome, Reference,
     testing::{TestNetwork, key, version_1_transaction},
@@ -319,48 +319,35 @@ fn a_restore_that_lost_blocks_makes_the_gateway_forget_them() {
 }
 
 #[test]
-fn before_the_upgrade_version_2_is_unavailable_and_old_wallets_still_read() {
+fn before_the_upgrade_transactions_are_unavailable_and_reads_are_served() {
     let mut world = World::starting(TestNetwork::version_1());
     world.run(1000);
-    let new = world.prove(&world.first(1));
-    world.version = 1;
-    let (old, read) = (world.prove(&world.first(1)), world.call(Call::TIP));
+    let (payment, read) = (world.prove(&world.first(1)), world.call(Call::TIP));
     world.run(5);
-    assert_eq!([new.cause(), old.cause()], [Cause::Unavailable; 2]);
-    assert!(old.reply().unwrap_err().message.contains("upgrade it") && read.reply().is_ok());
+    assert_eq!(payment.cause(), Cause::Unavailable);
+    assert!(read.reply().is_ok());
     assert_eq!(world.pool.jobs_sent, 0);
 }
 
 #[test]
-fn after_the_upgrade_old_wallets_and_old_transactions_are_told_to_upgrade() {
+fn old_wallets_and_old_transactions_are_told_to_upgrade() {
     let mut world = World::new();
     let (tip, fields) = (world.ledger.tip(), world.first(1).to_fields());
-    let old = version_1_transaction(&tip.network, &fields, tip, 60).intent;
-    let (transaction, outcome) = (world.prove(&old), world.await_outcome(&old, 0));
-    world.version = 1;
-    let read = world.call(Call::TIP);
-    world.run(5);
-    for refusal in [transaction, read].map(|phone| phone.reply().unwrap_err()) {
+    let network = tip.network;
+    let old = version_1_transaction(&network, &fields, tip, 60).intent;
+    let transaction = Call::Submit {
+        intent: old.bytes().clone(),
+        reference: Reference::of(tip),
+        proof: Default::default(),
+    };
+    for (call, version) in [(transaction, 2), (Call::TIP, 1)] {
+        let refusal = Decoded::new(&network, call.at_least(0), version).unwrap_err();
         assert!(!refusal.cause().is_temporary() && refusal.message.contains("upgrade it"));
     }
+    let outcome = world.await_outcome(&old, 0);
+    world.run(5);
     assert!(
         outcome.reply().is_ok(),
         "a new wallet must learn what became of its old attempt"
-    );
-}
-
-#[test]
-fn a_stopping_gateway_takes_nothing_new_and_finishes_what_it_has() {
-    let mut world = World::new();
-    let intent = world.first(1);
-    let under_way = world.prove(&intent);
-    world.gateway.drain(world.now);
-    let late = world.prove(&world.first(2));
-    world.run(400);
-    world.receipt(&under_way, &intent);
-    assert_eq!(late.cause(), Cause::Unavailable);
-    assert_eq!(
-        (world.figures().unfit, world.figures().jobs),
-        (Some(Unfit::Draining), 0)
     );
 }

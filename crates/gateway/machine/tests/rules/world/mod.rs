@@ -17,7 +17,7 @@ use tally_gateway_machine::{Caller, Client, Config, Decoded, Figures, Gateway, O
 use tally_proof::{Effort, Prover, Verifier};
 use tally_protocol::{
     AccountId, Grant, Hash, HeaderChecker, Intent, IntentFields, Namespace, Outcome, Reference,
-    Transaction,
+    Transaction, VERSION,
     testing::{TestNetwork, key, opening_fields},
 };
 
@@ -125,7 +125,6 @@ pub struct World {
     pub others_are_busy: bool,
     pub snapshot_time: Duration,
     pub client: Client,
-    pub version: u32,
     /// For other gateways.
     pub bulletins: Vec<(u32, pb::Bulletin)>,
     pub follows: usize,
@@ -169,7 +168,6 @@ impl World {
             others_are_busy: false,
             snapshot_time: MS,
             client: Client::Connection(1),
-            version: 2,
             bulletins: Vec::new(),
             follows: 0,
             offer_streams: 0,
@@ -288,7 +286,7 @@ impl World {
 
     pub fn request(&mut self, request: Request) -> Phone {
         let (phone, network) = (Phone::default(), self.ledger.tip().network);
-        let call = Decoded::new(&network, request, self.version).unwrap();
+        let call = Decoded::new(&network, request, VERSION.into()).unwrap();
         (self.gateway).handle_call(self.now, self.client, call, phone.clone());
         phone
     }
