@@ -83,7 +83,7 @@ impl Endpoint {
 async fn connect(dialer: Dialer, silence: Duration) -> io::Result<TokioIo<Wire>> {
     let stream = timeout(silence, dialer.connect()).await??;
     let start = Instant::now();
-    let wire = timeout(silence, dialer.secure(stream, HTTP2_FILLER, &[])).await??;
+    let wire = timeout(silence, dialer.secure(stream, HTTP2_FILLER, Vec::new())).await??;
     Ok(TokioIo::new(
         wire.ending_after_silence(silence, start.elapsed()),
     ))

@@ -172,6 +172,13 @@ impl Delivery {
         });
     }
 
+    /// Whether an earlier copy, on another server, still has a chance.
+    pub fn is_spare_on(&self, server: usize) -> bool {
+        let progress = self.state.lock();
+        let first = progress.copies.iter().find(|it| !it.is_silent);
+        first.is_some_and(|it| it.server != server)
+    }
+
     /// A live server has `held` this payment for too long. Returns `false` to be told again.
     pub fn overdue_on(self: &Arc<Self>, server: usize, held: Duration) -> bool {
         self.hedge(server, |servers| servers.may_copy(server, held))

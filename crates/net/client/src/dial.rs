@@ -9,7 +9,6 @@ use rustls::{
     crypto::{CryptoProvider, aws_lc_rs},
     pki_types::ServerName,
 };
-use tally_api::datagram;
 use tokio_rustls::TlsConnector;
 use tonic::codegen::http::uri::Authority;
 
@@ -56,16 +55,15 @@ impl Dialer {
     }
 
     /// Returns as soon as the client's last flight is written, so that a call can follow it. The
-    /// hello carries `head_start`, which is a sealed request or empty.
+    /// hello carries these further ALPN `names`.
     pub(crate) async fn secure(
         &self,
         stream: Box<dyn Stream>,
         filler: &'static [u8],
-        head_start: &[u8],
+        names: Vec<Vec<u8>>,
     ) -> io::Result<Wire> {
-        let mut names = self.tls.alpn_protocols.clone();
-        names.extend(self.trust.hello_name());
-        names.extend(datagram::to_hello(head_start));
+        let own = self.tls.alpn_protocols.iter().cloned();
+        let names = own.chain(self.trust.hello_name()).chain(names).collect();
         let connector = TlsConnector::from(self.tls.clone());
         let handshake = connector
             .with_alpn(names)

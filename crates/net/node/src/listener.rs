@@ -10,11 +10,12 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, ensure};
+use rustix::process::{Resource, getrlimit};
 use rustls::{ServerConfig, server::Acceptor};
 use socket2::{Domain, Type};
 use tally_api::{
     datagram,
-    frames::{FILLER, SESSION_PROTOCOL},
+    frames::{FILLER, SESSION_PROTOCOL, SPARE_NAME},
     serve::{self, Port},
 };
 use tally_client::{
@@ -27,7 +28,7 @@ use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpStream},
     runtime::Handle,
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc},
     time::{Instant, timeout},
 };
 use tokio_rustls::{LazyConfigAcceptor, server::TlsStream};
@@ -44,7 +45,12 @@ const ACCEPT_BACKLOG: i32 = 65_535;
 /// Connections on one port, handshakes included. Further ones are closed at once.
 const MAX_CONNECTIONS: usize = 400_000;
 /// An HTTP/2 connection takes about this many sessions' memory, and counts as that many.
-const HTTP2_PLACES: u32 = 8;
+const HTTP2_PLACES: usize = 8;
+/// Strangers leave this many of the process's open files for its own links, or a quarter of a low limit.
+const OWN_FILES: u64 = 512;
+/// A port takes no spare connection into this last part of its places, and ends one for each
+/// connection that comes into the last half of it.
+const ROOM_PART: usize = 16;
 const HANDSHAKE_TIMEOUT: Duration = SLOWEST_ROUND_TRIP.saturating_mul(4);
 /// A client that waits for notes pings within `IDLE_CONNECTION`.
 const IDLE_SILENCE: Duration = IDLE_CONNECTION.saturating_mul(2);
@@ -112,6 +118,9 @@ pub(crate) fn accept(
 ) -> Result<mpsc::Receiver<Connection>> {
     let mutual = matches!(admit, Admit::Roles(_));
     let (ready, connections) = mpsc::channel(READY_QUEUE);
+    let files = getrlimit(Resource::Nofile).current.filter(|_| !mutual);
+    let files = files.map_or(u64::MAX, |limit| limit - OWN_FILES.min(limit / 4));
+    let capacity = files.min(MAX_CONNECTIONS as u64) as usize;
     let door = Door {
         config: Arc::new(tls.server_config(mutual, protocols)?),
         for_peers: Arc::new(tls.server_config(true, protocols)?),
@@ -120,7 +129,9 @@ pub(crate) fn accept(
         } else {
             Port::for_strangers()
         },
-        places: Arc::new(Semaphore::new(MAX_CONNECTIONS)),
+        capacity,
+        places: Arc::new(Semaphore::new(capacity)),
+        room_wanted: Arc::default(),
         turns: Semaphore::new(Handle::current().metrics().num_workers()),
         admit,
         head_starts,
@@ -141,7 +152,10 @@ struct Door {
     /// Asks for a certificate. A node names this very one in its hello, and a wallet only the role.
     for_peers: Arc<ServerConfig>,
     port: Arc<Port>,
+    capacity: usize,
     places: Arc<Semaphore>,
+    /// Ends the oldest spare connection.
+    room_wanted: Arc<Notify>,
     /// For the costly step of a handshake. Nobody holds one while waiting for the network.
     turns: Semaphore,
     admit: Admit,
@@ -167,6 +181,9 @@ async fn accept_loop(listener: TcpListener, door: Arc<Door>) {
                 continue;
             }
         };
+        if door.places.available_permits() < door.capacity / ROOM_PART / 2 {
+            door.room_wanted.notify_one();
+        }
         let Ok(place) = door.places.clone().try_acquire_owned() else {
             door.refused.inc();
             continue;
@@ -195,7 +212,9 @@ async fn accept_loop(listener: TcpListener, door: Arc<Door>) {
 impl Door {
     /// A crowd's handshakes take seconds of CPU. They go a few at a time, each behind the work that
     /// is ready, so that calls on open connections do not queue behind them all.
-    async fn secure(&self, socket: TcpStream) -> Result<TlsStream<Socket>> {
+    ///
+    /// Also returns whether the connection is a spare.
+    async fn secure(&self, socket: TcpStream) -> Result<(TlsStream<Socket>, bool)> {
         let socket = Socket::new(Box::new(socket));
         let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
         if let Some((taker, names)) = self.head_starts.as_ref().zip(hello.client_hello().alpn()) {
@@ -203,6 +222,10 @@ impl Door {
                 _ = taker.try_send(packet);
             }
         }
+        let names = hello.client_hello().alpn();
+        let is_spare = names.is_some_and(|mut names| names.any(|it| it == SPARE_NAME));
+        let has_room = self.places.available_permits() >= self.capacity / ROOM_PART;
+        ensure!(has_room || !is_spare, "there is no room for a spare");
         let turn = timeout(TURN_TIMEOUT, self.turns.acquire()).await??;
         tokio::task::yield_now().await;
         let is_peer = hello.client_hello().server_name() == Some(&self.tls.peer().server_name());
@@ -213,7 +236,7 @@ impl Door {
         };
         let rest = hello.into_stream(config.clone());
         drop(turn);
-        Ok(rest.await?)
+        Ok((rest.await?, is_spare))
     }
 
     async fn handshake(
@@ -224,7 +247,7 @@ impl Door {
     ) -> Result<Connection> {
         socket.set_nodelay(true)?;
         let start = Instant::now();
-        let mut stream = timeout(HANDSHAKE_TIMEOUT, self.secure(socket)).await??;
+        let (mut stream, is_spare) = timeout(HANDSHAKE_TIMEOUT, self.secure(socket)).await??;
         let certificate = stream
             .get_ref()
             .1
@@ -258,11 +281,9 @@ impl Door {
         if is_session {
             stream.get_mut().0.move_to_current_runtime()?;
         } else {
-            place.merge(
-                self.places
-                    .clone()
-                    .try_acquire_many_owned(HTTP2_PLACES - 1)?,
-            );
+            // Where files run out before memory does, it counts for less.
+            let more = (HTTP2_PLACES - 1) * self.capacity / MAX_CONNECTIONS;
+            place.merge(self.places.clone().try_acquire_many_owned(more as u32)?);
         }
         let stream = Wire::new(stream, filler)
             .while_trusted_by(self.tls.trust())
@@ -272,6 +293,7 @@ impl Door {
         Ok(Connection {
             stream: Box::new(stream),
             is_session,
+            room_wanted: is_spare.then(|| self.room_wanted.clone()),
             caller: Caller {
                 address,
                 peer,
@@ -290,6 +312,8 @@ pub struct Connection {
     stream: Box<Wire>,
     /// It speaks the session protocol, and not HTTP.
     pub(crate) is_session: bool,
+    /// Only for a spare, which must end when it is notified.
+    pub(crate) room_wanted: Option<Arc<Notify>>,
     caller: Caller,
     /// The signing key that the caller's certificate is tied to.
     key: Option<PublicKey>,

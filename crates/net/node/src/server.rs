@@ -3,6 +3,7 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::Result;
+use futures::future::OptionFuture;
 use tally_api::{
     datagram::{MAX_LEAD, unix_time},
     frames::SESSION_PROTOCOL,
@@ -11,7 +12,10 @@ use tally_api::{
 use tally_client::channel::{CONNECTION_WINDOW, HTTP2, MAX_FRAME, PING_TIMEOUT, STREAM_WINDOW};
 use tally_protocol::{SealingKey, hpke::SealingSecret};
 use tally_timing::{HICCUP, IDLE_CONNECTION, SLOWEST_ANSWER, STALL};
-use tokio::{net::TcpListener, sync::mpsc};
+use tokio::{
+    net::TcpListener,
+    sync::{Notify, mpsc},
+};
 use tokio_stream::{StreamExt, wrappers::ReceiverStream};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use tonic::{
@@ -191,9 +195,16 @@ fn take_sessions<H: Handler>(handler: Arc<H>, datagram_key: Option<SealingKey>) 
             return Some(connection);
         }
         let limits = connection.caller().limits.clone();
+        let room_wanted = connection.room_wanted.clone();
         let session = serve::serve_session(handler.clone(), limits, datagram_key, connection);
-        let session = threads::movable(Box::pin(session));
-        threads::home().spawn(stopped.clone().run_until_cancelled_owned(session));
+        let (session, stopped) = (Box::pin(session), stopped.clone());
+        threads::home().spawn(async move {
+            tokio::select! {
+                () = threads::movable(session) => {}
+                () = stopped.cancelled() => {}
+                Some(()) = OptionFuture::from(room_wanted.as_deref().map(Notify::notified)) => {}
+            }
+        });
         None
     })
 }

@@ -13,7 +13,7 @@ use std::{
 use prost::Message;
 use tally_api::{
     Refusal, ReplyBody, datagram,
-    frames::{FILLER, Frame, Item, Items, PING, Reader, decode_reply_and},
+    frames::{FILLER, Frame, Item, Items, PING, Reader, SPARE_NAME, decode_reply_and},
     gather::Gatherer,
     pb,
 };
@@ -81,10 +81,7 @@ async fn open(link: &Shared) -> io::Result<Wire> {
             link.progress();
         }
         let connected = Instant::now();
-        let wire = link
-            .dialer
-            .secure(stream, FILLER, &head_start(link).unwrap_or_default())
-            .await?;
+        let wire = link.dialer.secure(stream, FILLER, hello(link)).await?;
         link.memory.lock().observe(connected.elapsed());
         let is_unanswered =
             |state: &State| state.has_datagrams && state.datagram_heard_at.is_none();
@@ -99,6 +96,18 @@ async fn open(link: &Shared) -> io::Result<Wire> {
         link.end_silence();
         link.progress();
         return Ok(wire);
+    }
+}
+
+/// What the TLS hello carries beside the protocol's name.
+fn hello(link: &Shared) -> Vec<Vec<u8>> {
+    let state = link.state.lock();
+    let (calls, subscriptions) = (state.flights.len(), state.subscriptions());
+    drop(state);
+    let spares = subscriptions.iter().filter(|it| it.0.is_spare_on(it.1));
+    match link.on_demand && calls > 0 && spares.count() == calls {
+        true => vec![SPARE_NAME.into()],
+        false => datagram::to_hello(&head_start(link).unwrap_or_default()).collect(),
     }
 }
 
