@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
+use smart_default::SmartDefault;
 use tally_scaler::machine::Policy;
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
@@ -25,43 +26,35 @@ pub enum ScalerKind {
 
 /// The baseline's defaults are the best of a search: see `journal/pool-policies.md` and
 /// `journal/pool-queue.md`.
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args, SmartDefault)]
 pub struct Policies {
     /// What stands between requests and slots.
     #[arg(long, value_enum, default_value = "tally")]
+    #[default(QueueKind::Tally)]
     pub queue: QueueKind,
     /// What sizes the pool.
     #[arg(long, value_enum, default_value = "tally")]
+    #[default(ScalerKind::Tally)]
     pub scaler: ScalerKind,
     /// The shipped scaler's spare capacity, as a share of the load.
     #[arg(long, default_value_t = Self::default().headroom)]
+    #[default(Policy::default().headroom)]
     pub headroom: f64,
     /// Make the shipped scaler ignore earlier days.
     #[arg(long)]
     pub no_forecast: bool,
     /// Kubernetes' target, in jobs for each slot.
     #[arg(long, default_value_t = Self::default().jobs_per_slot)]
+    #[default(0.8)]
     pub jobs_per_slot: f64,
     /// The most work that waits in a plain queue, in seconds.
     #[arg(long, default_value_t = Self::default().queue_limit_s)]
+    #[default(120.0)]
     pub queue_limit_s: f64,
     /// The longest that a wallet backs off from a plain queue, in seconds.
     #[arg(long, default_value_t = Self::default().max_back_off_s)]
+    #[default(8.0)]
     pub max_back_off_s: f64,
-}
-
-impl Default for Policies {
-    fn default() -> Self {
-        Self {
-            queue: QueueKind::Tally,
-            scaler: ScalerKind::Tally,
-            headroom: Policy::default().headroom,
-            no_forecast: false,
-            jobs_per_slot: 0.8,
-            queue_limit_s: 120.0,
-            max_back_off_s: 8.0,
-        }
-    }
 }
 
 impl Policies {

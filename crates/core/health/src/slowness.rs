@@ -1,6 +1,8 @@
 use std::ops::Add;
 use std::time::Duration;
 
+use smart_default::SmartDefault;
+
 /// An `Instant`, or a `Duration` since some start.
 pub trait Time: Copy + Ord + Add<Duration, Output = Self> {}
 
@@ -79,20 +81,11 @@ impl<T: Time> Rest<T> {
 }
 
 /// One peer's record.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, SmartDefault)]
 pub struct Health<T> {
     pub evidence: Evidence,
     /// The present rest, or the last.
     pub rest: Option<Rest<T>>,
-}
-
-impl<T> Default for Health<T> {
-    fn default() -> Self {
-        Self {
-            evidence: Evidence::default(),
-            rest: None,
-        }
-    }
 }
 
 impl<T: Time> Health<T> {

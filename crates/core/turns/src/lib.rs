@@ -2,8 +2,11 @@
 
 use std::{cmp::Ordering, collections::BinaryHeap};
 
+use smart_default::SmartDefault;
+
 /// Self-clocked fair queueing: the next item is the one that would finish first if all holders
 /// were served side by side at one rate. A holder's items keep their order.
+#[derive(SmartDefault)]
 pub struct Turns<T> {
     heap: BinaryHeap<Queued<T>>,
     clock: u64,
@@ -40,16 +43,6 @@ impl<T> PartialEq for Queued<T> {
 }
 
 impl<T> Eq for Queued<T> {}
-
-impl<T> Default for Turns<T> {
-    fn default() -> Self {
-        Self {
-            heap: BinaryHeap::new(),
-            clock: 0,
-            pushed: 0,
-        }
-    }
-}
 
 impl<T> Turns<T> {
     pub fn len(&self) -> usize {

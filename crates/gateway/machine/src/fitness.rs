@@ -5,6 +5,7 @@
 
 use std::time::{Duration, Instant};
 
+use smart_default::SmartDefault;
 use tally_api::{Cause, Refusal, pb::bulletin::State};
 use tally_health::Health;
 use tally_pool_link::Outlook;
@@ -71,7 +72,9 @@ pub(crate) struct Signs {
     pub fruitless_since: Option<Instant>,
 }
 
+#[derive(SmartDefault)]
 pub(crate) struct Fitness {
+    #[default(Some(Unfit::Starting))]
     unfit: Option<Unfit>,
     is_draining: bool,
     health: Health<Instant>,
@@ -85,22 +88,6 @@ pub(crate) struct Fitness {
     failing_since: Option<Instant>,
     /// The first and the latest block with others' transactions while this gateway stored none.
     passed_over: Option<[Instant; 2]>,
-}
-
-impl Default for Fitness {
-    fn default() -> Self {
-        Self {
-            unfit: Some(Unfit::Starting),
-            is_draining: false,
-            health: Health::default(),
-            others: None,
-            pool: Outlook::default(),
-            no_provers_since: None,
-            no_pool_since: None,
-            failing_since: None,
-            passed_over: None,
-        }
-    }
 }
 
 impl Fitness {

@@ -5,6 +5,7 @@ use std::time::Instant;
 use foldhash::HashMap;
 use slab::Slab;
 use smallvec::SmallVec;
+use smart_default::SmartDefault;
 use tally_api::{Call, Cause, Refusal, ReplyBody, pb};
 use tally_protocol::Tag;
 
@@ -27,27 +28,17 @@ pub(crate) struct Listener<C> {
     pub until: Instant,
 }
 
+#[derive(SmartDefault)]
 pub(crate) struct Listeners<C> {
     /// Each with its place in its tag's list.
     parked: Slab<(Listener<C>, u32)>,
     by_tag: HashMap<Tag, SmallVec<[u32; 4]>>,
+    #[default(Shares::new(LISTENERS))]
     shares: Shares<Client>,
+    #[default(Budget::new(NOTE_BURST))]
     work: Budget,
     swept_to: usize,
     last_waited: Option<Instant>,
-}
-
-impl<C> Default for Listeners<C> {
-    fn default() -> Self {
-        Self {
-            parked: Slab::new(),
-            by_tag: HashMap::default(),
-            shares: Shares::new(LISTENERS),
-            work: Budget::new(NOTE_BURST),
-            swept_to: 0,
-            last_waited: None,
-        }
-    }
 }
 
 impl<C: Caller> Listeners<C> {

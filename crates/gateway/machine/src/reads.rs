@@ -7,6 +7,7 @@ use std::{collections::VecDeque, time::Instant};
 
 use foldhash::HashMap;
 use slotmap::SlotMap;
+use smart_default::SmartDefault;
 use tally_api::{Call, Cause, Refusal, ReplyBody, Request};
 use tally_turns::{LastTurn, Turns};
 
@@ -69,25 +70,15 @@ struct Queue {
 }
 
 /// `P` says what each answer is for.
+#[derive(SmartDefault)]
 pub(crate) struct Reads<P> {
     entries: SlotMap<ReadId, Entry<P>>,
     readers: HashMap<(Client, Lane), Reader>,
     lanes: [Queue; 2],
     /// Admitted, and refused by every replica that serves. They are tried again at the next tick.
     waiting: Vec<ReadId>,
+    #[default(Shares::new(QUEUED_READ_BYTES))]
     bytes: Shares<Client>,
-}
-
-impl<P> Default for Reads<P> {
-    fn default() -> Self {
-        Self {
-            entries: SlotMap::default(),
-            readers: HashMap::default(),
-            lanes: Default::default(),
-            waiting: Vec::new(),
-            bytes: Shares::new(QUEUED_READ_BYTES),
-        }
-    }
 }
 
 impl<P> Reads<P> {

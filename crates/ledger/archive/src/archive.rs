@@ -13,6 +13,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use smart_default::SmartDefault;
 use tally_files::{Bodies, BodyWriter};
 use tally_protocol::{
     Block, BlockPath, CheckedHeader, Genesis, Hash, Header, Intent, JudgedEntry, ListTree, Tag,
@@ -26,25 +27,18 @@ use crate::{
     upkeep::{self, Job},
 };
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, SmartDefault)]
 pub struct Limits {
     /// Memory for the indexes and trees of the newest blocks.
+    /// The default is two minutes of blocks at 15,000 transactions a second.
+    #[default(256 << 20)]
     pub recent_bytes: usize,
     /// Blocks that may wait for the disk before [`Archive::append`] does.
+    #[default(16)]
     pub unwritten_blocks: usize,
     /// Blocks that are synced together, and whose mailbox rows are written as one file.
+    #[default(32)]
     pub blocks_per_flush: usize,
-}
-
-impl Default for Limits {
-    fn default() -> Self {
-        Self {
-            // Two minutes of blocks at 15,000 transactions a second.
-            recent_bytes: 256 << 20,
-            unwritten_blocks: 16,
-            blocks_per_flush: 32,
-        }
-    }
 }
 
 pub(crate) struct Shared {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use smart_default::SmartDefault;
 use tally_timing::RESTART;
 use tokio::time::Instant;
 
@@ -99,20 +100,11 @@ impl Stash {
 }
 
 /// A table that forgets its oldest values, by their age and their bytes.
+#[derive(SmartDefault)]
 struct Newest<K, V> {
     values: HashMap<K, (V, usize)>,
     oldest_first: VecDeque<(Instant, K)>,
     bytes: usize,
-}
-
-impl<K, V> Default for Newest<K, V> {
-    fn default() -> Self {
-        Self {
-            values: HashMap::new(),
-            oldest_first: VecDeque::new(),
-            bytes: 0,
-        }
-    }
 }
 
 impl<K: Copy + Eq + Hash, V> Newest<K, V> {

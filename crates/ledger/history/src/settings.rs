@@ -10,6 +10,7 @@ use object_store::{
     path::Path,
 };
 use serde::Deserialize;
+use smart_default::SmartDefault;
 use tally_files::SEGMENT_BYTES;
 use tally_node::{NodeFolder, files};
 use tally_timing::SLOWEST_ANSWER;
@@ -20,28 +21,19 @@ pub const KEYS: &str = "secrets/store.toml";
 const SEGMENTS_IN_LIMIT: u64 = 16;
 const MIN_SEGMENT_BYTES: u64 = 4096;
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize, SmartDefault)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// A folder, from the replica's own, `s3://BUCKET/PREFIX` or `none`.
     pub location: Option<String>,
     /// For an S3 server other than Amazon's.
     pub endpoint: Option<String>,
+    #[default("us-east-1")]
     pub region: String,
     /// How much of the newest blocks stays on the replica's disk.
+    /// The default is two days of an ordinary week.
+    #[default(200 << 30)]
     pub local_bytes: u64,
-}
-
-impl Default for Settings {
-    fn default() -> Self {
-        Self {
-            location: None,
-            endpoint: None,
-            region: "us-east-1".to_owned(),
-            // Two days of an ordinary week.
-            local_bytes: 200 << 30,
-        }
-    }
 }
 
 #[derive(Deserialize)]

@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 
 use foldhash::HashSet;
 use rayon::prelude::*;
+use smart_default::SmartDefault;
 use tally_files::LazyFile;
 use tally_protocol::{Nullifier, Parameters};
 use tempfile::{NamedTempFile, TempPath};
@@ -15,9 +16,12 @@ use tempfile::{NamedTempFile, TempPath};
 type Half = [u8; HALF_BYTES];
 const HALF_BYTES: usize = 16;
 
+#[derive(SmartDefault)]
 pub(crate) struct Spent {
     eras: BTreeMap<u32, Era>,
     in_memory: usize,
+    /// Enough that the claims of an era are nearly over before it goes to disk.
+    #[default(Parameters::DEFAULT_ERA_SIZE as usize * 3 / 2)]
     limit: usize,
 }
 
@@ -26,17 +30,6 @@ struct Era {
     in_memory: HashSet<Half>,
     /// A scratch file of sorted halves, and their count.
     on_disk: Option<(LazyFile, usize, TempPath)>,
-}
-
-impl Default for Spent {
-    fn default() -> Self {
-        Self {
-            eras: BTreeMap::new(),
-            in_memory: 0,
-            // Enough that the claims of an era are nearly over before it goes to disk.
-            limit: Parameters::DEFAULT_ERA_SIZE as usize * 3 / 2,
-        }
-    }
 }
 
 impl Spent {

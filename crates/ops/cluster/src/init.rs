@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use smart_default::SmartDefault;
 use tally_node::{
     CertificateAuthority, NodeConfig, NodeFolder, Peer, ProveMode, ProverConfig, Role, Secret,
     SecretName, files, funded,
@@ -19,12 +20,16 @@ use crate::{Funded, Layout, Operator, operator::CA_KEY};
 pub type Route = Box<dyn FnMut(Peer, Peer, &str) -> Result<String> + Send>;
 
 /// Everything about a new network but where its nodes run.
+#[derive(SmartDefault)]
 pub struct NetworkSpec {
+    #[default(Parameters::DEFAULT_BLOCK_INTERVAL_MS)]
     pub block_interval_ms: u32,
+    #[default(Parameters::DEFAULT_ERA_SIZE)]
     pub era_size: u64,
     /// `None` measures how many rounds take 200 ms of CPU on this machine.
     pub work_rounds: Option<u64>,
     pub allow_timer_proofs: bool,
+    #[default(ProverConfig { slots: 4, mode: ProveMode::Burn })]
     pub prover: ProverConfig,
     /// The issuer's first owner key. `None` makes one and leaves it in the operator's folder.
     pub issuer: Option<PublicKey>,
@@ -33,25 +38,6 @@ pub struct NetworkSpec {
     pub settings: Vec<(Role, toml::Table)>,
     /// Called once for each link between servers, to put a proxy on it.
     pub route: Option<Route>,
-}
-
-impl Default for NetworkSpec {
-    fn default() -> Self {
-        Self {
-            block_interval_ms: Parameters::DEFAULT_BLOCK_INTERVAL_MS,
-            era_size: Parameters::DEFAULT_ERA_SIZE,
-            work_rounds: None,
-            allow_timer_proofs: false,
-            prover: ProverConfig {
-                slots: 4,
-                mode: ProveMode::Burn,
-            },
-            issuer: None,
-            funded: None,
-            settings: Vec::new(),
-            route: None,
-        }
-    }
 }
 
 /// Writes `client.json`, `operator/` and a folder such as `replica-0/` for each node into `dir`.

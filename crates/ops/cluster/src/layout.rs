@@ -7,31 +7,24 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use smart_default::SmartDefault;
 use tally_node::{Peer, Role};
 
 /// Phones are told every gateway's zone.
 const MAX_ZONE_BYTES: usize = 32;
 
 /// How many nodes of each role a network has.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, SmartDefault)]
 pub struct Shape {
+    #[default(3)]
     pub replicas: u32,
+    #[default(2)]
     pub gateways: u32,
+    #[default(2)]
     pub dispatchers: u32,
+    #[default(2)]
     pub provers: u32,
     pub scaler: bool,
-}
-
-impl Default for Shape {
-    fn default() -> Self {
-        Self {
-            replicas: 3,
-            gateways: 2,
-            dispatchers: 2,
-            provers: 2,
-            scaler: false,
-        }
-    }
 }
 
 impl Shape {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
+use smart_default::SmartDefault;
 use tally_node::{NodeConfig, Peer, Tls};
 use tally_pool_link::wire::{Address, MAX_DISPATCHERS};
 use tally_timing::{HICCUP, RETRY_PAUSE, backoff};
@@ -100,18 +101,11 @@ impl Dialer {
 }
 
 /// The pauses between one link's attempts to connect.
+#[derive(SmartDefault)]
 pub struct Redial {
     failures: u32,
+    #[default(Instant::now())]
     since: Instant,
-}
-
-impl Default for Redial {
-    fn default() -> Self {
-        Self {
-            failures: 0,
-            since: Instant::now(),
-        }
-    }
 }
 
 impl Redial {

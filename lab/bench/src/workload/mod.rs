@@ -7,6 +7,7 @@ use std::{fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
+use smart_default::SmartDefault;
 use tally_node::ProveMode;
 
 pub use fault::{Action, Fault, Target};
@@ -27,104 +28,57 @@ const MAX_TAPS: f64 = 2e8;
 const MAX_RUN_S: f64 = 7.0 * 24.0 * 3600.0;
 /// Shares that are written to add up to 1 may pass it by a rounding error.
 const ROUNDING: f64 = 1e-9;
+const AT_ONCE: Interval = Interval { lo: 0.0, hi: 0.0 };
 
 pub fn ms(seconds: f64) -> Ms {
     (seconds * 1000.0).round() as Ms
 }
 
-#[derive(Debug, Clone, PartialEq, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Deserialize, SmartDefault)]
 #[serde(deny_unknown_fields, default)]
 pub struct Workload {
     pub seed: i64,
+    #[default(Count(10_000))]
     pub wallets: Count,
+    #[default(Curve(Vec::new()))]
     pub rate: Curve,
     pub history: Vec<Curve>,
     pub payer_skew: Vec<Skew>,
     pub payee_skew: Vec<Skew>,
     pub bursts: Vec<Burst>,
+    #[default(vec![ClaimDelay { share: 1.0, after_s: AT_ONCE }])]
     pub claim: Vec<ClaimDelay>,
     pub respend_share: Share,
+    #[default(SelfProve { share: 0.0, proof_ms: LogNormal { median: 1000.0, p99: 1000.0 } })]
     pub self_prove: SelfProve,
+    #[default(LogNormal { median: 0.0, p99: 0.0 })]
     pub rtt_ms: LogNormal,
+    #[default(Drops { share: 0.0, offline_s: AT_ONCE })]
     pub drop: Drops,
+    #[default(Impatience { share: 0.0, every_ms: 2000 })]
     pub impatient: Impatience,
     pub reads_per_payment: Amount,
+    #[default(Amount(120.0))]
     pub give_up_s: Amount,
     pub device_race_share: Share,
     pub reclaim_race_share: Share,
     pub duplicate_share: Share,
     pub forged_share: Amount,
     pub stale_share: Amount,
+    #[default(ProveMode::Hold)]
     pub prove_mode: ProveMode,
+    #[default(PoolLimits { min: 1, start: 1, max: 1 })]
     pub provers: PoolLimits,
+    #[default(Count(1))]
     pub slots_per_prover: Count,
+    #[default(Interval { lo: 120.0, hi: 180.0 })]
     pub join_delay_s: Interval,
+    #[default(Count(3))]
     pub replicas: Count,
     #[serde(rename = "fault")]
     pub faults: Vec<Fault>,
     pub cold_share: Share,
     pub listening: Count,
-}
-
-impl Default for Workload {
-    fn default() -> Self {
-        let at_once = Interval { lo: 0.0, hi: 0.0 };
-        Self {
-            seed: 0,
-            wallets: Count(10_000),
-            rate: Curve(Vec::new()),
-            history: Vec::new(),
-            payer_skew: Vec::new(),
-            payee_skew: Vec::new(),
-            bursts: Vec::new(),
-            claim: vec![ClaimDelay {
-                share: 1.0,
-                after_s: at_once,
-            }],
-            respend_share: Share(0.0),
-            self_prove: SelfProve {
-                share: 0.0,
-                proof_ms: LogNormal {
-                    median: 1000.0,
-                    p99: 1000.0,
-                },
-            },
-            rtt_ms: LogNormal {
-                median: 0.0,
-                p99: 0.0,
-            },
-            drop: Drops {
-                share: 0.0,
-                offline_s: at_once,
-            },
-            impatient: Impatience {
-                share: 0.0,
-                every_ms: 2000,
-            },
-            reads_per_payment: Amount(0.0),
-            give_up_s: Amount(120.0),
-            device_race_share: Share(0.0),
-            reclaim_race_share: Share(0.0),
-            duplicate_share: Share(0.0),
-            forged_share: Amount(0.0),
-            stale_share: Amount(0.0),
-            prove_mode: ProveMode::Hold,
-            provers: PoolLimits {
-                min: 1,
-                start: 1,
-                max: 1,
-            },
-            slots_per_prover: Count(1),
-            join_delay_s: Interval {
-                lo: 120.0,
-                hi: 180.0,
-            },
-            replicas: Count(3),
-            faults: Vec::new(),
-            cold_share: Share(0.0),
-            listening: Count(0),
-        }
-    }
 }
 
 impl Workload {

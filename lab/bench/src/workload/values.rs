@@ -48,7 +48,7 @@ fn count(number: f64) -> Result<u32> {
 macro_rules! checked_number {
     ($(#[$doc:meta])* $name:ident($inner:ty), $check:ident) => {
         $(#[$doc])*
-        #[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
+        #[derive(Debug, Clone, Copy, Default, PartialEq, Deserialize)]
         #[serde(try_from = "f64")]
         pub struct $name(pub $inner);
 

@@ -5,24 +5,17 @@
 
 use std::time::Duration;
 
+use smart_default::SmartDefault;
 use tally_pool_link::COMMIT_MARGIN;
 use tally_timing::RoundTrip;
 
+#[derive(SmartDefault)]
 pub(super) struct Margin {
+    #[default(RoundTrip::guess(COMMIT_MARGIN / 3))]
     usual: RoundTrip,
     /// Of the jobs that have ended since the last block.
     total: Duration,
     count: u32,
-}
-
-impl Default for Margin {
-    fn default() -> Self {
-        Self {
-            usual: RoundTrip::guess(COMMIT_MARGIN / 3),
-            total: Duration::ZERO,
-            count: 0,
-        }
-    }
 }
 
 impl Margin {

@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use rayon::prelude::*;
 use slotmap::SlotMap;
 use smallvec::SmallVec;
+use smart_default::SmartDefault;
 use tally_api::AccountRow;
 use tally_protocol::IntentId;
 
@@ -25,6 +26,7 @@ slotmap::new_key_type! {
 
 pub(crate) type Rivals = SmallVec<[JobId; 2]>;
 
+#[derive(SmartDefault)]
 pub(crate) struct Table<C> {
     jobs: SlotMap<JobId, Job<C>>,
     /// Oldest first.
@@ -34,25 +36,13 @@ pub(crate) struct Table<C> {
     sent: Vec<([u8; 16], JobId)>,
     /// Its length when the jobs that had ended were last taken out.
     sent_kept: usize,
+    #[default([WAITING_BYTES, JOB_BYTES, SUBMIT_BYTES].map(Shares::new))]
     allowances: [Shares<Client>; 3],
     /// Only what the owner signed counts against an account.
+    #[default(Shares::new(JOB_BYTES))]
     owners: Shares<AccountKey>,
     /// Jobs that are known to be their owners'.
     pub owned: usize,
-}
-
-impl<C> Default for Table<C> {
-    fn default() -> Self {
-        Self {
-            jobs: SlotMap::default(),
-            slots: HashMap::default(),
-            sent: Vec::new(),
-            sent_kept: 0,
-            allowances: [WAITING_BYTES, JOB_BYTES, SUBMIT_BYTES].map(Shares::new),
-            owners: Shares::new(JOB_BYTES),
-            owned: 0,
-        }
-    }
 }
 
 impl<C> Table<C> {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use smart_default::SmartDefault;
 use tally_protocol::Hash;
 use triomphe::Arc;
 
@@ -67,6 +68,7 @@ enum Step<L> {
 }
 
 /// What one thread needs while it inserts, and keeps for the next batch.
+#[derive(SmartDefault)]
 pub(crate) struct Writer<L> {
     plan: Plan<L>,
     /// The new buckets' slots, one bucket after another.
@@ -76,19 +78,6 @@ pub(crate) struct Writer<L> {
     /// The slots whose partings change.
     partings: Vec<(usize, Cell)>,
     spares: Spares<L>,
-}
-
-impl<L> Default for Writer<L> {
-    fn default() -> Self {
-        let (plan, slots, changed, partings, spares) = Default::default();
-        Self {
-            plan,
-            slots,
-            changed,
-            partings,
-            spares,
-        }
-    }
 }
 
 impl<L: Leaf> Writer<L> {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use smart_default::SmartDefault;
 use tally_config::CertifiedKey;
 use tally_proof::{PROOF_TIME, Prover, calibrate};
 use tally_protocol::{AccountId, Genesis, Grant};
@@ -9,28 +10,18 @@ use zeroize::Zeroizing;
 
 use crate::{Error, Proving};
 
-#[derive(Clone)]
+#[derive(Clone, SmartDefault)]
 pub struct Options {
     pub passphrase: Option<Zeroizing<String>>,
     pub device: Option<DeviceProver>,
     /// No new attempt at an order starts this long after it was first given.
+    #[default(Duration::from_secs(120))]
     pub give_up_after: Duration,
     /// How long callers wait while every call goes wrong, before they are told "unknown".
+    #[default(Duration::from_secs(30))]
     pub patience: Duration,
     /// See [`Wallet::set_alone`](crate::Wallet::set_alone).
     pub alone: bool,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self {
-            passphrase: None,
-            device: None,
-            give_up_after: Duration::from_secs(120),
-            patience: Duration::from_secs(30),
-            alone: false,
-        }
-    }
 }
 
 /// Lets this device prove for its own account.
