@@ -1,6 +1,6 @@
 //! The commands that make one transaction.
 
-use std::{fmt, path::PathBuf, time::Duration};
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
@@ -115,20 +115,11 @@ pub async fn pay(wallet: &Wallet, args: PayArgs) -> Result<()> {
 }
 
 /// The order is queued, and has no outcome yet.
-#[derive(Debug)]
+#[derive(Debug, derive_more::Display)]
+#[display("accepted, with about {} s to wait. Repeat it with key {key:?} for the outcome", expected.as_secs())]
 pub struct Accepted {
     pub key: Key,
     pub expected: Duration,
-}
-
-impl fmt::Display for Accepted {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (key, seconds) = (&self.key, self.expected.as_secs());
-        write!(
-            f,
-            "accepted, with about {seconds} s to wait. Repeat it with key {key:?} for the outcome"
-        )
-    }
 }
 
 async fn submit(wallet: &Wallet, terms: Terms, key: Key, action: Action) -> Result<()> {

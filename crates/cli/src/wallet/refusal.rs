@@ -22,7 +22,8 @@ pub enum Outcome {
     Committed,
 }
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize, derive_more::Display)]
+#[display("{error}")]
 pub struct Refusal {
     pub status: Outcome,
     /// Names the cause, for programs.
@@ -31,12 +32,6 @@ pub struct Refusal {
     pub error: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub expected_wait_ms: Option<u64>,
-}
-
-impl std::fmt::Display for Refusal {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str(&self.error)
-    }
 }
 
 impl Refusal {

@@ -6,7 +6,9 @@ use tally_protocol::{
 use crate::Salt;
 
 /// An account's private state.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, derive_more::Debug)]
+// Leaves out the balance and the salt, so that no log can hold them.
+#[debug("AccountState {{ nonce: {nonce}, .. }}")]
 pub struct AccountState {
     pub owner: PublicKey,
     pub nonce: u64,
@@ -52,14 +54,5 @@ impl AccountState {
         } else {
             Namespace::AccountState.hash(&(account, self))
         }
-    }
-}
-
-/// Leaves out the balance and the salt, so that no log can hold them.
-impl std::fmt::Debug for AccountState {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("AccountState")
-            .field("nonce", &self.nonce)
-            .finish_non_exhaustive()
     }
 }

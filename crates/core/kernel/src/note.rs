@@ -11,7 +11,9 @@ const SEALED_NOTE: &[u8] = b"tally1 sealed note\n";
 
 /// Money on its way to an account. Whoever holds this opening can see the note's contents and
 /// whether it is spent, but only its recipient, or a reclaiming sender, can consume it.
-#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, derive_more::Debug)]
+// Shows only what is public, so that no log can hold an amount or a memo.
+#[debug("Note({})", self.commitment())]
 pub struct Note {
     /// First, because sealing leaves it out: the one who opens the note knows it.
     pub recipient: AccountId,
@@ -133,12 +135,5 @@ impl Note {
             .ok()
             .filter(|note: &Self| note.commitment() == *commitment)
             .ok_or(SealError::Unreadable)
-    }
-}
-
-/// Shows only what is public, so that no log can hold an amount or a memo.
-impl std::fmt::Debug for Note {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "Note({})", self.commitment())
     }
 }

@@ -1,4 +1,4 @@
-use std::{collections::HashSet, ops::Deref};
+use std::collections::HashSet;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -56,20 +56,12 @@ impl Proved {
 }
 
 /// A log entry whose batch proof or authority's signature holds.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, derive_more::Deref)]
 pub struct CheckedEntry(Entry);
 
 impl CheckedEntry {
     pub fn into_inner(self) -> Entry {
         self.0
-    }
-}
-
-impl Deref for CheckedEntry {
-    type Target = Entry;
-
-    fn deref(&self) -> &Entry {
-        &self.0
     }
 }
 

@@ -1,7 +1,7 @@
 //! The network's keys as they now are. Genesis gives charter 0, and the authority signs each later
 //! one. A charter repeats all that still matters of the earlier ones, so the newest is enough.
 
-use std::{ops::Deref, sync::Arc};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -290,8 +290,9 @@ impl Charter {
 }
 
 /// The signature is that of the directive which orders the charter. In JSON it is hex.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, derive_more::Deref)]
 pub struct SignedCharter {
+    #[deref(forward)]
     pub charter: Arc<Charter>,
     pub signature: Signature,
 }
@@ -314,14 +315,6 @@ impl SignedDirective {
             charter: charter.clone(),
             signature: self.signature,
         })
-    }
-}
-
-impl Deref for SignedCharter {
-    type Target = Charter;
-
-    fn deref(&self) -> &Charter {
-        &self.charter
     }
 }
 

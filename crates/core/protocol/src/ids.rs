@@ -1,6 +1,6 @@
 //! The fixed-size names of things.
 
-use std::{fmt, str::FromStr};
+use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -95,8 +95,19 @@ impl From<IntentId> for Hash {
 
 /// Marks one note as spent. It shows the note's era and nothing else.
 #[derive(
-    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    derive_more::Display,
 )]
+#[display("{era}:{digest}")]
 pub struct Nullifier {
     pub era: u32,
     pub digest: Hash,
@@ -111,13 +122,6 @@ impl Nullifier {
             era: u32::from_le_bytes([a, b, c, d]),
             digest: Hash(digest),
         }
-    }
-}
-
-/// Written `ERA:DIGEST`.
-impl fmt::Display for Nullifier {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}:{}", self.era, self.digest)
     }
 }
 

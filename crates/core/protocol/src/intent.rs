@@ -184,7 +184,8 @@ impl IntentFields {
 /// A well-formed intent of this network, read in place from its bytes.
 ///
 /// Its counts and sizes are within the limits, and its nullifiers are distinct.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq, derive_more::Debug)]
+#[debug("Intent({id} of {:.16}, nonce {})", self.account(), self.nonce())]
 pub struct Intent {
     bytes: Bytes,
     id: IntentId,
@@ -371,18 +372,6 @@ impl Intent {
 
     fn array<const N: usize>(&self, at: usize) -> [u8; N] {
         *self.bytes[at..].first_chunk().expect("checked in decode")
-    }
-}
-
-impl std::fmt::Debug for Intent {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(
-            f,
-            "Intent({} of {:.16}, nonce {})",
-            self.id,
-            self.account(),
-            self.nonce()
-        )
     }
 }
 

@@ -23,6 +23,8 @@ impl SealingKey {
     }
 }
 
+#[derive(derive_more::Debug)]
+#[debug("SigningKey(for {public})")]
 pub struct SigningKey {
     pair: Ed25519KeyPair,
     public: PublicKey,
@@ -52,12 +54,6 @@ impl SigningKey {
                 .try_into()
                 .expect("a signature is 64 bytes"),
         )
-    }
-}
-
-impl std::fmt::Debug for SigningKey {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "SigningKey(for {})", self.public)
     }
 }
 

@@ -1,6 +1,5 @@
 //! What the log hands to the application, and what it needs back.
 
-use std::fmt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -20,7 +19,9 @@ use crate::Location;
     BorshSerialize,
     BorshDeserialize,
     prost::Message,
+    derive_more::Display,
 )]
+#[display("entry {index} of term {term}")]
 pub struct Position {
     /// The term of the leader that appended the entry.
     #[prost(uint64, tag = "1")]
@@ -28,12 +29,6 @@ pub struct Position {
     /// Increases along the log. The machine sees gaps, where a new leader marked its term.
     #[prost(uint64, tag = "2")]
     pub index: u64,
-}
-
-impl fmt::Display for Position {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "entry {} of term {}", self.index, self.term)
-    }
 }
 
 /// An entry that a majority holds durably, and this replica too.

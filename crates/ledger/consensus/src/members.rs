@@ -1,7 +1,7 @@
 //! Who the log's members are, and have been.
 
 use std::fmt;
-use std::ops::{BitAnd, BitOr, Sub};
+use std::ops::{BitOr, Sub};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -9,7 +9,7 @@ use crate::config::MAX_REPLICAS;
 use crate::{Position, ReplicaIndex};
 
 /// A set of replicas.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, derive_more::BitOr, derive_more::BitAnd)]
 pub struct ReplicaSet(u32);
 
 impl ReplicaSet {
@@ -68,22 +68,6 @@ impl ReplicaSet {
 impl FromIterator<ReplicaIndex> for ReplicaSet {
     fn from_iter<T: IntoIterator<Item = ReplicaIndex>>(replicas: T) -> Self {
         (replicas.into_iter().map(Self::only)).fold(Self::default(), BitOr::bitor)
-    }
-}
-
-impl BitOr for ReplicaSet {
-    type Output = Self;
-
-    fn bitor(self, other: Self) -> Self {
-        Self(self.0 | other.0)
-    }
-}
-
-impl BitAnd for ReplicaSet {
-    type Output = Self;
-
-    fn bitand(self, other: Self) -> Self {
-        Self(self.0 & other.0)
     }
 }
 

@@ -1,14 +1,13 @@
 //! What a replica knows about its own part in the cluster.
 
-use std::fmt;
-
 use crate::ReplicaSet;
 
 /// A replica's number, from 0.
 pub type ReplicaIndex = u32;
 
 /// How far a replica is through the rejoin gate.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, derive_more::Display)]
+#[display(rename_all = "lowercase")]
 pub enum Phase {
     /// Asking the others what it may have forgotten, and handling no Raft traffic.
     #[default]
@@ -19,17 +18,6 @@ pub enum Phase {
     Copying,
     /// A full member.
     Open,
-}
-
-impl fmt::Display for Phase {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::Silent => "silent",
-            Self::Held => "held",
-            Self::Copying => "copying",
-            Self::Open => "open",
-        })
-    }
 }
 
 /// Changes only when one of its fields does, so it is cheap to watch.

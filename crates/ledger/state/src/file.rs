@@ -1,6 +1,5 @@
 //! The files of a checkpoint: written once, versioned, and named after their checksum.
 
-use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
@@ -85,14 +84,9 @@ pub(crate) struct FileWriter {
 }
 
 /// Called after every few megabytes, to let a more urgent writer have the disk.
-#[derive(Clone)]
+#[derive(Clone, derive_more::Debug)]
+#[debug("Pause")]
 pub(crate) struct Pause(pub Arc<dyn Fn() + Send + Sync>);
-
-impl fmt::Debug for Pause {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Pause")
-    }
-}
 
 impl FileWriter {
     pub fn create(

@@ -1,9 +1,9 @@
 //! The state at one height, and the questions that it answers.
 
 use std::collections::VecDeque;
+use std::mem;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::{fmt, mem};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::list_tree::Frontier;
@@ -22,7 +22,8 @@ use crate::{Controls, StorageError, workers};
 /// The whole state after one block. It never changes, and cloning it is cheap.
 ///
 /// Questions about nullifiers of an old era read a few pages from disk, and fail if one is damaged.
-#[derive(Clone)]
+#[derive(Clone, derive_more::Debug)]
+#[debug("View(block {}, {})", self.height(), self.header_hash())]
 pub struct View(pub(crate) Arc<State>);
 
 pub(crate) struct State {
@@ -225,12 +226,6 @@ fn where_nonce_went(intent: &Intent, account: &AccountLeaf) -> Outlook {
     }
     Outlook::NonceUsed {
         blocks: first..=last,
-    }
-}
-
-impl fmt::Debug for View {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "View(block {}, {})", self.height(), self.header_hash())
     }
 }
 

@@ -4,7 +4,6 @@
 //! after its certificate, so a client that has slept through a change of authority still connects.
 
 use std::{
-    fmt,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU32, Ordering::Relaxed},
@@ -36,7 +35,8 @@ const SERIAL_SUFFIX: &str = ".charter.tally.internal";
 const HELLO_PREFIX: &str = "tally-charter/";
 
 /// Clones share it.
-#[derive(Clone)]
+#[derive(Clone, derive_more::Debug)]
+#[debug("Trust(charter {})", self.serial())]
 pub struct Trust(Arc<Shared>);
 
 struct Shared {
@@ -261,10 +261,4 @@ impl ClientCertVerifier for Trust {
     }
 
     check_signatures!();
-}
-
-impl fmt::Debug for Trust {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Trust(charter {})", self.serial())
-    }
 }

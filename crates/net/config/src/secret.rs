@@ -1,6 +1,6 @@
 //! 32-byte secrets, each in a file that only its owner can read.
 
-use std::{fmt, ops::Deref, path::Path};
+use std::path::Path;
 
 use anyhow::{Result, anyhow};
 use serde::{Deserialize, Serialize};
@@ -31,8 +31,10 @@ impl SecretName {
 }
 
 /// Wiped when dropped, and never shown by `Debug`.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, derive_more::Debug, derive_more::Deref)]
 #[serde(into = "String", try_from = "String")]
+#[debug("Secret(..)")]
+#[deref(forward)]
 pub struct Secret(Zeroizing<[u8; 32]>);
 
 impl Secret {
@@ -54,14 +56,6 @@ impl Secret {
     }
 }
 
-impl Deref for Secret {
-    type Target = [u8; 32];
-
-    fn deref(&self) -> &[u8; 32] {
-        &self.0
-    }
-}
-
 impl From<Secret> for String {
     fn from(secret: Secret) -> String {
         hex::encode(*secret)
@@ -76,12 +70,6 @@ impl TryFrom<String> for Secret {
         let mut bytes = Zeroizing::new([0; 32]);
         hex::decode_to_slice(text.trim(), &mut *bytes).map_err(|_| "a key is 64 hex digits")?;
         Ok(Self(bytes))
-    }
-}
-
-impl fmt::Debug for Secret {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Secret(..)")
     }
 }
 

@@ -1,6 +1,6 @@
 //! A node's TLS identity, which can be renewed while it is in use.
 
-use std::{collections::HashSet, fmt, sync::Arc, time::SystemTime};
+use std::{collections::HashSet, sync::Arc, time::SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::RwLock;
@@ -21,7 +21,8 @@ use crate::Peer;
 pub(crate) const DAY: i64 = 24 * 3600;
 
 /// A node's certificate and key, and whom it trusts. Clones share them.
-#[derive(Clone)]
+#[derive(Clone, derive_more::Debug)]
+#[debug("Tls({})", self.peer())]
 pub struct Tls(Arc<Identity>);
 
 struct Identity {
@@ -170,12 +171,6 @@ impl ResolvesClientCert for Tls {
 
     fn has_certs(&self) -> bool {
         true
-    }
-}
-
-impl fmt::Debug for Tls {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Tls({})", self.peer())
     }
 }
 

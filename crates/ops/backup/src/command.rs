@@ -11,10 +11,11 @@ use tally_cluster::Operator;
 use tally_node::{NodeFolder, Role};
 use tally_protocol::PublicKey;
 
+use crate::save::megabytes;
 use crate::{
     check::{Coverage, in_parallel},
     restore::restore,
-    save::{Saved, save, warm_up},
+    save::{save, warm_up},
     set_store,
     shelf::{Shelf, ago},
 };
@@ -193,19 +194,4 @@ fn check(shelf: &Shelf, limit: Option<Duration>) -> Result<()> {
     }
     ensure!(failures.is_empty(), "{}", failures.join("\n"));
     Ok(())
-}
-
-impl std::fmt::Display for Saved {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(
-            f,
-            "{}, of which {} new",
-            megabytes(self.bytes),
-            megabytes(self.new_bytes)
-        )
-    }
-}
-
-fn megabytes(bytes: u64) -> String {
-    format!("{:.1} MB", bytes as f64 / 1e6)
 }

@@ -25,10 +25,16 @@ const WARM_UP: &str = "warm-up";
 /// new stamp.
 const STAMP_MARGIN_SECONDS: i64 = 2;
 
+#[derive(derive_more::Display)]
+#[display("{}, of which {} new", megabytes(*bytes), megabytes(*new_bytes))]
 pub struct Saved {
     pub bytes: u64,
     /// What the folder did not hold already.
     pub new_bytes: u64,
+}
+
+pub fn megabytes(bytes: u64) -> String {
+    format!("{:.1} MB", bytes as f64 / 1e6)
 }
 
 /// `folder` must be locked, so that its replica cannot start. Returns the backup's height.

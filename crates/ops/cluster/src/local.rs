@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    fmt, fs, io,
+    fs, io,
     path::{Path, PathBuf},
     process::ExitStatus,
     time::{Duration, Instant},
@@ -30,21 +30,12 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 const LOG_LINES: usize = 10;
 
 /// A node that ended without being told to.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, derive_more::Display)]
+#[display("{node} ended by itself ({status}). Its log ends:\n{log_tail}")]
 pub struct Exit {
     pub node: Peer,
     pub status: ExitStatus,
     pub log_tail: String,
-}
-
-impl fmt::Display for Exit {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            f,
-            "{} ended by itself ({}). Its log ends:\n{}",
-            self.node, self.status, self.log_tail
-        )
-    }
 }
 
 /// Dropping it kills every node. All methods take `&self`, so tasks can share it in an `Arc`.

@@ -17,7 +17,9 @@ pub const COMMIT_MARGIN: Duration = tally_timing::HICCUP.saturating_mul(3);
 /// The gateway chooses it, and never uses it again.
 pub type JobId = u64;
 
-#[derive(Clone)]
+#[derive(Clone, derive_more::Debug)]
+// Keeps witnesses out of reach of a stray `{:?}`.
+#[debug("Job({id}, {intent:?}, {start:?})")]
 pub struct Job {
     pub id: JobId,
     pub intent: Intent,
@@ -127,11 +129,4 @@ pub enum Cause {
     OutOfTime,
     /// The kernel refused the witness, or several provers died on it.
     BadWitness,
-}
-
-/// Keeps witnesses out of reach of a stray `{:?}`.
-impl std::fmt::Debug for Job {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "Job({}, {:?}, {:?})", self.id, self.intent, self.start)
-    }
 }

@@ -1,7 +1,5 @@
 //! Every key of a wallet, derived from its recovery phrase.
 
-use std::fmt;
-
 use bip39::{Language, Mnemonic};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::{CryptoRng, RngExt};
@@ -79,7 +77,10 @@ impl Seed {
 
 /// What one device holds: its account's keys up to some generation. The earlier ones can no longer
 /// sign, but they read old records, and notes that were sent to old addresses.
-#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
+#[derive(
+    Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, ZeroizeOnDrop, derive_more::Debug,
+)]
+#[debug("Keys(of {account})")]
 pub struct Keys {
     #[zeroize(skip)]
     network: [u8; 4],
@@ -170,12 +171,6 @@ impl Keys {
             None => &self.first,
             Some(index) => &self.later[usize::from(index)],
         }
-    }
-}
-
-impl fmt::Debug for Keys {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Keys(of {})", self.account)
     }
 }
 

@@ -1,7 +1,7 @@
 //! What a caller asks of a wallet, and the ways it can go wrong.
 
 use std::{
-    fmt, io,
+    io,
     str::FromStr,
     sync::{Arc, LazyLock},
     time::Duration,
@@ -29,7 +29,8 @@ static SMALL_ORDER: LazyLock<Vec<MontgomeryPoint>> = LazyLock::new(|| {
 });
 
 /// An idempotency key. An account carries out at most one order under each.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, derive_more::Debug, derive_more::Display)]
+#[debug("{_0:?}")]
 pub struct Key(Arc<str>);
 
 impl Key {
@@ -65,18 +66,6 @@ impl FromStr for Key {
     }
 }
 
-impl fmt::Display for Key {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&self.0)
-    }
-}
-
-impl fmt::Debug for Key {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
-    }
-}
-
 impl BorshSerialize for Key {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         write_short_text(&self.0, writer)
@@ -102,7 +91,9 @@ pub(crate) fn read_short_text(reader: &mut impl io::Read) -> io::Result<String> 
     String::from_utf8(bytes).map_err(io::Error::other)
 }
 
-#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, derive_more::Debug)]
+// Leaves out the amount and the memo, so that no log can hold them.
+#[debug("Payment(to {})", to.account)]
 pub struct Payment {
     pub to: Address,
     pub amount: u64,
@@ -139,13 +130,6 @@ impl Payment {
         (!SMALL_ORDER.contains(&MontgomeryPoint(self.to.sealing_key.0)))
             .then_some(())
             .ok_or(Failure::UnusableAddress)
-    }
-}
-
-/// Leaves out the amount and the memo, so that no log can hold them.
-impl fmt::Debug for Payment {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Payment(to {})", self.to.account)
     }
 }
 

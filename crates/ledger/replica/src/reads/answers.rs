@@ -20,26 +20,16 @@ use crate::machine::Tip;
 /// What an entry adds to a page beyond its own bytes, at most.
 const ENTRY_FRAMING_BYTES: usize = 16;
 
-#[derive(Debug)]
+#[derive(Debug, derive_more::From)]
 pub enum Failure {
+    #[from]
     Refused(Refusal),
+    #[from]
     Ledger(StorageError),
     /// It needs more than a quick budget. [`Answers::respond`] never says so.
     Costly,
     /// It needs the object store, and this thread may not wait for that.
     Remote,
-}
-
-impl From<Refusal> for Failure {
-    fn from(refusal: Refusal) -> Self {
-        Self::Refused(refusal)
-    }
-}
-
-impl From<StorageError> for Failure {
-    fn from(error: StorageError) -> Self {
-        Self::Ledger(error)
-    }
 }
 
 impl From<ReadError> for Failure {

@@ -3,7 +3,7 @@
 //! Each replica measures its own delays and hears the others'. One is slow only if a majority does
 //! far better at the same thing, for a while. So nobody is slow when everybody is.
 
-use std::{collections::BTreeMap, fmt, ops::Index, time::Duration};
+use std::{collections::BTreeMap, ops::Index, time::Duration};
 
 use tally_consensus::ReplicaSet;
 use tally_health::{Evidence, Margin, Policy, Rest};
@@ -19,15 +19,19 @@ const POLICY: Policy = Policy {
     longest_rest: RETRY_PAUSE.saturating_mul(15 * 32),
 };
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, derive_more::Display)]
 pub enum Delay {
     /// The age of the oldest write that its log has not synced.
+    #[display("its disk is late")]
     Disk,
     /// How late its timers run.
+    #[display("its process is kept waiting")]
     Paused,
     /// Its round trip to the nearest majority.
+    #[display("its links to the other replicas are slow")]
     Link,
     /// For how long it has lacked a block that another has signed.
+    #[display("its blocks are late")]
     Behind,
 }
 
@@ -46,17 +50,6 @@ impl Delay {
 
     fn is_far_worse(self, one: &Delays, other: &Delays) -> bool {
         Margin::twice_plus(self.tolerated()).is_exceeded(one[self], [other[self]])
-    }
-}
-
-impl fmt::Display for Delay {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::Disk => "its disk is late",
-            Self::Paused => "its process is kept waiting",
-            Self::Link => "its links to the other replicas are slow",
-            Self::Behind => "its blocks are late",
-        })
     }
 }
 

@@ -9,7 +9,6 @@ mod load;
 mod policy;
 mod sizer;
 
-use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -45,14 +44,10 @@ const MAX_BLIND_TIME: Duration = Duration::from_secs(10);
     BorshDeserialize,
     Serialize,
     Deserialize,
+    derive_more::Display,
 )]
+#[display("node-{_0}")]
 pub struct NodeId(pub u32);
-
-impl fmt::Display for NodeId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "node-{}", self.0)
-    }
-}
 
 impl FromStr for NodeId {
     type Err = anyhow::Error;
