@@ -17,9 +17,7 @@ pub const COMMIT_MARGIN: Duration = tally_timing::HICCUP.saturating_mul(3);
 /// The gateway chooses it, and never uses it again.
 pub type JobId = u64;
 
-#[derive(Clone, derive_more::Debug)]
-// Keeps witnesses out of reach of a stray `{:?}`.
-#[debug("Job({id}, {intent:?}, {start:?})")]
+#[derive(Clone)]
 pub struct Job {
     pub id: JobId,
     pub intent: Intent,
@@ -129,4 +127,11 @@ pub enum Cause {
     OutOfTime,
     /// The kernel refused the witness, or several provers died on it.
     BadWitness,
+}
+
+/// Keeps witnesses out of reach of a stray `{:?}`.
+impl std::fmt::Debug for Job {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Job({}, {:?}, {:?})", self.id, self.intent, self.start)
+    }
 }

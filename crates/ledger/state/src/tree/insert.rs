@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use smart_default::SmartDefault;
 use tally_protocol::Hash;
 use triomphe::Arc;
 
@@ -68,7 +67,6 @@ enum Step<L> {
 }
 
 /// What one thread needs while it inserts, and keeps for the next batch.
-#[derive(SmartDefault)]
 pub(crate) struct Writer<L> {
     plan: Plan<L>,
     /// The new buckets' slots, one bucket after another.
@@ -78,6 +76,19 @@ pub(crate) struct Writer<L> {
     /// The slots whose partings change.
     partings: Vec<(usize, Cell)>,
     spares: Spares<L>,
+}
+
+impl<L> Default for Writer<L> {
+    fn default() -> Self {
+        let (plan, slots, changed, partings, spares) = Default::default();
+        Self {
+            plan,
+            slots,
+            changed,
+            partings,
+            spares,
+        }
+    }
 }
 
 impl<L: Leaf> Writer<L> {

@@ -2,7 +2,6 @@
 //!
 //! One hash leaves most of the processor waiting. Many that do not depend on each other go side by side.
 
-use smart_default::SmartDefault;
 use tally_protocol::{Hash, hash_pairs};
 
 use super::Leaf;
@@ -11,7 +10,6 @@ use super::Leaf;
 #[derive(Clone, Copy)]
 pub(super) struct Cell(u32);
 
-#[derive(SmartDefault)]
 pub(super) struct Plan<L> {
     cells: Vec<Hash>,
     leaves: Vec<L>,
@@ -20,6 +18,20 @@ pub(super) struct Plan<L> {
     levels: Vec<Vec<(Cell, Cell)>>,
     children: Vec<[Hash; 2]>,
     parents: Vec<Hash>,
+}
+
+impl<L> Default for Plan<L> {
+    fn default() -> Self {
+        let (cells, leaves, leaf_cells, levels, children, parents) = Default::default();
+        Self {
+            cells,
+            leaves,
+            leaf_cells,
+            levels,
+            children,
+            parents,
+        }
+    }
 }
 
 impl<L: Leaf> Plan<L> {

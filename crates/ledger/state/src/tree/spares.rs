@@ -5,7 +5,6 @@
 
 use std::mem;
 
-use smart_default::SmartDefault;
 use triomphe::{Arc, UniqueArc};
 
 use super::bucket::{Bucket, CAPACITY, Slot};
@@ -19,11 +18,19 @@ const MOST_FORKS: usize = 4096;
 const STEP: usize = 64;
 const FORKS_AHEAD: usize = 8;
 
-#[derive(SmartDefault)]
 pub(super) struct Spares<L> {
     forks: Vec<UniqueArc<[Subtree<L>; 2]>>,
     /// By number of slots.
     buckets: [Vec<Bucket<L>>; CAPACITY + 1],
+}
+
+impl<L> Default for Spares<L> {
+    fn default() -> Self {
+        Self {
+            forks: Vec::new(),
+            buckets: Default::default(),
+        }
+    }
 }
 
 impl<L: Leaf> Spares<L> {

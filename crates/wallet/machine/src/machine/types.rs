@@ -136,8 +136,7 @@ pub struct HeldNote {
 }
 
 /// A committed transaction of this account, with what its record says.
-#[derive(Clone, derive_more::Debug)]
-#[debug("{intent:?}")]
+#[derive(Clone)]
 pub struct Settled {
     pub intent: Intent,
     pub receipt: CheckedReceipt,
@@ -151,6 +150,12 @@ pub struct Settled {
     pub balance: u64,
     /// This wallet built it, since it was loaded. Otherwise another device or an earlier run did.
     pub own: bool,
+}
+
+impl std::fmt::Debug for Settled {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.intent.fmt(f)
+    }
 }
 
 #[derive(Debug, Clone)]
