@@ -5,7 +5,7 @@ use sha2::{Digest, Sha256};
 
 use crate::ids::byte_string;
 #[cfg(target_arch = "x86_64")]
-use crate::wide_hash::hash_most;
+use crate::wide_hash::{hash_most, hash_most_pairs};
 
 byte_string!(Hash, 32);
 
@@ -146,9 +146,7 @@ pub fn hash_pairs(children: &[Hash], parents: &mut [Hash]) {
     // The library checks no bounds.
     assert_eq!(children.len(), 2 * parents.len());
     let pairs: &[[u8; 64]] = bytemuck::cast_slice(children);
-    let done = hash_most(64, parents, |index, pair| {
-        pair.copy_from_slice(&pairs[index])
-    });
+    let done = hash_most_pairs(pairs, parents);
     hash_rest(&children[2 * done..], &mut parents[done..]);
 }
 
@@ -178,6 +176,11 @@ fn hash_rest(children: &[Hash], parents: &mut [Hash]) {
 
 #[cfg(not(target_arch = "x86_64"))]
 fn hash_most(_: usize, _: &mut [Hash], _: impl Fn(usize, &mut [u8])) -> usize {
+    0
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn hash_most_pairs(_: &[[u8; 64]], _: &mut [Hash]) -> usize {
     0
 }
 

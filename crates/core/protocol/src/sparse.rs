@@ -13,6 +13,7 @@ pub trait Value {
     fn leaf_hash(&self, key: &Key) -> Hash;
 }
 
+#[inline]
 pub fn goes_right(key: &Key, depth: usize) -> bool {
     key[depth / 8] >> (7 - depth % 8) & 1 == 1
 }
