@@ -33,25 +33,25 @@ struct Part<L> {
 impl<L: Leaf> Touched<L> {
     /// A place in a tree that does not exist has no leaf.
     pub fn fetch(trees: &[Tree<L>], mentions: &[Place]) -> Result<Self, StorageError> {
-        let mut order: Vec<(u64, u32, u32)> = (mentions.iter().zip(0..))
-            .map(|((tree, key), mention)| (prefix(key), *tree, mention))
-            .collect();
-        order.par_sort_unstable_by(|a, b| {
-            let whole = |mention: u32| &mentions[mention as usize];
-            (a.1, a.0)
-                .cmp(&(b.1, b.0))
-                .then_with(|| whole(a.2).cmp(whole(b.2)))
-        });
+        // As one number, which sorts fastest: the tree, the start of the key, and the mention.
+        let number = |((tree, key), mention): (&Place, u32)| {
+            u128::from(*tree) << 96 | u128::from(prefix(key)) << 32 | u128::from(mention)
+        };
+        let key = |number: &u128| &mentions[*number as u32 as usize].1;
+        let mut order: Vec<u128> = mentions.iter().zip(0..).map(number).collect();
+        order.sort_unstable();
         let (mut parts, mut keys) = (Vec::new(), Vec::with_capacity(mentions.len()));
         let mut slots = vec![0; mentions.len()];
-        for in_one_tree in order.chunk_by(|a, b| a.1 == b.1) {
-            let (index, first) = (in_one_tree[0].1, keys.len());
-            for &(_, _, mention) in in_one_tree {
-                let key = &mentions[mention as usize].1;
-                if keys[first..].last() != Some(key) {
-                    keys.push(*key);
+        for in_one_tree in order.chunk_by_mut(|a, b| a >> 96 == b >> 96) {
+            let (index, first) = ((in_one_tree[0] >> 96) as u32, keys.len());
+            for alike in in_one_tree.chunk_by_mut(|a, b| a >> 32 == b >> 32) {
+                alike.sort_unstable_by_key(key);
+                for same in alike.chunk_by(|a, b| key(a) == key(b)) {
+                    for &number in same {
+                        slots[number as u32 as usize] = keys.len() as u32;
+                    }
+                    keys.push(*key(&same[0]));
                 }
-                slots[mention as usize] = keys.len() as u32 - 1;
             }
             parts.extend(trees.get(index as usize).map(|tree| Part {
                 index,
@@ -98,8 +98,9 @@ impl<L: Leaf> Touched<L> {
         let parts: Vec<_> = self.parts.into_iter().map(with_dead).collect();
         // A tree with nothing new keeps none of the pages read: no checkpoint would free them.
         let write = |(dead, mut part): (Vec<_>, Part<L>)| {
-            let leaves = self.leaves[part.places].iter().flatten().copied();
-            let new: Vec<_> = leaves.filter(|leaf| leaf.height() == height).collect();
+            let mut new = Vec::with_capacity(part.places.len());
+            let leaves = self.leaves[part.places].iter().flatten();
+            new.extend(leaves.filter(|leaf| leaf.height() == height));
             part.tree.insert(&new, dead);
             (!new.is_empty()).then_some((part.index, part.tree))
         };

@@ -90,6 +90,7 @@ fn main() -> Result {
             bench.checkpoint()?;
         }
     }
+    println!("ended at {:?}", bench.ledger.view());
     time_nullifier_proofs(bench.ledger.view())
 }
 

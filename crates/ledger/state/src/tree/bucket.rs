@@ -6,12 +6,10 @@ use prefetch_index::prefetch_index;
 use tally_protocol::{Hash, hash_pair};
 use triomphe::Arc;
 
-use super::{Key, Leaf, left_count, order, prefix, side};
+use super::{CACHE_LINE, Key, Leaf, left_count, order, prefix, side};
 
 /// Larger buckets save forks, but a changed bucket is copied whole. Page files depend on this.
 pub(super) const CAPACITY: usize = 16;
-
-const CACHE_LINE: usize = 64;
 
 #[derive(Clone)]
 pub(super) struct Bucket<L>(Arc<[Slot<L>]>);
@@ -32,10 +30,9 @@ impl<L: Leaf> Bucket<L> {
         self.0.is_unique()
     }
 
-    /// The bucket must be unique, and have as many slots.
-    pub fn overwrite(&mut self, slots: &[Slot<L>]) {
-        let own = Arc::get_mut(&mut self.0).expect("a spare has no other owner");
-        own.copy_from_slice(slots);
+    /// The bucket must be unique.
+    pub fn slots_mut(&mut self) -> &mut [Slot<L>] {
+        Arc::get_mut(&mut self.0).expect("a new bucket has no other owner")
     }
 
     pub fn slots(&self) -> &[Slot<L>] {
@@ -79,8 +76,9 @@ impl<L: Leaf> Bucket<L> {
     }
 
     pub fn prefetch_all(&self) {
-        for offset in (0..size_of_val(&*self.0)).step_by(CACHE_LINE) {
-            prefetch_index(self.0[0].leaf.key(), offset);
+        let start = self.0[0].leaf.key();
+        for line in 0..=size_of_val(&*self.0) / CACHE_LINE {
+            prefetch_index(start, line * CACHE_LINE);
         }
     }
 

@@ -4,15 +4,17 @@
 //! waited for. A block then waits for the disk a few times, however many keys it has.
 
 use rayon::prelude::*;
+use tally_protocol::Hash;
 use triomphe::Arc;
 
 use super::pages::Files;
-use super::{Key, Leaf, Node, Subtree, Tree, left_count};
+use super::{Fork, Key, Leaf, Node, Tree, left_count};
 use crate::StorageError;
 
 /// A subtree, and the sorted keys whose paths go through it.
 struct Paths<'a, L> {
-    at: &'a mut Subtree<L>,
+    at: &'a mut Node<L>,
+    hash: &'a Hash,
     keys: &'a [Key],
     depth: usize,
     files: &'a Files,
@@ -24,7 +26,8 @@ impl<L: Leaf> Tree<L> {
         wanted: impl Iterator<Item = (&'a mut Self, &'a [Key])>,
     ) -> Result<(), StorageError> {
         let start = |(tree, keys): (&'a mut Self, _)| Paths {
-            at: &mut tree.root,
+            at: &mut tree.root.node,
+            hash: &tree.root.hash,
             keys,
             depth: 0,
             files: &tree.files,
@@ -42,8 +45,8 @@ impl<L: Leaf> Tree<L> {
 
 impl<L: Leaf> Paths<'_, L> {
     fn advance(self) -> Result<Vec<Self>, StorageError> {
-        if let Node::Stored(page) = self.at.node {
-            *self.at = page.load(self.at.hash, self.depth, self.files)?;
+        if let Node::Stored(page, _) = *self.at {
+            *self.at = page.load(self.hash, self.depth, self.files)?;
         }
         let mut next = Vec::new();
         self.find_pages(&mut next);
@@ -55,18 +58,17 @@ impl<L: Leaf> Paths<'_, L> {
         if keys.is_empty() {
             return;
         }
-        if let Node::Stored(page) = self.at.node {
+        if let Node::Stored(page, _) = *self.at {
             page.ask_for(files);
             found.push(self);
-        } else if let Node::Fork(children) = &mut self.at.node {
-            let halves = keys.split_at(left_count(keys, depth, |key| key));
-            for (at, keys) in Arc::make_mut(children)
-                .iter_mut()
-                .zip(<[_; 2]>::from(halves))
-            {
+        } else if let Node::Fork(fork) = self.at {
+            let halves: [_; 2] = keys.split_at(left_count(keys, depth, |key| key)).into();
+            let Fork { nodes, hashes, .. } = Arc::make_mut(fork);
+            for ((at, hash), keys) in nodes.iter_mut().zip(&*hashes).zip(halves) {
                 let depth = depth + 1;
                 Self {
                     at,
+                    hash,
                     keys,
                     depth,
                     files,

@@ -1,21 +1,24 @@
 //! Writing a block's leaves in one descent, which copies the nodes that change and shares the rest.
 
-use std::ops::Range;
+use std::mem;
 
 use tally_protocol::Hash;
 use triomphe::Arc;
 
 use super::bucket::{CAPACITY, Slot};
-use super::overlap::Upcoming;
 use super::plan::{Cell, Plan};
 use super::spares::Spares;
-use super::{Leaf, NOT_FETCHED, Node, Subtree, Tree, left_count};
+use super::{
+    Leaf, NOT_FETCHED, Node, Subtree, Tree, left_count, newest, order, parting_depth, side,
+};
 
 /// Leaves that are written together: enough to fill each level's hashing, and few enough that
 /// their paths stay in the cache.
-const BATCH_LEAVES: usize = 128;
-/// With fewer leaves than this, handing half to another thread costs more than it saves.
-const PARALLEL_LEAVES: usize = 3 * BATCH_LEAVES;
+const BATCH_LEAVES: usize = 256;
+/// Buckets that are on their way from memory while one is being copied.
+const BUCKETS_AHEAD: usize = 3;
+
+const NO_CHILDREN: [Hash; 2] = [Hash::ZERO; 2];
 
 impl<L: Leaf> Tree<L> {
     /// Inserts or replaces `leaves`, whose keys must strictly increase and have their paths in
@@ -23,209 +26,285 @@ impl<L: Leaf> Tree<L> {
     pub fn insert(&mut self, leaves: &[L], dead: impl IntoIterator<Item = Self>) {
         debug_assert!(leaves.is_sorted_by(|a, b| a.key() < b.key()));
         let dead = dead.into_iter().map(|tree| tree.root.node).collect();
-        self.root = self.root.with(leaves, 0, dead);
+        self.root = self.root.node.with(&self.root.hash, leaves, 0, dead);
     }
 }
 
-impl<L: Leaf> Subtree<L> {
-    /// This subtree, which is at `depth`, with these leaves. It splits them, and the dead nodes with
-    /// them, until each part is a batch.
-    pub(super) fn with(&self, leaves: &[L], depth: usize, dead: Vec<Node<L>>) -> Self {
-        let [left, right] = match &self.node {
-            Node::Fork(children) if leaves.len() > BATCH_LEAVES => &**children,
-            Node::Empty if leaves.len() > BATCH_LEAVES => &[Self::EMPTY, Self::EMPTY],
+impl<L: Leaf> Node<L> {
+    /// This node, which has `hash` at `depth`, with these leaves. It splits them, and the dead nodes
+    /// with them, until each part is a batch.
+    pub(super) fn with(
+        &self,
+        hash: &Hash,
+        leaves: &[L],
+        depth: usize,
+        dead: Vec<Self>,
+    ) -> Subtree<L> {
+        let (nodes, hashes) = match self {
+            Self::Fork(fork) if leaves.len() > BATCH_LEAVES => (&fork.nodes, &fork.hashes),
+            Self::Empty if leaves.len() > BATCH_LEAVES => {
+                (&[Self::Empty, Self::Empty], &NO_CHILDREN)
+            }
             _ => {
                 return L::writer().with_borrow_mut(|writer| {
                     writer.spares.reclaim(dead);
-                    writer.batch(self, leaves, depth)
+                    if leaves.is_empty() {
+                        let (hash, node) = (*hash, self.clone());
+                        return Subtree { hash, node };
+                    }
+                    writer.write(self, leaves, depth)
                 });
             }
         };
         let (for_left, for_right) = leaves.split_at(left_count(leaves, depth, L::key));
         let halves = dead.into_iter().filter_map(|node| match node {
-            Node::Fork(fork) => Arc::try_unwrap(fork).ok(),
+            Self::Fork(fork) => Arc::try_unwrap(fork).ok(),
             _ => None,
         });
-        let (dead_left, dead_right) = halves.map(|[left, right]| (left.node, right.node)).unzip();
-        let left = || left.with(for_left, depth + 1, dead_left);
-        let right = || right.with(for_right, depth + 1, dead_right);
-        Self::fork(match leaves.len() >= PARALLEL_LEAVES {
-            true => rayon::join(left, right).into(),
-            false => [left(), right()],
-        })
+        let (dead_left, dead_right) = halves.map(|fork| fork.nodes.into()).unzip();
+        let left = || nodes[0].with(&hashes[0], for_left, depth + 1, dead_left);
+        let right = || nodes[1].with(&hashes[1], for_right, depth + 1, dead_right);
+        Subtree::fork(rayon::join(left, right).into())
     }
-}
-
-/// What builds a batch's new nodes once their hashes are known. Children come before their parent.
-enum Step<L> {
-    /// Cloned while planning. Counting a reference waits for every earlier write, and the writes of
-    /// new nodes miss the cache.
-    Keep(Subtree<L>),
-    Empty,
-    Bucket(Range<usize>, Cell),
-    Fork(Cell),
 }
 
 /// What one thread needs while it inserts, and keeps for the next batch.
 pub(crate) struct Writer<L> {
     plan: Plan<L>,
-    /// The new buckets' slots, one bucket after another.
-    slots: Vec<Slot<L>>,
-    /// For each of `slots`, whether its leaf is new.
-    changed: Vec<bool>,
-    /// The slots whose partings change.
-    partings: Vec<(usize, Cell)>,
     spares: Spares<L>,
 }
 
 impl<L> Default for Writer<L> {
     fn default() -> Self {
-        let (plan, slots, changed, partings, spares) = Default::default();
-        Self {
-            plan,
-            slots,
-            changed,
-            partings,
-            spares,
-        }
+        let (plan, spares) = Default::default();
+        Self { plan, spares }
     }
 }
 
+/// A node that changes: `new` is to become `old` with `leaves`.
+struct Change<'a, L> {
+    old: &'a Node<L>,
+    new: &'a mut Node<L>,
+    leaves: &'a [L],
+    cell: Cell,
+}
+
+/// New nodes, built from the top down, and the places in them that wait for a hash.
+struct Batch<'a, L> {
+    plan: &'a mut Plan<L>,
+    spares: &'a mut Spares<L>,
+    forks: Vec<(&'a mut [Hash; 2], Cell)>,
+    buckets: Vec<&'a mut [Slot<L>]>,
+    /// An index into `buckets`, and a slot there.
+    partings: Vec<(u32, u32, Cell)>,
+    /// The nodes of one bucket that are yet to be planned.
+    later: Vec<(u32, Cell)>,
+}
+
+/// What the hashes inside one bucket depend on. A set of its slots is a number with a bit for each.
+struct Shape<'a, L> {
+    slots: &'a [Slot<L>],
+    /// By depth, the slots that part from the next one there.
+    partings: [u16; 256],
+    /// The slots whose leaves are new.
+    changed: u32,
+}
+
 impl<L: Leaf> Writer<L> {
-    fn batch(&mut self, old: &Subtree<L>, leaves: &[L], depth: usize) -> Subtree<L> {
-        let mut steps = Vec::with_capacity(16 * leaves.len());
-        let (root, upcoming) = (self.plan.begin(), &mut Upcoming::new(old, leaves, depth));
-        self.plan_subtree(old, leaves, depth, root, upcoming, &mut steps);
-        self.plan.run();
-        for (slot, cell) in self.partings.drain(..) {
-            self.slots[slot].parting = self.plan.hash(cell);
-        }
-        let mut built: Vec<Subtree<L>> = Vec::new();
-        for step in steps {
-            let (cell, newest, node) = match step {
-                Step::Keep(old) => {
-                    built.push(old);
+    fn write(&mut self, old: &Node<L>, leaves: &[L], depth: usize) -> Subtree<L> {
+        let (mut node, cell) = (Node::Empty, self.plan.begin(depth));
+        let mut batch = Batch {
+            plan: &mut self.plan,
+            spares: &mut self.spares,
+            forks: Vec::with_capacity(8 * leaves.len()),
+            buckets: Vec::with_capacity(2 * leaves.len()),
+            partings: Vec::with_capacity(6 * leaves.len()),
+            later: Vec::new(),
+        };
+        let new = &mut node;
+        let ends = batch.copy_forks(Change {
+            old,
+            new,
+            leaves,
+            cell,
+        });
+        batch.copy_buckets(ends);
+        batch.fill_in_hashes();
+        let hash = self.plan.hash(cell);
+        Subtree { hash, node }
+    }
+}
+
+impl<'a, L: Leaf> Batch<'a, L> {
+    /// Goes down a level at a time, so that each node is asked for a whole level before it is read.
+    /// Returns the changes that are not to forks.
+    fn copy_forks(&mut self, root: Change<'a, L>) -> Vec<Change<'a, L>> {
+        let room = || Vec::with_capacity(root.leaves.len());
+        let (mut level, mut next, mut ends) = (room(), room(), room());
+        let mut kept = Vec::with_capacity(6 * root.leaves.len());
+        level.push(root);
+        while !level.is_empty() {
+            for change in level.drain(..) {
+                let Node::Fork(old) = change.old else {
+                    ends.push(change);
                     continue;
-                }
-                Step::Empty => {
-                    built.push(Subtree::EMPTY);
-                    continue;
-                }
-                Step::Bucket(slots, cell) => {
-                    let slots = &self.slots[slots];
-                    let newest = slots
-                        .iter()
-                        .map(|slot| slot.leaf.height())
-                        .fold(0, u64::max);
-                    (cell, newest, Node::Bucket(self.spares.bucket(slots)))
-                }
-                Step::Fork(cell) => {
-                    let (right, left) = built.pop().zip(built.pop()).expect("children come first");
-                    (
+                };
+                let (fork, leaves) = (self.spares.fork(change.new), change.leaves);
+                fork.newest = old.newest.max(newest(leaves));
+                let cell = self.plan.fork(change.cell, &old.hashes);
+                self.forks.push((&mut fork.hashes, cell));
+                // Sides are random, so they serve as indexes and nothing branches on them.
+                let depth = change.cell.depth();
+                let first = side(leaves[0].key(), depth);
+                let [new, beside] = fork
+                    .nodes
+                    .get_disjoint_mut([first, 1 - first])
+                    .expect("two sides");
+                let mut go_on = |side: usize, new, leaves| {
+                    let (old, cell) = (&old.nodes[side], cell.on(side));
+                    old.prefetch_fork();
+                    next.push(Change {
+                        old,
+                        new,
+                        leaves,
                         cell,
-                        left.newest.max(right.newest),
-                        self.spares.fork([left, right]),
-                    )
+                    });
+                };
+                if side(leaves[leaves.len() - 1].key(), depth) == first {
+                    go_on(first, new, leaves);
+                    old.nodes[1 - first].prefetch_start();
+                    kept.push((&old.nodes[1 - first], beside));
+                } else {
+                    let (left, right) = leaves.split_at(left_count(leaves, depth, L::key));
+                    go_on(0, new, left);
+                    go_on(1, beside, right);
                 }
+            }
+            mem::swap(&mut level, &mut next);
+        }
+        // Counting a reference waits for every earlier write, so it is kept apart from those that
+        // miss the cache.
+        for (old, new) in kept {
+            new.fill(old.clone());
+        }
+        ends
+    }
+
+    fn copy_buckets(&mut self, ends: Vec<Change<'a, L>>) {
+        let prefetch = |change: &Change<L>| {
+            if let Node::Bucket(bucket) = change.old {
+                bucket.prefetch_all();
+            }
+        };
+        ends.iter().take(BUCKETS_AHEAD).for_each(prefetch);
+        let (mut ends, mut slots, mut changed) = (ends.into_iter(), Vec::new(), Vec::new());
+        while let Some(Change {
+            old,
+            new,
+            leaves,
+            cell,
+        }) = ends.next()
+        {
+            ends.as_slice().get(BUCKETS_AHEAD - 1).map(prefetch);
+            let mut old = match old {
+                Node::Empty => &[],
+                Node::Bucket(bucket) => bucket.slots(),
+                Node::Fork(_) | Node::Stored(..) => panic!("{NOT_FETCHED}"),
             };
-            let hash = self.plan.hash(cell);
-            built.push(Subtree { hash, newest, node });
-        }
-        self.slots.clear();
-        self.changed.clear();
-        built.pop().expect("the last step is the root")
-    }
-
-    fn plan_subtree(
-        &mut self,
-        old: &Subtree<L>,
-        leaves: &[L],
-        depth: usize,
-        cell: Cell,
-        upcoming: &mut Upcoming<L>,
-        steps: &mut Vec<Step<L>>,
-    ) {
-        let first = self.slots.len();
-        match &old.node {
-            _ if leaves.is_empty() => {
-                self.plan.known(cell, &old.hash);
-                return steps.push(Step::Keep(old.clone()));
+            slots.clear();
+            changed.clear();
+            for &leaf in leaves {
+                let before = old.partition_point(|slot| order(slot.leaf.key(), leaf.key()).is_lt());
+                slots.extend_from_slice(&old[..before]);
+                changed.push(slots.len());
+                let parting = Hash::ZERO;
+                slots.push(Slot { leaf, parting });
+                let replaced = (old.get(before)).is_some_and(|slot| slot.leaf.key() == leaf.key());
+                old = &old[before + usize::from(replaced)..];
             }
-            Node::Stored(_) => panic!("{NOT_FETCHED}"),
-            Node::Fork(children) => {
-                let halves: [_; 2] = leaves.split_at(left_count(leaves, depth, L::key)).into();
-                let cells = self.plan.fork(cell, depth);
-                for side in 0..2 {
-                    let (old, leaves) = (&children[side], halves[side]);
-                    self.plan_subtree(old, leaves, depth + 1, cells[side], upcoming, steps);
-                }
-                return steps.push(Step::Fork(cell));
-            }
-            Node::Empty => self.merge(&[], leaves),
-            Node::Bucket(bucket) => self.merge(bucket.slots(), leaves),
+            slots.extend_from_slice(old);
+            self.build(new, &slots, 0, &changed, cell);
         }
-        upcoming.advance(leaves.len());
-        self.plan_buckets(first..self.slots.len(), depth, cell, steps);
     }
 
-    /// Appends the union of `old` and sorted `leaves`, which replace those with the same key.
-    fn merge(&mut self, mut old: &[Slot<L>], leaves: &[L]) {
-        for &leaf in leaves {
-            let is_before = |slot: &&Slot<L>| super::order(slot.leaf.key(), leaf.key()).is_lt();
-            let before = old.iter().take_while(is_before).count();
-            self.slots.extend_from_slice(&old[..before]);
-            self.changed.resize(self.slots.len(), false);
-            let parting = Hash::ZERO;
-            self.slots.push(Slot { leaf, parting });
-            self.changed.push(true);
-            let replaced = (old.get(before)).is_some_and(|slot| slot.leaf.key() == leaf.key());
-            old = &old[before + usize::from(replaced)..];
-        }
-        self.slots.extend_from_slice(old);
-        self.changed.resize(self.slots.len(), false);
-    }
-
-    fn plan_buckets(
+    /// `changed` lists the slots with new leaves, counting the first of `slots` as `first`.
+    fn build(
         &mut self,
-        slots: Range<usize>,
-        depth: usize,
+        new: &'a mut Node<L>,
+        slots: &[Slot<L>],
+        first: usize,
+        changed: &[usize],
         cell: Cell,
-        steps: &mut Vec<Step<L>>,
     ) {
         if slots.len() > CAPACITY {
-            let (middle, [left, right]) = (self.middle(&slots, depth), self.plan.fork(cell, depth));
-            self.plan_buckets(slots.start..middle, depth + 1, left, steps);
-            self.plan_buckets(middle..slots.end, depth + 1, right, steps);
-            steps.push(Step::Fork(cell));
-        } else if slots.is_empty() {
-            steps.push(Step::Empty);
-        } else {
-            self.plan_slots(slots.clone(), depth, cell);
-            steps.push(Step::Bucket(slots, cell));
-        }
-    }
-
-    /// A parting with no changed leaf below it still lies between the same two neighbours, so its
-    /// saved hash holds.
-    fn plan_slots(&mut self, slots: Range<usize>, depth: usize, cell: Cell) {
-        match slots.len() {
-            0 => return,
-            1 => return self.plan.leaf(cell, &self.slots[slots.start].leaf),
-            _ => {}
-        }
-        let middle = self.middle(&slots, depth);
-        if slots.start < middle && middle < slots.end {
-            if !self.changed[slots.clone()].contains(&true) {
-                return self.plan.known(cell, &self.slots[middle - 1].parting);
+            let fork = self.spares.fork(new);
+            fork.newest = newest(slots.iter().map(|slot| &slot.leaf));
+            let middle = left_count(slots, cell.depth(), |slot| slot.leaf.key());
+            let (cell, [left, right]) = (self.plan.fork(cell, &NO_CHILDREN), &mut fork.nodes);
+            self.forks.push((&mut fork.hashes, cell));
+            let changed = changed.split_at(changed.partition_point(|at| *at < first + middle));
+            self.build(left, &slots[..middle], first, changed.0, cell);
+            self.build(
+                right,
+                &slots[middle..],
+                first + middle,
+                changed.1,
+                cell.on(1),
+            );
+        } else if !slots.is_empty() {
+            let mut shape = Shape {
+                slots,
+                partings: [0; _],
+                changed: changed.iter().fold(0, |bits, at| bits | 1 << (at - first)),
+            };
+            for (at, [a, b]) in slots.array_windows().enumerate() {
+                shape.partings[usize::from(parting_depth(a.leaf.key(), b.leaf.key()))] |= 1 << at;
             }
-            self.partings.push((middle - 1, cell));
+            self.plan_slots(&shape, (1 << slots.len()) - 1, cell);
+            self.buckets.push(self.spares.bucket(new, slots));
         }
-        let [left, right] = self.plan.fork(cell, depth);
-        self.plan_slots(slots.start..middle, depth + 1, left);
-        self.plan_slots(middle..slots.end, depth + 1, right);
     }
 
-    fn middle(&self, slots: &Range<usize>, depth: usize) -> usize {
-        slots.start + left_count(&self.slots[slots.clone()], depth, |slot| slot.leaf.key())
+    /// Plans the node at `cell`, which holds the set `slots`. A parting with no changed leaf below
+    /// it still lies between the same two neighbours, so its saved hash holds.
+    #[inline(always)]
+    fn plan_slots(&mut self, shape: &Shape<L>, mut slots: u32, mut cell: Cell) {
+        let slot = |set: u32| &shape.slots[set.trailing_zeros() as usize];
+        let mut later = mem::take(&mut self.later);
+        loop {
+            let inner = slots & slots >> 1;
+            let parting = inner & u32::from(shape.partings[cell.depth() % 256]);
+            if parting != 0 && slots & shape.changed != 0 {
+                self.partings
+                    .push((self.buckets.len() as u32, parting.trailing_zeros(), cell));
+                let left = slots & (parting ^ parting.wrapping_sub(1));
+                let (halves, children) = ([left, slots ^ left], self.plan.fork(cell, &NO_CHILDREN));
+                let first = usize::from(left & shape.changed == 0);
+                later.push((halves[1 - first], children.on(1 - first)));
+                (slots, cell) = (halves[first], children.on(first));
+                continue;
+            } else if parting != 0 {
+                self.plan.known(cell, &slot(parting).parting);
+            } else if inner == 0 {
+                self.plan.leaf(cell, &slot(slots).leaf);
+            } else {
+                let side = side(slot(slots).leaf.key(), cell.depth());
+                cell = self.plan.fork(cell, &NO_CHILDREN).on(side);
+                continue;
+            }
+            let Some(next) = later.pop() else { break };
+            (slots, cell) = next;
+        }
+        self.later = later;
+    }
+
+    fn fill_in_hashes(mut self) {
+        self.plan.run();
+        for (hashes, cell) in self.forks {
+            *hashes = *self.plan.with_sibling(cell);
+        }
+        for (bucket, slot, cell) in self.partings {
+            self.buckets[bucket as usize][slot as usize].parting = self.plan.hash(cell);
+        }
     }
 }

@@ -29,6 +29,8 @@ pub(crate) use runs::{RUN_EXTENSION, Run};
 /// Leaves inserted at a time while loading: enough to keep the workers busy, in about 20 MB.
 pub(crate) const LEAVES_PER_LOAD: usize = 1 << 18;
 
+const CACHE_LINE: usize = 64;
+
 const NOT_FETCHED: &str = "the caller has fetched the paths of its keys";
 
 /// What a tree holds under one key.
@@ -54,22 +56,33 @@ pub(crate) struct Tree<L> {
     files: std::sync::Arc<Files>,
 }
 
-/// Invariant: a subtree is a fork exactly when it has more than `bucket::CAPACITY` leaves.
 #[derive(Clone)]
 struct Subtree<L> {
     hash: Hash,
-    /// The greatest height among its leaves, which lets a checkpoint skip what has not changed.
-    newest: u64,
     node: Node<L>,
 }
 
+/// Invariant: a node is a fork exactly when it has more than `bucket::CAPACITY` leaves.
 #[derive(Clone)]
 enum Node<L> {
     Empty,
-    Fork(Arc<[Subtree<L>; 2]>),
+    Fork(Arc<Fork<L>>),
     Bucket(Bucket<L>),
-    Stored(PageRef),
+    /// With the greatest height among its leaves.
+    Stored(PageRef, u64),
 }
+
+/// With its reference count it fills two cache lines, and a walk that hashes nothing reads the first.
+#[derive(Clone)]
+#[repr(C)]
+struct Fork<L> {
+    /// The greatest height among its leaves, which lets a checkpoint skip what has not changed.
+    newest: u64,
+    nodes: [Node<L>; 2],
+    hashes: [Hash; 2],
+}
+
+const _: () = assert!(size_of::<usize>() + size_of::<Fork<()>>() <= 2 * CACHE_LINE);
 
 impl<L: Leaf> Default for Tree<L> {
     fn default() -> Self {
@@ -87,7 +100,7 @@ impl<L: Leaf> Tree<L> {
 
     /// The greatest height among the leaves, or `None` if there are none.
     pub fn newest(&self) -> Option<u64> {
-        (!matches!(self.root.node, Node::Empty)).then_some(self.root.newest)
+        (!matches!(self.root.node, Node::Empty)).then(|| self.root.node.newest())
     }
 
     /// Visits, in key order, the leaves in memory that were written at `height` or later.
@@ -96,27 +109,45 @@ impl<L: Leaf> Tree<L> {
         height: u64,
         visit: &mut impl FnMut(&L) -> Result<(), E>,
     ) -> Result<(), E> {
-        self.root.visit_since(height, visit)
+        self.root.node.visit_since(height, visit)
     }
 }
 
 impl<L: Leaf> Subtree<L> {
     const EMPTY: Self = Self {
         hash: Hash::ZERO,
-        newest: 0,
         node: Node::Empty,
     };
 
-    fn fork(children: [Self; 2]) -> Self {
-        let [left, right] = &children;
-        let (hash, newest) = (
-            hash_pair(&left.hash, &right.hash),
-            left.newest.max(right.newest),
-        );
-        Self {
-            hash,
-            newest,
-            node: Node::Fork(Arc::new(children)),
+    fn fork([left, right]: [Self; 2]) -> Self {
+        let hash = hash_pair(&left.hash, &right.hash);
+        let node = Node::fork([left.node, right.node], [left.hash, right.hash]);
+        Self { hash, node }
+    }
+}
+
+impl<L: Leaf> Node<L> {
+    fn fork(nodes: [Self; 2], hashes: [Hash; 2]) -> Self {
+        Self::Fork(Arc::new(Fork {
+            newest: nodes[0].newest().max(nodes[1].newest()),
+            nodes,
+            hashes,
+        }))
+    }
+
+    /// Replaces an empty node. To assign would drop it first, and wait for its cache line to do so.
+    #[inline(always)]
+    fn fill(&mut self, node: Self) {
+        debug_assert!(matches!(self, Self::Empty));
+        std::mem::forget(std::mem::replace(self, node));
+    }
+
+    fn newest(&self) -> u64 {
+        match self {
+            Self::Empty => 0,
+            Self::Fork(fork) => fork.newest,
+            Self::Bucket(bucket) => newest(bucket.leaves()),
+            Self::Stored(_, newest) => *newest,
         }
     }
 
@@ -125,21 +156,25 @@ impl<L: Leaf> Subtree<L> {
         height: u64,
         visit: &mut impl FnMut(&L) -> Result<(), E>,
     ) -> Result<(), E> {
-        match &self.node {
-            _ if self.newest < height => Ok(()),
-            Node::Empty | Node::Stored(_) => Ok(()),
-            Node::Fork(children) => children
-                .iter()
-                .try_for_each(|child| child.visit_since(height, visit)),
-            Node::Bucket(bucket) => bucket
+        match self {
+            Self::Fork(fork) if fork.newest >= height => {
+                (fork.nodes.iter()).try_for_each(|child| child.visit_since(height, visit))
+            }
+            Self::Bucket(bucket) => bucket
                 .leaves()
                 .filter(|leaf| leaf.height() >= height)
                 .try_for_each(visit),
+            Self::Empty | Self::Fork(_) | Self::Stored(..) => Ok(()),
         }
     }
 }
 
+fn newest<'a, L: Leaf>(leaves: impl IntoIterator<Item = &'a L>) -> u64 {
+    leaves.into_iter().map(L::height).fold(0, u64::max)
+}
+
 /// Which child of a node at `depth` holds `key`.
+#[inline]
 fn side(key: &Key, depth: usize) -> usize {
     usize::from(goes_right(key, depth))
 }
@@ -149,11 +184,23 @@ fn left_count<T>(items: &[T], depth: usize, key: impl Fn(&T) -> &Key) -> usize {
     items.partition_point(|item| side(key(item), depth) == 0)
 }
 
+/// The depth of the node at which two different keys part.
+#[inline]
+fn parting_depth(a: &Key, b: &Key) -> u8 {
+    let words = |key: &Key, at: usize| u64::from_be_bytes(key.as_chunks().0[at]);
+    let differing = (0..4).map(|at| (at, words(a, at) ^ words(b, at)));
+    let mut differing = differing.filter(|(_, bits)| *bits != 0);
+    let (at, bits) = differing.next().expect("the keys differ");
+    (64 * at as u32 + bits.leading_zeros()) as u8
+}
+
 /// The same as `a.cmp(b)`, without a call into the C library for keys that differ early.
+#[inline]
 pub(crate) fn order(a: &Key, b: &Key) -> std::cmp::Ordering {
     prefix(a).cmp(&prefix(b)).then_with(|| a.cmp(b))
 }
 
+#[inline]
 pub(crate) fn prefix(key: &Key) -> u64 {
     u64::from_be_bytes(*key.first_chunk().expect("a key has 32 bytes"))
 }

@@ -11,7 +11,7 @@ use tally_files::LazyFile;
 use tally_protocol::Hash;
 use triomphe::Arc;
 
-use super::{Leaf, Node, Subtree, Tree};
+use super::{Fork, Leaf, Node, Subtree, Tree};
 use crate::file::{FileInfo, FileReader, FileWriter, StorageError, files_to_keep};
 
 pub(crate) const PAGES_EXTENSION: &str = "pages";
@@ -34,7 +34,8 @@ pub(super) struct PageFile {
 pub(super) struct PageRef {
     /// An index into the tree's stack of files.
     file: u8,
-    offset: u64,
+    /// Little-endian. As a number it would be aligned, and make every node larger.
+    offset: [u8; 8],
     len: u16,
 }
 
@@ -96,13 +97,13 @@ impl<L: Leaf> Tree<L> {
             .iter()
             .take_while(|file| available.contains(&file.info));
         let sizes: Vec<u64> = usable.map(|file| file.info.bytes).collect();
-        let keep = files_to_keep(&sizes, self.root.bytes_in_memory());
+        let keep = files_to_keep(&sizes, self.root.node.bytes_in_memory());
         let mut writer = PageWriter {
             out: &mut out,
             files: &self.files,
             keep: keep as u8,
         };
-        let root = writer.page(&self.root, 0)?;
+        let root = writer.page(&self.root.node, &self.root.hash, 0)?;
         let mut files: Vec<_> = self.files[..keep]
             .iter()
             .map(|file| file.info.clone())
@@ -114,51 +115,54 @@ impl<L: Leaf> Tree<L> {
     /// This tree, with whatever has not changed since `height` left to `saved`, which is the same
     /// tree as it was at that height.
     pub fn evict(&self, saved: &Self, height: u64) -> Result<Self, StorageError> {
-        let root = self.root.evict(&saved.root, height, 0, &saved.files)?;
+        let (Subtree { hash, node }, files) = (&saved.root, &saved.files);
+        let node = self.root.node.evict(node, hash, height, 0, files)?;
         Ok(Self {
-            root,
+            root: Subtree { node, ..self.root },
             files: saved.files.clone(),
         })
     }
 }
 
-impl<L: Leaf> Subtree<L> {
+impl<L: Leaf> Node<L> {
     /// Roughly what saving the part that is in memory would write.
     fn bytes_in_memory(&self) -> u64 {
         let pointer = size_of::<Pointer>() as u64;
-        match &self.node {
-            Node::Empty => 0,
-            Node::Stored(_) => pointer,
-            Node::Bucket(bucket) => pointer + (bucket.leaves().len() * L::BYTES) as u64,
-            Node::Fork(children) => children.iter().map(Self::bytes_in_memory).sum(),
+        match self {
+            Self::Empty => 0,
+            Self::Stored(..) => pointer,
+            Self::Bucket(bucket) => pointer + (bucket.leaves().len() * L::BYTES) as u64,
+            Self::Fork(fork) => fork.nodes.iter().map(Self::bytes_in_memory).sum(),
         }
     }
 
     fn evict(
         &self,
         saved: &Self,
+        saved_hash: &Hash,
         height: u64,
         depth: usize,
         files: &Files,
     ) -> Result<Self, StorageError> {
-        if self.newest <= height {
+        if self.newest() <= height {
             return Ok(saved.clone());
         }
-        match (&self.node, &saved.node) {
-            (Node::Fork(_), Node::Stored(page)) => {
-                self.evict(&page.load(saved.hash, depth, files)?, height, depth, files)
+        match (self, saved) {
+            (Self::Fork(_), Self::Stored(page, _)) => {
+                let saved = page.load(saved_hash, depth, files)?;
+                self.evict(&saved, saved_hash, height, depth, files)
             }
-            (Node::Fork(ours), Node::Fork(theirs)) => {
-                let evict = |side: usize| ours[side].evict(&theirs[side], height, depth + 1, files);
+            (Self::Fork(ours), Self::Fork(theirs)) => {
+                let evict = |side: usize| {
+                    let (saved, hash) = (&theirs.nodes[side], &theirs.hashes[side]);
+                    ours.nodes[side].evict(saved, hash, height, depth + 1, files)
+                };
                 let (left, right) = if depth < PARALLEL_DEPTH {
                     rayon::join(|| evict(0), || evict(1))
                 } else {
                     (evict(0), evict(1))
                 };
-                Ok(Self {
-                    node: Node::Fork(Arc::new([left?, right?])),
-                    ..*self
-                })
+                Ok(Self::fork([left?, right?], ours.hashes))
             }
             // It was at most a bucket then and has changed since, so all of it is in memory.
             _ => Ok(self.clone()),
@@ -173,17 +177,22 @@ impl PageRef {
         if let Some(Ok(file)) = files.get(usize::from(self.file)).map(|it| it.file.open()) {
             use rustix::fs::{Advice, fadvise};
             let len = std::num::NonZero::new(self.len.into());
-            _ = fadvise(&file, self.offset, len, Advice::WillNeed);
+            _ = fadvise(
+                &file,
+                u64::from_le_bytes(self.offset),
+                len,
+                Advice::WillNeed,
+            );
         }
     }
 
     /// Reads the subtree at `depth`, which its parent says has `hash`.
     pub(super) fn load<L: Leaf>(
         self,
-        hash: Hash,
+        hash: &Hash,
         depth: usize,
         files: &Files,
-    ) -> Result<Subtree<L>, StorageError> {
+    ) -> Result<Node<L>, StorageError> {
         let Some(PageFile { file, .. }) = files.get(usize::from(self.file)).map(Arc::as_ref) else {
             return Err(StorageError::damaged(
                 Path::new("an era"),
@@ -194,10 +203,10 @@ impl PageRef {
         let path = file.path();
         (file
             .open()
-            .and_then(|file| file.read_exact_at(&mut page, self.offset)))
+            .and_then(|file| file.read_exact_at(&mut page, u64::from_le_bytes(self.offset))))
         .map_err(StorageError::io(path))?;
         decode(&page, depth)
-            .filter(|subtree| subtree.hash == hash)
+            .and_then(|subtree| (subtree.hash == *hash).then_some(subtree.node))
             .ok_or_else(|| StorageError::damaged(path, "a page fails its checksum or its hash"))
     }
 }
@@ -210,7 +219,7 @@ fn decode<L: Leaf>(page: &[u8], depth: usize) -> Option<Subtree<L>> {
     match body.split_first()? {
         (&BUCKET_PAGE, leaves) => {
             let leaves: Vec<_> = leaves.chunks_exact(L::BYTES).map(L::decode).collect();
-            Some(Subtree::EMPTY.with(&leaves, depth, Vec::new()))
+            Some(Node::Empty.with(&Hash::ZERO, &leaves, depth, Vec::new()))
         }
         (&FORK_PAGE, branch) => Some(borsh::from_slice::<Branch>(branch).ok()?.into_subtree()),
         _ => None,
@@ -224,8 +233,7 @@ impl Branch {
             Self::Fork(children) => Subtree::fork(children.map(Self::into_subtree)),
             Self::Elsewhere(Pointer { hash, newest, page }) => Subtree {
                 hash,
-                newest,
-                node: Node::Stored(page),
+                node: Node::Stored(page, newest),
             },
         }
     }
@@ -240,44 +248,45 @@ struct PageWriter<'a> {
 
 impl PageWriter<'_> {
     /// Children are written before their parent, so the last pages of a path lie close together.
-    fn page<L: Leaf>(&mut self, tree: &Subtree<L>, depth: usize) -> Result<Pointer, StorageError> {
-        let page = match &tree.node {
-            Node::Stored(page) if page.file < self.keep => *page,
-            Node::Stored(page) => {
-                return self.page(&page.load::<L>(tree.hash, depth, self.files)?, depth);
+    fn page<L: Leaf>(
+        &mut self,
+        node: &Node<L>,
+        hash: &Hash,
+        depth: usize,
+    ) -> Result<Pointer, StorageError> {
+        let page = match node {
+            Node::Stored(page, _) if page.file < self.keep => *page,
+            Node::Stored(page, _) => {
+                return self.page(&page.load::<L>(hash, depth, self.files)?, hash, depth);
             }
             Node::Empty => self.append(BUCKET_PAGE, |_| {})?,
             Node::Bucket(bucket) => self.append(BUCKET_PAGE, |out| {
                 bucket.leaves().for_each(|leaf| leaf.encode(out))
             })?,
-            Node::Fork(children) => {
-                let fork = self.fork(children, depth)?;
+            Node::Fork(fork) => {
+                let fork = self.fork(fork, depth)?;
                 self.append(FORK_PAGE, |out| {
                     fork.serialize(out).expect("a Vec takes any bytes")
                 })?
             }
         };
         Ok(Pointer {
-            hash: tree.hash,
-            newest: tree.newest,
+            hash: *hash,
+            newest: node.newest(),
             page,
         })
     }
 
-    fn fork<L: Leaf>(
-        &mut self,
-        [left, right]: &[Subtree<L>; 2],
-        depth: usize,
-    ) -> Result<Branch, StorageError> {
+    fn fork<L: Leaf>(&mut self, fork: &Fork<L>, depth: usize) -> Result<Branch, StorageError> {
         let depth = depth + 1;
-        let mut branch = |child: &Subtree<L>| match &child.node {
+        let mut branch = |side: usize| match &fork.nodes[side] {
             Node::Empty => Ok(Branch::Empty),
-            Node::Fork(children) if !depth.is_multiple_of(FORK_LEVELS_PER_PAGE) => {
-                self.fork(children, depth)
+            Node::Fork(child) if !depth.is_multiple_of(FORK_LEVELS_PER_PAGE) => {
+                self.fork(child, depth)
             }
-            _ => self.page(child, depth).map(Branch::Elsewhere),
+            child => (self.page(child, &fork.hashes[side], depth)).map(Branch::Elsewhere),
         };
-        Ok(Branch::Fork(Box::new([branch(left)?, branch(right)?])))
+        Ok(Branch::Fork(Box::new([branch(0)?, branch(1)?])))
     }
 
     fn append(
@@ -296,7 +305,7 @@ impl PageWriter<'_> {
         })?;
         Ok(PageRef {
             file: self.keep,
-            offset,
+            offset: offset.to_le_bytes(),
             len,
         })
     }

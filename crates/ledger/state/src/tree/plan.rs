@@ -6,89 +6,127 @@ use tally_protocol::{Hash, hash_pairs};
 
 use super::Leaf;
 
-/// Where a hash is, or will be once the plan has run.
+/// Where a node's hash is, or will be once the plan has run.
 #[derive(Clone, Copy)]
-pub(super) struct Cell(u32);
+pub(super) struct Cell {
+    depth: u32,
+    index: u32,
+}
+
+impl Cell {
+    #[inline]
+    pub fn depth(self) -> usize {
+        self.depth as usize
+    }
+
+    /// The left or the right one of this cell and its sibling.
+    #[inline]
+    pub fn on(self, side: usize) -> Self {
+        let index = self.index & !1 | side as u32;
+        Self { index, ..self }
+    }
+}
+
+/// The cells at one depth.
+#[derive(Default)]
+struct Level {
+    siblings: Vec<[Hash; 2]>,
+    /// For each pair, the index of its parent's cell.
+    parents: Vec<u32>,
+}
 
 pub(super) struct Plan<L> {
-    cells: Vec<Hash>,
+    /// By depth. Those from `top` on are in use, up to the first that is empty.
+    levels: Box<[Level; 258]>,
+    top: usize,
     leaves: Vec<L>,
     leaf_cells: Vec<Cell>,
-    /// By depth: the first of two neighbouring cells, and the cell of their parent.
-    levels: Vec<Vec<(Cell, Cell)>>,
-    children: Vec<[Hash; 2]>,
-    parents: Vec<Hash>,
+    hashed: Vec<Hash>,
 }
 
 impl<L> Default for Plan<L> {
     fn default() -> Self {
-        let (cells, leaves, leaf_cells, levels, children, parents) = Default::default();
+        let (top, leaves, leaf_cells, hashed) = Default::default();
         Self {
-            cells,
+            levels: Box::new(std::array::from_fn(|_| Level::default())),
+            top,
             leaves,
             leaf_cells,
-            levels,
-            children,
-            parents,
+            hashed,
         }
     }
 }
 
 impl<L: Leaf> Plan<L> {
     /// Forgets the last plan, and returns the cell of the new one's root.
-    pub fn begin(&mut self) -> Cell {
-        self.cells.clear();
-        self.cells.push(Hash::ZERO);
-        Cell(0)
+    pub fn begin(&mut self, depth: usize) -> Cell {
+        let used = self.top..self.end();
+        for level in &mut self.levels[used] {
+            level.siblings.clear();
+            level.parents.clear();
+        }
+        self.top = depth;
+        self.levels[depth].siblings.push([Hash::ZERO; 2]);
+        let depth = depth as u32;
+        Cell { depth, index: 0 }
     }
 
+    fn end(&self) -> usize {
+        let levels = self.levels[self.top..].iter();
+        self.top + levels.take_while(|it| !it.siblings.is_empty()).count()
+    }
+
+    #[inline(always)]
     pub fn known(&mut self, cell: Cell, hash: &Hash) {
-        self.cells[cell.0 as usize] = *hash;
+        self.levels[cell.depth()].siblings.as_flattened_mut()[cell.index as usize] = *hash;
     }
 
+    #[inline(always)]
     pub fn leaf(&mut self, cell: Cell, leaf: &L) {
         self.leaves.push(*leaf);
         self.leaf_cells.push(cell);
     }
 
-    /// Returns the cells of the two children, which are empty subtrees until they are planned.
-    pub fn fork(&mut self, cell: Cell, depth: usize) -> [Cell; 2] {
-        let left = self.cells.len() as u32;
-        self.cells.extend([Hash::ZERO; 2]);
-        if self.levels.len() <= depth {
-            self.levels.resize_with(depth + 1, Vec::new);
-        }
-        self.levels[depth].push((Cell(left), cell));
-        [Cell(left), Cell(left + 1)]
+    /// Returns the cell of the left child. The children have these hashes unless they are planned.
+    #[inline(always)]
+    pub fn fork(&mut self, cell: Cell, children: &[Hash; 2]) -> Cell {
+        let depth = cell.depth + 1;
+        let level = &mut self.levels[depth as usize];
+        let index = 2 * level.siblings.len() as u32;
+        level.siblings.push(*children);
+        level.parents.push(cell.index);
+        Cell { depth, index }
     }
 
     pub fn run(&mut self) {
-        let Self {
-            cells,
-            children,
-            parents,
-            ..
-        } = self;
-        parents.resize(self.leaves.len(), Hash::ZERO);
-        L::hash_each(&self.leaves, parents);
+        let end = self.end();
+        let hashed = &mut self.hashed;
+        hashed.resize(hashed.len().max(self.leaves.len()), Hash::ZERO);
+        L::hash_each(&self.leaves, &mut hashed[..self.leaves.len()]);
         self.leaves.clear();
-        for (cell, hash) in self.leaf_cells.drain(..).zip(&*parents) {
-            cells[cell.0 as usize] = *hash;
+        for (cell, hash) in self.leaf_cells.drain(..).zip(&*hashed) {
+            self.levels[cell.depth()].siblings.as_flattened_mut()[cell.index as usize] = *hash;
         }
-        for level in self.levels.iter_mut().rev() {
-            let pair =
-                |&(Cell(left), _): &(Cell, _)| [cells[left as usize], cells[left as usize + 1]];
-            children.clear();
-            children.extend(level.iter().map(pair));
-            parents.resize(level.len(), Hash::ZERO);
-            hash_pairs(children.as_flattened(), parents);
-            for ((_, cell), hash) in level.drain(..).zip(&*parents) {
-                cells[cell.0 as usize] = *hash;
+        for depth in (self.top + 1..end).rev() {
+            let (above, [Level { siblings, parents }, ..]) = self.levels.split_at_mut(depth) else {
+                unreachable!()
+            };
+            hashed.resize(hashed.len().max(parents.len()), Hash::ZERO);
+            hash_pairs(siblings.as_flattened(), &mut hashed[..parents.len()]);
+            let cells = above[depth - 1].siblings.as_flattened_mut();
+            for (parent, hash) in parents.iter().zip(&*hashed) {
+                cells[*parent as usize] = *hash;
             }
         }
     }
 
+    #[inline(always)]
     pub fn hash(&self, cell: Cell) -> Hash {
-        self.cells[cell.0 as usize]
+        self.with_sibling(cell)[cell.index as usize % 2]
+    }
+
+    #[inline(always)]
+    pub fn with_sibling(&self, cell: Cell) -> &[Hash; 2] {
+        &self.levels[cell.depth()].siblings[cell.index as usize / 2]
     }
 }

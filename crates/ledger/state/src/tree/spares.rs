@@ -5,11 +5,11 @@
 
 use std::mem;
 
+use tally_protocol::Hash;
 use triomphe::{Arc, UniqueArc};
 
 use super::bucket::{Bucket, CAPACITY, Slot};
-use super::overlap::prefetch_fork;
-use super::{Leaf, Node, Subtree};
+use super::{Fork, Leaf, Node};
 
 /// Of each size. More would not stay in the cache.
 const MOST_BUCKETS: usize = 1024;
@@ -19,7 +19,7 @@ const STEP: usize = 64;
 const FORKS_AHEAD: usize = 8;
 
 pub(super) struct Spares<L> {
-    forks: Vec<UniqueArc<[Subtree<L>; 2]>>,
+    forks: Vec<UniqueArc<Fork<L>>>,
     /// By number of slots.
     buckets: [Vec<Bucket<L>>; CAPACITY + 1],
 }
@@ -39,19 +39,14 @@ impl<L: Leaf> Spares<L> {
         let mut step = Vec::with_capacity(STEP);
         while !waiting.is_empty() {
             step.extend(waiting.drain(waiting.len().saturating_sub(STEP)..));
-            for node in &step {
-                node.prefetch_count();
-                node.prefetch_fork();
-            }
             for node in step.drain(..) {
                 match node {
                     Node::Fork(fork) => {
                         let Ok(mut fork) = Arc::try_unique(fork) else {
                             continue;
                         };
-                        for child in fork.iter_mut() {
-                            waiting.push(mem::replace(&mut child.node, Node::Empty));
-                        }
+                        fork.nodes.iter().for_each(Node::prefetch_start);
+                        waiting.extend(mem::replace(&mut fork.nodes, [const { Node::Empty }; 2]));
                         if self.forks.len() < MOST_FORKS {
                             self.forks.push(fork);
                         }
@@ -68,25 +63,43 @@ impl<L: Leaf> Spares<L> {
         }
     }
 
-    pub fn fork(&mut self, children: [Subtree<L>; 2]) -> Node<L> {
-        let Some(mut fork) = self.forks.pop() else {
-            return Node::Fork(Arc::new(children));
-        };
+    /// Makes `node` a fork with no children yet, whose other fields mean nothing.
+    #[inline(always)]
+    pub fn fork<'a>(&mut self, node: &'a mut Node<L>) -> &'a mut Fork<L> {
         if let Some(upcoming) = self.forks.iter().nth_back(FORKS_AHEAD) {
-            prefetch_fork(upcoming);
+            upcoming.prefetch();
         }
-        *fork = children;
-        Node::Fork(fork.shareable())
+        let fork = self.forks.pop().unwrap_or_else(new_fork);
+        node.fill(Node::Fork(fork.shareable()));
+        let Node::Fork(fork) = node else {
+            unreachable!()
+        };
+        Arc::get_mut(fork).expect("a new fork has no other owner")
     }
 
-    /// A bucket that only the caller holds.
-    pub fn bucket(&mut self, slots: &[Slot<L>]) -> Bucket<L> {
+    /// Makes `node` a bucket, and returns its copy of the slots.
+    pub fn bucket<'a>(&mut self, node: &'a mut Node<L>, slots: &[Slot<L>]) -> &'a mut [Slot<L>] {
         let alike = &mut self.buckets[slots.len()];
-        let Some(mut bucket) = alike.pop() else {
-            return Bucket::new(slots);
+        let bucket = match alike.pop() {
+            Some(mut bucket) => {
+                bucket.slots_mut().copy_from_slice(slots);
+                alike.last().inspect(|next| next.prefetch_all());
+                bucket
+            }
+            None => Bucket::new(slots),
         };
-        alike.last().inspect(|next| next.prefetch_all());
-        bucket.overwrite(slots);
-        bucket
+        node.fill(Node::Bucket(bucket));
+        let Node::Bucket(bucket) = node else {
+            unreachable!()
+        };
+        bucket.slots_mut()
     }
+}
+
+fn new_fork<L>() -> UniqueArc<Fork<L>> {
+    UniqueArc::new(Fork {
+        newest: 0,
+        nodes: [const { Node::Empty }; 2],
+        hashes: [Hash::ZERO; 2],
+    })
 }
