@@ -147,8 +147,8 @@ impl Batch {
         let references = references.iter().map(Reference::from_bytes).collect();
         let count = cursor.u16()?;
         let preamble = &bytes[..bytes.len() - cursor.rest().len()];
-        let (mut rows, mut intents) = (Vec::with_capacity(count), Vec::with_capacity(count));
-        for _ in 0..count {
+        let mut rows = Vec::with_capacity(count);
+        let next_intent = |_| {
             let mut place_among = |listed: usize| match cursor.u16()? {
                 place if place < listed => Ok(place as u16),
                 _ => Err(cursor.malformed("it names a key or a block that is not listed")),
@@ -160,11 +160,11 @@ impl Batch {
                     .transpose()?,
             });
             let length = cursor.u32()?;
-            let intent = Intent::decode(network, bytes.slice_ref(cursor.take(length)?))?;
-            if intent.version() != version {
-                return Err(cursor.malformed(MIXED_VERSIONS));
-            }
-            intents.push(intent);
+            Ok(bytes.slice_ref(cursor.take(length)?))
+        };
+        let intents = Intent::decode_all(network, (0..count).map(next_intent))?;
+        if intents.iter().any(|intent| intent.version() != version) {
+            return Err(cursor.malformed(MIXED_VERSIONS));
         }
         let digest = digest(network, preamble, &rows, intents.iter());
         let proof_at = bytes.len() - cursor.rest().len();

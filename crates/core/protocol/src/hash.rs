@@ -83,7 +83,7 @@ impl Namespace {
         hasher.finish()
     }
 
-    /// The hash of this namespace's prefix and each value's bytes, at most 119 together.
+    /// The hash of this namespace's prefix and each value's bytes.
     pub fn hash_each<T, const N: usize>(
         self,
         values: &[T],
@@ -91,17 +91,51 @@ impl Namespace {
         hashes: &mut [Hash],
     ) {
         let prefix = self.prefix();
-        // On every processor, though only those with AVX-512 would mind.
-        assert!(prefix.len() + N <= 119, "a message must fit two blocks");
-        let done = hash_most(prefix.len() + N, hashes, |index, message| {
-            let (start, rest) = message.split_at_mut(message.len() - N);
-            start.copy_from_slice(prefix);
-            rest.copy_from_slice(&bytes(&values[index]));
+        let done = hash_most(blocks_for(prefix.len() + N), hashes, |index, message| {
+            join(prefix, &bytes(&values[index]), message)
         });
         for (value, hash) in values.iter().zip(hashes).skip(done) {
             *hash = self.hash(&bytes(value));
         }
     }
+
+    /// The hash of this namespace's prefix, `start` and each of `rests`, with no lengths.
+    pub(crate) fn hash_all(self, start: &[u8], rests: &[&[u8]]) -> Vec<Hash> {
+        let start = [self.prefix(), start].concat();
+        let blocks = rests
+            .iter()
+            .map(|rest| blocks_for(start.len() + rest.len()));
+        let mut order: Vec<(usize, usize)> = blocks.zip(0..).collect();
+        order.sort_unstable();
+        let mut hashes = vec![Hash::ZERO; rests.len()];
+        for alike in order.chunk_by(|a, b| a.0 == b.0) {
+            let mut wide = vec![Hash::ZERO; alike.len()];
+            let done = hash_most(alike[0].0, &mut wide, |index, message| {
+                join(&start, rests[alike[index].1], message)
+            });
+            for (index, &(_, at)) in alike.iter().enumerate() {
+                let alone = || Hasher(Sha256::new_with_prefix(&start).chain_update(rests[at]));
+                hashes[at] = if index < done {
+                    wide[index]
+                } else {
+                    alone().finish()
+                };
+            }
+        }
+        hashes
+    }
+}
+
+/// How many of SHA-256's blocks a message takes with its padding.
+fn blocks_for(length: usize) -> usize {
+    (length + 9).div_ceil(64)
+}
+
+#[inline(always)]
+fn join(start: &[u8], rest: &[u8], message: &mut [u8]) -> usize {
+    message[..start.len()].copy_from_slice(start);
+    message[start.len()..][..rest.len()].copy_from_slice(rest);
+    start.len() + rest.len()
 }
 
 pub struct Hasher(Sha256);
@@ -175,7 +209,7 @@ fn hash_rest(children: &[Hash], parents: &mut [Hash]) {
 }
 
 #[cfg(not(target_arch = "x86_64"))]
-fn hash_most(_: usize, _: &mut [Hash], _: impl Fn(usize, &mut [u8])) -> usize {
+fn hash_most(_: usize, _: &mut [Hash], _: impl Fn(usize, &mut [u8]) -> usize) -> usize {
     0
 }
 
@@ -187,6 +221,23 @@ fn hash_most_pairs(_: &[[u8; 64]], _: &mut [Hash]) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn messages_of_mixed_lengths_keep_their_order() {
+        let bytes: Vec<u8> = (0..=255).cycle().take(1000).collect();
+        for count in [0, 1, 9, 60, 400] {
+            let rests: Vec<_> = (0..count).map(|at| &bytes[at..][..at * 37 % 300]).collect();
+            let alone = |rest: &&[u8]| {
+                Hash(Sha256::digest([Namespace::Work.prefix(), b"start", rest].concat()).into())
+            };
+            assert!(
+                rests
+                    .iter()
+                    .map(alone)
+                    .eq(Namespace::Work.hash_all(b"start", &rests))
+            );
+        }
+    }
 
     #[test]
     fn hashing_many_at_once_gives_what_the_library_gives_for_each() {

@@ -116,6 +116,7 @@ pub struct Nullifier {
 impl Nullifier {
     pub const BYTES: usize = 36;
 
+    #[inline]
     pub fn from_bytes(bytes: &[u8; Self::BYTES]) -> Self {
         let [a, b, c, d, digest @ ..] = *bytes;
         Self {

@@ -85,6 +85,7 @@ impl<'a> Output<&'a [u8]> {
         Self::read(&mut Cursor::new("output", bytes))
     }
 
+    #[inline]
     fn read(cursor: &mut Cursor<'a>) -> Result<Self, DecodeError> {
         let (commitment, tag, length) =
             (Hash(cursor.array()?), Tag(cursor.array()?), cursor.u16()?);
@@ -207,6 +208,41 @@ impl Intent {
     }
 
     pub fn decode(network: &NetworkId, bytes: Bytes) -> Result<Self, DecodeError> {
+        let mut intent = Self::without_id(network, bytes)?;
+        let mut hasher = intent.namespace().hasher();
+        hasher.bytes(&network.0);
+        hasher.bytes(&intent.bytes);
+        intent.id = IntentId(hasher.finish().0);
+        Ok(intent)
+    }
+
+    /// Like `decode` for each, but many ids are hashed side by side.
+    pub(crate) fn decode_all(
+        network: &NetworkId,
+        all: impl ExactSizeIterator<Item = Result<Bytes, DecodeError>>,
+    ) -> Result<Vec<Self>, DecodeError> {
+        let mut intents = Vec::with_capacity(all.len());
+        for bytes in all {
+            intents.push(Self::without_id(network, bytes?)?);
+        }
+        for alike in intents.chunk_by_mut(|a, b| a.version() == b.version()) {
+            let bytes: Vec<_> = alike.iter().map(|intent| &intent.bytes[..]).collect();
+            let ids = alike[0].namespace().hash_all(&network.0, &bytes);
+            for (intent, id) in alike.iter_mut().zip(ids) {
+                intent.id = IntentId(id.0);
+            }
+        }
+        Ok(intents)
+    }
+
+    fn namespace(&self) -> Namespace {
+        match self.version() {
+            FIRST_VERSION => Namespace::Statement,
+            _ => Namespace::Intent,
+        }
+    }
+
+    fn without_id(network: &NetworkId, bytes: Bytes) -> Result<Self, DecodeError> {
         DecodeError::check_limit("the intent's size", bytes.len(), MAX_INTENT_BYTES)?;
         let mut cursor = Cursor::new("intent", &bytes);
         let is_version_1 = cursor.version()? == FIRST_VERSION;
@@ -238,19 +274,13 @@ impl Intent {
         for _ in 0..output_count {
             Output::read(&mut cursor)?;
         }
-        let (namespace, longest_record) = match is_version_1 {
-            true => (Namespace::Statement, MAX_VERSION_1_RECORD_BYTES),
-            false => (
-                Namespace::Intent,
-                max_record_bytes(nullifier_count, output_count),
-            ),
+        let longest_record = match is_version_1 {
+            true => MAX_VERSION_1_RECORD_BYTES,
+            false => max_record_bytes(nullifier_count, output_count),
         };
         DecodeError::check_limit("the record's size", cursor.rest().len(), longest_record)?;
-        let mut hasher = namespace.hasher();
-        hasher.bytes(&network.0);
-        hasher.bytes(&bytes);
         Ok(Self {
-            id: IntentId(hasher.finish().0),
+            id: IntentId([0; 32]),
             nullifiers_at: nullifiers_at as u8,
             nullifier_count: nullifier_count as u16,
             output_count: output_count as u16,
@@ -259,37 +289,45 @@ impl Intent {
         })
     }
 
+    #[inline]
     pub fn id(&self) -> IntentId {
         self.id
     }
 
+    #[inline]
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
     }
 
+    #[inline]
     pub fn version(&self) -> u8 {
         self.bytes[0]
     }
 
+    #[inline]
     pub fn account(&self) -> AccountId {
         AccountId(self.array(ACCOUNT))
     }
 
     /// The account's nonce after this transaction.
+    #[inline]
     pub fn nonce(&self) -> u64 {
         u64::from_le_bytes(self.array(NONCE))
     }
 
+    #[inline]
     pub fn old_commitment(&self) -> Hash {
         Hash(self.array(OLD_COMMITMENT))
     }
 
+    #[inline]
     pub fn new_commitment(&self) -> Hash {
         Hash(self.array(NEW_COMMITMENT))
     }
 
     /// No block whose chain clock is past this holds a transaction of the intent. A version 1 intent
     /// has no deadline, and ends by its lifetime.
+    #[inline]
     pub fn deadline(&self) -> u64 {
         match self.version() {
             FIRST_VERSION => u64::MAX,
@@ -314,17 +352,20 @@ impl Intent {
         Supply::read(&mut Cursor::new("intent", &self.bytes[at..])).expect("checked in decode")
     }
 
+    #[inline]
     pub fn nullifiers(&self) -> impl ExactSizeIterator<Item = Nullifier> + Clone + '_ {
         let packed = &self.bytes[self.nullifiers_at.into()..self.outputs_at()];
         packed.as_chunks().0.iter().map(Nullifier::from_bytes)
     }
 
+    #[inline]
     pub fn outputs(&self) -> impl ExactSizeIterator<Item = Output<&[u8]>> {
         let mut cursor = Cursor::new("intent", &self.bytes[self.outputs_at()..]);
         (0..self.output_count).map(move |_| Output::read(&mut cursor).expect("checked in decode"))
     }
 
     /// The outputs as they are encoded, back to back.
+    #[inline]
     pub fn output_bytes(&self) -> &[u8] {
         &self.bytes[self.outputs_at()..self.record_at as usize]
     }
@@ -358,6 +399,7 @@ impl Intent {
     }
 
     /// Asks the processor for the fixed fields, and for the first few notes in and out.
+    #[inline]
     pub(crate) fn prefetch(&self) {
         const CACHE_LINE: usize = 64;
         let wanted = (self.record_at as usize).min(8 * CACHE_LINE);
@@ -366,6 +408,7 @@ impl Intent {
         }
     }
 
+    #[inline]
     fn outputs_at(&self) -> usize {
         usize::from(self.nullifiers_at) + Nullifier::BYTES * usize::from(self.nullifier_count)
     }

@@ -74,22 +74,26 @@ pub fn hash_most_pairs(pairs: &[[u8; 64]], hashes: &mut [Hash]) -> usize {
     done
 }
 
-/// Hashes the first of these messages of `length` bytes, as many as is worth it, and returns how
-/// many. `write` fills in the message of an index. A message and its padding must fit two blocks.
-pub fn hash_most(length: usize, hashes: &mut [Hash], write: impl Fn(usize, &mut [u8])) -> usize {
+/// Hashes the first of some messages, as many as is worth it, and returns how many. Each takes
+/// `blocks` blocks with its padding. `write` fills in the message of an index, and gives its length.
+pub fn hash_most(
+    blocks: usize,
+    hashes: &mut [Hash],
+    write: impl Fn(usize, &mut [u8]) -> usize,
+) -> usize {
     let Some(simd) = worth_it(hashes.len()) else {
         return 0;
     };
-    let blocks = (length + 9).div_ceil(64);
-    let mut buffer = [[0; 64]; 2 * MOST];
+    let mut buffer = vec![[0; 64]; blocks * hashes.len().min(MOST)];
     let mut done = 0;
     while hashes.len() - done >= FEWEST {
         let count = (hashes.len() - done).min(MOST);
         for (lane, message) in buffer.chunks_exact_mut(blocks).take(count).enumerate() {
-            let message = message.as_flattened_mut();
-            write(done + lane, &mut message[..length]);
+            let (message, bits) = message.as_flattened_mut().split_at_mut(64 * blocks - 8);
+            let length = write(done + lane, message);
             message[length] = 0x80;
-            message[64 * blocks - 8..].copy_from_slice(&(8 * length as u64).to_be_bytes());
+            message[length + 1..].fill(0);
+            bits.copy_from_slice(&(8 * length as u64).to_be_bytes());
         }
         hash_group(simd, &buffer, blocks, false, &mut hashes[done..][..count]);
         done += count;
@@ -240,12 +244,13 @@ mod tests {
 
     /// A processor without AVX-512 hashes none here.
     #[test]
-    fn every_length_that_fits_two_blocks_hashes_as_in_the_library() {
-        for length in 0..=119 {
+    fn every_length_hashes_as_in_the_library() {
+        for length in 0..=300_usize {
             let message = |index| Vec::from_iter((0..length).map(|at| (at * 7 + index * 31) as u8));
             let mut hashes = [Hash::ZERO; MOST + FEWEST];
-            let done = hash_most(length, &mut hashes, |index, bytes| {
-                bytes.copy_from_slice(&message(index));
+            let done = hash_most((length + 9).div_ceil(64), &mut hashes, |index, bytes| {
+                bytes[..length].copy_from_slice(&message(index));
+                length
             });
             let has_lanes = Level::new().as_avx512().is_some();
             assert_eq!(done, if has_lanes { hashes.len() } else { 0 });

@@ -33,6 +33,7 @@ impl DecodeError {
         }
     }
 
+    #[inline]
     pub fn check_limit(what: &'static str, size: usize, limit: usize) -> Result<(), Self> {
         if size > limit {
             Err(Self::TooLarge { what, size, limit })
@@ -57,10 +58,12 @@ pub(crate) struct Cursor<'a> {
 }
 
 impl<'a> Cursor<'a> {
+    #[inline]
     pub fn new(what: &'static str, bytes: &'a [u8]) -> Self {
         Self { what, rest: bytes }
     }
 
+    #[inline]
     pub fn take(&mut self, length: usize) -> Result<&'a [u8], DecodeError> {
         self.rest
             .split_off(..length)
@@ -71,18 +74,22 @@ impl<'a> Cursor<'a> {
         Ok(self.take(N)?.try_into().expect("N bytes were taken"))
     }
 
+    #[inline]
     pub fn u8(&mut self) -> Result<u8, DecodeError> {
         self.array().map(u8::from_le_bytes)
     }
 
+    #[inline]
     pub fn u16(&mut self) -> Result<usize, DecodeError> {
         self.array().map(|bytes| u16::from_le_bytes(bytes).into())
     }
 
+    #[inline]
     pub fn u32(&mut self) -> Result<usize, DecodeError> {
         self.array().map(|bytes| u32::from_le_bytes(bytes) as usize)
     }
 
+    #[inline]
     pub fn u64(&mut self) -> Result<u64, DecodeError> {
         self.array().map(u64::from_le_bytes)
     }
@@ -91,6 +98,7 @@ impl<'a> Cursor<'a> {
         DecodeError::check_version(self.u8()?)
     }
 
+    #[inline]
     pub fn rest(&self) -> &'a [u8] {
         self.rest
     }
