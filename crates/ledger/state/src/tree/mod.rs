@@ -109,7 +109,7 @@ impl<L: Leaf> Tree<L> {
         height: u64,
         visit: &mut impl FnMut(&L) -> Result<(), E>,
     ) -> Result<(), E> {
-        self.root.node.visit_since(height, visit)
+        overlap::visit_since(&[&self.root.node], height, visit)
     }
 }
 
@@ -148,23 +148,6 @@ impl<L: Leaf> Node<L> {
             Self::Fork(fork) => fork.newest,
             Self::Bucket(bucket) => newest(bucket.leaves()),
             Self::Stored(_, newest) => *newest,
-        }
-    }
-
-    fn visit_since<E>(
-        &self,
-        height: u64,
-        visit: &mut impl FnMut(&L) -> Result<(), E>,
-    ) -> Result<(), E> {
-        match self {
-            Self::Fork(fork) if fork.newest >= height => {
-                (fork.nodes.iter()).try_for_each(|child| child.visit_since(height, visit))
-            }
-            Self::Bucket(bucket) => bucket
-                .leaves()
-                .filter(|leaf| leaf.height() >= height)
-                .try_for_each(visit),
-            Self::Empty | Self::Fork(_) | Self::Stored(..) => Ok(()),
         }
     }
 }

@@ -7,6 +7,7 @@ use std::slice;
 
 use prefetch_index::prefetch_index;
 
+use super::bucket::Bucket;
 use super::spares::Spares;
 use super::{CACHE_LINE, Fork, Key, Leaf, Node, Tree, side};
 
@@ -31,6 +32,37 @@ pub(super) fn descend<L: Leaf>(walks: &mut [Walk<L>], prefetch: impl Fn(&Node<L>
             }
         }
     }
+}
+
+/// Visits the leaves under these neighbouring nodes that were written at `height` or later.
+pub(super) fn visit_since<L: Leaf, E>(
+    nodes: &[&Node<L>],
+    height: u64,
+    visit: &mut impl FnMut(&L) -> Result<(), E>,
+) -> Result<(), E> {
+    if nodes.iter().any(|node| matches!(node, Node::Fork(_))) {
+        let mut below = Vec::with_capacity(2 * nodes.len());
+        for node in nodes {
+            match node {
+                Node::Fork(fork) if fork.newest >= height => {
+                    fork.nodes.iter().for_each(Node::prefetch_start);
+                    below.extend(&fork.nodes);
+                }
+                Node::Bucket(_) => below.push(node),
+                Node::Empty | Node::Fork(_) | Node::Stored(..) => {}
+            }
+        }
+        return (below.chunks(WALKS)).try_for_each(|nodes| visit_since(nodes, height, visit));
+    }
+    let buckets = nodes.iter().filter_map(|node| match node {
+        Node::Bucket(bucket) => Some(bucket),
+        _ => None,
+    });
+    buckets.clone().for_each(Bucket::prefetch_all);
+    let leaves = buckets.flat_map(Bucket::leaves);
+    leaves
+        .filter(|leaf| leaf.height() >= height)
+        .try_for_each(visit)
 }
 
 impl<L: Leaf> Node<L> {
