@@ -71,3 +71,13 @@ async fn standard_tools_can_list_the_api_and_see_whether_a_gateway_is_of_use() {
     health_becomes(ServingStatus::Serving).await;
     network.finish().await;
 }
+
+#[tokio::test]
+async fn a_gateway_warns_exactly_when_its_machine_caps_its_receive_buffer() {
+    let network = Network::start().await;
+    let cap = std::fs::read_to_string("/proc/sys/net/core/rmem_max").unwrap();
+    let is_capped = cap.trim().parse::<usize>().unwrap() < 4 << 20;
+    let log = std::fs::read_to_string(network.log_path(Peer::gateway(0))).unwrap();
+    assert_eq!(log.contains("set net.core.rmem_max to 4194304"), is_capped);
+    network.finish().await;
+}

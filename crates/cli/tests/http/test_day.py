@@ -7,8 +7,10 @@ the file's schemas.
 import json
 import os
 import queue
+import ssl
 import subprocess
 import threading
+import time
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
@@ -16,6 +18,7 @@ from pathlib import Path
 import httpx
 import jsonschema
 import pytest
+import trustme
 import yaml
 from standardwebhooks import Webhook
 from wallet_api import AuthenticatedClient, models
@@ -242,4 +245,42 @@ def test_webhooks_are_signed_and_outlast_a_receivers_fault_and_a_crash(customer,
             assert next_post() == [22]
         with serving(tmp_path / "shop", *options):
             assert next_post() == [22]
+        receiver.shutdown()
+
+
+def test_an_https_webhook_goes_only_to_a_trusted_receiver(customer, tmp_path, monkeypatch):
+    posts, authority, tls = queue.Queue(), trustme.CA(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    authority.cert_pem.write_to_path(tmp_path / "authority.pem")
+    monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "authority.pem"))
+    monkeypatch.setenv("NO_PROXY", "127.0.0.1")
+
+    class Receiver(BaseHTTPRequestHandler):
+        def do_POST(self):
+            posts.put((self.rfile.read(int(self.headers["Content-Length"])), dict(self.headers)))
+            self.send_response(204)
+            self.end_headers()
+
+    def failures():
+        lines = shop.raw("GET", "/metrics").text.splitlines()
+        return sum(int(it.split()[1]) for it in lines if it.startswith("tally_wallet_webhook_f"))
+
+    impostors = [trustme.CA().issue_cert("127.0.0.1"), authority.issue_cert("other.example")]
+    impostors[0].configure_cert(tls)
+    with HTTPServer(("127.0.0.1", 0), Receiver) as receiver:
+        receiver.socket = tls.wrap_socket(receiver.socket, server_side=True)
+        threading.Thread(target=receiver.serve_forever, daemon=True).start()
+        url = f"https://127.0.0.1:{receiver.server_port}/paid"
+        with serving(tmp_path / "shop", "--webhook", url) as shop:
+            customer(pay, body=models.Payment(to=shop(get_balance).address, amount=33, key="tls"))
+            for impostor in impostors:
+                impostor.configure_cert(tls)
+                # The first of them may have begun under the last certificate.
+                enough, give_up = failures() + 2, time.monotonic() + 60
+                while failures() < enough:
+                    assert posts.empty() and time.monotonic() < give_up
+                    time.sleep(0.05)
+            authority.issue_cert("127.0.0.1").configure_cert(tls)
+            secret = Path(shop.said["webhook_secret_file"]).read_text()
+            event = Webhook(secret).verify(*posts.get(timeout=60))
+            assert [it["amount"] for it in event["payments"]] == [33]
         receiver.shutdown()

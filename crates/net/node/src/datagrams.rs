@@ -34,20 +34,24 @@ pub(crate) struct DatagramSocket {
 
 impl DatagramSocket {
     pub fn bind(address: SocketAddr) -> Result<Self> {
+        Self::with_buffer(address, RECEIVE_BUFFER_BYTES)
+    }
+
+    fn with_buffer(address: SocketAddr, bytes: usize) -> Result<Self> {
         let bind = || {
             let (socket, address) = socket_for(address, socket2::Type::DGRAM)?;
             socket.bind(&address.into())?;
             let socket = std::net::UdpSocket::from(socket);
             let state = UdpSocketState::new((&socket).into())?;
-            state.set_recv_buffer_size((&socket).into(), RECEIVE_BUFFER_BYTES)?;
+            state.set_recv_buffer_size((&socket).into(), bytes)?;
             // Linux reports twice what it granted.
             let reported = state.recv_buffer_size((&socket).into())?;
             let granted = reported >> usize::from(cfg!(target_os = "linux"));
-            if granted < RECEIVE_BUFFER_BYTES {
+            if granted < bytes {
                 tracing::warn!(
                     granted,
                     "a burst of datagrams may be dropped: set net.core.rmem_max to \
-                     {RECEIVE_BUFFER_BYTES} on this machine"
+                     {bytes} on this machine"
                 );
             }
             let socket = UdpSocket::from_std(socket)?;
@@ -117,4 +121,19 @@ impl DatagramSocket {
         let send = || self.state.try_send((&self.socket).into(), &packet);
         _ = self.socket.async_io(Interest::WRITABLE, send).await;
     }
+}
+
+#[tokio::test]
+async fn a_buffer_that_the_kernel_caps_is_logged_with_the_setting_to_change() {
+    let cap = std::fs::read_to_string("/proc/sys/net/core/rmem_max").unwrap();
+    let cap: usize = cap.trim().parse().unwrap();
+    let logged = |bytes| {
+        let log = tempfile::NamedTempFile::new().unwrap();
+        let logger = tracing_subscriber::fmt().with_writer(log.reopen().unwrap());
+        let _logging = tracing::subscriber::set_default(logger.finish());
+        DatagramSocket::with_buffer(([127, 0, 0, 1], 0).into(), bytes).unwrap();
+        std::fs::read_to_string(log).unwrap()
+    };
+    assert_eq!(logged(cap), "");
+    assert!(logged(cap + 1).contains(&format!("set net.core.rmem_max to {}", cap + 1)));
 }
