@@ -138,8 +138,12 @@ pub(super) struct Chain {
     pub not_before: Time,
     /// A claim has made way for an order, and is not built again before that is.
     pub order_is_next: bool,
+    /// Races for a nonce that another device has won since this one last did.
+    pub outrun: u32,
     pub device_refused: bool,
     pub pool_refused: bool,
+    /// Rivals may have pushed an attempt out of a gateway, so each now shows whose it is.
+    pub shows_pass: bool,
     /// From the start of a proof on the device until it was refused as too late.
     pub slowest_proof: Duration,
     /// The pool's last word on its queue.
@@ -222,6 +226,7 @@ impl Step<'_> {
 
     /// The account's next transaction is `id`. Returns whether this wallet built it.
     pub fn advance_chain(&mut self, id: IntentId) -> bool {
+        let lost_a_race = self.work.chain.setbacks > 0 || !self.work.chain.attempts.is_empty();
         let serial = match self.work.chain.attempts.pop_front_if(|it| it.id() == id) {
             Some(attempt) => {
                 self.work.end_calls(attempt.serial);
@@ -244,6 +249,7 @@ impl Step<'_> {
         };
         let chain = &mut self.work.chain;
         chain.dead_through = chain.dead_through.max(serial.unwrap_or(0));
+        chain.outrun = serial.map_or(chain.outrun.saturating_add(lost_a_race.into()), |_| 0);
         (chain.setbacks, chain.needs_pause, chain.not_before) = Default::default();
         (chain.device_refused, chain.pool_refused) = (false, false);
         serial.is_some()

@@ -16,6 +16,9 @@ use super::{
 
 /// Of a window, the reference's own age takes up to one block, and ordering the proof two.
 const USABLE_BLOCKS: u32 = LIFETIME_BLOCKS as u32 - 3;
+/// A busy device of the same account wins every nonce if it proves sooner. So after this many, a
+/// device that would rather prove for itself asks the pool.
+const RACES_LOST: u32 = 2;
 
 impl Chain {
     pub fn proved(&mut self, id: IntentId, proof: Option<Bytes>) {
@@ -50,7 +53,8 @@ impl Step<'_> {
     }
 
     pub fn prefers_device(&self) -> bool {
-        (self.core.always_proves || self.work.chain.pool_refused) && self.proof_time().is_some()
+        let by_choice = self.core.always_proves && self.work.chain.outrun < RACES_LOST;
+        (by_choice || self.work.chain.pool_refused) && self.proof_time().is_some()
     }
 
     /// The device takes over if it is quicker than what the pool `expects`, or than what the pool

@@ -20,7 +20,7 @@ pub enum Proving {
     Pool,
     /// The pool, unless it quotes a longer wait.
     Either(Duration),
-    /// The device, unless its proof would come too late or is refused.
+    /// The device, unless its proof would come too late, is refused, or keeps losing to another device's.
     Device(Duration),
 }
 

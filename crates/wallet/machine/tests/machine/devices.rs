@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use tally_wallet_machine::{Action, Event, Failure, OrderError, Payment};
+use tally_wallet_machine::{Action, Event, Failure, OrderError, Payment, Proving};
 
 use crate::{
     chain::{OPENING_BALANCE, seed},
-    world::World,
+    world::{SECOND, World},
 };
 
 #[test]
@@ -152,4 +152,20 @@ fn a_history_comes_in_a_few_calls_at_any_page_size() {
         );
         assert!(restored.sent.len() <= most_calls, "{}", restored.sent.len());
     }
+}
+
+#[test]
+fn a_device_that_proves_slowly_is_not_starved_by_a_busy_one_that_proves_sooner() {
+    let mut world = World::new();
+    let (mut till, mut phone, to) = (world.device(0), world.device(0), world.keys(1).address());
+    for (device, time) in [(&mut till, 2 * SECOND), (&mut phone, 3 * SECOND)] {
+        device.set_proving(Proving::Device(time));
+        device.proof_time = time;
+    }
+    world.tap(&mut phone, "rent", to, 5);
+    for second in 0..30 {
+        world.tap(&mut till, &second.to_string(), to, 1);
+        world.run(8, &mut [&mut till, &mut phone]);
+    }
+    assert!(matches!(phone.outcome("rent"), Some(Ok(_))));
 }
