@@ -40,6 +40,7 @@ pub enum Namespace {
     Transaction,
     Mailbox,
     SealingSeed,
+    Pass,
 }
 
 impl Namespace {
@@ -69,6 +70,7 @@ impl Namespace {
             Self::Transaction => b"tally1 transaction\n",
             Self::Mailbox => b"tally1 mailbox\n",
             Self::SealingSeed => b"tally1 sealing seed\n",
+            Self::Pass => b"tally1 pass\n",
         }
     }
 

@@ -4,12 +4,14 @@
 pub mod datagram;
 pub mod frames;
 pub mod gather;
+mod pass;
 mod refusal;
 mod request;
 mod response;
 pub mod serve;
 mod summary;
 
+pub use pass::Pass;
 pub use pb::{Refusal, call::Body as CallBody, refusal::Cause, reply::Body as ReplyBody};
 pub use request::{Call, Request};
 pub use response::{

@@ -4,13 +4,17 @@ use bytes::Bytes;
 use tally_proof::MAX_PROOF_BYTES;
 use tally_protocol::{AccountId, DecodeError, Nullifier, Reference, Tag, decode, encode};
 
-use crate::{CallBody, MAX_ITEMS, MAX_SEALED_WITNESS_BYTES, MAX_TICKET_BYTES, MAX_WAIT_MS, pb};
+use crate::{
+    CallBody, MAX_ITEMS, MAX_SEALED_WITNESS_BYTES, MAX_TICKET_BYTES, MAX_WAIT_MS, Pass, pb,
+};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Request {
     /// The highest height that the client has seen.
     pub min_height: u64,
     pub call: Call,
+    /// Only with a `Prove` or a `Submit`.
+    pub pass: Option<Box<Pass>>,
 }
 
 /// `public.proto` says what each call means. Intents stay bytes, as decoding one needs its network.
@@ -68,6 +72,7 @@ impl Call {
         Request {
             min_height,
             call: self,
+            pass: None,
         }
     }
 }
@@ -77,8 +82,10 @@ pub(crate) fn to_bytes(value: &impl borsh::BorshSerialize) -> Bytes {
 }
 
 impl From<Request> for CallBody {
-    fn from(Request { min_height, call }: Request) -> Self {
-        match call {
+    fn from(request: Request) -> Self {
+        let min_height = request.min_height;
+        let pass = request.pass.map_or_else(Bytes::new, |it| to_bytes(&it));
+        match request.call {
             Call::Genesis => Self::GetGenesis(pb::GetGenesisRequest { min_height }),
             Call::Header { block } => Self::GetHeader(pb::GetHeaderRequest { min_height, block }),
             Call::BlockPath { block } => {
@@ -146,6 +153,7 @@ impl From<Request> for CallBody {
                 intent,
                 proof,
                 reference: to_bytes(&reference),
+                pass,
             }),
             Call::Prove {
                 intent,
@@ -162,6 +170,7 @@ impl From<Request> for CallBody {
                 own_proof_ms,
                 anchor_height,
                 patience_ms,
+                pass,
             }),
         }
     }
@@ -172,7 +181,16 @@ impl TryFrom<CallBody> for Request {
 
     fn try_from(body: CallBody) -> Result<Self, DecodeError> {
         let limit = DecodeError::check_limit;
-        Ok(match body {
+        let pass = match &body {
+            CallBody::Submit(pb::SubmitRequest { pass, .. })
+            | CallBody::Prove(pb::ProveRequest { pass, .. })
+                if !pass.is_empty() =>
+            {
+                Some(decode("pass", pass)?)
+            }
+            _ => None,
+        };
+        let request = match body {
             CallBody::GetGenesis(r) => Call::Genesis.at_least(r.min_height),
             CallBody::GetHeader(r) => Call::Header { block: r.block }.at_least(r.min_height),
             CallBody::GetBlockPath(r) => Call::BlockPath { block: r.block }.at_least(r.min_height),
@@ -242,6 +260,7 @@ impl TryFrom<CallBody> for Request {
                 own_proof_ms,
                 anchor_height,
                 patience_ms,
+                ..
             }) => {
                 limit(
                     "the witness's size",
@@ -259,6 +278,7 @@ impl TryFrom<CallBody> for Request {
                 }
                 .at_least(min_height)
             }
-        })
+        };
+        Ok(Self { pass, ..request })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tally_api::{Call, Cause, Refusal, ReplyBody, Request, pb};
+use tally_api::{Call, Cause, Refusal, ReplyBody, pb};
 use tally_protocol::VERSION;
 
 use super::Gateway;
@@ -53,7 +53,8 @@ impl<C: Caller> Gateway<C> {
         let wait = |wait_ms: u32| Duration::from_millis(wait_ms.into());
         match (request.call, intent, &self.chain) {
             (call @ (Call::Prove { .. } | Call::Submit { .. }), Some(intent), Some(chain)) => {
-                self.jobs.take(chain, out, asker, intent, unverified, call);
+                self.jobs
+                    .take(chain, out, asker, intent, unverified, (call, request.pass));
                 self.jobs.advance(chain, out);
             }
             (Call::Outcome { wait_ms, .. }, Some(intent), Some(chain)) => {
@@ -98,7 +99,7 @@ impl<C: Caller> Gateway<C> {
                 }
                 out.reply(asker.caller, reply);
             }
-            (call, ..) => out.forward(asker.caller, client, Request { min_height, call }),
+            (call, ..) => out.forward(asker.caller, client, call.at_least(min_height)),
         }
     }
 

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tally_api::{Call, Cause, Refusal};
+use tally_api::{Call, Cause, Pass, Refusal};
 
 use super::{
     Ending, JobId, Jobs, Unverified,
@@ -16,8 +16,8 @@ use crate::{
     Caller,
     chain::Chain,
     limits::{
-        ACCEPT_AFTER, CALLERS_OF_JOB, LONGEST_JOB, QUEUED_REVIEW_PERIOD, REVIEW_PERIOD, RIVALS,
-        RIVALS_OF_CLIENT,
+        ACCEPT_AFTER, CALLERS_OF_JOB, JUNK_COST, LONGEST_JOB, QUEUED_REVIEW_PERIOD, REVIEW_PERIOD,
+        RIVALS, RIVALS_OF_CLIENT,
     },
     outbox::{Asker, Outbox},
     placed::Placed,
@@ -32,7 +32,7 @@ impl<C: Caller> Jobs<C> {
         asker: Asker<C>,
         intent: Placed,
         unverified: Option<Box<Unverified>>,
-        call: Call,
+        (call, pass): (Call, Option<Box<Pass>>),
     ) {
         let (now, client) = (out.now, asker.client);
         let (source, patience_ms) = match call {
@@ -89,6 +89,11 @@ impl<C: Caller> Jobs<C> {
         }
         if let Some(refusal) = self.refusal_at_door(now, &job) {
             return refuse(chain, out, waiter.asker, refusal);
+        }
+        if let Some(pass) = pass {
+            // Sound or not, it costs this thread a signature's check.
+            self.junk.spend(now, client, JUNK_COST);
+            job.has_pass = pass.is_for(&self.genesis.network(), &job.intent);
         }
         if let Some(evicted) = self.evicted_by(&job) {
             let refusal = Refusal::new(Cause::RateLimited, "newer rivals have taken its place");
@@ -153,7 +158,7 @@ impl<C: Caller> Jobs<C> {
         let evicted = candidates.min_by_key(|(place, (_, it))| {
             (
                 it.is_promised(),
-                it.is_owners,
+                it.is_owners || it.has_pass,
                 !it.is_waiting(),
                 *place == 0,
             )

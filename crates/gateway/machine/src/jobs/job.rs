@@ -153,6 +153,8 @@ pub(crate) struct Job<C> {
     pub lineage: Lineage,
     /// A kernel or a proof has shown that the owner signed it.
     pub is_owners: bool,
+    /// It came with a sound [`Pass`](tally_api::Pass).
+    pub has_pass: bool,
     /// Its callers were sent to try another gateway, and are kept if they come back.
     pub was_doubted: bool,
     pub attempts: u8,
@@ -186,6 +188,7 @@ impl<C> Job<C> {
             account: Account::Unknown,
             lineage: Lineage::Broken,
             is_owners: false,
+            has_pass: false,
             was_doubted: false,
             attempts: 0,
             waiters: SmallVec::new(),

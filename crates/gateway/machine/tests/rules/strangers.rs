@@ -1,11 +1,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tally_api::{Call, Cause};
+use tally_api::{Call, Cause, Pass};
 use tally_gateway_machine::{Client, limits::RIVALS};
-use tally_protocol::{Hash, Intent, Nullifier, Output, Reference, Supply, Tag};
+use tally_protocol::{
+    AccountId, Hash, Intent, Nullifier, Output, Reference, Supply, Tag, testing::key,
+};
 
-use crate::world::{Phone, World};
+use crate::world::{GOOD_WITNESS, Phone, World};
 
 const STRANGER: Client = Client::Connection(66);
 const OWNER: Client = Client::Connection(1);
@@ -102,6 +104,44 @@ fn a_burst_of_rivals_does_not_evict_the_owners_job_while_it_is_proved() {
         burst(&mut world, 1..2 * RIVALS as u32);
         world.run(600);
         world.receipt(&phone, &intent);
+    }
+}
+
+#[test]
+fn no_burst_of_rivals_evicts_a_job_with_its_owners_pass() {
+    let (owner, stranger) = (key(1), key(2));
+    for signer in [&owner, &stranger] {
+        let mut world = World::new();
+        let account = AccountId::derive(&world.ledger.tip().network, &owner.public());
+        let intent = world.changed(&world.first(1), |it| it.account = account);
+        let send = |world: &mut World, intent: &Intent, witness: &'static [u8], pass: Pass| {
+            let mut request = World::prove_call(intent, witness, 0).at_least(0);
+            request.pass = Some(pass.into());
+            world.request(request)
+        };
+        // The owner's pass is of no use under another intent.
+        let burst = |world: &mut World, salts: std::ops::Range<u32>| {
+            for salt in salts {
+                world.client = Client::Connection(100 + u64::from(salt));
+                let rival = world.rival(&intent, salt);
+                send(world, &rival, b"junk", Pass::new(&owner, &intent));
+            }
+        };
+        burst(&mut world, 0..1);
+        world.client = OWNER;
+        let phone = send(
+            &mut world,
+            &intent,
+            GOOD_WITNESS,
+            Pass::new(signer, &intent),
+        );
+        burst(&mut world, 1..4 * RIVALS as u32);
+        assert!(world.figures().jobs <= RIVALS);
+        world.run(600);
+        match signer.public() == owner.public() {
+            true => drop(world.receipt(&phone, &intent)),
+            false => assert_eq!(phone.cause(), Cause::RateLimited),
+        }
     }
 }
 

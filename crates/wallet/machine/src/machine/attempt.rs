@@ -222,6 +222,7 @@ impl Step<'_> {
         match refusal.cause() {
             Cause::PoolFull => self.pool_full(serial, question, refusal),
             cause if cause.is_temporary() => {
+                self.work.chain.shows_pass |= cause == Cause::RateLimited;
                 self.retry(question, refusal);
                 self.consider_device(serial, Duration::ZERO, None);
             }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use rand::CryptoRng;
-use tally_api::{Answer, Call, Cause, Refusal, Response};
+use tally_api::{Answer, Call, Cause, Pass, Refusal, Response};
 use tally_protocol::{Genesis, HeaderChecker};
 use tally_timing::{PHONE_ROUND_TRIP, RoundTrip};
 
@@ -128,10 +128,14 @@ impl<'a> Step<'a> {
                 Lane::Probe => 0,
                 _ => core.progress.seen.height,
             };
-            work.outputs.push_back(Output::Send {
-                call: question.id,
-                request: question.call.clone().at_least(min_height),
-            });
+            let (call, mut request) = (question.id, question.call.clone().at_least(min_height));
+            if let (Lane::Attempt(serial), Call::Prove { .. } | Call::Submit { .. }) =
+                (question.lane, &question.call)
+                && let Some(attempt) = work.chain.get(serial).filter(|_| work.chain.shows_pass)
+            {
+                request.pass = Some(Pass::new(&core.keys.owner(0), &attempt.signed.intent).into());
+            }
+            work.outputs.push_back(Output::Send { call, request });
         }
     }
 

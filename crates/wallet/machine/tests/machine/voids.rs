@@ -1,6 +1,6 @@
 //! What one device of an account does to the others: it voids keys, and leaves them room.
 
-use tally_api::Call;
+use tally_api::{Call, Cause, Refusal};
 use tally_wallet_machine::{Action, Event, Failure, MAX_KEY_BYTES, Payment};
 
 use crate::{
@@ -161,4 +161,16 @@ fn a_recipient_has_the_whole_reclaim_window_however_long_the_payment_queued() {
             "{window_ms}"
         );
     }
+}
+
+#[test]
+fn only_an_attempt_that_was_pushed_out_shows_a_pass() {
+    let mut world = World::new();
+    let (mut phone, to) = (world.device(0), world.keys(1).address());
+    world.pay(&mut phone, "calm", to, 1);
+    assert_eq!(phone.passes, 0);
+    let pushed_out = || Fate::refuse(Refusal::new(Cause::RateLimited, "rivals"));
+    phone.spoil_attempts(1, pushed_out);
+    world.pay(&mut phone, "pushed out", to, 1);
+    assert_eq!(phone.passes, 1);
 }

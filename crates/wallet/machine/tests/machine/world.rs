@@ -51,6 +51,8 @@ pub struct Device {
     pub wallet: Wallet,
     pub events: Vec<Event>,
     pub sent: Vec<(Time, Call)>,
+    /// How many of those came with a sound pass for its newest attempt.
+    pub passes: usize,
     pub network: Box<dyn FnMut(&Call) -> Fate>,
     /// What its proofs really take.
     pub proof_time: Duration,
@@ -99,6 +101,7 @@ impl Device {
             wallet,
             events: Vec::new(),
             sent: Vec::new(),
+            passes: 0,
             network: Box::new(|_| Fate::Deliver),
             proof_time: Duration::ZERO,
             skew_ms: 0,
@@ -369,6 +372,10 @@ impl World {
         );
         device.sent.push((self.now, request.call.clone()));
         device.out.push(call);
+        if let (Some(pass), Some(attempt)) = (&request.pass, device.attempts().last()) {
+            let network = self.headers.genesis().network();
+            device.passes += usize::from(pass.is_for(&network, &attempt.intent));
+        }
         let fate = (device.network)(&request.call);
         let (height, tip) = (self.chain.tip().height, || self.chain.signed_tip().into());
         let mut say = |outcome| {

@@ -300,14 +300,18 @@ impl World {
     }
 
     pub fn prove_with(&mut self, intent: &Intent, witness: &[u8], patience_ms: u32) -> Phone {
-        self.call(Call::Prove {
+        self.call(Self::prove_call(intent, witness, patience_ms))
+    }
+
+    pub fn prove_call(intent: &Intent, witness: &[u8], patience_ms: u32) -> Call {
+        Call::Prove {
             intent: intent.bytes().clone(),
             sealed_witness: Bytes::copy_from_slice(witness),
             ticket: Bytes::new(),
             own_proof_ms: 0,
             anchor_height: None,
             patience_ms,
-        })
+        }
     }
 
     pub fn proof(&self, intent: &Intent, reference: Reference) -> Bytes {
