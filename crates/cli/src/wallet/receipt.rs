@@ -98,8 +98,9 @@ pub async fn run(
     if delivery == Some(Delivery::SealNotShown) {
         finality += "\nA version 1 receipt cannot show that the wallet can read the note. If it is not in the history, use `tally wallet claim --receipt`.";
     }
+    let request = request.map_or_else(String::new, |id| format!("Request: {id:?}\n"));
     print(format_args!(
-        "Valid: {} was paid in block {} at {time}\nTransaction: {}\nPayment id: {}\nFrom account: {}\nTo account: {}\nMemo: {:?}\n{finality}",
+        "Valid: {} was paid in block {} at {time}\nTransaction: {}\nPayment id: {}\nFrom account: {}\nTo account: {}\nMemo: {:?}\n{request}{finality}",
         note.amount,
         paid.height,
         paid.transaction,

@@ -244,11 +244,14 @@ pub struct ProvedPayment {
     transaction: String,
     height: u64,
     time_ms: u64,
+    /// The id of the one-time request that it pays.
+    request: Option<String>,
 }
 
 impl ProvedPayment {
     pub fn new(genesis: &Genesis, paid: wallet::ProvedPayment, readable: bool) -> Self {
         let reclaimable = wallet::Reclaimable::of_receipt(genesis, &paid);
+        let (memo, request) = wallet::PaymentRequest::split_memo(&paid.note.memo);
         Self {
             note: paid.note.commitment().to_string(),
             amount: paid.note.amount,
@@ -257,9 +260,8 @@ impl ProvedPayment {
             reclaim_time_ms: reclaimable.reclaim_time_ms,
             reclaim_height: reclaimable.reclaim_height,
             readable,
-            memo: wallet::PaymentRequest::split_memo(&paid.note.memo)
-                .0
-                .to_owned(),
+            memo: memo.to_owned(),
+            request: request.map(str::to_owned),
             transaction: paid.transaction.to_string(),
             height: paid.height,
             time_ms: paid.time_ms,

@@ -50,6 +50,10 @@ def test_a_request_is_paid_once_and_its_receipt_verifies(tmp_path: Path) -> None
     proved = verify_receipt(NETWORK, payer.receipt(request.key), shop.address())
     assert (proved.amount, proved.memo) == (250, "café")
     assert proved.recipient == account_of(shop.address())
+    link = shop.request(1, id="order-18")
+    payer.pay_request(link)
+    receipt = payer.receipt(parse_request(link).key or "")
+    assert verify_receipt(NETWORK, receipt).request == "order-18"
 
 
 def test_threads_share_a_wallet_and_a_watcher_sees_every_payment(tmp_path: Path) -> None:

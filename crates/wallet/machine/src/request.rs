@@ -137,6 +137,12 @@ impl PaymentRequest {
         })
     }
 
+    /// A stranger's memo, made safe to send on. It may hold several ids, and one that was left in
+    /// would pay a request of the stranger's choice.
+    pub fn without_ids(memo: &str) -> &str {
+        memo.split(ID_MARK).next().unwrap_or_default()
+    }
+
     /// The [`key`](Self::key) of the one-time request that `payment` answers, if it names one.
     pub fn key_answered_by(payment: &Payment) -> Option<Key> {
         let id = Some(Self::split_memo(&payment.memo).1?.to_owned());

@@ -1,6 +1,7 @@
 //! A merchant's books: requests that keep their ids, and a statement that only grows.
 
 use serde_json::{Value, json};
+use tally_wallet::{OpenWallet, Options, Payment};
 
 use super::{Person, Town, serving::Server};
 use crate::harness::text;
@@ -171,5 +172,33 @@ async fn a_statement_only_grows_and_is_the_same_on_every_device() {
     ];
     let shown = crate::harness::run(verify).await.success();
     assert!(shown.contains(&format!("Transaction: {}", column("transaction")[2])));
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_refund_pays_no_request_that_the_customer_hid_in_a_memo() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.funded(&issuer, "shop", 1000).await;
+    let invoice = issuer.json(&["request", "900", "--id", "invoice-9"]).await;
+    let payment = Payment {
+        memo: "tea\u{1f}invoice-9\u{1f}order-1".to_owned(),
+        return_address: true,
+        ..Payment::new(shop.address.parse().unwrap(), 1)
+    };
+    let app = OpenWallet::open(&issuer.file, Options::default()).await;
+    let app = app.unwrap();
+    app.pay("k".parse().unwrap(), payment).await.unwrap();
+    app.close().await;
+    let note = shop.taken().await[1]["note"].take();
+    shop.json(&["refund", note.as_str().unwrap()]).await;
+
+    let paid = shop.json(&["pay", invoice["uri"].as_str().unwrap()]).await;
+    assert_eq!(paid["repeat"], false);
+    let taken = issuer.taken().await;
+    assert!(taken[0]["request"].is_null() && taken[0]["memo"] == "tea");
+    let receipt = shop.run(&["receipt", paid["key"].as_str().unwrap()]).await;
+    let receipt = town.write("receipt", receipt.success());
+    let shown = town.network.tally(&["receipt", "verify", &receipt]).await;
+    assert!(shown.success().contains("Request: \"invoice-9\""));
     town.network.finish().await;
 }

@@ -53,8 +53,11 @@ pub(super) async fn locate(
         }
     };
     if block.hash() != paid.block {
-        let why = format!("its block {height} was lost when the network was restored");
-        return Err(Error::NotInChain(why));
+        let why = match ledger.tip().await.map_err(unreachable)?.restored_ms > paid.time_ms {
+            true => "was lost when the network was restored",
+            false => "is not the chain's, and no restore explains that: suspect a forgery",
+        };
+        return Err(Error::NotInChain(format!("its block {height} {why}")));
     }
     let call = Call::Transactions {
         account: paid.payer,

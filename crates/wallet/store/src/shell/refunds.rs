@@ -147,7 +147,7 @@ impl Driver {
                 Err(refuse(&format!("{left} is left to refund")))
             }
             amount => Ok(Action::Pay(Payment {
-                memo: PaymentRequest::split_memo(&paid.memo).0.to_owned(),
+                memo: PaymentRequest::without_ids(&paid.memo).to_owned(),
                 ..Payment::new(to, amount)
             })),
         }
