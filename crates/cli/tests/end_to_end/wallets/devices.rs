@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::json;
 use tokio::time::timeout;
 
-use super::{Town, merchants::Watch, repeat_of};
+use super::{Person, Town, merchants::Watch, repeat_of};
 use crate::harness::PATIENCE;
 
 #[tokio::test]
@@ -151,5 +151,44 @@ async fn a_backup_that_is_put_over_a_crashed_wallet_does_not_pay_again() {
         repeat_of(&refund)
     );
     assert_eq!(shop.money().await, [91, 0, 0]);
+    town.network.finish().await;
+}
+
+impl Person {
+    /// What a page that lists nothing up to `end` does to the file.
+    fn believe_an_empty_page(&self, end: u64) {
+        let mut store = tally_wallet::Store::open(&self.file, None).unwrap();
+        let mut progress = store.load().unwrap().progress;
+        progress.cursor = end;
+        let change = tally_wallet::Change::Progress(progress);
+        store.apply(&[change]).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn notes_that_a_gateway_left_out_are_found_and_claimed_once() {
+    let (town, issuer) = Town::start().await;
+    let phone = town.person("phone").await;
+    issuer.pay(&phone, 1, &[]).await;
+    assert_eq!(phone.money().await, [0, 1, 0]);
+    let tablet = town.restore("tablet", &phone).await;
+    issuer.pay(&phone, 20, &[]).await;
+    tablet.json(&["claim"]).await;
+    let rows = format!("{},3\n", phone.address).repeat(100);
+    let payroll = town.write("payroll", format!("address,amount\n{rows}"));
+    issuer.json(&["payout", &payroll, "--key", "may"]).await;
+    let height = issuer.pay(&phone, 4000, &[]).await["height"].as_u64();
+    let tip = town.network.wait_for_height(height.unwrap()).await;
+    phone.believe_an_empty_page(tip.next_position());
+
+    let claimed = async || {
+        let claimed = phone.json(&["claim"]).await;
+        assert_eq!(claimed["lost_notes"], 0);
+        (claimed["balance"] == 4321).then_some(())
+    };
+    crate::harness::eventually("the hidden notes are claimed", claimed).await;
+    assert_eq!(phone.money().await, [4321, 0, 0]);
+    let statement = async |it: &Person| it.run(&["history", "--csv"]).await.success();
+    assert_eq!(statement(&phone).await, statement(&tablet).await);
     town.network.finish().await;
 }

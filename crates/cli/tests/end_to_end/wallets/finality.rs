@@ -4,7 +4,7 @@ use std::{env, process::Stdio};
 
 use serde_json::{Value, json};
 use tally_node::Role;
-use tally_wallet::{Book, Fate, Limit, Status};
+use tally_wallet::{Book, Fate, Limit, OpenWallet, Options, Payment, Status};
 use tokio::process::Command;
 
 use super::{Person, Town, serving::Server};
@@ -331,5 +331,33 @@ async fn a_device_on_the_previous_release_goes_on_and_never_pays_a_voided_key() 
     assert_eq!(statement(&old).await, statement(&phone).await);
     old.json(&again(&rent)).await;
     assert_eq!(old.count_sent(Status::Committed), 2);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_failure_that_only_the_file_knew_is_voided_for_every_device() {
+    let (town, issuer) = Town::start().await;
+    let (phone, landlord) = (town.funded(&issuer, "phone", 10).await, &issuer.address);
+    // Such a wallet stores what release 447d41e did.
+    let alone = Options {
+        alone: true,
+        ..Options::default()
+    };
+    let earlier = OpenWallet::open(&phone.file, alone).await.unwrap();
+    for key in ["rent", "gas"] {
+        let payment = Payment::new(landlord.parse().unwrap(), 500);
+        let failed = earlier.pay(key.parse().unwrap(), payment).await;
+        assert_eq!(failed.unwrap_err().code(), "overdraft");
+    }
+    earlier.close().await;
+    issuer.pay(&phone, 1000, &[]).await;
+
+    let [rent, gas] = ["rent", "gas"].map(|key| ["pay", landlord, "500", "--key", key]);
+    assert_eq!(phone.json(&again(&gas)).await["repeat"], false);
+    assert_eq!(phone.refusal(&rent).await.1["code"], "overdraft");
+    let tablet = town.restore("tablet", &phone).await;
+    assert_eq!(tablet.refusal(&rent).await.1["code"], "voided");
+    assert_eq!(tablet.json(&gas).await["repeat"], true);
+    assert_eq!(tablet.money().await, [510, 0, 0]);
     town.network.finish().await;
 }

@@ -5,9 +5,10 @@ use std::fs;
 use serde_json::{Value, json};
 use tally_node::Role;
 use tally_wallet::{OpenWallet, Options};
+use tokio::{net::TcpListener, sync::mpsc, time::timeout};
 
-use super::{Town, merchants::Watch};
-use crate::harness::{run, text};
+use super::{Town, merchants::Watch, serving::Server};
+use crate::harness::{PATIENCE, run, text};
 
 impl Town {
     async fn on_backup(&self, command: &str, replica: tally_node::Peer) {
@@ -110,4 +111,49 @@ async fn a_payment_of_money_that_was_lost_ends_as_an_overdraft() {
     let (_, answer) = phone.refusal(&pay).await;
     assert!(answer["status"] == "error" && answer["code"] == "overdraft");
     assert_eq!(phone.money().await, [0, 0, 0]);
+}
+
+#[tokio::test]
+async fn a_webhook_is_told_which_payments_were_lost_and_goes_on_from_there() {
+    let (town, issuer) = Town::start().await;
+    let (shop, (posted, mut posts)) = (town.person("shop").await, mpsc::unbounded_channel());
+    let take = async move |body: String| posted.send(body).unwrap();
+    let receiver = axum::Router::new().route("/paid", axum::routing::post(take));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/paid", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, receiver).into_future());
+    let mut next_post = async || {
+        let body = timeout(PATIENCE, posts.recv()).await.unwrap().unwrap();
+        serde_json::from_str::<Value>(&body).unwrap()
+    };
+    let server = Server::start_with(&shop, &["--webhook", &url]).await;
+    issuer.pay(&shop, 100, &[]).await;
+    let kept = next_post().await;
+    town.back_up().await;
+    issuer.pay(&shop, 700, &[]).await;
+    assert_eq!(next_post().await["payments"][0]["amount"], 700);
+    town.lose_every_disk().await;
+
+    let lost = next_post().await;
+    assert!(lost["type"] == "payments.lost" && lost["cursor"] == kept["cursor"]);
+    issuer.pay(&shop, 30, &[]).await;
+    let next = next_post().await;
+    assert!(next["type"] == "payments.received" && next["payments"][0]["amount"] == 30);
+    let balance = server.ok("GET /v1/balance", json!({})).await;
+    assert!(balance["balance"] == 130 && balance["lost_payments"] == 1);
+}
+
+#[tokio::test]
+async fn a_key_whose_void_was_lost_is_voided_again() {
+    let (town, issuer) = Town::start().await;
+    let phone = town.funded(&issuer, "phone", 10).await;
+    town.back_up().await;
+    let rent = ["pay", &issuer.address, "500", "--key", "rent"];
+    assert_eq!(phone.refusal(&rent).await.0, 4);
+    town.lose_every_disk().await;
+    issuer.pay(&phone, 1000, &[]).await;
+    phone.json(&["balance"]).await;
+    phone.pay(&issuer, 1, &[]).await;
+    let tablet = town.restore("tablet", &phone).await;
+    assert_eq!(tablet.refusal(&rent).await.1["code"], "voided");
 }

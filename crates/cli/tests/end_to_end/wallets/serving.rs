@@ -17,7 +17,12 @@ pub(super) struct Server {
 
 impl Server {
     pub async fn start(merchant: &Person) -> Self {
-        let mut process = merchant.spawn(&["serve", "--listen", "127.0.0.1:0", "--json"]);
+        Self::start_with(merchant, &[]).await
+    }
+
+    pub async fn start_with(merchant: &Person, options: &[&str]) -> Self {
+        let serve = ["serve", "--listen", "127.0.0.1:0", "--json"];
+        let mut process = merchant.spawn(&[&serve, options].concat());
         let mut lines = BufReader::new(process.stdout.take().unwrap()).lines();
         let said: Value = serde_json::from_str(&lines.next_line().await.unwrap().unwrap()).unwrap();
         Self {

@@ -111,6 +111,10 @@ impl Link {
         &self.0.0
     }
 
+    pub fn address(&self) -> &str {
+        &self.shared().dialer.address
+    }
+
     /// A session is open, and the server is not overdue with an answer.
     pub fn is_up(&self) -> bool {
         self.shared().up.load(Relaxed)

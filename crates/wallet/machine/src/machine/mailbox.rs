@@ -1,6 +1,10 @@
 //! Finds incoming notes, and learns which notes the other party has consumed.
 
-use std::{collections::BTreeSet, mem, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+};
 
 use tally_api::{Call, LedgerNote, MAX_ITEMS, MAX_WAIT_MS, NotesPage, NullifiersAnswer, Refusal};
 use tally_kernel::{Note, map_on_cores};
@@ -148,7 +152,7 @@ impl Step<'_> {
             progress.cursor
         };
         let start = positions.partition_point(|at| *at < cursor).min(end);
-        self.take_notes(&page, &positions, start..end)?;
+        self.take_notes(&page, &page.notes[start..end], &positions[start..end])?;
 
         let (progress, is_upgraded) = (&mut self.core.progress, tip.version != FIRST_VERSION);
         if is_old {
@@ -168,16 +172,40 @@ impl Step<'_> {
         Ok(())
     }
 
+    pub fn take_missed(
+        &mut self,
+        mut page: NotesPage,
+        is_new: impl Fn(u64) -> bool,
+        consumed: &[u64],
+    ) -> Result<bool, Refusal> {
+        let tip = self.headers.check(page.tip.clone()).map_err(unsound)?;
+        self.check_same_chain(&tip)?;
+        let positions = positions(&tip, &page)?;
+        let listed = positions.into_iter().zip(mem::take(&mut page.notes));
+        let new: BTreeMap<_, _> = listed.filter(|(at, _)| is_new(*at)).collect();
+        for position in consumed.iter().filter(|at| new.contains_key(at)) {
+            self.core.notes.consume_ahead(*position);
+        }
+        let (positions, notes): (Vec<_>, Vec<_>) = new.into_iter().unzip();
+        let found = self.take_notes(&page, &notes, &positions)?;
+        if found {
+            self.suspect(Vec::new());
+        }
+        Ok(found)
+    }
+
+    /// Whether it could read any.
     fn take_notes(
         &mut self,
         page: &NotesPage,
+        listed: &[LedgerNote],
         positions: &[u64],
-        new: std::ops::Range<usize>,
-    ) -> Result<(), Refusal> {
-        let (listed, positions) = (&page.notes[new.clone()], &positions[new]);
+    ) -> Result<bool, Refusal> {
+        let mut found = false;
         for ((listed, &position), note) in listed.iter().zip(positions).zip(self.unseal(listed)) {
             // A payer can seal anything.
             if let Some(note) = note {
+                found = true;
                 self.found(HeldNote {
                     position,
                     height: listed.path.height,
@@ -191,7 +219,7 @@ impl Step<'_> {
                 self.work.account.read_by(self.now);
             }
         }
-        Ok(())
+        Ok(found)
     }
 
     fn unseal(&self, notes: &[LedgerNote]) -> Vec<Option<Note>> {

@@ -36,7 +36,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::CryptoRng;
-use tally_api::{Refusal, Response};
+use tally_api::{NotesPage, Refusal, Response};
 use tally_kernel::{AccountState, Address};
 use tally_protocol::{AccountId, CheckedHeader, Genesis, Hash, HeaderChecker, IntentId};
 
@@ -291,6 +291,16 @@ impl Wallet {
         self.stop(key, Failure::Withdrawn, Voiding::Needless)
     }
 
+    /// Voids the key of an order that has failed on this device alone. It then fails once more.
+    pub fn void(&mut self, order: Order, failure: Failure) {
+        let (key, since) = (order.key.clone(), self.core.next_call);
+        let work = self.work.get_or_insert_default();
+        if work.orders.get(&key).is_none() {
+            work.orders.push(Pending::new(order, since, Voiding::Owed));
+            work.doom(&mut self.core, &key, failure);
+        }
+    }
+
     fn stop(&mut self, key: &Key, failure: Failure, voiding: Voiding) -> bool {
         let Some(work) = &mut self.work else {
             return false;
@@ -360,6 +370,22 @@ impl Wallet {
             .get_or_insert_default()
             .saves
             .push_back(Change::Note(held));
+    }
+
+    /// Takes the notes that a gateway left out from `page`, which lists again what the wallet has
+    /// read, and says whether there was one. The caller says which positions the wallet has never
+    /// held a note for, and which the account has `consumed`.
+    pub fn take_missed(
+        &mut self,
+        now: Time,
+        headers: &HeaderChecker,
+        page: NotesPage,
+        is_new: impl Fn(u64) -> bool,
+        consumed: &[u64],
+    ) -> Result<bool, Refusal> {
+        self.work.get_or_insert_default();
+        let mut step = self.step(now, headers).expect("it has work");
+        step.take_missed(page, is_new, consumed)
     }
 
     /// While this is on, the wallet is told of each note as it arrives, and claims it.

@@ -36,11 +36,20 @@ pub(super) enum Wanted {
 impl OpenWallet {
     /// Claims every note that is waiting.
     pub async fn claim(&self) -> Result<Claimed, Error> {
-        self.consume(|driver| {
+        let claim = |driver: &mut Driver| {
             driver.wallet.claim();
             Ok(Wanted::Received)
-        })
-        .await
+        };
+        let mut claimed = self.consume(claim).await?;
+        // What has been claimed must be reported, whatever else goes wrong.
+        if let Ok(true) = self.cross_check().await
+            && let Ok(more) = self.consume(claim).await
+        {
+            claimed.consumed.extend(more.consumed);
+            claimed.elsewhere.extend(more.elsewhere);
+            claimed.lost.extend(more.lost);
+        }
+        Ok(claimed)
     }
 
     /// Claims the note in a payer's receipt, even one that was not sealed so that it can be read.

@@ -68,8 +68,11 @@ pub(super) struct Driver {
     pub requests: RequestGuard,
     pub refunds: RefundGuard,
     pub expecting: Expecting,
+    /// With the time at which a watching wallet starts the next.
+    pub last_cross_check: Option<(Time, AbortHandle)>,
     pub give_up_after: Duration,
     patience: Duration,
+    is_alone: bool,
     prover: Option<Arc<Prover>>,
     pub outputs: Outputs,
     inputs: Receiver<Input>,
@@ -101,12 +104,14 @@ impl Driver {
         let device = device.map(|it| it.prepare(handles.headers.genesis(), wallet.account()));
         let (prover, proving) = device.transpose()?.unzip();
         wallet.set_proving(proving.unwrap_or_default());
-        Ok(Self {
+        let mut driver = Self {
+            is_alone: options.alone,
             wallet,
             store,
             handles,
             waiters: Waiters::default(),
             expecting: Expecting::default(),
+            last_cross_check: None,
             give_up_after: options.give_up_after,
             patience: options.patience,
             prover: prover.map(Arc::new),
@@ -116,7 +121,21 @@ impl Driver {
             outputs: Outputs::default(),
             inputs,
             queue: VecDeque::new(),
-        })
+        };
+        driver.void_failures()?;
+        Ok(driver)
+    }
+
+    /// Those that the ledger does not know of: an earlier release's, or a lost block's.
+    fn void_failures(&mut self) -> Result<(), Error> {
+        let progress = self.wallet.progress();
+        let is_open = progress.state.is_some_and(|it| !it.is_unopened());
+        if is_open && !progress.rereading && !self.is_alone {
+            for (order, failure) in self.store.book().failures_to_void()? {
+                self.wallet.void(order, failure);
+            }
+        }
+        Ok(())
     }
 
     pub fn now(&mut self) -> Time {
@@ -212,12 +231,15 @@ impl Driver {
                 }
             }
         };
-        let is_unsaved = self.note_what_was_learned() || self.store.has_unsaved_memory();
+        let is_unsaved = self.note_what_was_learned()
+            || self.store.has_unsaved_memory()
+            || self.store.has_new_listing;
         if is_unsaved && self.waiters.stopped.is_none() {
             // If this fails, the next equal order is told that it may be a repeat.
             _ = self.store.apply(&[]);
         }
         self.outputs.calls.values().for_each(AbortHandle::abort);
+        self.last_cross_check.iter().for_each(|(_, it)| it.abort());
         drop(self);
         drop(closer);
     }
@@ -275,6 +297,7 @@ impl Driver {
             save_at,
             look_at,
             self.expecting.ends_at(),
+            self.cross_check_while_watching(),
         ];
         let wake_at = wake_at.into_iter().flatten().min();
         let wake_at = wake_at.filter(|_| self.waiters.stopped.is_none());
@@ -354,8 +377,12 @@ impl Driver {
                 .drain(..)
                 .for_each(|it| _ = it.send(Ok(()))),
             Event::Setback(refusal) => self.waiters.setback(now, refusal),
-            Event::Waiting { .. } | Event::Accepted { .. } | Event::Reread => {
-                self.waiters.progress()
+            Event::Waiting { .. } | Event::Accepted { .. } => self.waiters.progress(),
+            Event::Reread => {
+                self.waiters.progress();
+                // As a job, so that the wallet is polled after it.
+                let void = |it: &mut Self| _ = it.void_failures();
+                _ = self.handles.inputs.send(Input::Run(Box::new(void)));
             }
             Event::NoteFound(held) => self.expecting.note_found(&held),
             Event::LockedOut => return Err(Error::LockedOut),

@@ -14,7 +14,7 @@ const REQUEST_IS_OPEN: Duration = Duration::from_secs(10 * 60);
 #[derive(Default)]
 pub(super) struct Expecting {
     by_app: bool,
-    is_watching: bool,
+    pub is_watching: bool,
     /// The newest request, until it is paid or that time comes.
     request: Option<(PaymentRequest, Time)>,
 }

@@ -3,6 +3,7 @@
 mod claims;
 mod clock;
 mod cores;
+mod cross_check;
 mod driver;
 mod exchange;
 mod expiry;
@@ -43,6 +44,7 @@ pub use self::{
 pub(crate) use self::{
     clock::{Clock, Reading},
     cores::Cores,
+    cross_check::Listed,
     payouts::Checked,
     requests::request_of,
     unnamed::CutOff,
@@ -212,10 +214,12 @@ impl OpenWallet {
 
     /// Catches up with the account's other devices and its mailbox.
     pub async fn sync(&self) -> Result<Balance, Error> {
-        self.sync_with(None).await
+        self.sync_with(None).await?;
+        self.cross_check().await?;
+        self.balance().await
     }
 
-    async fn sync_with(&self, seed: Option<Seed>) -> Result<Balance, Error> {
+    async fn sync_with(&self, seed: Option<Seed>) -> Result<(), Error> {
         let (answer, synced) = oneshot::channel();
         self.with(move |driver| {
             seed.map(|seed| driver.wallet.lend_seed(&seed))
@@ -227,13 +231,13 @@ impl OpenWallet {
         .await?;
         synced.await.map_err(|_| Error::Closed)??;
         self.has_caught_up.store(true, Ordering::Relaxed);
-        self.balance().await
+        self.with(|driver| driver.store.book().check_whole()).await
     }
 
     /// With no network, the file's word stands.
     async fn catch_up(&self) -> Result<(), Error> {
-        match self.sync().await {
-            Ok(_) | Err(Error::Unreachable(_)) => Ok(()),
+        match self.sync_with(None).await {
+            Ok(()) | Err(Error::Unreachable(_)) => Ok(()),
             Err(error) => Err(error),
         }
     }
@@ -282,14 +286,21 @@ impl OpenWallet {
         &self,
         job: impl FnOnce(&mut Driver) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
-        let (answer, result) = oneshot::channel();
-        let job = move |driver: &mut Driver| {
-            let stopped = driver.waiters.stopped.clone();
-            _ = answer.send(stopped.map_or_else(|| job(driver), Err));
-        };
-        _ = self.inputs.send(Input::Run(Box::new(job)));
-        result.await.map_err(|_| Error::Closed)?
+        run_on(&self.inputs, job).await
     }
+}
+
+async fn run_on<T: Send + 'static>(
+    inputs: &mpsc::Sender<Input>,
+    job: impl FnOnce(&mut Driver) -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    let (answer, result) = oneshot::channel();
+    let job = move |driver: &mut Driver| {
+        let stopped = driver.waiters.stopped.clone();
+        _ = answer.send(stopped.map_or_else(|| job(driver), Err));
+    };
+    _ = inputs.send(Input::Run(Box::new(job)));
+    result.await.map_err(|_| Error::Closed)?
 }
 
 fn connect(network: &ClientFile, learned: Learned) -> Result<Client, Error> {

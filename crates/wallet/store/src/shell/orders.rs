@@ -200,8 +200,34 @@ impl OpenWallet {
         keys: Vec<Key>,
     ) -> Result<(), Error> {
         let must_look = terms.retry_failed || terms.time_left().is_zero();
+        if terms.retry_failed {
+            self.wait_for_voids(keys.clone()).await?;
+        }
         if must_look || self.read(move |book| book.has_ended_any(&keys)).await? {
             self.catch_up().await?;
+        }
+        Ok(())
+    }
+
+    /// A void that follows its failure would end a new try.
+    async fn wait_for_voids(&self, keys: Vec<Key>) -> Result<(), Error> {
+        let voids = self.with(|driver| {
+            let (mut voids, now) = (Vec::new(), driver.now());
+            for key in keys {
+                if driver.wallet.pending(&key).is_some()
+                    && (driver.store.book().fate(&key)?).is_some_and(|it| it.has_failed())
+                {
+                    let (answer, outcome) = oneshot::channel();
+                    driver.wait_for(now, key, answer);
+                    voids.push(Placed(outcome));
+                }
+            }
+            Ok(voids)
+        });
+        for void in voids.await? {
+            if let Err(unknown @ Error::Unknown(..)) = void.outcome().await {
+                return Err(unknown);
+            }
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Reads a wallet's file. It needs no passphrase and no key, and works while another process pays.
 
-use std::{fs::File, path::Path, time::Duration};
+use std::{fs::File, ops::Range, path::Path, time::Duration};
 
 use borsh::BorshDeserialize;
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
@@ -21,6 +21,7 @@ use super::{
 };
 use crate::{
     Action, Error, Failure, HeldNote, Key, OpenOrder, Order, PaymentProof, Progress, Time,
+    payout::payout_of,
 };
 
 /// Few enough to search by a part of their keys before each payment.
@@ -182,6 +183,17 @@ impl Book {
         Ok(self.connection.prepare_cached(sql)?.exists([position])?)
     }
 
+    /// Those of the notes in the file, and those that the account has consumed.
+    pub(crate) fn positions_in(&self, range: &Range<u64>) -> Result<(Vec<u64>, Vec<u64>), Error> {
+        let of = |table| {
+            let sql = format!("SELECT position FROM {table} WHERE position >= ? AND position < ?");
+            let mut query = self.connection.prepare_cached(&sql)?;
+            let rows = query.query_map([range.start, range.end], |row| row.get(0))?;
+            rows.collect::<Result<_, _>>()
+        };
+        Ok((of("notes")?, of("consumed")?))
+    }
+
     pub(crate) fn unfinished_payout(&self) -> Result<Option<String>, Error> {
         Ok(self.optional_setting("payout")?.flatten())
     }
@@ -205,6 +217,29 @@ impl Book {
             .into_iter()
             .filter_map(order)
             .collect())
+    }
+
+    /// Nobody else knows a rotation's key, and a payout's rows go on unless they were cancelled.
+    pub(crate) fn failures_to_void(&self) -> Result<Vec<(Order, Failure)>, Error> {
+        let sql = "SELECT body FROM orders WHERE NOT committed AND key NOT IN voided";
+        let owed = |StoredOrder { key, action, fate }| match fate {
+            Fate::Failed(why)
+                if action != Action::Rotate
+                    && (why == Failure::Cancelled || payout_of(&key).is_none()) =>
+            {
+                let give_up_at = Time::ZERO;
+                Some((
+                    Order {
+                        key,
+                        action,
+                        give_up_at,
+                    },
+                    why,
+                ))
+            }
+            _ => None,
+        };
+        Ok(self.bodies(sql, [])?.into_iter().filter_map(owed).collect())
     }
 
     /// Whether one of `keys` has committed or failed, or is a request's that any key has paid.

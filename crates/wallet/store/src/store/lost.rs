@@ -28,7 +28,7 @@ pub(super) fn set_aside(book: &Book) -> Result<(), Error> {
     }
     Ok(db.execute_batch(
         "REPLACE INTO lost_orders SELECT key, body FROM orders WHERE committed;
-        DELETE FROM orders WHERE committed;
+        DELETE FROM orders WHERE committed; DELETE FROM voided WHERE key IN (SELECT key FROM orders);
         DELETE FROM transactions; DELETE FROM notes; DELETE FROM open_notes;
         DELETE FROM consumed; DELETE FROM note_ids; DELETE FROM requests;
         DELETE FROM paid_requests; DELETE FROM statement;",

@@ -41,7 +41,7 @@ use self::{
 use crate::{
     Change, Error, Failure, Keys, PaymentRequest, Saved,
     payout::payout_of,
-    shell::{CutOff, Reading},
+    shell::{CutOff, Listed, Reading},
 };
 
 const VERSION: u32 = 5;
@@ -73,6 +73,8 @@ pub struct Store {
     saved_cut_off: Vec<CutOff>,
     /// Also saved with the next changes.
     pub(crate) new_requests: Vec<PaymentRequest>,
+    pub(crate) listed: Listed,
+    pub(crate) has_new_listing: bool,
     /// Of the time that `memory`'s clock has counted since it was saved, what may not have passed.
     pub(crate) clock_doubt: Duration,
     /// Last, so that it outlives the connection.
@@ -108,6 +110,8 @@ impl Store {
             genesis: book.network()?.genesis,
             saved_cut_off: memory.cut_off.clone(),
             new_requests: Vec::new(),
+            listed: book.optional_setting("listed")?.unwrap_or_default(),
+            has_new_listing: false,
             clock_doubt: Duration::ZERO,
             memory,
             book,
@@ -222,6 +226,7 @@ impl Store {
                     lost::set_aside(&self.book)?;
                     mark.committed_keys = 0;
                     self.memory.has_news_of_loss = true;
+                    (self.listed, self.has_new_listing) = (Listed::default(), true);
                 }
                 Change::Reread => lost::take_back_survivors(&self.book)?,
                 Change::Note(held) => put_note(&db, &keys.account(), held)?,
@@ -231,6 +236,9 @@ impl Store {
         for request in &self.new_requests {
             self.book.put_request(request)?;
         }
+        if self.has_new_listing {
+            put(&db, "listed", &self.listed)?;
+        }
         mark.writes += 1;
         put(&db, "mark", &mark)?;
         put(&db, "memory", &self.memory)?;
@@ -239,7 +247,7 @@ impl Store {
         }
         db.commit()?;
         (self.keys, self.mark) = (keys.clone(), mark);
-        self.clock_doubt = Duration::ZERO;
+        (self.clock_doubt, self.has_new_listing) = (Duration::ZERO, false);
         self.new_requests.clear();
         self.saved_cut_off.clone_from(&self.memory.cut_off);
         self.lock.set_writes(self.mark.writes)?;

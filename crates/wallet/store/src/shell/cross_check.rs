@@ -1,0 +1,138 @@
+//! Nothing proves that a page of the mailbox is complete. So two gateways list again what the wallet
+//! has read, and no single one can hide a note for good.
+
+use std::{collections::BTreeMap, sync::mpsc::Sender, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::join_all;
+use rand::seq::SliceRandom;
+use tally_api::{Call, NotesPage};
+use tally_client::Link;
+use tally_timing::HICCUP;
+use tokio::{task::JoinHandle, time::timeout};
+
+use super::{
+    OpenWallet,
+    driver::{Driver, Input},
+    run_on,
+};
+use crate::{Error, Time};
+
+/// One more than may lie.
+const GATEWAYS: usize = 2;
+/// Few enough not to hold up a payment on a slow link.
+const NOTES_A_PAGE: u32 = 64;
+/// A new session and its first call. A longer check goes on in the background, or the next time.
+const ROUND_TRIPS_WAITED: u32 = 4;
+/// A wallet that watches may never sync.
+const WATCHERS_PERIOD: Duration = Duration::from_secs(60);
+
+/// For each gateway's address, up to which position it has listed the mailbox.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Listed(BTreeMap<String, u64>);
+
+impl Listed {
+    fn next_for(&self, gateway: &str) -> u64 {
+        let mut ends: Vec<_> = self.0.values().copied().collect();
+        ends.sort_unstable();
+        let agreed = ends.into_iter().nth_back(GATEWAYS - 1);
+        agreed.max(self.0.get(gateway).copied()).unwrap_or(0)
+    }
+}
+
+impl OpenWallet {
+    /// Whether it has found a note that was left out, in the short time that it waits.
+    pub(super) async fn cross_check(&self) -> Result<bool, Error> {
+        let start = |it: &mut Driver| Ok((!it.expecting.is_watching).then(|| it.cross_check()));
+        let Some(check) = self.with(start).await? else {
+            return Ok(false);
+        };
+        let wait = ROUND_TRIPS_WAITED * self.client().round_trip() + HICCUP;
+        Ok(matches!(timeout(wait, check).await, Ok(Ok(true))))
+    }
+}
+
+impl Driver {
+    /// It replaces the last one, which a gateway could draw out for ever.
+    fn cross_check(&mut self) -> JoinHandle<bool> {
+        let mut links = self.handles.client.links().to_vec();
+        links.shuffle(&mut rand::rng());
+        links.sort_by_key(|link| link.failure().is_some());
+        links.truncate(GATEWAYS);
+        let inputs = self.handles.inputs.clone();
+        let check = self.handles.runtime.spawn(async move {
+            let lists = links.iter().map(|link| list_again(&inputs, link));
+            join_all(lists).await.contains(&true)
+        });
+        let next = (self.now() + WATCHERS_PERIOD, check.abort_handle());
+        if let Some((_, last)) = self.last_cross_check.replace(next) {
+            last.abort();
+        }
+        check
+    }
+
+    /// Starts one if it is due, and says when the next is.
+    pub(super) fn cross_check_while_watching(&mut self) -> Option<Time> {
+        let next_at = |it: &Self| it.last_cross_check.as_ref().map(|(at, _)| *at);
+        if self.expecting.is_watching && next_at(self) <= Some(self.now()) {
+            self.cross_check();
+        }
+        next_at(self).filter(|_| self.expecting.is_watching)
+    }
+
+    /// `None` if the gateway has listed all that the wallet has read.
+    fn next_to_list(&self, gateway: &str) -> Option<Call> {
+        let from_position = self.store.listed.next_for(gateway);
+        (from_position < self.wallet.progress().cursor).then(|| Call::Notes {
+            tag: self.wallet.address().mailbox(),
+            from_position,
+            limit: NOTES_A_PAGE,
+            wait_ms: 0,
+        })
+    }
+
+    /// Whether the page held a note that was left out. It then counts only when it comes again, so
+    /// that the file never says "listed" before it has the note.
+    fn compare(&mut self, gateway: &str, page: NotesPage) -> Result<bool, Error> {
+        let end = page.next_position.min(self.wallet.progress().cursor);
+        let range = self.store.listed.next_for(gateway)..end;
+        let (known, consumed) = self.store.book().positions_in(&range)?;
+        let (now, has_notes) = (self.now(), !page.notes.is_empty());
+        let is_new = |position| range.contains(&position) && !known.contains(&position);
+        let missed = (self.wallet).take_missed(now, &self.handles.headers, page, is_new, &consumed);
+        let found = missed.map_err(|why| Error::Unreachable(why.to_string()))?;
+        if !found {
+            self.store.listed.0.insert(gateway.to_owned(), end);
+            // An empty stretch costs less to list again than to save.
+            self.store.has_new_listing |= has_notes;
+        }
+        Ok(found)
+    }
+}
+
+/// Whether it found a note. Any trouble leaves the rest for the next time.
+async fn list_again(inputs: &Sender<Input>, link: &Link) -> bool {
+    let page = async || {
+        let (asked, answered) = (link.clone(), link.clone());
+        let call = run_on(inputs, move |it| Ok(it.next_to_list(asked.address())));
+        let answer = link.call(call.await.ok()??.at_least(0)).await.ok()?.answer;
+        let page = NotesPage::try_from(answer).ok()?;
+        let more = page.more;
+        let found = run_on(inputs, move |it| it.compare(answered.address(), page));
+        Some((found.await.ok()?, more))
+    };
+    let mut found_any = false;
+    while let Some((found, _)) = page().await.filter(|(found, more)| *found || *more) {
+        found_any |= found;
+    }
+    found_any
+}
+
+#[test]
+fn no_gateway_can_keep_another_from_listing_a_stretch() {
+    let listed = |ends: &[(&str, u64)]| Listed(ends.iter().map(|it| (it.0.into(), it.1)).collect());
+    assert_eq!(listed(&[("liar", 900)]).next_for("new"), 0);
+    let listed = listed(&[("liar", 900), ("honest", 40), ("away", 7)]);
+    let next = ["liar", "honest", "away", "new"].map(|it| listed.next_for(it));
+    assert_eq!(next, [900, 40, 40, 40]);
+}
