@@ -48,6 +48,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [The gateway](gateway.md)
 - [A second gateway for accepted jobs](standby.md)
 - [No account is locked](no-locks.md)
+- [The caveats that excused a wrong result](last-caveats.md)
 - [Shedding an overload](shedding.md)
 - [One thread for a server's messages](home-thread.md)
 - [An overload that outlived its cause](batch-collapse.md)

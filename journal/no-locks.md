@@ -23,8 +23,8 @@ A sibling: 32 onlookers could fill a job's list of callers, so that its owner's 
 ## What is left
 
 The owner's signature is inside the sealed witness, so a gateway cannot tell the owner's job from a stranger's until a prover has opened it.
-A stranger who sends 64 false rivals in those few milliseconds pushes one attempt out, and the wallet sends it again. Only a signature on
-the intent itself would end that, which is a change to the protocol's bytes.
+A stranger who sends 64 false rivals in those few milliseconds pushes one attempt out, and the wallet sends it again. [A pass](last-caveats.md)
+has since ended that.
 
 ## Controls
 

@@ -27,8 +27,7 @@ An account that has never received money can make no transaction. At first its f
 would let any stranger fill the ledger's state for free, and is a change of the kernel that old provers refuse. So the order is dropped with a refusal that promises nothing.
 The random runs caught our first version of this exception, which also applied when another device had just opened the account.
 
-Failures that 447d41e stored stay local. Voiding them on migration would make transactions that nobody asked for, 12 keys at a time, ahead of real payments.
-Voiding one when it is repeated would turn a stored "failed" into "unknown" while the pool is down.
+Failures that 447d41e stored stayed local at first. [They are now voided too](last-caveats.md).
 
 ## The bytes
 
