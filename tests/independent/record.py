@@ -19,6 +19,7 @@ from protocol.headers import Genesis, Header
 SETTING, FUNDED, EVENTS, BLOCKS = "setting.json", "funded.bin", "events.jsonl", "blocks.bin"
 FAULTS = "faults.jsonl"
 PULSE, PHONE, LEFT_ALONE, CONTROLLED = "pulse", "phone", "left alone", "controlled"
+WITH_A_PASS = "with a pass"
 """The scenarios that the checks know by name."""
 ACCEPTED_ALONE_SECONDS = 20
 """How long after sending it the client leaves an accepted job alone."""

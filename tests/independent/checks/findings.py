@@ -43,6 +43,7 @@ class Check(Enum):
     CONTROLS_HOLD = "P6 a transaction committed past a freeze, the ceiling or the need of a permit"
     STOPPED_IS_TRUE = "P6 a transaction was refused for a control that did not hold"
     HONEST_NOT_REFUSED = "P6 an honest request was refused as bad"
+    PASS_HOLDS = "P6 a job that showed its owner's pass was turned away for a stranger's rivals"
     STRANGER_ORDERED = "P6 an unsigned intent, or one that extends no real state, reached the log"
     AMPLIFICATION = "P6 an address was sent over three times the bytes that it sent"
     REPLAY_UNANSWERED = "P6 a recorded datagram drew another reply"

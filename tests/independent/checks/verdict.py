@@ -6,7 +6,7 @@ from checks.faults import Faults
 from checks.findings import Check, Findings
 from checks.keys import check_block_proofs, check_removed_keys
 from checks.links import check_replays, check_reply_ids, check_traffic
-from checks.payments import check_payments
+from checks.payments import check_passes, check_payments
 from checks.progress import check_jobs_go_on, check_payments_go_on, check_subscriptions
 from checks.replay import Chain
 from checks.timing import check_timing, first_seen
@@ -47,6 +47,7 @@ def check_record(setting: Setting, chain: Chain, record: Record, findings: Findi
     check_reply_ids(exchanges, record.strays, faults, findings)
     check_replays(exchanges, faults, findings)
     check_payments(genesis, chain, record.attempts, exchanges, findings)
+    check_passes(exchanges, faults, findings)
     check_copies(chain, record.copies, findings)
     for trouble in record.troubles:
         findings.add(Check.ALL_END, trouble.message)

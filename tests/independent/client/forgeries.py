@@ -6,13 +6,17 @@ from dataclasses import replace
 
 from tally.v1 import public_pb2 as api
 
-from client.household import Household, own_proof, pool_job, submission
+from client.household import LONG_PATIENCE_MS, Household, own_proof, pool_job, submission
 from client.scenarios import payment, some
 from client.wallet import Plan, Transaction, Wallet
 from protocol.crypto import Signer
-from protocol.encoding import uint
+from protocol.encoding import named_hash, uint
 from protocol.proofs import DEVICE_GRANT, GATEWAY_GRANT, PROVER_GRANT, Prover, revocation
 from protocol.transactions import Intent, Reclaim, transaction_id
+from record import WITH_A_PASS
+
+RIVALS = 12
+"""More than one connection may have for a nonce."""
 
 
 async def send_forged(
@@ -59,14 +63,44 @@ async def shadow(home: Household, payer: Wallet, payee: Wallet) -> None:
     await asyncio.gather(*sending, home.settle(honest))
 
 
+async def strangers_job(home: Household, payer: Wallet, payee: Wallet) -> Transaction:
+    job = await home.build(payment(home, payer, payee, "stranger's job"))
+    return replace(job, witness=replace(job.witness, signature=Signer().sign(job.id)))
+
+
 async def crowd_the_nonce(home: Household, payer: Wallet, payee: Wallet) -> None:
     """A stranger's jobs name the account's real state and next nonce, just ahead of the owner's."""
     sending = []
     for _ in range(4):
-        job = await home.build(payment(home, payer, payee, "stranger's job"))
-        job = replace(job, witness=replace(job.witness, signature=Signer().sign(job.id)))
+        job = await strangers_job(home, payer, payee)
         sending.append(send_forged(home, job, pool_job(job), "a stranger's signature"))
     await asyncio.gather(*sending, home.carry_out(payment(home, payer, payee, "crowded")))
+
+
+def with_pass(call: api.Call, job: Transaction, key: bytes, signer: Signer) -> api.Call:
+    request = getattr(call, str(call.WhichOneof("body")))
+    setattr(request, "pass", key + signer.sign(named_hash("pass", job.id)))
+    return call
+
+
+async def pass_through_a_crowd(home: Household, payer: Wallet, payee: Wallet) -> None:
+    """The owner's job shows its pass, on a session that is full of rivals with false ones."""
+    owner, stranger = next(iter(payer.owners.values())), Signer()
+    rivals = await asyncio.gather(*(strangers_job(home, payer, payee) for _ in range(RIVALS)))
+    plan = replace(payment(home, payer, payee, WITH_A_PASS), patience_ms=LONG_PATIENCE_MS)
+    honest = home.save(await home.build(plan))
+    call = home.rng.choice([pool_job(honest), submission(honest, await home.reference())])
+    calls = [with_pass(call, honest, owner.public, owner)]
+    for job in rivals:
+        home.save(job, "a stranger's pass")
+        key = home.rng.choice([owner.public, stranger.public])
+        calls.append(with_pass(pool_job(job), job, key, stranger))
+    home.rng.shuffle(calls)
+    gateway = home.rng.choice(home.caller.network.gateways)
+    replies = await asyncio.gather(
+        *(home.caller.ask(each, gateway, honest=each is call, way="TLS session") for each in calls)
+    )
+    await home.settle(honest, replies[calls.index(call)])
 
 
 async def prove_without_right(home: Household, payer: Wallet, payee: Wallet) -> None:

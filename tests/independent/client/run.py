@@ -42,6 +42,7 @@ WEIGHTS: dict[Scenario, int] = {
     scenarios.read_around: 3,
     scenarios.read_history: 2,
     forgeries.crowd_the_nonce: 1,
+    forgeries.pass_through_a_crowd: 1,
     forgeries.alter_intent: 2,
     forgeries.shadow: 2,
     forgeries.prove_without_right: 2,

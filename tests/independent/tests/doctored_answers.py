@@ -12,7 +12,7 @@ from checks.timing import first_seen
 from protocol.encoding import decode, uint
 from protocol.headers import Receipt
 from protocol.transactions import MAX_LIFETIME, Intent
-from record import REPLAYED, UNCERTIFIED, Fault, Stray
+from record import REPLAYED, UNCERTIFIED, WITH_A_PASS, Fault, Stray
 
 
 def paid_by_own_proof(each: Decoded) -> object:
@@ -258,3 +258,14 @@ def a_payment_is_never_answered(run: Run) -> None:
 def a_page_leaves_its_notes_out(run: Run) -> None:
     with run.answer(lambda each: each.asked == "get_notes" and each.reply.notes.notes) as each:
         del each.reply.notes.notes[:], each.reply.notes.blocks[:]
+
+
+@flagged_as(Check.PASS_HOLDS)
+def a_job_with_its_owners_pass_is_pushed_out(run: Run) -> None:
+    run.record.faults = [each for each in run.record.faults if each.effect != "old release"]
+    shown = run.built(WITH_A_PASS)
+    with run.answer(
+        lambda each: each.intent in shown and getattr(getattr(each.call, each.asked), "pass", b"")
+    ) as each:
+        each.reply.refusal.cause = api.Refusal.RATE_LIMITED
+        each.reply.refusal.retry_after_ms = 100
