@@ -43,7 +43,7 @@ async fn every_metric_that_an_alert_reads_is_exported_and_every_stage_is_timed()
     let missing: Vec<_> = wanted.difference(&found).collect();
     assert!(missing.is_empty(), "no node exports {missing:?}");
     for stage in Stage::ALL {
-        let count = format!("tally_stage_seconds_count{{stage=\"{}\"}}", stage.name());
+        let count = format!("tally_stage_seconds_count{{stage=\"{stage}\"}}");
         let timed = exported
             .lines()
             .any(|line| line.starts_with(&count) && !line.ends_with(" 0"));

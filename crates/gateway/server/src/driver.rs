@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     door::{Calls, Wallet},
-    metrics::Metrics,
+    metrics::{Metrics, show_figures},
     peers::Peers,
     streams::Streams,
 };
@@ -176,8 +176,8 @@ impl Driver {
             self.machine.drain(now);
         }
         let figures = self.machine.figures(now);
-        let before = self.figures.send_replace(figures.clone());
-        self.metrics.show(&before, &figures);
+        show_figures(&figures);
+        self.figures.send_replace(figures);
     }
 
     fn take(&mut self, input: Input) {

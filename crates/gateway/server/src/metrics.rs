@@ -1,87 +1,7 @@
 use parking_lot::Mutex;
 use tally_api::{Cause, Refusal};
 use tally_gateway_machine::{Figures, Waits};
-use tally_node::metrics::{self, Counter, Gauge, Histogram, Stage};
-
-type Reading = fn(&Figures) -> u64;
-
-const COUNTERS: [(&str, &str, Reading); 5] = [
-    (
-        "transactions_taken_up",
-        "Jobs taken up from a gateway that failed",
-        |it| it.taken_up,
-    ),
-    (
-        "transactions_taken",
-        "Jobs whose owner's signature or proof held",
-        |it| it.taken,
-    ),
-    (
-        "transactions_folded",
-        "Proofs verified and folded into batches",
-        |it| it.folded,
-    ),
-    (
-        "transactions_receipted",
-        "This gateway's jobs that committed",
-        |it| it.committed,
-    ),
-    (
-        "transactions_proved_again",
-        "Jobs that needed a new proof",
-        |it| it.proved_again,
-    ),
-];
-
-const GAUGES: [(&str, &str, Reading); 11] = [
-    (
-        "gateway_shedding",
-        "1 while new jobs are refused because more come than leave",
-        |it| it.overload.is_some().into(),
-    ),
-    (
-        "gateway_dormant_jobs",
-        "Other gateways' jobs, kept in case they fail",
-        |it| it.dormant_jobs as u64,
-    ),
-    (
-        "gateway_lacks_standby",
-        "1 while no other gateway takes copies of accepted jobs",
-        |it| it.lacks_standby.into(),
-    ),
-    (
-        "stuck_seconds",
-        "How long payments have waited or been turned away with none completing",
-        |it| it.stuck_for.as_secs(),
-    ),
-    (
-        "gateway_refusing",
-        "1 while wallets are sent to other gateways",
-        |it| it.unfit.is_some().into(),
-    ),
-    (
-        "gateway_delay_ms",
-        "What this gateway and its link add to a payment",
-        |it| it.delay.as_millis() as u64,
-    ),
-    ("gateway_jobs", "Transactions under way", |it| {
-        it.jobs as u64
-    }),
-    ("gateway_job_bytes", "The memory that they hold", |it| {
-        it.job_bytes as u64
-    }),
-    ("gateway_reads", "Reads that wait for a replica", |it| {
-        it.reads as u64
-    }),
-    ("gateway_listeners", "Calls that wait for a note", |it| {
-        it.listeners as u64
-    }),
-    (
-        "gateway_accounts",
-        "Accounts in the gateway's own copy",
-        |it| it.accounts as u64,
-    ),
-];
+use tally_node::metrics::{self, Counter, Gauge, Histogram, Stage, show, show_total};
 
 pub(crate) struct Metrics {
     pub busy_microseconds: Counter,
@@ -91,8 +11,6 @@ pub(crate) struct Metrics {
     observing: Mutex<()>,
     /// By `Cause` number.
     refusals: Vec<Counter>,
-    counters: [(Counter, Reading); COUNTERS.len()],
-    gauges: [(Gauge, Reading); GAUGES.len()],
 }
 
 impl Default for Metrics {
@@ -121,8 +39,6 @@ impl Default for Metrics {
             ),
             observing: Mutex::new(()),
             refusals: causes.map(refusals).collect(),
-            counters: COUNTERS.map(|(name, help, read)| (metrics::counter(name, help), read)),
-            gauges: GAUGES.map(|(name, help, read)| (metrics::gauge(name, help), read)),
         }
     }
 }
@@ -147,13 +63,79 @@ impl Metrics {
             }
         }
     }
+}
 
-    pub fn show(&self, before: &Figures, now: &Figures) {
-        for (counter, read) in &self.counters {
-            counter.inc_by(read(now) - read(before));
-        }
-        for (gauge, read) in &self.gauges {
-            gauge.set(read(now) as i64);
-        }
-    }
+pub(crate) fn show_figures(it: &Figures) {
+    show_total(
+        "transactions_taken_up",
+        "Jobs taken up from a gateway that failed",
+        it.taken_up,
+    );
+    show_total(
+        "transactions_taken",
+        "Jobs whose owner's signature or proof held",
+        it.taken,
+    );
+    show_total(
+        "transactions_folded",
+        "Proofs verified and folded into batches",
+        it.folded,
+    );
+    show_total(
+        "transactions_receipted",
+        "This gateway's jobs that committed",
+        it.committed,
+    );
+    show_total(
+        "transactions_proved_again",
+        "Jobs that needed a new proof",
+        it.proved_again,
+    );
+    show(
+        "gateway_shedding",
+        "1 while new jobs are refused because more come than leave",
+        it.overload.is_some(),
+    );
+    show(
+        "gateway_dormant_jobs",
+        "Other gateways' jobs, kept in case they fail",
+        it.dormant_jobs,
+    );
+    show(
+        "gateway_lacks_standby",
+        "1 while no other gateway takes copies of accepted jobs",
+        it.lacks_standby,
+    );
+    show(
+        "stuck_seconds",
+        "How long payments have waited or been turned away with none completing",
+        it.stuck_for.as_secs(),
+    );
+    show(
+        "gateway_refusing",
+        "1 while wallets are sent to other gateways",
+        it.unfit.is_some(),
+    );
+    show(
+        "gateway_delay_ms",
+        "What this gateway and its link add to a payment",
+        it.delay.as_millis(),
+    );
+    show("gateway_jobs", "Transactions under way", it.jobs);
+    show(
+        "gateway_job_bytes",
+        "The memory that they hold",
+        it.job_bytes,
+    );
+    show("gateway_reads", "Reads that wait for a replica", it.reads);
+    show(
+        "gateway_listeners",
+        "Calls that wait for a note",
+        it.listeners,
+    );
+    show(
+        "gateway_accounts",
+        "Accounts in the gateway's own copy",
+        it.accounts,
+    );
 }

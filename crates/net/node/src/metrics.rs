@@ -1,7 +1,12 @@
 //! The process's Prometheus metrics. Names get the prefix `tally_`, and counters the suffix
 //! `_total`. Asking twice for a name gives the same metric, under a lock: keep the handle.
 
-use std::{any::Any, collections::HashMap, sync::LazyLock, time::Duration};
+use std::{
+    any::Any,
+    collections::HashMap,
+    sync::{LazyLock, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 pub use prometheus_client::metrics::{counter::Counter, gauge::Gauge, histogram::Histogram};
@@ -54,13 +59,24 @@ pub fn gauge_with(
     metric(name, help, labels, Gauge::default)
 }
 
+/// Sets a gauge, for an owner that looks at its own figures a few times a second.
+pub fn show(name: &'static str, help: &'static str, value: impl TryInto<i64>) {
+    gauge(name, help).set(value.try_into().unwrap_or(i64::MAX));
+}
+
+/// The same for a counter, whose owner keeps the total.
+pub fn show_total(name: &'static str, help: &'static str, total: u64) {
+    counter(name, help).inner().store(total, Relaxed);
+}
+
 /// A histogram of durations in seconds.
 pub fn histogram(name: &'static str, help: &'static str) -> Histogram {
     metric(name, help, &[], || Histogram::new(SECONDS_BUCKETS))
 }
 
 /// The parts of a payment's wait, each measured by the role that sees it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, derive_more::Display)]
+#[display(rename_all = "lowercase")]
 pub enum Stage {
     /// From a job's first offer to the pool until it is admitted, ticket time included.
     Admission,
@@ -83,22 +99,12 @@ impl Stage {
         Stage::Commit,
     ];
 
-    pub fn name(self) -> &'static str {
-        match self {
-            Stage::Admission => "admission",
-            Stage::Queue => "queue",
-            Stage::Proof => "proof",
-            Stage::Batch => "batch",
-            Stage::Commit => "commit",
-        }
-    }
-
     /// Adds to `tally_stage_seconds`.
     pub fn observe(self, wait: Duration) {
         static STAGES: LazyLock<[Histogram; 5]> = LazyLock::new(|| {
             Stage::ALL.map(|stage| {
                 let help = "The wait of a transaction in each stage";
-                let labels = [("stage", stage.name())];
+                let labels = [("stage", &*stage.to_string())];
                 metric("stage_seconds", help, &labels, || {
                     Histogram::new(SECONDS_BUCKETS)
                 })

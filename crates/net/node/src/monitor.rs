@@ -14,7 +14,8 @@ use tokio::{net::TcpListener, sync::mpsc};
 use crate::{
     Role, Tls,
     listener::{self, Admit, Connection},
-    metrics, status,
+    metrics::{self, show},
+    status,
 };
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -64,18 +65,11 @@ pub async fn serve_probes(listener: TcpListener) -> Result<()> {
 
 /// Keeps gauges of the room left on the disk that holds `dir` up to date, for ever.
 pub async fn watch_disk(dir: PathBuf) {
-    let free = metrics::gauge(
-        "disk_free_bytes",
-        "Room left on the disk that holds the data",
-    );
-    let size = metrics::gauge(
-        "disk_size_bytes",
-        "The size of the disk that holds the data",
-    );
     loop {
         if let Ok(disk) = rustix::fs::statvfs(&dir) {
-            free.set((disk.f_bavail * disk.f_frsize) as i64);
-            size.set((disk.f_blocks * disk.f_frsize) as i64);
+            let [free, size] = [disk.f_bavail, disk.f_blocks].map(|it| it * disk.f_frsize);
+            show("disk_free_bytes", "Room left on the data's disk", free);
+            show("disk_size_bytes", "The size of the data's disk", size);
         }
         tokio::time::sleep(DISK_CHECK).await;
     }
@@ -93,16 +87,18 @@ fn routes() -> Router {
 /// Copies the status into gauges first, so that alerts see what `tally status` sees.
 fn render_metrics() -> String {
     let status = status::current();
-    metrics::gauge("ready", "1 if the node is doing its job").set(status.ready.into());
-    metrics::gauge("leader", "1 if the node is the leading replica").set(status.leader.into());
-    metrics::gauge("alarm", "1 if an operator must look").set(status.alarm.is_some().into());
-    metrics::gauge(
-        "waiting_for",
-        "Replicas that this one must hear from before it can serve",
-    )
-    .set(status.waiting_for.len() as i64);
+    show("ready", "1 if the node is doing its job", status.ready);
+    show(
+        "leader",
+        "1 if the node is the leading replica",
+        status.leader,
+    );
+    let has_alarm = status.alarm.is_some();
+    show("alarm", "1 if an operator must look", has_alarm);
+    let help = "Replicas that this one must hear from before it can serve";
+    show("waiting_for", help, status.waiting_for.len());
     if let Some(height) = status.height {
-        metrics::gauge("height", "The highest block that the node knows").set(height as i64);
+        show("height", "The highest block that the node knows", height);
     }
     metrics::render()
 }

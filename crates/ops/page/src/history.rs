@@ -67,10 +67,8 @@ fn sample(now: Duration, span: Duration, levels: &[Reading], growth: &[Reading])
     };
     let stage_ms = |stage: Stage| {
         let part = |part| {
-            sum(
-                growth,
-                &format!("stage_seconds_{part}{{stage=\"{}\"}}", stage.name()),
-            )
+            let name = format!("stage_seconds_{part}{{stage=\"{stage}\"}}");
+            sum(growth, &name)
         };
         Some(1000.0 * part("sum")? / part("count").filter(|&count| count > 0.0)?)
     };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tally_node::metrics::{self, Counter};
+use tally_node::metrics::{self, Counter, show};
 use tally_node::{NodeStatus, status};
 
 use crate::machine::{Counts, Holding, Reasons, Status};
@@ -46,72 +46,31 @@ impl Monitor {
         }
     }
 
-    pub fn publish(
-        &mut self,
-        Status {
-            wanted,
-            counts,
-            reasons,
-            offered,
-            holding,
-        }: Status,
-    ) {
+    pub fn publish(&mut self, status: Status) {
+        let Status {
+            wanted, holding, ..
+        } = status;
         let Counts {
             serving,
             joining,
             missing,
             leaving,
-        } = counts;
-        for (name, help, value) in [
-            ("provers_wanted", "The nodes that the scaler wants", wanted),
-            (
-                "provers_serving",
-                "The scaler's nodes that a dispatcher has",
-                serving,
-            ),
-            (
-                "provers_joining",
-                "Nodes that are ordered and do not serve yet",
-                joining,
-            ),
-            (
-                "provers_missing",
-                "Nodes that served, and that no dispatcher has now",
-                missing,
-            ),
-            (
-                "provers_leaving",
-                "Nodes that are draining or stopping",
-                leaving,
-            ),
-            (
-                "provers_max",
-                "The most nodes that the scaler may have",
-                self.max_nodes,
-            ),
-            (
-                "scaler_holding",
-                "1 while the scaler lacks the figures to size the pool",
-                holding.is_some().into(),
-            ),
-        ] {
-            metrics::gauge(name, help).set(value.into());
-        }
-        let Reasons {
-            load,
-            trend,
-            forecast,
-            backlog,
-            busy,
-            held,
-        } = reasons;
+        } = status.counts;
+        show("provers_wanted", "The nodes that the scaler wants", wanted);
+        show("provers_serving", "Nodes that a dispatcher has", serving);
+        show("provers_joining", "Ordered, and not serving yet", joining);
+        show("provers_missing", "Nodes that served, and left", missing);
+        show("provers_leaving", "Draining or stopping", leaving);
+        show("provers_max", "The most nodes allowed", self.max_nodes);
+        let help = "1 while the scaler lacks the figures to size the pool";
+        show("scaler_holding", help, holding.is_some());
         let reasons = BTreeMap::from([
-            ("load", load),
-            ("trend", trend),
-            ("forecast", forecast),
-            ("backlog", backlog),
-            ("busy", busy),
-            ("held", held),
+            ("load", status.reasons.load),
+            ("trend", status.reasons.trend),
+            ("forecast", status.reasons.forecast),
+            ("backlog", status.reasons.backlog),
+            ("busy", status.reasons.busy),
+            ("held", status.reasons.held),
         ]);
         for (reason, nodes) in &reasons {
             let help = "The nodes that each of the scaler's rules asks for";
@@ -132,7 +91,7 @@ impl Monitor {
             alarm: self.errors.values().next().cloned(),
             details: serde_json::json!({
                 "wanted": wanted, "serving": serving, "joining": joining, "missing": missing,
-                "leaving": leaving, "offered_per_s": offered.round(), "needed": reasons,
+                "leaving": leaving, "offered_per_s": status.offered.round(), "needed": reasons,
             }),
             ..NodeStatus::default()
         };

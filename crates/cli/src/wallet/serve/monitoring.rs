@@ -8,7 +8,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde_json::json;
-use tally_node::metrics::{counter_with, gauge, histogram, render};
+use tally_node::metrics::{counter_with, gauge, histogram, render, show};
 use tally_timing::SLOWEST_ROUND_TRIP;
 use tally_wallet::{Commit, Error};
 use tokio::time::{Instant, timeout};
@@ -30,35 +30,18 @@ pub async fn health(State(api): Shared) -> Answer {
 
 pub async fn metrics(State(api): Shared) -> Response {
     let balance = api.wallet.balance().await;
-    let set =
-        |name, help, value: u64| _ = gauge(name, help).set(value.try_into().unwrap_or(i64::MAX));
-    set(
-        "wallet_usable",
-        "Whether the wallet can read its file and its account",
-        balance.is_ok().into(),
-    );
+    let help = "Whether the wallet can read its file and its account";
+    show("wallet_usable", help, balance.is_ok());
     if let Ok(it) = balance {
-        set("wallet_balance", "In the account", it.balance);
-        set(
+        show("wallet_balance", "In the account", it.balance);
+        show(
             "wallet_unclaimed",
-            "In notes that wait for the account",
+            "In notes that wait for it",
             it.unclaimed,
         );
-        set(
-            "wallet_set_aside",
-            "For payments with no outcome yet",
-            it.set_aside,
-        );
-        set(
-            "wallet_lost_payments",
-            "In blocks that the network has lost",
-            it.lost_payments,
-        );
-        set(
-            "wallet_height",
-            "The newest block that the wallet has seen",
-            it.height,
-        );
+        show("wallet_set_aside", "For unfinished payments", it.set_aside);
+        show("wallet_lost_payments", "In lost blocks", it.lost_payments);
+        show("wallet_height", "The newest block seen", it.height);
     }
     let text = "application/openmetrics-text; version=1.0.0; charset=utf-8";
     ([(CONTENT_TYPE, text)], render()).into_response()

@@ -185,10 +185,10 @@ impl Server {
 async fn keep_time(shared: &Shared) {
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut metrics = monitor::Metrics::new();
+
     loop {
         ticks.tick().await;
-        metrics.update(&shared.with(|machine, now| {
+        monitor::show_figures(&shared.with(|machine, now| {
             machine.handle_tick(now);
             machine.figures(now)
         }));
