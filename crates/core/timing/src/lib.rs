@@ -1,7 +1,7 @@
 //! The few assumptions about time from which every time-out derives, and the measured round trips
 //! that refine them. A wrong assumption costs time, never a right answer.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 /// What one proof takes in the pool, in CPU or on a timer.
 pub const PROOF: Duration = Duration::from_millis(200);
@@ -33,6 +33,15 @@ pub const READING_LIFE: Duration = Duration::from_secs(1);
 pub const LATEST_COPY: Duration = HICCUP.saturating_mul(5);
 /// How long a carrier's network remembers an idle TCP connection.
 pub const IDLE_CONNECTION: Duration = Duration::from_secs(300);
+
+/// The system's clock, since 1970. State machines take their time as an argument instead.
+pub fn unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+pub fn unix_ms() -> u64 {
+    unix_time().as_millis() as u64
+}
 
 /// A smoothed round trip and its variation, as RFC 6298 keeps them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

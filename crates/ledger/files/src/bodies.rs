@@ -17,6 +17,7 @@ use std::time::{Duration, Instant, SystemTime};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
+use tally_timing::unix_time;
 
 use crate::{Remote, folders, remote};
 
@@ -385,11 +386,7 @@ impl BodyWriter {
 impl OpenSegment {
     fn create(bodies: &Bodies) -> io::Result<Self> {
         // The time sorts the files. The random half keeps a restored disk from reusing a name.
-        let seconds = SystemTime::UNIX_EPOCH
-            .elapsed()
-            .unwrap_or_default()
-            .as_secs();
-        let id = seconds << 32 | u64::from(rand::random::<u32>());
+        let id = unix_time().as_secs() << 32 | u64::from(rand::random::<u32>());
         bodies.folder.growing.lock().insert(id);
         let _growing = Growing(bodies.folder.clone(), id);
         let mut file = fs::File::create_new(bodies.path(id))?;

@@ -50,6 +50,18 @@ pub struct SavedFile {
     pub stamp: Option<(u64, i64, i64)>,
 }
 
+impl SavedFile {
+    /// With no stamp.
+    pub fn new(bytes: u64, pieces: Vec<Hash>) -> Self {
+        let stamp = None;
+        Self {
+            bytes,
+            pieces,
+            stamp,
+        }
+    }
+}
+
 pub fn digest(bytes: &[u8]) -> Hash {
     Hash(Sha256::digest(bytes).into())
 }
@@ -88,17 +100,7 @@ impl Backup {
     pub fn read(&self, store: &Store) -> Result<Option<Manifest>> {
         let first_format = |bytes: &[u8]| {
             let (mark, files): (_, BTreeMap<_, _>) = open_sealed(FIRST_TAG, bytes)?;
-            let file = |(name, (bytes, pieces))| {
-                let stamp = None;
-                (
-                    name,
-                    SavedFile {
-                        bytes,
-                        pieces,
-                        stamp,
-                    },
-                )
-            };
+            let file = |(name, (bytes, pieces))| (name, SavedFile::new(bytes, pieces));
             Some(Manifest {
                 mark: Some(mark),
                 pieces_folder: format!("pieces/{}", self.replica),

@@ -133,6 +133,7 @@ pub struct Place {
     pub root: Path,
     /// For messages.
     pub name: String,
+    /// Unless it is a bucket.
     pub folder: Option<PathBuf>,
 }
 

@@ -40,11 +40,7 @@ const REST_PER_WRITE: u32 = 3;
 const SPARE_DISK_BYTES: u64 = 1 << 30;
 
 pub struct Store {
-    client: Arc<dyn ObjectStore>,
-    root: Path,
-    name: String,
-    /// Unless it is a bucket.
-    folder: Option<PathBuf>,
+    place: Place,
     /// The data folder of a running replica that uses it.
     pub(crate) beside: OnceLock<PathBuf>,
     pub(crate) mark: OnceLock<String>,
@@ -87,10 +83,7 @@ impl Store {
             .enable_all()
             .build()?;
         Ok(Arc::new(Self {
-            client: place.client,
-            root: place.root,
-            name: place.name,
-            folder: place.folder,
+            place,
             beside: OnceLock::new(),
             mark: mark.map_or_else(OnceLock::new, OnceLock::from),
             runtime: Some(runtime),
@@ -101,7 +94,7 @@ impl Store {
     }
 
     pub fn name(&self) -> &str {
-        &self.name
+        &self.place.name
     }
 
     /// Ends every call, now and from now on.
@@ -124,7 +117,10 @@ impl Store {
     pub(crate) fn shared_disk(&self) -> Option<&PathBuf> {
         let device = |path| fs::metadata(path).ok().map(|it| it.dev());
         let data = device(self.beside.get()?)?;
-        self.folder.as_ref().filter(|it| device(it) == Some(data))
+        self.place
+            .folder
+            .as_ref()
+            .filter(|it| device(it) == Some(data))
     }
 
     /// Writes an object, and reads it back.
@@ -206,7 +202,7 @@ impl Store {
     }
 
     fn path(&self, name: &str) -> Path {
-        name.split('/').fold(self.root.clone(), Path::join)
+        name.split('/').fold(self.place.root.clone(), Path::join)
     }
 
     /// None of its errors counts as damage.
@@ -218,7 +214,7 @@ impl Store {
     where
         F: Future<Output = object_store::Result<T>> + Send + 'static,
     {
-        let (call, closed) = (call(self.client.clone()), self.closed.clone());
+        let (call, closed) = (call(self.place.client.clone()), self.closed.clone());
         let (done, result) = mpsc::sync_channel(1);
         let runtime = self.runtime.as_ref().expect("it is taken only in drop");
         runtime.spawn(closed.run_until_cancelled_owned(async move {

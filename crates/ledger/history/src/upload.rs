@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use tally_timing::unix_ms;
 
 use crate::{
     Manifest, PIECE_BYTES, SavedFile, Store,
@@ -61,17 +62,13 @@ impl<'a> Upload<'a> {
             }
             Ok(hash)
         };
-        Ok(SavedFile {
-            bytes,
-            pieces: pieces(bytes).map(save).collect::<Result<_>>()?,
-            stamp: None,
-        })
+        let pieces = pieces(bytes).map(save).collect::<Result<_>>()?;
+        Ok(SavedFile::new(bytes, pieces))
     }
 
     pub fn manifest(&self, files: BTreeMap<String, SavedFile>) -> Manifest {
-        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Manifest {
-            saved_ms: since_1970.as_millis() as u64,
+            saved_ms: unix_ms(),
             pieces_folder: self.folder.clone(),
             piece_bytes: PIECE_BYTES,
             files,

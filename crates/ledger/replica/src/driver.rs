@@ -70,12 +70,6 @@ pub struct Work {
     pub chores: mpsc::UnboundedReceiver<Output>,
 }
 
-/// This machine's date, in ms since 1970.
-pub fn own_date_ms() -> u64 {
-    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    since_1970.as_millis() as u64
-}
-
 impl Driver {
     pub fn new(index: u32, tip: Arc<Tip>) -> (Arc<Self>, Work) {
         let (steps, events) = (blocking::channel(), blocking::channel());
@@ -112,7 +106,7 @@ impl Driver {
     pub fn tell<T>(&self, input: impl FnOnce(&mut Replica, Duration) -> T) -> T {
         let state = &mut *self.state.lock();
         // Read under the lock, so that time never runs back.
-        let (now, date_ms) = (self.now(), own_date_ms());
+        let (now, date_ms) = (self.now(), tally_timing::unix_ms());
         let due_before = state.machine.poll_timeout();
         let result = input(&mut state.machine, now);
         while let Some(output) = state.machine.poll_output(now, date_ms) {

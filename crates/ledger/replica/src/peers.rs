@@ -8,6 +8,7 @@ use tally_archive::Archive;
 use tally_files::with_remote_reads;
 use tally_node::NodeFolder;
 use tally_protocol::encode;
+use tally_timing::unix_ms;
 use tokio::{
     sync::{Semaphore, mpsc},
     task::spawn_blocking,
@@ -17,7 +18,7 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Request, Response, Status, transport::Channel};
 
 use crate::{
-    driver::{Driver, own_date_ms},
+    driver::Driver,
     links::{self, Links},
     machine::{
         ATTESTATIONS_PER_STREAM, Attestations, EARLY_BLOCKS, PROBE_TIMEOUT,
@@ -153,7 +154,7 @@ impl Blocks for Service {
     ) -> Result<Response<ProgressResponse>, Status> {
         Ok(self
             .driver
-            .tell(|machine, now| machine.progress(now, own_date_ms()))
+            .tell(|machine, now| machine.progress(now, unix_ms()))
             .into())
     }
 

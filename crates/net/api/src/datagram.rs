@@ -14,6 +14,7 @@ use tally_protocol::{
     hpke::{self, Context, SealError, SealingSecret},
 };
 use tally_timing::SLOWEST_ROUND_TRIP;
+pub use tally_timing::unix_time;
 
 use crate::{
     CallBody, ReplyBody,
@@ -156,11 +157,6 @@ impl Condition {
         let [high, low] = delay.to_be_bytes();
         [self.is_turning_away.into(), high, low]
     }
-}
-
-/// The system's clock, since the Unix epoch.
-pub fn unix_time() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 /// The packets that carry `sealed`.

@@ -14,6 +14,7 @@ use rustls::{
 };
 use tally_client::{Trust, trust::holder_of};
 use tally_protocol::{PublicKey, encode};
+use tally_timing::unix_time;
 use zeroize::Zeroizing;
 
 use crate::Peer;
@@ -70,11 +71,7 @@ impl Certificate {
 
     /// Below 0 once it has expired.
     pub fn seconds_left(&self) -> i64 {
-        self.expires
-            - SystemTime::UNIX_EPOCH
-                .elapsed()
-                .unwrap_or_default()
-                .as_secs() as i64
+        self.expires - unix_time().as_secs() as i64
     }
 
     /// Whether it is time to renew it, with a holiday to spare.

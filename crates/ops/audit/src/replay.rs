@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use tally_ledger::{Checkpoints, DEFAULT_RESIDENT_ERAS, Ledger, Verdict};
+use tally_protocol::JudgedEntry;
 use tally_protocol::{Block, Close, Entry, FundedAccount, Genesis, Header};
 use tempfile::TempDir;
 
@@ -51,16 +52,11 @@ impl Replay {
             .collect();
         let close = Close::of(self.ledger.view().genesis(), self.header(), header);
         let applied = self.ledger.apply(&entries, &close)?;
-        let same_verdicts =
-            block
-                .entries
-                .iter()
-                .zip(&applied.verdicts)
-                .all(|(judged, verdicts)| {
-                    let accepted = (0..verdicts.len()).map(|index| judged.is_accepted(index));
-                    verdicts.iter().map(Verdict::is_ok).eq(accepted)
-                });
-        if !same_verdicts {
+        let agrees = |(judged, verdicts): (&JudgedEntry, &Vec<Verdict>)| {
+            let accepted = (0..verdicts.len()).map(|index| judged.is_accepted(index));
+            verdicts.iter().map(Verdict::is_ok).eq(accepted)
+        };
+        if !block.entries.iter().zip(&applied.verdicts).all(agrees) {
             return Ok(Some("choice of transactions"));
         }
         if header.next_position() >= self.spilled_at + NOTES_BETWEEN_SPILLS {

@@ -101,33 +101,17 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self {
-            height,
-            batches,
-            transactions,
-            rejected,
-            accounts,
-            ..
-        } = self;
-        let Self {
-            notes_made,
-            notes_spent,
-            funded,
-            minted,
-            redeemed,
-            supply,
-            ..
-        } = self;
+        let (height, batches) = (self.height, self.batches);
         writeln!(f, "blocks        0 to {height}, with {batches} batches")?;
+        let (good, bad) = (self.transactions, self.rejected);
+        writeln!(f, "transactions  {good} committed, {bad} rejected")?;
+        writeln!(f, "accounts      {}", self.accounts)?;
+        let (made, spent) = (self.notes_made, self.notes_spent);
+        writeln!(f, "notes         {made} made, {spent} spent")?;
         writeln!(
             f,
-            "transactions  {transactions} committed, {rejected} rejected"
-        )?;
-        writeln!(f, "accounts      {accounts}")?;
-        writeln!(f, "notes         {notes_made} made, {notes_spent} spent")?;
-        writeln!(
-            f,
-            "supply        {supply} ({funded} funded, {minted} minted, {redeemed} redeemed)"
+            "supply        {} ({} funded, {} minted, {} redeemed)",
+            self.supply, self.funded, self.minted, self.redeemed
         )?;
         for height in &self.restores {
             writeln!(

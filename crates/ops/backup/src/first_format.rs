@@ -35,17 +35,7 @@ pub fn read(dir: &Path, number: u64) -> Result<(NetworkId, Manifest)> {
     let path = dir.join(format!("{number}{EXTENSION}"));
     let first: FirstManifest = open_sealed(TAG, &fs::read(&path)?)
         .with_context(|| format!("{} is damaged", path.display()))?;
-    let file = |(name, (bytes, _, pieces))| {
-        let stamp = None;
-        (
-            name,
-            SavedFile {
-                bytes,
-                pieces,
-                stamp,
-            },
-        )
-    };
+    let file = |(name, (bytes, _, pieces))| (name, SavedFile::new(bytes, pieces));
     let manifest = Manifest {
         saved_ms: first.started_unix_seconds * 1000,
         has_log: true,

@@ -15,6 +15,7 @@ use tally_archive::Blocks;
 use tally_files::{ARCHIVE, BODIES, Bodies, Segment, with_remote_reads};
 use tally_history::{Backup, MARK, Manifest, OUTGOING, SavedFile, Settings, Store, Upload};
 use tally_node::{NodeFolder, files};
+use tally_timing::unix_time;
 use walkdir::WalkDir;
 
 use crate::{restore::LOST_AND_FOUND, shelf::Shelf};
@@ -151,7 +152,7 @@ fn copy(folder: &NodeFolder, store: &Arc<Store>, is_running: bool) -> Result<(Ma
 }
 
 fn copy_file(upload: &Upload, path: &Path, earlier: Option<&SavedFile>) -> Result<SavedFile> {
-    let now = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() as i64;
+    let now = unix_time().as_secs() as i64;
     let file = fs::metadata(path)?;
     let stamp = (file.ino(), file.ctime(), file.ctime_nsec());
     let earlier = earlier.filter(|it| it.stamp == Some(stamp) && it.bytes == file.len());

@@ -13,6 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tally_history::{Backup, Manifest, Settings, Store};
 use tally_node::{NodeFolder, files};
 use tally_protocol::NetworkId;
+use tally_timing::unix_time;
 
 use crate::first_format;
 
@@ -200,8 +201,7 @@ impl fmt::Display for Found {
 }
 
 pub fn ago(time_ms: u64) -> String {
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    match now.as_secs().saturating_sub(time_ms / 1000) {
+    match unix_time().as_secs().saturating_sub(time_ms / 1000) {
         _ if time_ms == 0 => "at an unknown time".to_owned(),
         seconds @ ..120 => format!("{seconds} s ago"),
         seconds @ ..7200 => format!("{} minutes ago", seconds / 60),

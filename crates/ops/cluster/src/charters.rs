@@ -58,15 +58,11 @@ impl Operator {
         let request = GetRulesRequest {
             accounts: accounts.iter().flat_map(|it| it.0).collect(),
         };
-        let ask = |channel| {
+        let ask = async |channel| {
             let mut replica = AuthorityClient::new(channel).max_decoding_message_size(usize::MAX);
-            let request = request.clone();
-            Box::pin(async move { replica.get_rules(request).await })
+            Ok(replica.get_rules(request.clone()).await?.into_inner())
         };
-        let replicas = self.folder().replica_channels()?;
-        let answer = timeout(SLOWEST_ANSWER, select_ok(replicas.into_iter().map(ask))).await;
-        let silent = "no replica answered";
-        let rules = answer.context(silent)?.context(silent)?.0.into_inner();
+        let rules = self.ask_any_replica(ask).await?;
         adopt_charter(self.genesis(), &rules.charter)?;
         self.folder().save_charter()?;
         Ok(rules)
@@ -77,10 +73,11 @@ impl Operator {
     pub async fn check_upgraded(&self, leaving: &[Peer]) -> Result<()> {
         let was_upgraded = self.key_record(|record| record.is_upgraded)?;
         let mut is_upgraded = true;
-        for NodeReport { node, status, .. } in self.reports().await {
-            if status.state != NodeReport::UNREACHABLE {
+        for report in self.reports().await {
+            let node = report.node;
+            if report.has_answered() {
                 ensure!(
-                    status.directives >= Directive::KINDS,
+                    report.status.directives >= Directive::KINDS,
                     "{node} runs an older program: restart every node with this one first"
                 );
             } else if node.role == Role::Replica && !was_upgraded {
@@ -144,7 +141,7 @@ impl Operator {
         })?;
         let mut next = Charter {
             serial,
-            time_ms: SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64,
+            time_ms: tally_timing::unix_ms(),
             ..in_force.clone()
         };
         next.end_broken_sets(height);

@@ -31,9 +31,7 @@ impl Operator {
             let rules = self.read_rules(&[]).await?;
             let serial = rules.serial + 1;
             let directive = Directive::Control { serial, control };
-            Ok(Vec::from_iter(
-                (!holds(&rules, control)).then_some(directive),
-            ))
+            Ok((!holds(&rules, control)).then_some(directive))
         };
         self.order("control", ORDER_TIMEOUT, needed).await?;
         let rules = self.rules(&[]).await?;
@@ -52,9 +50,7 @@ impl Operator {
             let needed = async || {
                 let lacking: Vec<_> =
                     accounts_in(&self.read_rules(some).await?.without_permit).collect();
-                Ok(Vec::from_iter(
-                    (!lacking.is_empty()).then_some(Directive::Permit(lacking)),
-                ))
+                Ok((!lacking.is_empty()).then_some(Directive::Permit(lacking)))
             };
             self.order("permit", ORDER_TIMEOUT, needed).await?;
         }

@@ -14,6 +14,7 @@ use tally_api::{
 use tally_protocol::{CheckedHeader, Directive, Entry, PublicKey, VERSION};
 use tally_timing::{RESTART, SLOWEST_ANSWER};
 use tokio::time::{sleep, timeout};
+use tonic::transport::Channel;
 
 use crate::{Operator, Orderer};
 
@@ -43,9 +44,7 @@ impl Operator {
         self.record_revoked([key])?;
         let needed = async || {
             let is_revoked = self.read_chain().await?.revoked.contains(&key);
-            Ok(Vec::from_iter(
-                (!is_revoked).then_some(Directive::Revoke(key)),
-            ))
+            Ok((!is_revoked).then_some(Directive::Revoke(key)))
         };
         self.order("revocation", ORDER_TIMEOUT, needed).await?;
         Ok(self.revoked().await?.0)
@@ -55,9 +54,7 @@ impl Operator {
     pub async fn upgrade(&self) -> Result<u64> {
         let needed = async || {
             let tip = self.read_chain().await?.tip;
-            Ok(Vec::from_iter(
-                (tip.version < VERSION).then(|| upgrade_after(tip.height)),
-            ))
+            Ok((tip.version < VERSION).then(|| upgrade_after(tip.height)))
         };
         self.order("upgrade", ORDER_TIMEOUT, needed).await?;
         Ok(self.revoked().await?.0)
@@ -72,15 +69,15 @@ impl Operator {
     }
 
     /// Signs and orders what `needed` asks for, until it asks for nothing.
-    pub(crate) async fn order(
+    pub(crate) async fn order<D: IntoIterator<Item = Directive>>(
         &self,
         what: &str,
         limit: Duration,
-        needed: impl AsyncFn() -> Result<Vec<Directive>>,
+        needed: impl AsyncFn() -> Result<D>,
     ) -> Result<()> {
         let orderer = Orderer::new(self.folder().replica_channels()?);
         let attempt = async || {
-            let directives = needed().await?;
+            let directives = Vec::from_iter(needed().await?);
             for directive in &directives {
                 let entry = Entry::Directive(self.sign(directive.clone())?).to_bytes();
                 orderer.order(entry, READ_TIMEOUT).await?;
@@ -113,30 +110,35 @@ impl Operator {
     }
 
     pub(crate) async fn read_chain(&self) -> Result<ChainState> {
-        let ask = |channel| {
-            Box::pin(async move {
-                let mut replica =
-                    ReplicaClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-                let request = FollowRequest {
-                    headers_only: true,
-                    ..FollowRequest::default()
-                };
-                let mut feed = replica.follow(request).await?.into_inner();
-                let summary = feed.message().await?.context("the feed ended")?;
-                adopt_charter(self.genesis(), &summary.charter)?;
-                let summary = BlockSummary::try_from(summary)?;
-                let tip = summary.header.check(self.genesis())?;
-                anyhow::Ok(ChainState {
-                    tip,
-                    revoked: summary.revoked.into_iter().collect(),
-                })
+        self.ask_any_replica(async |channel| {
+            let mut replica =
+                ReplicaClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+            let request = FollowRequest {
+                headers_only: true,
+                ..FollowRequest::default()
+            };
+            let mut feed = replica.follow(request).await?.into_inner();
+            let summary = feed.message().await?.context("the feed ended")?;
+            adopt_charter(self.genesis(), &summary.charter)?;
+            let summary = BlockSummary::try_from(summary)?;
+            let tip = summary.header.check(self.genesis())?;
+            anyhow::Ok(ChainState {
+                tip,
+                revoked: summary.revoked.into_iter().collect(),
             })
-        };
-        let replicas = self.folder().replica_channels()?;
-        let answer = timeout(SLOWEST_ANSWER, select_ok(replicas.into_iter().map(ask))).await;
-        let (state, _) = answer
-            .context("no replica answered")?
-            .context("no replica answered")?;
-        Ok(state)
+        })
+        .await
+    }
+
+    /// Asks them all, and takes the first answer.
+    pub(crate) async fn ask_any_replica<T, F: Future<Output = Result<T>>>(
+        &self,
+        ask: impl Fn(Channel) -> F,
+    ) -> Result<T> {
+        let replicas = self.folder().replica_channels()?.into_iter();
+        let first = select_ok(replicas.map(|it| Box::pin(ask(it))));
+        let silent = "no replica answered";
+        let answer = timeout(SLOWEST_ANSWER, first).await.context(silent)?;
+        Ok(answer.context(silent)?.0)
     }
 }

@@ -13,6 +13,7 @@ use tally_node::{
     SecretName, files, funded,
 };
 use tally_protocol::{Funding, Genesis, Parameters, PublicKey, SealingKey, VERSION};
+use tally_timing::unix_ms;
 
 use crate::{Funded, Layout, Operator, operator::CA_KEY};
 
@@ -51,10 +52,7 @@ pub fn init(dir: &Path, layout: Layout, mut spec: NetworkSpec) -> Result<Operato
         .collect();
     let parameters = Parameters {
         version: VERSION,
-        time_ms: SystemTime::now()
-            .duration_since(UNIX_EPOCH)?
-            .as_millis()
-            .try_into()?,
+        time_ms: unix_ms(),
         authority: authority.signing_key().public(),
         issuer: spec
             .issuer

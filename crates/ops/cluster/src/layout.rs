@@ -189,6 +189,10 @@ impl Layout {
         Ok(())
     }
 
+    pub fn nodes(&self) -> impl Iterator<Item = Peer> {
+        self.0.iter().map(|place| place.node)
+    }
+
     pub fn of(&self, role: Role) -> impl Iterator<Item = &Place> {
         self.0.iter().filter(move |place| place.node.role == role)
     }

@@ -101,20 +101,12 @@ impl LocalCluster {
     }
 
     pub fn nodes(&self) -> Vec<Peer> {
-        self.operator
-            .layout()
-            .0
-            .iter()
-            .map(|place| place.node)
-            .collect()
+        self.operator.layout().nodes().collect()
     }
 
     pub fn nodes_of(&self, role: Role) -> Vec<Peer> {
-        self.operator
-            .layout()
-            .of(role)
-            .map(|place| place.node)
-            .collect()
+        let nodes = self.operator.layout().nodes();
+        nodes.filter(|node| node.role == role).collect()
     }
 
     pub fn folder_path(&self, node: Peer) -> PathBuf {
@@ -133,12 +125,10 @@ impl LocalCluster {
     /// Starts every node that is not running, and waits until all are ready. A network that an
     /// earlier release made is upgraded on the way.
     pub async fn start_all(&self) -> Result<()> {
-        for node in self
-            .nodes()
-            .into_iter()
-            .filter(|&node| self.pid(node).is_none())
-        {
-            self.start(node)?;
+        for node in self.nodes() {
+            if self.pid(node).is_none() {
+                self.start(node)?;
+            }
         }
         if self.genesis().parameters().version < VERSION {
             self.wait_ready(&self.nodes_of(Role::Replica)).await?;

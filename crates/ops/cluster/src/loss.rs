@@ -48,13 +48,13 @@ impl Operator {
                 || lost >= self.genesis().majority() && disks.iter().any(|disk| disk.has_history),
             "no replica is waiting after a loss of blocks, so nothing was done"
         );
-        let now_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
+
         let Record {
             revoked,
             restored_ms: time_ms,
         } = self.amend(|record| {
             record.revoked.extend(others);
-            record.restored_ms = now_ms.max(record.restored_ms + 1);
+            record.restored_ms = tally_timing::unix_ms().max(record.restored_ms + 1);
         })?;
         let loss = Loss {
             time_ms,

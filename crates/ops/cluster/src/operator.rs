@@ -184,7 +184,7 @@ impl Operator {
     /// Every node's status, asked for at once.
     pub async fn reports(&self) -> Vec<NodeReport> {
         let ask = async |node| NodeReport::new(node, self.status(node).await);
-        futures::future::join_all(self.layout.0.iter().map(|place| place.node).map(ask)).await
+        futures::future::join_all(self.layout.nodes().map(ask)).await
     }
 
     /// Reads the chain through the gateways, as a wallet would. Call it inside a Tokio runtime.

@@ -22,7 +22,7 @@ impl Operator {
 
     /// The listed nodes, and unrevoked provers that have only a folder here, as under `tally up`.
     pub fn key_holders(&self) -> Result<Vec<Peer>> {
-        let listed = self.layout().0.iter().map(|place| place.node);
+        let listed = self.layout().nodes();
         let (mut issued, revoked) = (self.issued()?, self.recorded_as_revoked()?);
         issued.retain(|line| !revoked.contains(&line.key));
         let unlisted = issued
@@ -254,8 +254,8 @@ impl Operator {
     async fn check_taken_up(&self, has: impl Fn(&NodeReport) -> bool) -> Result<()> {
         let check = async || {
             let reports = self.reports().await;
-            let answers = |it: &&NodeReport| it.status.state != NodeReport::UNREACHABLE;
-            match reports.iter().filter(answers).find(|it| !has(it)) {
+
+            match reports.iter().find(|it| it.has_answered() && !has(it)) {
                 Some(NodeReport { node, .. }) => bail!(
                     "{node} still runs on its old keys: copy {} over its folder first",
                     self.folder_of(*node).display()

@@ -35,6 +35,10 @@ impl NodeReport {
         }
     }
 
+    pub fn has_answered(&self) -> bool {
+        self.status.state != Self::UNREACHABLE
+    }
+
     pub fn is_well(&self) -> bool {
         self.status.ready && self.status.alarm.is_none()
     }

@@ -54,7 +54,7 @@ impl Verdict {
 impl Operator {
     pub async fn survey(&self) -> Survey {
         let read = async |node| Some((node, Reading::parse(&self.metrics(node).await.ok()?)));
-        let nodes = self.layout().0.iter().map(|place| place.node);
+        let nodes = self.layout().nodes();
         let (readings, reports) = tokio::join!(join_all(nodes.map(read)), self.reports());
         Survey {
             reports,
@@ -74,10 +74,8 @@ impl Survey {
 
     /// The first cause on a payment's way back from the ledger, since each also brings on the later ones.
     fn outage(&self) -> Option<Reason> {
-        let (ready, replicas) = (
-            self.ready(Role::Replica).count(),
-            self.of(Role::Replica).count(),
-        );
+        let replicas = self.of(Role::Replica).count();
+        let ready = self.ready(Role::Replica).count();
         let leads = self.ready(Role::Replica).any(|it| it.status.leader);
         if ready <= replicas / 2 || !leads {
             let detail = format!(", with {ready} of {replicas} replicas ready");
@@ -86,20 +84,16 @@ impl Survey {
         if self.ready(Role::Gateway).next().is_none() {
             return Some(Reason::new("no gateway serves wallets", ""));
         }
-        let answers = |it: &NodeReport| it.status.state != NodeReport::UNREACHABLE;
-        if !self.of(Role::Dispatcher).any(answers) {
+
+        if !self.of(Role::Dispatcher).any(NodeReport::has_answered) {
             return Some(Reason::new("no dispatcher answers", ""));
         }
-        let slots = self
-            .of(Role::Dispatcher)
-            .map(|it| self.metric(it, "pool_slots"));
-        if slots.sum::<f64>() > 0.0 && self.ready(Role::Dispatcher).next().is_none() {
+        let slots = |it| self.metric(it, "pool_slots");
+        let has_slots = self.of(Role::Dispatcher).any(|it| slots(it) > 0.0);
+        if has_slots && self.ready(Role::Dispatcher).next().is_none() {
             return Some(Reason::new("no dispatcher is ready", ""));
         }
-        let slots = self
-            .ready(Role::Dispatcher)
-            .map(|it| self.metric(it, "pool_slots"));
-        if slots.sum::<f64>() == 0.0 {
+        if self.ready(Role::Dispatcher).all(|it| slots(it) == 0.0) {
             return Some(Reason::new("the pool has no provers", ""));
         }
         // An idle gateway shows nothing either way, so one that is stuck is enough.
@@ -155,7 +149,7 @@ impl Survey {
         let shares_disk = move |it: &NodeReport| read(it, "store_shares_disk");
         let some_store_is_apart = replicas().any(|it| shares_disk(it) == Some(0.0));
         let saved = move |it: &NodeReport| read(it, "store_backup_timestamp_seconds");
-        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+        let now = tally_timing::unix_time().as_secs_f64();
         replicas().filter_map(move |it| {
             let age = saved(it).filter(|at| *at > 0.0).map_or(0.0, |at| now - at);
             let (what, detail) = if read(it, "store_backup_height").is_none() {

@@ -28,8 +28,8 @@ pub struct Events {
 impl Events {
     pub fn handle_reports(&mut self, time_ms: u64, reports: &[NodeReport]) {
         let mut changes = Vec::new();
-        for NodeReport { node, status, .. } in reports {
-            let run = (status.state != NodeReport::UNREACHABLE).then_some(status.run);
+        for report @ NodeReport { node, status, .. } in reports {
+            let run = report.has_answered().then_some(status.run);
             let before = self.runs.get(node).copied();
             let change = match (before, run) {
                 (Some((_, true)), None) => Some("stopped answering"),

@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use tally_client::CheckedReader;
 use tally_cluster::{NodeReport, Operator, Reason, Verdict};
 use tally_protocol::Hash;
+use tally_timing::unix_ms;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use crate::{events::Events, history::History};
@@ -94,7 +95,7 @@ impl Watcher {
 
     async fn read_nodes(&self, now: Duration) {
         let survey = self.operator.survey().await;
-        let date_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let date_ms = unix_ms();
         let (mut verdict, mut seen) = (survey.verdict(), self.seen.lock());
         let usual_ms = self.operator.genesis().shortest_interval().as_millis();
         if let Some(interval_ms) = seen.interval_ms()

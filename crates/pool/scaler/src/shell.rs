@@ -8,6 +8,7 @@ use borsh::BorshSerialize;
 use futures::{StreamExt, stream};
 use tally_dispatch::{PoolAdmin, Report};
 use tally_node::NodeFolder;
+use tally_timing::unix_time;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::sync::CancellationToken;
@@ -56,10 +57,7 @@ struct Shell {
 /// Sizes the pool until `shutdown`, and then leaves it as it is.
 pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
     let settings: Settings = folder.settings()?;
-    let clock = Clock(
-        SystemTime::now().duration_since(UNIX_EPOCH)?,
-        Instant::now(),
-    );
+    let clock = Clock(unix_time(), Instant::now());
     let store = Store {
         dir: folder.data_dir(),
     };

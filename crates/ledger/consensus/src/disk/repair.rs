@@ -10,6 +10,7 @@ use anyhow::{Context, ensure};
 use raft_log::RaftWalTypes;
 use raft_log::chunked_wal::{ChunkedWal, Config};
 use raft_log::codeq::Span;
+use tally_timing::unix_time;
 
 use super::index::{Index, Records};
 use crate::{Bodies, Location, Position, files};
@@ -43,10 +44,7 @@ pub fn cut_torn_tail(config: &Config, evidence: &Path) -> anyhow::Result<Vec<Str
             "{path} is damaged at byte {good_bytes} ({error}): \
              empty this replica's data folder, and it will rebuild from its peers"
         );
-        let seconds = SystemTime::UNIX_EPOCH
-            .elapsed()
-            .unwrap_or_default()
-            .as_secs();
+        let seconds = unix_time().as_secs();
         let copy = evidence.join(format!("{seconds}-{}", Config::chunk_file_name(chunk)));
         files::create_folder(evidence)?;
         fs::copy(&path, &copy)?;

@@ -119,7 +119,7 @@ impl Shared {
 impl Server {
     /// Dispatchers with the same `ticket_key` honour each other's tickets.
     pub fn new(tls: &Tls, genesis: &Genesis, ticket_key: &[u8]) -> Self {
-        let started_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let started_at = tally_timing::unix_time();
         let (wanted, wanted_paths) = unbounded_channel();
         let state = State {
             machine: Dispatcher::new(tls.peer().index, genesis, Config::default(), ticket_key),
