@@ -133,8 +133,7 @@ async fn run(command: Command) -> Result<()> {
         Command::Gateway(args) => serve::run(Role::Gateway, args, tally_gateway::run).await,
         Command::Dispatcher(args) => serve::run(Role::Dispatcher, args, tally_dispatch::run).await,
         Command::Prover { node, prover } => {
-            let run =
-                async |folder, shutdown| tally_prover::run_with(prover, folder, shutdown).await;
+            let run = async |folder, shutdown| tally_prover::run(prover, folder, shutdown).await;
             serve::run(Role::Prover, node, run).await
         }
         Command::Scaler(args) => serve::run(Role::Scaler, args, tally_scaler::run).await,

@@ -42,10 +42,6 @@ pub struct Proved {
 }
 
 impl Proved {
-    pub fn intent(&self) -> &Intent {
-        &self.transaction.intent
-    }
-
     pub fn transaction(&self) -> &Transaction {
         &self.transaction
     }

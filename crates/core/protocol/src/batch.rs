@@ -198,11 +198,6 @@ impl Batch {
         &self.0.gateway
     }
 
-    /// The distinct keys that proved the intents.
-    pub fn provers(&self) -> &[PublicKey] {
-        &self.0.provers
-    }
-
     pub fn intents(&self) -> &[Intent] {
         &self.0.intents
     }

@@ -118,10 +118,6 @@ pub struct Frontier {
 }
 
 impl Frontier {
-    pub fn count(&self) -> u64 {
-        self.count
-    }
-
     pub fn peaks(&self) -> &[Hash] {
         &self.peaks
     }

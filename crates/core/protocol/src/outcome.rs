@@ -70,10 +70,6 @@ pub struct CheckedReceipt {
 }
 
 impl CheckedReceipt {
-    pub fn id(&self) -> IntentId {
-        self.id
-    }
-
     pub fn header(&self) -> &CheckedHeader {
         &self.header
     }

@@ -100,11 +100,6 @@ impl Consensus {
         proposal::propose(&self.0, term, payloads)
     }
 
-    /// Returns once the machine has settled every entry up to `position`, which is committed.
-    pub async fn settle(&self, position: Position) -> anyhow::Result<()> {
-        self.0.feeder.settle(position).await
-    }
-
     /// Gives up the lead, and asks `successor` to take it. If that fails there is an election.
     pub async fn pass_lead(&self, successor: ReplicaIndex) {
         let node = &self.0;

@@ -17,7 +17,7 @@ pub use host::Host;
 pub use node::Setup;
 pub use nodes::Nodes;
 
-#[derive(clap::Args, Default)]
+#[derive(clap::Args)]
 pub struct ProverArgs {
     /// What the scaler calls this node. The default is the folder's, such as prover-0.
     #[arg(long, env = "TALLY_PROVER_NAME")]
@@ -32,15 +32,7 @@ pub struct ProverArgs {
 }
 
 /// Proves until `shutdown`, then finishes the jobs in hand.
-pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
-    run_with(ProverArgs::default(), folder, shutdown).await
-}
-
-pub async fn run_with(
-    args: ProverArgs,
-    folder: NodeFolder,
-    shutdown: CancellationToken,
-) -> Result<()> {
+pub async fn run(args: ProverArgs, folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
     let mut nodes = Nodes::new(Setup::from_folder(&folder, args.zone)?);
     let (setup, stopping) = (nodes.setup(), shutdown.clone());
     status::publish(move || {

@@ -137,12 +137,6 @@ impl Responder {
         }
     }
 
-    /// For a call from inside the process. Its caller is gone once the receiver is dropped.
-    pub fn channel() -> (Self, oneshot::Receiver<ReplyBody>) {
-        let connection = Port::for_nodes().connect();
-        grpc::unary_responder(connection, 0).expect("a new connection has room")
-    }
-
     pub fn caller(&self) -> CallerId {
         self.slot.caller
     }
