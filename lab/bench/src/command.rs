@@ -23,7 +23,7 @@ use crate::{
     plan::{Part, Plan},
     record::Record,
     servers::{Servers, Settings, inflict, watch},
-    told,
+    setup, told,
     workload::{Count, Workload},
 };
 
@@ -107,8 +107,7 @@ fn positive(text: &str) -> Result<f64> {
 /// Fails if the audit finds a violation, or if the run measures nothing.
 pub async fn run(args: Args, shutdown: CancellationToken) -> Result<()> {
     let workload = Arc::new(args.workload()?);
-    fs::create_dir_all(&args.out)
-        .with_context(|| format!("cannot create {}", args.out.display()))?;
+    setup::create_folder(&args.out)?;
     let run = async {
         match &args.existing.cluster {
             Some(dir) => args.drive_existing(Operator::open(dir)?, workload).await,
@@ -141,9 +140,7 @@ impl Args {
             Arc::new(block_in_place(|| Plan::new(&workload, 1))),
             Accounts::generate(),
         );
-        let scratch = tempfile::Builder::new()
-            .prefix("cluster-")
-            .tempdir_in(&self.out)?;
+        let scratch = setup::scratch_folder(&self.out)?;
         let (dir, logs) = (
             self.data.as_deref().unwrap_or(scratch.path()),
             self.out.join("logs"),

@@ -22,6 +22,7 @@ pub mod phones;
 pub mod plan;
 mod record;
 mod servers;
+mod setup;
 mod told;
 pub mod workload;
 

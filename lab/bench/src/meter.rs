@@ -43,23 +43,22 @@ impl Meter {
 
     /// The process's CPU ms since the last look, and its resident bytes.
     fn measure(&mut self, role: &str, id: u32) -> (u64, u64) {
-        let (pid, wanted) = (
-            Pid::from_u32(id),
-            ProcessRefreshKind::nothing()
-                .without_tasks()
-                .with_cpu()
-                .with_memory(),
-        );
-        self.system
-            .refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), true, wanted);
-        let Some(process) = self.system.process(pid) else {
+        let Some((total, bytes)) = totals(&mut self.system, id) else {
             return (0, 0);
         };
-        let total = process.accumulated_cpu_time();
         let cpu_ms = total.saturating_sub(self.cpu_ms.insert(id, total).unwrap_or(0));
         let usage = self.usage.entry(role.to_owned()).or_default();
         usage.cpu_s += cpu_ms as f64 / 1000.0;
-        usage.peak_memory_mb = usage.peak_memory_mb.max(process.memory() >> 20);
-        (cpu_ms, process.memory())
+        usage.peak_memory_mb = usage.peak_memory_mb.max(bytes >> 20);
+        (cpu_ms, bytes)
     }
+}
+
+/// A process's CPU ms since it began, and its resident bytes.
+pub fn totals(system: &mut System, id: u32) -> Option<(u64, u64)> {
+    let (pid, wanted) = (Pid::from_u32(id), ProcessRefreshKind::nothing());
+    let wanted = wanted.without_tasks().with_cpu().with_memory();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), true, wanted);
+    let process = system.process(pid)?;
+    Some((process.accumulated_cpu_time(), process.memory()))
 }

@@ -7,6 +7,7 @@ use serde::Serialize;
 use tally_node::Role;
 use tally_protocol::{Hash, IntentId, PublicKey};
 
+use crate::ledger::grown_to;
 use crate::{
     parts::Share,
     plan::PaymentId,
@@ -114,11 +115,7 @@ pub struct Evidence {
 
 impl Evidence {
     pub fn second(&mut self, at: Ms) -> &mut WalletSecond {
-        let second = (at / 1000) as usize;
-        if self.seconds.len() <= second {
-            self.seconds.resize(second + 1, WalletSecond::default());
-        }
-        &mut self.seconds[second]
+        grown_to(&mut self.seconds, (at / 1000) as usize)
     }
 
     pub fn merge(&mut self, other: Self) {

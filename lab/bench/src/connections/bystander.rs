@@ -26,15 +26,12 @@ pub(crate) struct Bystander {
 impl Bystander {
     /// It reads until it is dropped.
     pub fn start(network: &ClientFile) -> Result<Self> {
-        let runtime = Builder::new_current_thread().enable_all().build()?;
-        let wallet = {
-            let _inside = runtime.enter();
-            Client::to_network(network)?
-        };
+        let network = network.clone();
         let (longest, (answers, answered)) =
             (Arc::<Mutex<Duration>>::default(), watch::channel(()));
         let noted = longest.clone();
-        let read = async move {
+        let read = async move || {
+            let wallet = Client::to_network(&network).ok()?;
             loop {
                 let (began, call) = (Instant::now(), Call::Account(AccountId(rand::random())));
                 let answer = ask_until_answered(&wallet, call).await;
@@ -42,13 +39,11 @@ impl Bystander {
                     let mut longest = noted.lock();
                     *longest = began.elapsed().max(*longest);
                 }
-                if answer.is_err() || answers.send(()).is_err() {
-                    return;
-                }
+                answer.ok().and_then(|_| answers.send(()).ok())?;
                 sleep(BETWEEN_READS).await;
             }
         };
-        std::thread::spawn(move || runtime.block_on(read));
+        crate::setup::on_own_thread::<Option<()>>("bystander".to_owned(), read)?;
         Ok(Self { longest, answered })
     }
 

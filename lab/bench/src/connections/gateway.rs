@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
-use tally_cluster::LocalCluster;
+use tally_cluster::{LocalCluster, Reading};
 use tally_node::{Peer, Role};
+
+use crate::meter::totals;
 
 pub(crate) struct Gateway<'a> {
     cluster: &'a LocalCluster,
@@ -51,25 +53,17 @@ impl<'a> Gateway<'a> {
 
     pub fn usage(&self) -> Result<Usage> {
         const GONE: &str = "the gateway is not running";
-        let pid = Pid::from_u32(self.cluster.pid(self.node).context(GONE)?);
-        let wanted = ProcessRefreshKind::nothing().with_cpu().with_memory();
-        let (mut system, only) = (System::new()?, ProcessesToUpdate::Some(&[pid]));
-        system.refresh_processes_specifics(only, true, wanted.without_tasks());
-        let process = system.process(pid).context(GONE)?;
-        Ok(Usage {
-            cpu: Duration::from_millis(process.accumulated_cpu_time()),
-            bytes: process.memory(),
-        })
+        let pid = self.cluster.pid(self.node).context(GONE)?;
+        let (cpu_ms, bytes) = totals(&mut System::new()?, pid).context(GONE)?;
+        let cpu = Duration::from_millis(cpu_ms);
+        Ok(Usage { cpu, bytes })
     }
 
     /// By its own count.
     pub async fn open_connections(&self) -> Result<u32> {
         let metrics = self.cluster.operator().metrics(self.node).await?;
-        let mut lines = metrics.lines();
-        let count = lines.find_map(|line| line.strip_prefix("tally_connections "));
-        Ok(count
-            .context("the gateway counts no connections")?
-            .parse()?)
+        let count = Reading::parse(&metrics).get("connections");
+        Ok(count.context("the gateway counts no connections")? as u32)
     }
 }
 

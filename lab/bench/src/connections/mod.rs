@@ -44,11 +44,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, interrupted: CancellationToken) -> Result<()> {
-    std::fs::create_dir_all(&args.out)
-        .with_context(|| format!("cannot create {}", args.out.display()))?;
-    let scratch = tempfile::Builder::new()
-        .prefix("cluster-")
-        .tempdir_in(&args.out)?;
+    let scratch = crate::setup::scratch_folder(&args.out)?;
     let shape = Shape {
         gateways: 1,
         provers: 1,

@@ -124,7 +124,7 @@ impl World {
 /// Shards that are connected and wait for the start.
 pub struct Generator {
     world: Arc<World>,
-    shards: Vec<(oneshot::Sender<Clock>, oneshot::Receiver<Evidence>)>,
+    shards: Vec<(oneshot::Sender<Clock>, oneshot::Receiver<Option<Evidence>>)>,
     /// The processes that hold phones' own connections.
     pub pids: Vec<u32>,
 }
@@ -169,29 +169,21 @@ impl Generator {
 
         let (mut shards, mut connecting) = (Vec::new(), Vec::new());
         for (index, mail) in (0..).zip(mail) {
-            let ((ready, connected), (start, started), (finish, finished)) =
-                (oneshot::channel(), oneshot::channel(), oneshot::channel());
+            let ((ready, connected), (start, started)) = (oneshot::channel(), oneshot::channel());
             let world = world.clone();
-            let runtime = tokio::runtime::Builder::new_current_thread()
-                .enable_all()
-                .build()?;
-            let play = async move {
+            let play = async move || {
                 let mut shard = match Shard::connect(&world, index, mail).await {
                     Ok(shard) => shard,
-                    Err(error) => return drop(ready.send(Err(error))),
+                    Err(error) => return ready.send(Err(error)).ok().and(None),
                 };
                 _ = ready.send(Ok(shard.own.phones.pids()));
                 let clock = tokio::select! {
                     clock = started => clock,
                     never = async { loop { shard.wait_a_moment().await } } => never,
                 };
-                if let Ok(clock) = clock {
-                    _ = finish.send(shard.run(clock).await);
-                }
+                Some(shard.run(clock.ok()?).await)
             };
-            thread::Builder::new()
-                .name(format!("shard-{index}"))
-                .spawn(move || runtime.block_on(play))?;
+            let finished = crate::setup::on_own_thread(format!("shard-{index}"), play)?;
             shards.push((start, finished));
             connecting.push(connected);
         }
@@ -219,7 +211,9 @@ impl Generator {
             ..Record::default()
         };
         for evidence in finished.await.context("a shard has crashed")? {
-            record.evidence.merge(evidence);
+            record
+                .evidence
+                .merge(evidence.context("a shard never started")?);
         }
         record
             .evidence

@@ -66,20 +66,26 @@ pub(super) struct Asked {
     pub call: CallId,
 }
 
-impl Outgoing {
-    /// A call of the generator's own, with no delay.
-    pub fn direct(call: Call, purpose: Purpose, gateway: u32) -> Self {
-        let asker = Asker {
+impl Asker {
+    /// On a shared connection, and about no transaction or block.
+    fn new(purpose: Purpose, seen_height: u64) -> Self {
+        Self {
             purpose,
-            seen_height: 0,
+            seen_height,
             about: None,
             alone: false,
             block: None,
-        };
+        }
+    }
+}
+
+impl Outgoing {
+    /// A call of the generator's own, with no delay.
+    pub fn direct(call: Call, purpose: Purpose, gateway: u32) -> Self {
         Self {
             request: call.at_least(0),
             route: Route::Via(gateway),
-            asker,
+            asker: Asker::new(purpose, 0),
             downlink_ms: 0,
         }
     }
@@ -146,11 +152,8 @@ impl Shard<'_> {
             let again = arrival + LONGEST_DUPLICATE_DELAY_MS.powf(rng.random()).round() as Ms;
             if again <= workload.schedule_end() {
                 let asker = Asker {
-                    purpose: Purpose::Unheeded,
-                    seen_height: request.min_height,
                     about,
-                    alone: false,
-                    block: None,
+                    ..Asker::new(Purpose::Unheeded, request.min_height)
                 };
                 let copy = Outgoing {
                     request: request.clone(),
@@ -209,27 +212,20 @@ impl Shard<'_> {
         self.schedule(self.now + traits.uplink_ms(), Task::Arrive(outgoing.into()));
     }
 
-    pub fn hand_to_gateway(
-        &mut self,
-        Outgoing {
-            request,
-            route,
-            asker,
-            downlink_ms,
-        }: Outgoing,
-    ) {
+    pub fn hand_to_gateway(&mut self, outgoing: Outgoing) {
+        let (asker, request) = (outgoing.asker, outgoing.request.into());
         let (inbox, clock) = (self.world.inboxes[self.index as usize].clone(), self.clock);
         let done = move |reply| {
             let now = clock.map_or(0, |clock| clock.now());
             _ = inbox.send((
-                Some(now + downlink_ms),
+                Some(now + outgoing.downlink_ms),
                 Task::Deliver((asker, reply).into()),
             ));
         };
         let client = &self.shared;
-        _ = match route {
-            Route::Of(device) => client.send_as(device.number(), request.into(), done),
-            Route::Via(gateway) => client.send_from(gateway as usize, request.into(), done),
+        _ = match outgoing.route {
+            Route::Of(device) => client.send_as(device.number(), request, done),
+            Route::Via(gateway) => client.send_from(gateway as usize, request, done),
         };
     }
 
@@ -249,13 +245,7 @@ impl Shard<'_> {
         let seen_height = device
             .map_or(0, |device| device.seen_height)
             .max(self.read_heights[place].into());
-        let asker = Asker {
-            purpose: Purpose::Read(phone),
-            seen_height,
-            about: None,
-            alone: false,
-            block: None,
-        };
+        let asker = Asker::new(Purpose::Read(phone), seen_height);
         let request = Call::Account(world.readers[phone as usize]).at_least(seen_height);
         let route = Route::Via(self.rng.random());
         self.travel(Traits::of(&world.workload, phone), route, asker, request);

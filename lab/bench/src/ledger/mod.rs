@@ -13,6 +13,8 @@ mod summary;
 mod traffic;
 mod waits;
 
+pub(crate) use waits::grown_to;
+
 use std::{
     collections::BTreeMap,
     ops::Range,
@@ -27,6 +29,7 @@ use tally_node::files;
 use tally_protocol::Grant;
 use tokio_util::sync::CancellationToken;
 
+use crate::setup;
 use crate::{
     clock::Clock,
     meter::{GENERATOR, Meter},
@@ -87,8 +90,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, interrupted: CancellationToken) -> Result<()> {
-    std::fs::create_dir_all(&args.out)
-        .with_context(|| format!("cannot create {}", args.out.display()))?;
+    setup::create_folder(&args.out)?;
     let summary = tokio::select! {
         summary = start_and_measure(&args) => summary?,
         () = interrupted.cancelled() => bail!("interrupted"),
@@ -119,11 +121,7 @@ async fn start_and_measure(args: &Args) -> Result<Option<Summary>> {
         .await;
     }
     let accounts = Accounts::funded(seed, args.accounts);
-    let parent = args.data.as_ref().unwrap_or(&args.out);
-    std::fs::create_dir_all(parent)?;
-    let scratch = tempfile::Builder::new()
-        .prefix("cluster-")
-        .tempdir_in(parent)?;
+    let scratch = setup::scratch_folder(args.data.as_ref().unwrap_or(&args.out))?;
     let shape = Shape {
         replicas: args.replicas,
         gateways: args.gateways,
@@ -210,9 +208,13 @@ async fn send(
         start,
         measured: start + warm_up..start + warm_up + Duration::from_secs(args.seconds),
     });
-    let start_sender = |index| sender::spawn(plan.clone(), index, Signer::new(&key));
+    let start_sender = |index| {
+        let (plan, signer) = (plan.clone(), Signer::new(&key));
+        let send = async move || sender::run(plan, index, signer).await;
+        setup::on_own_thread(format!("sender-{index}"), send)
+    };
     let here = (index..senders).step_by(parts as usize);
-    let running: Vec<_> = here.map(start_sender).collect();
+    let running: Vec<_> = here.map(start_sender).collect::<Result<_>>()?;
     let mut observed = Observed {
         cpu_ms: cpu_during(&plan.measured, local).await?,
         ..Observed::default()

@@ -71,26 +71,7 @@ struct Sender {
     observed: Observed,
 }
 
-pub(crate) fn spawn(
-    plan: Arc<Plan>,
-    index: u64,
-    signer: Signer,
-) -> oneshot::Receiver<Result<Observed>> {
-    let (done, result) = oneshot::channel();
-    std::thread::spawn(move || {
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .build();
-        _ = done.send(
-            runtime
-                .map_err(Into::into)
-                .and_then(|runtime| runtime.block_on(run(plan, index, signer))),
-        );
-    });
-    result
-}
-
-async fn run(plan: Arc<Plan>, index: u64, signer: Signer) -> Result<Observed> {
+pub(crate) async fn run(plan: Arc<Plan>, index: u64, signer: Signer) -> Result<Observed> {
     let Plan {
         network, accounts, ..
     } = &*plan;
@@ -231,7 +212,7 @@ impl Sender {
         let intent = fields.encode(&self.plan.network.genesis.network());
         let transaction = Transaction {
             intent: intent.expect("the fields are within every limit"),
-            reference: self.reference(),
+            reference: Reference::of(&self.tip),
         };
         self.unresolved += 1;
         Box::new(Attempt {
@@ -244,16 +225,9 @@ impl Sender {
         })
     }
 
-    fn reference(&self) -> Reference {
-        Reference {
-            height: self.tip.height,
-            hash: self.tip.hash(),
-        }
-    }
-
     fn prove_again(&mut self, mut attempt: Box<Attempt>) {
         self.observed.expired += 1;
-        attempt.transaction.reference = self.reference();
+        attempt.transaction.reference = Reference::of(&self.tip);
         attempt.proof = self.signer.prove(attempt.transaction.id());
         self.next.push_back(attempt);
     }

@@ -178,13 +178,10 @@ impl Faults {
 
     /// It may be under a fault itself.
     async fn find_leader(&self) -> Option<Peer> {
-        let ask = async |node| {
-            let status = timeout(STATUS_TIMEOUT, self.servers.cluster.status(node)).await;
-            let status = status.ok()?.ok()?;
-            status.leader.then_some((status.height, node))
-        };
-        let answers = join_all(self.candidates(Target::Leader).into_iter().map(ask)).await;
-        answers.into_iter().flatten().max().map(|(_, node)| node)
+        let statuses = self.statuses_of(self.candidates(Target::Leader)).await;
+        let leaders = statuses.into_iter().filter(|(_, status)| status.leader);
+        let highest = leaders.max_by_key(|(_, status)| status.height);
+        highest.map(|(node, _)| node)
     }
 
     /// Provers have no link to a replica, and the leader none to itself, so they lose nothing.
@@ -259,6 +256,10 @@ impl Faults {
         }
         let mut nodes = self.candidates(target);
         block_in_place(|| nodes.retain(|node| !self.ailing.lock().contains_key(node)));
+        self.statuses_of(nodes).await
+    }
+
+    async fn statuses_of(&self, nodes: Vec<Peer>) -> BTreeMap<Peer, NodeStatus> {
         let ask = async |node| {
             let status = timeout(STATUS_TIMEOUT, self.servers.cluster.status(node)).await;
             Some((node, status.ok()?.ok()?))
@@ -344,21 +345,11 @@ impl Faults {
     }
 
     fn undo(&self, action: Action, victims: &Victims) -> Result<()> {
-        let Servers {
-            cluster,
-            pool,
-            links,
-            ..
-        } = &*self.servers;
+        let pool = &self.servers.pool;
         for &node in &victims.nodes {
             let mut ailing = self.ailing.lock();
             ailing.remove(&node);
-            links.heal(node);
-            // A blackout may have killed a node that was only paused or cut off.
-            match cluster.pid(node) {
-                Some(_) => cluster.resume(node)?,
-                None => cluster.start(node)?,
-            }
+            self.servers.revive(node)?;
         }
         victims.provers.iter().try_for_each(|&prover| match action {
             Action::Slow | Action::SlowLink | Action::CutFromLeader => Ok(()),

@@ -31,10 +31,7 @@ use proxy::Switchboard;
 
 const POOL_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(50);
-const SCALER: Peer = Peer {
-    role: Role::Scaler,
-    index: 0,
-};
+const SCALER: Peer = Peer::new(Role::Scaler, 0);
 
 /// Dropping it kills every process.
 pub struct Servers {
@@ -148,13 +145,17 @@ impl Servers {
     /// Brings back every replica that a fault has left out, so that the audit can read them all.
     pub fn revive_replicas(&self) -> Result<()> {
         self.links.heal_all();
-        self.cluster
-            .nodes_of(Role::Replica)
-            .into_iter()
-            .try_for_each(|node| match self.cluster.pid(node) {
-                Some(_) => self.cluster.resume(node),
-                None => self.cluster.start(node),
-            })
+        let replicas = self.cluster.nodes_of(Role::Replica);
+        replicas.into_iter().try_for_each(|node| self.revive(node))
+    }
+
+    fn revive(&self, node: Peer) -> Result<()> {
+        self.links.heal(node);
+        // A blackout may have killed a node that was only paused or cut off.
+        match self.cluster.pid(node) {
+            Some(_) => self.cluster.resume(node),
+            None => self.cluster.start(node),
+        }
     }
 
     pub fn crashes(&self) -> Vec<String> {
