@@ -92,7 +92,6 @@ fn controller(workload: &Workload, policies: &Policies) -> Controller {
                 join_time: Duration::from_secs_f64(workload.join_delay_s.hi),
                 headroom: policies.headroom,
                 forecast: !policies.no_forecast,
-                ..Policy::default()
             };
             let days: Vec<_> = workload
                 .history

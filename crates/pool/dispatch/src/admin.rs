@@ -110,15 +110,8 @@ impl PoolAdmin {
 }
 
 impl From<Report> for pb::Figures {
-    fn from(
-        Report {
-            started_at,
-            figures,
-            provers,
-            dispatchers,
-        }: Report,
-    ) -> Self {
-        let counters = figures.counters;
+    fn from(report: Report) -> Self {
+        let (figures, counters) = (report.figures, report.figures.counters);
         let class = |class| pb::ClassFigures {
             offered: counters.offered[class],
             queued: figures.queued[class],
@@ -126,7 +119,7 @@ impl From<Report> for pb::Figures {
             expected_wait_us: figures.expected_wait[class].as_micros() as u64,
         };
         Self {
-            started_at_ms: started_at.as_millis() as u64,
+            started_at_ms: report.started_at.as_millis() as u64,
             payments: Some(class(Class::Payment)),
             claims: Some(class(Class::Claim)),
             bulk_claims: Some(class(Class::BulkClaim)),
@@ -141,8 +134,8 @@ impl From<Report> for pb::Figures {
             slots_serving: figures.slots_serving,
             slots_busy: figures.slots_busy,
             proof_time_us: figures.proof_time.as_micros() as u64,
-            provers,
-            dispatchers,
+            provers: report.provers,
+            dispatchers: report.dispatchers,
             out_of_time: counters.out_of_time,
         }
     }

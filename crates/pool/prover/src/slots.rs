@@ -31,6 +31,7 @@ pub enum Output {
     Work(Connection, Task),
 }
 
+#[derive(Default)]
 pub struct Slots {
     slots: u32,
     /// Spreads the provers of a lost dispatcher over the others.
@@ -52,13 +53,7 @@ impl Slots {
         Self {
             slots,
             seed,
-            links: BTreeMap::new(),
-            serving: None,
-            left: None,
-            busy: 0,
-            spares: VecDeque::new(),
-            stopping: false,
-            outputs: VecDeque::new(),
+            ..Self::default()
         }
     }
 

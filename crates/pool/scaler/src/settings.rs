@@ -54,14 +54,7 @@ impl Default for Settings {
 
 impl Settings {
     pub fn policy(&self) -> Result<Policy> {
-        let &Self {
-            min_nodes,
-            max_nodes,
-            join_time_s,
-            headroom,
-            forecast,
-            ..
-        } = self;
+        let (min_nodes, max_nodes) = (self.min_nodes, self.max_nodes);
         ensure!(
             min_nodes <= max_nodes,
             "min_nodes ({min_nodes}) is above max_nodes ({max_nodes})"
@@ -71,21 +64,20 @@ impl Settings {
             "max_nodes may be at most {MAX_NODES}"
         );
         ensure!(
-            (0.0..=MAX_JOIN_TIME_S).contains(&join_time_s),
+            (0.0..=MAX_JOIN_TIME_S).contains(&self.join_time_s),
             "join_time_s must be from 0 to {MAX_JOIN_TIME_S}"
         );
         ensure!(
-            (0.0..=MAX_HEADROOM).contains(&headroom),
+            (0.0..=MAX_HEADROOM).contains(&self.headroom),
             "headroom must be from 0 to {MAX_HEADROOM}: it is a share, so 25% is 0.25"
         );
-        let join_time = Duration::from_secs_f64(join_time_s);
+
         Ok(Policy {
             min_nodes,
             max_nodes,
-            join_time,
-            headroom,
-            forecast,
-            ..Policy::default()
+            join_time: Duration::from_secs_f64(self.join_time_s),
+            headroom: self.headroom,
+            forecast: self.forecast,
         })
     }
 }

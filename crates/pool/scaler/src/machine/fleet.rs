@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{NodeId, Policy, Time};
+use super::{NodeId, Policy, Time, policy};
 
 /// How long after a start command its nodes may still be absent from the provider's list.
 const LISTING_LAG: Duration = Duration::from_secs(15);
@@ -242,7 +242,7 @@ impl Fleet {
 
         let kept = (f64::from(wanted) * (1.0 + TOLERATED_EXCESS)) as u32;
         let excess = (serving + joining).saturating_sub(kept.min(policy.max_nodes));
-        self.shrink(now, policy, serving, excess);
+        self.shrink(now, serving, excess);
     }
 
     fn grow(&mut self, now: Time, count: u32) {
@@ -263,7 +263,7 @@ impl Fleet {
     }
 
     /// Cancels the latest orders at once, and drains serving nodes slowly.
-    fn shrink(&mut self, now: Time, policy: &Policy, serving: u32, excess: u32) {
+    fn shrink(&mut self, now: Time, serving: u32, excess: u32) {
         let newest = |fleet: &Self, count: u32, stages: &[Stage]| {
             let mut ids = fleet.select(|node| stages.contains(&node.stage));
             ids.split_off(ids.len().saturating_sub(count as usize))
@@ -277,7 +277,7 @@ impl Fleet {
         // One may have connected since the last reading, so these are drained too.
         self.order(now, Stage::Draining, cancelled);
 
-        let kept_a_tick = (1.0 - policy.shrink_per_minute).powf(super::TICK.as_secs_f64() / 60.0);
+        let kept_a_tick = (1.0 - policy::SHRINK_PER_MINUTE).powf(super::TICK.as_secs_f64() / 60.0);
         self.shrink_allowance += f64::from(serving) * (1.0 - kept_a_tick);
         let count = excess.min(self.shrink_allowance as u32);
         self.shrink_allowance = self.shrink_allowance.fract();

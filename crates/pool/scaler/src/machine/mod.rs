@@ -165,7 +165,7 @@ impl Scaler {
                 .last_decision
                 .is_none_or(|last| last + MAX_BLIND_TIME < now)
         {
-            self.sizer.hold(now, &self.policy, size + others);
+            self.sizer.hold(now, size + others);
         }
         let needed = self.sizer.size(now, &self.policy, readings, complete);
         self.holding = match needed {

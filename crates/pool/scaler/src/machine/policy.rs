@@ -2,6 +2,19 @@ use std::time::Duration;
 
 use smart_default::SmartDefault;
 
+/// How much earlier or later than on other days a peak may come.
+pub(super) const FORECAST_MARGIN: Duration = Duration::from_secs(45);
+/// A rising load is assumed to stop at this multiple of where it is now.
+pub(super) const MAX_GROWTH: f64 = 4.0;
+/// How soon after new nodes join they should have cleared the backlog.
+pub(super) const CATCH_UP: Duration = Duration::from_secs(60);
+/// How long nodes are kept for a load that no forecast explained, since it may well return.
+pub(super) const SURPRISE_HOLD: Duration = Duration::from_secs(300);
+/// How long they are kept for any other reason to have them.
+pub(super) const HOLD: Duration = Duration::from_secs(30);
+/// The largest share of the serving nodes that is drained in a minute.
+pub(super) const SHRINK_PER_MINUTE: f64 = 0.5;
+
 /// How large the pool should be. The defaults assume that a node takes up to three minutes to join.
 #[derive(Clone, Debug, PartialEq, SmartDefault)]
 pub struct Policy {
@@ -19,22 +32,4 @@ pub struct Policy {
     /// Whether to prepare for what earlier days did at this time.
     #[default(true)]
     pub forecast: bool,
-    /// How much earlier or later than on other days a peak may come.
-    #[default(Duration::from_secs(45))]
-    pub forecast_margin: Duration,
-    /// A rising load is assumed to stop at this multiple of where it is now.
-    #[default(4.0)]
-    pub max_growth: f64,
-    /// How soon after new nodes join they should have cleared the backlog.
-    #[default(Duration::from_secs(60))]
-    pub catch_up: Duration,
-    /// How long nodes are kept for a load that no forecast explained, since it may well return.
-    #[default(Duration::from_secs(300))]
-    pub surprise_hold: Duration,
-    /// How long they are kept for any other reason to have them.
-    #[default(Duration::from_secs(30))]
-    pub hold: Duration,
-    /// The largest share of the serving nodes that is drained in a minute.
-    #[default(0.5)]
-    pub shrink_per_minute: f64,
 }

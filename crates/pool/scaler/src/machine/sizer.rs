@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use smart_default::SmartDefault;
 use tally_dispatch::machine::Figures;
 
 use super::history::{self, Forecast, History};
 use super::load::Load;
-use super::{Policy, Reading, Time};
+use super::{Policy, Reading, Time, policy};
 
 /// A load this far above the forecast was not explained by it.
 const SURPRISE: f64 = 1.1;
@@ -49,6 +50,7 @@ impl Held {
     }
 }
 
+#[derive(SmartDefault)]
 pub(super) struct Sizer {
     pub history: History,
     pub load: Load,
@@ -57,6 +59,7 @@ pub(super) struct Sizer {
     bucket: (u64, Vec<f64>),
     forecast: Forecast,
     proof_seconds: Option<f64>,
+    #[default(USUAL_SLOTS)]
     slots_per_node: f64,
     /// Since when the load has exceeded the serving slots.
     short_since: Option<Time>,
@@ -72,23 +75,13 @@ impl Sizer {
     pub fn new(history: History) -> Self {
         Self {
             history,
-            load: Load::default(),
-            reasons: Reasons::default(),
-            bucket: (0, Vec::new()),
-            forecast: Forecast::default(),
-            proof_seconds: None,
-            slots_per_node: USUAL_SLOTS,
-            short_since: None,
-            blind: Held::default(),
-            surprises: Held::default(),
-            excesses: Held::default(),
-            wishes: Held::default(),
+            ..Self::default()
         }
     }
 
     /// Keeps the pool at this size for a while, for want of knowing what the load has just been.
-    pub fn hold(&mut self, now: Time, policy: &Policy, nodes: u32) {
-        self.blind.add(now + policy.surprise_hold, nodes);
+    pub fn hold(&mut self, now: Time, nodes: u32) {
+        self.blind.add(now + policy::SURPRISE_HOLD, nodes);
     }
 
     /// The nodes wanted, before the limits. `None` if the readings give no rate.
@@ -127,7 +120,7 @@ impl Sizer {
         let backlog = waiting * proof + self.coming_backlog(now, policy.join_time, short);
         let projected = self
             .load
-            .projected_payments(policy.join_time, policy.max_growth);
+            .projected_payments(policy.join_time, policy::MAX_GROWTH);
         let per_payment = self.load.jobs_per_payment() * proof;
         let to_nodes = |slots: f64| (slots / self.slots_per_node).ceil() as u32;
         // A small pool needs more than its share to absorb chance bunching: the square-root rule.
@@ -137,13 +130,13 @@ impl Sizer {
             load: with_headroom(load),
             trend: with_headroom(projected.unwrap_or(0.0) * per_payment),
             forecast: with_headroom(self.forecast.coming * per_payment),
-            backlog: to_nodes(load + backlog / policy.catch_up.as_secs_f64()),
+            backlog: to_nodes(load + backlog / policy::CATCH_UP.as_secs_f64()),
             busy: with_headroom(self.load.busy_slots()).min(nodes as u32),
             held: 0,
         };
         let usual = with_headroom(self.forecast.usual * per_payment);
         if self.load.payments() > self.forecast.usual * SURPRISE {
-            let until = now + policy.surprise_hold;
+            let until = now + policy::SURPRISE_HOLD;
             self.surprises.add(until, reasons.load);
             self.excesses.add(until, reasons.load.saturating_sub(usual));
         }
@@ -161,7 +154,7 @@ impl Sizer {
             ..
         } = reasons;
         self.wishes.add(
-            now + policy.hold,
+            now + policy::HOLD,
             load.max(trend).max(forecast).max(backlog),
         );
         reasons.held = self
@@ -195,7 +188,7 @@ impl Sizer {
             if policy.forecast {
                 self.forecast =
                     self.history
-                        .forecast(now, policy.join_time, policy.forecast_margin);
+                        .forecast(now, policy.join_time, policy::FORECAST_MARGIN);
             }
         }
         samples.extend(payments);

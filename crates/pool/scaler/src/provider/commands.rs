@@ -19,21 +19,17 @@ pub(super) async fn call(
     dir: &Path,
     request: &Request,
 ) -> Result<Vec<NodeId>> {
-    match request {
-        Request::Start(nodes) => run(&commands.start, dir, nodes)
-            .await
-            .context("the start command failed")?,
-        Request::Stop(nodes) => run(&commands.stop, dir, nodes)
-            .await
-            .context("the stop command failed")?,
-        Request::List => {
-            let output = run(&commands.list, dir, &[])
-                .await
-                .context("the list command failed")?;
-            return Ok(node_names(&String::from_utf8_lossy(&output)));
-        }
+    let (verb, command, nodes) = match request {
+        Request::Start(nodes) => ("start", &commands.start, &nodes[..]),
+        Request::Stop(nodes) => ("stop", &commands.stop, &nodes[..]),
+        Request::List => ("list", &commands.list, &[][..]),
     };
-    Ok(Vec::new())
+    let output = run(command, dir, nodes).await;
+    let output = output.with_context(|| format!("the {verb} command failed"))?;
+    Ok(match request {
+        Request::List => node_names(&String::from_utf8_lossy(&output)),
+        _ => Vec::new(),
+    })
 }
 
 /// Other words are skipped, so that a table, JSON, or names such as `pod/node-7` will all do.
