@@ -1,7 +1,7 @@
 use parking_lot::Mutex;
 use tally_api::{Cause, Refusal};
 use tally_gateway_machine::{Figures, Waits};
-use tally_node::metrics::{self, Counter, Gauge, Histogram, Stage, show, show_total};
+use tally_node::metrics::{self, Counter, Histogram, Stage, show, show_total};
 
 pub(crate) struct Metrics {
     pub busy_microseconds: Counter,

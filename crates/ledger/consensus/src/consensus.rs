@@ -17,7 +17,7 @@ use crate::log::{LogState, next_index};
 use crate::node::{Node, Surroundings};
 use crate::wire::Role;
 use crate::{
-    Bodies, Checkpoint, Config, Machine, Position, Progress, Proposal, ProposeError, ReplicaIndex,
+    Bodies, Checkpoint, Config, Machine, Progress, Proposal, ProposeError, ReplicaIndex,
     ReplicaSet, Service, Status, proposal,
 };
 

@@ -5,7 +5,6 @@ use std::{
     ops::Range,
     path::Path,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
-    time::SystemTime,
 };
 
 use anyhow::Result;

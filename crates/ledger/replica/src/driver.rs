@@ -7,7 +7,7 @@ use std::{
     collections::BTreeMap,
     pin::pin,
     sync::{Arc, OnceLock, mpsc as blocking},
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 use parking_lot::{Mutex, RwLock};

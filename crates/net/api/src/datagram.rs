@@ -1,7 +1,7 @@
 //! One call in a few UDP packets, sealed to a gateway's key as in RFC 9458. `docs/links.md` gives
 //! the bytes.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use aws_lc_rs::{
     aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey},

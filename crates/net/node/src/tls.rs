@@ -1,6 +1,6 @@
 //! A node's TLS identity, which can be renewed while it is in use.
 
-use std::{collections::HashSet, sync::Arc, time::SystemTime};
+use std::{collections::HashSet, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::RwLock;

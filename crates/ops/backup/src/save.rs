@@ -6,7 +6,6 @@ use std::{
     os::unix::fs::MetadataExt,
     path::Path,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::SystemTime,
 };
 
 use anyhow::{Context, Result, ensure};

@@ -1,9 +1,8 @@
 //! Signing the next charter, and getting it into the chain.
 
-use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
+use std::{collections::BTreeSet, sync::Arc};
 
-use anyhow::{Context, Result, ensure};
-use futures::future::select_ok;
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tally_api::{
@@ -14,10 +13,8 @@ use tally_node::{ClientFile, NodeFolder, Peer, Role};
 use tally_protocol::{
     AccountId, Charter, Control, Directive, Grant, ListedGateway, SignedCharter, decode,
 };
-use tally_timing::SLOWEST_ANSWER;
-use tokio::time::timeout;
 
-use crate::{NodeReport, Operator, directives::ORDER_TIMEOUT};
+use crate::{Operator, directives::ORDER_TIMEOUT};
 
 const RECORD: &str = "keys.json";
 /// Older ones are left to the expiry of their certificates.

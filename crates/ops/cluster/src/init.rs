@@ -1,10 +1,6 @@
 //! Makes a new network: genesis, the operator's keys, and a folder for each node.
 
-use std::{
-    fs,
-    path::Path,
-    time::{SystemTime, UNIX_EPOCH},
-};
+use std::{fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use smart_default::SmartDefault;

@@ -1,9 +1,6 @@
 //! Going on after a restore that lost blocks, and the record of revocations that makes that safe.
 
-use std::{
-    collections::BTreeSet,
-    time::{SystemTime, UNIX_EPOCH},
-};
+use std::collections::BTreeSet;
 
 use anyhow::{Result, anyhow, ensure};
 use futures::future::{join_all, try_join_all};

@@ -1,10 +1,6 @@
 //! Whether payments work, judged from what every node reports at one moment.
 
-use std::{
-    collections::BTreeMap,
-    fmt,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::{collections::BTreeMap, fmt, time::Duration};
 
 use futures::future::join_all;
 use serde::Serialize;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tally_node::metrics::{self, Counter, show};
 use tally_node::{NodeStatus, status};
 
-use crate::machine::{Counts, Holding, Reasons, Status};
+use crate::machine::{Counts, Holding, Status};
 
 pub(crate) struct Monitor {
     max_nodes: u32,

@@ -1,7 +1,7 @@
 //! Connects the state machine to the dispatchers, the provider, the disk and the clock.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use borsh::BorshSerialize;
@@ -202,20 +202,13 @@ async fn drain(admin: PoolAdmin, nodes: Vec<NodeId>) -> Event {
     Event::Drained(drains.filter_map(std::future::ready).collect().await)
 }
 
-fn reading(
-    Report {
-        started_at,
-        figures,
-        provers,
-        ..
-    }: Report,
-) -> Reading {
+fn reading(report: Report) -> Reading {
     let mut reading = Reading {
-        started_at,
-        figures,
+        started_at: report.started_at,
+        figures: report.figures,
         ..Reading::default()
     };
-    for prover in provers {
+    for prover in report.provers {
         match prover.name.parse() {
             Ok(node) => reading.nodes.push(node),
             Err(_) => reading.other_provers += u32::from(!prover.draining),

@@ -12,7 +12,7 @@ use tally_api::Call;
 use tally_client::Client;
 use tally_node::ClientFile;
 use tally_protocol::AccountId;
-use tokio::{runtime::Builder, sync::watch, time::sleep};
+use tokio::{sync::watch, time::sleep};
 
 use super::crowd::ask_until_answered;
 

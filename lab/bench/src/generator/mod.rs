@@ -13,7 +13,7 @@ mod own_connections;
 mod placement;
 mod shard;
 
-use std::{sync::Arc, thread, time::Instant};
+use std::{sync::Arc, time::Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::{Mutex, MutexGuard};

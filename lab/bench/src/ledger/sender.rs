@@ -14,7 +14,7 @@ use tally_api::{Answer, Call, Cause, ReplyBody, pb};
 use tally_client::{CheckedReader, Client};
 use tally_node::ClientFile;
 use tally_protocol::{CheckedHeader, IntentFields, NeverReason, Outcome, Reference, Transaction};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 
 use super::{
     accounts::Accounts,

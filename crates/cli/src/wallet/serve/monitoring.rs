@@ -8,7 +8,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde_json::json;
-use tally_node::metrics::{counter_with, gauge, histogram, render, show};
+use tally_node::metrics::{counter_with, histogram, render, show};
 use tally_timing::SLOWEST_ROUND_TRIP;
 use tally_wallet::{Commit, Error};
 use tokio::time::{Instant, timeout};

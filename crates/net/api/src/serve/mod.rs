@@ -13,8 +13,6 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use tokio::sync::oneshot;
-
 pub use self::{
     connection::{Connection, Port},
     datagrams::DatagramServer,

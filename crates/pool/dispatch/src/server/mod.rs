@@ -8,7 +8,7 @@ mod links;
 mod monitor;
 
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use anyhow::Result;
 use bytes::Bytes;

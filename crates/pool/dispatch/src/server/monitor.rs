@@ -2,9 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use tally_node::metrics::{
-    Counter, Gauge, counter, counter_with, gauge, gauge_with, show, show_total,
-};
+use tally_node::metrics::{counter_with, gauge_with, show, show_total};
 use tally_node::{NodeStatus, status};
 
 use super::Shared;
