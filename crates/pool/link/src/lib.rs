@@ -1,6 +1,7 @@
 //! The proving pool as a gateway sees it: [`Command`]s go into a [`Router`] and [`Event`]s come
 //! out. Nothing here does I/O or reads a clock.
 
+mod claims;
 mod health;
 mod route;
 mod router;

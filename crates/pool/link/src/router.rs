@@ -9,6 +9,7 @@ use std::time::Duration;
 use tally_protocol::Hash;
 use tally_timing::RETRY_PAUSE;
 
+use crate::claims::ClaimPace;
 use crate::health::{CLOGGED_AFTER, Dispatchers, Fault};
 use crate::wire::{self, WHOLE_SHARE, from_gateway::Message as Sent, to_gateway::Message as Heard};
 use crate::{
@@ -62,6 +63,7 @@ pub struct Router {
     jobs: BTreeMap<JobId, Tracked>,
     /// Jobs that wait for any dispatcher to be in use.
     unplaced: BTreeSet<JobId>,
+    claims: ClaimPace,
     bytes_this_round: usize,
     /// On the main lanes, smoothed.
     bytes_a_round: usize,
@@ -150,6 +152,7 @@ impl Router {
                 if !self.is_at(proved.job, dispatcher) {
                     self.amend(proved.job, Sent::Withdraw(proved.job), |_| {});
                 }
+                self.claims.count_proof();
                 self.end(proved.job, event);
             }
             Some(Heard::Refused(refused)) if self.is_at(refused.job, dispatcher) => {
@@ -182,6 +185,7 @@ impl Router {
         self.place_the_waiting(now);
         self.drop_the_overdue(now);
         self.ping(now);
+        self.claims.tick(self.share_of_slots());
         self.tell(Event::Outlook(self.outlook()));
     }
 
@@ -227,25 +231,15 @@ impl Router {
         let Some(account) = self.jobs.get(&id).map(|it| it.job.intent.account()) else {
             return;
         };
-        let chosen = self.choose(route::account_digest(&account));
-        let tracked = self.jobs.get_mut(&id).expect("it was just found");
-        let Some(dispatcher) = chosen else {
-            tracked.at = None;
+        let Some(dispatcher) = self.choose(route::account_digest(&account)) else {
+            self.jobs.entry(id).and_modify(|it| it.at = None);
             self.unplaced.insert(id);
             return;
         };
-        // A job that has waited already may have been promised, so only new ones are turned away.
-        let is_new = !tracked.was_sent && tracked.job.waited < CLOGGED_AFTER;
-        if is_new && self.dispatchers.is_clogged(now, dispatcher) {
-            let refusal = Refusal {
-                cause: Cause::Full,
-                message: "the pool's dispatchers are not keeping up".to_owned(),
-                retry_after: RETRY_PAUSE / 2,
-                expected_wait: RETRY_PAUSE,
-                ticket: tracked.job.ticket.clone(),
-            };
+        if let Some(refusal) = self.refusal(now, id, dispatcher) {
             return self.end(id, Event::Refused { job: id, refusal });
         }
+        let tracked = self.jobs.get_mut(&id).expect("it was just found");
         let prove = tracked.request(now);
         let bytes = prove.sealed.as_ref().map_or(0, wire::Sealed::bytes);
         let lane = match bytes > LARGE_JOB_BYTES || tracked.was_queued {
@@ -265,6 +259,32 @@ impl Router {
             status.free_slots = status.free_slots.saturating_sub(1);
         }
         self.send(dispatcher, lane, Sent::Prove(prove));
+    }
+
+    /// A job that has waited already may have been promised, so only new ones are turned away.
+    fn refusal(&mut self, now: Time, id: JobId, dispatcher: u32) -> Option<Refusal> {
+        let Tracked { job, .. } =
+            (self.jobs.get(&id)).filter(|it| !it.was_sent && it.job.waited < CLOGGED_AFTER)?;
+        if self.dispatchers.is_clogged(now, dispatcher) {
+            return Some(Refusal {
+                cause: Cause::Full,
+                message: "the pool's dispatchers are not keeping up".to_owned(),
+                retry_after: RETRY_PAUSE / 2,
+                expected_wait: RETRY_PAUSE,
+                ticket: job.ticket.clone(),
+            });
+        }
+        let status = self.dispatchers.status_mut(dispatcher)?;
+        let is_full = status.slots > 0 && status.free_slots == 0;
+        is_full.then(|| self.claims.refusal(now, job))?
+    }
+
+    /// A dispatcher's slots are shared as the gateways' demands on it are.
+    fn share_of_slots(&self) -> f64 {
+        let in_use = self.dispatchers.in_use();
+        let own = f64::from(WHOLE_SHARE) / in_use.clone().count() as f64;
+        let share = |it: &wire::Status| f64::from(it.slots) * own / own.max(it.demand as f64);
+        in_use.map(|(_, it)| share(it)).sum()
     }
 
     fn place_the_waiting(&mut self, now: Time) {

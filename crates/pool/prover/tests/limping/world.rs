@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use prost::Message;
 use tally_dispatch::machine::{self, Config, Dispatcher, testing};
 use tally_pool_link::wire::{self, answer, from_gateway, to_prover};
 use tally_pool_link::{self as link, Command, Event, Job, Lane, Router, Start, Time};
 use tally_protocol::testing::{TestNetwork, opening_fields};
-use tally_protocol::{AccountId, Namespace};
+use tally_protocol::{AccountId, Namespace, Nullifier};
 use tally_prover::slots::{self, Connection, Slots};
 use tally_timing::{PROOF, ZONE_ROUND_TRIP};
 
@@ -20,6 +21,8 @@ const STEP: Duration = Duration::from_millis(1);
 const WITNESS_BYTES: usize = 1000;
 /// Gateways' links are numbered from here, and provers' below.
 const FIRST_GATEWAY_LINK: u64 = 1 << 32;
+/// Claims are numbered from here, and payments below.
+const FIRST_CLAIM: u64 = 1 << 32;
 
 #[derive(Clone, Copy, PartialEq, Debug)]
 pub enum Fault {
@@ -57,6 +60,8 @@ enum Happening {
     AtProver(Connection, wire::ToProver),
     Connected(usize, usize),
     Done(Connection, wire::Answer),
+    /// A claim is sent, or sent again.
+    Claim(u64, Bytes),
 }
 
 struct Host {
@@ -74,6 +79,9 @@ pub struct World {
     pub rate: u32,
     /// When each job was sent, and how long it took.
     pub waits: Vec<(Time, Option<Duration>)>,
+    /// When each claim was proved, and how often one was refused.
+    pub claims_proved: Vec<Time>,
+    pub claims_refused: usize,
     /// When a gateway left a dispatcher.
     pub resets: Vec<Time>,
     /// Whether a job may be refused for want of room.
@@ -117,6 +125,8 @@ impl World {
             now: Time::ZERO,
             rate: 0,
             waits: Vec::new(),
+            claims_proved: Vec::new(),
+            claims_refused: 0,
             resets: Vec::new(),
             may_shed: false,
             live_gateways: GATEWAYS,
@@ -161,6 +171,23 @@ impl World {
         self.dispatchers.iter().map(slots).collect()
     }
 
+    /// So many claims fall due, evenly, at the first `gateways`. Each comes back when a refusal says.
+    pub fn claim(&mut self, count: u32, over: Duration, gateways: u64) {
+        for number in 0..count {
+            let id =
+                FIRST_CLAIM + u64::from(number) * GATEWAYS as u64 + u64::from(number) % gateways;
+            self.plan(
+                self.now + over * number / count,
+                Happening::Claim(id, Bytes::new()),
+            );
+        }
+    }
+
+    pub fn queued_claims(&self) -> u64 {
+        let queued = |it: &Host| it.machine.figures(self.now).queued.claims;
+        self.dispatchers.iter().map(queued).sum()
+    }
+
     pub fn run(&mut self, time: Duration) {
         let end = self.now + time;
         while self.now < end {
@@ -172,7 +199,10 @@ impl World {
             }
             self.now = next;
             self.owed += self.rate;
-            (0..self.owed / 1000).for_each(|_| self.send_job());
+            for _ in 0..self.owed / 1000 {
+                self.waits.push((self.now, None));
+                self.send_job(self.waits.len() as u64 - 1, Bytes::new());
+            }
             self.owed %= 1000;
             for gateway in 0..self.live_gateways {
                 if self.is_due(link::TICK, 20 * gateway as u32) {
@@ -200,22 +230,22 @@ impl World {
         (self.now + STEP * offset_ms).as_micros() % period.as_micros() < STEP.as_micros()
     }
 
-    fn send_job(&mut self) {
-        let id = self.waits.len() as u64;
-        self.waits.push((self.now, None));
-        let account = AccountId(Namespace::Work.hash(&id).0);
+    fn send_job(&mut self, id: u64, ticket: Bytes) {
+        let mut fields = opening_fields(AccountId(Namespace::Work.hash(&id).0));
+        if id >= FIRST_CLAIM {
+            let digest = fields.new_commitment;
+            fields.nullifiers.push(Nullifier { era: 0, digest });
+        }
         let job = Job {
             id,
-            intent: opening_fields(account)
-                .encode(&self.network.genesis.network())
-                .unwrap(),
+            intent: fields.encode(&self.network.genesis.network()).unwrap(),
             sealed_witness: [0; WITNESS_BYTES][..].into(),
             anchor_height: None,
             start: Start::Now,
             time_left: Duration::from_secs(600),
             waited: Duration::ZERO,
             own_proof: None,
-            ticket: Default::default(),
+            ticket,
         };
         self.routers[id as usize % self.live_gateways]
             .handle_command(self.now, Command::Prove(job));
@@ -250,6 +280,7 @@ impl World {
                 self.provers[link.number as usize].handle_done(link, answer);
                 self.drain_prover(link.number);
             }
+            Happening::Claim(id, ticket) => self.send_job(id, ticket),
             Happening::Connected(gateway, at) => {
                 self.last_link += 2;
                 self.links.insert(self.last_link, (gateway, at));
@@ -339,6 +370,15 @@ impl World {
                         self.now + PROOF,
                         Happening::Connected(gateway, dispatcher as usize),
                     );
+                }
+                link::Output::Event(Event::Proved { job, .. }) if job >= FIRST_CLAIM => {
+                    self.claims_proved.push(self.now)
+                }
+                link::Output::Event(Event::Refused { job, refusal }) if job >= FIRST_CLAIM => {
+                    assert_eq!(refusal.cause, link::Cause::Full);
+                    self.claims_refused += 1;
+                    let again = Happening::Claim(job, refusal.ticket);
+                    self.plan(self.now + refusal.retry_after, again);
                 }
                 link::Output::Event(Event::Proved { job, .. }) => {
                     let (sent, wait) = &mut self.waits[job as usize];
