@@ -250,19 +250,19 @@ impl Bodies {
             location.checksum_offset(pages.start),
             location.body_offset() + start as u64,
         );
-        let whose = match (self.segment(location.segment), &self.remote) {
+        let whence = match (self.segment(location.segment), &self.remote) {
             (Err(error), Some(remote)) if error.kind() == io::ErrorKind::NotFound => {
                 remote::check_allowed()?;
                 let nearby = location.nearby(&range);
                 remote.read_exact_at(location.segment, &mut checksums, checksums_at, &nearby)?;
                 remote.read_exact_at(location.segment, &mut bytes, bytes_at, &nearby)?;
-                "the store's copy of the"
+                " in the store: it was damaged there, or on this disk before it was copied"
             }
             (file, _) => {
                 let file = file?;
                 file.read_exact_at(&mut checksums, checksums_at)?;
                 file.read_exact_at(&mut bytes, bytes_at)?;
-                "the"
+                ""
             }
         };
 
@@ -270,7 +270,7 @@ impl Bodies {
         for (page, (content, checksum)) in pages.zip(contents) {
             if location.checksum(page, content) != checksum {
                 let offset = location.offset;
-                let message = format!("{whose} body at offset {offset} fails its checksum");
+                let message = format!("the body at offset {offset} fails its checksum{whence}");
                 return Err(folders::damaged(message));
             }
         }

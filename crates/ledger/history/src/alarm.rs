@@ -22,26 +22,32 @@ impl Store {
         let failure = trouble.failure.as_ref();
         let failure = failure.filter(|(at, _)| at.elapsed() < ALARM_LASTS);
         let is_behind = (trouble.busy_since).is_some_and(|since| since.elapsed() > BEHIND_AFTER);
-        let behind = || format!("is over {BEHIND_AFTER:?} behind this replica");
-        let what = (failure.map(|(_, why)| format!("has failed: {why}")))
+        let name = self.name();
+        let behind = || format!("the store {name} is over {BEHIND_AFTER:?} behind this replica");
+        (failure.map(|(_, alarm)| alarm.clone()))
             .or_else(|| is_behind.then(behind))
-            .or_else(|| Some(format!("is damaged: {}", trouble.damage.as_ref()?)))?;
-        Some(format!("the store {} {what}", self.name()))
+            .or_else(|| trouble.damage.clone())
     }
 
+    /// The fault may be with a file that was to be copied, so only `why` names the culprit.
     pub(crate) fn report_failure(&self, why: String) {
+        let alarm = format!("cannot use the store {}: {why}", self.name());
         let failure = &mut self.trouble.lock().failure;
         let is_news = (failure.as_ref()).is_none_or(|(at, _)| at.elapsed() >= ALARM_LASTS);
         if is_news && self.is_open() {
-            tracing::error!("the store {} has failed: {why}", self.name());
+            tracing::error!("{alarm}");
         }
-        *failure = Some((Instant::now(), why));
+        *failure = Some((Instant::now(), alarm));
     }
 
-    /// It stays in the alarm until the replica restarts.
     pub(crate) fn report_damage(&self, what: String) {
-        tracing::error!("the store {} is damaged: {what}", self.name());
-        self.trouble.lock().damage = Some(what);
+        self.keep_alarm(format!("the store {} is damaged: {what}", self.name()));
+    }
+
+    /// It stays until the replica restarts.
+    pub(crate) fn keep_alarm(&self, alarm: String) {
+        tracing::error!("{alarm}");
+        self.trouble.lock().damage = Some(alarm);
     }
 
     /// Whether the keeper has work that the store has yet to take.

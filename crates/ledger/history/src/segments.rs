@@ -94,15 +94,23 @@ impl Store {
     ) -> Result<bool> {
         let stored = self.stored(segment.id)?;
         for (piece, range) in pieces {
-            let (end, own) = (range.end, read_piece(&segment.path, range)?);
+            let (Range { start, end }, own) = (range.clone(), read_piece(&segment.path, range)?);
             let name = stored.longest(piece).map(|(_, name)| name);
             let copy = name.map(|name| self.get(name)).transpose()?.flatten();
             if copy.as_ref().is_some_and(|it| it.starts_with(&own)) {
                 continue;
             }
-            let what = format!("its copy of piece {piece} of {}", segment.path.display());
-            if copy.is_some_and(|it| it.len() > own.len() || bodies.sound_bytes(segment) < end) {
-                self.report_damage(format!("{what} differs, so both are kept"));
+            let (path, sound) = (segment.path.display(), bodies.sound_bytes(segment));
+            let what = format!("its copy of piece {piece} of {path}");
+            if let Some(copy) = copy.filter(|it| it.len() > own.len() || sound < end) {
+                let alike = copy.iter().zip(&own).take_while(|(a, b)| a == b).count();
+                match sound > start + alike as u64 {
+                    true => self.report_damage(format!("{what} differs, so both are kept")),
+                    false => self.keep_alarm(format!(
+                        "this replica's file {path} fails its checksum at offset {sound}, and \
+                         differs from the copy that was made of it, so both are kept: check its disk"
+                    )),
+                }
                 return Ok(false);
             }
             self.check_mark()?;

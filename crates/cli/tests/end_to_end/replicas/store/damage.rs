@@ -1,6 +1,6 @@
-//! Objects that the store loses while the replicas still have their contents.
+//! Objects and files that are damaged while another copy still has their contents.
 
-use std::fs;
+use std::{fs, os::unix::fs::FileExt};
 
 use super::{ALL, Replicas, flip_bits, objects, settings};
 use crate::harness::eventually;
@@ -37,6 +37,28 @@ async fn lost_or_damaged_copies_of_segments_on_the_disk_fail_the_check_and_are_w
     }
     replicas.restore_all(&[]).await;
     replicas.assert_all_keep(&paid).await;
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn a_flipped_byte_on_a_replicas_own_disk_is_not_blamed_on_the_store() {
+    let mut settings = settings(None);
+    settings["store"]["local_bytes"] = (1 << 30).into();
+    let replicas = Replicas::start_with(settings).await;
+    let paid = [replicas.pay_and_back_up().await];
+    let indexes = super::files_under(&replicas.data(ALL[0]).join("archive/indexes"));
+    // That closes the segment, and the next backup has all of it.
+    replicas.restart_all().await;
+    replicas.pay_and_back_up().await;
+    let mut bytes = fs::read(&indexes[0]).unwrap();
+    bytes[100] ^= 1;
+    let file = fs::File::options().write(true).open(&indexes[0]).unwrap();
+    file.write_all_at(&bytes[100..101], 100).unwrap();
+
+    replicas.alarm_with(ALL[0], "check its disk").await;
+    let alarm = replicas.status(ALL[0]).await.unwrap().alarm.unwrap();
+    assert!(!alarm.contains("the store"), "{alarm}");
+    replicas.assert_keeps(ALL[0], &paid).await;
     replicas.finish().await;
 }
 
