@@ -11,7 +11,7 @@ use tally_timing::RETRY_PAUSE;
 use crate::{
     Caller, Output, StreamId,
     chain::Chain,
-    limits::{LONGEST_PROBATION, SILENCE, TICK},
+    limits::{LONGEST_BLOCK, LONGEST_PROBATION, SILENCE, TICK},
     outbox::Outbox,
     replicas::Replicas,
 };
@@ -99,7 +99,13 @@ impl Feed {
         if usable.is_empty() {
             return;
         }
-        if now > self.last_level + SILENCE && self.blocks.take().is_some() {
+        // The block after an outage is large, and each new stream starts it again.
+        let patience = if self.failures > 0 {
+            LONGEST_BLOCK
+        } else {
+            SILENCE
+        };
+        if now > self.last_level + patience && self.blocks.take().is_some() {
             self.failures += 1;
         }
         if self.failures > 0 {

@@ -12,7 +12,7 @@ use tally_pool_link::Outlook;
 use tally_timing::STALL;
 
 use crate::limits::{
-    BLOCKS_AHEAD, GATEWAY_MARGIN, GATEWAY_POLICY, LONGEST_PROBATION, SILENCE, TICK,
+    BLOCKS_AHEAD, GATEWAY_MARGIN, GATEWAY_POLICY, LONGEST_BLOCK, LONGEST_PROBATION, SILENCE, TICK,
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -84,6 +84,8 @@ pub(crate) struct Fitness {
     /// Since when no prover, and no dispatcher, has been within reach.
     no_provers_since: Option<Instant>,
     no_pool_since: Option<Instant>,
+    /// The tip's height, and since when the pool has known a later block.
+    behind_pool: Option<(u64, Instant)>,
     /// Since when payments have come that this gateway could not take or have proved.
     failing_since: Option<Instant>,
     /// The first and the latest block with others' transactions while this gateway stored none.
@@ -175,7 +177,20 @@ impl Fitness {
         self.forget_if_stored(signs.stuck_since);
         let is_cut_off = signs.tip.is_some_and(|(height, overdue)| {
             let reaches_nobody = !signs.any_replica_serves && self.pool.height.is_none();
-            let pool_is_ahead = self.pool.height > Some(height + BLOCKS_AHEAD / 2);
+            let behind = self.behind_pool.filter(|(then, _)| *then == height);
+            self.behind_pool =
+                behind.or((self.pool.height > Some(height)).then_some((height, now)));
+            // The blocks after an outage are overdue and large, and the pool gets only their headers.
+            let has_had_time = self.behind_pool.is_some_and(|(_, since)| {
+                let is_after_outage = since > overdue && signs.any_replica_serves;
+                now >= since
+                    + if is_after_outage {
+                        LONGEST_BLOCK
+                    } else {
+                        SILENCE
+                    }
+            });
+            let pool_is_ahead = has_had_time && self.pool.height > Some(height + BLOCKS_AHEAD / 2);
             now > overdue && (reaches_nobody || pool_is_ahead)
         });
         let is_passed_over =

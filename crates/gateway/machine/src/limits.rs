@@ -125,6 +125,9 @@ pub const QUEUED_READ_BYTES: usize = 512 << 20;
 /// Work with the replicas at once, in each lane, and one client's part of it.
 pub const READ_WINDOW: usize = 16 << 20;
 pub const CLIENT_READ_WINDOW: usize = READ_WINDOW / 8;
+/// The window while an outage's reads are worked off. A payment waits behind a window of answers each
+/// time that it passes through the gateway, and this one takes about 5 ms.
+pub const BACKLOG_READ_WINDOW: usize = READ_WINDOW / 32;
 pub const SMALL_READ: usize = 2 << 10;
 /// What a page counts as until the client's answers show better. It never counts as under a quarter.
 pub const NOTES_GUESS: usize = 64 << 10;
@@ -190,6 +193,8 @@ pub const PROBATION: Duration = RETRY_PAUSE;
 pub const LONGEST_PROBATION: Duration = part(PROBATION, 8, 1);
 /// No block for the interval and this long is an outage, or this gateway's own trouble.
 pub const SILENCE: Duration = part(STALL, 1, 2);
+/// The longest that a busy gateway takes to receive a block that holds an outage's backlog.
+pub const LONGEST_BLOCK: Duration = part(SILENCE, 3, 1);
 /// An outage this long may after all be a partition that left this gateway no replica.
 pub const LONG_OUTAGE: Duration = part(RESTART, 2, 1);
 /// A tip counts as the newest for this long after a replica was no further.

@@ -14,8 +14,8 @@ use tally_turns::{LastTurn, Turns};
 use crate::{
     Client,
     limits::{
-        CLIENT_READ_WINDOW, LONGEST_READ_WAIT, NOTES_GUESS, PAGE_GUESS, QUEUED_READ_BYTES,
-        READ_WINDOW, READS_TOGETHER, SMALL_READ,
+        BACKLOG_READ_WINDOW, CLIENT_READ_WINDOW, LONGEST_READ_WAIT, NOTES_GUESS, PAGE_GUESS,
+        QUEUED_READ_BYTES, READ_WINDOW, READS_TOGETHER, SMALL_READ,
     },
     replicas::Replicas,
     shares::Shares,
@@ -77,6 +77,8 @@ pub(crate) struct Reads<P> {
     lanes: [Queue; 2],
     /// Admitted, and refused by every replica that serves. They are tried again at the next tick.
     waiting: Vec<ReadId>,
+    /// Until then there may be reads that have waited out an outage.
+    backlog_until: Option<Instant>,
     #[default(Shares::new(QUEUED_READ_BYTES))]
     bytes: Shares<Client>,
 }
@@ -135,11 +137,21 @@ impl<P> Reads<P> {
         &mut self,
         now: Instant,
         replicas: &Replicas,
+        tip: Option<u64>,
         is_wanted: impl Fn(&P) -> bool,
     ) -> Option<Read> {
+        if replicas.usable().is_empty() {
+            self.backlog_until = (!self.entries.is_empty()).then(|| now + LONGEST_READ_WAIT);
+            return None;
+        }
+        // After an outage its payments go first, and so do the blocks that bring their receipts.
+        let window = match self.backlog_until > Some(now) {
+            false => READ_WINDOW,
+            true if tip.is_some_and(|tip| replicas.highest() > Some(tip + 1)) => 0,
+            true => BACKLOG_READ_WINDOW,
+        };
         for lane in [Lane::Small, Lane::Paged] {
-            while self.lanes[lane as usize].in_flight < READ_WINDOW
-                && !replicas.usable().is_empty()
+            while self.lanes[lane as usize].in_flight < window
                 && let Some(id) = self.lanes[lane as usize].turns.pop()
             {
                 let Some(entry) = self.entries.get_mut(id) else {

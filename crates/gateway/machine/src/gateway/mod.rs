@@ -264,10 +264,11 @@ impl<C: Caller> Gateway<C> {
         if !self.out.commands.is_empty() {
             return Some(Output::Pool(std::mem::take(&mut self.out.commands)));
         }
+        let tip = self.chain.as_ref().map(Chain::height);
         (self
             .out
             .reads
-            .poll(now, &self.replicas, Purpose::is_wanted)
+            .poll(now, &self.replicas, tip, Purpose::is_wanted)
             .map(Output::Read))
         .or_else(|| {
             self.jobs

@@ -197,6 +197,33 @@ fn in_an_outage_nothing_is_refused_and_the_pool_goes_on_proving() {
 }
 
 #[test]
+fn after_an_outage_receipts_go_before_reads_and_a_slow_first_block_sends_nobody_away() {
+    let mut world = World::new();
+    world.makes_blocks = false;
+    (world.replicas.iter_mut()).for_each(|it| it.is_cut = true);
+    world.run(12_000);
+    let intent = world.first(1);
+    let payer = world.submit(&intent);
+    let read = |_| world.call(Call::Account(intent.account()));
+    let readers: Vec<_> = (0..5000).map(read).collect();
+    world.run(4000);
+
+    (world.makes_blocks, world.feed_is_frozen) = (true, true);
+    world.run(260);
+    let reads = world.reads();
+    (world.replicas.iter_mut()).for_each(|it| it.is_cut = false);
+    world.run(2500);
+    assert!(payer.waits() && readers.iter().all(Phone::waits));
+    assert_eq!(world.reads(), reads);
+
+    world.feed_is_frozen = false;
+    world.run(300);
+    world.receipt(&payer, &intent);
+    assert!(readers.iter().all(|it| it.reply().is_ok()));
+    assert!(world.most_reads_in_flight < 250);
+}
+
+#[test]
 fn a_gateway_cut_from_a_chain_that_goes_on_lets_every_caller_go() {
     for reaches_pool in [true, false] {
         let mut world = World::new();
