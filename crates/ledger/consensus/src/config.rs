@@ -6,12 +6,14 @@ use std::time::Duration;
 use tally_timing::{ELECTION, HICCUP, SLOWEST_ANSWER, SLOWEST_BYTES_PER_SECOND};
 
 use crate::campaign::TURN;
-use crate::{ReplicaIndex, ReplicaSet, Stash};
+use crate::{Checkpoint, ReplicaIndex, ReplicaSet, Stash};
 
 /// The longest payload that may be proposed.
 pub const MAX_PAYLOAD_BYTES: usize = 16 << 20;
 /// Entries are read, sent and synced in groups of this size, or singly if they are longer.
 pub(crate) const BATCH_BYTES: u64 = 1 << 20;
+/// So much log is applied in about a second, and is worth keeping however small the state.
+const QUICKLY_APPLIED_BYTES: u64 = 64 << 20;
 /// Every replica's index is below this.
 pub const MAX_REPLICAS: u32 = 5;
 
@@ -41,7 +43,7 @@ pub struct Config {
     /// Holds the log's index and checkpoints on their way in. It must be on the same file system
     /// as the machine's checkpoints.
     pub folder: PathBuf,
-    /// How much log to keep before the checkpoint, so that a follower that was briefly away needs
+    /// The most log to keep before the checkpoint, so that a follower that was briefly away needs
     /// no checkpoint. The default is over two minutes at 15,000 transactions a second.
     pub retained_bytes: u64,
     pub stash: Stash,
@@ -58,6 +60,17 @@ impl Config {
         }
     }
 
+    /// How much log to keep before `checkpoint`. A longer log than the checkpoint itself would take
+    /// a follower longer to fetch, and several times longer to apply.
+    pub(crate) fn retained_before(&self, checkpoint: &Checkpoint) -> u64 {
+        let sizes = checkpoint
+            .files
+            .iter()
+            .map(|it| Some(it.metadata().ok()?.len()));
+        let bytes = sizes.sum::<Option<u64>>().unwrap_or(u64::MAX);
+        bytes.max(QUICKLY_APPLIED_BYTES).min(self.retained_bytes)
+    }
+
     pub(crate) fn validate(&self) -> anyhow::Result<()> {
         anyhow::ensure!(
             (self.members | ReplicaSet::only(self.index)).is_valid()
@@ -66,5 +79,28 @@ impl Config {
             "a log has at most {MAX_REPLICAS} replicas, numbered from 0"
         );
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Position;
+
+    #[test]
+    fn no_more_log_is_kept_than_the_checkpoint_that_would_replace_it() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let checkpoint = Checkpoint {
+            position: Position { term: 1, index: 1 },
+            files: vec![file.path().to_owned(); 2],
+        };
+        let config = Config::new(0, ReplicaSet::default(), "");
+        let retained_mib = [1, 100, 1000].map(|mib| {
+            file.as_file().set_len(mib << 20).unwrap();
+            config.retained_before(&checkpoint) >> 20
+        });
+        assert_eq!(retained_mib, [64, 200, 1024]);
+        drop(file);
+        assert_eq!(config.retained_before(&checkpoint), config.retained_bytes);
     }
 }

@@ -92,6 +92,7 @@ pub async fn settle_when_elected(node: Arc<Node>) -> anyhow::Result<()> {
 
 /// Tells Raft of each checkpoint, and then what it may purge.
 pub async fn purge(node: Arc<Node>) -> anyhow::Result<()> {
+    let (mut sized, mut retained) = (None, u64::MAX);
     loop {
         sleep(PURGE_INTERVAL).await;
         node.config.stash.forget_old();
@@ -101,13 +102,14 @@ pub async fn purge(node: Arc<Node>) -> anyhow::Result<()> {
             .borrow_watched()
             .snapshot
             .map(convert::position);
-        let (checkpointed, purgeable) = {
-            let log = node.log.state.get();
-            (
-                log.checkpointed(),
-                log.purgeable(node.config.retained_bytes),
-            )
+        let Some(checkpoint) = node.log.state.get().checkpoint.clone() else {
+            continue;
         };
+        let checkpointed = Some(checkpoint.position);
+        if std::mem::replace(&mut sized, checkpointed) != checkpointed {
+            retained = node.config.retained_before(&checkpoint);
+        }
+        let purgeable = node.log.state.get().purgeable(retained);
         // These fail only when Raft has stopped, which is noticed elsewhere.
         if let Some(index) = purgeable {
             _ = raft.trigger().purge_log(index).await;

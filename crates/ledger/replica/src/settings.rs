@@ -12,7 +12,7 @@ pub struct Settings {
     /// It is written sooner after this many transactions, which a restart replays in about 10 s.
     #[default(8_000_000)]
     pub checkpoint_transactions: u64,
-    /// Log kept from before the checkpoint, so that a peer that was briefly away needs no checkpoint.
+    /// The most log kept from before the checkpoint, so that a peer that was briefly away needs no checkpoint.
     #[default(tally_consensus::Config::new(0, Default::default(), "").retained_bytes)]
     pub retained_log_bytes: u64,
     /// Memory for the indexes and trees of the newest blocks.
