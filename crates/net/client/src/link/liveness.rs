@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tally_health::{Margin, Silence};
 use tally_timing::{
-    HICCUP, IDLE_CONNECTION, PHONE_ROUND_TRIP, READING_LIFE, RETRY_PAUSE, RoundTrip,
-    SLOWEST_BYTES_PER_SECOND, SLOWEST_ROUND_TRIP, STALL, ZONE_ROUND_TRIP,
+    HICCUP, IDLE_CONNECTION, PHONE_ROUND_TRIP, READING_LIFE, RoundTrip, SLOWEST_BYTES_PER_SECOND,
+    SLOWEST_ROUND_TRIP, STALL, ZONE_ROUND_TRIP,
 };
 use tokio::time::Instant;
 
@@ -47,7 +47,6 @@ pub struct Patience {
     longest_excuse: Duration,
     dead_after: Duration,
     pub(super) idle_ping: Duration,
-    pub(super) longest_retry: Duration,
 }
 
 impl Patience {
@@ -61,7 +60,6 @@ impl Patience {
         dead_after: SLOWEST_ROUND_TRIP.saturating_mul(3),
         // Well inside the four minutes for which a common load balancer remembers a connection.
         idle_ping: IDLE_CONNECTION.checked_div(5).unwrap().saturating_mul(3),
-        longest_retry: RETRY_PAUSE,
     };
     pub const BACK_END: Self = Self {
         // A busy link brings receipts with every block, and then needs no ping.
@@ -77,7 +75,6 @@ impl Patience {
         longest_excuse: Duration::ZERO,
         dead_after: STALL,
         idle_ping: STALL.checked_div(2).unwrap(),
-        longest_retry: RETRY_PAUSE.checked_div(4).unwrap(),
     };
 }
 

@@ -41,6 +41,8 @@ pub(crate) use self::{
 use crate::{Dialer, Learned, Sent, memory::Memory, sockets::Segments};
 
 const FIRST_RETRY: Duration = HICCUP.checked_div(2).unwrap();
+/// A refused caller waits for the next dial and then adds a pause of its own, so this one is short.
+const LONGEST_RETRY: Duration = tally_timing::RETRY_PAUSE.checked_div(4).unwrap();
 const UNREACHABLE: &str = "no server can be reached";
 const SILENT: &str = "the server has gone silent";
 
@@ -302,8 +304,7 @@ impl Shared {
             let (failed, retry_at, stop) = self.change(|state| {
                 let failed = state.close(failure.as_deref());
                 if failure.is_some() {
-                    let longest = self.patience.longest_retry;
-                    let pause = backoff(FIRST_RETRY, longest, state.failures, rand::random());
+                    let pause = backoff(FIRST_RETRY, LONGEST_RETRY, state.failures, rand::random());
                     state.retry_at = Instant::now() + pause;
                 }
                 let stop = self.on_demand && state.flights.is_empty();

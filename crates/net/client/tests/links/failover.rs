@@ -139,6 +139,23 @@ async fn with_no_server_listening_a_call_is_refused_with_the_cause_and_a_time() 
 }
 
 #[tokio::test]
+async fn however_long_its_gateways_are_down_a_client_holds_no_caller_off_for_long() {
+    let network = Network::serve([Script::At(1)]).await;
+    let closed = tokio::net::TcpSocket::new_v4().unwrap();
+    closed.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let addresses = [closed.local_addr().unwrap().to_string()];
+    let gateways = tally_client::Gateways::new(&network.authority, &addresses, &[]).unwrap();
+    let back_end = Client::to_gateways(&network.authority, &addresses).unwrap();
+    for client in [Client::phone(&gateways, Default::default()), back_end] {
+        for _ in 0..10 {
+            let refusal = client.call(Call::TIP.at_least(0)).await.unwrap_err();
+            assert!(refusal.retry_after() <= Duration::from_millis(500));
+            tokio::time::sleep(refusal.retry_after()).await;
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_reader_is_never_shown_an_older_tip() {
     let (client, _network) = connect([Script::Rewinds(vec![9, 8].into())]).await;
     let reader = CheckedReader::new(client, TestNetwork::default().genesis);
