@@ -67,6 +67,8 @@ pub(crate) struct Signs {
     pub tip: Option<(u64, Instant)>,
     pub is_revoked: bool,
     pub any_replica_serves: bool,
+    /// Most other gateways fell silent when the blocks did, as when this one's zone is cut off.
+    pub lost_its_peers: bool,
     pub delay: Duration,
     pub stuck_since: Option<Instant>,
     pub fruitless_since: Option<Instant>,
@@ -176,19 +178,15 @@ impl Fitness {
         }
         self.forget_if_stored(signs.stuck_since);
         let is_cut_off = signs.tip.is_some_and(|(height, overdue)| {
-            let reaches_nobody = !signs.any_replica_serves && self.pool.height.is_none();
+            let is_alone = self.pool.height.is_none() || signs.lost_its_peers;
+            let reaches_nobody = !signs.any_replica_serves && is_alone;
             let behind = self.behind_pool.filter(|(then, _)| *then == height);
             self.behind_pool =
                 behind.or((self.pool.height > Some(height)).then_some((height, now)));
             // The blocks after an outage are overdue and large, and the pool gets only their headers.
             let has_had_time = self.behind_pool.is_some_and(|(_, since)| {
                 let is_after_outage = since > overdue && signs.any_replica_serves;
-                now >= since
-                    + if is_after_outage {
-                        LONGEST_BLOCK
-                    } else {
-                        SILENCE
-                    }
+                now >= since + SILENCE && (!is_after_outage || now >= since + LONGEST_BLOCK)
             });
             let pool_is_ahead = has_had_time && self.pool.height > Some(height + BLOCKS_AHEAD / 2);
             now > overdue && (reaches_nobody || pool_is_ahead)

@@ -332,6 +332,8 @@ impl<C: Caller> Gateway<C> {
                 .map(|chain| (chain.height(), chain.quiet_after(&self.genesis))),
             is_revoked: (self.chain.as_ref()).is_some_and(|it| it.revoked.contains(&self.key)),
             any_replica_serves: self.replicas.highest().is_some(),
+            lost_its_peers: (self.chain.as_ref())
+                .is_some_and(|it| self.jobs.peers.most_were_lost_at(it.tip_came)),
             delay: self.replicas.own_delay(),
             stuck_since: self.offers.stuck_since(),
             fruitless_since: self.jobs.fruitless_since,

@@ -29,6 +29,7 @@ struct Peer {
     shares_zone: bool,
     /// Its last bulletin, without the copies. Absent while it is silent.
     word: Option<Bulletin>,
+    heard_at: Option<Instant>,
     silence: Silence,
     /// For how long it has not said that it can finish its jobs, while this gateway could.
     absence: Silence,
@@ -112,6 +113,7 @@ impl Peers {
         let known = self.all.entry(peer).or_insert_with(|| Peer {
             shares_zone,
             word: None,
+            heard_at: None,
             silence: Silence::default(),
             absence: Silence::default(),
             next_bulletin: now,
@@ -146,6 +148,7 @@ impl Peers {
                 incoming.lost = incoming.received;
             }
         }
+        peer.heard_at = Some(now);
         peer.silence.end();
         if word.state() != State::Stuck {
             peer.absence.end();
@@ -198,6 +201,14 @@ impl Peers {
 
     pub fn count(&self) -> usize {
         self.all.len()
+    }
+
+    /// Whether more peers fell silent at about that time than are still heard.
+    pub fn most_were_lost_at(&self, time: Instant) -> bool {
+        let is_then = |at: Instant| at.max(time) - at.min(time) < PEER_SILENCE;
+        let was_lost = |it: &&Peer| it.word.is_none() && it.heard_at.is_some_and(is_then);
+        let heard = self.all.values().filter(|it| it.word.is_some());
+        self.all.values().filter(was_lost).count() > heard.count()
     }
 
     /// The network has no other gateway.

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tally_api::Cause;
+use tally_api::{Call, Cause};
 use tally_protocol::Intent;
 
 use crate::world::{GOOD_WITNESS, World};
@@ -97,6 +97,32 @@ fn accepted_payments_outlive_their_gateway_and_its_zone_with_their_places() {
         network.committed(2, &payments) + network.committed(3, &payments),
         200
     );
+}
+
+#[test]
+fn a_zone_that_is_cut_off_with_its_dispatcher_lets_readers_go_and_an_outage_keeps_them() {
+    for is_partition in [true, false] {
+        let mut network = Network::new(&[0, 0, 1, 1, 2, 2]);
+        // Gateways that were lost earlier say nothing of where this fault is.
+        network.stopped = if is_partition { vec![] } else { vec![1, 2, 3] };
+        network.run(3000);
+        let world = &mut network.worlds[0];
+        world.makes_blocks = false;
+        (world.replicas.iter_mut()).for_each(|it| it.is_cut = true);
+        let reader = world.call(Call::Account(world.first(1).account()));
+        network
+            .cuts
+            .extend((2..6).filter(|_| is_partition).map(|it| (it, 0)));
+        network.run(1600);
+        match is_partition {
+            true => assert_eq!(reader.cause(), Cause::Unavailable),
+            false => assert!(reader.waits()),
+        }
+
+        network.cuts.clear();
+        network.run(300);
+        assert_eq!(network.worlds[0].figures().unfit, None);
+    }
 }
 
 #[test]
