@@ -21,7 +21,7 @@ use super::{
     World,
     claims::Claims,
     device::{Device, DeviceId},
-    network::{Asker, Outgoing},
+    network::{self, Asker, Outgoing},
     own_connections::OwnConnections,
 };
 use crate::{
@@ -60,10 +60,14 @@ pub(super) enum Task {
 }
 
 impl Task {
-    /// A page of notes leads to unsealing them, and to building the claim.
+    /// A page of notes leads to unsealing them, and to building the claim. No payment waits for an
+    /// extra read, and after an outage there are three for each receipt.
     fn is_chore(&self) -> bool {
         match self {
-            Self::Deliver(reply) => matches!(reply.1, ReplyBody::Notes(_)),
+            Self::Deliver(reply) => {
+                matches!(reply.1, ReplyBody::Notes(_))
+                    || matches!(reply.0.purpose, network::Purpose::Read(_))
+            }
             task => matches!(task, Self::Claim(..)),
         }
     }
@@ -87,7 +91,7 @@ pub(super) struct Shard<'a> {
     /// When a loner's wallet last finished a piece of work.
     worked_until: Ms,
     timers: BTreeMap<Ms, Vec<Task>>,
-    /// Phones' work on claims that is due, with since when. It gives way to all else, so that a
+    /// Phones' work on claims and extra reads that is due, with since when. It gives way to all else, so that a
     /// payroll's recipients do not hold up other phones in the generator.
     chores: VecDeque<(Ms, Task)>,
     /// Latest first.
