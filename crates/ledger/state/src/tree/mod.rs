@@ -12,6 +12,8 @@ mod pages;
 mod plan;
 mod runs;
 mod spares;
+#[cfg(test)]
+mod tests;
 
 use std::cell::RefCell;
 use std::thread::LocalKey;
