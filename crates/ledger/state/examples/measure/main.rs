@@ -6,8 +6,8 @@ mod traffic;
 
 use std::error::Error;
 use std::path::PathBuf;
-use std::sync::RwLock;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{RwLock, mpsc};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -15,7 +15,7 @@ use clap::Parser;
 use rand::prelude::*;
 use tally_ledger::{Checkpoint, Checkpoints, DEFAULT_RESIDENT_ERAS, Ledger, View, funding};
 use tally_protocol::testing::TestNetwork;
-use tally_protocol::{Close, Hash, Nullifier, Parameters};
+use tally_protocol::{Close, Entry, Hash, Nullifier, Parameters};
 
 use traffic::{Shape, Traffic};
 
@@ -26,6 +26,7 @@ const CLOSE: Close = Close {
     time_ms: 0,
     pace: None,
 };
+const SOUND: &str = "the disk is sound";
 const READ_INTERVAL: Duration = Duration::from_micros(20);
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
@@ -55,6 +56,9 @@ struct Args {
     resident_eras: usize,
     #[arg(long, default_value_t = Parameters::DEFAULT_ERA_SIZE)]
     era_size: u64,
+    /// Writes a checkpoint beside the timed blocks after every this many, as a replica does.
+    #[arg(long, requires = "dir", conflicts_with = "cold")]
+    checkpoint_blocks: Option<usize>,
     /// Drops the checkpoint from the page cache before every timed block.
     #[arg(long)]
     cold: bool,
@@ -152,25 +156,40 @@ impl Bench {
             waits
         };
         let cpu_before = ledger_cpu();
-        let (mut times, mut reads) = (Vec::new(), Vec::new());
+        let (mut times, mut decodings, mut reads) = (Vec::new(), Vec::new(), Vec::new());
         thread::scope(|scope| {
             let readers: Vec<_> = (0..args.readers).map(|_| scope.spawn(read)).collect();
-            for _ in 0..args.blocks {
+            let (orders, ordered) = mpsc::sync_channel::<View>(0);
+            let (finished, written) = mpsc::channel();
+            let saved = self.checkpoints.as_ref().and_then(Checkpoints::latest);
+            let saved = saved.map(Checkpoint::files).unwrap_or_default();
+            if let Some(checkpoints) = &mut self.checkpoints {
+                scope.spawn(move || {
+                    for view in ordered {
+                        _ = finished.send(checkpoints.write(&view, Vec::new()).expect(SOUND));
+                    }
+                });
+            }
+            for block in 1..=args.blocks {
                 let entries = self.traffic.block(self.ledger.view(), shape);
+                decodings.push(time_decoding(self.ledger.view(), &entries));
                 if args.cold {
-                    self.drop_from_cache().expect("the disk is sound");
+                    drop_from_cache(&saved).expect(SOUND);
                 }
                 let started = Instant::now();
-                let applied = self
-                    .ledger
-                    .apply(&entries, &CLOSE)
-                    .expect("the disk is sound");
+                let applied = self.ledger.apply(&entries, &CLOSE).expect(SOUND);
+                for checkpoint in written.try_iter() {
+                    self.ledger.adopt(&checkpoint).expect(SOUND);
+                }
                 *published.write().expect("no panic") = self.ledger.view().clone();
                 times.push(started.elapsed());
                 assert_eq!(
                     applied.header.transaction_count as usize,
                     shape.transactions
                 );
+                if args.checkpoint_blocks.is_some_and(|it| block % it == 0) {
+                    _ = orders.send(self.ledger.view().clone());
+                }
             }
             done.store(true, Ordering::Relaxed);
             reads.extend(
@@ -180,6 +199,7 @@ impl Bench {
             );
         });
         let cpu = (ledger_cpu() - cpu_before) / args.blocks as u32;
+        let slowest = times.windows(8).map(|it| it.iter().sum::<Duration>()).max();
         let Shape {
             transactions,
             old_share,
@@ -190,21 +210,17 @@ impl Bench {
             spread(times),
             memory()
         );
+        println!(
+            "  the slowest 8 in a row: {:.1?}",
+            slowest.unwrap_or_default()
+        );
+        println!("  decoding one on one thread: {}", spread(decodings));
         if !reads.is_empty() {
             println!(
                 "  {} account proofs beside them: {}",
                 reads.len(),
                 spread(reads)
             );
-        }
-        Ok(())
-    }
-
-    fn drop_from_cache(&self) -> Result {
-        let latest = self.checkpoints.as_ref().and_then(Checkpoints::latest);
-        for path in latest.iter().flat_map(|latest| latest.files()) {
-            #[cfg(target_os = "linux")]
-            rustix::fs::fadvise(fs::File::open(path)?, 0, None, rustix::fs::Advice::DontNeed)?;
         }
         Ok(())
     }
@@ -238,6 +254,23 @@ impl Bench {
         );
         Ok(())
     }
+}
+
+fn drop_from_cache(files: &[PathBuf]) -> Result {
+    for path in files {
+        #[cfg(target_os = "linux")]
+        rustix::fs::fadvise(fs::File::open(path)?, 0, None, rustix::fs::Advice::DontNeed)?;
+    }
+    Ok(())
+}
+
+/// A replica does this as the batches come, before their block closes.
+fn time_decoding(view: &View, entries: &[Entry]) -> Duration {
+    let (network, started) = (view.genesis().network(), Instant::now());
+    for entry in entries {
+        _ = std::hint::black_box(Entry::decode(&network, entry.to_bytes()));
+    }
+    started.elapsed()
 }
 
 fn time_nullifier_proofs(view: &View) -> Result {
