@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use smart_default::SmartDefault;
 use tally_files::{Bodies, BodyWriter};
 use tally_protocol::{
-    Block, BlockPath, CheckedHeader, Genesis, Hash, Header, Intent, JudgedEntry, ListTree, Tag,
+    Block, BlockPath, CheckedHeader, Genesis, Hash, Header, JudgedEntry, ListTree, Tag,
 };
 
 use crate::{
@@ -124,14 +124,14 @@ impl Archive {
         let Shared { store, mailbox, .. } = &*self.shared;
         let is_new = !store.is_on_disk(block.header.height);
         if is_new {
-            let entries = block.entries.iter();
-            let transactions = entries.flat_map(|(judged, _)| judged.transactions());
-            let transactions: Vec<&Intent> = transactions.collect();
-            let tags = transactions
-                .iter()
-                .flat_map(|it| it.outputs())
-                .map(|note| note.tag);
-            let nonces = transactions.iter().map(|it| (it.account(), it.nonce()));
+            // One pass, since each intent has left the processor's cache by now.
+            let mut tags = Vec::with_capacity(block.header.note_count as usize);
+            let mut nonces = Vec::with_capacity(block.header.transaction_count as usize);
+            for intent in block.entries.iter().flat_map(|(it, _)| it.transactions()) {
+                tags.extend(intent.outputs().map(|note| note.tag));
+                nonces.push((intent.account(), intent.nonce()));
+            }
+            let (tags, nonces) = (tags.into_iter(), nonces.into_iter());
             mailbox.add(Run::of_block(&block.header, tags, nonces));
         }
         let (block, index) = StoredBlock::build(block, &store.bodies)?;
