@@ -63,14 +63,13 @@ pub async fn run(args: Args) -> Result<()> {
         Command::Ceiling { amount, .. } => Control::Ceiling(amount),
         Command::Permits { setting } => Control::RequirePermits(setting == Setting::On),
         Command::Permit { accounts, file } => {
-            let listed = file.as_deref().map(files::read_text).transpose()?;
-            let listed = listed
-                .iter()
-                .flat_map(|it| it.lines().filter(|it| !it.trim().is_empty()));
-            let all = accounts.iter().map(String::as_str).chain(listed);
             let named =
-                |text| parse(text).with_context(|| format!("{text:.80?} is not an account"));
-            let accounts = all.map(named).collect::<Result<Vec<_>>>()?;
+                |text: &str| parse(text).with_context(|| format!("{text:.80?} is not an account"));
+            let mut accounts: Vec<_> =
+                accounts.iter().map(|it| named(it)).collect::<Result<_>>()?;
+            if let Some(file) = file {
+                accounts.extend(files::read_lines(&file, named)?);
+            }
             ensure!(!accounts.is_empty(), "the file names no account");
             operator.permit(&accounts).await?;
             println!(

@@ -97,19 +97,11 @@ impl NetworkArgs {
         let (Some(path), Some(balance)) = (&self.fund, self.opening_balance) else {
             return Ok(None);
         };
-        let text = files::read_text(path)?;
-        let lines = (1..)
-            .zip(text.lines().map(str::trim))
-            .filter(|(_, line)| !line.is_empty());
-        let parse = |(number, line): (u64, &str)| {
-            let sound = |key: PublicKey| key.is_sound().then_some(key).context(UNSOUND_KEY);
-            (line.parse().map_err(Into::into).and_then(sound))
-                .with_context(|| format!("{}, line {number}", path.display()))
-        };
-        Ok(Some(Funded::owners(
-            lines.map(parse).collect::<Result<_>>()?,
-            balance,
-        )))
+        let owners = files::read_lines(path, |line| {
+            let key: PublicKey = line.parse()?;
+            key.is_sound().then_some(key).context(UNSOUND_KEY)
+        })?;
+        Ok(Some(Funded::owners(owners, balance)))
     }
 }
 

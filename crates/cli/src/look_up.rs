@@ -5,7 +5,7 @@ use std::io::Write;
 
 use anyhow::Result;
 use serde::Serialize;
-use tally_client::{CheckedReader, Client};
+use tally_client::CheckedReader;
 use tally_page::views;
 use tally_protocol::Nullifier;
 
@@ -58,9 +58,7 @@ pub async fn nullifier(NullifierArgs { nullifier, source }: NullifierArgs) -> Re
 
 impl Source {
     fn reader(&self) -> Result<CheckedReader> {
-        let network = self.network.read()?;
-        let client = Client::to_network(&network)?;
-        Ok(CheckedReader::new(client, network.genesis))
+        CheckedReader::to_network(&self.network.read()?)
     }
 
     fn print(&self, view: &impl Serialize) -> Result<()> {

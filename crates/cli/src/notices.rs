@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use serde_json::json;
-use tally_client::{CheckedReader, Client, ReadError};
+use tally_client::{CheckedReader, ReadError};
 use tally_kernel::Address;
 use tally_node::files;
 use tally_protocol::{NetworkId, Tag};
@@ -53,22 +53,12 @@ impl Mailboxes {
         if std::mem::replace(&mut self.read_at, version) == version {
             return Ok(());
         }
-        let (text, mut addresses) = (files::read_text(path)?, HashMap::<_, Vec<_>>::new());
-        for (line, number) in text
-            .lines()
-            .map(str::trim)
-            .zip(1..)
-            .filter(|(it, _)| !it.is_empty())
-        {
-            let address = Address::parse(network, line);
-            let address =
-                address.with_context(|| format!("line {number} of {}", path.display()))?;
-            addresses
-                .entry(address.tag.mailbox_of(&address.account))
-                .or_default()
-                .push(address);
+        let addresses = files::read_lines(path, |line| Ok(Address::parse(network, line)?))?;
+        self.addresses.clear();
+        for address in addresses {
+            let mailbox = address.tag.mailbox_of(&address.account);
+            self.addresses.entry(mailbox).or_default().push(address);
         }
-        self.addresses = addresses;
         Ok(())
     }
 }
@@ -86,8 +76,7 @@ async fn follow(args: Args) -> Result<()> {
     let (network, interval) = (file.genesis.network(), file.genesis.shortest_interval());
     let mut mailboxes = Mailboxes::default();
     mailboxes.refresh(&args.addresses, &network)?;
-    let client = Client::to_network(&file)?;
-    let ledger = CheckedReader::new(client, file.genesis);
+    let ledger = CheckedReader::to_network(&file)?;
     let first = keep_trying(async || ledger.tip().await).await;
     let mut done = args.after.unwrap_or(first.height);
     ensure!(

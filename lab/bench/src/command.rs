@@ -180,7 +180,7 @@ impl Args {
             )?;
             (record.servers, record.usage, record.faults) = (seconds, usage, faults);
             servers.revive_replicas()?;
-            let findings = audit(operator, &servers.history, &workload, &plan, &record).await;
+            let findings = read_back(operator, &servers.history, &workload, &plan, &record).await;
             let crashes = servers.crashes();
             crashes.iter().for_each(|crash| eprintln!("{crash}"));
             let mut findings = findings?;
@@ -210,7 +210,7 @@ impl Args {
             let (start, end) = (record.start_unix_ms, workload.run_end());
             record.faults = told::read(file, operator.layout(), start, end)?;
         }
-        let findings = audit(&operator, &History::default(), &workload, &plan, &record).await?;
+        let findings = read_back(&operator, &History::default(), &workload, &plan, &record).await?;
         self.report(&workload, &plan, &record, &findings)
     }
 
@@ -287,23 +287,4 @@ impl Args {
         );
         Ok(())
     }
-}
-
-async fn audit(
-    operator: &Operator,
-    history: &History,
-    workload: &Workload,
-    plan: &Plan,
-    record: &Record,
-) -> Result<Findings> {
-    let began = Instant::now();
-    let findings = read_back(operator.folder(), history, workload, plan, record)
-        .await
-        .context("the audit could not be made")?;
-    eprintln!(
-        "audited {} blocks in {:.1} s",
-        findings.blocks.len() - 1 - history.headers.len(),
-        began.elapsed().as_secs_f64()
-    );
-    Ok(findings)
 }

@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use tally_node::files;
 use tally_protocol::{NetworkId, decode, encode};
 
 use crate::plan::Part;
@@ -93,8 +94,7 @@ impl Parts {
             part,
             start_at,
         };
-        let mut bytes = encode(&(VERSION, label, record));
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        let bytes = files::with_checksum(encode(&(VERSION, label, record)));
         fs::write(&path, bytes).with_context(|| format!("cannot write {}", path.display()))?;
         println!("{}", path.display());
         Ok(None)
@@ -103,10 +103,7 @@ impl Parts {
 
 fn load<T: Share>(path: &Path, run: &RunName) -> Result<(Label, T)> {
     let bytes = fs::read(path)?;
-    let checked = bytes
-        .split_last_chunk()
-        .filter(|(body, sum)| crc32fast::hash(body).to_le_bytes() == **sum);
-    let (body, _) = checked.context("it is damaged, or not a part's record")?;
+    let body = files::checked(&bytes).context("it is damaged, or not a part's record")?;
     let body = body
         .strip_prefix(&VERSION.to_le_bytes())
         .context("another version of this program wrote it")?;

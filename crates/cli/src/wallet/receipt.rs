@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use tally_client::{CheckedReader, Client};
+use tally_client::CheckedReader;
 use tally_kernel::Address;
 use tally_node::files;
 use tally_protocol::HeaderChecker;
@@ -60,8 +60,7 @@ pub async fn run(
     let delivery = to.map(|it| paid.check_recipient(&it)).transpose()?;
     let mut standing = None;
     if live {
-        let client = Client::to_network(&network)?;
-        standing = Some(look_up(&CheckedReader::new(client, network.genesis), &paid).await?);
+        standing = Some(look_up(&CheckedReader::to_network(&network)?, &paid).await?);
         ensure!(
             standing != Some(NoteStatus::Reclaimed),
             "the payer has taken that payment back"

@@ -48,6 +48,11 @@ impl CheckedReader {
         }
     }
 
+    /// Over a client of its own.
+    pub fn to_network(file: &tally_config::ClientFile) -> anyhow::Result<Self> {
+        Ok(Self::new(Client::to_network(file)?, file.genesis.clone()))
+    }
+
     pub fn client(&self) -> &Client {
         &self.client
     }

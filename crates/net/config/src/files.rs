@@ -4,7 +4,7 @@ use std::{
     fs::{DirBuilder, File, Permissions},
     io::{Read, Write},
     os::unix::fs::{DirBuilderExt, PermissionsExt},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
@@ -28,6 +28,14 @@ pub fn text_of(mut input: impl Read) -> Result<String> {
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let text = Zeroizing::new(read_text(path)?);
     serde_json::from_str(&text).with_context(|| format!("{} is not valid", path.display()))
+}
+
+/// Parses each line that is not blank.
+pub fn read_lines<T>(path: &Path, parse: impl Fn(&str) -> Result<T>) -> Result<Vec<T>> {
+    let text = read_text(path)?;
+    let lines = (1..).zip(text.lines().map(str::trim));
+    let parse = |(n, line)| parse(line).with_context(|| format!("{}, line {n}", path.display()));
+    lines.filter(|it| !it.1.is_empty()).map(parse).collect()
 }
 
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
@@ -58,11 +66,20 @@ pub fn create_private_dir(path: &Path) -> Result<()> {
     create().with_context(|| format!("cannot create {}", path.display()))
 }
 
+pub fn folder_of(path: &Path) -> &Path {
+    let parent = path.parent().filter(|it| !it.as_os_str().is_empty());
+    parent.unwrap_or(Path::new("."))
+}
+
+/// The file in the same folder whose name goes on with `suffix`.
+pub fn beside(path: &Path, suffix: &str) -> PathBuf {
+    let mut name = path.as_os_str().to_owned();
+    name.push(suffix);
+    name.into()
+}
+
 fn replace(path: &Path, contents: &[u8], mode: u32) -> Result<()> {
-    let parent = path
-        .parent()
-        .filter(|parent| !parent.as_os_str().is_empty());
-    let dir = parent.unwrap_or(Path::new("."));
+    let dir = folder_of(path);
     let write = || {
         let mut file = tempfile::NamedTempFile::new_in(dir)?;
         file.write_all(contents)?;
@@ -73,6 +90,18 @@ fn replace(path: &Path, contents: &[u8], mode: u32) -> Result<()> {
         File::open(dir)?.sync_all()
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Appends a CRC-32.
+pub fn with_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    bytes
+}
+
+/// Undoes [`with_checksum`], or gives `None` if the bytes have changed.
+pub fn checked(bytes: &[u8]) -> Option<&[u8]> {
+    let (body, sum) = bytes.split_last_chunk()?;
+    (crc32fast::hash(body).to_le_bytes() == *sum).then_some(body)
 }
 
 pub fn check_version(path: &Path, found: u32, known: u32) -> Result<()> {

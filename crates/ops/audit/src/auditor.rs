@@ -7,9 +7,9 @@ use rayon::prelude::*;
 use tally_proof::Verifier;
 use tally_protocol::{Block, FundedAccount, Genesis};
 
+use crate::Report;
 use crate::books::Books;
 use crate::replay::Replay;
-use crate::{Report, Violation};
 
 pub struct Auditor {
     genesis: Genesis,
@@ -72,11 +72,11 @@ impl Auditor {
         entered.context("could not keep old nullifiers in a scratch file")?;
         let report = &mut self.books.report;
         for what in bad_proofs {
-            report.flag(Violation::BadProof, format_args!("{what}"));
+            report.flag(|it| &mut it.bad_proofs, format_args!("{what}"));
         }
         if let Some(part) = difference? {
             let what = format_args!("its {part} is not what the rules give");
-            report.flag(Violation::WrongBlock, what);
+            report.flag(|it| &mut it.wrong_blocks, what);
             self.replay = None;
         }
         Ok(())

@@ -9,9 +9,9 @@ use tally_protocol::{
     Intent, LIFETIME_BLOCKS, PublicKey, Reference, Supply,
 };
 
+use crate::Report;
 use crate::orders::Orders;
 use crate::spent::Spent;
-use crate::{Report, Violation};
 
 pub(crate) struct Books {
     genesis: Genesis,
@@ -80,13 +80,13 @@ impl Books {
         }
         if supply != Some(header.supply) {
             let what = format_args!("its supply of {} does not add up", header.supply);
-            self.report.flag(Violation::WrongSupply, what);
+            self.report.flag(|it| &mut it.wrong_supplies, what);
         }
         if header.version < self.parent.version
             || header.version != FIRST_VERSION && header.clock_ms <= self.parent.clock_ms
         {
             let what = format_args!("its version or its clock has gone back");
-            self.report.flag(Violation::WrongBlock, what);
+            self.report.flag(|it| &mut it.wrong_blocks, what);
         }
         let (in_force, attestations) = (&self.orders.charter, &block.signed.attestations);
         // Before any charter, the check of the header has said all there is to say.
@@ -98,7 +98,7 @@ impl Books {
                 .is_none()
         {
             let what = format_args!("its proof rests on a key that had been removed");
-            self.report.flag(Violation::BadProof, what);
+            self.report.flag(|it| &mut it.bad_proofs, what);
         }
         if header.restored_ms != self.parent.restored_ms {
             self.report.restores.push(header.height);
@@ -125,7 +125,7 @@ impl Books {
             return;
         };
         let id = intent.id();
-        (self.report).flag(Violation::StaleCommitted, format_args!("{id} {why}"));
+        (self.report).flag(|it| &mut it.stale_committed, format_args!("{id} {why}"));
     }
 
     fn transaction(
@@ -141,7 +141,7 @@ impl Books {
 
         if keys.iter().any(|key| self.orders.revoked.contains(key)) {
             report.flag(
-                Violation::RevokedCommitted,
+                |it| &mut it.revoked_committed,
                 format_args!("{id} rests on a revoked key"),
             );
         }
@@ -152,16 +152,16 @@ impl Books {
             .unwrap_or((0, EMPTY_COMMITMENT));
         if nonce.checked_add(1) != Some(new.0) || commitment != intent.old_commitment() {
             let what = format_args!("{id} does not follow the state of {}", intent.account());
-            report.flag(Violation::BrokenChain, what);
+            report.flag(|it| &mut it.broken_chains, what);
         }
         let opens = (nonce, commitment) == (0, EMPTY_COMMITMENT) && intent.account() != self.issuer;
         if let Some(why) = self.orders.forbids(intent, supply, opens) {
-            report.flag(Violation::ForbiddenCommitted, format_args!("{id} {why}"));
+            report.flag(|it| &mut it.forbidden_committed, format_args!("{id} {why}"));
         }
         for nullifier in intent.nullifiers() {
             if !self.spent.insert(&nullifier)? {
                 let what = format_args!("{id} spends {nullifier} again");
-                report.flag(Violation::NoteSpentTwice, what);
+                report.flag(|it| &mut it.notes_spent_twice, what);
             }
         }
         match intent.supply() {
@@ -171,7 +171,7 @@ impl Books {
         }
         if intent.account() != self.issuer {
             let what = format_args!("{id} mints or redeems, and is not the issuer's");
-            report.flag(Violation::WrongSupply, what);
+            report.flag(|it| &mut it.wrong_supplies, what);
         }
         Ok(())
     }

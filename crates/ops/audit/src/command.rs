@@ -1,11 +1,11 @@
 //! `tally audit`.
 
 use std::io::{IsTerminal, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use tally_client::{CheckedReader, Client};
+use tally_client::CheckedReader;
 use tally_node::{ClientFile, funded};
 use tally_protocol::{FundedAccount, Genesis};
 
@@ -25,8 +25,8 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let network = ClientFile::read(&args.dir)?;
     let funded = read_funded(&args, &network.genesis)?;
-    let client = Client::to_network(&network)?;
-    let reader = Arc::new(CheckedReader::new(client, network.genesis));
+
+    let reader = Arc::new(CheckedReader::to_network(&network)?);
     let tip = reader
         .tip()
         .await
@@ -55,10 +55,9 @@ fn read_funded(args: &Args, genesis: &Genesis) -> Result<Vec<FundedAccount>> {
     if genesis.funding().accounts == 0 {
         return Ok(Vec::new());
     }
-    let dir = if args.dir.is_dir() {
-        &args.dir
-    } else {
-        args.dir.parent().unwrap_or(Path::new("."))
+    let dir = match args.dir.is_dir() {
+        true => &args.dir,
+        false => tally_node::files::folder_of(&args.dir),
     };
     let usual = [
         dir.join(funded::FILE_NAME),

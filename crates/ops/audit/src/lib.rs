@@ -19,4 +19,4 @@ mod spent;
 pub use auditor::Auditor;
 pub use chain::{audit, read_chain};
 pub use command::{Args, run};
-pub use report::{Report, Violation, Violations};
+pub use report::{Report, Violations};

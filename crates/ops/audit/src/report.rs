@@ -32,18 +32,6 @@ pub struct Report {
     pub findings: Vec<String>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Violation {
-    NoteSpentTwice,
-    BrokenChain,
-    StaleCommitted,
-    RevokedCommitted,
-    ForbiddenCommitted,
-    WrongSupply,
-    BadProof,
-    WrongBlock,
-}
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Violations {
     pub notes_spent_twice: u64,
@@ -81,18 +69,8 @@ impl Report {
     }
 
     /// Records a violation in the block at `self.height`.
-    pub(crate) fn flag(&mut self, violation: Violation, what: fmt::Arguments) {
-        let counts = &mut self.violations;
-        *match violation {
-            Violation::NoteSpentTwice => &mut counts.notes_spent_twice,
-            Violation::BrokenChain => &mut counts.broken_chains,
-            Violation::StaleCommitted => &mut counts.stale_committed,
-            Violation::RevokedCommitted => &mut counts.revoked_committed,
-            Violation::ForbiddenCommitted => &mut counts.forbidden_committed,
-            Violation::WrongSupply => &mut counts.wrong_supplies,
-            Violation::BadProof => &mut counts.bad_proofs,
-            Violation::WrongBlock => &mut counts.wrong_blocks,
-        } += 1;
+    pub(crate) fn flag(&mut self, kind: fn(&mut Violations) -> &mut u64, what: fmt::Arguments) {
+        *kind(&mut self.violations) += 1;
         if self.findings.len() < MAX_FINDINGS {
             self.findings.push(format!("block {}: {what}", self.height));
         }

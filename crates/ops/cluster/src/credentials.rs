@@ -118,8 +118,7 @@ impl Operator {
             prover,
             ..grown.node_config(node, &mut None)?
         };
-        let beside = self.network_dir().join(node.to_string());
-        let folder = grown.issue_folder(out.unwrap_or(&beside), config)?;
+        let folder = grown.issue_folder(out.unwrap_or(&self.folder_of(node)), config)?;
         grown.register_address(node)?;
         grown.save()?;
         *self = grown;

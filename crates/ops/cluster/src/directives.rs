@@ -1,9 +1,6 @@
 //! The authority's orders to the ledger: each is sent until the chain shows that it holds.
 
-use std::{
-    collections::BTreeSet,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::select_ok;
@@ -13,10 +10,10 @@ use tally_api::{
 };
 use tally_protocol::{CheckedHeader, Directive, Entry, PublicKey, VERSION};
 use tally_timing::{RESTART, SLOWEST_ANSWER};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tonic::transport::Channel;
 
-use crate::{Operator, Orderer};
+use crate::{Operator, Orderer, retry};
 
 /// Outlasts several elections.
 pub(crate) const ORDER_TIMEOUT: Duration = RESTART.saturating_mul(3);
@@ -99,14 +96,8 @@ impl Operator {
         limit: Duration,
         attempt: impl AsyncFn() -> Result<T>,
     ) -> Result<T> {
-        let deadline = Instant::now() + limit;
         let pause = self.genesis().shortest_interval() * UPGRADE_LEAD_BLOCKS as u32;
-        loop {
-            match attempt().await {
-                Err(_) if Instant::now() < deadline => sleep(pause).await,
-                answer => return answer,
-            }
-        }
+        retry(limit, pause, || attempt()).await
     }
 
     pub(crate) async fn read_chain(&self) -> Result<ChainState> {

@@ -18,6 +18,7 @@ mod reading;
 mod replacing;
 mod replicas;
 mod report;
+mod retry;
 mod survey;
 
 pub use controls::accounts_in;
@@ -31,4 +32,5 @@ pub use operator::Operator;
 pub use orderer::Orderer;
 pub use reading::Reading;
 pub use report::NodeReport;
+pub use retry::retry;
 pub use survey::{Reason, Survey, Verdict};

@@ -16,9 +16,10 @@ use tally_node::{ClientFile, NodeFolder, NodeStatus, Peer, Role};
 use tally_protocol::{Genesis, VERSION};
 
 use crate::{
-    Layout, NetworkSpec, Operator, Place, Shape, init,
+    Layout, NetworkSpec, NodeReport, Operator, Place, Shape, init,
     ports::Reservations,
     process::{Process, last_lines},
+    retry,
 };
 
 const POLL: Duration = Duration::from_millis(25);
@@ -41,7 +42,6 @@ pub struct Exit {
 /// Dropping it kills every node. All methods take `&self`, so tasks can share it in an `Arc`.
 pub struct LocalCluster {
     program: PathBuf,
-    dir: PathBuf,
     operator: Operator,
     processes: Mutex<BTreeMap<Peer, Process>>,
     exits: Mutex<Vec<Exit>>,
@@ -54,7 +54,7 @@ impl LocalCluster {
         let mut ports = Reservations::default();
         let place = |node| Place::new(node, "127.0.0.1", || ports.take_free_port());
         let layout = Layout(shape.peers().map(place).collect::<Result<_>>()?);
-        Self::new(program, dir, init(dir, layout, spec)?, ports)
+        Self::new(program, init(dir, layout, spec)?, ports)
     }
 
     /// Takes over a network that was made in `dir` earlier, and starts nothing.
@@ -67,16 +67,14 @@ impl LocalCluster {
                 let _ = ports.hold(place.listen_on(port));
             }
         }
-        Self::new(program, dir, operator, ports)
+        Self::new(program, operator, ports)
     }
 
-    fn new(program: &Path, dir: &Path, operator: Operator, ports: Reservations) -> Result<Self> {
-        let dir = std::path::absolute(dir)?;
-        fs::create_dir_all(dir.join("logs"))?;
+    fn new(program: &Path, operator: Operator, ports: Reservations) -> Result<Self> {
+        fs::create_dir_all(operator.network_dir().join("logs"))?;
         let (processes, exits) = Default::default();
         Ok(Self {
             program: program.to_owned(),
-            dir,
             operator,
             processes,
             exits,
@@ -85,7 +83,7 @@ impl LocalCluster {
     }
 
     pub fn dir(&self) -> &Path {
-        &self.dir
+        self.operator.network_dir()
     }
 
     pub fn operator(&self) -> &Operator {
@@ -110,7 +108,7 @@ impl LocalCluster {
     }
 
     pub fn folder_path(&self, node: Peer) -> PathBuf {
-        self.dir.join(node.to_string())
+        self.operator.folder_of(node)
     }
 
     /// Change its `config` and call `save_config` to affect the node's next start.
@@ -119,7 +117,7 @@ impl LocalCluster {
     }
 
     pub fn log_path(&self, node: Peer) -> PathBuf {
-        self.dir.join("logs").join(format!("{node}.log"))
+        self.dir().join("logs").join(format!("{node}.log"))
     }
 
     /// Starts every node that is not running, and waits until all are ready. A network that an
@@ -201,14 +199,8 @@ impl LocalCluster {
             process.stopping = true;
             process.signal(Signal::TERM)
         })?;
-        let deadline = Instant::now() + STOP_TIMEOUT;
-        let status = loop {
-            let status = self.with(node, |process| Ok(process.exit_status()))?;
-            if status.is_some() || Instant::now() > deadline {
-                break status;
-            }
-            tokio::time::sleep(POLL).await;
-        };
+        let exit = || async { self.with(node, |it| it.exit_status().context("it still runs")) };
+        let status = retry(STOP_TIMEOUT, POLL, exit).await.ok();
         self.kill(node);
         let log = || last_lines(&self.log_path(node), LOG_LINES);
         let status =
@@ -264,26 +256,14 @@ impl LocalCluster {
     pub async fn leader(&self) -> Option<Peer> {
         let awake = |&node: &Peer| self.with(node, |p| Ok(!p.paused)).unwrap_or(false);
         let replicas = self.nodes_of(Role::Replica).into_iter().filter(awake);
-        let ask = async |node| Some((node, self.status(node).await.ok()?));
-        let statuses = join_all(replicas.map(ask)).await.into_iter().flatten();
-        let leaders = statuses.filter(|(_, status)| status.leader);
-        leaders
-            .max_by_key(|(_, status)| status.height)
-            .map(|(node, _)| node)
+        let ask = async |node| NodeReport::new(node, self.status(node).await);
+        NodeReport::leader(&join_all(replicas.map(ask)).await)
     }
 
     pub async fn wait_for_leader(&self) -> Result<Peer> {
-        let deadline = Instant::now() + LEADER_TIMEOUT;
-        loop {
-            if let Some(leader) = self.leader().await {
-                return Ok(leader);
-            }
-            ensure!(
-                Instant::now() < deadline,
-                "no replica leads after {LEADER_TIMEOUT:?}"
-            );
-            tokio::time::sleep(POLL).await;
-        }
+        let none = || format!("no replica leads after {LEADER_TIMEOUT:?}");
+        let leader = || async { self.leader().await.with_context(none) };
+        retry(LEADER_TIMEOUT, POLL, leader).await
     }
 
     /// `None` unless the node is running (or paused).

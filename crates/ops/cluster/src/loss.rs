@@ -2,17 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tally_api::pb::{Disk, GetDiskRequest, Loss, restore_client::RestoreClient};
 use tally_node::NodeFolder;
 use tally_protocol::{Directive, FIRST_VERSION, PublicKey};
 use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tonic::transport::Channel;
 
-use crate::{Operator, directives::upgrade_after};
+use crate::{Operator, directives::upgrade_after, retry};
 
 const RECORD: &str = "directives.json";
 /// Outlasts the loading of a large checkpoint, the replay of the log after it, and an election.
@@ -100,20 +100,13 @@ async fn each_replica<T>(
     call: impl AsyncFn(RestoreClient<Channel>) -> tonic::Result<tonic::Response<T>>,
 ) -> Result<Vec<T>> {
     let ask = async |(index, channel): &(usize, Channel)| {
-        let keep_asking = async {
-            loop {
-                match call(RestoreClient::new(channel.clone())).await {
-                    Ok(answer) => return answer.into_inner(),
-                    Err(_) => sleep(HICCUP).await,
-                }
-            }
-        };
-        let silent = |_| {
-            anyhow!(
-                "replica-{index} does not answer: start every replica, with an empty disk if need be, and run this again"
-            )
-        };
-        timeout(RESTART, keep_asking).await.map_err(silent)
+        let answer = retry(RESTART, HICCUP, || {
+            call(RestoreClient::new(channel.clone()))
+        });
+        let answer = timeout(RESTART, answer).await.ok().and_then(Result::ok);
+        answer.map(tonic::Response::into_inner).with_context(|| {
+format!("replica-{index} does not answer: start every replica, with an empty disk if need be, and run this again")
+})
     };
     try_join_all(replicas.iter().map(ask)).await
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Serialize, de::DeserializeOwned};
-use tally_client::{CheckedReader, Client};
+use tally_client::CheckedReader;
 use tally_node::{
     CertificateAuthority, CertifiedKey, ClientFile, NodeConfig, NodeFolder, NodeStatus, Peer,
     Reloaded, Role, Scraper, Secret, SecretName, Terms, Tls, files, funded,
@@ -171,14 +171,8 @@ impl Operator {
     /// The node's metrics, in the OpenMetrics text format.
     pub async fn metrics(&self, node: Peer) -> Result<String> {
         let place = self.layout.place(node)?;
-        self.scraper
-            .get(
-                node,
-                &place.metrics_address(),
-                place.is_loopback(),
-                "/metrics",
-            )
-            .await
+        let (address, plain) = (place.metrics_address(), place.is_loopback());
+        self.scraper.get(node, &address, plain, "/metrics").await
     }
 
     /// Every node's status, asked for at once.
@@ -189,8 +183,7 @@ impl Operator {
 
     /// Reads the chain through the gateways, as a wallet would. Call it inside a Tokio runtime.
     pub fn reader(&self) -> Result<CheckedReader> {
-        let client = Client::to_network(&self.client_file())?;
-        Ok(CheckedReader::new(client, self.genesis().clone()))
+        CheckedReader::to_network(&self.client_file())
     }
 
     /// The folder that holds the operator's.

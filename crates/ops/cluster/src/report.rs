@@ -18,21 +18,30 @@ impl NodeReport {
     pub const UNREACHABLE: &str = "unreachable";
 
     pub fn new(node: Peer, answer: Result<NodeStatus>) -> Self {
-        match answer {
-            Ok(status) => Self {
-                node,
-                remarks: remarks(&status),
-                status,
-            },
-            Err(error) => Self {
-                node,
-                status: NodeStatus {
-                    state: Self::UNREACHABLE.to_owned(),
-                    ..NodeStatus::default()
-                },
-                remarks: format!("{error:#}"),
-            },
+        let (remarks, status) = match answer {
+            Ok(status) => (remarks(&status), status),
+            Err(error) => {
+                let state = Self::UNREACHABLE.to_owned();
+                (
+                    format!("{error:#}"),
+                    NodeStatus {
+                        state,
+                        ..NodeStatus::default()
+                    },
+                )
+            }
+        };
+        Self {
+            node,
+            status,
+            remarks,
         }
+    }
+
+    /// The one that says it leads. Of two, the one with the higher block.
+    pub fn leader(reports: &[Self]) -> Option<Peer> {
+        let leaders = reports.iter().filter(|it| it.status.leader);
+        Some(leaders.max_by_key(|it| it.status.height)?.node)
     }
 
     pub fn has_answered(&self) -> bool {

@@ -42,12 +42,12 @@ impl Events {
             self.runs
                 .extend(known.map(|known| (*node, (known, run.is_some()))));
         }
-        let leaders = reports.iter().filter(|it| it.status.leader);
-        if let Some(leader) = leaders.max_by_key(|it| it.status.height)
-            && let Some(earlier) = self.leader.replace(leader.node)
-            && earlier != leader.node
+
+        if let Some(leader) = NodeReport::leader(reports)
+            && let Some(earlier) = self.leader.replace(leader)
+            && earlier != leader
         {
-            changes.push(format!("{} took the lead from {earlier}", leader.node));
+            changes.push(format!("{leader} took the lead from {earlier}"));
         }
         changes.into_iter().for_each(|what| self.add(time_ms, what));
     }

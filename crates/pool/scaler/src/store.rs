@@ -33,8 +33,8 @@ pub fn seed_history(scaler_dir: &Path, days: &[Vec<(f64, f64)>], start: SystemTi
 impl Store {
     pub fn save(&self, name: &str, value: &impl BorshSerialize) -> Result<()> {
         let body = borsh::to_vec(&(VERSION, value))?;
-        let checksum = crc32fast::hash(&body).to_le_bytes();
-        files::write_public(&self.dir.join(name), [&body[..], &checksum].concat())
+
+        files::write_public(&self.dir.join(name), files::with_checksum(body))
     }
 
     /// A damaged file counts as none: the provider knows the nodes, and the history grows back.
@@ -44,11 +44,9 @@ impl Store {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(T::default()),
             read => read.with_context(|| format!("cannot read {}", path.display()))?,
         };
-        let checked = bytes
-            .split_last_chunk()
-            .filter(|(body, checksum)| crc32fast::hash(body).to_le_bytes() == **checksum)
-            .and_then(|(body, _)| body.split_first_chunk());
-        let Some((version, value)) = checked else {
+
+        let Some((version, value)) = files::checked(&bytes).and_then(<[u8]>::split_first_chunk)
+        else {
             tracing::warn!(path = %path.display(), "the file is damaged: starting without it");
             return Ok(T::default());
         };
@@ -90,11 +88,7 @@ mod tests {
     fn a_later_version_is_refused_by_name() {
         let (dir, store) = store();
         let body = (VERSION + 1).to_le_bytes();
-        std::fs::write(
-            dir.path().join("file"),
-            [body, crc32fast::hash(&body).to_le_bytes()].concat(),
-        )
-        .unwrap();
+        std::fs::write(dir.path().join("file"), files::with_checksum(body.to_vec())).unwrap();
         let error = store.load::<History>("file").unwrap_err().to_string();
         assert!(error.contains("version 2"), "{error}");
     }

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, future::join_all, stream};
 use tally_audit::Auditor;
 use tally_client::{CheckedReader, Client, ReadError};
-use tally_node::NodeFolder;
+use tally_cluster::Operator;
 use tally_protocol::Block;
 use tokio::task::block_in_place;
 
@@ -55,14 +55,14 @@ impl Replica {
     }
 }
 
-/// `operator` is the operator's folder.
 pub async fn read_back(
-    operator: &NodeFolder,
+    operator: &Operator,
     history: &History,
     workload: &Workload,
     plan: &Plan,
     record: &Record,
 ) -> Result<Findings> {
+    let (began, operator) = (Instant::now(), operator.folder());
     let (genesis, mut funded) = (operator.genesis(), operator.funded_accounts()?);
     funded.sort_unstable_by_key(|row| row.account);
     let connect = |(index, link)| {
@@ -92,7 +92,7 @@ pub async fn read_back(
         .flatten()
         .map(|tip| tip.height)
         .max()
-        .context("no replica tells its tip")?;
+        .context("the audit could not be made: no replica tells its tip")?;
 
     let fetch = |height: u64| {
         let copy = move |replica: Arc<Replica>| async move {
@@ -129,7 +129,9 @@ pub async fn read_back(
             let first = copies.iter().flatten().next();
             first.map(|first| rayon::join(|| audit.add_copies(&copies), || replay.check(first)).1)
         });
-        block.with_context(|| format!("no replica serves block {height}"))??;
+        block.with_context(|| {
+            format!("the audit could not be made: no replica serves block {height}")
+        })??;
     }
 
     let (mut findings, report) = (audit.finish(), replay.report());
@@ -137,5 +139,7 @@ pub async fn read_back(
         eprintln!("audit: {finding}");
     }
     findings.violations.include(&report.violations);
+    let (blocks, seconds) = (last + 1 - first, began.elapsed().as_secs_f64());
+    eprintln!("audited {blocks} blocks in {seconds:.1} s");
     Ok(findings)
 }

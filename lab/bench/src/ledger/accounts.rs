@@ -10,27 +10,12 @@ const OPENING_BALANCE: u64 = 1_000_000;
 pub(crate) struct Accounts {
     pub seed: u64,
     pub count: u64,
-    funded: bool,
+    /// If not, their ids end in the seed, which tells this run's transactions from others in a shared
+    /// chain.
+    pub funded: bool,
 }
 
 impl Accounts {
-    pub fn funded(seed: u64, count: u64) -> Self {
-        Self {
-            seed,
-            count,
-            funded: true,
-        }
-    }
-
-    /// Their ids end in the seed, which tells this run's transactions from others in a shared chain.
-    pub fn unopened(seed: u64, count: u64) -> Self {
-        Self {
-            seed,
-            count,
-            funded: false,
-        }
-    }
-
     pub fn in_genesis(self) -> Funded {
         Funded::new(self.count, OPENING_BALANCE, move |index| self.owner(index))
     }

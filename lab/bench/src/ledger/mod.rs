@@ -23,7 +23,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use tally_cluster::{LocalCluster, NetworkSpec, Operator, Shape};
 use tally_node::files;
 use tally_protocol::Grant;
@@ -91,11 +91,8 @@ pub struct Args {
 
 pub async fn run(args: Args, interrupted: CancellationToken) -> Result<()> {
     setup::create_folder(&args.out)?;
-    let summary = tokio::select! {
-        summary = start_and_measure(&args) => summary?,
-        () = interrupted.cancelled() => bail!("interrupted"),
-    };
-    let Some(summary) = summary else {
+    let run = interrupted.run_until_cancelled(start_and_measure(&args));
+    let Some(summary) = run.await.context("interrupted")?? else {
         return Ok(());
     };
     files::write_json(&args.out.join("summary.json"), &summary)?;
@@ -110,17 +107,14 @@ async fn start_and_measure(args: &Args) -> Result<Option<Summary>> {
         args.seed.is_some() || args.parts.part().of == 1,
         "give every part, and the merge, the same --seed"
     );
-    let seed = args.seed.unwrap_or_else(rand::random);
+    let accounts = Accounts {
+        seed: args.seed.unwrap_or_else(rand::random),
+        count: args.accounts,
+        funded: args.cluster.is_none(),
+    };
     if let Some(dir) = &args.cluster {
-        return measure(
-            args,
-            &Operator::open(dir)?,
-            Accounts::unopened(seed, args.accounts),
-            None,
-        )
-        .await;
+        return measure(args, &Operator::open(dir)?, accounts, None).await;
     }
-    let accounts = Accounts::funded(seed, args.accounts);
     let scratch = setup::scratch_folder(args.data.as_ref().unwrap_or(&args.out))?;
     let shape = Shape {
         replicas: args.replicas,

@@ -112,8 +112,7 @@ pub(super) fn seconds(run: &Run) -> Vec<Second> {
             provers_serving: servers.provers_serving,
             provers_joining: servers.provers_joining,
             pool_proofs: servers.pool_proofs,
-            pool_committed: 0,
-            committed: 0,
+
             refusals: wallets.refusals,
             expiries: wallets.expiries,
             reads_served: wallets.reads_served,
@@ -128,6 +127,7 @@ pub(super) fn seconds(run: &Run) -> Vec<Second> {
             memory_mb: servers.memory_mb,
             prover_cpu_ms: servers.cpu_ms_of(&[Role::Prover]),
             server_cpu_ms: servers.cpu_ms_of(&ServerSecond::SERVER_ROLES),
+            ..Second::default()
         }
     };
     let mut seconds: Vec<_> = (0..run.workload.run_end().div_ceil(1000).max(1))

@@ -13,7 +13,8 @@ use anyhow::{Context, Result};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
-use tally_node::{NodeStatus, Peer, Role};
+use tally_cluster::NodeReport;
+use tally_node::{Peer, Role};
 use tokio::{
     task::{block_in_place, spawn_blocking},
     time::timeout,
@@ -178,10 +179,7 @@ impl Faults {
 
     /// It may be under a fault itself.
     async fn find_leader(&self) -> Option<Peer> {
-        let statuses = self.statuses_of(self.candidates(Target::Leader)).await;
-        let leaders = statuses.into_iter().filter(|(_, status)| status.leader);
-        let highest = leaders.max_by_key(|(_, status)| status.height);
-        highest.map(|(node, _)| node)
+        NodeReport::leader(&self.reports_of(self.candidates(Target::Leader)).await)
     }
 
     /// Provers have no link to a replica, and the leader none to itself, so they lose nothing.
@@ -250,28 +248,27 @@ impl Faults {
     }
 
     /// Of the candidates that are under no fault and answer in time.
-    async fn ask_statuses(&self, target: Target) -> BTreeMap<Peer, NodeStatus> {
+    async fn ask_statuses(&self, target: Target) -> Vec<NodeReport> {
         if target == Target::Everything {
-            return BTreeMap::new();
+            return Vec::new();
         }
         let mut nodes = self.candidates(target);
         block_in_place(|| nodes.retain(|node| !self.ailing.lock().contains_key(node)));
-        self.statuses_of(nodes).await
+        self.reports_of(nodes).await
     }
 
-    async fn statuses_of(&self, nodes: Vec<Peer>) -> BTreeMap<Peer, NodeStatus> {
+    async fn reports_of(&self, nodes: Vec<Peer>) -> Vec<NodeReport> {
         let ask = async |node| {
             let status = timeout(STATUS_TIMEOUT, self.servers.cluster.status(node)).await;
-            Some((node, status.ok()?.ok()?))
+            NodeReport::new(node, status.unwrap_or_else(|late| Err(late.into())))
         };
-        let answers = join_all(nodes.into_iter().map(ask)).await;
-        answers.into_iter().flatten().collect()
+        join_all(nodes.into_iter().map(ask)).await
     }
 
     fn choose(
         &self,
         fault: &Fault,
-        statuses: &BTreeMap<Peer, NodeStatus>,
+        statuses: &[NodeReport],
         ailing: &BTreeMap<Peer, Action>,
         rng: &mut Stream,
     ) -> Victims {
@@ -289,8 +286,16 @@ impl Faults {
                 provers: serving.sample(rng, count).copied().collect(),
             };
         }
-        let leads = |node: &Peer| statuses.get(node).is_some_and(|status| status.leader);
-        let is_ready = |node: &Peer| statuses.get(node).is_some_and(|status| status.ready);
+        let leads = |node: &Peer| {
+            statuses
+                .iter()
+                .any(|it| it.node == *node && it.status.leader)
+        };
+        let is_ready = |node: &Peer| {
+            statuses
+                .iter()
+                .any(|it| it.node == *node && it.status.ready)
+        };
         let fitting: Vec<_> = if fault.target == Target::Leader {
             nodes.iter().copied().filter(leads).collect()
         } else {

@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use tally_node::files::beside;
 use tally_wallet::Error;
 
 use super::access::read_secret;
@@ -21,12 +22,6 @@ const SUFFIX: &str = "-server";
 pub struct Server {
     pub url: String,
     token_file: PathBuf,
-}
-
-pub fn beside(wallet: &Path, suffix: &str) -> PathBuf {
-    let mut name = wallet.as_os_str().to_owned();
-    name.push(suffix);
-    name.into()
 }
 
 impl Server {

@@ -18,11 +18,12 @@ use axum::{
     routing::{get, post},
 };
 use serde_json::json;
+use tally_node::files::beside;
 use tally_wallet::OpenWallet;
 use tokio::sync::Semaphore;
 
 pub use self::finding::Server;
-use self::{access::Tokens, finding::beside, webhooks::Webhook};
+use self::{access::Tokens, webhooks::Webhook};
 use super::{open::Wallet, refusal::Refusal};
 use crate::process::shutdown_token;
 

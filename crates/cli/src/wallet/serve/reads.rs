@@ -2,6 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
+use anyhow::bail;
 use axum::{Json, extract::State};
 use serde::Deserialize;
 use serde_json::json;
@@ -19,13 +20,10 @@ const MAX_PAGE: usize = 10_000;
 const USUAL_PAGE: usize = 100;
 const LONGEST_WAIT_MS: u64 = 60_000;
 
-fn page_size(given: Option<usize>, usual: usize) -> Result<usize, Refusal> {
+fn page_size(given: Option<usize>, usual: usize) -> anyhow::Result<usize> {
     match given.unwrap_or(usual) {
         size @ 1..=MAX_PAGE => Ok(size),
-        _ => Err(Refusal::new(
-            "invalid",
-            format_args!("the limit is from 1 to {MAX_PAGE}"),
-        )),
+        _ => bail!("the limit is from 1 to {MAX_PAGE}"),
     }
 }
 
