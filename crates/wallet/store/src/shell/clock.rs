@@ -3,7 +3,7 @@
 //! Neither of the system's clocks will do alone: the wall clock can be set back, and the uptime
 //! starts again at each boot.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustix::time::{ClockId, clock_gettime};
@@ -31,10 +31,9 @@ pub(crate) struct Reading {
 
 impl Reading {
     pub fn now() -> Self {
-        let wall = SystemTime::now().duration_since(UNIX_EPOCH);
         let uptime = Duration::try_from(clock_gettime(UPTIME));
         Self {
-            wall: wall.unwrap_or_default().as_micros() as u64,
+            wall: tally_timing::unix_time().as_micros() as u64,
             uptime: uptime.unwrap_or_default().as_micros() as u64,
         }
     }

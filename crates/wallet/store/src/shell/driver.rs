@@ -25,15 +25,13 @@ use tokio::{
 use super::{
     Cores, Options, Reading,
     exchange::{Exchange, Outputs},
+    guards::Guards,
     listening::Expecting,
-    payouts::PayoutGuard,
-    refunds::RefundGuard,
-    requests::RequestGuard,
     saving::Meanwhile,
-    waiters::{Answer, Consumer, Waiters},
+    waiters::{Consumer, Waiters},
 };
 use crate::{
-    Balance, CallId, Change, Commit, DeviceJob, Error, Event, Failure, Key, OpenOrder, OrderError,
+    Balance, CallId, Change, Commit, DeviceJob, Error, Event, Failure, OpenOrder, OrderError,
     Output, Store, Time, Wallet,
 };
 
@@ -64,14 +62,12 @@ pub(super) struct Driver {
     pub store: Store,
     pub handles: Handles,
     pub waiters: Waiters,
-    pub payouts: PayoutGuard,
-    pub requests: RequestGuard,
-    pub refunds: RefundGuard,
+    pub guards: Guards,
     pub expecting: Expecting,
     /// With the time at which a watching wallet starts the next.
     pub last_cross_check: Option<(Time, AbortHandle)>,
     pub give_up_after: Duration,
-    patience: Duration,
+    pub patience: Duration,
     is_alone: bool,
     prover: Option<Arc<Prover>>,
     pub outputs: Outputs,
@@ -92,11 +88,11 @@ impl Driver {
             run_out_of_time(&mut store)?;
         }
         let saved = store.load()?;
-        let payouts = PayoutGuard::resume(store.book().unfinished_payout()?, &saved.orders);
-        let requests = RequestGuard::resume(&saved.orders);
-        let refunds = RefundGuard::resume(&saved.orders);
+        let guards = Guards::resume(store.book().unfinished_payout()?, &saved.orders);
         let mut wallet = Wallet::load(handles.headers.genesis(), saved);
-        payouts.rows.iter().for_each(|key| wallet.keep_local(key));
+        for key in &guards.payouts.rows {
+            wallet.keep_local(key);
+        }
         if options.alone {
             wallet.set_alone();
         }
@@ -115,9 +111,7 @@ impl Driver {
             give_up_after: options.give_up_after,
             patience: options.patience,
             prover: prover.map(Arc::new),
-            payouts,
-            requests,
-            refunds,
+            guards,
             outputs: Outputs::default(),
             inputs,
             queue: VecDeque::new(),
@@ -148,13 +142,6 @@ impl Driver {
         now
     }
 
-    /// Answers when the unfinished order under `key` ends, or when that is overdue.
-    pub fn wait_for(&mut self, now: Time, key: Key, answer: Answer<Commit>) {
-        let give_up_at = self.wallet.pending(&key).map_or(now, |it| it.give_up_at);
-        let until = give_up_at.max(now).saturating_add(self.patience);
-        self.waiters.wait_for(key, until, answer);
-    }
-
     pub fn balance(&self) -> Result<Balance, Error> {
         let (book, wallet) = (self.store.book(), &self.wallet);
         let _snapshot = book.snapshot()?;
@@ -173,9 +160,7 @@ impl Driver {
             wallet: &mut self.wallet,
             handles: &self.handles,
             waiters: &mut self.waiters,
-            payouts: &mut self.payouts,
-            requests: &mut self.requests,
-            refunds: &mut self.refunds,
+            guards: &mut self.guards,
             outputs: &mut self.outputs,
         };
         (exchange, &mut self.store, &self.inputs, &mut self.queue)
@@ -353,7 +338,7 @@ impl Driver {
                 }
             }),
             Event::Failed { key, failure } => {
-                let error = match (self.requests.take_failed(&key), failure) {
+                let error = match (self.guards.requests.take_failed(&key), failure) {
                     (Some(repeat), _) => repeat,
                     (_, Failure::KeyReused) => OrderError::KeyReused(key.clone()).into(),
                     (_, Failure::Unfunded) => Error::Unfunded,

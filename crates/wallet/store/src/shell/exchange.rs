@@ -7,9 +7,7 @@ use tokio::{sync::oneshot, task::AbortHandle};
 
 use super::{
     driver::{Handles, Input},
-    payouts::PayoutGuard,
-    refunds::RefundGuard,
-    requests::RequestGuard,
+    guards::Guards,
     waiters::Waiters,
 };
 use crate::{Action, CallId, Change, Commit, Event, Output, Time, Wallet};
@@ -41,9 +39,7 @@ pub(super) struct Exchange<'a> {
     pub wallet: &'a mut Wallet,
     pub handles: &'a Handles,
     pub waiters: &'a mut Waiters,
-    pub payouts: &'a mut PayoutGuard,
-    pub requests: &'a mut RequestGuard,
-    pub refunds: &'a mut RefundGuard,
+    pub guards: &'a mut Guards,
     pub outputs: &'a mut Outputs,
 }
 
@@ -67,9 +63,7 @@ impl Exchange<'_> {
                     self.send(call, request)
                 }
                 Output::Event(Event::Settled(settled)) => {
-                    self.payouts.inspect(&settled, self.wallet);
-                    self.requests.inspect(genesis, &settled, self.wallet);
-                    self.refunds.inspect(&settled, self.wallet);
+                    self.guards.inspect(genesis, &settled, self.wallet);
                     // A new address is shown only once the file has it.
                     if settled.own && settled.orders.iter().all(|it| it.action != Action::Rotate) {
                         self.waiters

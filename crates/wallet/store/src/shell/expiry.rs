@@ -1,8 +1,8 @@
 //! Keeps a device whose date is behind from paying a request that has expired.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
-use tally_timing::SLOWEST_ROUND_TRIP;
+use tally_timing::{SLOWEST_ROUND_TRIP, unix_time};
 
 use super::{OpenWallet, Terms, driver::Driver};
 use crate::Error;
@@ -11,7 +11,7 @@ impl OpenWallet {
     /// The terms, with their expiry on the device's clock. It uses the network only if that clock
     /// seems slow, and then goes by the date of the newest block.
     pub(super) async fn on_own_clock(&self, mut terms: Terms) -> Result<Terms, Error> {
-        let lag_behind = |date| lag(UNIX_EPOCH.elapsed().unwrap_or_default(), date);
+        let lag_behind = |date| lag(unix_time(), date);
         if let Some(expires) = &mut terms.expires
             && lag_behind(self.with(|it| Ok(it.guess_date())).await?).is_some()
         {

@@ -1,8 +1,9 @@
 //! Hearing of notes: at once while somebody waits for money, and cheaply while nobody does.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use tally_client::Connection;
+use tally_timing::unix_time;
 
 use super::{OpenWallet, driver::Driver};
 use crate::{Error, HeldNote, PaymentRequest, Time};
@@ -21,8 +22,7 @@ pub(super) struct Expecting {
 
 impl Expecting {
     pub fn note_request(&mut self, now: Time, request: PaymentRequest) {
-        let left =
-            |at| Duration::from_secs(at).saturating_sub(UNIX_EPOCH.elapsed().unwrap_or_default());
+        let left = |at| Duration::from_secs(at).saturating_sub(unix_time());
         let open_for = request
             .expires
             .map_or(REQUEST_IS_OPEN, left)
@@ -96,7 +96,7 @@ fn an_open_request_expects_money_until_it_expires() {
         &crate::Seed::from_bytes([1; 32]),
         &tally_protocol::NetworkId([1; 32]),
     );
-    let in_a_minute = UNIX_EPOCH.elapsed().unwrap().as_secs() + 60;
+    let in_a_minute = unix_time().as_secs() + 60;
     for (expires, open_for) in [(None, 600), (Some(in_a_minute), 60)] {
         let mut expecting = Expecting::default();
         assert!(!expecting.holds(Time::ZERO));

@@ -7,6 +7,7 @@ mod cross_check;
 mod driver;
 mod exchange;
 mod expiry;
+mod guards;
 mod listening;
 mod live;
 mod options;

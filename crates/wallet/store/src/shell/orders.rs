@@ -1,19 +1,24 @@
 //! Payments and other orders, each under its idempotency key.
 
-use std::{
-    collections::HashMap,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::{collections::HashMap, time::Duration};
 
 use tokio::sync::{broadcast::error::RecvError, oneshot};
 
 use super::{OpenWallet, driver::Driver, request_of, saving::LONG_WRITE};
-use crate::{Action, Commit, Error, Event, Failure, Fate, Key, Order, OrderError, Payment, Seed};
+use crate::{
+    Action, Commit, Error, Event, Failure, Fate, Key, Order, OrderError, Payment, Seed, Time,
+};
 
 /// An order that the wallet has taken. Dropping this does not cancel it.
 pub struct Placed(oneshot::Receiver<Result<Commit, Error>>);
 
 impl Placed {
+    fn ended(outcome: Result<Commit, Error>) -> Self {
+        let (answer, answered) = oneshot::channel();
+        _ = answer.send(outcome);
+        Self(answered)
+    }
+
     pub async fn outcome(self) -> Result<Commit, Error> {
         self.0.await.map_err(|_| Error::Closed)?
     }
@@ -51,9 +56,8 @@ impl Terms {
     };
 
     fn time_left(&self) -> Duration {
-        let now = UNIX_EPOCH.elapsed().unwrap_or_default();
         let end = self.expires.map_or(Duration::MAX, Duration::from_secs);
-        end.saturating_sub(now)
+        end.saturating_sub(tally_timing::unix_time())
     }
 }
 
@@ -77,12 +81,21 @@ impl OpenWallet {
         orders: Vec<(Key, Action)>,
         terms: Terms,
     ) -> Result<Vec<Placed>, Error> {
+        let terms = self.prepare(&orders, terms).await?;
+        self.with(move |it| it.place(orders, terms)).await
+    }
+
+    /// Reads what the wallet must know before it takes `orders`. Gives the terms on its own clock.
+    pub(super) async fn prepare(
+        &self,
+        orders: &[(Key, Action)],
+        terms: Terms,
+    ) -> Result<Terms, Error> {
         let keys = orders.iter().map(|(key, _)| key.clone());
         let requests = orders.iter().filter_map(|(_, action)| request_of(action));
         let keys = keys.chain(requests).collect();
         let terms = self.on_own_clock(terms).await?;
-        self.catch_up_on_repeats(terms, keys).await?;
-        self.with(move |it| it.place(orders, terms)).await
+        self.catch_up_on_repeats(terms, keys).await.map(|()| terms)
     }
 
     /// Carries out all of the orders, or none if one is not valid or has failed, or the money is
@@ -170,18 +183,12 @@ impl OpenWallet {
         }
         let wanted = key.clone();
         let placed = self.with(move |driver| {
-            let (answer, outcome) = oneshot::channel();
             if driver.wallet.cancel(&wanted) {
                 let now = driver.now();
-                driver.wait_for(now, wanted, answer);
-                return Ok(Placed(outcome));
+                return Ok(driver.wait_for(now, wanted));
             }
-            _ = answer.send(match driver.store.book().fate(&wanted)? {
-                Some(Fate::Committed(commit)) => driver.store.book().repeat(&wanted, *commit),
-                Some(Fate::Failed(why)) => Err(Error::Failed(wanted, why)),
-                _ => Err(Error::NoSuchOrder(wanted)),
-            });
-            Ok(Placed(outcome))
+            let ending = driver.ending(&wanted, driver.store.book().fate(&wanted)?);
+            ending.map(Placed::ended).ok_or(Error::NoSuchOrder(wanted))
         });
         match placed.await?.outcome().await {
             Ok(commit) => Err(Error::TooLate(key, commit.into())),
@@ -217,9 +224,7 @@ impl OpenWallet {
                 if driver.wallet.pending(&key).is_some()
                     && (driver.store.book().fate(&key)?).is_some_and(|it| it.has_failed())
                 {
-                    let (answer, outcome) = oneshot::channel();
-                    driver.wait_for(now, key, answer);
-                    voids.push(Placed(outcome));
+                    voids.push(driver.wait_for(now, key));
                 }
             }
             Ok(voids)
@@ -261,31 +266,45 @@ impl Driver {
         self.outputs.holds_building |= orders.len() >= LONG_WRITE;
         let mut outcomes = Vec::with_capacity(orders.len());
         for ((key, action), fate) in orders.into_iter().zip(fates) {
-            let (answer, outcome) = oneshot::channel();
-            outcomes.push(Placed(outcome));
-            match fate {
-                Some(Fate::Committed(commit)) => {
-                    _ = answer.send(self.store.book().repeat(&key, *commit))
-                }
-                Some(Fate::Failed(why)) => _ = answer.send(Err(Error::Failed(key, why))),
-                Some(Fate::Pending { .. }) | None => {
-                    if !terms.again {
-                        self.requests.note(&key, &action);
-                    }
-                    self.refunds.note(&key);
-                    let order = Order {
-                        key: key.clone(),
-                        action,
-                        give_up_at,
-                    };
-                    match self.wallet.order(self.handles.headers.genesis(), order) {
-                        Ok(()) => self.wait_for(now, key, answer),
-                        Err(error) => _ = answer.send(Err(error.into())),
-                    }
-                }
+            if let Some(ending) = self.ending(&key, fate) {
+                outcomes.push(Placed::ended(ending));
+                continue;
             }
+            if !terms.again {
+                self.guards.requests.note(&key, &action);
+            }
+            self.guards.refunds.note(&key);
+            let order = Order {
+                key: key.clone(),
+                action,
+                give_up_at,
+            };
+            outcomes.push(
+                match self.wallet.order(self.handles.headers.genesis(), order) {
+                    Ok(()) => self.wait_for(now, key),
+                    Err(error) => Placed::ended(Err(error.into())),
+                },
+            );
         }
         Ok(outcomes)
+    }
+
+    /// Answers when the unfinished order under `key` ends, or when that is overdue.
+    fn wait_for(&mut self, now: Time, key: Key) -> Placed {
+        let give_up_at = self.wallet.pending(&key).map_or(now, |it| it.give_up_at);
+        let until = give_up_at.max(now).saturating_add(self.patience);
+        let (answer, answered) = oneshot::channel();
+        self.waiters.wait_for(key, until, answer);
+        Placed(answered)
+    }
+
+    /// The answer for a key that had ended before this call.
+    fn ending(&self, key: &Key, fate: Option<Fate>) -> Option<Result<Commit, Error>> {
+        match fate? {
+            Fate::Committed(commit) => Some(self.store.book().repeat(key, *commit)),
+            Fate::Failed(why) => Some(Err(Error::Failed(key.clone(), why))),
+            Fate::Pending { .. } => None,
+        }
     }
 
     /// What the file knows of each order.
@@ -315,16 +334,10 @@ impl Driver {
     fn check_whole(&self, orders: &[(Key, Action)]) -> Result<(), Error> {
         let (mut new, mut dead) = (HashMap::new(), None);
         for ((key, action), fate) in orders.iter().zip(self.fates(orders, Terms::default())?) {
-            match fate {
-                None if self.wallet.pending(key).is_none() => {
-                    new.insert(key, u128::from(action.cost()));
-                }
-                Some(Fate::Committed(commit)) => {
-                    dead = dead.or(self.store.book().repeat(key, *commit).err())
-                }
-                Some(Fate::Failed(why)) => dead = dead.or(Some(Error::Failed(key.clone(), why))),
-                Some(Fate::Pending { .. }) | None => {}
+            if fate.is_none() && self.wallet.pending(key).is_none() {
+                new.insert(key, u128::from(action.cost()));
             }
+            dead = dead.or_else(|| self.ending(key, fate)?.err());
         }
         match dead.filter(|_| !new.is_empty()) {
             Some(why) => Err(Error::Setup(format!("nothing was paid now: {why}"))),

@@ -5,7 +5,7 @@
 //! If it holds payout rows, that device's own rows are stopped until it has checked them again.
 
 use super::{OpenWallet, Placed, Terms};
-use crate::{Action, Error, Key, OpenOrder, Settled, Wallet, payout::payout_of};
+use crate::{Action, Error, Key, Settled, Wallet, payout::payout_of};
 
 #[derive(Default)]
 pub(super) struct PayoutGuard {
@@ -24,16 +24,11 @@ fn is_row_of(payout: Option<&str>, key: &Key) -> bool {
 }
 
 impl PayoutGuard {
-    pub fn resume(unfinished: Option<String>, orders: &[OpenOrder]) -> Self {
-        let keys = orders.iter().map(|it| &it.order.key);
-        let rows = keys.filter(|key| is_row_of(unfinished.as_deref(), key));
-        Self {
-            rows: rows.cloned().collect(),
-            rivals: 0,
-        }
+    pub fn note(&mut self, unfinished: Option<&str>, key: &Key) {
+        self.rows
+            .extend(is_row_of(unfinished, key).then(|| key.clone()));
     }
 
-    /// Call this before the wallet can build on `settled`.
     pub fn inspect(&mut self, settled: &Settled, wallet: &mut Wallet) {
         if !settled.own && settled.orders.iter().any(|it| payout_of(&it.key).is_some()) {
             self.rivals += 1;
@@ -47,7 +42,8 @@ impl PayoutGuard {
 impl OpenWallet {
     /// Take this before the rows are checked.
     pub(crate) async fn payout_history(&self) -> Result<Checked, Error> {
-        self.with(|driver| Ok(Checked(driver.payouts.rivals))).await
+        self.with(|driver| Ok(Checked(driver.guards.payouts.rivals)))
+            .await
     }
 
     /// The unfinished payout's name, and the rows that it has left in the wallet. It is one job, or
@@ -74,13 +70,13 @@ impl OpenWallet {
         checked: Checked,
     ) -> Result<Option<Vec<Placed>>, Error> {
         self.with(move |driver| {
-            if checked != Checked(driver.payouts.rivals) {
+            if checked != Checked(driver.guards.payouts.rivals) {
                 return Ok(None);
             }
             let keys: Vec<_> = rows.iter().map(|(key, _)| key.clone()).collect();
             let placed = driver.place(rows, Terms::RETRY)?;
             keys.iter().for_each(|key| driver.wallet.keep_local(key));
-            driver.payouts.rows.extend(keys);
+            driver.guards.payouts.rows.extend(keys);
             Ok(Some(placed))
         })
         .await
@@ -89,7 +85,7 @@ impl OpenWallet {
     pub(crate) async fn set_unfinished_payout(&self, name: Option<String>) -> Result<(), Error> {
         self.with(move |driver| {
             if name.is_none() {
-                driver.payouts.rows = Vec::new();
+                driver.guards.payouts.rows = Vec::new();
             }
             driver.store.set_unfinished_payout(name.as_deref())
         })

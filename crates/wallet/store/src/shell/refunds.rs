@@ -9,8 +9,7 @@ use tally_protocol::Hash;
 
 use super::{OpenWallet, Terms, driver::Driver, orders::only_outcome};
 use crate::{
-    Action, Commit, Error, Failure, Fate, Key, OpenOrder, OrderError, Payment, PaymentRequest,
-    Settled, Wallet,
+    Action, Commit, Error, Failure, Fate, Key, OrderError, Payment, PaymentRequest, Settled, Wallet,
 };
 
 const PREFIX: &str = "refund-";
@@ -40,17 +39,10 @@ fn stem(key: &Key) -> Option<&str> {
 }
 
 impl RefundGuard {
-    pub fn resume(orders: &[OpenOrder]) -> Self {
-        let mut guard = Self::default();
-        orders.iter().for_each(|it| guard.note(&it.order.key));
-        guard
-    }
-
     pub fn note(&mut self, key: &Key) {
         self.0.extend(stem(key).map(|_| key.clone()));
     }
 
-    /// Call this before the wallet can build on `settled`.
     pub fn inspect(&mut self, settled: &Settled, wallet: &mut Wallet) {
         let others = settled.orders.iter().filter(|_| !settled.own);
         let stems: HashSet<_> = others.filter_map(|it| stem(&it.key)).collect();
@@ -109,8 +101,7 @@ impl Refund {
 impl Driver {
     fn plan_refund(&self, refund: Refund) -> Result<Action, Error> {
         let book = self.store.book();
-        let _snapshot = book.snapshot()?;
-        book.check_whole()?;
+        let _snapshot = book.whole_snapshot()?;
         let refuse = |why: &str| Error::NoRefund(why.to_owned());
         // Until it is claimed, its sender might get the refund and then take the payment back too.
         let unknown =

@@ -9,7 +9,7 @@ use tally_kernel::MAX_MEMO_BYTES;
 use tally_protocol::Genesis;
 
 use super::{OpenWallet, driver::Driver};
-use crate::{Action, Commit, Error, Fate, Key, OpenOrder, PaymentRequest, Settled, Wallet};
+use crate::{Action, Commit, Error, Fate, Key, PaymentRequest, Settled, Wallet};
 
 #[derive(Default)]
 pub(super) struct RequestGuard {
@@ -28,20 +28,11 @@ pub(crate) fn request_of(action: &Action) -> Option<Key> {
 }
 
 impl RequestGuard {
-    pub fn resume(orders: &[OpenOrder]) -> Self {
-        let mut guard = Self::default();
-        for OpenOrder { order, .. } in orders {
-            guard.note(&order.key, &order.action);
-        }
-        guard
-    }
-
     pub fn note(&mut self, key: &Key, action: &Action) {
         let entry = request_of(action).map(|request| (request, key.clone()));
         self.under_way.extend(entry);
     }
 
-    /// Call this before the wallet can build on `settled`.
     pub fn inspect(&mut self, genesis: &Genesis, settled: &Settled, wallet: &mut Wallet) {
         for done in &settled.orders {
             let own = request_of(&done.action).and_then(|it| self.under_way.remove(&it));
@@ -103,11 +94,14 @@ impl Driver {
             let Some(request) = request_of(action) else {
                 continue;
             };
-            if let Some(other) = self.requests.under_way.remove(&request)
+            if let Some(other) = self.guards.requests.under_way.remove(&request)
                 && self.wallet.pending(&other).is_some()
             {
                 let why = "it is for the same request, so nothing more was sent".to_owned();
-                self.requests.under_way.insert(request, other.clone());
+                self.guards
+                    .requests
+                    .under_way
+                    .insert(request, other.clone());
                 return Err(Error::Unknown(other, why));
             }
             for paid in self.store.book().payments_of_request(&request)? {

@@ -9,7 +9,6 @@ use super::{
     OpenWallet,
     driver::Driver,
     orders::{Terms, only_outcome},
-    request_of,
 };
 use crate::{Action, Commit, Error, Key};
 
@@ -122,13 +121,10 @@ impl OpenWallet {
         action: &Action,
         terms: Terms,
     ) -> Result<Commit, Error> {
-        let keys = [key.clone()].into_iter().chain(request_of(action));
-        let keys = keys.collect();
-        let terms = self.on_own_clock(terms).await?;
-        self.catch_up_on_repeats(terms, keys).await?;
-        let (key, action) = (key.clone(), action.clone());
+        let (key, orders) = (key.clone(), vec![(key.clone(), action.clone())]);
+        let terms = self.prepare(&orders, terms).await?;
         let placed = self.with(move |driver| {
-            let placed = driver.place(vec![(key.clone(), action)], terms)?;
+            let placed = driver.place(orders, terms)?;
             let until = driver.now() + REPEATED_WITHIN;
             let cut_off = driver.cut_off();
             cut_off.retain(|it| it.key != key);

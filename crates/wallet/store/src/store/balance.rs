@@ -8,7 +8,7 @@ use tally_protocol::AccountId;
 use super::Book;
 use crate::{Error, HeldNote, Progress};
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
 pub struct Balance {
     /// In the account.
     pub balance: u64,
@@ -38,13 +38,12 @@ impl Balance {
         let costs = pending.iter().map(|it| it.order.action.cost());
         let mut sums = Self {
             balance: progress.state.map_or(0, |state| state.balance),
-            unclaimed: 0,
-            unclaimed_notes: 0,
-            revocable: 0,
+
             set_aside: costs.fold(0, u64::saturating_add),
-            reclaimable: 0,
+
             height: progress.seen.height,
             lost_payments: book.count_lost()?,
+            ..Self::default()
         };
         for note in open_notes.map(|held| &held.note) {
             if note.recipient == account {

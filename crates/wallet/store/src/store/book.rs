@@ -4,19 +4,21 @@ use std::{fs::File, ops::Range, path::Path, time::Duration};
 
 use borsh::BorshDeserialize;
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
-use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Row, Transaction, params};
+use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Transaction, params, types::FromSql};
 use tally_client::Learned;
-use tally_config::ClientFile;
+use tally_config::{
+    ClientFile,
+    files::{beside, checked},
+};
 use tally_kernel::{Address, Note};
 use tally_protocol::Hash;
 
 use super::{
     APPLICATION_ID, Commit, Fate, StoredOrder, VERSION,
-    lock::{LONGEST_WAIT, Lock, beside},
+    lock::{LONGEST_WAIT, Lock},
     migrate::{OLDEST_VERSION, migrate},
     outbox,
-    rows::{Mark, Memory, StoredTransaction, checked},
-    unpack,
+    rows::{Mark, Memory, StoredTransaction, column},
     vault::Vault,
 };
 use crate::{
@@ -87,10 +89,17 @@ impl Book {
 
     /// [`Mark::writes`], in a file of any version.
     fn writes(&self) -> Result<u64, Error> {
-        let sql = "SELECT body FROM settings WHERE name = 'mark'";
-        let body: Vec<u8> = self.connection.query_one(sql, [], |row| row.get(0))?;
-        let writes = checked(&body)?.last_chunk().ok_or(Error::Damaged)?;
+        let body: Vec<u8> = self.value("SELECT body FROM settings WHERE name = 'mark'", [])?;
+        let writes = checked(&body)
+            .and_then(<[u8]>::last_chunk)
+            .ok_or(Error::Damaged)?;
         Ok(u64::from_le_bytes(*writes))
+    }
+
+    /// A [`snapshot`](Self::snapshot) of a file that holds the whole account.
+    pub(crate) fn whole_snapshot(&self) -> Result<Option<Transaction<'_>>, Error> {
+        let snapshot = self.snapshot()?;
+        self.check_whole().map(|()| snapshot)
     }
 
     /// While this lives, all reads see one moment and share one lock on the file.
@@ -115,7 +124,7 @@ impl Book {
     /// Whether the account has no money and no history.
     pub fn is_unused(&self) -> Result<bool, Error> {
         let used = "SELECT 1 FROM notes UNION ALL SELECT 1 FROM transactions";
-        Ok(!self.connection.prepare(used)?.exists([])? && self.balance()?.balance == 0)
+        Ok(!self.exists(used, [])? && self.balance()?.balance == 0)
     }
 
     /// It can all be learned again, so what cannot be read counts as nothing.
@@ -138,17 +147,12 @@ impl Book {
 
     /// The order under `key`, from this device or from any whose records it has read.
     pub fn order(&self, key: &Key) -> Result<Option<StoredOrder>, Error> {
-        let sql = "SELECT body FROM orders WHERE key = ?";
-        Ok(self.bodies(sql, [key.as_str()])?.pop())
+        self.body("SELECT body FROM orders WHERE key = ?", [key.as_str()])
     }
 
     /// Whether the ledger says that `key` was cancelled or has failed. A new try may have followed.
     pub(crate) fn is_voided(&self, key: &Key) -> Result<bool, Error> {
-        let sql = "SELECT 1 FROM voided WHERE key = ?";
-        Ok(self
-            .connection
-            .prepare_cached(sql)?
-            .exists([key.as_str()])?)
+        self.exists("SELECT 1 FROM voided WHERE key = ?", [key.as_str()])
     }
 
     /// What has become of `key`, also where only another device was given its order.
@@ -168,8 +172,10 @@ impl Book {
         let Some(Fate::Committed(commit)) = self.order(key)?.map(|order| order.fate) else {
             return Err(missing());
         };
-        let sql = "SELECT body FROM transactions WHERE nonce = ?";
-        let stored = self.bodies(sql, [commit.nonce])?.pop();
+        let stored = self.body(
+            "SELECT body FROM transactions WHERE nonce = ?",
+            [commit.nonce],
+        )?;
         let StoredTransaction { intent, receipt } = stored.ok_or(Error::Damaged)?;
         let note = commit.note.ok_or_else(missing)?;
         if self.was_taken_back(&note)? {
@@ -179,8 +185,7 @@ impl Book {
     }
 
     pub(crate) fn has_consumed(&self, position: u64) -> Result<bool, Error> {
-        let sql = "SELECT 1 FROM consumed WHERE position = ?";
-        Ok(self.connection.prepare_cached(sql)?.exists([position])?)
+        self.exists("SELECT 1 FROM consumed WHERE position = ?", [position])
     }
 
     /// Those of the notes in the file, and those that the account has consumed.
@@ -298,7 +303,7 @@ impl Book {
     fn consumed_note(&self, id: &Hash) -> Result<Option<HeldNote>, Error> {
         let sql = "SELECT body FROM note_ids JOIN consumed USING (position)
             JOIN notes USING (position) WHERE commitment = ?";
-        Ok(self.bodies(sql, [id.0])?.pop())
+        self.body(sql, [id.0])
     }
 
     /// What `pick` makes of the newest order that it takes.
@@ -308,7 +313,7 @@ impl Book {
     ) -> Result<Option<T>, Error> {
         let newest_first = "SELECT body FROM orders ORDER BY place DESC";
         let mut query = self.connection.prepare(newest_first)?;
-        let mut orders = query.query_and_then([], body)?;
+        let mut orders = query.query_and_then([], |row| column(row, 0))?;
         let picked = orders.find_map(|order| order.map(|order| pick(&order)).transpose());
         picked.transpose()
     }
@@ -321,7 +326,7 @@ impl Book {
     pub(super) fn count_committed_keys(&self) -> Result<u64, Error> {
         let sql = "SELECT max(0, (SELECT count(*) FROM orders)
             - (SELECT count(*) FROM orders WHERE NOT committed))";
-        Ok(self.connection.query_one(sql, [], |row| row.get(0))?)
+        self.value(sql, [])
     }
 
     pub(super) fn setting<T: BorshDeserialize>(&self, name: &str) -> Result<T, Error> {
@@ -332,8 +337,7 @@ impl Book {
         &self,
         name: &str,
     ) -> Result<Option<T>, Error> {
-        let sql = "SELECT body FROM settings WHERE name = ?";
-        Ok(self.bodies(sql, [name])?.pop())
+        self.body("SELECT body FROM settings WHERE name = ?", [name])
     }
 
     /// Runs a query whose first column is a `body`.
@@ -343,10 +347,26 @@ impl Book {
         values: impl Params,
     ) -> Result<Vec<T>, Error> {
         let mut query = self.connection.prepare_cached(sql)?;
-        query.query_and_then(values, body)?.collect()
+        query
+            .query_and_then(values, |row| column(row, 0))?
+            .collect()
     }
-}
 
-fn body<T: BorshDeserialize>(row: &Row) -> Result<T, Error> {
-    unpack(row.get_ref(0)?.as_blob().map_err(|_| Error::Damaged)?)
+    pub(super) fn body<T: BorshDeserialize>(
+        &self,
+        sql: &str,
+        values: impl Params,
+    ) -> Result<Option<T>, Error> {
+        Ok(self.bodies(sql, values)?.pop())
+    }
+
+    /// Runs a query that gives one row of one column.
+    pub(super) fn value<T: FromSql>(&self, sql: &str, values: impl Params) -> Result<T, Error> {
+        let mut query = self.connection.prepare_cached(sql)?;
+        Ok(query.query_one(values, |row| row.get(0))?)
+    }
+
+    fn exists(&self, sql: &str, values: impl Params) -> Result<bool, Error> {
+        Ok(self.connection.prepare_cached(sql)?.exists(values)?)
+    }
 }

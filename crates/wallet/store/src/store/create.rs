@@ -8,12 +8,14 @@ use std::{
 };
 
 use rusqlite::Connection;
-use tally_config::ClientFile;
+use tally_config::{
+    ClientFile,
+    files::{beside, folder_of},
+};
 use tempfile::{TempDir, TempPath};
 
 use super::{
     APPLICATION_ID, SCHEMA, VERSION,
-    lock::beside,
     migrate::{ADDED_IN_4, ADDED_IN_5},
     rows::{Mark, Memory},
     vault::Cipher,
@@ -79,9 +81,4 @@ impl Unpublished {
         })?;
         Ok(File::open(folder_of(&self.name))?.sync_all()?)
     }
-}
-
-fn folder_of(path: &Path) -> &Path {
-    let parent = path.parent().filter(|it| !it.as_os_str().is_empty());
-    parent.unwrap_or(Path::new("."))
 }

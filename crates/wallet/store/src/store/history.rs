@@ -5,7 +5,7 @@ use serde::Serialize;
 use tally_kernel::{Address, Moment, Note};
 use tally_protocol::{AccountId, Genesis, Hash, IntentId};
 
-use super::{Book, Commit, Fate, StoredOrder, unpack};
+use super::{Book, Commit, Fate, StoredOrder, rows::column};
 use crate::{Action, Error, HeldNote, Key, PaymentRequest, ProvedPayment};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -133,8 +133,10 @@ impl Bookmark {
 const NOTES: &str = "SELECT body, position IN (SELECT position FROM open_notes),
     position IN (SELECT position FROM consumed) FROM notes";
 
+const BY_INDEX: &str = "position = (SELECT position FROM note_ids WHERE commitment = ?)";
+
 fn note_with_status(account: &AccountId, row: &Row) -> Result<(HeldNote, Status), Error> {
-    let held: HeldNote = unpack(&row.get::<_, Vec<u8>>(0)?)?;
+    let held: HeldNote = column(row, 0)?;
     let is_incoming = held.note.recipient == *account;
     let status = match (row.get(1)?, row.get::<_, bool>(2)?) {
         (true, _) => Status::Unclaimed,
@@ -155,14 +157,13 @@ impl Book {
 
     /// Up to `limit` entries, from the newest or from a page's `next`. Lost payments come last.
     pub fn history_page(&self, from: Option<&str>, limit: usize) -> Result<HistoryPage, Error> {
-        let _snapshot = self.snapshot()?;
-        self.check_whole()?;
+        let _snapshot = self.whole_snapshot()?;
         let mut at = Bookmark::parse(from).ok_or(Error::UnknownPage)?;
         let (account, genesis) = (self.address()?.account, self.network()?.genesis);
         let sql = "SELECT body, place FROM orders WHERE place < ? ORDER BY place DESC";
         let mut orders = self.connection.prepare_cached(sql)?;
         let mut orders = orders.query_and_then([at.place], |row| {
-            let order = unpack(&row.get::<_, Vec<u8>>(0)?)?;
+            let order = column(row, 0)?;
             Ok::<_, Error>((row.get(1)?, self.ordered(&genesis, &account, order)?))
         })?;
         let sql = format!("{NOTES} WHERE position < ? ORDER BY position DESC");
@@ -199,8 +200,7 @@ impl Book {
 
     /// What was ordered under `key`.
     pub fn entry_of_key(&self, key: &Key) -> Result<Option<Entry>, Error> {
-        let _snapshot = self.snapshot()?;
-        self.check_whole()?;
+        let _snapshot = self.whole_snapshot()?;
         let (account, genesis) = (self.address()?.account, self.network()?.genesis);
         match self.order(key)? {
             Some(order) => self.ordered(&genesis, &account, order).map(Some),
@@ -213,10 +213,9 @@ impl Book {
 
     /// The received payment with that id.
     pub fn entry_of_note(&self, id: &Hash) -> Result<Option<Entry>, Error> {
-        let _snapshot = self.snapshot()?;
-        self.check_whole()?;
+        let _snapshot = self.whole_snapshot()?;
         let account = self.address()?.account;
-        let found = match self.indexed_note(&account, id)? {
+        let found = match self.find_note(&account, BY_INDEX, id)? {
             // A note's id follows its position, its height and its date.
             None => self.find_note(&account, "substr(body, 25, 32) = ?", id)?,
             found => found,
@@ -237,24 +236,12 @@ impl Book {
         if let Some(id) = entry
             .note
             .filter(|_| entry.reclaimable.reclaim_time_ms.is_some())
-            && let Some((held, status)) = self.indexed_note(account, &id)?
+            && let Some((held, status)) = self.find_note(account, BY_INDEX, &id)?
             && held.note.recipient != *account
         {
             (entry.status, entry.revocable) = (status, status == Status::Unclaimed);
         }
         Ok(entry)
-    }
-
-    fn indexed_note(
-        &self,
-        account: &AccountId,
-        id: &Hash,
-    ) -> Result<Option<(HeldNote, Status)>, Error> {
-        self.find_note(
-            account,
-            "position = (SELECT position FROM note_ids WHERE commitment = ?)",
-            id,
-        )
     }
 
     fn find_note(

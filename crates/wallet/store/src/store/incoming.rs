@@ -9,7 +9,7 @@ use tally_protocol::Hash;
 use super::{
     Book,
     history::split,
-    rows::pack,
+    rows::{column, pack},
     unpack,
     write::{SAFE_WRITES, run},
 };
@@ -75,9 +75,8 @@ impl Answers {
 impl Book {
     /// Up to `limit` claimed payments after `cursor`. Start at 0, then pass the last one's cursor.
     pub fn incoming(&self, cursor: u64, limit: usize) -> Result<Vec<Incoming>, Error> {
-        let _snapshot = self.snapshot()?;
+        let _snapshot = self.whole_snapshot()?;
         let account = self.address()?.account;
-        self.check_whole()?;
         self.check_cursor(cursor)?;
         let read_up_to = self.read_up_to()?;
         let mut query = self.connection.prepare_cached(
@@ -114,8 +113,7 @@ impl Book {
 
     /// `None` if the wallet has neither made a request with that id nor claimed a payment under it.
     pub fn requested(&self, id: &str) -> Result<Option<Requested>, Error> {
-        let _snapshot = self.snapshot()?;
-        self.check_whole()?;
+        let _snapshot = self.whole_snapshot()?;
         let answers = self.answers(id)?;
         let payments = answers.payments.iter().take(MOST_PAYMENTS_LISTED);
         let payments = payments.map(|(cursor, held)| claimed(*cursor, held, Some(&answers)));
@@ -163,9 +161,7 @@ impl Book {
     }
 
     fn answers(&self, id: &str) -> Result<Answers, Error> {
-        let uri: Option<String> = self
-            .bodies("SELECT body FROM made_requests WHERE id = ?", [id])?
-            .pop();
+        let uri: Option<String> = self.body("SELECT body FROM made_requests WHERE id = ?", [id])?;
         let mut answers = Answers {
             request: uri
                 .map(|it| it.parse().or(Err(Error::Damaged)))
@@ -179,7 +175,7 @@ impl Book {
         )?;
         let (mut rows, mut most) = (query.query([id])?, 0);
         while let Some(row) = rows.next()? {
-            let held: HeldNote = unpack(&row.get::<_, Vec<u8>>(1)?)?;
+            let held: HeldNote = column(row, 1)?;
             if held.note.amount > most {
                 most = held.note.amount;
                 answers.highs.push(answers.payments.len());

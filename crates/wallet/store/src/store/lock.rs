@@ -16,6 +16,7 @@ use rustix::{
     fs::{FlockOperation, flock},
     io::Errno,
 };
+use tally_config::files::beside;
 
 use crate::Error;
 
@@ -101,10 +102,4 @@ fn try_lock(file: &File) -> Result<(), Errno> {
 
 fn unlock(file: &File) -> io::Result<()> {
     Ok(flock(file, FlockOperation::Unlock)?)
-}
-
-pub(super) fn beside(path: &Path, suffix: &str) -> PathBuf {
-    let mut name = path.as_os_str().to_owned();
-    name.push(suffix);
-    name.into()
 }

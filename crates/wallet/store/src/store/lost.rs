@@ -60,8 +60,7 @@ const PAID_SINCE: &str =
 impl Book {
     /// The payments, sent and received, that were committed and then lost with their blocks.
     pub fn lost(&self) -> Result<Vec<Entry>, Error> {
-        let _snapshot = self.snapshot()?;
-        self.check_whole()?;
+        let _snapshot = self.whole_snapshot()?;
         let genesis = self.network()?.genesis;
         let orders = format!("SELECT body FROM lost_orders WHERE NOT {PAID_SINCE}");
         let orders = self.bodies(&orders, [])?.into_iter();
@@ -78,8 +77,7 @@ impl Book {
             "SELECT (SELECT count(*) FROM lost_orders WHERE NOT {PAID_SINCE})
                 + (SELECT count(*) FROM lost_notes)"
         );
-        let mut query = self.connection.prepare_cached(&sql)?;
-        Ok(query.query_one([], |row| row.get(0))?)
+        self.value(&sql, [])
     }
 
     /// Until the wallet has read the chain again, the file holds only a part of the account.
@@ -93,9 +91,7 @@ impl Book {
     /// A cursor that the account does not have would silently skip payments, or hide lost ones.
     pub(super) fn check_cursor(&self, cursor: u64) -> Result<(), Error> {
         let sql = "SELECT coalesce(max(cursor), 0) FROM consumed WHERE cursor <= ?";
-        let mut query = self.connection.prepare_cached(sql)?;
-        let at_most = i64::try_from(cursor).unwrap_or(i64::MAX);
-        match query.query_one([at_most], |row| row.get(0))? {
+        match self.value(sql, [i64::try_from(cursor).unwrap_or(i64::MAX)])? {
             before if before == cursor => Ok(()),
             before => Err(Error::UnknownCursor { cursor, before }),
         }

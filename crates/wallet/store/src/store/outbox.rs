@@ -8,11 +8,12 @@ use std::{fs::File, io::ErrorKind, os::unix::fs::FileExt, path::Path, time::Dura
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Transaction, TransactionBehavior};
+use tally_config::files::beside;
 use tally_kernel::Address;
 
 use super::{
     Book, Store, StoredOrder,
-    lock::{Lock, beside},
+    lock::Lock,
     rows::{Fate, Mark, Memory, pack, unpack},
     write::{SAFE_WRITES, put, put_open_order},
 };

@@ -1,6 +1,7 @@
 //! What the rows of a wallet file hold.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tally_config::files;
 use tally_kernel::Note;
 use tally_protocol::{Genesis, IntentId, Receipt, encode};
 
@@ -103,17 +104,14 @@ pub(super) struct StoredTransaction {
 
 /// SQLite keeps no checksums of its own.
 pub(super) fn pack(value: &impl BorshSerialize) -> Vec<u8> {
-    let mut body = encode(value);
-    body.extend(crc32fast::hash(&body).to_le_bytes());
-    body
+    files::with_checksum(encode(value))
 }
 
 pub(super) fn unpack<T: BorshDeserialize>(body: &[u8]) -> Result<T, Error> {
-    borsh::from_slice(checked(body)?).map_err(|_| Error::Damaged)
+    borsh::from_slice(files::checked(body).ok_or(Error::Damaged)?).or(Err(Error::Damaged))
 }
 
-pub(super) fn checked(body: &[u8]) -> Result<&[u8], Error> {
-    let (bytes, sum) = body.split_last_chunk().ok_or(Error::Damaged)?;
-    let is_whole = crc32fast::hash(bytes).to_le_bytes() == *sum;
-    is_whole.then_some(bytes).ok_or(Error::Damaged)
+/// The value in one column of a row.
+pub(super) fn column<T: BorshDeserialize>(row: &rusqlite::Row, index: usize) -> Result<T, Error> {
+    unpack(row.get_ref(index)?.as_blob().or(Err(Error::Damaged))?)
 }

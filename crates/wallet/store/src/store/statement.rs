@@ -12,7 +12,7 @@ use tally_protocol::{EMPTY_COMMITMENT, Genesis, Hash, Header, Intent, IntentId};
 use super::{
     Book, Fate, StoredOrder,
     history::split,
-    rows::{StoredTransaction, pack},
+    rows::{StoredTransaction, column, pack},
     unpack,
     write::{first_cursor, run},
 };
@@ -120,8 +120,7 @@ impl Book {
         period: RangeInclusive<u64>,
         limit: usize,
     ) -> Result<Vec<Movement>, Error> {
-        let _snapshot = self.snapshot()?;
-        self.check_whole()?;
+        let _snapshot = self.whole_snapshot()?;
         if self.lacks_summaries()? {
             return Err(Error::NotRead);
         }
@@ -137,7 +136,7 @@ impl Book {
         while found.len() < limit
             && let Some(row) = rows.next()?
         {
-            let summary: Summary = unpack(&row.get::<_, Vec<u8>>(0)?)?;
+            let summary: Summary = column(row, 0)?;
             let last = row
                 .get::<_, Option<Vec<u8>>>(1)?
                 .map(|it| unpack::<Summary>(&it));
@@ -249,10 +248,7 @@ impl Book {
     /// Files before version 5 did not keep each transaction's balance, and only the keys show it.
     fn lacks_summaries(&self) -> Result<bool, Error> {
         let sql = "SELECT (SELECT min(nonce) FROM transactions) IS NOT (SELECT min(nonce) FROM statement)";
-        Ok(self
-            .connection
-            .prepare_cached(sql)?
-            .query_one([], |row| row.get(0))?)
+        self.value(sql, [])
     }
 
     pub(super) fn add_summaries(&self, keys: &Keys) -> Result<(), Error> {
