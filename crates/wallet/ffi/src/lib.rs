@@ -5,6 +5,7 @@
 mod error;
 mod history;
 mod process;
+mod record;
 mod types;
 mod wallet;
 

@@ -5,7 +5,10 @@ use std::time::Duration;
 use tally_protocol::Genesis;
 use tally_wallet::{self as wallet, Balance, Connection, DeviceProver, NoteStatus};
 
-use crate::error::{WalletError, invalid};
+use crate::{
+    error::{WalletError, invalid},
+    record::{record, text},
+};
 
 #[derive(uniffi::Record)]
 pub struct Options {
@@ -96,24 +99,14 @@ impl Payment {
     }
 }
 
-/// Where a payment committed. The wallet has checked and stored its receipt.
-#[derive(uniffi::Record)]
-pub struct Commit {
-    transaction: String,
-    height: u64,
-    time_ms: u64,
-    /// An earlier call or another device made the payment, so this call moved nothing.
-    repeat: bool,
-}
-
-impl From<wallet::Commit> for Commit {
-    fn from(commit: wallet::Commit) -> Self {
-        Self {
-            transaction: commit.transaction.to_string(),
-            height: commit.height,
-            time_ms: commit.time_ms,
-            repeat: commit.repeat,
-        }
+record! {
+    /// Where a payment committed. The wallet has checked and stored its receipt.
+    struct Commit {
+        transaction: String = text,
+        height: u64,
+        time_ms: u64,
+        /// An earlier call or another device made the payment, so this call moved nothing.
+        repeat: bool,
     }
 }
 

@@ -14,6 +14,7 @@ use crate::{
     error::{WalletError, invalid},
     history::{Entry, HistoryPage, Incoming, Movement},
     process::{Unforked, reseed, runtime},
+    record::each,
     types::{self, Claimed, Commit, Options, Payment, Standing, Submitted},
 };
 
@@ -230,8 +231,7 @@ impl Wallet {
     fn pay_many(&self, payments: Vec<Payment>) -> Result<Vec<Commit>> {
         let genesis = self.0.get()?.genesis();
         let orders = payments.into_iter().map(|it| it.into_order(genesis));
-        let commits = wait(self.0.get()?.order_all(orders.collect::<Result<_>>()?))?;
-        Ok(commits.into_iter().map(Into::into).collect())
+        wait(self.0.get()?.order_all(orders.collect::<Result<_>>()?)).map(each)
     }
 
     fn claim(&self) -> Result<Claimed> {
@@ -280,8 +280,7 @@ impl Wallet {
     /// Claimed payments after `cursor`. Start at 0, then pass the last one's cursor.
     #[uniffi::method(default(cursor = 0, limit = 1000))]
     fn incoming(&self, cursor: u64, limit: u32) -> Result<Vec<Incoming>> {
-        let page = wait(self.0.get()?.incoming(cursor, limit as usize))?;
-        Ok(page.into_iter().map(Into::into).collect())
+        wait(self.0.get()?.incoming(cursor, limit as usize)).map(each)
     }
 
     /// Newest first, from the top or from a page's `next`.
@@ -296,16 +295,12 @@ impl Wallet {
     fn statement(&self, cursor: Option<String>, limit: u32) -> Result<Vec<Movement>> {
         let page =
             move |book: &Book| book.statement(cursor.as_deref(), 0..=u64::MAX, limit as usize);
-        Ok(wait(self.0.get()?.read(page))?
-            .into_iter()
-            .map(Into::into)
-            .collect())
+        wait(self.0.get()?.read(page)).map(each)
     }
 
     /// All of it, oldest first.
     fn history(&self) -> Result<Vec<Entry>> {
-        let entries = wait(self.0.get()?.read(Book::history))?;
-        Ok(entries.into_iter().map(Into::into).collect())
+        wait(self.0.get()?.read(Book::history)).map(each)
     }
 
     /// What `verify_receipt` checks: one payment's receipt, with its note's opening.
