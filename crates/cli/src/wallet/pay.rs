@@ -116,7 +116,7 @@ pub async fn pay(wallet: &Wallet, args: PayArgs) -> Result<()> {
 
 /// The order is queued, and has no outcome yet.
 #[derive(Debug, derive_more::Display)]
-#[display("accepted, with about {} s to wait. Repeat it with key {key:?} for the outcome", expected.as_secs())]
+#[display("accepted, with about {} s to wait. Repeat it with key {key:?} for the outcome", expected.as_secs().max(1))]
 pub struct Accepted {
     pub key: Key,
     pub expected: Duration,
