@@ -11,7 +11,7 @@ use anyhow::Result;
 use serde::Serialize;
 use tally_wallet::{Balance, Book, Entry, MovementKind};
 
-use super::{format_time, open::Wallet, pay::count, print, print_json};
+use super::{claim::count, format_time, open::Wallet, print, print_json};
 
 const STATEMENT_PAGE: usize = 1 << 14;
 

@@ -1,5 +1,6 @@
 //! `tally wallet` and `tally receipt`.
 
+mod claim;
 mod history;
 mod open;
 mod pay;
@@ -145,8 +146,8 @@ async fn execute(wallet: &Wallet, command: Command) -> Result<()> {
         Command::Cancel { key } => pay::cancel(wallet, key).await,
         Command::Refund(args) => pay::refund(wallet, args).await,
         Command::Serve(args) => serve::run(wallet, args).await,
-        Command::Claim { receipt } => pay::claim(wallet, receipt).await,
-        Command::Reclaim { key } => pay::reclaim(wallet, key).await,
+        Command::Claim { receipt } => claim::claim(wallet, receipt).await,
+        Command::Reclaim { key } => claim::reclaim(wallet, key).await,
         Command::History(args) => history::run(wallet, args).await,
         Command::Mint(args) => args.order(wallet, Action::Mint).await,
         Command::Redeem(args) => args.order(wallet, Action::Redeem).await,

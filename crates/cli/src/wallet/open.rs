@@ -179,7 +179,8 @@ async fn report_delays(mut events: Receiver<Event>) {
                 )
             }
             Ok(Event::Accepted { expected, .. }) => format!(
-                "accepted: about {} s to wait, and it goes on if this device leaves", expected.as_secs().max(1)
+                "accepted: about {} s to wait, and it goes on if this device leaves",
+                expected.as_secs().max(1)
             ),
             Ok(Event::TooSlow { needs, window }) => format!(
                 "this device needs {} s for a proof and has {} s, so the pool makes it",

@@ -1,17 +1,16 @@
-//! The commands that make one transaction.
+//! The commands that give or cancel one order.
 
-use std::{path::PathBuf, time::Duration};
+use std::time::Duration;
 
 use anyhow::{Result, bail};
-use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tally_protocol::Hash;
 use tally_wallet::{
-    Action, Book, Claimed, Commit, Error, Key, OpenWallet, Payment, PaymentRequest, Reclaimable,
-    Refund, Submitted, Terms, payout::parse_amount,
+    Action, Book, Commit, Error, Key, OpenWallet, Payment, PaymentRequest, Reclaimable, Refund,
+    Submitted, Terms, payout::parse_amount,
 };
 
-use super::{format_time, open::Wallet, receipt::read_proof, serve::Server};
+use super::{format_time, open::Wallet, serve::Server};
 
 #[derive(clap::Args)]
 pub struct PayArgs {
@@ -266,67 +265,4 @@ fn print_commit(
         let why = format!("its block is {height}, but the answer could not be printed: {why}");
         Error::Unknown(key.clone(), why).into()
     })
-}
-
-/// What a claim or a reclaim brought in.
-#[derive(Serialize, Deserialize)]
-pub struct Taken {
-    notes: usize,
-    amount: u64,
-    lost_notes: usize,
-    notes_taken_elsewhere: usize,
-    balance: u64,
-}
-
-impl Taken {
-    pub async fn new(open: &OpenWallet, claimed: Claimed) -> Result<Self> {
-        Ok(Self {
-            notes: claimed.consumed.len(),
-            amount: claimed.amount(),
-            lost_notes: claimed.lost.len(),
-            notes_taken_elsewhere: claimed.elsewhere.len(),
-            balance: open.balance().await?.balance,
-        })
-    }
-
-    fn print(&self, wallet: &Wallet, verb: &str) -> Result<()> {
-        let (amount, notes, balance) = (self.amount, count(self.notes), self.balance);
-        let mut text = format!("{verb} {amount} from {notes}\nBalance: {balance}");
-        if self.lost_notes > 0 {
-            text += &format!("\nThe other party took {} first", count(self.lost_notes));
-        }
-        if self.notes_taken_elsewhere > 0 {
-            let notes = count(self.notes_taken_elsewhere);
-            text += &format!("\nAnother device or command took {notes} in");
-        }
-        wallet.print(self, text)
-    }
-}
-
-pub async fn claim(wallet: &Wallet, receipt: Option<PathBuf>) -> Result<()> {
-    let proof = receipt.as_deref().map(read_proof).transpose()?;
-    let claim = async |open: &OpenWallet| match &proof {
-        Some(proof) => Taken::new(open, open.claim_receipt(proof).await?).await,
-        None => Taken::new(open, open.claim().await?).await,
-    };
-    wallet.with(claim).await?.print(wallet, "Claimed")
-}
-
-pub async fn reclaim(wallet: &Wallet, key: Option<Key>) -> Result<()> {
-    let taken = match Server::of(&wallet.path) {
-        Some(server) => {
-            let body = json!({"key": key.as_ref().map(Key::as_str)});
-            serde_json::from_value(server.call("reclaims", Some(body)).await?)?
-        }
-        None => {
-            wallet
-                .with(async |open| Taken::new(open, open.reclaim(key).await?).await)
-                .await?
-        }
-    };
-    taken.print(wallet, "Reclaimed")
-}
-
-pub fn count(notes: usize) -> String {
-    format!("{notes} note{}", if notes == 1 { "" } else { "s" })
 }

@@ -10,6 +10,7 @@ mod init;
 mod layout;
 mod local;
 mod loss;
+mod node_folders;
 mod operator;
 mod orderer;
 mod ports;

@@ -1,24 +1,21 @@
 //! Inflicts a workload's faults from outside the servers.
 
+mod victims;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
     ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
 };
 
 use anyhow::{Context, Result};
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
-use tally_cluster::NodeReport;
 use tally_node::{Peer, Role};
-use tokio::{
-    task::{block_in_place, spawn_blocking},
-    time::timeout,
-};
+use tokio::task::{block_in_place, spawn_blocking};
 
 use super::{
     Servers,
@@ -34,7 +31,6 @@ use crate::{
 
 /// The bulk of a disk is copied this long before the moment that the copy is of.
 const COPY_LEAD_MS: [Ms; 2] = [15_000, 2_000];
-const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 /// A slow process runs for the last `SLOW_AWAKE_MS` of each period.
 const SLOW_PERIOD_MS: Ms = 100;
 const SLOW_AWAKE_MS: Ms = 10;
@@ -168,20 +164,6 @@ impl Faults {
         })
     }
 
-    fn candidates(&self, target: Target) -> Vec<Peer> {
-        let cluster = &self.servers.cluster;
-        match (target, target.server_role()) {
-            (_, Some(role)) => cluster.nodes_of(role),
-            (Target::Everything, _) => cluster.pids().into_iter().map(|(node, _)| node).collect(),
-            _ => Vec::new(),
-        }
-    }
-
-    /// It may be under a fault itself.
-    async fn find_leader(&self) -> Option<Peer> {
-        NodeReport::leader(&self.reports_of(self.candidates(Target::Leader)).await)
-    }
-
     /// Provers have no link to a replica, and the leader none to itself, so they lose nothing.
     fn cut_from_leader(&self, victims: &Victims, leader: Option<Peer>, rng: &mut Stream) {
         let leader = leader.or_else(|| self.candidates(Target::Leader).choose(rng).copied());
@@ -245,68 +227,6 @@ impl Faults {
                 .await;
         }
         Ok(())
-    }
-
-    /// Of the candidates that are under no fault and answer in time.
-    async fn ask_statuses(&self, target: Target) -> Vec<NodeReport> {
-        if target == Target::Everything {
-            return Vec::new();
-        }
-        let mut nodes = self.candidates(target);
-        block_in_place(|| nodes.retain(|node| !self.ailing.lock().contains_key(node)));
-        self.reports_of(nodes).await
-    }
-
-    async fn reports_of(&self, nodes: Vec<Peer>) -> Vec<NodeReport> {
-        let ask = async |node| {
-            let status = timeout(STATUS_TIMEOUT, self.servers.cluster.status(node)).await;
-            NodeReport::new(node, status.unwrap_or_else(|late| Err(late.into())))
-        };
-        join_all(nodes.into_iter().map(ask)).await
-    }
-
-    fn choose(
-        &self,
-        fault: &Fault,
-        statuses: &[NodeReport],
-        ailing: &BTreeMap<Peer, Action>,
-        rng: &mut Stream,
-    ) -> Victims {
-        let mut nodes = self.candidates(fault.target);
-        nodes.retain(|&node| {
-            !ailing.contains_key(&node) && self.servers.cluster.pid(node).is_some()
-        });
-        if matches!(fault.target, Target::Provers | Target::Everything) {
-            let serving = self.servers.pool.serving();
-            let share = fault.share.map_or(1.0, |share| share.0);
-            // Less a rounding error, or 7% of 100 would be 8.
-            let count = (serving.len() as f64 * share - 1e-9).ceil() as usize;
-            return Victims {
-                nodes,
-                provers: serving.sample(rng, count).copied().collect(),
-            };
-        }
-        let leads = |node: &Peer| {
-            statuses
-                .iter()
-                .any(|it| it.node == *node && it.status.leader)
-        };
-        let is_ready = |node: &Peer| {
-            statuses
-                .iter()
-                .any(|it| it.node == *node && it.status.ready)
-        };
-        let fitting: Vec<_> = if fault.target == Target::Leader {
-            nodes.iter().copied().filter(leads).collect()
-        } else {
-            nodes.retain(|node| !leads(node));
-            nodes.iter().copied().filter(is_ready).collect()
-        };
-        let choices = if fitting.is_empty() { nodes } else { fitting };
-        Victims {
-            nodes: choices.choose(rng).into_iter().copied().collect(),
-            ..Victims::default()
-        }
     }
 
     fn strike(&self, fault: &Fault, victims: &Victims, copies: &Path) -> Result<()> {

@@ -15,7 +15,8 @@ use super::{
     monitoring::count_order,
 };
 use crate::wallet::{
-    pay::{Taken, commit_json},
+    claim::Taken,
+    pay::commit_json,
     refusal::Refusal,
     request::{self, request_json},
 };

@@ -1,5 +1,7 @@
 //! The thread that owns a wallet and its file. It saves, then sends, then answers callers.
 
+mod release;
+
 use std::{
     collections::VecDeque,
     mem,
@@ -11,9 +13,9 @@ use std::{
     time::Duration,
 };
 
-use tally_api::{Cause, Refusal, Response};
+use tally_api::{Refusal, Response};
 use tally_client::Client;
-use tally_proof::{Effort, Prover};
+use tally_proof::Prover;
 use tally_protocol::HeaderChecker;
 use tally_timing::{HICCUP, RETRY_PAUSE};
 use tokio::{
@@ -28,12 +30,9 @@ use super::{
     guards::Guards,
     listening::Expecting,
     saving::Meanwhile,
-    waiters::{Consumer, Waiters},
+    waiters::Waiters,
 };
-use crate::{
-    Balance, CallId, Change, Commit, DeviceJob, Error, Event, Failure, OpenOrder, OrderError,
-    Output, Store, Time, Wallet,
-};
+use crate::{Balance, CallId, Change, Error, Event, OpenOrder, Output, Store, Time, Wallet};
 
 /// While page after page of notes comes in, they are saved together this often.
 const SAVE_PAGES_EVERY: Duration = HICCUP.saturating_mul(3);
@@ -312,85 +311,6 @@ impl Driver {
         let silence = self.handles.client.silence();
         self.waiters.lose_patience(now, self.patience, silence);
         Ok(())
-    }
-
-    pub fn release(&mut self, now: Time, output: Output) -> Result<(), Error> {
-        match output {
-            Output::Save(_) => {}
-            Output::Send { call, request } => self.exchange().send(call, request),
-            Output::Prove(job) => self.prove(job),
-            Output::Event(event) => {
-                _ = self.handles.events.send(event.clone());
-                self.answer(now, event)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn answer(&mut self, now: Time, event: Event) -> Result<(), Error> {
-        let account = self.wallet.account();
-        match event {
-            Event::Settled(settled) => self.waiters.end_orders(&settled, |done| {
-                let commit = Commit::new(self.handles.headers.genesis(), &settled, done);
-                match settled.own {
-                    true => Ok(commit),
-                    false => self.store.book().repeat(&done.key, commit),
-                }
-            }),
-            Event::Failed { key, failure } => {
-                let error = match (self.guards.requests.take_failed(&key), failure) {
-                    (Some(repeat), _) => repeat,
-                    (_, Failure::KeyReused) => OrderError::KeyReused(key.clone()).into(),
-                    (_, Failure::Unfunded) => Error::Unfunded,
-                    _ => Error::Failed(key.clone(), failure),
-                };
-                self.waiters.end(&key, Err(error));
-            }
-            Event::NoteConsumed { note, transaction } => {
-                let by = match transaction.own {
-                    true => Consumer::ThisProcess,
-                    false => Consumer::ThisAccount,
-                };
-                self.waiters.count_note(&account, &note, by);
-            }
-            Event::NoteLost(note) => self
-                .waiters
-                .count_note(&account, &note, Consumer::OtherParty),
-            Event::Synced => self
-                .waiters
-                .syncs
-                .drain(..)
-                .for_each(|it| _ = it.send(Ok(()))),
-            Event::Setback(refusal) => self.waiters.setback(now, refusal),
-            Event::Waiting { .. } | Event::Accepted { .. } => self.waiters.progress(),
-            Event::Reread => {
-                self.waiters.progress();
-                // As a job, so that the wallet is polled after it.
-                let void = |it: &mut Self| _ = it.void_failures();
-                _ = self.handles.inputs.send(Input::Run(Box::new(void)));
-            }
-            Event::NoteFound(held) => self.expecting.note_found(&held),
-            Event::LockedOut => return Err(Error::LockedOut),
-            Event::Submitted { .. }
-            | Event::TooSlow { .. }
-            | Event::Committed { .. }
-            | Event::BlocksLost { .. } => {}
-        }
-        Ok(())
-    }
-
-    fn prove(&self, job: Arc<DeviceJob>) {
-        let (prover, headers) = (self.prover.clone(), self.handles.headers.clone());
-        let (inputs, events) = (self.handles.inputs.clone(), self.handles.events.clone());
-        self.handles.runtime.spawn_blocking(move || {
-            let executed = job.execute(headers.genesis()).inspect_err(|error| {
-                _ = events.send(Event::Setback(Refusal::new(Cause::BadWitness, error)));
-            });
-            let proof = executed.ok().zip(prover);
-            let proof = proof.map(|(executed, prover)| executed.prove(&prover, Effort::Work));
-            let handle = move |driver: &mut Driver| driver.wallet.handle_proof(job.id(), proof);
-            _ = inputs.send(Input::Run(Box::new(handle)));
-        });
     }
 }
 
