@@ -18,7 +18,7 @@ use crate::plan::Part;
 const VERSION: u32 = 3;
 
 /// What one generator saw of a run.
-pub trait Share: BorshSerialize + BorshDeserialize {
+pub trait Merge: BorshSerialize + BorshDeserialize {
     /// Adds another generator's.
     fn merge(&mut self, other: Self);
 }
@@ -75,7 +75,7 @@ impl Parts {
 
     /// The whole run's record, by `play` or from the parts' files. `None` if this was one part,
     /// whose record is then in `out`.
-    pub async fn gather<T: Share>(
+    pub async fn gather<T: Merge>(
         &self,
         out: &Path,
         run: RunName,
@@ -101,7 +101,7 @@ impl Parts {
     }
 }
 
-fn load<T: Share>(path: &Path, run: &RunName) -> Result<(Label, T)> {
+fn load<T: Merge>(path: &Path, run: &RunName) -> Result<(Label, T)> {
     let bytes = fs::read(path)?;
     let body = files::checked(&bytes).context("it is damaged, or not a part's record")?;
     let body = body
@@ -120,7 +120,7 @@ fn load<T: Share>(path: &Path, run: &RunName) -> Result<(Label, T)> {
 }
 
 /// Needs each part of the run exactly once.
-fn merge<T: Share>(paths: &[PathBuf], run: &RunName) -> Result<T> {
+fn merge<T: Merge>(paths: &[PathBuf], run: &RunName) -> Result<T> {
     let load = |path: &PathBuf| {
         load::<T>(path, run).with_context(|| format!("cannot merge {}", path.display()))
     };

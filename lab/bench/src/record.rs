@@ -9,7 +9,7 @@ use tally_protocol::{Hash, IntentId, PublicKey};
 
 use crate::ledger::grown_to;
 use crate::{
-    parts::Share,
+    parts::Merge,
     plan::PaymentId,
     workload::{Action, Ms, Target, WalletId},
 };
@@ -176,7 +176,7 @@ pub struct Usage {
 
 /// A fault as it really happened.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize)]
-pub struct Struck {
+pub struct InflictedFault {
     pub at_ms: Ms,
     pub role: Target,
     pub action: Action,
@@ -199,10 +199,10 @@ pub struct Record {
     pub evidence: Evidence,
     pub servers: Vec<ServerSecond>,
     pub usage: BTreeMap<String, Usage>,
-    pub faults: Vec<Struck>,
+    pub faults: Vec<InflictedFault>,
 }
 
-impl Share for Record {
+impl Merge for Record {
     /// Only the first part's view of the servers is kept.
     fn merge(&mut self, other: Self) {
         for (ours, theirs) in self.rows.iter_mut().zip(other.rows) {

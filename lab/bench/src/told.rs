@@ -8,7 +8,7 @@ use tally_cluster::Layout;
 use tally_node::{Peer, Role, files};
 
 use crate::{
-    record::Struck,
+    record::InflictedFault,
     workload::{Action, Ms, Target},
 };
 
@@ -16,13 +16,13 @@ use crate::{
 #[serde(deny_unknown_fields)]
 struct File {
     #[serde(default)]
-    fault: Vec<Told>,
+    fault: Vec<ListedFault>,
 }
 
 /// Times are in seconds since 1970.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Told {
+struct ListedFault {
     hit: Vec<Peer>,
     action: Action,
     from: f64,
@@ -30,15 +30,25 @@ struct Told {
 }
 
 /// `start_unix_ms` and `run_end` are the run's.
-pub fn read(path: &Path, layout: &Layout, start_unix_ms: u64, run_end: Ms) -> Result<Vec<Struck>> {
+pub fn read(
+    path: &Path,
+    layout: &Layout,
+    start_unix_ms: u64,
+    run_end: Ms,
+) -> Result<Vec<InflictedFault>> {
     parse(&files::read_text(path)?, layout, start_unix_ms, run_end)
         .with_context(|| format!("cannot use the faults in {}", path.display()))
 }
 
-fn parse(text: &str, layout: &Layout, start_unix_ms: u64, run_end: Ms) -> Result<Vec<Struck>> {
+fn parse(
+    text: &str,
+    layout: &Layout,
+    start_unix_ms: u64,
+    run_end: Ms,
+) -> Result<Vec<InflictedFault>> {
     let File { fault: told } = toml::from_str(text)?;
     let in_run = |seconds: f64| seconds * 1000.0 - start_unix_ms as f64;
-    let strike = |told: Told| {
+    let strike = |told: ListedFault| {
         let (from, until) = (in_run(told.from), told.until.map(in_run));
         ensure!(
             (0.0..run_end.into()).contains(&from),
@@ -58,7 +68,7 @@ fn parse(text: &str, layout: &Layout, start_unix_ms: u64, run_end: Ms) -> Result
             of_role.map(|node| node.index)
         };
         let names: Vec<_> = told.hit.iter().map(Peer::to_string).collect();
-        Ok(Struck {
+        Ok(InflictedFault {
             at_ms: from as Ms,
             role: Target::Named,
             action: told.action,
@@ -79,7 +89,7 @@ fn parse(text: &str, layout: &Layout, start_unix_ms: u64, run_end: Ms) -> Result
 mod tests {
     use super::*;
 
-    fn parse(fault: &str) -> Result<Vec<Struck>> {
+    fn parse(fault: &str) -> Result<Vec<InflictedFault>> {
         let nodes = [Role::Replica, Role::Gateway, Role::Gateway].map(|role| (role, "h"));
         let layout = Layout::on_hosts(nodes, 7400)?;
         let text = format!("[[fault]]\naction = 'partition'\n{fault}");

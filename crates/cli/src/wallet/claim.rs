@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tally_wallet::{Claimed, Key, OpenWallet};
 
-use super::{open::Wallet, receipt::read_proof, serve::Server};
+use super::{open::WalletArgs, receipt::read_proof, serve::Server};
 
 /// What a claim or a reclaim brought in.
 #[derive(Serialize, Deserialize)]
@@ -30,7 +30,7 @@ impl Taken {
         })
     }
 
-    fn print(&self, wallet: &Wallet, verb: &str) -> Result<()> {
+    fn print(&self, wallet: &WalletArgs, verb: &str) -> Result<()> {
         let (amount, notes, balance) = (self.amount, count(self.notes), self.balance);
         let mut text = format!("{verb} {amount} from {notes}\nBalance: {balance}");
         if self.lost_notes > 0 {
@@ -44,7 +44,7 @@ impl Taken {
     }
 }
 
-pub async fn claim(wallet: &Wallet, receipt: Option<PathBuf>) -> Result<()> {
+pub async fn claim(wallet: &WalletArgs, receipt: Option<PathBuf>) -> Result<()> {
     let proof = receipt.as_deref().map(read_proof).transpose()?;
     let claim = async |open: &OpenWallet| match &proof {
         Some(proof) => Taken::new(open, open.claim_receipt(proof).await?).await,
@@ -53,7 +53,7 @@ pub async fn claim(wallet: &Wallet, receipt: Option<PathBuf>) -> Result<()> {
     wallet.with(claim).await?.print(wallet, "Claimed")
 }
 
-pub async fn reclaim(wallet: &Wallet, key: Option<Key>) -> Result<()> {
+pub async fn reclaim(wallet: &WalletArgs, key: Option<Key>) -> Result<()> {
     let taken = match Server::of(&wallet.path) {
         Some(server) => {
             let body = json!({"key": key.as_ref().map(Key::as_str)});

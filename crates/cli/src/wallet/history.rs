@@ -11,7 +11,7 @@ use anyhow::Result;
 use serde::Serialize;
 use tally_wallet::{Balance, Book, Entry, MovementKind};
 
-use super::{claim::count, format_time, open::Wallet, print, print_json};
+use super::{claim::count, format_time, open::WalletArgs, print, print_json};
 
 const STATEMENT_PAGE: usize = 1 << 14;
 
@@ -51,14 +51,14 @@ fn parse_period(text: &str) -> Result<RangeInclusive<u64>, &'static str> {
     Ok(start_ms..=start_ms + length_ms - 1)
 }
 
-pub async fn balance(wallet: &Wallet, offline: bool) -> Result<()> {
+pub async fn balance(wallet: &WalletArgs, offline: bool) -> Result<()> {
     if !offline {
         wallet.sync().await?;
     }
     print_balance(wallet, Book::open(&wallet.path)?.balance()?)
 }
 
-pub fn print_balance(wallet: &Wallet, balance: Balance) -> Result<()> {
+pub fn print_balance(wallet: &WalletArgs, balance: Balance) -> Result<()> {
     let mut text = format!("Balance: {}", balance.balance);
     if balance.unclaimed > 0 {
         let notes = count(balance.unclaimed_notes as usize);
@@ -85,7 +85,7 @@ pub fn print_balance(wallet: &Wallet, balance: Balance) -> Result<()> {
     wallet.print(&balance, text)
 }
 
-pub async fn run(wallet: &Wallet, args: Args) -> Result<()> {
+pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     if !args.offline {
         wallet.sync().await?;
     }

@@ -1,13 +1,13 @@
 //! `tally wallet` and `tally receipt`.
 
 mod claim;
+mod errors;
 mod history;
 mod open;
 mod pay;
 mod payout;
 mod phrase;
 pub mod receipt;
-mod refusal;
 mod request;
 mod serve;
 mod setup;
@@ -21,12 +21,12 @@ use serde::Serialize;
 use serde_json::json;
 use tally_wallet::{Action, Book, Key, Terms, payout::parse_amount};
 
-use self::{open::Wallet, refusal::Refusal};
+use self::{errors::ErrorReport, open::WalletArgs};
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    wallet: Wallet,
+    wallet: WalletArgs,
     #[command(subcommand)]
     command: Command,
 }
@@ -106,7 +106,7 @@ struct SupplyArgs {
 }
 
 impl SupplyArgs {
-    async fn order(self, wallet: &Wallet, action: fn(u64) -> Action) -> Result<()> {
+    async fn order(self, wallet: &WalletArgs, action: fn(u64) -> Action) -> Result<()> {
         let naming = pay::Naming::new(self.key, None);
         let terms = Terms {
             again: self.again,
@@ -121,7 +121,7 @@ pub async fn run(Args { wallet, command }: Args) -> Result<()> {
     let Err(error) = execute(&wallet, command).await else {
         return Ok(());
     };
-    let refusal = Refusal::of(&error);
+    let refusal = ErrorReport::of(&error);
     _ = writeln!(std::io::stderr(), "error: {}", refusal.error);
     if wallet.json {
         // The exit code stands even if nobody reads this.
@@ -130,7 +130,7 @@ pub async fn run(Args { wallet, command }: Args) -> Result<()> {
     std::process::exit(refusal.exit_code())
 }
 
-async fn execute(wallet: &Wallet, command: Command) -> Result<()> {
+async fn execute(wallet: &WalletArgs, command: Command) -> Result<()> {
     match command {
         Command::New(args) => setup::new(wallet, args).await,
         Command::Restore(args) => setup::restore(wallet, args).await,

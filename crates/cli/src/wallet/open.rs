@@ -18,7 +18,7 @@ use super::{history::write_table, serve::Server};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Wallet options")]
-pub struct Wallet {
+pub struct WalletArgs {
     /// The wallet's file.
     #[arg(
         long = "wallet",
@@ -54,7 +54,7 @@ pub struct Wallet {
     timeout: u64,
 }
 
-impl Wallet {
+impl WalletArgs {
     pub fn print(&self, json: &impl Serialize, text: impl Display) -> Result<()> {
         if self.json {
             super::print_json(json)

@@ -10,7 +10,7 @@ use tally_wallet::{
     Submitted, Terms, payout::parse_amount,
 };
 
-use super::{format_time, open::Wallet, serve::Server};
+use super::{format_time, open::WalletArgs, serve::Server};
 
 #[derive(clap::Args)]
 pub struct PayArgs {
@@ -85,7 +85,7 @@ impl Naming {
     }
 }
 
-pub async fn pay(wallet: &Wallet, args: PayArgs) -> Result<()> {
+pub async fn pay(wallet: &WalletArgs, args: PayArgs) -> Result<()> {
     let mut request = args.to.with_memo(args.memo)?;
     request.refundable |= args.return_address;
     let blocks = |window| match window {
@@ -121,7 +121,7 @@ pub struct Accepted {
     pub expected: Duration,
 }
 
-async fn submit(wallet: &Wallet, terms: Terms, key: Key, action: Action) -> Result<()> {
+async fn submit(wallet: &WalletArgs, terms: Terms, key: Key, action: Action) -> Result<()> {
     let submit = async |open: &OpenWallet| {
         check_spelling(open, terms, &key, &action).await?;
         let submitted = open.submit(terms, key.clone(), action.clone()).await;
@@ -133,7 +133,7 @@ async fn submit(wallet: &Wallet, terms: Terms, key: Key, action: Action) -> Resu
     wallet.with(submit).await
 }
 
-pub async fn cancel(wallet: &Wallet, key: Key) -> Result<()> {
+pub async fn cancel(wallet: &WalletArgs, key: Key) -> Result<()> {
     let cancel = async |open: &OpenWallet| Ok(open.cancel(key.clone()).await?);
     match Server::of(&wallet.path) {
         Some(server) => drop(
@@ -147,7 +147,7 @@ pub async fn cancel(wallet: &Wallet, key: Key) -> Result<()> {
     wallet.print(&json!({"status": "cancelled", "key": key.as_str()}), text)
 }
 
-pub async fn refund(wallet: &Wallet, args: RefundArgs) -> Result<()> {
+pub async fn refund(wallet: &WalletArgs, args: RefundArgs) -> Result<()> {
     let RefundArgs {
         note,
         amount,
@@ -168,7 +168,12 @@ pub async fn refund(wallet: &Wallet, args: RefundArgs) -> Result<()> {
     wallet.with(refund).await
 }
 
-pub async fn order(wallet: &Wallet, naming: Naming, terms: Terms, action: Action) -> Result<()> {
+pub async fn order(
+    wallet: &WalletArgs,
+    naming: Naming,
+    terms: Terms,
+    action: Action,
+) -> Result<()> {
     let order = async |open: &OpenWallet| {
         if let Naming::Given(key) = &naming {
             check_spelling(open, terms, key, &action).await?;
@@ -241,7 +246,7 @@ pub fn commit_json(open: &OpenWallet, key: &Key, action: &Action, commit: &Commi
 }
 
 fn print_commit(
-    wallet: &Wallet,
+    wallet: &WalletArgs,
     open: &OpenWallet,
     key: &Key,
     action: &Action,

@@ -9,7 +9,7 @@ use tally_wallet::{
     payout::{Name, Payout, read_sheet},
 };
 
-use super::open::Wallet;
+use super::open::WalletArgs;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,7 +29,7 @@ pub struct Args {
     encoding: String,
 }
 
-pub async fn run(wallet: &Wallet, args: Args) -> Result<()> {
+pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     let file = args.file.display();
     let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {file}"))?;
     let network = Book::open(&wallet.path)?.network()?.genesis.network();

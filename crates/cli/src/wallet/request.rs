@@ -12,7 +12,7 @@ use tally_kernel::Address;
 use tally_node::files;
 use tally_wallet::{Book, Key, PaymentRequest, payout::parse_amount};
 
-use super::open::Wallet;
+use super::open::WalletArgs;
 
 #[derive(clap::Args, serde::Deserialize, Default)]
 #[serde(default, deny_unknown_fields)]
@@ -63,7 +63,7 @@ impl Args {
     }
 }
 
-pub fn run(wallet: &Wallet, args: Args) -> Result<()> {
+pub fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     let book = Book::open(&wallet.path)?;
     let request = args.request(book.address()?)?;
     book.remember_request(&request)?;

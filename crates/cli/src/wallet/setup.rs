@@ -16,7 +16,7 @@ use zeroize::Zeroizing;
 
 use super::{
     history::print_balance,
-    open::{Wallet, new_passphrase},
+    open::{WalletArgs, new_passphrase},
     phrase::ask_for_phrase,
 };
 use crate::network::NetworkArg;
@@ -63,7 +63,7 @@ pub struct PassphraseArgs {
 }
 
 impl NewArgs {
-    fn passphrase(&self, wallet: &Wallet) -> Result<Option<Zeroizing<String>>> {
+    fn passphrase(&self, wallet: &WalletArgs) -> Result<Option<Zeroizing<String>>> {
         let file = wallet.passphrase_file.as_deref();
         (self.protect || file.is_some())
             .then(|| new_passphrase(file))
@@ -85,7 +85,7 @@ impl SeedSource {
     }
 }
 
-pub async fn new(wallet: &Wallet, args: NewArgs) -> Result<()> {
+pub async fn new(wallet: &WalletArgs, args: NewArgs) -> Result<()> {
     let network = args.network.read()?;
     ensure!(
         args.source.issuer_key.is_some() || !HAD_NO_OUTPUT.load(Ordering::Relaxed),
@@ -131,7 +131,7 @@ pub async fn new(wallet: &Wallet, args: NewArgs) -> Result<()> {
     Ok(())
 }
 
-pub async fn restore(wallet: &Wallet, args: RestoreArgs) -> Result<()> {
+pub async fn restore(wallet: &WalletArgs, args: RestoreArgs) -> Result<()> {
     let (network, seed) = (args.network.read()?, args.source.read()?);
     let options = wallet.options(args.passphrase(wallet)?)?;
     let open = OpenWallet::restore(&wallet.path, &network, &seed, options).await?;
@@ -145,7 +145,7 @@ pub async fn restore(wallet: &Wallet, args: RestoreArgs) -> Result<()> {
     print_balance(wallet, balance?)
 }
 
-pub async fn rotate(wallet: &Wallet, source: SeedSource) -> Result<()> {
+pub async fn rotate(wallet: &WalletArgs, source: SeedSource) -> Result<()> {
     let seed = source.read()?;
     if source.issuer_key.is_some() {
         eprintln!(
@@ -163,7 +163,7 @@ pub async fn rotate(wallet: &Wallet, source: SeedSource) -> Result<()> {
     wallet.print(&json, text)
 }
 
-pub fn passphrase(wallet: &Wallet, args: PassphraseArgs) -> Result<()> {
+pub fn passphrase(wallet: &WalletArgs, args: PassphraseArgs) -> Result<()> {
     wallet.check_not_served()?;
     let mut store = Store::open(&wallet.path, as_str(&wallet.passphrase()?))?;
     let new = (!args.remove).then(|| new_passphrase(args.new_passphrase_file.as_deref()));
@@ -176,7 +176,7 @@ pub fn passphrase(wallet: &Wallet, args: PassphraseArgs) -> Result<()> {
     wallet.print(&json!({"protected": !args.remove}), text)
 }
 
-pub fn network(wallet: &Wallet, file: &Path) -> Result<()> {
+pub fn network(wallet: &WalletArgs, file: &Path) -> Result<()> {
     let network = ClientFile::read(file)?;
     wallet.check_not_served()?;
     Store::open(&wallet.path, as_str(&wallet.passphrase()?))?.set_network(&network)?;

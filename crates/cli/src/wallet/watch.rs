@@ -12,7 +12,7 @@ use tokio::{
     time::{Instant, interval},
 };
 
-use super::open::{Wallet, report_loss};
+use super::open::{WalletArgs, report_loss};
 use crate::process::shutdown_token;
 
 const PAGE: usize = 4096;
@@ -30,7 +30,7 @@ pub struct Args {
     once: bool,
 }
 
-pub async fn run(wallet: &Wallet, Args { mut cursor, once }: Args) -> Result<()> {
+pub async fn run(wallet: &WalletArgs, Args { mut cursor, once }: Args) -> Result<()> {
     if once {
         let once = async |open: &OpenWallet| {
             let keep_printing = async {

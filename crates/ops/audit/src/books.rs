@@ -10,7 +10,7 @@ use tally_protocol::{
 };
 
 use crate::Report;
-use crate::orders::Orders;
+use crate::directives::Directives;
 use crate::spent::Spent;
 
 pub(crate) struct Books {
@@ -19,7 +19,7 @@ pub(crate) struct Books {
     /// Each account's nonce and commitment.
     accounts: HashMap<AccountId, (u64, Hash)>,
     spent: Spent,
-    orders: Orders,
+    directives: Directives,
     /// The heights and hashes of the blocks that a transaction may refer to, newest first.
     recent: VecDeque<(u64, Hash)>,
     parent: Header,
@@ -32,13 +32,13 @@ impl Books {
         let (accounts, supply) = (funded.len() as u64, header.supply);
         Self {
             genesis: genesis.clone(),
-            issuer: Orders::new(genesis).issuer(genesis),
+            issuer: Directives::new(genesis).issuer(genesis),
             accounts: funded
                 .iter()
                 .map(|row| (row.account, (0, row.commitment)))
                 .collect(),
             spent: Spent::default(),
-            orders: Orders::new(genesis),
+            directives: Directives::new(genesis),
             recent: [(header.height, header.hash())].into(),
             parent: header.clone(),
             report: Report {
@@ -59,9 +59,9 @@ impl Books {
             let batch = match &judged.entry {
                 Entry::Batch(batch) => batch,
                 Entry::Directive(signed) => {
-                    if let Some(order) = self.orders.obey(&signed.directive) {
+                    if let Some(order) = self.directives.obey(&signed.directive) {
                         self.report.orders.push((header.height, order));
-                        self.issuer = self.orders.issuer(&self.genesis);
+                        self.issuer = self.directives.issuer(&self.genesis);
                     }
                     continue;
                 }
@@ -88,7 +88,7 @@ impl Books {
             let what = format_args!("its version or its clock has gone back");
             self.report.flag(|it| &mut it.wrong_blocks, what);
         }
-        let (in_force, attestations) = (&self.orders.charter, &block.signed.attestations);
+        let (in_force, attestations) = (&self.directives.charter, &block.signed.attestations);
         // Before any charter, the check of the header has said all there is to say.
         if in_force.serial > 0
             && self
@@ -139,7 +139,7 @@ impl Books {
         report.notes_made += intent.outputs().len() as u64;
         report.notes_spent += intent.nullifiers().len() as u64;
 
-        if keys.iter().any(|key| self.orders.revoked.contains(key)) {
+        if keys.iter().any(|key| self.directives.revoked.contains(key)) {
             report.flag(
                 |it| &mut it.revoked_committed,
                 format_args!("{id} rests on a revoked key"),
@@ -155,7 +155,7 @@ impl Books {
             report.flag(|it| &mut it.broken_chains, what);
         }
         let opens = (nonce, commitment) == (0, EMPTY_COMMITMENT) && intent.account() != self.issuer;
-        if let Some(why) = self.orders.forbids(intent, supply, opens) {
+        if let Some(why) = self.directives.forbids(intent, supply, opens) {
             report.flag(|it| &mut it.forbidden_committed, format_args!("{id} {why}"));
         }
         for nullifier in intent.nullifiers() {

@@ -11,7 +11,7 @@ mod auditor;
 mod books;
 mod chain;
 mod command;
-mod orders;
+mod directives;
 mod replay;
 mod report;
 mod spent;

@@ -15,7 +15,7 @@ use tally_files::{ARCHIVE, BODIES, Bodies, LEDGER, with_remote_reads};
 use tally_history::{Reader, SavedFile};
 use tally_ledger::{Checkpoint, Checkpoints};
 
-use crate::shelf::Found;
+use crate::source::OpenBackup;
 
 /// They mostly wait for the store.
 const THREADS: usize = 32;
@@ -33,7 +33,7 @@ pub struct Coverage {
     pub blocks: u64,
 }
 
-impl Found {
+impl OpenBackup {
     /// With a `limit`, it reads as many blocks as there is time for, spread over the chain.
     pub fn check(&self, limit: Option<Duration>) -> Result<Coverage> {
         self.manifest.check_paths()?;

@@ -17,7 +17,7 @@ use crate::{
     restore::restore,
     save::{save, warm_up},
     set_store,
-    shelf::{Shelf, ago},
+    source::{BackupSource, ago},
 };
 
 #[derive(clap::Args)]
@@ -96,23 +96,25 @@ pub async fn run(args: Args) -> Result<()> {
             keep,
         } => {
             let folder = replica(&dir)?;
-            let shelf = Shelf::create(&store, folder.genesis().network())?;
+            let source = BackupSource::create(&store, folder.genesis().network())?;
             if is_warm_up {
-                let saved = in_parallel(|| warm_up(&folder, &shelf))?;
+                let saved = in_parallel(|| warm_up(&folder, &source))?;
                 println!("Warmed up: {saved}. This is not a backup yet.");
                 return Ok(());
             }
             let folder = NodeFolder::open(&dir)
                 .context("stop the replica first; `--warm-up` beforehand keeps that stop short")?;
-            let (number, saved) = in_parallel(|| save(&folder, &shelf, keep.get()))?;
+            let (number, saved) = in_parallel(|| save(&folder, &source, keep.get()))?;
             println!("Saved backup {number}: {saved}.");
         }
         Command::Check { store, dir, sample } => {
-            let shelf = match store {
-                Some(store) => Shelf::open(&store, None)?,
-                None => Shelf::of_replica(&replica(&dir.context("give --store or --dir")?)?)?,
+            let source = match store {
+                Some(store) => BackupSource::open(&store, None)?,
+                None => {
+                    BackupSource::of_replica(&replica(&dir.context("give --store or --dir")?)?)?
+                }
             };
-            check(&shelf, sample.map(Duration::from_secs))?;
+            check(&source, sample.map(Duration::from_secs))?;
         }
         Command::Restore {
             dir,
@@ -122,18 +124,18 @@ pub async fn run(args: Args) -> Result<()> {
             allow_damage,
         } => {
             let folder = NodeFolder::open_to_restore(replica(&dir)?.path())?;
-            let shelf = match &store {
-                Some(store) => Shelf::open(store, Some(folder.genesis().network()))?,
-                None => Shelf::of_replica(&folder)?,
+            let source = match &store {
+                Some(store) => BackupSource::open(store, Some(folder.genesis().network()))?,
+                None => BackupSource::of_replica(&folder)?,
             };
-            let backups = shelf.backups()?;
+            let backups = source.backups()?;
             let chain = match chain {
                 None if !backups.is_sorted_by(|a, b| a.chain == b.chain) => {
                     tally_cluster::running_chain(&folder).await?
                 }
                 named => named,
             };
-            let found = shelf.choose(chain, backup)?;
+            let found = source.choose(chain, backup)?;
             let read = in_parallel(|| restore(&found, &folder, store.is_some(), allow_damage))?;
             let (size, saved) = (
                 megabytes(found.manifest.bytes()),
@@ -174,9 +176,9 @@ fn replica(dir: &Path) -> Result<NodeFolder> {
 }
 
 /// Goes on after a failure, to show which backups are still good.
-fn check(shelf: &Shelf, limit: Option<Duration>) -> Result<()> {
+fn check(source: &BackupSource, limit: Option<Duration>) -> Result<()> {
     let mut failures = Vec::new();
-    for found in shelf.worth_checking()? {
+    for found in source.worth_checking()? {
         let checked = found.and_then(|found| {
             let checked = in_parallel(|| found.check(limit));
             let Coverage { read, blocks } = checked.with_context(|| format!("backup {found}"))?;

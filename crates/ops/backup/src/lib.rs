@@ -11,6 +11,6 @@ mod first_format;
 mod restore;
 mod save;
 mod set_store;
-mod shelf;
+mod source;
 
 pub use command::{Args, run};

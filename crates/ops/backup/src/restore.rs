@@ -13,7 +13,7 @@ use tally_history::{MARK, Settings, Store};
 use tally_ledger::Checkpoints;
 use tally_node::{NodeFolder, files};
 
-use crate::{check::Coverage, save::copy_stored_segments, shelf::Found};
+use crate::{check::Coverage, save::copy_stored_segments, source::OpenBackup};
 
 /// A file system makes it at the top of a mounted disk.
 pub const LOST_AND_FOUND: &str = "lost+found";
@@ -24,7 +24,7 @@ const READING_TIME: Duration = Duration::from_secs(10);
 /// `is_foreign` says that the backup is not in the replica's own store. Returns how many of its
 /// blocks were read, or their damage if that is allowed.
 pub fn restore(
-    found: &Found,
+    found: &OpenBackup,
     folder: &NodeFolder,
     is_foreign: bool,
     allows_damage: bool,
@@ -75,7 +75,7 @@ pub fn restore(
     filled.with_context(|| format!("cannot restore backup {found}"))
 }
 
-fn fill(found: &Found, data: &Path) -> Result<()> {
+fn fill(found: &OpenBackup, data: &Path) -> Result<()> {
     let manifest = &found.manifest;
     manifest.check_paths()?;
     for name in &manifest.folders {
@@ -97,7 +97,7 @@ fn fill(found: &Found, data: &Path) -> Result<()> {
 
 /// The segments that were not on the disk go to this replica's store, which it needs only if there
 /// are any.
-fn move_to_own_store(found: &Found, folder: &NodeFolder) -> Result<()> {
+fn move_to_own_store(found: &OpenBackup, folder: &NodeFolder) -> Result<()> {
     let (data, settings) = (folder.data_dir(), Settings::of(folder)?);
     let own_store = || {
         if settings.location.is_none() {

@@ -17,7 +17,7 @@ use tally_node::{NodeFolder, files};
 use tally_timing::unix_time;
 use walkdir::WalkDir;
 
-use crate::{restore::LOST_AND_FOUND, shelf::Shelf};
+use crate::{restore::LOST_AND_FOUND, source::BackupSource};
 
 /// The manifest of a copy made while the replica ran. It saves the next backup work, and no more.
 const WARM_UP: &str = "warm-up";
@@ -38,8 +38,8 @@ pub fn megabytes(bytes: u64) -> String {
 }
 
 /// `folder` must be locked, so that its replica cannot start. Returns the backup's height.
-pub fn save(folder: &NodeFolder, shelf: &Shelf, keep: usize) -> Result<(u64, Saved)> {
-    let store = shelf.store.as_ref().context("the folder is gone")?;
+pub fn save(folder: &NodeFolder, source: &BackupSource, keep: usize) -> Result<(u64, Saved)> {
+    let store = source.store.as_ref().context("the folder is gone")?;
     let backup = last_block(folder)?;
     let (manifest, saved) = copy(folder, store, false)?;
     manifest.write(store, &backup.name())?;
@@ -55,8 +55,8 @@ pub fn save(folder: &NodeFolder, shelf: &Shelf, keep: usize) -> Result<(u64, Sav
 }
 
 /// Copies from a running replica, so that the next [`save`] has little left to do.
-pub fn warm_up(folder: &NodeFolder, shelf: &Shelf) -> Result<Saved> {
-    let store = shelf.store.as_ref().context("the folder is gone")?;
+pub fn warm_up(folder: &NodeFolder, source: &BackupSource) -> Result<Saved> {
+    let store = source.store.as_ref().context("the folder is gone")?;
     let (manifest, saved) = copy(folder, store, true)?;
     manifest.write(store, WARM_UP).map(|()| saved)
 }

@@ -4,7 +4,7 @@ use std::{collections::HashSet, ops::Range};
 
 use super::{BlockFacts, Fate};
 use crate::{
-    record::{Record, Row, Struck},
+    record::{InflictedFault, Record, Row},
     workload::{Action, Ms, Workload, ms},
 };
 
@@ -75,7 +75,7 @@ impl<'a> Deadlines<'a> {
 
 /// When faults held every gateway at once. One that only limps is not held.
 fn times_without_a_gateway(record: &Record) -> Vec<Range<i64>> {
-    let holds = |fault: &&Struck| {
+    let holds = |fault: &&InflictedFault| {
         let holds = matches!(
             fault.action,
             Action::Kill | Action::Pause | Action::Partition
@@ -83,7 +83,7 @@ fn times_without_a_gateway(record: &Record) -> Vec<Range<i64>> {
         holds && !fault.gateways.is_empty()
     };
     let faults = || record.faults.iter().filter(holds);
-    let end_of = |fault: &Struck| fault.undone_ms.unwrap_or(Ms::MAX);
+    let end_of = |fault: &InflictedFault| fault.undone_ms.unwrap_or(Ms::MAX);
     let outage_from = |start: Ms| {
         let held = || faults().filter(|it| (it.at_ms..end_of(it)).contains(&start));
         let gateways: HashSet<_> = held().flat_map(|fault| &fault.gateways).collect();

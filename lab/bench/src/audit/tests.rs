@@ -8,7 +8,7 @@ use tally_protocol::{
 use super::*;
 use crate::{
     plan::{Kind, Payment},
-    record::{Evidence, Row, Struck},
+    record::{Evidence, InflictedFault, Row},
     workload::{Action, Target},
 };
 
@@ -427,7 +427,7 @@ fn the_five_seconds_stop_while_the_ledger_is_down_and_at_no_other_time() {
 
 #[test]
 fn the_five_seconds_stop_while_faults_hold_every_gateway() {
-    let pause = |at_ms, until| Struck {
+    let pause = |at_ms, until| InflictedFault {
         at_ms,
         role: Target::FrontDoor,
         action: Action::Pause,
@@ -442,7 +442,7 @@ fn the_five_seconds_stop_while_faults_hold_every_gateway() {
     assert_failure_due_at(22_250, |case| {
         case.record.faults = vec![pause(16_000, 19_000), pause(18_000, 22_000)]
     });
-    let excuse_nothing: [fn(&mut Struck); 3] = [
+    let excuse_nothing: [fn(&mut InflictedFault); 3] = [
         |fault| fault.action = Action::Slow,
         |fault| fault.gateways = vec![0],
         |fault| fault.undone_ms = None,

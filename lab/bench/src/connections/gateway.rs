@@ -16,13 +16,13 @@ pub(crate) struct Gateway<'a> {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Usage {
+pub(crate) struct ProcessUsage {
     pub cpu: Duration,
     /// Resident now.
     pub bytes: u64,
 }
 
-impl Usage {
+impl ProcessUsage {
     pub fn since(self, earlier: Self) -> Self {
         Self {
             cpu: self.cpu - earlier.cpu,
@@ -51,12 +51,12 @@ impl<'a> Gateway<'a> {
         }
     }
 
-    pub fn usage(&self) -> Result<Usage> {
+    pub fn usage(&self) -> Result<ProcessUsage> {
         const GONE: &str = "the gateway is not running";
         let pid = self.cluster.pid(self.node).context(GONE)?;
         let (cpu_ms, bytes) = totals(&mut System::new()?, pid).context(GONE)?;
         let cpu = Duration::from_millis(cpu_ms);
-        Ok(Usage { cpu, bytes })
+        Ok(ProcessUsage { cpu, bytes })
     }
 
     /// By its own count.

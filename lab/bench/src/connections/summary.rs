@@ -2,7 +2,7 @@ use std::{fmt, time::Duration};
 
 use serde::Serialize;
 
-use super::{crowd::Failures, gateway::Usage};
+use super::{crowd::Failures, gateway::ProcessUsage};
 
 /// `summary.json`, with the steps in the order in which they ran.
 #[derive(Serialize)]
@@ -40,7 +40,7 @@ pub(crate) struct Hold {
 }
 
 impl Rush {
-    pub fn new(mut waits: Vec<Duration>, bystander: Duration, gateway: Usage) -> Self {
+    pub fn new(mut waits: Vec<Duration>, bystander: Duration, gateway: ProcessUsage) -> Self {
         waits.sort_unstable();
         let wait_ms = |percent: usize| waits[(waits.len() * percent).div_ceil(100) - 1].as_millis();
         Self {

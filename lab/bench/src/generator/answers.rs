@@ -9,7 +9,7 @@ use tally_protocol::{NeverReason, Outcome, SignedHeader};
 use super::{
     device::Device,
     impatience::is_final,
-    network::{Asked, Asker, Purpose},
+    network::{Asked, Asker, CallPurpose},
     shard::Shard,
 };
 use crate::workload::{FIRST_PHONE, WalletId, ms};
@@ -40,21 +40,21 @@ impl Shard<'_> {
             self.count_bad_answer(&format_args!("{asker:?} got {response:?}"));
         }
         match (asker.purpose, reply) {
-            (Purpose::Extra(_), reply) if !is_final(&reply) => {
+            (CallPurpose::Extra(_), reply) if !is_final(&reply) => {
                 self.evidence.second(self.now).refusals += u32::from(reply.is_err());
             }
-            (Purpose::Wallet(asked) | Purpose::Extra(asked), reply) => {
+            (CallPurpose::Wallet(asked) | CallPurpose::Extra(asked), reply) => {
                 self.with_device(asked.device, |shard, device| {
                     shard.tell_wallet(device, asked, &asker, reply, sound)
                 });
             }
-            (Purpose::Read(phone), Ok(response)) if sound => {
+            (CallPurpose::Read(phone), Ok(response)) if sound => {
                 self.evidence.second(self.now).reads_served += 1;
                 self.remember_read(phone, &response);
             }
-            (Purpose::Read(_), _) => self.evidence.second(self.now).reads_failed += 1,
-            (Purpose::Dial(phone), reply) => self.dialled(phone, reply.is_ok()),
-            (Purpose::Unheeded, _) => {}
+            (CallPurpose::Read(_), _) => self.evidence.second(self.now).reads_failed += 1,
+            (CallPurpose::Dial(phone), reply) => self.dialled(phone, reply.is_ok()),
+            (CallPurpose::Unheeded, _) => {}
         }
     }
 
@@ -80,7 +80,7 @@ impl Shard<'_> {
         let holds = match (&response.answer, asker.about, asker.purpose) {
             (Answer::Outcome(Outcome::Committed(receipt)), Some(id), purpose) => {
                 // A wallet's own receipts are kept when it takes them.
-                if matches!(purpose, Purpose::Unheeded) {
+                if matches!(purpose, CallPurpose::Unheeded) {
                     self.evidence.receipts.push((id.into(), receipt.height()));
                 }
                 receipt.clone().check(&self.headers, id).is_ok()
@@ -90,7 +90,7 @@ impl Shard<'_> {
                 true
             }
             (Answer::Outcome(Outcome::Committed(_)), ..) => true,
-            (answer, _, Purpose::Read(phone)) => {
+            (answer, _, CallPurpose::Read(phone)) => {
                 matches!(answer, Answer::Account(AccountAnswer { tip, proof })
                 if tip.header.height >= asker.seen_height
                     && matches!(proof.check(&tip.header, &self.world.readers[phone as usize]), Ok(Some(_))))

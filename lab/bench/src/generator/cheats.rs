@@ -13,7 +13,7 @@ use tally_protocol::{
 use tally_wallet_machine::{Action, Event, Order, Output, Payment, Time};
 
 use super::{
-    network::{Outgoing, Purpose},
+    network::{CallPurpose, Outgoing},
     shard::{Shard, Task},
 };
 use crate::workload::{Ms, WalletId};
@@ -135,7 +135,7 @@ impl Shard<'_> {
 
     /// Keeps `tip` fresh for the whole run.
     pub fn poll_tip(&mut self) {
-        self.hand_to_gateway(Outgoing::direct(Call::TIP, Purpose::Unheeded, self.now));
+        self.hand_to_gateway(Outgoing::direct(Call::TIP, CallPurpose::Unheeded, self.now));
         self.schedule(self.now + TIP_POLL_MS, Task::PollTip);
     }
 
@@ -149,7 +149,7 @@ impl Shard<'_> {
             };
             let gateway = self.rng.random();
             self.evidence.stale.push(stale.intent.id().into());
-            self.hand_to_gateway(Outgoing::direct(call, Purpose::Unheeded, gateway));
+            self.hand_to_gateway(Outgoing::direct(call, CallPurpose::Unheeded, gateway));
         }
     }
 }

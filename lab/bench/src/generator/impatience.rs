@@ -10,7 +10,7 @@ use tally_wallet_machine::CallId;
 
 use super::{
     device::Device,
-    network::Purpose,
+    network::CallPurpose,
     shard::{Shard, Task},
 };
 use crate::workload::ms;
@@ -111,7 +111,7 @@ impl Shard<'_> {
                 intent: intent.bytes().clone(),
                 wait_ms: 0,
             };
-            let extra = Purpose::Extra(device.asked(last_call));
+            let extra = CallPurpose::Extra(device.asked(last_call));
             self.transmit(
                 device,
                 extra,
@@ -124,7 +124,8 @@ impl Shard<'_> {
                 if let Call::Prove { patience_ms, .. } = &mut request.call {
                     *patience_ms = patience;
                 }
-                let purpose = stands_in.map_or(extra, |call| Purpose::Wallet(device.asked(call)));
+                let purpose =
+                    stands_in.map_or(extra, |call| CallPurpose::Wallet(device.asked(call)));
                 self.submit(device, purpose, &intent, request);
             } else if let Some(call) = stands_in {
                 device.wallet.handle_lost(self.time(device), call);

@@ -35,7 +35,7 @@ pub(super) enum Route {
 
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Asker {
-    pub purpose: Purpose,
+    pub purpose: CallPurpose,
     /// The highest header that it had been sent when it asked.
     pub seen_height: u64,
     /// The transaction that the call is about.
@@ -47,7 +47,7 @@ pub(super) struct Asker {
 }
 
 #[derive(Debug, Clone, Copy)]
-pub(super) enum Purpose {
+pub(super) enum CallPurpose {
     Wallet(Asked),
     /// An impatient phone's call beside the wallet's.
     Extra(Asked),
@@ -68,7 +68,7 @@ pub(super) struct Asked {
 
 impl Asker {
     /// On a shared connection, and about no transaction or block.
-    fn new(purpose: Purpose, seen_height: u64) -> Self {
+    fn new(purpose: CallPurpose, seen_height: u64) -> Self {
         Self {
             purpose,
             seen_height,
@@ -81,7 +81,7 @@ impl Asker {
 
 impl Outgoing {
     /// A call of the generator's own, with no delay.
-    pub fn direct(call: Call, purpose: Purpose, gateway: u32) -> Self {
+    pub fn direct(call: Call, purpose: CallPurpose, gateway: u32) -> Self {
         Self {
             request: call.at_least(0),
             route: Route::Via(gateway),
@@ -100,7 +100,7 @@ impl Shard<'_> {
                 .retain(|&earlier| earlier != call && device.wallet.awaits(earlier));
             device.calls.push(call);
         }
-        let purpose = Purpose::Wallet(device.asked(call));
+        let purpose = CallPurpose::Wallet(device.asked(call));
         let about = device.wallet.attempt_of(call);
         let Some(attempt) = about.and_then(|id| device.attempt_mut(id)) else {
             return self.transmit(device, purpose, None, request);
@@ -118,7 +118,7 @@ impl Shard<'_> {
     pub fn submit(
         &mut self,
         device: &mut Device,
-        purpose: Purpose,
+        purpose: CallPurpose,
         intent: &Intent,
         request: Request,
     ) {
@@ -144,7 +144,7 @@ impl Shard<'_> {
         for _ in 0..forgeries {
             let forgery = Outgoing {
                 route: Route::Of(device.id),
-                ..Outgoing::direct(self.forge(intent), Purpose::Unheeded, 0)
+                ..Outgoing::direct(self.forge(intent), CallPurpose::Unheeded, 0)
             };
             self.schedule(arrival, Task::Arrive(forgery.into()));
         }
@@ -153,7 +153,7 @@ impl Shard<'_> {
             if again <= workload.schedule_end() {
                 let asker = Asker {
                     about,
-                    ..Asker::new(Purpose::Unheeded, request.min_height)
+                    ..Asker::new(CallPurpose::Unheeded, request.min_height)
                 };
                 let copy = Outgoing {
                     request: request.clone(),
@@ -180,7 +180,7 @@ impl Shard<'_> {
     pub fn transmit(
         &mut self,
         device: &mut Device,
-        purpose: Purpose,
+        purpose: CallPurpose,
         about: Option<IntentId>,
         request: Request,
     ) {
@@ -245,7 +245,7 @@ impl Shard<'_> {
         let seen_height = device
             .map_or(0, |device| device.seen_height)
             .max(self.read_heights[place].into());
-        let asker = Asker::new(Purpose::Read(phone), seen_height);
+        let asker = Asker::new(CallPurpose::Read(phone), seen_height);
         let request = Call::Account(world.readers[phone as usize]).at_least(seen_height);
         let route = Route::Via(self.rng.random());
         self.travel(Traits::of(&world.workload, phone), route, asker, request);

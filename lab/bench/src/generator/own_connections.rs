@@ -12,12 +12,12 @@ use tally_wallet_machine::Wallet;
 use super::{
     World,
     device::{Device, DeviceId},
-    network::{Asker, Purpose},
+    network::{Asker, CallPurpose},
     shard::{Shard, Task},
 };
 use crate::{
     draws::Presence,
-    phones::{APP_CLOSES_AFTER_MS, Connection, News, Order, Phones},
+    phones::{APP_CLOSES_AFTER_MS, Connection, News, PhoneCommand, Phones},
     workload::{Ms, WalletId},
 };
 
@@ -90,7 +90,7 @@ impl Shard<'_> {
             for &phone in group {
                 self.with_device(DeviceId::Own(phone), |shard, device| {
                     let tip = Call::TIP.at_least(0);
-                    shard.transmit(device, Purpose::Dial(phone), None, tip);
+                    shard.transmit(device, CallPurpose::Dial(phone), None, tip);
                 });
             }
             let deadline = Instant::now() + DIAL_TIMEOUT;
@@ -111,7 +111,7 @@ impl Shard<'_> {
         self.with_device(DeviceId::Own(phone), |shard, device| {
             if !served {
                 let tip = Call::TIP.at_least(0);
-                return shard.transmit(device, Purpose::Dial(phone), None, tip);
+                return shard.transmit(device, CallPurpose::Dial(phone), None, tip);
             }
             shard.dialling -= 1;
             device.wallet.set_listening(true);
@@ -134,7 +134,7 @@ impl Shard<'_> {
         let (on, call) = (device.own_connection(), call.encode_to_vec().into());
         own.phones.send(
             self.world.placement.of(device.owner).1,
-            Order::Call { on, call },
+            PhoneCommand::Call { on, call },
         );
     }
 
@@ -163,7 +163,7 @@ impl Shard<'_> {
 
     pub fn close(&mut self, owner: WalletId, connection: Connection) {
         let slot = self.world.placement.of(owner).1;
-        self.own.phones.send(slot, Order::Close(connection));
+        self.own.phones.send(slot, PhoneCommand::Close(connection));
     }
 
     /// Closes a cold phone's app if it is out of use. It then knows only what it has stored.

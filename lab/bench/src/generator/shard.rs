@@ -66,7 +66,7 @@ impl Task {
         match self {
             Self::Deliver(reply) => {
                 matches!(reply.1, ReplyBody::Notes(_))
-                    || matches!(reply.0.purpose, network::Purpose::Read(_))
+                    || matches!(reply.0.purpose, network::CallPurpose::Read(_))
             }
             task => matches!(task, Self::Claim(..)),
         }

@@ -7,7 +7,7 @@ use tally_protocol::{AccountId, EMPTY_COMMITMENT, FundedAccount, Namespace, Netw
 const OPENING_BALANCE: u64 = 1_000_000;
 
 #[derive(Clone, Copy)]
-pub(crate) struct Accounts {
+pub(crate) struct SeededAccounts {
     pub seed: u64,
     pub count: u64,
     /// If not, their ids end in the seed, which tells this run's transactions from others in a shared
@@ -15,7 +15,7 @@ pub(crate) struct Accounts {
     pub funded: bool,
 }
 
-impl Accounts {
+impl SeededAccounts {
     pub fn in_genesis(self) -> Funded {
         Funded::new(self.count, OPENING_BALANCE, move |index| self.owner(index))
     }

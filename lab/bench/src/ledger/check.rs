@@ -12,7 +12,7 @@ use tally_client::{CheckedReader, Client, ReadError};
 use tally_cluster::Operator;
 use tally_protocol::{CheckedHeader, Hash, Intent, ListTree};
 
-use super::{accounts::Accounts, observed::Observed, receipts::ReceiptSet};
+use super::{accounts::SeededAccounts, observed::Observed, receipts::ReceiptSet};
 
 /// A majority sets the pace, so a replica on a slower link ends the run behind.
 const CATCH_UP: Duration = Duration::from_secs(300);
@@ -22,7 +22,7 @@ pub(crate) type Finding = (u64, String);
 
 pub(crate) async fn against_chain(
     operator: &Operator,
-    accounts: &Accounts,
+    accounts: &SeededAccounts,
     observed: &Observed,
 ) -> Result<Vec<Finding>> {
     let folder = operator.folder();
@@ -103,7 +103,7 @@ struct BlockIds {
 }
 
 impl BlockIds {
-    fn push(&mut self, intent: &Intent, accounts: &Accounts) {
+    fn push(&mut self, intent: &Intent, accounts: &SeededAccounts) {
         if accounts.holds(&intent.account()) {
             self.sent.push(self.all.len() as u32);
         }

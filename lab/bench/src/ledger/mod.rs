@@ -33,12 +33,12 @@ use crate::setup;
 use crate::{
     clock::Clock,
     meter::{GENERATOR, Meter},
-    parts::{Parts, RunName, Share},
+    parts::{Merge, Parts, RunName},
     servers::Settings,
 };
 
 use self::{
-    accounts::Accounts, observed::Observed, pace::Load, sender::Plan, signer::Signer,
+    accounts::SeededAccounts, observed::Observed, pace::Load, sender::SenderPlan, signer::Signer,
     summary::Summary,
 };
 
@@ -107,7 +107,7 @@ async fn start_and_measure(args: &Args) -> Result<Option<Summary>> {
         args.seed.is_some() || args.parts.part().of == 1,
         "give every part, and the merge, the same --seed"
     );
-    let accounts = Accounts {
+    let accounts = SeededAccounts {
         seed: args.seed.unwrap_or_else(rand::random),
         count: args.accounts,
         funded: args.cluster.is_none(),
@@ -147,7 +147,7 @@ async fn start_and_measure(args: &Args) -> Result<Option<Summary>> {
 async fn measure(
     args: &Args,
     operator: &Operator,
-    accounts: Accounts,
+    accounts: SeededAccounts,
     local: Option<&LocalCluster>,
 ) -> Result<Option<Summary>> {
     let load = (accounts.seed, accounts.count, args.seconds, args.rate);
@@ -174,7 +174,7 @@ async fn measure(
 async fn send(
     args: &Args,
     operator: &Operator,
-    accounts: Accounts,
+    accounts: SeededAccounts,
     local: Option<&LocalCluster>,
 ) -> Result<Observed> {
     let (key, part) = (operator.certify(Grant::Prover)?, args.parts.part());
@@ -194,7 +194,7 @@ async fn send(
     };
     let start = args.parts.start().unwrap_or(SystemTime::now() + SET_UP);
     let start = Clock::starting_at(start)?.start;
-    let plan = Arc::new(Plan {
+    let plan = Arc::new(SenderPlan {
         network: operator.client_file(),
         accounts,
         senders,

@@ -8,7 +8,7 @@ use super::{
     receipts::ReceiptSet,
     waits::{WaitCounts, grown_to},
 };
-use crate::parts::Share;
+use crate::parts::Merge;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Observed {
@@ -49,7 +49,7 @@ impl Observed {
     }
 }
 
-impl Share for Observed {
+impl Merge for Observed {
     fn merge(&mut self, other: Self) {
         self.offered += other.offered;
         self.refused += other.refused;

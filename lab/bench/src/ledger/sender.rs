@@ -17,7 +17,7 @@ use tally_protocol::{CheckedHeader, IntentFields, NeverReason, Outcome, Referenc
 use tokio::sync::mpsc;
 
 use super::{
-    accounts::Accounts,
+    accounts::SeededAccounts,
     observed::Observed,
     pace::{Load, Pace},
     receipts::KnownHeaders,
@@ -31,9 +31,9 @@ const LONGEST_BURST: u64 = 256;
 /// After the last measured second, every transaction must have its outcome within this.
 const SETTLING: Duration = Duration::from_secs(30);
 
-pub(crate) struct Plan {
+pub(crate) struct SenderPlan {
     pub network: ClientFile,
-    pub accounts: Accounts,
+    pub accounts: SeededAccounts,
     pub senders: u64,
     /// For each sender.
     pub load: Load,
@@ -41,7 +41,7 @@ pub(crate) struct Plan {
     pub measured: Range<Instant>,
 }
 
-struct Attempt {
+struct Submission {
     account: Account,
     transaction: Transaction,
     proof: Bytes,
@@ -53,7 +53,7 @@ struct Attempt {
 }
 
 struct Sender {
-    plan: Arc<Plan>,
+    plan: Arc<SenderPlan>,
     client: Client,
     signer: Signer,
     traffic: Traffic,
@@ -62,17 +62,17 @@ struct Sender {
     headers: KnownHeaders,
     idle: Vec<Account>,
     /// Refused attempts and rivals, which go before new ones.
-    next: VecDeque<Box<Attempt>>,
+    next: VecDeque<Box<Submission>>,
     /// For each conflict that is half decided, whether that half committed.
     half_decided: HashMap<u64, bool>,
     unresolved: u64,
     sent: u64,
-    replies: mpsc::UnboundedSender<(Box<Attempt>, ReplyBody)>,
+    replies: mpsc::UnboundedSender<(Box<Submission>, ReplyBody)>,
     observed: Observed,
 }
 
-pub(crate) async fn run(plan: Arc<Plan>, index: u64, signer: Signer) -> Result<Observed> {
-    let Plan {
+pub(crate) async fn run(plan: Arc<SenderPlan>, index: u64, signer: Signer) -> Result<Observed> {
+    let SenderPlan {
         network, accounts, ..
     } = &*plan;
     let own = (index..accounts.count).step_by(plan.senders as usize);
@@ -110,7 +110,7 @@ pub(crate) async fn run(plan: Arc<Plan>, index: u64, signer: Signer) -> Result<O
 impl Sender {
     async fn run(
         mut self,
-        mut replied: mpsc::UnboundedReceiver<(Box<Attempt>, ReplyBody)>,
+        mut replied: mpsc::UnboundedReceiver<(Box<Submission>, ReplyBody)>,
         reader: &CheckedReader,
     ) -> Result<Observed> {
         let (start, end) = (self.plan.start, self.plan.measured.end);
@@ -177,7 +177,7 @@ impl Sender {
         (count > 0).then(|| self.idle.swap_remove(self.traffic.below(count)))
     }
 
-    fn new_attempt(&mut self, now: Instant) -> Option<Box<Attempt>> {
+    fn new_attempt(&mut self, now: Instant) -> Option<Box<Submission>> {
         if now >= self.plan.measured.end {
             return None;
         }
@@ -208,14 +208,14 @@ impl Sender {
         fields: &IntentFields,
         conflict: Option<(u64, Conflict)>,
         now: Instant,
-    ) -> Box<Attempt> {
+    ) -> Box<Submission> {
         let intent = fields.encode(&self.plan.network.genesis.network());
         let transaction = Transaction {
             intent: intent.expect("the fields are within every limit"),
             reference: Reference::of(&self.tip),
         };
         self.unresolved += 1;
-        Box::new(Attempt {
+        Box::new(Submission {
             account,
             proof: self.signer.prove(transaction.id()),
             transaction,
@@ -225,7 +225,7 @@ impl Sender {
         })
     }
 
-    fn prove_again(&mut self, mut attempt: Box<Attempt>) {
+    fn prove_again(&mut self, mut attempt: Box<Submission>) {
         self.observed.expired += 1;
         attempt.transaction.reference = Reference::of(&self.tip);
         attempt.proof = self.signer.prove(attempt.transaction.id());
@@ -235,10 +235,10 @@ impl Sender {
     /// Returns an attempt whose reference block has become too old.
     fn take_reply(
         &mut self,
-        mut attempt: Box<Attempt>,
+        mut attempt: Box<Submission>,
         reply: ReplyBody,
         now: Instant,
-    ) -> Option<Box<Attempt>> {
+    ) -> Option<Box<Submission>> {
         if let ReplyBody::Outcome(pb::OutcomeResponse {
             outcome: Some(pb::outcome_response::Outcome::Committed(receipt)),
             ..
@@ -283,7 +283,7 @@ impl Sender {
         None
     }
 
-    fn end(&mut self, attempt: &Attempt, committed: bool) {
+    fn end(&mut self, attempt: &Submission, committed: bool) {
         self.unresolved -= 1;
         let Some((conflict, _)) = attempt.conflict else {
             return;
@@ -297,7 +297,7 @@ impl Sender {
         }
     }
 
-    fn take_receipt(&mut self, attempt: &Attempt, receipt: &[u8], now: Instant) {
+    fn take_receipt(&mut self, attempt: &Submission, receipt: &[u8], now: Instant) {
         let (intent, first_sent) = (&attempt.transaction.intent, attempt.first_sent);
         let (header, position) = match self.headers.split(&self.plan.network.genesis, receipt) {
             Ok(halves) => halves,

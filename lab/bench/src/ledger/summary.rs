@@ -2,7 +2,7 @@ use std::{collections::BTreeMap, fmt};
 
 use serde::Serialize;
 
-use super::{accounts::Accounts, check::Finding, observed::Observed, waits::WaitCounts};
+use super::{accounts::SeededAccounts, check::Finding, observed::Observed, waits::WaitCounts};
 
 /// `summary.json`. Rates count what happened in the measured seconds.
 #[derive(Serialize)]
@@ -35,7 +35,7 @@ pub(crate) struct Summary {
 
 impl Summary {
     pub fn new(
-        accounts: &Accounts,
+        accounts: &SeededAccounts,
         seconds: u64,
         observed: &Observed,
         findings: Vec<Finding>,

@@ -8,7 +8,7 @@ use tally_protocol::{
 };
 use tally_wallet_machine::TYPICAL_RECORD_BYTES;
 
-use super::accounts::Accounts;
+use super::accounts::SeededAccounts;
 
 /// Notes in and out, equally likely: one of each on average.
 const SHAPES: [(usize, usize); 4] = [(0, 1), (1, 0), (1, 1), (2, 2)];
@@ -44,7 +44,7 @@ pub(crate) struct Traffic {
 }
 
 impl Traffic {
-    pub fn new(accounts: &Accounts, sender: u64) -> Result<Self> {
+    pub fn new(accounts: &SeededAccounts, sender: u64) -> Result<Self> {
         let mut seed = [0; 32];
         let mut words = SmallRng::seed_from_u64(accounts.seed);
         let tag_multiplier = words.random::<u64>() | 1;

@@ -15,7 +15,7 @@ use super::{
 use crate::{
     audit::Violations,
     plan::Kind,
-    record::{ServerSecond, Struck, Usage},
+    record::{InflictedFault, ServerSecond, Usage},
     workload::{FIRST_PHONE, Ms, WalletId, ms},
 };
 
@@ -77,7 +77,7 @@ pub struct Window {
 #[derive(Debug, Clone, Serialize)]
 pub struct Aftermath {
     #[serde(flatten)]
-    pub fault: Struck,
+    pub fault: InflictedFault,
     pub longest_stall_ms: Ms,
     pub ordinary_next_10s: Option<Waits>,
     pub ordinary_rest: Option<Waits>,
@@ -274,7 +274,7 @@ fn longest_stall(receipts: &[Ms], window: Range<Ms>, end: Ms) -> Ms {
 }
 
 impl Aftermath {
-    fn new(run: &Run, taps: &[Tap], receipts: &[Ms], fault: &Struck) -> Self {
+    fn new(run: &Run, taps: &[Tap], receipts: &[Ms], fault: &InflictedFault) -> Self {
         let until = fault.undone_ms.unwrap_or(fault.at_ms) + WINDOW_MS;
         let first = within(taps, fault.at_ms..fault.at_ms + WINDOW_MS);
         let rest = within(

@@ -40,7 +40,7 @@ pub(crate) struct Connection {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum Order {
+pub(crate) enum PhoneCommand {
     /// The first order. `network` is `client.json`.
     Join { network: String, block_udp: bool },
     /// Makes the client if there is none. `call` is a protobuf `Call`.
@@ -59,7 +59,7 @@ pub(crate) enum News {
 
 /// Dropping it ends the processes.
 pub(crate) struct Phones {
-    processes: Vec<(Child, mpsc::UnboundedSender<Order>)>,
+    processes: Vec<(Child, mpsc::UnboundedSender<PhoneCommand>)>,
 }
 
 impl Phones {
@@ -90,7 +90,7 @@ impl Phones {
                 hear(None);
             });
             let network = serde_json::to_string(network)?;
-            _ = orders.send(Order::Join { network, block_udp });
+            _ = orders.send(PhoneCommand::Join { network, block_udp });
             Ok((child, orders))
         };
         let processes = (0..processes).map(start).collect::<Result<_>>()?;
@@ -103,7 +103,7 @@ impl Phones {
     }
 
     /// Orders with the same `slot` go to the same process.
-    pub fn send(&self, slot: usize, order: Order) {
+    pub fn send(&self, slot: usize, order: PhoneCommand) {
         _ = self.processes[slot % self.processes.len()].1.send(order);
     }
 }

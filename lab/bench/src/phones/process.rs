@@ -16,7 +16,9 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::{Connection, News, Order, network::PhoneNetwork, read_from, visit::Visit, write_to};
+use super::{
+    Connection, News, PhoneCommand, network::PhoneNetwork, read_from, visit::Visit, write_to,
+};
 use crate::workload::Ms;
 
 const LATENESS_PROBE: Duration = Duration::from_millis(10);
@@ -34,7 +36,7 @@ pub async fn run() -> Result<()> {
 
 async fn obey(orders: pipe::Receiver, news: UnboundedSender<News>) -> Result<()> {
     let mut orders = read_from(orders);
-    let Some(Order::Join { network, block_udp }) = orders.next().await else {
+    let Some(PhoneCommand::Join { network, block_udp }) = orders.next().await else {
         bail!("only `tally bench` starts this command");
     };
     let file: ClientFile = serde_json::from_str(&network)?;
@@ -45,14 +47,14 @@ async fn obey(orders: pipe::Receiver, news: UnboundedSender<News>) -> Result<()>
     let mut open = HashMap::<Connection, (Client, JoinSet<()>)>::default();
     while let Some(order) = orders.next().await {
         match order {
-            Order::Join { .. } => bail!("the network was named twice"),
-            Order::Close(connection) => {
+            PhoneCommand::Join { .. } => bail!("the network was named twice"),
+            PhoneCommand::Close(connection) => {
                 let learned = open
                     .remove(&connection)
                     .and_then(|(client, _)| client.take_learned());
                 stored.extend(learned.map(|learned| (connection.device, learned)));
             }
-            Order::Call { on, call } => {
+            PhoneCommand::Call { on, call } => {
                 let (client, calls) = match open.entry(on) {
                     Entry::Occupied(it) => it.into_mut(),
                     Entry::Vacant(place) => {

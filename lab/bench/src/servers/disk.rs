@@ -33,7 +33,7 @@ pub struct DiskCopy {
 }
 
 /// The folder at one moment. A file's contents are `None` if the copy already holds them.
-pub struct Moment {
+pub struct FrozenFolder {
     folders: Vec<PathBuf>,
     files: BTreeMap<PathBuf, Option<Vec<u8>>>,
 }
@@ -65,7 +65,7 @@ impl DiskCopy {
     }
 
     /// Call it while the server is frozen.
-    pub fn read_changes(&self) -> io::Result<Moment> {
+    pub fn read_changes(&self) -> io::Result<FrozenFolder> {
         let (folders, files) = list(&self.from);
         let read = |(name, version): (PathBuf, Version)| {
             let changed = self.copied.get(&name) != Some(&version);
@@ -73,13 +73,13 @@ impl DiskCopy {
                 changed.then(|| read_in_parallel(&self.from.join(&name), version.length));
             Ok((name, contents.transpose()?))
         };
-        Ok(Moment {
+        Ok(FrozenFolder {
             folders,
             files: files.into_par_iter().map(read).collect::<io::Result<_>>()?,
         })
     }
 
-    pub fn finish(self, moment: Moment) -> io::Result<()> {
+    pub fn finish(self, moment: FrozenFolder) -> io::Result<()> {
         self.create_folders(&moment.folders)?;
         for name in self
             .copied

@@ -25,7 +25,7 @@ use super::{
 use crate::{
     clock::Clock,
     draws::{Purpose, Stream, stream},
-    record::Struck,
+    record::InflictedFault,
     workload::{Action, Fault, Ms, Target, Workload, ms},
 };
 
@@ -40,7 +40,7 @@ pub async fn inflict(
     servers: Arc<Servers>,
     workload: &Workload,
     clock: Clock,
-) -> Result<Vec<Struck>> {
+) -> Result<Vec<InflictedFault>> {
     let faults = Arc::new(Faults {
         servers,
         clock,
@@ -86,7 +86,7 @@ impl Faults {
         fault: Fault,
         mut rng: Stream,
         run_end: Ms,
-    ) -> Result<Struck> {
+    ) -> Result<InflictedFault> {
         let (at, action) = (ms(fault.at_s.0), fault.action);
         let copies = self
             .servers
@@ -150,7 +150,7 @@ impl Faults {
                 None,
             ),
         };
-        Ok(Struck {
+        Ok(InflictedFault {
             at_ms,
             role: fault.target,
             action,

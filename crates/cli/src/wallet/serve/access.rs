@@ -13,7 +13,7 @@ use subtle::ConstantTimeEq;
 use tally_node::{Secret, files};
 use zeroize::Zeroizing;
 
-use crate::wallet::refusal::Refusal;
+use crate::wallet::errors::ErrorReport;
 
 const SHORTEST_TOKEN: usize = 32;
 
@@ -56,17 +56,17 @@ pub async fn check(
     State(tokens): State<Arc<Tokens>>,
     request: Request,
     next: Next,
-) -> Result<Response, Refusal> {
+) -> Result<Response, ErrorReport> {
     let header = request.headers().get(AUTHORIZATION);
     let given = header.and_then(|it| it.as_bytes().strip_prefix(b"Bearer "));
     let is = |token: &str| given.is_some_and(|given| given.ct_eq(token.as_bytes()).into());
     match (is(&tokens.full), is(&tokens.read_only)) {
-        (false, false) => Err(Refusal::new(
+        (false, false) => Err(ErrorReport::new(
             "unauthorized",
             "send the token as \"Authorization: Bearer TOKEN\"",
         )),
         (false, true) if !request.method().is_safe() => {
-            Err(Refusal::new("read_only", "this token can only read"))
+            Err(ErrorReport::new("read_only", "this token can only read"))
         }
         _ => Ok(next.run(request).await),
     }

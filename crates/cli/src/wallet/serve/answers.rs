@@ -10,17 +10,17 @@ use axum::{
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
-use crate::wallet::refusal::Refusal;
+use crate::wallet::errors::ErrorReport;
 
-pub type Answer<T = Value> = Result<Json<T>, Refusal>;
+pub type JsonResult<T = Value> = Result<Json<T>, ErrorReport>;
 
-impl<E: Into<anyhow::Error>> From<E> for Refusal {
+impl<E: Into<anyhow::Error>> From<E> for ErrorReport {
     fn from(error: E) -> Self {
         Self::of(&error.into())
     }
 }
 
-impl IntoResponse for Refusal {
+impl IntoResponse for ErrorReport {
     fn into_response(self) -> Response {
         (self.http_status(), Json(self)).into_response()
     }
@@ -30,21 +30,22 @@ impl IntoResponse for Refusal {
 pub struct Body<T>(pub T);
 
 impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
-    type Rejection = Refusal;
+    type Rejection = ErrorReport;
 
-    async fn from_request(request: Request, state: &S) -> Result<Self, Refusal> {
+    async fn from_request(request: Request, state: &S) -> Result<Self, ErrorReport> {
         let body = serde_json::from_slice(&Bytes::from_request(request, state).await?);
-        body.map(Self)
-            .map_err(|why| Refusal::new("invalid", format_args!("the body is not valid: {why}")))
+        body.map(Self).map_err(|why| {
+            ErrorReport::new("invalid", format_args!("the body is not valid: {why}"))
+        })
     }
 }
 
 pub struct Parameters<T>(pub T);
 
 impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Parameters<T> {
-    type Rejection = Refusal;
+    type Rejection = ErrorReport;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ErrorReport> {
         Ok(Self(Query::try_from_uri(&parts.uri)?.0))
     }
 }

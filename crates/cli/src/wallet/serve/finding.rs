@@ -14,7 +14,7 @@ use tally_node::files::beside;
 use tally_wallet::Error;
 
 use super::access::read_secret;
-use crate::wallet::refusal::Refusal;
+use crate::wallet::errors::ErrorReport;
 
 const SUFFIX: &str = "-server";
 
@@ -61,7 +61,7 @@ impl Server {
         let answer = call.send().await.map_err(lost)?;
         let (status, body) = (answer.status(), answer.bytes().await.map_err(lost)?);
         if !status.is_success() {
-            bail!(serde_json::from_slice::<Refusal>(&body)?);
+            bail!(serde_json::from_slice::<ErrorReport>(&body)?);
         }
         Ok(serde_json::from_slice(&body)?)
     }

@@ -24,7 +24,7 @@ use tokio::sync::Semaphore;
 
 pub use self::finding::Server;
 use self::{access::Tokens, webhooks::Webhook};
-use super::{open::Wallet, refusal::Refusal};
+use super::{errors::ErrorReport, open::WalletArgs};
 use crate::process::shutdown_token;
 
 const OPENAPI: &str = include_str!("openapi.yaml");
@@ -60,7 +60,7 @@ struct Api {
 
 type Shared = State<Arc<Api>>;
 
-pub async fn run(wallet: &Wallet, args: Args) -> Result<()> {
+pub async fn run(wallet: &WalletArgs, args: Args) -> Result<()> {
     ensure!(
         args.listen.ip().is_loopback(),
         "the API has no TLS, so it listens only on a loopback address: put a proxy in front of it"
@@ -107,7 +107,8 @@ pub async fn run(wallet: &Wallet, args: Args) -> Result<()> {
 }
 
 fn routes(api: Arc<Api>, tokens: Tokens) -> Router {
-    let unknown = async || Refusal::new("not_found", "there is no such call: see /openapi.yaml");
+    let unknown =
+        async || ErrorReport::new("not_found", "there is no such call: see /openapi.yaml");
     Router::new()
         .route("/v1/payments", post(orders::pay).get(reads::payment))
         .route("/v1/batches", post(orders::pay_each))

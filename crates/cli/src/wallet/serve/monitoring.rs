@@ -13,18 +13,21 @@ use tally_timing::SLOWEST_ROUND_TRIP;
 use tally_wallet::{Commit, Error};
 use tokio::time::{Instant, timeout};
 
-use super::{Shared, answers::Answer};
-use crate::wallet::refusal::Refusal;
+use super::{Shared, answers::JsonResult};
+use crate::wallet::errors::ErrorReport;
 
 /// The file can be used, and the ledger has just answered. It needs no token, so it shows no money.
-pub async fn health(State(api): Shared) -> Answer {
+pub async fn health(State(api): Shared) -> JsonResult {
     api.wallet
         .address()
         .await
-        .map_err(|why| Refusal::new(why.code(), "the wallet has stopped"))?;
+        .map_err(|why| ErrorReport::new(why.code(), "the wallet has stopped"))?;
     match timeout(SLOWEST_ROUND_TRIP, api.wallet.ledger().tip()).await {
         Ok(Ok(tip)) => Ok(Json(json!({"status": "ok", "height": tip.height}))),
-        _ => Err(Refusal::new("unavailable", "the network does not answer")),
+        _ => Err(ErrorReport::new(
+            "unavailable",
+            "the network does not answer",
+        )),
     }
 }
 

@@ -11,13 +11,13 @@ use tally_wallet::{Action, Key, Payment, PaymentRequest, Refund, Terms};
 
 use super::{
     Api, Shared,
-    answers::{Answer, Body},
+    answers::{Body, JsonResult},
     monitoring::count_order,
 };
 use crate::wallet::{
     claim::Taken,
+    errors::ErrorReport,
     pay::commit_json,
-    refusal::Refusal,
     request::{self, request_json},
 };
 
@@ -72,19 +72,19 @@ impl Api {
     }
 }
 
-pub async fn pay(State(api): Shared, Body(pay): Body<Pay>) -> Answer {
+pub async fn pay(State(api): Shared, Body(pay): Body<Pay>) -> JsonResult {
     Ok(Json(api.pay(pay).await?))
 }
 
-pub async fn pay_each(State(api): Shared, Body(payments): Body<Vec<Pay>>) -> Answer {
+pub async fn pay_each(State(api): Shared, Body(payments): Body<Vec<Pay>>) -> JsonResult {
     if payments.len() > MAX_BATCH {
-        return Err(Refusal::new(
+        return Err(ErrorReport::new(
             "invalid",
             format_args!("a batch has at most {MAX_BATCH} payments"),
         ));
     }
     let answers = join_all(payments.into_iter().map(|it| api.pay(it))).await;
-    let answer = |it: Result<Value>| it.unwrap_or_else(|error| json!(Refusal::of(&error)));
+    let answer = |it: Result<Value>| it.unwrap_or_else(|error| json!(ErrorReport::of(&error)));
     Ok(Json(answers.into_iter().map(answer).collect()))
 }
 
@@ -98,7 +98,7 @@ pub struct GiveBack {
     again: bool,
 }
 
-pub async fn refund(State(api): Shared, Body(given): Body<GiveBack>) -> Answer {
+pub async fn refund(State(api): Shared, Body(given): Body<GiveBack>) -> JsonResult {
     let refund = Refund {
         note: given.note.parse()?,
         amount: given.amount,
@@ -117,7 +117,7 @@ pub struct Keyed<K = String> {
     pub key: K,
 }
 
-pub async fn cancel(State(api): Shared, Body(Keyed { key }): Body<Keyed>) -> Answer {
+pub async fn cancel(State(api): Shared, Body(Keyed { key }): Body<Keyed>) -> JsonResult {
     api.wallet.cancel(Key::new(&key)?).await?;
     Ok(Json(json!({"status": "cancelled", "key": key})))
 }
@@ -125,7 +125,7 @@ pub async fn cancel(State(api): Shared, Body(Keyed { key }): Body<Keyed>) -> Ans
 pub async fn reclaim(
     State(api): Shared,
     Body(Keyed { key }): Body<Keyed<Option<String>>>,
-) -> Answer<Taken> {
+) -> JsonResult<Taken> {
     let claimed = api
         .wallet
         .reclaim(key.as_deref().map(Key::new).transpose()?)
@@ -133,7 +133,7 @@ pub async fn reclaim(
     Ok(Json(Taken::new(&api.wallet, claimed).await?))
 }
 
-pub async fn request(State(api): Shared, Body(terms): Body<request::Args>) -> Answer {
+pub async fn request(State(api): Shared, Body(terms): Body<request::Args>) -> JsonResult {
     let request = terms.request(api.wallet.address().await?)?;
     api.wallet.remember_request(request.clone()).await?;
     Ok(Json(request_json(&request)))

@@ -11,10 +11,10 @@ use tokio::time::{Instant, timeout_at};
 
 use super::{
     Api, Shared,
-    answers::{Answer, Parameters},
+    answers::{JsonResult, Parameters},
     orders::Keyed,
 };
-use crate::wallet::{open::report_loss, refusal::Refusal, watch::next_change};
+use crate::wallet::{errors::ErrorReport, open::report_loss, watch::next_change};
 
 const MAX_PAGE: usize = 10_000;
 const USUAL_PAGE: usize = 100;
@@ -38,13 +38,16 @@ impl Api {
     }
 }
 
-pub async fn balance(State(api): Shared) -> Answer {
+pub async fn balance(State(api): Shared) -> JsonResult {
     let mut answer = json!(api.wallet.sync().await?);
     answer["address"] = json!(api.wallet.address().await?);
     Ok(Json(answer))
 }
 
-pub async fn receipt(State(api): Shared, Parameters(Keyed { key }): Parameters<Keyed>) -> Answer {
+pub async fn receipt(
+    State(api): Shared,
+    Parameters(Keyed { key }): Parameters<Keyed>,
+) -> JsonResult {
     let key = Key::new(&key)?;
     let proof = move |book: &Book| book.payment_proof(&key);
     Ok(Json(json!(match api.wallet.read(proof.clone()).await {
@@ -63,7 +66,7 @@ pub struct WhichPayment {
 pub async fn payment(
     State(api): Shared,
     Parameters(which): Parameters<WhichPayment>,
-) -> Answer<Entry> {
+) -> JsonResult<Entry> {
     let entry = match (which.key, which.note) {
         (Some(key), None) => {
             let key = Key::new(&key)?;
@@ -77,11 +80,11 @@ pub async fn payment(
             let note = note.parse()?;
             api.read(move |book| book.entry_of_note(&note)).await?
         }
-        _ => return Err(Refusal::new("invalid", "give either a key or a note")),
+        _ => return Err(ErrorReport::new("invalid", "give either a key or a note")),
     };
     entry
         .map(Json)
-        .ok_or_else(|| Refusal::new("not_found", "this account has no such payment"))
+        .ok_or_else(|| ErrorReport::new("not_found", "this account has no such payment"))
 }
 
 #[derive(Deserialize)]
@@ -93,11 +96,12 @@ pub struct WhichRequest {
 pub async fn request(
     State(api): Shared,
     Parameters(WhichRequest { id }): Parameters<WhichRequest>,
-) -> Answer {
+) -> JsonResult {
     let wanted = id.clone();
     let found = api.read(move |book| book.requested(&wanted)).await?;
-    let found = found
-        .ok_or_else(|| Refusal::new("not_found", "this wallet knows no request with that id"))?;
+    let found = found.ok_or_else(|| {
+        ErrorReport::new("not_found", "this wallet knows no request with that id")
+    })?;
     let (request, now) = (found.request.as_ref(), UNIX_EPOCH.elapsed()?.as_secs());
     let expires = request.and_then(|it| it.expires);
     let status = match found.settled_by {
@@ -127,7 +131,7 @@ pub struct WhichHistory {
 pub async fn history(
     State(api): Shared,
     Parameters(which): Parameters<WhichHistory>,
-) -> Answer<HistoryPage> {
+) -> JsonResult<HistoryPage> {
     let limit = page_size(which.limit, USUAL_PAGE)?;
     Ok(Json(
         api.read(move |book| book.history_page(which.cursor.as_deref(), limit))
@@ -147,7 +151,7 @@ pub struct WhichStatement {
 pub async fn statement(
     State(api): Shared,
     Parameters(which): Parameters<WhichStatement>,
-) -> Answer {
+) -> JsonResult {
     let (limit, after) = (page_size(which.limit, USUAL_PAGE)?, which.cursor.clone());
     let period = which.from_ms.unwrap_or(0)..=which.to_ms.unwrap_or(u64::MAX);
     let movements = api
@@ -168,10 +172,13 @@ pub struct WhichIncoming {
     wait_ms: u64,
 }
 
-pub async fn incoming(State(api): Shared, Parameters(which): Parameters<WhichIncoming>) -> Answer {
+pub async fn incoming(
+    State(api): Shared,
+    Parameters(which): Parameters<WhichIncoming>,
+) -> JsonResult {
     let limit = page_size(which.limit, MAX_PAGE)?;
     if which.wait_ms > LONGEST_WAIT_MS {
-        return Err(Refusal::new(
+        return Err(ErrorReport::new(
             "invalid",
             format_args!("wait_ms is at most {LONGEST_WAIT_MS}"),
         ));

@@ -18,7 +18,9 @@ pub use self::{
     amount::{AmountError, parse_amount},
     sheet::{Problems, Row, SheetError, read_sheet},
 };
-use crate::{Action, Error, Failure, Fate, Key, OpenWallet, OrderError, Placed, shell::Checked};
+use crate::{
+    Action, Error, Failure, Fate, Key, OpenWallet, OrderError, Placed, shell::CheckedHistory,
+};
 
 /// Payments that are given to the wallet, and saved, together.
 const BATCH: usize = 8 * MAX_NOTES;
@@ -95,7 +97,7 @@ pub struct Payout<'a> {
     rows: Arc<[(Key, Row)]>,
     unpaid: Arc<[(Key, Row)]>,
     cancelled: Problems,
-    checked: Checked,
+    checked: CheckedHistory,
     pub summary: Summary,
 }
 

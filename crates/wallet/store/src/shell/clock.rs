@@ -24,12 +24,12 @@ const DRIFT: u64 = 10_000;
 
 /// The system's two clocks at one moment, in microseconds.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Reading {
+pub(crate) struct SystemClocks {
     wall: u64,
     uptime: u64,
 }
 
-impl Reading {
+impl SystemClocks {
     pub fn now() -> Self {
         let uptime = Duration::try_from(clock_gettime(UPTIME));
         Self {
@@ -43,7 +43,7 @@ impl Reading {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Clock {
     time: u64,
-    at: Reading,
+    at: SystemClocks,
 }
 
 impl Clock {
@@ -58,7 +58,7 @@ impl Clock {
 
     /// Goes on in a new process. False if the wall clock has been set back since, so that nothing
     /// says how long the wallet was closed.
-    pub fn resume(&mut self, now: Reading) -> bool {
+    pub fn resume(&mut self, now: SystemClocks) -> bool {
         let at_least = now.uptime.checked_sub(self.at.uptime);
         let known = now.wall + SLACK >= self.at.wall + at_least.unwrap_or(now.uptime);
         self.time += now.wall.saturating_sub(self.at.wall);
@@ -66,7 +66,7 @@ impl Clock {
         known
     }
 
-    pub fn read(&mut self, now: Reading) -> Time {
+    pub fn read(&mut self, now: SystemClocks) -> Time {
         let running = now.uptime.saturating_sub(self.at.uptime);
         let by_wall = now.wall.saturating_sub(self.at.wall);
         // A paused virtual machine's uptime stands still too.
@@ -85,8 +85,8 @@ mod tests {
     const HOUR: u64 = 3600;
     const START: u64 = 1_000_000;
 
-    fn at(wall: u64, uptime: u64) -> Reading {
-        Reading {
+    fn at(wall: u64, uptime: u64) -> SystemClocks {
+        SystemClocks {
             wall: wall * 1_000_000,
             uptime: uptime * 1_000_000,
         }
@@ -130,7 +130,7 @@ mod tests {
         let (path, seed) = (dir.path().join("wallet"), Seed::from_bytes([1; 32]));
         OpenWallet::create(&path, &network, &seed, None).unwrap();
         let mut store = Store::open(&path, None).unwrap();
-        let mut closed = Reading::now();
+        let mut closed = SystemClocks::now();
         closed.wall -= 24 * HOUR * 1_000_000;
         store.memory.clock = Clock {
             time: 0,
@@ -145,10 +145,10 @@ mod tests {
         // The second run starts from what the first has saved.
         for _ in 0..2 {
             let mut store = Store::open(&path, None).unwrap();
-            store.resume_clock(Reading::now());
+            store.resume_clock(SystemClocks::now());
             let offset_ms = store.load().unwrap().progress.clock_offset_ms.unwrap();
             let guess_ms = store.memory.clock.time as i64 / 1000 + offset_ms;
-            let passed_ms = (Reading::now().uptime - closed.uptime) as i64 / 1000;
+            let passed_ms = (SystemClocks::now().uptime - closed.uptime) as i64 / 1000;
             assert!((-10..=passed_ms + 10).contains(&guess_ms), "{guess_ms}");
             store.apply(&[]).unwrap();
         }

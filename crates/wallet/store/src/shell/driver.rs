@@ -25,7 +25,7 @@ use tokio::{
 };
 
 use super::{
-    Cores, Options, Reading,
+    Cores, Options, SystemClocks,
     exchange::{Exchange, Outputs},
     guards::Guards,
     listening::Expecting,
@@ -83,7 +83,7 @@ impl Driver {
         inputs: Receiver<Input>,
     ) -> Result<Self, Error> {
         let mut store = Store::open(path, options.passphrase())?;
-        if !store.resume_clock(Reading::now()) {
+        if !store.resume_clock(SystemClocks::now()) {
             run_out_of_time(&mut store)?;
         }
         let saved = store.load()?;
@@ -134,7 +134,7 @@ impl Driver {
     pub fn now(&mut self) -> Time {
         let clock = &mut self.store.memory.clock;
         let earlier = *clock;
-        let now = clock.read(Reading::now());
+        let now = clock.read(SystemClocks::now());
         let doubt = clock.doubt_since(earlier);
         self.wallet.doubt_clock(doubt);
         self.store.clock_doubt += doubt;
@@ -316,7 +316,7 @@ impl Driver {
 
 /// Nothing says how long the wallet was closed, so it counts as longer than any limit.
 fn run_out_of_time(store: &mut Store) -> Result<(), Error> {
-    let now = store.memory.clock.read(Reading::now());
+    let now = store.memory.clock.read(SystemClocks::now());
     for cut_off in &mut store.memory.cut_off {
         cut_off.repeat_until_ms = 0;
     }

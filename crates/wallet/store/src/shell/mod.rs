@@ -43,10 +43,10 @@ pub use self::{
     refunds::Refund,
 };
 pub(crate) use self::{
-    clock::{Clock, Reading},
+    clock::{Clock, SystemClocks},
     cores::Cores,
     cross_check::Listed,
-    payouts::Checked,
+    payouts::CheckedHistory,
     requests::request_of,
     unnamed::CutOff,
 };

@@ -17,7 +17,7 @@ pub(super) struct PayoutGuard {
 
 /// The history that a payout's rows were checked against.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Checked(u64);
+pub(crate) struct CheckedHistory(u64);
 
 fn is_row_of(payout: Option<&str>, key: &Key) -> bool {
     payout.is_some() && payout_of(key) == payout
@@ -41,8 +41,8 @@ impl PayoutGuard {
 
 impl OpenWallet {
     /// Take this before the rows are checked.
-    pub(crate) async fn payout_history(&self) -> Result<Checked, Error> {
-        self.with(|driver| Ok(Checked(driver.guards.payouts.rivals)))
+    pub(crate) async fn payout_history(&self) -> Result<CheckedHistory, Error> {
+        self.with(|driver| Ok(CheckedHistory(driver.guards.payouts.rivals)))
             .await
     }
 
@@ -67,10 +67,10 @@ impl OpenWallet {
     pub(crate) async fn place_rows(
         &self,
         rows: Vec<(Key, Action)>,
-        checked: Checked,
+        checked: CheckedHistory,
     ) -> Result<Option<Vec<Placed>>, Error> {
         self.with(move |driver| {
-            if checked != Checked(driver.guards.payouts.rivals) {
+            if checked != CheckedHistory(driver.guards.payouts.rivals) {
                 return Ok(None);
             }
             let keys: Vec<_> = rows.iter().map(|(key, _)| key.clone()).collect();

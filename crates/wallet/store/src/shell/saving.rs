@@ -9,7 +9,7 @@ use std::{
 use tally_protocol::MAX_NOTES;
 
 use super::{
-    Cores, Reading,
+    Cores, SystemClocks,
     driver::{Driver, Input},
 };
 use crate::{Change, Error, Output, Time};
@@ -65,14 +65,14 @@ impl Driver {
                 written.unwrap_or_else(|panic| resume_unwind(panic))
             })?;
             if meanwhile == Meanwhile::Build {
-                let now = clock.read(Reading::now());
+                let now = clock.read(SystemClocks::now());
                 Cores::of_this_process().run(|| exchange.poll(now));
             }
             let takes_replies = meanwhile == Meanwhile::TakeReplies;
             for input in inputs.iter().take_while(|it| !matches!(it, Input::Written)) {
                 match input {
                     Input::Reply(call, reply) if takes_replies && queue.is_empty() => {
-                        let now = clock.read(Reading::now());
+                        let now = clock.read(SystemClocks::now());
                         Cores::of_this_process().run(|| exchange.reply(now, call, *reply));
                     }
                     other => queue.push_back(other),

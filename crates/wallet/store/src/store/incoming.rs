@@ -53,14 +53,14 @@ pub struct Requested {
 }
 
 /// The claimed payments under one id, with their cursors and in that order.
-struct Answers {
+struct RequestPayments {
     request: Option<PaymentRequest>,
     payments: Vec<(u64, HeldNote)>,
     /// Where those stand that paid more than all before them.
     highs: Vec<usize>,
 }
 
-impl Answers {
+impl RequestPayments {
     fn first_of_at_least(&self, amount: u64) -> Option<&(u64, HeldNote)> {
         let is_less = |at: &usize| self.payments[*at].1.note.amount < amount;
         let at = self.highs.get(self.highs.partition_point(is_less))?;
@@ -160,9 +160,9 @@ impl Book {
         )
     }
 
-    fn answers(&self, id: &str) -> Result<Answers, Error> {
+    fn answers(&self, id: &str) -> Result<RequestPayments, Error> {
         let uri: Option<String> = self.body("SELECT body FROM made_requests WHERE id = ?", [id])?;
-        let mut answers = Answers {
+        let mut answers = RequestPayments {
             request: uri
                 .map(|it| it.parse().or(Err(Error::Damaged)))
                 .transpose()?,
@@ -186,9 +186,9 @@ impl Book {
     }
 }
 
-fn claimed(cursor: u64, held: &HeldNote, answers: Option<&Answers>) -> Incoming {
+fn claimed(cursor: u64, held: &HeldNote, answers: Option<&RequestPayments>) -> Incoming {
     let ((memo, request), amount) = (split(&held.note.memo), held.note.amount);
-    let asked = answers.and_then(Answers::asked);
+    let asked = answers.and_then(RequestPayments::asked);
     let first = answers.and_then(|it| it.first_of_at_least(asked.unwrap_or(amount)));
     let earlier = first.filter(|(at, _)| *at < cursor);
     Incoming {

@@ -41,7 +41,7 @@ use self::{
 use crate::{
     Change, Error, Failure, Keys, PaymentRequest, Saved,
     payout::payout_of,
-    shell::{CutOff, Listed, Reading},
+    shell::{CutOff, Listed, SystemClocks},
 };
 
 const VERSION: u32 = 5;
@@ -155,7 +155,7 @@ impl Store {
     }
 
     /// False if nothing says how long the wallet was closed.
-    pub(crate) fn resume_clock(&mut self, now: Reading) -> bool {
+    pub(crate) fn resume_clock(&mut self, now: SystemClocks) -> bool {
         let closed = self.memory.clock;
         let is_known = self.memory.clock.resume(now);
         self.clock_doubt += self.memory.clock.doubt_since(closed);

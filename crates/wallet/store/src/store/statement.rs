@@ -76,7 +76,7 @@ impl Movement {
 
 /// One transaction, and where its notes and orders are in the file.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Summary {
+struct StatementRow {
     transaction: IntentId,
     nonce: u64,
     height: u64,
@@ -97,7 +97,7 @@ pub(super) fn put_summary(
 ) -> Result<(), Error> {
     let is_funded = intent.nonce() == 1 && intent.old_commitment() != EMPTY_COMMITMENT;
     let first = first_cursor(intent.nonce(), block);
-    let summary = Summary {
+    let summary = StatementRow {
         transaction: intent.id(),
         nonce: intent.nonce(),
         height: block.height,
@@ -136,10 +136,10 @@ impl Book {
         while found.len() < limit
             && let Some(row) = rows.next()?
         {
-            let summary: Summary = column(row, 0)?;
+            let summary: StatementRow = column(row, 0)?;
             let last = row
                 .get::<_, Option<Vec<u8>>>(1)?
-                .map(|it| unpack::<Summary>(&it));
+                .map(|it| unpack::<StatementRow>(&it));
             let before = last.transpose()?.map_or(0, |it| it.balance);
             let movements = match self.movements(&summary, before) {
                 Err(Error::NotRead) if !found.is_empty() => break,
@@ -159,7 +159,7 @@ impl Book {
             return Err(Error::UnknownPage);
         };
         let summary =
-            self.bodies::<Summary>("SELECT body FROM statement WHERE nonce = ?", [nonce])?;
+            self.bodies::<StatementRow>("SELECT body FROM statement WHERE nonce = ?", [nonce])?;
         match summary.first() {
             Some(it) if it.cursor(passed as usize) == cursor => Ok((it.nonce, passed as usize)),
             _ => Err(Error::UnknownPage),
@@ -167,7 +167,7 @@ impl Book {
     }
 
     /// Money comes in before it goes out, so that no balance is below 0.
-    fn movements(&self, summary: &Summary, before: u64) -> Result<Vec<Movement>, Error> {
+    fn movements(&self, summary: &StatementRow, before: u64) -> Result<Vec<Movement>, Error> {
         let opening =
             (summary.opening > 0).then(|| summary.movement(MovementKind::Opening, summary.opening));
         let mut movements = Vec::from_iter(opening);
@@ -191,7 +191,7 @@ impl Book {
         Ok(movements)
     }
 
-    fn notes_taken_in(&self, summary: &Summary) -> Result<Vec<Movement>, Error> {
+    fn notes_taken_in(&self, summary: &StatementRow) -> Result<Vec<Movement>, Error> {
         let (account, mut movements) = (self.address()?.account, Vec::new());
         let mut query = self.connection.prepare_cached(
             "SELECT position, body FROM consumed LEFT JOIN notes USING (position)
@@ -217,7 +217,7 @@ impl Book {
         Ok(movements)
     }
 
-    fn orders_carried_out(&self, summary: &Summary) -> Result<Vec<Movement>, Error> {
+    fn orders_carried_out(&self, summary: &StatementRow) -> Result<Vec<Movement>, Error> {
         let sql = "SELECT body FROM orders WHERE place BETWEEN ? AND ? ORDER BY place";
         let movement = |StoredOrder { key, action, fate }| {
             let Fate::Committed(commit) = fate else {
@@ -292,7 +292,7 @@ impl Book {
     }
 }
 
-impl Summary {
+impl StatementRow {
     fn cursor(&self, passed: usize) -> String {
         format!("{}.{passed}.{:.8}", self.nonce, self.transaction)
     }

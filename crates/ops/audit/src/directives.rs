@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::HashSet;
 use tally_protocol::{AccountId, Charter, Control, Directive, Genesis, Intent, PublicKey, Supply};
 
-pub(crate) struct Orders {
+pub(crate) struct Directives {
     pub charter: Arc<Charter>,
     pub revoked: HashSet<PublicKey>,
     serial: u64,
@@ -15,7 +15,7 @@ pub(crate) struct Orders {
     permits: HashSet<AccountId>,
 }
 
-impl Orders {
+impl Directives {
     pub fn new(genesis: &Genesis) -> Self {
         Self {
             charter: genesis.first_charter().into(),

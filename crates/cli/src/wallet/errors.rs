@@ -8,7 +8,7 @@ use super::pay::Accepted;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Outcome {
+pub enum OrderStatus {
     /// It says nothing of an earlier attempt under the same key.
     Error,
     /// The order may yet commit, so a script must repeat it with the same key.
@@ -24,8 +24,8 @@ pub enum Outcome {
 
 #[derive(Debug, Clone, Serialize, Deserialize, derive_more::Display)]
 #[display("{error}")]
-pub struct Refusal {
-    pub status: Outcome,
+pub struct ErrorReport {
+    pub status: OrderStatus,
     /// Names the cause, for programs.
     pub code: String,
     pub key: Option<String>,
@@ -34,10 +34,10 @@ pub struct Refusal {
     pub expected_wait_ms: Option<u64>,
 }
 
-impl Refusal {
+impl ErrorReport {
     pub fn new(code: &str, error: impl ToString) -> Self {
         Self {
-            status: Outcome::Error,
+            status: OrderStatus::Error,
             code: code.to_owned(),
             key: None,
             error: error.to_string(),
@@ -51,10 +51,10 @@ impl Refusal {
         }
         let accepted = error.downcast_ref::<Accepted>();
         let (status, code, key) = match (accepted, error.downcast_ref(), error.downcast_ref()) {
-            (Some(it), ..) => (Outcome::Accepted, "accepted", Some(it.key.as_str())),
+            (Some(it), ..) => (OrderStatus::Accepted, "accepted", Some(it.key.as_str())),
             (_, Some(error), _) => of_wallet(error),
             (.., Some(error)) => of_payout(error),
-            _ => (Outcome::Error, "invalid", None),
+            _ => (OrderStatus::Error, "invalid", None),
         };
         Self {
             status,
@@ -66,51 +66,51 @@ impl Refusal {
 
     pub fn exit_code(&self) -> i32 {
         match self.status {
-            Outcome::Error => 1,
-            Outcome::Unknown | Outcome::Accepted => 3,
-            Outcome::Failed | Outcome::Reclaimed => 4,
-            Outcome::Repeat => 5,
-            Outcome::Committed => 6,
+            OrderStatus::Error => 1,
+            OrderStatus::Unknown | OrderStatus::Accepted => 3,
+            OrderStatus::Failed | OrderStatus::Reclaimed => 4,
+            OrderStatus::Repeat => 5,
+            OrderStatus::Committed => 6,
         }
     }
 
     pub fn http_status(&self) -> StatusCode {
         match (self.status, &*self.code) {
-            (Outcome::Unknown | Outcome::Accepted, _)
+            (OrderStatus::Unknown | OrderStatus::Accepted, _)
             | (_, "unavailable" | "overloaded" | "stopped") => StatusCode::SERVICE_UNAVAILABLE,
             (_, "storage" | "locked_out") => StatusCode::INTERNAL_SERVER_ERROR,
             (_, "unauthorized") => StatusCode::UNAUTHORIZED,
             (_, "read_only") => StatusCode::FORBIDDEN,
             (_, "not_found") => StatusCode::NOT_FOUND,
-            (Outcome::Error, _) => StatusCode::BAD_REQUEST,
+            (OrderStatus::Error, _) => StatusCode::BAD_REQUEST,
             _ => StatusCode::CONFLICT,
         }
     }
 }
 
-fn of_wallet(error: &Error) -> (Outcome, &'static str, Option<&str>) {
+fn of_wallet(error: &Error) -> (OrderStatus, &'static str, Option<&str>) {
     let (outcome, key) = match error {
-        Error::Failed(key, _) => (Outcome::Failed, key),
-        Error::Unknown(key, _) => (Outcome::Unknown, key),
-        Error::TakenBack(key) => (Outcome::Reclaimed, key),
-        Error::TooLate(key, _) => (Outcome::Committed, key),
-        Error::Repeat(key, _) => (Outcome::Repeat, key),
-        Error::Refused(OrderError::KeyReused(key)) => (Outcome::Error, key),
-        _ => return (Outcome::Error, error.code(), None),
+        Error::Failed(key, _) => (OrderStatus::Failed, key),
+        Error::Unknown(key, _) => (OrderStatus::Unknown, key),
+        Error::TakenBack(key) => (OrderStatus::Reclaimed, key),
+        Error::TooLate(key, _) => (OrderStatus::Committed, key),
+        Error::Repeat(key, _) => (OrderStatus::Repeat, key),
+        Error::Refused(OrderError::KeyReused(key)) => (OrderStatus::Error, key),
+        _ => return (OrderStatus::Error, error.code(), None),
     };
     (outcome, error.code(), Some(key.as_str()))
 }
 
-fn of_payout(error: &PayoutError) -> (Outcome, &'static str, Option<&str>) {
+fn of_payout(error: &PayoutError) -> (OrderStatus, &'static str, Option<&str>) {
     match error {
         PayoutError::AllPaidBefore(name) | PayoutError::PaidRecently { name, .. } => {
-            (Outcome::Repeat, "repeat", Some(name))
+            (OrderStatus::Repeat, "repeat", Some(name))
         }
         PayoutError::Wallet(Error::Unknown(..)) | PayoutError::Stopped { .. } => {
-            (Outcome::Unknown, "unknown", None)
+            (OrderStatus::Unknown, "unknown", None)
         }
-        PayoutError::Cancelled(_) => (Outcome::Failed, "cancelled", None),
-        PayoutError::Wallet(error) => (Outcome::Error, error.code(), None),
-        _ => (Outcome::Error, "invalid", None),
+        PayoutError::Cancelled(_) => (OrderStatus::Failed, "cancelled", None),
+        PayoutError::Wallet(error) => (OrderStatus::Error, error.code(), None),
+        _ => (OrderStatus::Error, "invalid", None),
     }
 }

@@ -16,7 +16,7 @@ use tally_timing::unix_time;
 
 use crate::first_format;
 
-pub struct Shelf {
+pub struct BackupSource {
     /// `None` in a folder that holds only the first format.
     pub store: Option<Arc<Store>>,
     /// A folder of saved backups, which is locked to this process. `None` for a replica's store.
@@ -25,7 +25,7 @@ pub struct Shelf {
 }
 
 /// One backup, ready to be read.
-pub struct Found {
+pub struct OpenBackup {
     pub store: Arc<Store>,
     pub manifest: Manifest,
     /// `None` in the first format, which only numbers them.
@@ -33,7 +33,7 @@ pub struct Found {
     number: u64,
 }
 
-impl Shelf {
+impl BackupSource {
     pub fn of_replica(folder: &NodeFolder) -> Result<Self> {
         let store = Store::of(folder, &Settings::of(folder)?)?.context(
             "this node has no object store: name a folder of saved backups with --store",
@@ -79,7 +79,7 @@ impl Shelf {
     }
 
     /// Every saved backup. Of those that replicas make each minute, each one's last on each chain.
-    pub fn worth_checking(&self) -> Result<Vec<Result<Found>>> {
+    pub fn worth_checking(&self) -> Result<Vec<Result<OpenBackup>>> {
         let mut backups = self.backups()?;
         if self.saved.is_none() {
             let newest = backups.iter().map(|it| ((it.chain, it.replica), *it));
@@ -94,7 +94,7 @@ impl Shelf {
     }
 
     /// The newest on `chain`, or the one with this number. It never picks one of several chains.
-    pub fn choose(&self, chain: Option<u64>, number: Option<u64>) -> Result<Found> {
+    pub fn choose(&self, chain: Option<u64>, number: Option<u64>) -> Result<OpenBackup> {
         let (all, numbers) = (self.backups()?, self.numbers()?);
         let fits = |it: &&Backup| {
             chain.is_none_or(|chain| chain == it.chain) && number.is_none_or(|n| n == it.height)
@@ -151,10 +151,10 @@ impl Shelf {
         (self.saved.as_ref()).map_or(Ok(Vec::new()), |(dir, _)| first_format::numbers(dir))
     }
 
-    fn read(&self, backup: Backup) -> Result<Found> {
+    fn read(&self, backup: Backup) -> Result<OpenBackup> {
         let store = self.store.clone().context("there is no such backup")?;
         let manifest = backup.read(&store)?;
-        Ok(Found {
+        Ok(OpenBackup {
             manifest: manifest.with_context(|| format!("{} is damaged or gone", backup.name()))?,
             store,
             backup: Some(backup),
@@ -162,14 +162,14 @@ impl Shelf {
         })
     }
 
-    fn read_first(&self, number: u64) -> Result<Found> {
+    fn read_first(&self, number: u64) -> Result<OpenBackup> {
         let (dir, _) = self.saved.as_ref().context("there is no such backup")?;
         let (network, manifest) = first_format::read(dir, number)?;
         ensure!(
             self.network.is_none_or(|own| own == network),
             "the backup is of another network"
         );
-        Ok(Found {
+        Ok(OpenBackup {
             store: Store::in_folder(dir)?,
             manifest,
             backup: None,
@@ -178,7 +178,7 @@ impl Shelf {
     }
 }
 
-impl fmt::Display for Shelf {
+impl fmt::Display for BackupSource {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match (&self.saved, &self.store) {
             (Some((dir, _)), _) => dir.display().fmt(f),
@@ -187,7 +187,7 @@ impl fmt::Display for Shelf {
     }
 }
 
-impl fmt::Display for Found {
+impl fmt::Display for OpenBackup {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}", self.number)?;
         match self.backup {
