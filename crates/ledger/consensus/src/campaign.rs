@@ -7,13 +7,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tally_timing::ZONE_ROUND_TRIP;
-use tokio::time::{Instant, sleep_until};
+use tally_timing::{HICCUP, ZONE_ROUND_TRIP};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::config::{HEARTBEAT, LEASE, MAX_REPLICAS};
 use crate::log::Vote;
 use crate::node::Node;
-use crate::{ReplicaIndex, ReplicaSet};
+use crate::{Consensus, ReplicaIndex, ReplicaSet};
 
 /// Time for a pre-vote, a sync and a vote request between zones that are 10 ms apart.
 pub const TURN: Duration = ZONE_ROUND_TRIP.saturating_mul(4);
@@ -21,6 +21,8 @@ pub const TURN: Duration = ZONE_ROUND_TRIP.saturating_mul(4);
 const LEASE_MARGIN: Duration = ZONE_ROUND_TRIP;
 /// Waits stretch up to this factor, so that a slow disk or network can still finish an election.
 const MAX_STRETCH: u32 = 5;
+/// A new leader whose machine keeps up has settled by then.
+const SETTLING: Duration = HICCUP.saturating_mul(2);
 
 struct Turns {
     me: ReplicaIndex,
@@ -103,7 +105,7 @@ pub async fn take_turns(node: Arc<Node>) -> anyhow::Result<()> {
         sleep_until(turns.due_at().min(Instant::now() + HEARTBEAT)).await;
         let (may_campaign, vote, leader_heard_at) = {
             let member = node.member.lock();
-            (turns.goes_last, turns.voters) = (member.campaigns_last, node.voters());
+            (turns.goes_last, turns.voters) = (member.is_reluctant(), node.voters());
             let vote = node.current_vote(&member);
             (member.may_campaign, vote, member.leader_heard_at)
         };
@@ -118,6 +120,30 @@ pub async fn take_turns(node: Arc<Node>) -> anyhow::Result<()> {
                 raft.runtime_config().elect(true);
             }
             raft.trigger().elect(true).await?;
+        }
+    }
+}
+
+/// The longest log wins an election, however much of it the machine has yet to apply. Nothing is
+/// proposed until it has, so such a winner passes the lead to a replica that is ready.
+pub async fn yield_while_behind(node: Arc<Node>) -> anyhow::Result<()> {
+    let unsettled_term = || {
+        let member = node.member.lock();
+        let is_over = |term| [member.settled_term, member.passed_term].contains(&Some(term));
+        (node.led_term()).filter(|term| member.is_reluctant() && !is_over(*term))
+    };
+    let consensus = Consensus(node.clone());
+    loop {
+        let term = unsettled_term();
+        sleep(SETTLING).await;
+        if term.is_some()
+            && term == unsettled_term()
+            && let Some((successor, report)) = consensus.successor().await
+            && !report.is_reluctant
+            && term == unsettled_term()
+        {
+            tracing::warn!(successor, "handing over the lead, to catch up first");
+            consensus.pass_lead(successor).await;
         }
     }
 }

@@ -15,7 +15,7 @@ use crate::disk::FileDisk;
 use crate::grpc::{self, Peers};
 use crate::log::{LogState, next_index};
 use crate::node::{Node, Surroundings};
-use crate::wire::Role;
+use crate::wire::{Report, Role};
 use crate::{
     Bodies, Checkpoint, Config, Machine, Progress, Proposal, ProposeError, ReplicaIndex,
     ReplicaSet, Service, Status, proposal,
@@ -148,7 +148,7 @@ impl Consensus {
         };
 
         let handed_over = timeout(HAND_OVER_TIMEOUT, async {
-            let successor = self.successor().await.context("no other replica is open")?;
+            let (successor, _) = self.successor().await.context("no other replica is open")?;
             self.pass_lead(successor).await;
             let replaced = |log: &LogState| log.vote.term > term && log.vote.won;
             node.log.state.wait_until(replaced).await;
@@ -163,19 +163,21 @@ impl Consensus {
         node.refresh_status();
     }
 
-    /// The open follower with the longest log, among those that answer promptly.
-    async fn successor(&self) -> Option<ReplicaIndex> {
+    /// The open follower with the longest log, among those that answer promptly. A reluctant one
+    /// comes last.
+    pub(crate) async fn successor(&self) -> Option<(ReplicaIndex, Report)> {
         let candidate = async |peer| {
             let report = self.0.poll(peer).await.ok()?;
-            (report.role() == Role::Open).then_some((report.last, peer))
+            (report.role() == Role::Open).then_some((peer, report))
         };
+        let merit = |(peer, it): &(_, Report)| (!it.is_reluctant, it.last, *peer);
         let polls: FuturesUnordered<_> = self.0.other_voters().iter().map(candidate).collect();
         let mut candidates = polls.filter_map(std::future::ready);
         let mut best = candidates.next().await?;
         while let Ok(Some(other)) = timeout(SUCCESSOR_GRACE, candidates.next()).await {
-            best = best.max(other);
+            best = std::cmp::max_by_key(best, other, merit);
         }
-        Some(best.1)
+        Some(best)
     }
 
     /// Resolves if the disk or the machine fails. The replica has then stopped answering, and the

@@ -63,6 +63,13 @@ pub struct Member {
     pub passed_term: Option<u64>,
 }
 
+impl Member {
+    /// Another replica would make a better leader, if there is one that is not reluctant too.
+    pub fn is_reluctant(&self) -> bool {
+        self.campaigns_last || self.handing_over || !self.caught_up
+    }
+}
+
 pub struct Node {
     pub config: Config,
     /// Tells this process from every other that ran as this replica.
@@ -129,6 +136,7 @@ impl Node {
         node.spawn(proposal::submit(node.clone(), queued));
         node.spawn(gate::shell::rejoin(node.clone()));
         node.spawn(campaign::take_turns(node.clone()));
+        node.spawn(campaign::yield_while_behind(node.clone()));
         node.spawn(suspicion::replace_silent_leaders(node.clone()));
         node.spawn(inference::announce(node.clone()));
         node.spawn(reshape::follow_wishes(node.clone()));

@@ -103,7 +103,7 @@ fn report(node: &Node, checkpoint: Option<Position>) -> Report {
         roster: Some(log.roster.clone()),
         settled: log.committed.max(checkpoint),
         suspects: member.suspicion.overdue().is_some(),
-        is_reluctant: member.campaigns_last || member.handing_over,
+        is_reluctant: member.is_reluctant(),
     }
 }
 

@@ -143,7 +143,7 @@ fn should_succeed(
         rank: rank(*peer, voters, vote),
     })
     .collect();
-    let is_reluctant = node.member.lock().campaigns_last;
+    let is_reluctant = node.member.lock().is_reluctant();
     let own = Suspecting {
         last: node.log.state.get().last(),
         is_reluctant,

@@ -47,7 +47,11 @@ impl Machine for Checker {
             .write(|image| image.log.entries.contains(&(position, Some(location))))?;
         ensure!(durable, "{position} was applied before it was durable here");
         let world = &self.process.world;
-        world.machines_paused.wait_until(|paused| !paused).await;
+        let index = self.process.index;
+        (world
+            .machines_paused
+            .wait_until(|paused| !paused.contains(index)))
+        .await;
 
         let mut history = world.history.lock();
         match history.get(self.applied) {

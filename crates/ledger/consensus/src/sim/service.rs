@@ -7,9 +7,10 @@ use futures::future::join_all;
 use tokio::time::Instant;
 
 use super::cases::script;
+use super::disk::Image;
 use super::network::Topic;
 use super::world::{Conditions, World};
-use crate::ReplicaIndex;
+use crate::{Phase, ReplicaIndex, ReplicaSet};
 
 /// The one-way delay between zones that are 10 ms apart.
 const ZONE_DELAY_MS: u64 = 5;
@@ -189,15 +190,45 @@ fn a_minority_that_is_cut_off_stops_leading() {
 }
 
 #[test]
+fn a_replica_that_is_still_replaying_does_not_keep_the_lead_from_those_that_are_ready() {
+    for has_longest_log in [false, true] {
+        script(async |world, [leader, behind, _, _, _]| {
+            world.commit().await;
+            (world.machines_paused).update(|paused| *paused = ReplicaSet::only(behind));
+            world.roll_back(behind, Image::default());
+            let is_open = || world.status(behind).phase == Phase::Open;
+            world.until("it to open", is_open).await;
+            if has_longest_log {
+                world.drop_messages(move |it| {
+                    it.topic == Topic::Entries && it.involves(leader) && !it.involves(behind)
+                });
+                drop(world.propose(leader));
+                world.wait(20).await;
+            }
+            world.crash(leader);
+            let began = Instant::now();
+            world.commit().await;
+            let limit_ms = if has_longest_log { 1000 } else { 400 };
+            assert!(began.elapsed() < Duration::from_millis(limit_ms));
+            (world.machines_paused).update(|paused| *paused = ReplicaSet::default());
+        });
+    }
+}
+
+#[test]
 fn a_stalled_machine_holds_up_no_commit_and_causes_no_election() {
     script(async |world, [leader, _, _]| {
         let (replica, term) = (world.consensus(leader).unwrap(), world.status(leader).term);
         let propose = |length| replica.propose(term, vec![vec![0; length].into()]);
-        world.machines_paused.update(|paused| *paused = true);
+        world
+            .machines_paused
+            .update(|paused| *paused = ReplicaSet::first(3));
         propose(1 << 20).unwrap().await.unwrap();
         world.wait(5000).await;
         propose(16).unwrap().await.unwrap();
-        world.machines_paused.update(|paused| *paused = false);
+        world
+            .machines_paused
+            .update(|paused| *paused = ReplicaSet::default());
     });
 }
 

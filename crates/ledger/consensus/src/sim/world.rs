@@ -81,7 +81,7 @@ impl Process {
 pub struct World {
     pub conditions: Mutex<Conditions>,
     pub rules: Watched<Rules>,
-    pub machines_paused: Watched<bool>,
+    pub machines_paused: Watched<ReplicaSet>,
     pub bodies: Mutex<Vec<Bytes>>,
     pub history: Mutex<History>,
     /// How often the rarer things happened.
