@@ -104,7 +104,8 @@ impl Replica {
         self.follow_members(now, &block.view);
         let (header, from) = (block.view.header().clone(), paced_from(&block.view));
         let (hash, own) = self.attesting.own[&header.height];
-        (self.timeline).handle_block(block.closed.seen_at, header, from, self.is_caught_up);
+        let is_prompt = now < self.health.permit.fresh_until;
+        (self.timeline).handle_block(block.closed.seen_at, header, from, is_prompt);
         if let Some(sequencer) = &mut self.lead.sequencer {
             sequencer.handle_applied(&self.timeline);
         }

@@ -17,7 +17,7 @@ pub struct Timeline {
     /// The least that the chain clock read at `seen_at`. The last header alone would say less if
     /// its close was slow to arrive.
     reckoned_ms: u64,
-    /// `reckoned_ms` rests on a block that was closed while this process ran.
+    /// `reckoned_ms` rests on a block that this process saw soon after it was closed.
     is_live: bool,
     /// The intervals that the last `LIFETIME_BLOCKS` headers promised, as far as they are known.
     pub(super) promises: BTreeMap<u64, Duration>,
@@ -41,13 +41,13 @@ impl Timeline {
         timeline
     }
 
-    /// Takes the next block. `is_live` is false while the log is replayed after a start.
+    /// Takes the next block. `is_prompt` is false if it may be old, as while the replica catches up.
     pub fn handle_block(
         &mut self,
         seen_at: Duration,
         header: Header,
         paced_from: Option<u64>,
-        is_live: bool,
+        is_prompt: bool,
     ) {
         let reckoned_ms = match header.version {
             FIRST_VERSION => 0,
@@ -56,7 +56,7 @@ impl Timeline {
         self.reckoned_ms = reckoned_ms.max(self.genesis.clock_at(&header));
         self.handle_promise(&header);
         (self.last, self.seen_at) = (header, seen_at);
-        (self.paced_from, self.is_live) = (paced_from, is_live);
+        (self.paced_from, self.is_live) = (paced_from, self.is_live || is_prompt);
         self.promises = self.promises.split_off(binding(self.last.height).start());
     }
 

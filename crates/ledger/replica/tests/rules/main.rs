@@ -2,6 +2,7 @@
 
 mod closing;
 mod credits;
+mod leading;
 mod quorum;
 mod slowness;
 
