@@ -38,6 +38,7 @@ pub trait Queue {
     fn weight(&self) -> u32;
     fn free_slots(&self) -> u32;
     fn withdraw(&mut self, now: Time, attempt: Attempt);
+    fn lift(&mut self, _now: Time, _claim: Attempt) {}
     fn checked(&mut self, _now: Time, _prover: LinkId, _attempt: Attempt) {}
     fn block_interval(&mut self, _interval: Duration) {}
 }
@@ -46,6 +47,10 @@ impl Queue for Dispatcher {
     /// It has to tell a repeat by itself.
     fn request(&mut self, now: Time, request: Request, _repeat: bool) {
         self.handle_request(now, request);
+    }
+
+    fn lift(&mut self, now: Time, claim: Attempt) {
+        self.handle_lift(now, claim.key(), Duration::ZERO);
     }
 
     fn prover_joined(&mut self, now: Time, prover: LinkId, slots: u32) {

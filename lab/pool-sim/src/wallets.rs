@@ -214,6 +214,14 @@ impl<'a> Wallets<'a> {
         Some((request, step.refusals > 0))
     }
 
+    pub fn claim_below_a_payment(&self, wallet: WalletId) -> Option<Attempt> {
+        let [first, _, ..] = &self.active.get(&wallet)?.chain[..] else {
+            return None;
+        };
+        let turn = first.turn;
+        (first.payments.is_empty()).then_some(Attempt { turn, wallet })
+    }
+
     pub fn queued(&mut self, attempt: Attempt) {
         if let Some((wallet, index)) = self.find(attempt) {
             wallet.chain[index].stage = Stage::Queued;

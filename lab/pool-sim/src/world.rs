@@ -214,6 +214,9 @@ impl<'a, Q: Queue> World<'a, Q> {
                     let spills = self.queues[home].free_slots() == 0
                         && self.queues[1 - home].free_slots() > 0;
                     self.queues[home ^ usize::from(spills)].request(time(now), request, repeat);
+                    if let Some(claim) = wallets.claim_below_a_payment(attempt.wallet) {
+                        (self.queues.iter_mut()).for_each(|it| it.lift(time(now), claim));
+                    }
                 }
             }
             Event::ProofDone { prover, attempt } => {

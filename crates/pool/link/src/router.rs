@@ -53,6 +53,8 @@ struct Tracked {
     since: Time,
     at: Option<(u32, Lane)>,
     wants_check: bool,
+    /// When it was lifted, and how long its payment had waited by then.
+    lifted: Option<(Time, Duration)>,
     was_sent: bool,
     was_queued: bool,
 }
@@ -84,6 +86,7 @@ impl Router {
                     job,
                     since: now,
                     at: None,
+                    lifted: None,
                     was_sent: false,
                     was_queued: false,
                 };
@@ -94,6 +97,7 @@ impl Router {
                 self.amend(id, Sent::Release(id), |it| it.job.start = Start::Now)
             }
             Command::Check(id) => self.amend(id, Sent::Check(id), |it| it.wants_check = true),
+            Command::Lift { job, waited } => self.lift(now, job, waited),
             Command::Withdraw(id) => {
                 self.amend(id, Sent::Withdraw(id), |_| {});
                 self.jobs.remove(&id);
@@ -240,7 +244,7 @@ impl Router {
             return self.end(id, Event::Refused { job: id, refusal });
         }
         let tracked = self.jobs.get_mut(&id).expect("it was just found");
-        let prove = tracked.request(now);
+        let (prove, lifted) = (tracked.request(now), tracked.lifted);
         let bytes = prove.sealed.as_ref().map_or(0, wire::Sealed::bytes);
         let lane = match bytes > LARGE_JOB_BYTES || tracked.was_queued {
             true => Lane::Bulk,
@@ -259,6 +263,15 @@ impl Router {
             status.free_slots = status.free_slots.saturating_sub(1);
         }
         self.send(dispatcher, lane, Sent::Prove(prove));
+        if let Some((since, waited)) = lifted {
+            self.lift(now, id, waited + (now - since));
+        }
+    }
+
+    fn lift(&mut self, now: Time, job: JobId, waited: Duration) {
+        let waited_us = waited.as_micros() as u64;
+        let message = Sent::Lift(wire::Lift { job, waited_us });
+        self.amend(job, message, |it| it.lifted = Some((now, waited)));
     }
 
     /// A job that has waited already may have been promised, so only new ones are turned away.

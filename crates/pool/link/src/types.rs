@@ -46,13 +46,17 @@ pub enum Start {
 }
 
 #[derive(Clone, Debug)]
-#[expect(clippy::large_enum_variant, reason = "nearly every command is a job")]
 pub enum Command {
     Prove(Job),
     /// Lets a held job be proved. Release a chain's jobs in its order.
     Release(JobId),
     /// Asks for [`Event::Checked`] on a job that is not held.
     Check(JobId),
+    /// A payment that has `waited` so long is built on this claim, which then takes the same place.
+    Lift {
+        job: JobId,
+        waited: Duration,
+    },
     /// Nobody wants the proof any more. Events already on their way may still name the job.
     Withdraw(JobId),
     /// Bars the prover. To have the intent proved again, send a new job.

@@ -163,6 +163,8 @@ pub(crate) struct Job<C> {
     pub arrived: Instant,
     /// Its place in the pool's queue: when it came to the first gateway that held it.
     pub queued_since: Instant,
+    /// A payment is built on this claim, and this is the payment's place.
+    pub lifted_to: Option<Instant>,
     pub patience_ends: Instant,
     pub bytes: usize,
     pub charged: Option<Allowance>,
@@ -195,6 +197,7 @@ impl<C> Job<C> {
             client,
             arrived,
             queued_since: arrived,
+            lifted_to: None,
             promise: Promise::None,
             patience_ends,
         }

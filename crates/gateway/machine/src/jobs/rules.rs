@@ -149,10 +149,37 @@ impl<C: Caller> Jobs<C> {
             }
         }
         self.set_lineage(id, parents);
+        if parents == Lineage::Owners && self.table[id].is_owners {
+            self.lift_parents(out, id);
+        }
         if self.table[id].is_pooled() && self.table[id].is_owners {
             self.accept(chain, out, id);
         }
         Ok(())
+    }
+
+    /// In a short pool claims may wait for minutes, and a payment must not wait with those below it.
+    fn lift_parents(&mut self, out: &mut Outbox<C>, id: JobId) {
+        let job = &self.table[id];
+        let own_place = (!job.intent.is_claim()).then_some(job.queued_since);
+        let Some(place) = job.lifted_to.or(own_place) else {
+            return;
+        };
+        let parents = self.table.parents(&job.intent);
+        let claims = parents.filter(|(_, it)| it.intent.is_claim() && it.lifted_to.is_none());
+        for claim in Rivals::from_iter(claims.map(|it| it.0)) {
+            self.table[claim].lifted_to = Some(place);
+            self.tell_of_lift(out, claim);
+            self.marked.push_back(claim);
+        }
+    }
+
+    fn tell_of_lift(&self, out: &mut Outbox<C>, id: JobId) {
+        let job = &self.table[id];
+        if let Some(place) = job.lifted_to.filter(|_| job.is_pooled()) {
+            let (job, waited) = (pool_id(id), out.now - place);
+            out.commands.push(Command::Lift { job, waited });
+        }
     }
 
     fn set_lineage(&mut self, id: JobId, parents: Lineage) {
@@ -252,6 +279,7 @@ impl<C: Caller> Jobs<C> {
             ready_at: None,
         };
         self.proving += usize::from(!is_held);
+        self.tell_of_lift(out, id);
         Ok(())
     }
 

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use tally_api::{Call, Cause};
-use tally_protocol::Intent;
+use tally_protocol::{Hash, Intent, Nullifier};
 
 use crate::world::{GOOD_WITNESS, World};
 
@@ -302,4 +302,39 @@ fn an_accepted_job_outlasts_a_full_queue_and_its_phones_second_call() {
     network.worlds[1].stores_nothing = false;
     network.run(12_000);
     assert_eq!(network.committed(1, &chain), 3);
+}
+
+#[test]
+fn the_claims_below_a_payment_take_its_place_at_its_gateway_and_again_at_the_standby() {
+    let mut network = Network::new(&[0, 1]);
+    let world = &network.worlds[0];
+    let claiming = |intent: &Intent, note: u8| {
+        let digest = Hash([note; 32]);
+        world.changed(intent, |it| {
+            (it.nullifiers, it.outputs) = (vec![Nullifier { era: 0, digest }], Vec::new());
+        })
+    };
+    let first = claiming(&world.first(1), 1);
+    let second = claiming(&world.child(&first), 2);
+    let payment = world.child(&second);
+    let (above, apart) = (
+        claiming(&world.child(&payment), 3),
+        claiming(&world.first(2), 4),
+    );
+    network.accept(&[first, second, apart]);
+    network.run(2000);
+    let forged = network.worlds[0].rival(&payment, 1);
+    network.worlds[0].prove_with(&forged, b"forged", 0);
+    network.run(100);
+    assert_eq!(network.worlds[0].pool.lifted, []);
+
+    network.accept(&[payment, above]);
+    network.run(1000);
+    network.stopped = vec![0];
+    network.run(1400);
+    for (gateway, seconds_waited) in [(0, 0), (1, 2)] {
+        let lifted = network.worlds[gateway].pool.lifted.iter();
+        let lifted: Vec<_> = lifted.map(|(nonce, it)| (*nonce, it.as_secs())).collect();
+        assert_eq!(lifted, [(2, seconds_waited), (1, seconds_waited)]);
+    }
 }

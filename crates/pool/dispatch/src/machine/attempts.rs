@@ -85,10 +85,9 @@ impl Dispatcher {
         let (prover, entry) = (proved.prover, self.remove_job(now, lease.job));
         self.counters.proofs_wasted += u64::from(entry.as_ref().is_none_or(|it| now > it.deadline));
         if let Some(entry) = entry {
-            self.lift_claims(now, entry.applicant, entry.asked);
             let started = entry.run().map_or(now, |run| run.since);
             self.outputs.push(Output::Measured(Stages {
-                admission: entry.admitted - entry.asked,
+                admission: entry.admitted.saturating_sub(entry.asked),
                 queue: started - entry.admitted,
                 proof: now - started,
             }));

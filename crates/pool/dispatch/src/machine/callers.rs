@@ -20,13 +20,7 @@ impl Dispatcher {
         };
         match &mut entry.stage {
             Stage::Parked { is_held, .. } => *is_held = false,
-            Stage::Held => {
-                // Its parents may have passed their checks only after it did.
-                if entry.check == Check::Passed {
-                    self.lift_claims(now, self.jobs[&key].applicant, self.jobs[&key].asked);
-                }
-                self.start_or_queue(now, key);
-            }
+            Stage::Held => self.start_or_queue(now, key),
             _ => {}
         }
     }

@@ -23,9 +23,7 @@ impl Dispatcher {
         if let Some(entry) = self.jobs.get_mut(&key)
             && std::mem::replace(&mut entry.check, Check::Passed) != Check::Passed
         {
-            let (applicant, asked) = (entry.applicant, entry.asked);
             self.tell_callers(key, Message::Checked);
-            self.lift_claims(now, applicant, asked);
             if self.is_queued(key) {
                 self.charge_account(now, key);
             }

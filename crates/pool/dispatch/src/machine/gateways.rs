@@ -53,6 +53,9 @@ impl Dispatcher {
             Some(Message::Withdraw(job)) if let Some(&key) = gateway.jobs.get(&job) => {
                 self.handle_withdrawal(now, key, call(job))
             }
+            Some(Message::Lift(lift)) if let Some(&key) = gateway.jobs.get(&lift.job) => {
+                self.handle_lift(now, key, Duration::from_micros(lift.waited_us))
+            }
             Some(Message::BadProof(prover)) => self.examine_proofs_of(now, prover),
             Some(Message::Ping(ping)) => {
                 let round = Some(ping.round);
@@ -76,7 +79,10 @@ impl Dispatcher {
                     self.handle_recall_of(now, key);
                 }
             }
-            Some(Message::Release(_) | Message::Check(_) | Message::Withdraw(_)) | None => {}
+            Some(
+                Message::Release(_) | Message::Check(_) | Message::Withdraw(_) | Message::Lift(_),
+            )
+            | None => {}
         }
     }
 

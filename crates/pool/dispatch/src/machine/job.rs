@@ -108,7 +108,6 @@ pub(super) enum Stage {
         is_held: bool,
     },
     Held,
-    /// `class` is the applicant's, unless a payment depends on it.
     Queued {
         class: Class,
         rank: Rank,

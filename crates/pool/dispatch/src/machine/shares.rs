@@ -101,25 +101,17 @@ impl Dispatcher {
     }
 
     /// A payment cannot commit before the claims below it in its chain, so they wait as payments.
-    pub(super) fn lift_claims(&mut self, now: Time, payment: Applicant, asked: Time) {
-        if payment.class != Class::Payment {
+    /// Only their gateway sees the whole chain, whose jobs may be at different dispatchers.
+    pub fn handle_lift(&mut self, now: Time, key: JobKey, waited: Duration) {
+        let entry = self.jobs.get_mut(&key);
+        let Some(entry) = entry.filter(|it| it.applicant.class != Class::Payment) else {
             return;
-        }
-        let jobs = self.shares.jobs_of(payment.account).iter();
-        let below = jobs.filter(|job| job.nonce < payment.nonce);
-        if below.clone().all(|job| job.class == Class::Payment) {
-            return;
-        }
-        let mut below: Vec<_> = below.copied().collect();
-        below.sort_by_key(|job| job.nonce);
-        for rivals in below.chunk_by(|a, b| a.nonce == b.nonce) {
-            // A claim that a newer job has taken along is dead weight.
-            let newest = rivals.iter().max_by_key(|job| self.recency(job.key));
-            if let Some(claim) = newest.filter(|job| job.class != Class::Payment) {
-                self.shares.remove(payment.account, claim.key);
-                self.take_place(now, claim.key, Class::Payment, asked);
-                self.quote(now, claim.key);
-            }
+        };
+        entry.applicant.class = Class::Payment;
+        entry.asked = now.saturating_sub(waited.min(MAX_SENIORITY));
+        if entry.queued_as().is_some() {
+            self.shares.remove(entry.applicant.account, key);
+            self.start_or_queue(now, key);
         }
     }
 

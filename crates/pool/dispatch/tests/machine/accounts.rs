@@ -173,6 +173,7 @@ fn a_payment_does_not_wait_behind_all_claims_for_the_one_below_it() {
     pool.run(STEP);
     pool.ask(forged(link(payment(1), 998, 2)));
     pool.ask(link(payment(2), 999, 2));
+    pool.input(|machine, now| machine.handle_lift(now, 999, STEP));
     pool.run(PROOF * 3);
     assert!(pool.answer(2).is_some() && pool.answer(999).is_some());
     assert_eq!(pool.turn_of(998), None);
@@ -191,6 +192,7 @@ fn a_burst_of_claims_is_checked_no_faster_than_the_pool_proves() {
     pool.input(|machine, now| machine.handle_check_wanted(now, 500, call(500)));
     pool.run(STEP);
     pool.input(|machine, now| machine.handle_release(now, 2000));
+    pool.input(|machine, now| machine.handle_lift(now, 500, 2 * STEP));
     pool.run(2 * PROOF);
     assert!(pool.answer(500).is_some() && pool.answer(2000).is_some());
 }

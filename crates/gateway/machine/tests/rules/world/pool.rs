@@ -26,6 +26,8 @@ pub struct Pool {
     /// So many of the next proofs are forged.
     pub forgeries: usize,
     pub jobs_sent: usize,
+    /// The nonces of the claims that were lifted, with how long their payments had waited.
+    pub lifted: Vec<(u64, Duration)>,
     pub proofs: usize,
     pub bad_proofs: usize,
 }
@@ -50,6 +52,10 @@ impl World {
             }
             Command::Release(id) => self.queue(id),
             Command::Check(id) => self.check(id),
+            Command::Lift { job, waited } => {
+                let nonce = self.pool.jobs.get(&job).map(|it| it.intent.nonce());
+                self.pool.lifted.extend(nonce.map(|it| (it, waited)));
+            }
             Command::Withdraw(id) => _ = self.pool.jobs.remove(&id),
             Command::BadProof(_) => self.pool.bad_proofs += 1,
             Command::Tip { .. } => {}
