@@ -13,7 +13,7 @@ use tally_timing::PROOF;
 
 use super::{
     Blocks, JobId, Jobs,
-    job::{Job, Lineage, Promise, Source, Stage, Waiter, Witness},
+    job::{Job, Lineage, Order, Promise, Source, Stage, Waiter, Witness},
     look_up,
 };
 use crate::{
@@ -31,7 +31,7 @@ const PEERS: Client = Client::Connection(u64::MAX - 1);
 impl<C: Caller> Jobs<C> {
     /// Answers the callers who are not to wait for the receipt, as far as they can be.
     pub(super) fn accept(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) {
-        let (now, Some(job)) = (out.now, self.table.get_mut(id)) else {
+        let (now, Some(job)) = (out.now, self.table.get(id)) else {
             return;
         };
         let is_far_back = job.ready_at() > Some(now + ACCEPT_AFTER);
@@ -46,8 +46,12 @@ impl<C: Caller> Jobs<C> {
         if !job.waiters.iter().any(is_due) || !chain.is_newest_known(now) {
             return;
         }
-        // The kernel's checks come first, so that a phone which leaves misses no refusal.
-        let is_checked = job.lineage >= Lineage::Owners;
+        // The kernel's checks come first, so that a phone which leaves misses no refusal. So does
+        // the fate of a claim that is about to take the nonce.
+        let is_outrun = (self.table.at(&job.slot()))
+            .any(|(rival, it)| rival != id && it.intent.is_claim() && it.order() != Order::NotYet);
+        let is_checked = job.lineage >= Lineage::Owners && !is_outrun;
+        let job = &mut self.table[id];
         if is_checked && job.promise == Promise::None {
             job.promise = Promise::Uncopied;
             self.to_copy.push_back(id);
@@ -68,6 +72,29 @@ impl<C: Caller> Jobs<C> {
                 job.waiters.push(waiter);
             }
         }
+    }
+
+    /// A wallet that pays while its claim is queued takes the claim's notes along, under the same
+    /// nonce. Were the claim to commit first, the wallet might not be there to build the payment again.
+    /// The payment may have been promised by a peer, for which this gateway stands by.
+    pub(super) fn would_break_a_promise(&self, id: JobId) -> bool {
+        let job = &self.table[id];
+        if !job.intent.is_claim() {
+            return false;
+        }
+        let is_payment = |it: &Sleeper| {
+            Intent::decode(&self.genesis.network(), it.copy.intent.clone())
+                .is_ok_and(|it| !it.is_claim())
+        };
+        let own = self.table.at(&job.slot()).map(|it| it.1);
+        let own = own.filter(|it| it.is_promised() && !it.intent.is_claim());
+        let kept = self
+            .peers
+            .sleepers_at(job.slot())
+            .filter(|it| is_payment(it));
+        (own.map(|it| it.queued_since))
+            .chain(kept.map(|it| it.queued_since))
+            .any(|since| since > job.queued_since)
     }
 
     pub fn hear_peer(

@@ -117,6 +117,9 @@ impl<C: Caller> Jobs<C> {
         let slot = job.slot();
         let may_send =
             job.proved().is_some() && parents == Lineage::Sent && !self.table.has_sent(&slot);
+        if may_send && self.would_break_a_promise(id) {
+            return Err(Ending::LookUp);
+        }
         let job = &mut self.table[id];
         match &mut job.stage {
             Stage::Waiting { .. } => self.start(chain, out, id, parents)?,

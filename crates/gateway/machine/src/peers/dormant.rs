@@ -53,6 +53,10 @@ impl Dormant {
         self.bytes
     }
 
+    pub(super) fn latest_at(&self, slot: &Slot) -> Option<&Sleeper> {
+        self.sleepers.get(self.latest.get(slot)?)
+    }
+
     /// False if it is no job.
     pub(super) fn keep(&mut self, now: Instant, copy: JobCopy) -> bool {
         let Ok((account, nonce)) = Intent::peek(&copy.intent) else {

@@ -16,6 +16,7 @@ use crate::{
     accounts::{AccountKey, Accounts},
     jobs::JobId,
     limits::{BULLETIN_BYTES, BULLETIN_PERIOD, COPY_WINDOW, DORMANT_BYTES, PEER_SILENCE, TICK},
+    placed::Slot,
 };
 
 /// Names the copy of a job that was sent to a peer. Its ancestors' went there before it.
@@ -298,6 +299,11 @@ impl Peers {
             let is_absent = peer.is_absent();
             (&mut peer.incoming.dormant, is_absent)
         })
+    }
+
+    /// Each peer's latest copy of a job for this account and nonce.
+    pub fn sleepers_at(&self, slot: Slot) -> impl Iterator<Item = &Sleeper> {
+        (self.all.values()).filter_map(move |it| it.incoming.dormant.latest_at(&slot))
     }
 
     pub fn dormant_jobs(&self) -> usize {

@@ -304,22 +304,25 @@ fn an_accepted_job_outlasts_a_full_queue_and_its_phones_second_call() {
     assert_eq!(network.committed(1, &chain), 3);
 }
 
+/// A claim for the same nonce as `intent`.
+fn claiming(world: &World, intent: &Intent, note: u8) -> Intent {
+    let digest = Hash([note; 32]);
+    world.changed(intent, |it| {
+        (it.nullifiers, it.outputs) = (vec![Nullifier { era: 0, digest }], Vec::new());
+        it.new_commitment = digest;
+    })
+}
+
 #[test]
 fn the_claims_below_a_payment_take_its_place_at_its_gateway_and_again_at_the_standby() {
     let mut network = Network::new(&[0, 1]);
     let world = &network.worlds[0];
-    let claiming = |intent: &Intent, note: u8| {
-        let digest = Hash([note; 32]);
-        world.changed(intent, |it| {
-            (it.nullifiers, it.outputs) = (vec![Nullifier { era: 0, digest }], Vec::new());
-        })
-    };
-    let first = claiming(&world.first(1), 1);
-    let second = claiming(&world.child(&first), 2);
+    let first = claiming(world, &world.first(1), 1);
+    let second = claiming(world, &world.child(&first), 2);
     let payment = world.child(&second);
     let (above, apart) = (
-        claiming(&world.child(&payment), 3),
-        claiming(&world.first(2), 4),
+        claiming(world, &world.child(&payment), 3),
+        claiming(world, &world.first(2), 4),
     );
     network.accept(&[first, second, apart]);
     network.run(2000);
@@ -337,4 +340,31 @@ fn the_claims_below_a_payment_take_its_place_at_its_gateway_and_again_at_the_sta
         let lifted: Vec<_> = lifted.map(|(nonce, it)| (*nonce, it.as_secs())).collect();
         assert_eq!(lifted, [(2, seconds_waited), (1, seconds_waited)]);
     }
+}
+
+#[test]
+fn an_accepted_payment_is_not_overtaken_by_the_claim_that_it_replaces() {
+    for claims_gateway in [0, 1] {
+        let mut network = Network::new(&[0, 1]);
+        let (payments, world) = (network.payments(2), &mut network.worlds[claims_gateway]);
+        let claims = [0, 1].map(|it| claiming(world, &payments[it], it as u8));
+        claims.iter().for_each(|it| _ = world.prove(it));
+        network.run(3000);
+        network.accept(&payments[..1]);
+        network.run(11_000);
+        assert_eq!(network.committed(0, &payments[..1]), 1);
+        assert_eq!(network.committed(claims_gateway, &claims[..1]), 0);
+        assert_eq!(network.committed(claims_gateway, &claims[1..]), 1);
+    }
+}
+
+#[test]
+fn a_payment_is_not_accepted_while_a_claim_for_its_nonce_is_on_its_way_into_a_block() {
+    let mut network = Network::new(&[0, 1]);
+    let (payment, world) = (network.payments(1).remove(0), &mut network.worlds[0]);
+    world.submit(&claiming(world, &payment, 1));
+    world.run(10);
+    let phone = world.prove(&payment);
+    network.run(500);
+    assert!(phone.is_never());
 }
