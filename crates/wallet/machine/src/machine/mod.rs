@@ -296,7 +296,11 @@ impl Wallet {
         let (key, since) = (order.key.clone(), self.core.next_call);
         let work = self.work.get_or_insert_default();
         if work.orders.get(&key).is_none() {
-            work.orders.push(Pending::new(order, since, Voiding::Owed));
+            work.orders.push(Pending {
+                // So that nothing saves it as unfinished: the store has its answer.
+                limit: Limit::Cancelled,
+                ..Pending::new(order, since, Voiding::Owed)
+            });
             work.doom(&mut self.core, &key, failure);
         }
     }
@@ -306,17 +310,13 @@ impl Wallet {
             return false;
         };
         let stop = |it: &mut Pending| {
-            it.limit = Limit::Cancelled;
             // A key that is being voided stays so.
             if !(matches!(it.stage, Stage::Doomed(_)) && it.voiding.is_due()) {
                 it.voiding = voiding;
             }
         };
-        let known = work.orders.update(key, stop).is_some();
-        if known {
-            work.orders.unsaved.push(key.clone());
-            work.doom(&mut self.core, key, failure);
-        }
+        let known = work.orders.stop(key, stop);
+        work.doom(&mut self.core, key, failure);
         known
     }
 

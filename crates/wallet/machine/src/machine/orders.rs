@@ -1,6 +1,9 @@
 //! The orders that have no answer yet, first come first served.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
 use super::{CallId, Exposure, Limit, OpenOrder, chain::Serial};
 use crate::{Failure, Key, Order, Time};
@@ -170,6 +173,18 @@ impl Orders {
             self.list(place, after);
         }
         Some(result)
+    }
+
+    /// Has the store learn that no later run may go on with it. Returns whether it is here.
+    pub fn stop(&mut self, key: &Key, change: impl FnOnce(&mut Pending)) -> bool {
+        let limit = self.update(key, |it| {
+            change(it);
+            mem::replace(&mut it.limit, Limit::Cancelled)
+        });
+        if limit.is_some_and(|it| it != Limit::Cancelled) {
+            self.unsaved.push(key.clone());
+        }
+        limit.is_some()
     }
 
     pub fn remove(&mut self, key: &Key) -> Option<Order> {

@@ -121,12 +121,8 @@ impl Step<'_> {
             self.fail(key);
         }
         // A restart would not read this transaction again.
-        let stop =
-            |it: &mut Pending| (it.limit, it.voiding) = (Limit::Cancelled, Voiding::Needless);
-        if self.work.orders.update(key, stop).is_some() {
-            self.work.orders.unsaved.push(key.clone());
-            self.doom(key, Failure::Voided);
-        }
+        (self.work.orders).stop(key, |it| it.voiding = Voiding::Needless);
+        self.doom(key, Failure::Voided);
     }
 
     /// Whether a key is to be voided, and has not turned out to be paid.

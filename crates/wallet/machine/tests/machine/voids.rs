@@ -1,7 +1,7 @@
 //! What one device of an account does to the others: it voids keys, and leaves them room.
 
 use tally_api::{Call, Cause, Refusal};
-use tally_wallet_machine::{Action, Event, Failure, MAX_KEY_BYTES, Payment};
+use tally_wallet_machine::{Action, Event, Failure, MAX_KEY_BYTES, Order, Payment};
 
 use crate::{
     chain::OPENING_BALANCE,
@@ -173,4 +173,35 @@ fn only_an_attempt_that_was_pushed_out_shows_a_pass() {
     phone.spoil_attempts(1, pushed_out);
     world.pay(&mut phone, "pushed out", to, 1);
     assert_eq!(phone.passes, 1);
+}
+
+#[test]
+fn a_failure_that_is_being_voided_is_never_saved_as_unfinished() {
+    for is_voided_elsewhere in [false, true] {
+        let mut world = World::new();
+        let (mut phone, mut tablet) = (world.device(0), world.device(0));
+        let rent = Order {
+            key: key("rent"),
+            action: Action::Pay(Payment::new(world.keys(1).address(), 5)),
+            give_up_at: world.now,
+        };
+        if is_voided_elsewhere {
+            tablet.void(rent.clone(), Failure::Overdraft);
+            world.finish(&mut [&mut tablet]);
+        }
+        world.chain.pool_wait = Some(30 * SECOND);
+        // It hears of the tablet's void, and then no more.
+        let mut readings = 0;
+        phone.network = Box::new(move |call| {
+            readings += usize::from(matches!(call, Call::Account(_)));
+            match readings {
+                ..=1 => Fate::Deliver,
+                _ => Fate::Swallow,
+            }
+        });
+        phone.void(rent, Failure::Overdraft);
+        assert!(is_voided_elsewhere || phone.cancel(&key("rent")));
+        world.run(4, &mut [&mut phone]);
+        assert_eq!(phone.store.saved().orders, []);
+    }
 }
