@@ -182,7 +182,10 @@ impl Step<'_> {
         self.check_same_chain(&tip)?;
         let positions = positions(&tip, &page)?;
         let listed = positions.into_iter().zip(mem::take(&mut page.notes));
-        let new: BTreeMap<_, _> = listed.filter(|(at, _)| is_new(*at)).collect();
+        // Another gateway's page may have brought a note that the store has yet to save.
+        let (unsaved, new): (BTreeMap<_, _>, BTreeMap<_, _>) = listed
+            .filter(|(at, _)| is_new(*at))
+            .partition(|(at, _)| self.core.notes.get(*at).is_some());
         for position in consumed.iter().filter(|at| new.contains_key(at)) {
             self.core.notes.consume_ahead(*position);
         }
@@ -191,7 +194,7 @@ impl Step<'_> {
         if found {
             self.suspect(Vec::new());
         }
-        Ok(found)
+        Ok(found || !unsaved.is_empty())
     }
 
     /// Whether it could read any.

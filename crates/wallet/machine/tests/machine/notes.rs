@@ -1,6 +1,6 @@
 //! Finding, claiming and reclaiming notes.
 
-use tally_api::{Call, Cause, Refusal};
+use tally_api::{Call, Cause, NotesPage, Refusal};
 use tally_wallet_machine::{Event, OrderError};
 
 use crate::{
@@ -276,4 +276,24 @@ fn a_note_that_was_claimed_from_a_receipt_is_not_claimed_again_from_the_mailbox(
         (payee.submissions(), payee.balance()),
         (1, OPENING_BALANCE + 5)
     );
+}
+
+#[test]
+fn a_hidden_note_that_two_gateways_list_at_once_is_announced_once() {
+    let mut world = World::new();
+    let (mut payer, mut shop) = (world.device(0), world.device(1));
+    world.pay(&mut payer, "k", shop.address(), 5);
+    let listing = world.chain.answer(&Call::Notes {
+        tag: shop.address().mailbox(),
+        from_position: 0,
+        limit: 64,
+        wait_ms: 0,
+    });
+    let page = NotesPage::try_from(listing.unwrap().answer).unwrap();
+    for page in [page.clone(), page] {
+        let missed = shop.take_missed(world.now, &world.headers, page, |_| true, &[]);
+        assert!(missed.unwrap(), "the store does not have it yet");
+    }
+    world.exchange(&mut shop);
+    assert_eq!(shop.count(|it| matches!(it, Event::NoteFound(_))), 1);
 }
