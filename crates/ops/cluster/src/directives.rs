@@ -49,6 +49,9 @@ impl Operator {
 
     /// Moves the network to this program's rules. Returns a height from which they hold.
     pub async fn upgrade(&self) -> Result<u64> {
+        if self.chain().await?.tip.version < VERSION {
+            self.check_upgraded(&[]).await?;
+        }
         let needed = async || {
             let tip = self.read_chain().await?.tip;
             Ok((tip.version < VERSION).then(|| upgrade_after(tip.height)))

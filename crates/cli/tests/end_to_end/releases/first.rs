@@ -54,14 +54,19 @@ async fn up_upgrades_a_released_network_and_everything_carries_over() {
 }
 
 #[tokio::test]
-async fn a_released_backup_fits_an_upgraded_network() {
+async fn a_released_backup_fits_an_upgraded_network_which_waits_for_every_replica() {
     let (_turn, release) = (turn().await, Release::unpack(1).await);
     let (network, store) = (release.path("net"), release.path("backups"));
     let cluster = LocalCluster::open(TALLY.as_ref(), network.as_ref()).unwrap();
     let (replicas, restored) = (cluster.nodes_of(Role::Replica), Peer::replica(2));
     replicas.iter().for_each(|it| cluster.start(*it).unwrap());
     cluster.wait_ready(&replicas).await.unwrap();
-    run(["upgrade", "--dir", &network]).await.success();
+    let upgrade = async || run(["upgrade", "--dir", &network]).await;
+    cluster.stop(restored).await.unwrap();
+    upgrade().await.fails_with("replica-2 does not answer");
+    cluster.start(restored).unwrap();
+    cluster.wait_ready(&replicas).await.unwrap();
+    upgrade().await.success();
     cluster.start(Peer::gateway(0)).unwrap();
 
     cluster.stop(restored).await.unwrap();
