@@ -301,7 +301,8 @@ fn an_address_is_never_sent_over_three_times_what_it_sent() {
                     largest_answered = reply_bytes;
                 }
             }
-            assert!(largest_answered > 3200 * usize::from(packets));
+            let room = AMPLIFICATION * (datagram::PACKET_BYTES - 132);
+            assert!(largest_answered > room * usize::from(packets));
         }
     }
     let sent = it.send(&[0]);
@@ -364,6 +365,15 @@ fn a_packet_fits_a_translated_link_and_a_larger_one_of_an_earlier_release_is_tak
     let part = &[0; 1219];
     let packet = Packet::decode(&Packet::probe(1, 0)).map(|it| Packet { part, ..it }.encode());
     assert!(Packet::decode(&packet.unwrap()).is_some());
+}
+
+/// A gateway that restarts with its clock set back may answer one request twice.
+#[test]
+fn two_replies_to_one_request_never_share_a_key() {
+    let (_, key) = datagram::seal_request(&Datagrams::new().key, tip().into(), 1).unwrap();
+    let replies = [(); 2].map(|()| key.seal(&Default::default(), None));
+    assert!(replies[0][16..] != replies[1][16..]);
+    assert!(replies.iter().all(|it| key.open(it, drop).is_some()));
 }
 
 #[test]

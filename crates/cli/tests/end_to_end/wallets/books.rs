@@ -119,6 +119,7 @@ async fn a_statement_only_grows_and_is_the_same_on_every_device() {
     };
     assert_eq!(column("kind"), ["received", "sent", "sent", "reclaimed"]);
     assert_eq!(column("change"), ["1000", "-30", "-20", "30"]);
+    assert_eq!(column("revocable")[..3], ["false", "true", "true"]);
     assert_eq!(column("balance"), ["1000", "970", "950", "980"]);
     assert_eq!(
         [column("note")[1], column("note")[3]],

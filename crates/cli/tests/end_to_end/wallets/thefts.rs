@@ -7,7 +7,7 @@ use tally_api::{Call, Cause, pb::replica_client::ReplicaClient};
 use tally_client::Client;
 use tally_kernel::{SealingSecret, Witness};
 use tally_node::{ClientFile, NodeFolder, Peer, Role, SecretName};
-use tally_protocol::{Attestation, Genesis, Header, SignedHeader};
+use tally_protocol::{Attestation, Genesis, Header, Receipt, SignedHeader, decode, encode};
 use tally_wallet::Book;
 use tokio_util::sync::CancellationToken;
 
@@ -184,6 +184,22 @@ async fn replaced_replica_keys_attest_nothing_new_and_old_receipts_still_verify(
         assert!(forge(Header::clone(&old)).check(&genesis).is_ok());
         assert!(forge(Header::clone(&tip)).check(&genesis).is_err());
     }
+    // So only the ledger can show that a receipt from before then is false.
+    let mut proof: serde_json::Value = serde_json::from_slice(&fs::read(&before).unwrap()).unwrap();
+    let bytes = hex::decode(proof["receipt"].as_str().unwrap()).unwrap();
+    let mut backdated: Receipt = decode("receipt", &bytes).unwrap();
+    backdated.block.header.time_ms -= 1;
+    backdated.block = forge(backdated.block.header);
+    proof["receipt"] = hex::encode(encode(&backdated)).into();
+    let forged = town.write("forged", proof.to_string());
+    network
+        .tally(&["receipt", "verify", &forged])
+        .await
+        .success();
+    let live = async |file| network.tally(&["receipt", "verify", file, "--live"]).await;
+    live(&before).await.success();
+    live(&forged).await.fails_with("does not hold that payment");
+
     // This wallet has slept since it was made.
     assert_eq!(ada.money().await, [0, 2, 0]);
     network.stop_all().await.unwrap();

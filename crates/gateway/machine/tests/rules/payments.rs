@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use tally_api::{Call, Cause};
-use tally_gateway_machine::Decoded;
+use tally_gateway_machine::{Decoded, Unfit};
 use tally_protocol::{
     Outcome, Reference,
     testing::{TestNetwork, key, version_1_transaction},
@@ -349,5 +349,21 @@ fn old_wallets_and_old_transactions_are_told_to_upgrade() {
     assert!(
         outcome.reply().is_ok(),
         "a new wallet must learn what became of its old attempt"
+    );
+}
+
+#[test]
+fn a_stopping_gateway_takes_nothing_new_and_finishes_what_it_has() {
+    let mut world = World::new();
+    let intent = world.first(1);
+    let under_way = world.prove(&intent);
+    world.gateway.drain(world.now);
+    let late = world.prove(&world.first(2));
+    world.run(400);
+    world.receipt(&under_way, &intent);
+    assert_eq!(late.cause(), Cause::Unavailable);
+    assert_eq!(
+        (world.figures().unfit, world.figures().jobs),
+        (Some(Unfit::Draining), 0)
     );
 }

@@ -25,6 +25,7 @@ async fn backups_share_what_is_unchanged_and_only_the_newest_are_kept() {
     };
     let contents: Vec<u8> = (0..(16 << 20) + 300).map(|i| (i % 251) as u8).collect();
     fs::write(&file, &contents[..16 << 20]).unwrap();
+    fs::create_dir(file.with_file_name("empty")).unwrap();
     save(&[]).await.fails_with("stop the replica");
     save(&["--warm-up"]).await.success();
     let check = async || run([&["backup", "check"], &store[..]].concat()).await;
@@ -62,6 +63,7 @@ async fn backups_share_what_is_unchanged_and_only_the_newest_are_kept() {
         restore(number).await.success();
         let restored = fs::read(replicas.data(ALL[1]).join("extra")).unwrap();
         assert!(restored == contents[..(16 << 20) + tail]);
+        assert!(replicas.data(ALL[1]).join("empty").is_dir());
     }
 
     let piece = objects(&dir, "pieces")
