@@ -186,10 +186,10 @@ fn simulate_all(members_change: bool) {
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in 0..4 {
+    for (seed, members_change) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
         assert_eq!(
-            simulate(seed, seed > 1).fingerprint,
-            simulate(seed, seed > 1).fingerprint,
+            simulate(seed, members_change).fingerprint,
+            simulate(seed, members_change).fingerprint,
             "seed {seed}"
         );
     }

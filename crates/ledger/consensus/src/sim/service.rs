@@ -57,7 +57,13 @@ fn a_leader_that_vanishes_is_replaced_within_300_ms_whoever_has_the_longest_log(
 }
 
 #[test]
-fn a_killed_leader_is_replaced_within_a_second_with_another_replica_down() {
+fn a_killed_leader_is_replaced_within_a_second() {
+    script(async |world, [leader, _, _]| {
+        assert!(failover(world, leader, || world.crash(leader)).await < Duration::from_secs(1));
+    });
+    script(async |world, [leader, _, _, _, _]| {
+        assert!(failover(world, leader, || world.crash(leader)).await < Duration::from_secs(1));
+    });
     script(async |world, [leader, next, _, _, _]| {
         world.crash(next);
         assert!(failover(world, leader, || world.crash(leader)).await < Duration::from_secs(1));

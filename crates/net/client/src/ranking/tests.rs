@@ -89,15 +89,18 @@ fn when_all_grow_slow_together_nobody_moves() {
 }
 
 #[test]
-fn a_quiet_client_leaves_a_server_that_lost_one_call_and_comes_back() {
-    let (now, mut ranking) = (START, ranking(3));
-    let usual = ranking.order(now, 7, None);
-    ranking.lost(now, usual[0], usual[1]);
-    assert_eq!(ranking.order(now, 7, None), [usual[1], usual[2], usual[0]]);
-    assert_eq!(
-        ranking.order(now + SHORT_RESTS.first_rest + STEP * DOUBLINGS, 7, None),
-        usual
-    );
+fn a_quiet_client_or_a_phone_leaves_a_server_that_lost_one_call_and_comes_back() {
+    for policy in [SHORT_RESTS, LONG_RESTS] {
+        let back = START + policy.first_rest + STEP * DOUBLINGS;
+        let mut ranking = Ranking::new(START, policy, vec![None; 3]);
+        let usual = ranking.order(START, 7, None);
+        ranking.lost(START, usual[0], usual[1]);
+        assert_eq!(
+            ranking.order(START, 7, None),
+            [usual[1], usual[2], usual[0]]
+        );
+        assert_eq!(ranking.order(back, 7, None), usual);
+    }
 }
 
 #[test]
