@@ -15,7 +15,7 @@ use crate::{
     Client,
     limits::{
         BACKLOG_READ_WINDOW, CLIENT_READ_WINDOW, LONGEST_READ_WAIT, NOTES_GUESS, PAGE_GUESS,
-        QUEUED_READ_BYTES, READ_WINDOW, READS_TOGETHER, SMALL_READ,
+        QUEUED_READ_BYTES, READ_WINDOW, READS_TOGETHER, REVIEW_PERIOD, SMALL_READ,
     },
     replicas::Replicas,
     shares::Shares,
@@ -26,6 +26,8 @@ slotmap::new_key_type! { pub struct ReadId; }
 /// Each has its own connections, so that no small answer waits behind megabytes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Lane {
+    /// What became of a payment. That is a receipt too, so no backlog of other reads holds it up.
+    Outcome,
     Small,
     Paged,
 }
@@ -74,11 +76,13 @@ struct Queue {
 pub(crate) struct Reads<P> {
     entries: SlotMap<ReadId, Entry<P>>,
     readers: HashMap<(Client, Lane), Reader>,
-    lanes: [Queue; 2],
+    lanes: [Queue; 3],
     /// Admitted, and refused by every replica that serves. They are tried again at the next tick.
     waiting: Vec<ReadId>,
     /// Until then there may be reads that have waited out an outage.
     backlog_until: Option<Instant>,
+    /// More than a window of reads is not looked through again before then.
+    next_sweep: Option<Instant>,
     #[default(Shares::new(QUEUED_READ_BYTES))]
     bytes: Shares<Client>,
 }
@@ -150,7 +154,11 @@ impl<P> Reads<P> {
             true if tip.is_some_and(|tip| replicas.highest() > Some(tip + 1)) => 0,
             true => BACKLOG_READ_WINDOW,
         };
-        for lane in [Lane::Small, Lane::Paged] {
+        for (lane, window) in [
+            (Lane::Outcome, READ_WINDOW),
+            (Lane::Small, window),
+            (Lane::Paged, window),
+        ] {
             while self.lanes[lane as usize].in_flight < window
                 && let Some(id) = self.lanes[lane as usize].turns.pop()
             {
@@ -217,6 +225,18 @@ impl<P> Reads<P> {
             // Or every later sweep would walk the room that a flood once took.
             *self = Self::default();
         }
+        for id in std::mem::take(&mut self.waiting) {
+            if let Some(entry) = self.entries.get_mut(id) {
+                entry.tried = 0;
+                let queue = &mut self.lanes[lane(&entry.request.call) as usize];
+                queue.turns.push(&mut LastTurn::default(), 0, id);
+            }
+        }
+        let is_long = self.entries.len() > READ_WINDOW / SMALL_READ;
+        if is_long && refusal.is_none() && self.next_sweep > Some(now) {
+            return Vec::new();
+        }
+        self.next_sweep = Some(now + REVIEW_PERIOD);
         let (ids, mut owed): (Vec<_>, _) = (self.entries.keys().collect(), Vec::new());
         for id in &ids {
             let entry = &self.entries[*id];
@@ -237,13 +257,6 @@ impl<P> Reads<P> {
                 continue;
             };
             owed.extend(self.remove(*id).zip(refusal));
-        }
-        for id in std::mem::take(&mut self.waiting) {
-            if let Some(entry) = self.entries.get_mut(id) {
-                entry.tried = 0;
-                let queue = &mut self.lanes[lane(&entry.request.call) as usize];
-                queue.turns.push(&mut LastTurn::default(), 0, id);
-            }
         }
         if self.entries.len() < ids.len() {
             let is_kept = |id: ReadId| self.entries.contains_key(id);
@@ -280,6 +293,7 @@ fn choose(replicas: &Replicas, tried: u64, turn: usize) -> Option<usize> {
 
 fn lane(call: &Call) -> Lane {
     match call {
+        Call::Outcome { .. } => Lane::Outcome,
         Call::Block { .. } | Call::Notes { .. } | Call::Transactions { .. } => Lane::Paged,
         _ if items(call) > 1 => Lane::Paged,
         _ => Lane::Small,

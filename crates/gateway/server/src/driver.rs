@@ -62,7 +62,7 @@ pub(crate) struct Driver {
     tls: Tls,
     probes: Vec<Link>,
     /// By lane, then by replica.
-    reads: [Vec<Link>; 2],
+    reads: [Vec<Link>; 3],
     metrics: Arc<Metrics>,
     figures: watch::Sender<Figures>,
 }
@@ -111,7 +111,7 @@ impl Driver {
             peers,
             tls: folder.tls.clone(),
             probes: links()?,
-            reads: [links()?, links()?],
+            reads: [links()?, links()?, links()?],
             inbox,
             inputs,
             metrics,

@@ -224,6 +224,29 @@ fn after_an_outage_receipts_go_before_reads_and_a_slow_first_block_sends_nobody_
 }
 
 #[test]
+fn after_an_outage_a_lost_receipt_is_looked_up_ahead_of_its_connections_old_reads() {
+    let mut world = World::new();
+    let intent = world.first(1);
+    world.submit(&intent);
+    world.run(1000);
+    world.makes_blocks = false;
+    (world.replicas.iter_mut()).for_each(|it| it.is_cut = true);
+    world.run(3000);
+    let read = |_| world.call(Call::Account(intent.account()));
+    let readers: Vec<_> = (0..20_000).map(read).collect();
+    world.run(1000);
+
+    world.makes_blocks = true;
+    (world.replicas.iter_mut()).for_each(|it| it.is_cut = false);
+    delay_all(&mut world, 20);
+    world.run(500);
+    let payer = world.await_outcome(&intent, 0);
+    world.run(50);
+    world.receipt(&payer, &intent);
+    assert!(readers[0].reply().is_ok() && readers[19_999].waits());
+}
+
+#[test]
 fn a_gateway_cut_from_a_chain_that_goes_on_lets_every_caller_go() {
     for reaches_pool in [true, false] {
         let mut world = World::new();
