@@ -13,7 +13,11 @@ until they are revoked, and this harm outlived the revocation.
 | Read again when a charter drops a gateway | It helps only if the operator finds out, and nothing shows them |
 | Ask one other gateway | Calls are hedged, so the wallet does not know who gave the first page |
 | Ask all gateways | The cost grows with the network |
-| **Two gateways list it again** (chosen) | The mailbox's bytes travel three times, and `sync` and `claim` take one more round trip |
+| Two gateways send the whole mailbox again (76b8d54) | Its bytes travel three times. Reading 200 notes took 192 to 260 KB, and the test that compares a slow link with a good one failed |
+| **Two gateways list its positions** (chosen) | `sync` and `claim` take one more round trip. The same read takes 90 to 96 KB, and a replica reads only its index |
+
+We first shipped the whole pages because they needed no new call, and had not counted their bytes. `GetNotePositions` is that call. A wallet fetches only the
+positions at which it holds no note. A server of 447d41e refuses it as unknown, and the check then waits for the upgrade.
 
 The file keeps how far each gateway has listed, and a stretch is done once two have. So a liar moves only its own mark. Payments are untouched, a
 phone that only listens makes no call, and a caller waits four round trips at most. Nothing is unsealed twice. The first draft let one check run at a time,

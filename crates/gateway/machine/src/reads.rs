@@ -294,7 +294,10 @@ fn choose(replicas: &Replicas, tried: u64, turn: usize) -> Option<usize> {
 fn lane(call: &Call) -> Lane {
     match call {
         Call::Outcome { .. } => Lane::Outcome,
-        Call::Block { .. } | Call::Notes { .. } | Call::Transactions { .. } => Lane::Paged,
+        Call::Block { .. }
+        | Call::Notes { .. }
+        | Call::NotePositions { .. }
+        | Call::Transactions { .. } => Lane::Paged,
         _ if items(call) > 1 => Lane::Paged,
         _ => Lane::Small,
     }
@@ -321,7 +324,7 @@ fn size(call: &Call) -> usize {
 fn cost(call: &Call, recent_reply: Option<usize>) -> usize {
     let page = |guess: usize| recent_reply.map_or(guess, |bytes| bytes.max(guess / 4));
     match call {
-        Call::Notes { .. } => page(NOTES_GUESS),
+        Call::Notes { .. } | Call::NotePositions { .. } => page(NOTES_GUESS),
         Call::Block { .. } | Call::Transactions { .. } => page(PAGE_GUESS),
         _ => size(call) + SMALL_READ * items(call).max(1),
     }

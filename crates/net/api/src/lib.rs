@@ -16,7 +16,7 @@ pub use pb::{Refusal, call::Body as CallBody, refusal::Cause, reply::Body as Rep
 pub use request::{Call, Request};
 pub use response::{
     AccountAnswer, Answer, BlockPage, BlockPathAnswer, CommittedTransaction, LedgerNote, NotesPage,
-    NullifiersAnswer, Response, TransactionsPage,
+    NullifiersAnswer, PositionsPage, Response, TransactionsPage,
 };
 pub use summary::{AccountRow, BlockSummary, adopt_charter, charter_bytes};
 

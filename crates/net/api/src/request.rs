@@ -40,6 +40,10 @@ pub enum Call {
         limit: u32,
         wait_ms: u32,
     },
+    NotePositions {
+        tag: Tag,
+        from_position: u64,
+    },
     NotePaths(Vec<u64>),
     Transactions {
         account: AccountId,
@@ -120,6 +124,13 @@ impl From<Request> for CallBody {
                     from_position,
                     limit,
                     wait_ms,
+                })
+            }
+            Call::NotePositions { tag, from_position } => {
+                Self::GetNotePositions(pb::GetNotePositionsRequest {
+                    min_height,
+                    tag: to_bytes(&tag),
+                    from_position,
                 })
             }
             Call::NotePaths(positions) => Self::GetNotePaths(pb::GetNotePathsRequest {
@@ -222,6 +233,11 @@ impl TryFrom<CallBody> for Request {
                 };
                 call.at_least(r.min_height)
             }
+            CallBody::GetNotePositions(r) => Call::NotePositions {
+                tag: decode("tag", &r.tag)?,
+                from_position: r.from_position,
+            }
+            .at_least(r.min_height),
             CallBody::GetNotePaths(r) => {
                 limit("the number of positions", r.positions.len(), MAX_ITEMS)?;
                 Call::NotePaths(r.positions).at_least(r.min_height)

@@ -33,6 +33,7 @@ pub enum Answer {
     Account(AccountAnswer),
     Nullifiers(NullifiersAnswer),
     Notes(NotesPage),
+    NotePositions(PositionsPage),
     Transactions(TransactionsPage),
     Outcome(Outcome),
 }
@@ -67,6 +68,13 @@ pub struct NotesPage {
     pub tip: SignedHeader,
     pub notes: Vec<LedgerNote>,
     pub blocks: Vec<BlockPath>,
+    pub next_position: u64,
+    pub more: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct PositionsPage {
+    pub positions: Vec<u64>,
     pub next_position: u64,
     pub more: bool,
 }
@@ -117,6 +125,7 @@ answer_kinds!(
     Account(AccountAnswer),
     Nullifiers(NullifiersAnswer),
     Notes(NotesPage),
+    NotePositions(PositionsPage),
     Transactions(TransactionsPage),
     Outcome(Outcome)
 );
@@ -173,6 +182,12 @@ impl From<Response> for ReplyBody {
                 tip: to_bytes(&page.tip),
                 notes: page.notes.into_iter().map(note_to_wire).collect(),
                 blocks: page.blocks.iter().map(to_bytes).collect(),
+                next_position: page.next_position,
+                more: page.more,
+            }),
+            Answer::NotePositions(page) => Self::NotePositions(pb::GetNotePositionsResponse {
+                height,
+                positions: page.positions,
                 next_position: page.next_position,
                 more: page.more,
             }),
@@ -260,6 +275,14 @@ impl ReplyBody {
                     more: r.more,
                 };
                 (r.height, Answer::Notes(page))
+            }
+            Self::NotePositions(r) => {
+                let page = PositionsPage {
+                    positions: r.positions,
+                    next_position: r.next_position,
+                    more: r.more,
+                };
+                (r.height, Answer::NotePositions(page))
             }
             Self::Transactions(r) => {
                 let transactions = r

@@ -34,6 +34,10 @@ fn a_request_that_decodes_can_be_passed_on_unchanged() {
             limit: 1000,
             wait_ms: 1000,
         },
+        Call::NotePositions {
+            tag: chain.address.tag,
+            from_position: 1,
+        },
         Call::NotePaths(vec![1, 300]),
         Call::Transactions {
             account,
@@ -112,6 +116,11 @@ fn answers(chain: &Chain) -> Vec<Answer> {
             }],
             more: true,
             earlier_block: Some(1),
+        }),
+        Answer::NotePositions(tally_api::PositionsPage {
+            positions: vec![1, 300],
+            next_position: 301,
+            more: true,
         }),
         Answer::BlockPath(BlockPathAnswer {
             tip: chain.tip(),

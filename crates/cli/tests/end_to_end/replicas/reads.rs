@@ -44,6 +44,19 @@ async fn each_note_of_a_large_block_arrives_exactly_once_at_any_page_size() {
 
     let reader = &replicas.reader;
     let end = replicas.tip().await.next_position();
+    let whole: NotesPage = ask(reader, notes_call(0, 1024, 0)).await;
+    let tag = whole.notes[0].tag;
+    let call = Call::NotePositions {
+        tag,
+        from_position: 0,
+    };
+    let listed: tally_api::PositionsPage = ask(reader, call).await;
+    assert_eq!(listed.positions, check_page(reader, &whole));
+    assert_eq!(
+        (listed.next_position, listed.more),
+        (whole.next_position, true)
+    );
+
     let positions = vec![end - 1, 0, 700, 0, 4];
     let page: NotesPage = ask(reader, Call::NotePaths(positions.clone())).await;
     assert_eq!(check_page(reader, &page), positions);

@@ -4,8 +4,9 @@ use std::io;
 
 use bytes::Bytes;
 use tally_api::{
-    AccountAnswer, Answer, BlockPage, BlockPathAnswer, Call, Cause, LedgerNote, NotesPage,
-    NullifiersAnswer, PAGE_BYTES, Refusal, Request, Response, pb::BlockEntry,
+    AccountAnswer, Answer, BlockPage, BlockPathAnswer, Call, Cause, LedgerNote, MAX_ITEMS,
+    NotesPage, NullifiersAnswer, PAGE_BYTES, PositionsPage, Refusal, Request, Response,
+    pb::BlockEntry,
 };
 use tally_archive::{Archive, LANDMARK_NONCES, ReadError, StoredBlock};
 use tally_ledger::{Outlook, StorageError};
@@ -108,6 +109,10 @@ impl Answers<'_> {
                 limit,
                 ..
             } => Answer::Notes(self.mailbox(*tag, *from_position, *limit as usize, budget)?),
+            Call::NotePositions { tag, from_position } => {
+                budget.spend(budget::BLOCK)?;
+                Answer::NotePositions(self.positions(*tag, *from_position, MAX_ITEMS)?)
+            }
             Call::NotePaths(positions) => Answer::Notes(self.notes_at(positions, budget)?),
             Call::Transactions {
                 account,
@@ -194,15 +199,24 @@ impl Answers<'_> {
         limit: usize,
         budget: &mut Budget,
     ) -> Result<NotesPage, Failure> {
+        let page = self.positions(tag, from, limit)?;
+        budget.spend(page.positions.len() * budget::NOTE)?;
+        Ok(NotesPage {
+            next_position: page.next_position,
+            more: page.more,
+            ..self.notes_in_order(&page.positions, budget)?
+        })
+    }
+
+    fn positions(&self, tag: Tag, from: u64, limit: usize) -> Result<PositionsPage, Failure> {
         let end = self.tip.header.next_position().max(from);
         let mut positions = self.archive.find_notes(tag, from..end, limit + 1)?;
         let first_left_out = positions.get(limit).copied();
         positions.truncate(limit);
-        budget.spend(positions.len() * budget::NOTE)?;
-        Ok(NotesPage {
+        Ok(PositionsPage {
+            positions,
             next_position: first_left_out.unwrap_or(end),
             more: first_left_out.is_some(),
-            ..self.notes_in_order(&positions, budget)?
         })
     }
 

@@ -287,7 +287,7 @@ fn subject(call: &Call) -> u64 {
     match call {
         Call::Header { block: Some(block) } | Call::BlockPath { block } => *block,
         Call::Transactions { account, .. } => start(&account.0),
-        Call::Notes { tag, .. } => start(&tag.0),
+        Call::Notes { tag, .. } | Call::NotePositions { tag, .. } => start(&tag.0),
         Call::NotePaths(positions) => positions.first().copied().unwrap_or(0),
         Call::Nullifiers(all) => all.first().map_or(0, |first| start(&first.digest.0)),
         _ => account_of(call).map_or(u64::MAX, |account| start(&account.0)),

@@ -30,7 +30,7 @@ use crate::{
 const VERSION_HEADER: &str = "tally-version";
 
 /// Each unary method, and the field of `Call` that holds the same request.
-const METHODS: [(&str, u32); 12] = [
+const METHODS: [(&str, u32); 13] = [
     ("GetGenesis", 2),
     ("GetHeader", 3),
     ("GetBlock", 4),
@@ -43,6 +43,7 @@ const METHODS: [(&str, u32); 12] = [
     ("Submit", 11),
     ("Prove", 12),
     ("GetBlockPath", 13),
+    ("GetNotePositions", 14),
 ];
 
 type FindConnection = fn(&http::Extensions) -> Option<Arc<Connection>>;

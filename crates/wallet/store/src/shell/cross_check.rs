@@ -1,12 +1,17 @@
-//! Nothing proves that a page of the mailbox is complete. So two gateways list again what the wallet
-//! has read, and no single one can hide a note for good.
+//! Nothing proves that a page of the mailbox is complete. So two gateways list the positions of what
+//! the wallet has read, and no single one can hide a note for good.
 
-use std::{collections::BTreeMap, sync::mpsc::Sender, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::mpsc::Sender,
+    time::Duration,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
 use rand::seq::SliceRandom;
-use tally_api::{Call, NotesPage};
+use tally_api::{Call, NotesPage, PositionsPage};
 use tally_client::Link;
 use tally_timing::HICCUP;
 use tokio::{task::JoinHandle, time::timeout};
@@ -21,7 +26,7 @@ use crate::{Error, Time};
 /// One more than may lie.
 const GATEWAYS: usize = 2;
 /// Few enough not to hold up a payment on a slow link.
-const NOTES_A_PAGE: u32 = 64;
+const NOTES_A_PAGE: usize = 64;
 /// A new session and its first call. A longer check goes on in the background, or the next time.
 const ROUND_TRIPS_WAITED: u32 = 4;
 /// A wallet that watches may never sync.
@@ -38,6 +43,15 @@ impl Listed {
         let agreed = ends.into_iter().nth_back(GATEWAYS - 1);
         agreed.max(self.0.get(gateway).copied()).unwrap_or(0)
     }
+}
+
+/// A part of the mailbox, as one gateway lists it.
+struct Stretch {
+    range: Range<u64>,
+    /// Where the wallet holds no note: it was left out, or is sealed so that nobody can read it.
+    unknown: Vec<u64>,
+    has_notes: bool,
+    more: bool,
 }
 
 impl OpenWallet {
@@ -83,42 +97,73 @@ impl Driver {
     /// `None` if the gateway has listed all that the wallet has read.
     fn next_to_list(&self, gateway: &str) -> Option<Call> {
         let from_position = self.store.listed.next_for(gateway);
-        (from_position < self.wallet.progress().cursor).then(|| Call::Notes {
+        (from_position < self.wallet.progress().cursor).then(|| Call::NotePositions {
             tag: self.wallet.address().mailbox(),
             from_position,
-            limit: NOTES_A_PAGE,
-            wait_ms: 0,
         })
     }
 
-    /// Whether the page held a note that was left out. It then counts only when it comes again, so
-    /// that the file never says "listed" before it has the note.
-    fn compare(&mut self, gateway: &str, page: NotesPage) -> Result<bool, Error> {
+    fn compare(&self, gateway: &str, page: PositionsPage) -> Result<Stretch, Error> {
         let end = page.next_position.min(self.wallet.progress().cursor);
         let range = self.store.listed.next_for(gateway)..end;
-        let (known, consumed) = self.store.book().positions_in(&range)?;
-        let (now, has_notes) = (self.now(), !page.notes.is_empty());
-        let is_new = |position| range.contains(&position) && !known.contains(&position);
-        let missed = (self.wallet).take_missed(now, &self.handles.headers, page, is_new, &consumed);
-        let found = missed.map_err(|why| Error::Unreachable(why.to_string()))?;
-        if !found {
-            self.store.listed.0.insert(gateway.to_owned(), end);
-            // An empty stretch costs less to list again than to save.
-            self.store.has_new_listing |= has_notes;
+        let known = BTreeSet::from_iter(self.store.book().positions_in(&range)?.0);
+        let is_unknown = |at: &u64| range.contains(at) && !known.contains(at);
+        let mut unknown = page.positions.iter().copied().filter(is_unknown);
+        let wanted = unknown.by_ref().take(NOTES_A_PAGE).collect();
+        let first_left = unknown.next();
+        Ok(Stretch {
+            range: range.start..first_left.unwrap_or(end),
+            unknown: wanted,
+            has_notes: !page.positions.is_empty(),
+            more: page.more || first_left.is_some(),
+        })
+    }
+
+    /// Whether the stretch held a note that was left out. It then counts only when it is listed
+    /// again, so that the file never says "listed" before it has the note.
+    fn settle(
+        &mut self,
+        gateway: &str,
+        stretch: Stretch,
+        unknown: Option<NotesPage>,
+    ) -> Result<bool, Error> {
+        if let Some(page) = unknown {
+            let (known, consumed) = self.store.book().positions_in(&stretch.range)?;
+            let is_new = |at| stretch.unknown.contains(&at) && !known.contains(&at);
+            let now = self.now();
+            let found =
+                (self.wallet).take_missed(now, &self.handles.headers, page, is_new, &consumed);
+            if found.map_err(|why| Error::Unreachable(why.to_string()))? {
+                return Ok(true);
+            }
         }
-        Ok(found)
+        self.store
+            .listed
+            .0
+            .insert(gateway.to_owned(), stretch.range.end);
+        // An empty stretch costs less to list again than to save.
+        self.store.has_new_listing |= stretch.has_notes;
+        Ok(false)
     }
 }
 
 /// Whether it found a note. Any trouble leaves the rest for the next time.
 async fn list_again(inputs: &Sender<Input>, link: &Link) -> bool {
+    let ask = async |call: Call| Some(link.call(call.at_least(0)).await.ok()?.answer);
     let page = async || {
-        let (asked, answered) = (link.clone(), link.clone());
-        let call = run_on(inputs, move |it| Ok(it.next_to_list(asked.address())));
-        let answer = link.call(call.await.ok()??.at_least(0)).await.ok()?.answer;
-        let page = NotesPage::try_from(answer).ok()?;
-        let more = page.more;
-        let found = run_on(inputs, move |it| it.compare(answered.address(), page));
+        let [first, second, third] = [link.clone(), link.clone(), link.clone()];
+        let call = run_on(inputs, move |it| Ok(it.next_to_list(first.address())));
+        let page = ask(call.await.ok()??).await?.try_into().ok()?;
+        let stretch = run_on(inputs, move |it| it.compare(second.address(), page));
+        let stretch = stretch.await.ok()?;
+        let unknown = match stretch.unknown.clone() {
+            none if none.is_empty() => None,
+            some => Some(ask(Call::NotePaths(some)).await?.try_into().ok()?),
+        };
+        let more = stretch.more;
+        let found = run_on(inputs, move |it| {
+            it.settle(third.address(), stretch, unknown)
+        });
         Some((found.await.ok()?, more))
     };
     let mut found_any = false;
