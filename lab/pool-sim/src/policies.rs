@@ -76,11 +76,8 @@ impl Policies {
     }
 
     pub fn name(&self) -> String {
-        let queue = match self.queue {
-            QueueKind::Tally => "tally",
-            QueueKind::FirstCome => "first-come",
-            QueueKind::NewestFirst => "newest-first",
-        };
+        let queue = self.queue.to_possible_value().expect("none is hidden");
+        let queue = queue.get_name();
         let forecast = if self.no_forecast {
             ", no forecast"
         } else {

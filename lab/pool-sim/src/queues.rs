@@ -31,7 +31,7 @@ pub trait Queue {
     fn prover_joined(&mut self, now: Time, prover: LinkId, slots: u32);
     fn prover_draining(&mut self, now: Time, prover: LinkId);
     fn prover_lost(&mut self, now: Time, prover: LinkId);
-    fn proof(&mut self, now: Time, prover: LinkId, attempt: Attempt);
+    fn answer(&mut self, now: Time, prover: LinkId, attempt: Attempt, task: Task);
     fn tick(&mut self, now: Time);
     fn drain(&mut self, now: Time, into: &mut Vec<Outcome>);
     fn figures(&self, now: Time) -> Figures;
@@ -39,7 +39,6 @@ pub trait Queue {
     fn free_slots(&self) -> u32;
     fn withdraw(&mut self, now: Time, attempt: Attempt);
     fn lift(&mut self, _now: Time, _claim: Attempt) {}
-    fn checked(&mut self, _now: Time, _prover: LinkId, _attempt: Attempt) {}
     fn block_interval(&mut self, _interval: Duration) {}
 }
 
@@ -66,12 +65,8 @@ impl Queue for Dispatcher {
         self.handle_closed(now, prover);
     }
 
-    fn proof(&mut self, now: Time, prover: LinkId, attempt: Attempt) {
-        self.handle_prover_message(
-            now,
-            prover,
-            testing::answer(attempt.key(), Task::Prove, PASSED),
-        );
+    fn answer(&mut self, now: Time, prover: LinkId, attempt: Attempt, task: Task) {
+        self.handle_prover_message(now, prover, testing::answer(attempt.key(), task, PASSED));
     }
 
     fn tick(&mut self, now: Time) {
@@ -116,14 +111,6 @@ impl Queue for Dispatcher {
 
     fn withdraw(&mut self, now: Time, attempt: Attempt) {
         self.handle_withdrawal(now, attempt.key(), attempt.call());
-    }
-
-    fn checked(&mut self, now: Time, prover: LinkId, attempt: Attempt) {
-        self.handle_prover_message(
-            now,
-            prover,
-            testing::answer(attempt.key(), Task::Check, PASSED),
-        );
     }
 
     fn block_interval(&mut self, interval: Duration) {
@@ -291,7 +278,7 @@ impl Queue for PlainQueue {
         self.fill_slots(now);
     }
 
-    fn proof(&mut self, now: Time, id: LinkId, attempt: Attempt) {
+    fn answer(&mut self, now: Time, id: LinkId, attempt: Attempt, _task: Task) {
         let Some(prover) = self.provers.get_mut(&id) else {
             return;
         };

@@ -13,20 +13,20 @@ use tally_bench::draws::{Purpose, Stream, Traits, stream};
 use tally_bench::workload::{Ms, WalletId, Workload, ms};
 use tally_dispatch::machine::{Applicant, Call, Class, Job, JobKey, LinkId, Request};
 use tally_pool_link::{Cause, Refusal};
+use tally_protocol::{BULK_CLAIM_NOTES, Parameters};
 
 use crate::agenda::{Agenda, Event};
 use crate::record::Record;
 
-const SHORTEST_BLOCK_MS: Ms = 125;
+const SHORTEST_BLOCK_MS: Ms = Parameters::DEFAULT_BLOCK_INTERVAL_MS;
 const LONGEST_BLOCK_MS: Ms = 1000;
-const LIFETIME_BLOCKS: Ms = 60;
+const LIFETIME_BLOCKS: Ms = tally_protocol::LIFETIME_BLOCKS as Ms;
 /// From a finished proof into the log: checking it, and folding a batch.
 const ORDER_MS: Ms = 8;
 /// From a block's close to the receipt at the gateway: replication, the roots and the attestations.
 const ATTEST_MS: Ms = 20;
 const CLAIM_LIFE_MS: Ms = 3_600_000;
 const FIRST_BACK_OFF_MS: Ms = 500;
-const BULK_CLAIM_NOTES: usize = 32;
 /// What a payment or a claim takes at a dispatcher.
 const JOB_BYTES: usize = 2400;
 

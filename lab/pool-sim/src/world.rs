@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use rand::seq::SliceRandom;
 use tally_bench::draws::{Arrivals, Purpose, Stream, stream};
 use tally_bench::workload::{Action as FaultAction, Ms, Target, Workload, ms};
-use tally_dispatch::machine::{self as dispatch, Figures, LinkId};
+use tally_dispatch::machine::{self as dispatch, Figures, LinkId, Task};
 use tally_scaler::machine::{
     self as scaling, Action, History, NodeId, Policy, Reading, Roster, Scaler,
 };
@@ -19,7 +19,7 @@ use crate::queues::{Order, Outcome, PlainQueue, Queue};
 use crate::record::Record;
 use crate::wallets::{Attempt, Wallets};
 
-pub const PROOF_MS: Ms = 200;
+pub const PROOF_MS: Ms = tally_timing::PROOF.as_millis() as Ms;
 /// A slot also loses a little time between two jobs.
 pub const SLOT_MS: Ms = PROOF_MS + 2;
 const DISPATCHERS: usize = 2;
@@ -226,7 +226,8 @@ impl<'a, Q: Queue> World<'a, Q> {
                     if let Some(spare) = connection.spare.take() {
                         self.assign(prover, spare);
                     }
-                    self.queue_of(prover).proof(time(now), prover, attempt);
+                    self.queue_of(prover)
+                        .answer(time(now), prover, attempt, Task::Prove);
                 }
             }
             Event::Joins(node) => {
@@ -243,7 +244,8 @@ impl<'a, Q: Queue> World<'a, Q> {
         match outcome {
             Outcome::Prove(prover, attempt) => self.assign(prover, attempt),
             Outcome::Check(prover, attempt) => {
-                self.queue_of(prover).checked(time(now), prover, attempt)
+                self.queue_of(prover)
+                    .answer(time(now), prover, attempt, Task::Check)
             }
             Outcome::Queued(attempt) => self.wallets.queued(attempt),
             Outcome::Proved(attempt) => self.wallets.prove(0, attempt, Some(now), &mut self.agenda),
