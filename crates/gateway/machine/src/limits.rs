@@ -108,6 +108,12 @@ pub const CLOSING_MARGIN: Duration = part(BATCH_SPACING, 2, 1);
 pub const VERIFY_BATCH: usize = 512;
 /// With little credit left a batch may still be this large, or a slow leader would get small ones.
 pub const SMALLEST_FULL_BATCH_BYTES: usize = 64 << 10;
+/// A transaction of more bytes, which takes about 300 notes, leaves the credit that small ones need
+/// until the block closes. That is reckoned at 20,000 a second, or half of a leader's first grant.
+pub const LARGE_JOB_BYTES: usize = 64 << 10;
+pub const KEPT_BYTES_PER_SECOND: f64 = 8e6;
+/// However short the credit is, a large one whose turn has come goes this long after the last.
+pub const LONGEST_LARGE_WAIT: Duration = part(HICCUP, 2, 1);
 /// A block of more transactions is shared among the cores, since every gateway reads all of it.
 pub const ROWS_ON_ONE_CORE: usize = 32 << 10;
 /// Receipts are handed out in groups of this many, which can go to different cores.

@@ -14,7 +14,10 @@ use tally_timing::{HICCUP, ZONE_ROUND_TRIP};
 
 use crate::{
     Caller, Output, StreamId,
-    limits::{BATCH_SPACING, CLOSING_MARGIN, LONGEST_BATCH_SPACING, PROBATION, ROUTE_STALL, TICK},
+    limits::{
+        BATCH_SPACING, CLOSING_MARGIN, KEPT_BYTES_PER_SECOND, LONGEST_BATCH_SPACING, PROBATION,
+        ROUTE_STALL, TICK,
+    },
     outbox::Outbox,
     replicas::Replicas,
 };
@@ -221,6 +224,16 @@ impl Offers {
         stream.map_or(0, |it| {
             it.credit_bytes.saturating_sub(it.sent_bytes) as usize
         })
+    }
+
+    /// The same, less what small transactions may yet need in the open block.
+    pub fn spare_room(&self, now: Instant) -> usize {
+        let kept = KEPT_BYTES_PER_SECOND * self.last_call.duration_since(now).as_secs_f64();
+        self.room().saturating_sub(kept as usize)
+    }
+
+    pub fn more_spare_at(&self, now: Instant) -> Option<Instant> {
+        (now < self.last_call).then(|| now + self.batch_spacing(now))
     }
 
     pub fn push(&mut self, now: Instant, batch: Bytes) {

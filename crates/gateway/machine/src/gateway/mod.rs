@@ -170,6 +170,7 @@ impl<C: Caller> Gateway<C> {
             self.replicas.next_probe(),
             self.jobs.next_verification(),
             self.offers.next_opening(),
+            (self.offers.more_spare_at(self.out.now)).filter(|_| self.jobs.holds_large()),
             self.next_take_up,
         ];
         others
@@ -242,6 +243,7 @@ impl<C: Caller> Gateway<C> {
             return Some(output);
         }
         if let (Some(chain), room @ 1..) = (&self.chain, self.offers.room())
+            && let room = [room, self.offers.spare_room(now)]
             && let Some(batch) = (self.jobs).next_batch(chain, &mut self.out, room, &self.batcher)
         {
             self.offers.push(now, batch);

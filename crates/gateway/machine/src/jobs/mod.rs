@@ -15,6 +15,7 @@ mod reviews;
 mod rules;
 mod suspects;
 mod table;
+mod to_send;
 mod verifying;
 
 use std::{
@@ -35,7 +36,6 @@ pub(crate) use self::{
     table::JobId,
     verifying::{Unverified, unverified},
 };
-use tally_turns::Turns;
 
 pub use self::{
     admission::Overload,
@@ -46,6 +46,7 @@ use self::{
     margin::Margin,
     suspects::Suspects,
     table::Table,
+    to_send::ToSend,
     verifying::Verifying,
 };
 use crate::{
@@ -66,8 +67,7 @@ pub(crate) struct Jobs<C> {
     /// They name a block that has not come yet.
     early: Vec<JobId>,
     verifying: Verifying,
-    /// An account has one job here at a time, so accounts share the credit by bytes.
-    to_send: Turns<JobId>,
+    to_send: ToSend,
     pub peers: Peers,
     /// Promised jobs that no peer has a copy of.
     to_copy: VecDeque<JobId>,
@@ -118,7 +118,7 @@ impl<C: Caller> Jobs<C> {
             marked: VecDeque::new(),
             early: Vec::new(),
             verifying: Verifying::new(now, config.cores),
-            to_send: Turns::default(),
+            to_send: ToSend::default(),
             admission: Admission::new(now),
             proving: 0,
             has_pool: true,
@@ -162,6 +162,10 @@ impl<C: Caller> Jobs<C> {
 
     pub fn poll_verification(&mut self, now: Instant, spacing: Duration) -> Option<Verification> {
         self.verifying.poll(now, spacing, &mut self.table)
+    }
+
+    pub fn holds_large(&self) -> bool {
+        self.to_send.holds_large()
     }
 
     pub fn next_verification(&self) -> Option<Instant> {

@@ -8,7 +8,6 @@ use tally_api::{Call, Cause, Refusal};
 use tally_pool_link::{self as pool, Command, Start};
 use tally_proof::Batcher;
 use tally_protocol::{Batch, MAX_BATCH_BYTES, Rejection};
-use tally_turns::LastTurn;
 
 use super::{
     Ending, JobId, Jobs,
@@ -134,7 +133,7 @@ impl<C: Caller> Jobs<C> {
             }
             // One of a nonce's rivals goes to the log, and the next only if that one fails.
             _ if may_send => {
-                (self.to_send).push(&mut LastTurn::default(), job.intent.bytes().len(), id);
+                self.to_send.push(id, job.intent.bytes().len());
                 job.set_order(Order::Queued);
             }
             _ => {}
@@ -335,31 +334,31 @@ impl<C: Caller> Jobs<C> {
         self.insert(out.now, job);
     }
 
-    /// The next batch, with parents before their children.
+    /// The next batch, with parents before their children. Large jobs keep to the `spare` part of the `room`.
     pub fn next_batch(
         &mut self,
         chain: &Chain,
         out: &mut Outbox<C>,
-        room: usize,
+        [room, spare]: [usize; 2],
         batcher: &Batcher,
     ) -> Option<Bytes> {
         let most = MAX_BATCH_BYTES - Batch::FIXED_BYTES;
         let (room, mut bytes, mut batch) =
             (room.clamp(SMALLEST_FULL_BATCH_BYTES, most), 0, Vec::new());
-        while let Some(id) = self.to_send.peek() {
+        while let Some(id) = self.to_send.peek(out.now, spare.saturating_sub(bytes)) {
             let Some(job) = self
                 .table
                 .get(id)
                 .filter(|job| job.order() == Order::Queued)
             else {
-                self.to_send.pop();
+                self.to_send.pop(out.now, id);
                 continue;
             };
             bytes += job.intent.bytes().len() + Batch::BYTES_PER_INTENT;
             if bytes > room && !batch.is_empty() {
                 break;
             }
-            self.to_send.pop();
+            self.to_send.pop(out.now, id);
             if job.patience_ends <= out.now || job.intent.deadline <= chain.tip().clock_ms {
                 self.end(chain, out, id, Ending::LookUp);
             } else if spoiled(chain, job).is_some() {

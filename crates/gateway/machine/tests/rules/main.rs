@@ -7,6 +7,7 @@ mod health;
 mod listening;
 mod overload;
 mod payments;
+mod payrolls;
 mod reads;
 mod standby;
 mod strangers;

@@ -1,0 +1,59 @@
+//! The proved jobs that wait for a batch, in the order in which they get the credit.
+//!
+//! An account has one job here at a time, so accounts share the credit by bytes. That alone would let a
+//! payroll take all of a block's credit as the block opens, and the payments that are proved a moment
+//! later would miss it. So a large job also waits until it fits beside them. See `journal/payrolls.md`.
+
+use std::{collections::VecDeque, time::Instant};
+
+use tally_turns::{LastTurn, Turns};
+
+use super::JobId;
+use crate::limits::{LARGE_JOB_BYTES, LONGEST_LARGE_WAIT};
+
+/// Each job comes with its size. Some have ended since.
+#[derive(Default)]
+pub(super) struct ToSend {
+    turns: Turns<(JobId, usize)>,
+    /// Large jobs whose turn has come.
+    large: VecDeque<(JobId, usize)>,
+    /// From then on the first of those goes whether it fits or not.
+    large_is_due: Option<Instant>,
+}
+
+impl ToSend {
+    pub fn len(&self) -> usize {
+        self.turns.len() + self.large.len()
+    }
+
+    pub fn holds_large(&self) -> bool {
+        !self.large.is_empty()
+    }
+
+    pub fn push(&mut self, id: JobId, bytes: usize) {
+        (self.turns).push(&mut LastTurn::default(), bytes, (id, bytes));
+    }
+
+    /// `spare` is the credit that no small job is expected to need.
+    pub fn peek(&mut self, now: Instant, spare: usize) -> Option<JobId> {
+        while (self.turns.peek()).is_some_and(|(_, bytes)| bytes > LARGE_JOB_BYTES) {
+            self.large.extend(self.turns.pop());
+        }
+        let large = self.large.front().copied();
+        let large = large.filter(|(_, bytes)| *bytes <= spare || self.large_is_due <= Some(now));
+        large.or(self.turns.peek()).map(|(id, _)| id)
+    }
+
+    /// Takes out the job that [`Self::peek`] has just named.
+    pub fn pop(&mut self, now: Instant, id: JobId) {
+        match self.large.pop_front_if(|(first, _)| *first == id) {
+            Some(_) => self.large_is_due = Some(now + LONGEST_LARGE_WAIT),
+            None => _ = self.turns.pop(),
+        }
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(JobId) -> bool) {
+        self.turns.retain(|(id, _)| keep(id));
+        self.large.retain(|(id, _)| keep(*id));
+    }
+}
