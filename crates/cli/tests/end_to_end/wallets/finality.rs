@@ -51,20 +51,18 @@ impl Person {
         payment.kill().await.unwrap();
     }
 
-    /// From then on it sends the payment no more.
-    async fn has_cancelled(&self, key: &str) {
+    async fn has_saved(&self, key: &str, is_wanted: fn(Limit) -> bool) {
         let fate = || Book::open(&self.file).unwrap().fate(&key.parse().unwrap());
         let is_saved = async || {
-            matches!(
-                fate(),
-                Ok(Some(Fate::Pending {
-                    limit: Limit::Cancelled,
-                    ..
-                }))
-            )
-            .then_some(())
+            matches!(fate(), Ok(Some(Fate::Pending { limit, .. })) if is_wanted(limit))
+                .then_some(())
         };
-        eventually("the cancel is saved", is_saved).await;
+        eventually("the order's limit is saved", is_saved).await;
+    }
+
+    /// From then on it sends the payment no more.
+    async fn has_cancelled(&self, key: &str) {
+        self.has_saved(key, |it| it == Limit::Cancelled).await;
     }
 
     fn under(&self, program: &str, script: &str, args: &[&str]) -> Command {
@@ -94,14 +92,26 @@ fn again<'a>(command: &[&'a str]) -> Vec<&'a str> {
 async fn a_key_that_one_device_cancelled_or_gave_up_is_not_paid_by_a_phone_that_was_closed() {
     let (town, issuer) = Town::start().await;
     let landlord = town.person("landlord").await;
-    for cancels in [true, false] {
+    for (cancels, is_dated) in [(true, false), (false, false), (true, true)] {
         let phone = town
-            .funded(&issuer, &format!("phone-{cancels}"), 1000)
+            .funded(&issuer, &format!("phone-{cancels}-{is_dated}"), 1000)
             .await;
-        let tablet = town.restore(&format!("tablet-{cancels}"), &phone).await;
-        let rent = ["pay", &landlord.address, "500", "--key", "rent"];
+        let tablet = town
+            .restore(&format!("tablet-{cancels}-{is_dated}"), &phone)
+            .await;
+        let mut rent = vec!["pay", &landlord.address, "500", "--key", "rent"];
+        // A reclaim window makes the phone read a header, which gives the order a deadline. Only
+        // such an order goes on unasked.
+        if is_dated {
+            rent.extend(["--reclaim-after", "400000"]);
+        }
         town.stop_proving();
-        phone.pay_and_close(phone.spawn(&rent)).await;
+        let paying = phone.spawn(&rent);
+        if is_dated {
+            let has_deadline = |limit| matches!(limit, Limit::Deadline(_));
+            phone.has_saved("rent", has_deadline).await;
+        }
+        phone.pay_and_close(paying).await;
         let give_up = if cancels { "120" } else { "1" };
         let early = tablet.spawn(&[&rent[..], &["--give-up", give_up, "--timeout", "2"]].concat());
         if cancels {
@@ -126,7 +136,9 @@ async fn a_key_that_one_device_cancelled_or_gave_up_is_not_paid_by_a_phone_that_
 
         phone.json(&["balance"]).await;
         assert_eq!(phone.refusal(&rent).await.0, 4);
-        let laptop = town.restore(&format!("laptop-{cancels}"), &phone).await;
+        let laptop = town
+            .restore(&format!("laptop-{cancels}-{is_dated}"), &phone)
+            .await;
         assert_eq!(laptop.refusal(&rent).await.1["code"], "voided");
         assert_eq!(phone.money().await, [1000, 0, 0]);
     }
