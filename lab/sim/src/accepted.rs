@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rand::prelude::*;
-use tally_wallet_machine::{Action, Payment, Proving};
 
-use crate::network::{Network, Node};
-use crate::setting::{GATEWAYS, Setting, millis};
+use crate::network::Node;
+use crate::setting::{GATEWAYS, millis};
 use crate::users::ACCOUNT_OF_DEVICE;
 use crate::world::World;
 
@@ -19,20 +18,12 @@ const SETTLED_BY: Duration = Duration::from_secs(45);
 
 /// Returns how many accepted payments had yet to commit when the phones left. It fails unless all did.
 pub fn leave_at_accepted(seed: u64) -> Result<usize> {
-    let mut net = Network::new(seed, false);
-    let mut setting = Setting::draw(&mut net.rng, PHONES)?;
-    (setting.provers, setting.queue_bytes) = (1, usize::MAX / 2);
-    let mut world = World::new(net, setting)?;
+    let mut world = World::with_one_prover(seed, PHONES)?;
     world.run_until(TAPPING)?;
     for index in ACCOUNT_OF_DEVICE.len()..world.devices.len() {
-        world.devices[index].wallet.set_proving(Proving::Pool);
-        world.devices[index].wallet.set_watching(false);
         for _ in 0..world.net.rng.random_range(1..=3) {
-            let to = world.devices[index].wallet.address();
             let delay = TAPPING.mul_f64(world.net.rng.random());
-            world.net.after(Node::Device(index), delay, move |world| {
-                world.order(&[index], Action::Pay(Payment::new(to, 1)), GIVE_UP, false)
-            });
+            world.tap_later(index, delay, GIVE_UP);
         }
     }
     let leaving = 2 * TAPPING + millis(&mut world.net.rng, 0..1000) - TAPPING / 6;

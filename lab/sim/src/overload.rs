@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use tally_wallet_machine::{Action, Payment, Proving};
 
-use crate::network::{Network, Node};
-use crate::setting::{GATEWAYS, Setting};
+use crate::network::Node;
+use crate::setting::GATEWAYS;
 use crate::users::ACCOUNT_OF_DEVICE;
 use crate::world::World;
 
@@ -26,25 +25,15 @@ pub struct Goodput {
 
 /// Every replica's disk takes `disk_delay` for a write, and every gateway's link adds `link_delay`.
 pub fn overload(disk_delay: Duration, link_delay: Duration) -> Result<Goodput> {
-    let (mut net, taps) = (
-        Network::new(0, false),
-        TAPS_A_SECOND * LASTS.as_secs() as u32,
-    );
-    let mut setting = Setting::draw(&mut net.rng, taps as usize)?;
-    (setting.provers, setting.queue_bytes) = (1, usize::MAX / 2);
-    let mut world = World::new(net, setting)?;
+    let taps = TAPS_A_SECOND * LASTS.as_secs() as u32;
+    let mut world = World::with_one_prover(0, taps as usize)?;
     for index in 0..world.replicas.len() {
         world.net.machine(Node::Replica(index)).disk_delay = disk_delay;
     }
     (0..GATEWAYS).for_each(|index| world.net.machine(Node::Gateway(index)).link_delay = link_delay);
     for tap in 0..taps {
         let index = ACCOUNT_OF_DEVICE.len() + tap as usize;
-        world.devices[index].wallet.set_proving(Proving::Pool);
-        world.devices[index].wallet.set_watching(false);
-        let (to, delay) = (world.devices[index].wallet.address(), LASTS * tap / taps);
-        world.net.after(Node::Device(index), delay, move |world| {
-            world.order(&[index], Action::Pay(Payment::new(to, 1)), GIVE_UP, false)
-        });
+        world.tap_later(index, LASTS * tap / taps, GIVE_UP);
     }
     let mut counts_at = |time| {
         world.run_until(time)?;

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rand::prelude::*;
-use tally_wallet_machine::{Action, Order, Payment};
+use tally_wallet_machine::{Action, Order, Payment, Proving};
 
-use crate::network::Node;
-use crate::setting::{ACCOUNTS, FUNDED, ISSUER, OPENING_BALANCE, millis, pick};
+use crate::network::{Network, Node};
+use crate::setting::{ACCOUNTS, FUNDED, ISSUER, OPENING_BALANCE, Setting, millis, pick};
 use crate::world::World;
 
 /// Longer than any run, and than any clock's error.
@@ -17,6 +17,24 @@ const PATIENT: Duration = Duration::from_secs(3600);
 pub const ACCOUNT_OF_DEVICE: [usize; ACCOUNTS + 2] = [0, 1, 2, 3, 4, 5, 1, 4];
 
 impl World {
+    /// A pool that `phones` will overload, and whose queue refuses nobody.
+    pub fn with_one_prover(seed: u64, phones: usize) -> Result<Self> {
+        let mut net = Network::new(seed, false);
+        let mut setting = Setting::draw(&mut net.rng, phones)?;
+        (setting.provers, setting.queue_bytes) = (1, usize::MAX / 2);
+        Self::new(net, setting)
+    }
+
+    /// The phone pays itself through the pool, and claims nothing.
+    pub fn tap_later(&mut self, index: usize, delay: Duration, give_up: Duration) {
+        let wallet = &mut self.devices[index].wallet;
+        wallet.set_proving(Proving::Pool);
+        wallet.set_watching(false);
+        let pay = Action::Pay(Payment::new(wallet.address(), 1));
+        let order = move |world: &mut World| world.order(&[index], pay, give_up, false);
+        self.net.after(Node::Device(index), delay, order);
+    }
+
     /// Has one running device do one thing.
     pub fn act(&mut self) -> Result<()> {
         let index = self.net.rng.random_range(0..self.devices.len());
