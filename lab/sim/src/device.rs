@@ -272,7 +272,7 @@ impl World {
         if let Some(earlier) = it.calls.insert(call, link) {
             self.net.hang_up(earlier, node);
         }
-        for _ in 0..COPIES * u32::from(self.net.chance(self.net.weather.repeat)) {
+        for _ in 0..COPIES * u32::from(self.net.chance(self.net.fault_rates.repeat)) {
             let (to, copy) = (
                 pick(&mut self.net.rng, &[to, to, (to + 1) % GATEWAYS]),
                 question.clone(),

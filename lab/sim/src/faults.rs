@@ -8,7 +8,7 @@ use tally_protocol::{Directive, Entry};
 
 use crate::gateway::Gateway;
 use crate::log::Member;
-use crate::network::{Act, Node, Weather};
+use crate::network::{Act, FaultRates, Node};
 use crate::pool::{self, Prover};
 use crate::replica::Replica;
 use crate::setting::{DISPATCHERS, GATEWAYS, millis, pick};
@@ -26,7 +26,7 @@ impl World {
         let longest = pick(rng, &[500, 3000, 3000, 20_000]);
         let (lasts, replicas) = (millis(rng, 50..longest), self.replicas.len());
         match rng.random_range(0..28) {
-            0 => self.net.weather = Weather::draw(rng),
+            0 => self.net.fault_rates = FaultRates::draw(rng),
             1 => self.revoke_a_prover(),
             2 if rng.random_bool(0.3) => {
                 self.net.note(node, "blackouts");

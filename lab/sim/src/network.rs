@@ -27,7 +27,7 @@ pub enum Node {
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Weather {
+pub struct FaultRates {
     /// The chance that a connection breaks in a tenth of a second.
     loss: f64,
     /// The chance that a phone's call arrives several times.
@@ -39,7 +39,7 @@ pub struct Weather {
     pub bad_proof: f64,
 }
 
-impl Weather {
+impl FaultRates {
     pub fn draw(rng: &mut impl Rng) -> Self {
         Self {
             loss: pick(rng, &[0.0, 0.002, 0.03]),
@@ -94,7 +94,7 @@ pub struct Delivery {
 pub struct Network {
     pub now: Time,
     pub rng: ChaCha8Rng,
-    pub weather: Weather,
+    pub fault_rates: FaultRates,
     pub machines: BTreeMap<Node, Machine>,
     /// Nothing passes from the first to the second.
     pub cuts: BTreeSet<(Node, Node)>,
@@ -114,7 +114,7 @@ impl Network {
         Self {
             now: Time::ZERO,
             rng: ChaCha8Rng::seed_from_u64(seed),
-            weather: Weather::default(),
+            fault_rates: FaultRates::default(),
             machines: BTreeMap::new(),
             cuts: BTreeSet::new(),
             counts: BTreeMap::new(),
@@ -279,7 +279,7 @@ impl Network {
             if self.connects(a.node, b.node) && is_alive(a) && is_alive(b) {
                 link.last_clear = self.now;
             }
-            if self.now < link.last_clear + link.patience && !self.chance(self.weather.loss) {
+            if self.now < link.last_clear + link.patience && !self.chance(self.fault_rates.loss) {
                 self.links.insert(id, link);
                 continue;
             }
@@ -350,9 +350,9 @@ impl Network {
     }
 
     fn arrival(&mut self, from: Node, to: Node) -> Time {
-        let Weather {
+        let FaultRates {
             stray, jitter_ms, ..
-        } = self.weather;
+        } = self.fault_rates;
         let range = match from.min(to) {
             Node::Device(_) if self.chance(stray) => 25..25_000,
             Node::Device(_) => 25..100 + jitter_ms,

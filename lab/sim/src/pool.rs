@@ -334,7 +334,7 @@ impl World {
                     {
                         net.note(node, "proofs in the pool");
                         let last = std::mem::replace(&mut it.last_proof, proof.clone());
-                        if net.chance(net.weather.bad_proof) {
+                        if net.chance(net.fault_rates.bad_proof) {
                             *proof = last;
                         }
                         takes = PROOF;

@@ -13,7 +13,7 @@ use crate::device::Device;
 use crate::disk::Disk;
 use crate::gateway::Gateway;
 use crate::log::{Log, Member};
-use crate::network::{Act, Network, Node, Weather};
+use crate::network::{Act, FaultRates, Network, Node};
 use crate::oracle::Oracle;
 use crate::pool::{self, Prover};
 use crate::replica::Replica;
@@ -195,7 +195,7 @@ impl World {
         let (rng, ends) = (&mut self.net.rng, self.net.now + STORM);
         let (faults, actions) = (pick(rng, &[0.02, 0.08, 0.2]), pick(rng, &[0.2, 0.5, 1.0]));
         self.rogue.greed = pick(rng, &[0.0, 0.05, 0.3]);
-        self.net.weather = Weather::draw(rng);
+        self.net.fault_rates = FaultRates::draw(rng);
         while self.net.now < ends {
             self.tick()?;
             if self.net.chance(actions) {
@@ -206,7 +206,7 @@ impl World {
             }
         }
         self.net.trace(format_args!("healing"));
-        (self.net.weather, self.rogue.greed) = (Weather::default(), 0.0);
+        (self.net.fault_rates, self.rogue.greed) = (FaultRates::default(), 0.0);
         while let Some((_, repair)) = self.repairs.pop() {
             repair(self)?;
         }

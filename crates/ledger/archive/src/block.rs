@@ -12,7 +12,7 @@ use tally_protocol::{
 use crate::{
     catalog::Listing,
     files,
-    index::{self, AccountRow, GROUP_LEAVES, Head, Layout, Link, Span, Table},
+    index::{self, AccountRow, EarlierBlock, GROUP_LEAVES, Head, Layout, Span, Table},
     slots::Slot,
 };
 
@@ -250,7 +250,7 @@ impl StoredBlock {
         let link = has_link.then(|| self.row(&self.layout.links, indexes[0]));
         Ok(Some(Turns {
             nonces: first_nonce..first_nonce + indexes.len() as u64,
-            earlier_block: link.transpose()?.map(Link::height),
+            earlier_block: link.transpose()?.map(EarlierBlock::height),
             indexes,
         }))
     }
@@ -258,7 +258,7 @@ impl StoredBlock {
     /// See [`NewBlock::links`].
     pub fn links(&self) -> io::Result<Vec<u64>> {
         let links = self.rows(&self.layout.links, 0..self.layout.links.rows)?;
-        Ok(links.into_iter().map(Link::height).collect())
+        Ok(links.into_iter().map(EarlierBlock::height).collect())
     }
 
     /// The account and nonce of each of these transactions.

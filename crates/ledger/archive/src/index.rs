@@ -100,13 +100,13 @@ impl AccountRow {
 
 /// The height of the block that holds the account's transaction before, or 0, in 40 bits.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct Link(u32, u8);
+pub struct EarlierBlock(u32, u8);
 
-impl Slot for Link {
+impl Slot for EarlierBlock {
     const BYTES: usize = 5;
 }
 
-impl Link {
+impl EarlierBlock {
     fn new(height: u64) -> Self {
         Self(height as u32, (height >> 32) as u8)
     }
@@ -158,7 +158,7 @@ pub struct Layout {
     pub transaction_groups: Table<Hash>,
     pub note_groups: Table<Hash>,
     /// Empty in a version 1 block.
-    pub links: Table<Link>,
+    pub links: Table<EarlierBlock>,
 }
 
 impl Layout {
@@ -245,7 +245,7 @@ pub fn build(block: &NewBlock) -> io::Result<(Bytes, Layout)> {
     let links = block.links.iter().take(layout.links.rows);
     put(
         &mut bytes,
-        &links.copied().map(Link::new).collect::<Vec<_>>(),
+        &links.copied().map(EarlierBlock::new).collect::<Vec<_>>(),
     )?;
     debug_assert_eq!(bytes.len(), end);
     Ok((bytes.into(), layout))
