@@ -4,14 +4,14 @@
 
 From release 0.1.0 to 447d41e the servers and the simulation grew from 28,700 lines to 45,200, and several jobs were
 solved three to five times in different words. We set out to remove 3,500 more lines of source than we added, with no
-test loosened and no change to what wallets send or store. **We removed 1,452.**
+test loosened and no change to what wallets send or store. **We removed 1,466.**
 
 ```sh
 git log --no-renames --numstat --format= --grep='^Say once:' 447d41e..HEAD -- '*.rs' |
   awk '$3 !~ /(^|\/)tests(\/|\.rs$)/ {a+=$1; d+=$2} END {print d, a, d-a}'
 ```
 
-It prints `6187 4735 1452`: removed, added and the difference. It leaves out test folders and `tests.rs`, but not a test
+At d2bcf25 it prints `6216 4750 1466`: removed, added and the difference. It leaves out test folders and `tests.rs`, but not a test
 module inside a source file. Renames and splits have other subjects, and added about 85 lines.
 
 ## What went
@@ -22,7 +22,7 @@ module inside a source file. Renames and splits have other subjects, and added a
 | Hand-written `Default`, `Debug`, `Display`, `Deref` and `From`, now derived with smart-default and derive_more | 378 |
 | [The hub](said-once-in-the-pool.md), merged into the dispatcher | 200 |
 | Four tables of metrics and their walkers. Each metric is now named beside its value | 125 |
-| Framing, gathering writes, silence, the health rule, slow links and the simulation's log and set-up | 135 |
+| Framing, gathering writes, silence, the health rule, slow links and the simulations' log, set-up and constants | 149 |
 | The date, racing the replicas, checksums, files of lines, retry loops, picking the leader | 127 |
 | Seven functions that nothing called, six scaler options that nothing set, and imports | 103 |
 | The bindings' records, the wallet file's queries, and the wallet's three guards | 45 |
