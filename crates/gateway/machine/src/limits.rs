@@ -58,22 +58,19 @@ pub const CLOSE_CALL_BLOCKS: u64 = 8;
 // Overload.
 
 /// The queue that is kept in an overload, so that the narrowest stage is never idle. Shedding begins
-/// when half of it has stood for `BACKLOG_TICKS`, which outlasts the catching up after an election.
-pub const BACKLOG: Duration = part(HICCUP, 2, 1);
+/// when it has stood for `BACKLOG_TICKS`, which outlasts the catching up after an election.
+pub const BACKLOG: Duration = HICCUP;
 pub const BACKLOG_TICKS: usize = 6;
+/// While calls wait this long for the machine, all are refused.
+pub const FAR_BEHIND: Duration = part(BACKLOG, 6, 1);
 /// So many jobs are no queue, however slowly they leave.
 pub const SMALLEST_BACKLOG: usize = 64;
-/// The same for jobs on their way to a proof, which may take this long with no queue. So provers that
-/// are merely slow shed nothing at the evening peak.
-pub const SMALLEST_PROVING_BACKLOG: usize = 4096;
-pub const SLOW_PROOF: Duration = part(PROOF, 5, 4);
+/// So many jobs may always be on their way to a batch: a thousand a second.
+pub const SMALLEST_WINDOW: usize = 256;
 /// Those who are shed wait this long at first, and longer as the overload lasts. A refusal costs a tenth
 /// of a payment, so with short pauses the retries would become the load.
 pub const SHED_PAUSE: Duration = part(RETRY_PAUSE, 1, 2);
 pub const LONGEST_SHED_PAUSE: Duration = part(RETRY_PAUSE, 5, 1);
-/// A queue of the wrong length is put right in about this long. It must be well over the time of a
-/// proof, by which the queue lags the door.
-pub const BACKLOG_CORRECTION: Duration = part(PROOF, 4, 1);
 /// A client that holds more than this is no phone.
 pub const HEAVY_CLIENT_BYTES: usize = 64 << 10;
 

@@ -20,6 +20,7 @@ pub(crate) struct Placed {
     pub supply: Supply,
     /// Of the notes that it consumes, if there are any.
     pub newest_era: Option<u32>,
+    pub is_small_claim: bool,
     intent: Intent,
 }
 
@@ -32,6 +33,7 @@ impl From<Intent> for Placed {
             deadline: intent.deadline(),
             supply: intent.supply(),
             newest_era: intent.nullifiers().map(|it| it.era).max(),
+            is_small_claim: intent.is_claim() && !intent.is_bulk_claim(),
             intent,
         }
     }

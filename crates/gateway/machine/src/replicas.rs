@@ -183,9 +183,13 @@ impl Replicas {
     /// What this gateway and its link add to a payment: a round trip to the nearest replica, and
     /// its own lateness and its link's losses each time that the payment passes through it.
     pub fn own_delay(&self) -> Duration {
-        let delays = self.all.iter().map(|replica| replica.delay);
         let losses = self.spikes * u32::from(self.is_lossy);
-        delays.min().unwrap_or_default() + PASSES * (self.lateness + losses)
+        self.least_delay() + PASSES * (self.lateness + losses)
+    }
+
+    pub fn least_delay(&self) -> Duration {
+        let delays = self.all.iter().map(|replica| replica.delay);
+        delays.min().unwrap_or_default()
     }
 
     /// A round trip, as this gateway lives it.

@@ -93,6 +93,10 @@ impl Decoded {
             unverified,
         })
     }
+
+    pub fn is_transaction(&self) -> bool {
+        matches!(self.request.call, Call::Prove { .. } | Call::Submit { .. })
+    }
 }
 
 /// Names one opening of a stream, so that word from an abandoned one is ignored.

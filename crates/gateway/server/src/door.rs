@@ -1,23 +1,20 @@
 //! Where every public call comes in. Intents are hashed here, on their connections' cores.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
 use tally_api::{
-    Call, Cause, Refusal,
+    Cause, Refusal,
     datagram::Condition,
     pb,
     serve::{Handler, Incoming, Responder},
 };
 use tally_gateway_machine::{
-    Caller, Client, Decoded, Figures,
-    limits::{BACKLOG, HELD_REFUSALS, REFUSAL_HOLD, SHED_PAUSE, TICK},
+    Caller, Client, Decoded, Figures, Overload,
+    limits::{FAR_BEHIND, HELD_REFUSALS, REFUSAL_HOLD, SHED_PAUSE},
 };
 use tally_node::NodeFolder;
 use tally_protocol::Genesis;
@@ -32,8 +29,6 @@ use crate::metrics::Metrics;
 const UNSEEN_CALLS: usize = 128 << 10;
 /// More calls than this at once come from a back end, and not from a phone.
 const FEW_CALLS: usize = 4;
-/// In an overload the machine still sees this much more than it lets in, so that it can choose fairly.
-const SURPLUS: f64 = 1.2;
 
 pub(crate) struct Wallet(pub Responder);
 
@@ -46,23 +41,31 @@ impl Caller for Wallet {
 pub(crate) struct Calls {
     pub calls: Vec<(Client, Decoded, Wallet)>,
     pub came: Instant,
-    is_behind: Arc<AtomicBool>,
+    pub jobs: usize,
     _room: OwnedSemaphorePermit,
 }
 
-impl Calls {
-    /// As the machine takes them. While it is far behind, calls are refused before they cost it anything.
-    pub fn report_wait(&self, now: Instant, is_last: bool) {
-        (self.is_behind).store(!is_last && now > self.came + 3 * BACKLOG, Relaxed);
+/// What the door knows of the machine, so that it can refuse calls before they cost that anything.
+#[derive(Default)]
+pub(crate) struct Gate {
+    overload: Option<Overload>,
+    /// They have been passed on, and `overload` does not count them yet.
+    unseen_jobs: usize,
+    is_far_behind: bool,
+}
+
+impl Gate {
+    /// The machine has taken so many more `jobs`. The last had `waited` so long, if more still wait.
+    pub fn update(&mut self, overload: Option<Overload>, jobs: usize, waited: Option<Duration>) {
+        (self.overload, self.is_far_behind) = (overload, waited > Some(FAR_BEHIND));
+        self.unseen_jobs -= jobs;
     }
 }
 
 pub(crate) struct Door {
     genesis: Genesis,
     room: Arc<Semaphore>,
-    is_behind: Arc<AtomicBool>,
-    /// In an overload, when the transactions that were passed on will have been earned.
-    earned: Mutex<Instant>,
+    gate: Arc<Mutex<Gate>>,
     held: Arc<Semaphore>,
     machine: mpsc::UnboundedSender<Calls>,
     metrics: Arc<Metrics>,
@@ -74,6 +77,7 @@ impl Door {
     pub fn new(
         folder: &NodeFolder,
         figures: watch::Receiver<Figures>,
+        gate: Arc<Mutex<Gate>>,
         metrics: Arc<Metrics>,
     ) -> (Arc<Self>, mpsc::UnboundedReceiver<Calls>) {
         let (machine, calls) = mpsc::unbounded_channel();
@@ -82,8 +86,7 @@ impl Door {
             figures,
             directory: folder.config.directory(),
             room: Arc::new(Semaphore::new(UNSEEN_CALLS)),
-            is_behind: Arc::default(),
-            earned: Instant::now().into(),
+            gate,
             held: Arc::new(Semaphore::new(HELD_REFUSALS)),
             machine,
             metrics,
@@ -97,15 +100,14 @@ impl Door {
     }
 
     /// A back end hears only after a while, so it waits whether it means to or not.
-    fn refuse_all(&self, incoming: Vec<Incoming>, refusal: Refusal) {
-        let responders: Vec<_> = incoming.into_iter().map(|it| it.responder).collect();
+    fn refuse_all(&self, responders: Vec<Responder>, refusal: Refusal, is_back_end: bool) {
         let count = responders.len();
         self.metrics.count_many(&refusal, count);
         let replies = responders
             .into_iter()
             .map(move |it| (it, refusal.clone().into()));
         match self.held.clone().try_acquire_many_owned(count as u32) {
-            Ok(room) if count > FEW_CALLS => {
+            Ok(room) if is_back_end => {
                 _ = tokio::spawn(async move {
                     sleep(REFUSAL_HOLD).await;
                     Responder::reply_all(replies);
@@ -116,42 +118,36 @@ impl Door {
         }
     }
 
-    /// Takes out a back end's transactions if the machine would only refuse them.
-    fn shed(&self, incoming: &mut Vec<Incoming>) {
-        let overload = (incoming.len() > FEW_CALLS).then(|| self.figures.borrow().overload);
-        let Some(overload) = overload.flatten() else {
-            return;
-        };
-        let is_job =
-            |it: &Incoming| matches!(it.request.call, Call::Prove { .. } | Call::Submit { .. });
-        let (now, mut earned) = (Instant::now(), self.earned.lock());
-        if *earned <= now + TICK / 2 {
-            let jobs = incoming.iter().filter(|it| is_job(it)).count() as f64;
-            let cost =
-                Duration::from_secs_f64(jobs / (SURPLUS * overload.jobs_per_second as f64 + 1.0));
-            *earned = now.max(*earned) + cost.min(TICK);
-            return;
+    /// Takes out a back end's transactions if the machine would only refuse them, and counts the rest.
+    fn shed(&self, calls: &mut Vec<(Client, Decoded, Wallet)>, is_back_end: bool) -> usize {
+        let (mut gate, mut jobs) = (self.gate.lock(), 0);
+        let (overload, ahead) = (gate.overload.filter(|_| is_back_end), gate.unseen_jobs);
+        let shed = calls.extract_if(.., |(_, call, _)| {
+            let passes = overload.is_none_or(|it| it.passes(ahead + jobs, call));
+            jobs += usize::from(passes && call.is_transaction());
+            !passes
+        });
+        let shed: Vec<_> = shed.collect();
+        gate.unseen_jobs += jobs;
+        drop(gate);
+        if let Some(overload) = overload.filter(|_| !shed.is_empty()) {
+            let responders = shed.into_iter().map(|(.., wallet)| wallet.0).collect();
+            self.refuse_all(responders, overload.refusal(rand::random()), true);
         }
-        drop(earned);
-        self.refuse_all(
-            incoming.extract_if(.., |it| is_job(it)).collect(),
-            overload.refusal(rand::random()),
-        );
+        jobs
     }
 }
 
 impl Handler for Door {
-    fn handle(self: &Arc<Self>, mut incoming: Vec<Incoming>) {
-        self.shed(&mut incoming);
+    fn handle(self: &Arc<Self>, incoming: Vec<Incoming>) {
+        let is_back_end = incoming.len() > FEW_CALLS;
         let room = (self.room.clone()).try_acquire_many_owned(incoming.len() as u32);
-        let (Ok(room), false) = (room, self.is_behind.load(Relaxed)) else {
+        let Some(room) = room.ok().filter(|_| !self.gate.lock().is_far_behind) else {
             let why = "calls are coming faster than this gateway can take them";
             let refusal = Refusal::new(Cause::Overloaded, why).with_retry_after(SHED_PAUSE);
-            return self.refuse_all(incoming, refusal);
+            let responders = incoming.into_iter().map(|it| it.responder).collect();
+            return self.refuse_all(responders, refusal, is_back_end);
         };
-        if incoming.is_empty() {
-            return;
-        }
         let mut calls = Vec::with_capacity(incoming.len());
         for Incoming { request, responder } in incoming {
             let connection = responder.connection();
@@ -164,12 +160,15 @@ impl Handler for Door {
                 Err(refusal) => self.refuse(responder, refusal),
             }
         }
-        _ = self.machine.send(Calls {
-            calls,
-            came: Instant::now(),
-            is_behind: self.is_behind.clone(),
-            _room: room,
-        });
+        let jobs = self.shed(&mut calls, is_back_end);
+        if !calls.is_empty() {
+            _ = self.machine.send(Calls {
+                calls,
+                came: Instant::now(),
+                jobs,
+                _room: room,
+            });
+        }
     }
 
     fn condition(&self) -> Condition {

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Instant};
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use tally_api::{AccountRow, Call, ReplyBody, pb, serve::Responder};
 use tally_client::Link;
 use tally_dispatch::PoolLink;
@@ -21,7 +22,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    door::{Calls, Wallet},
+    door::{Calls, Gate, Wallet},
     metrics::{Metrics, show_figures},
     peers::Peers,
     streams::Streams,
@@ -127,6 +128,7 @@ impl Driver {
     pub async fn run(
         mut self,
         mut calls: mpsc::UnboundedReceiver<Calls>,
+        gate: Arc<Mutex<Gate>>,
         shutdown: CancellationToken,
     ) {
         let mut timer = Box::pin(sleep_until(Instant::now().into()));
@@ -145,12 +147,12 @@ impl Driver {
                     self.take(input);
                 }
             }
-            let (now, mut taken) = (Instant::now(), 0);
+            let (now, mut taken, mut jobs, mut waited) = (Instant::now(), 0, 0, None);
             while taken < CALLS_AT_ONCE
                 && let Some(batch) = first_calls.take().or_else(|| calls.try_recv().ok())
             {
-                taken += batch.calls.len();
-                batch.report_wait(now, calls.is_empty());
+                (taken, jobs) = (taken + batch.calls.len(), jobs + batch.jobs);
+                waited = (!calls.is_empty()).then(|| now - batch.came);
                 self.machine.handle_calls(now, batch.came, batch.calls);
             }
             self.machine.handle_timeout(now);
@@ -159,6 +161,7 @@ impl Driver {
                 self.report(now, shutdown.is_cancelled());
             }
             self.flush();
+            gate.lock().update(self.machine.overload(), jobs, waited);
             let due = self.machine.poll_timeout().into();
             if timer.deadline() != due {
                 timer.as_mut().reset(due);

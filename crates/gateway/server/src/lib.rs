@@ -41,11 +41,12 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
     let listener = folder.bind()?;
     let metrics = Arc::new(Metrics::default());
     let (driver, figures) = Driver::new(&folder, metrics.clone())?;
-    let (door, calls) = Door::new(&folder, figures.clone(), metrics);
+    let gate = Arc::default();
+    let (door, calls) = Door::new(&folder, figures.clone(), Arc::clone(&gate), metrics);
     let (health, drained) = (HealthReporter::new(), CancellationToken::new());
     let standby = peers::service(driver.inbox());
     let mut tasks = JoinSet::new();
-    tasks.spawn_on(driver.run(calls, shutdown.clone()), &threads::home());
+    tasks.spawn_on(driver.run(calls, gate, shutdown.clone()), &threads::home());
     tasks.spawn(report_health(figures.clone(), health.clone()));
     tasks.spawn(drain(figures.clone(), shutdown, drained.clone()));
     status::publish(move || node_status(&figures.borrow()));

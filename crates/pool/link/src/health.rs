@@ -206,6 +206,18 @@ impl Dispatchers {
         (self.all.entry(index)).and_modify(|it| it.bytes_sent += bytes as u64);
     }
 
+    /// By each one's last answer, or by the pings that have gone unanswered since.
+    pub fn longest_delay(&self) -> Duration {
+        let delay = |it: &Dispatcher| {
+            let unanswered = it.rounds.iter().rev().take_while(|it| it.took.is_none());
+            let waited = TICK * (unanswered.count() as u32).saturating_sub(1);
+            let last = it.rounds.iter().rev().find_map(|it| it.took);
+            waited.max(last.unwrap_or_default())
+        };
+        let in_use = self.all.values().filter(|it| it.is_in_use(self.tip));
+        in_use.map(delay).max().unwrap_or_default()
+    }
+
     pub fn is_clogged(&self, now: Time, index: u32) -> bool {
         self.all[&index].is_clogged(now)
     }

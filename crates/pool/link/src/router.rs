@@ -203,6 +203,7 @@ impl Router {
             wait: (serving.clone().map(|(_, it)| it.wait_us).max()).map(Duration::from_micros),
             slots: serving.map(|(_, it)| u64::from(it.slots)).sum(),
             height: heights.max(),
+            delay: self.dispatchers.longest_delay(),
         }
     }
 

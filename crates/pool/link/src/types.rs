@@ -109,6 +109,8 @@ pub struct Outlook {
     pub slots: u64,
     /// The newest block that any dispatcher knows, or `None` if none can be reached.
     pub height: Option<u64>,
+    /// A round trip to the provers by the slowest dispatcher in use, behind the jobs on its links.
+    pub delay: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

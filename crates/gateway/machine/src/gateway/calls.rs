@@ -12,9 +12,7 @@ impl<C: Caller> Gateway<C> {
     /// Cheaper than one at a time: their accounts are fetched from memory side by side.
     /// They have waited for the machine since `came`.
     pub fn handle_calls(&mut self, now: Instant, came: Instant, calls: Vec<(Client, Decoded, C)>) {
-        let transactions = calls.iter().filter(|(_, it, _)| {
-            matches!(it.request.call, Call::Prove { .. } | Call::Submit { .. })
-        });
+        let transactions = calls.iter().filter(|(_, it, _)| it.is_transaction());
         (self.jobs.admission).calls_came(now - came, calls.len(), transactions.count());
         if let Some(chain) = &self.chain {
             let slots = (calls.iter()).filter_map(|(_, call, _)| Some(call.intent.as_ref()?.slot));

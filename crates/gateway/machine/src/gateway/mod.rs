@@ -11,7 +11,7 @@ use tally_proof::Batcher;
 use tally_protocol::{Genesis, PublicKey};
 
 use crate::{
-    Caller, Client, Config, Figures, Output, ReadId, StreamId, Unfit, Verdicts,
+    Caller, Client, Config, Figures, Output, Overload, ReadId, StreamId, Unfit, Verdicts,
     chain::Chain,
     feed::Feed,
     fitness::{Fitness, Signs},
@@ -83,7 +83,12 @@ impl<C: Caller> Gateway<C> {
         self.out.now = now;
         for event in events {
             match (event, &self.chain) {
-                (Event::Outlook(outlook), _) => self.fitness.pool_is(now, outlook),
+                (Event::Outlook(outlook), _) => {
+                    // What is slow to the replicas too is this gateway's link, and no queue.
+                    let delay = outlook.delay.saturating_sub(self.replicas.least_delay());
+                    self.jobs.admission.pool_delay = delay;
+                    self.fitness.pool_is(now, outlook);
+                }
                 (event, Some(chain)) => self.jobs.pool_event(chain, &mut self.out, event),
                 (_, None) => {}
             }
@@ -251,7 +256,7 @@ impl<C: Caller> Gateway<C> {
         let spacing = self.offers.batch_spacing(now);
         // No other gateway should send its wallets to one that has no room.
         let has_room = self.fitness.unfit().is_none()
-            && self.jobs.admission.overload().is_none()
+            && !self.jobs.admission.is_shedding()
             && !self.jobs.admission.is_at_full_stretch();
         let delay = has_room.then(|| self.replicas.own_delay());
         if let Some(offered) = self.offers.poll(now, self.fitness.pool_wait(), delay) {
@@ -280,6 +285,11 @@ impl<C: Caller> Gateway<C> {
         .or_else(|| self.out.outputs.pop_front())
     }
 
+    /// Present while new jobs may be refused, since more come than leave.
+    pub fn overload(&self) -> Option<Overload> {
+        self.jobs.overload()
+    }
+
     pub fn figures(&self, now: Instant) -> Figures {
         let accounts = self.chain.as_ref().map(|chain| &chain.accounts);
         Figures {
@@ -304,14 +314,10 @@ impl<C: Caller> Gateway<C> {
     fn shared_delay(&self) -> Duration {
         let ledgers = self.chain.as_ref().map(|it| it.extra_wait(&self.genesis));
         let pools = Some(self.fitness.pool_wait()).filter(|it| *it != Duration::MAX);
-        [
-            ledgers,
-            pools,
-            self.jobs.admission.overload().map(|it| it.backlog),
-        ]
-        .into_iter()
-        .flatten()
-        .sum()
+        [ledgers, pools, self.overload().map(|it| it.backlog)]
+            .into_iter()
+            .flatten()
+            .sum()
     }
 
     fn advance(&mut self) {

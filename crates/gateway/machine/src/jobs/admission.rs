@@ -1,70 +1,110 @@
 //! Sheds an overload at the door, before a proof or a link is spent on it.
 //!
-//! Whatever is narrowest, this gateway's jobs pile up before it: on the way to the provers, for its own
-//! threads, or for the credit, which follows the replicas' links and disks. Once such a queue stands, as
-//! CoDel tells that from a burst, new jobs are let in at the rate at which jobs leave. The pool's own
-//! queue is no such sign, as waiting there wastes nothing.
+//! Whatever is narrowest, this gateway's jobs queue before it: for its own threads, on the way to the
+//! provers, or for the credit, which follows the replicas' links and disks. Once such a queue stands, as
+//! CoDel tells that from a burst, only a window of jobs may be on their way to a batch. Each that leaves
+//! lets the next in, and the window follows the queue's length, as LEDBAT's does. The pool's own queue
+//! is no such sign, as waiting there wastes nothing. See `journal/shedding.md`.
 
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
 };
 
-use tally_api::{Cause, Refusal};
+use tally_api::{Call, Cause, Refusal};
+use tally_timing::PROOF;
 
-use crate::limits::{
-    BACKLOG, BACKLOG_CORRECTION, BACKLOG_TICKS, LONGEST_SHED_PAUSE, SHED_PAUSE, SLOW_PROOF,
-    SMALLEST_BACKLOG, SMALLEST_PROVING_BACKLOG, TICK,
+use crate::{
+    Decoded,
+    limits::{
+        ACCEPT_AFTER, BACKLOG, BACKLOG_TICKS, LONGEST_SHED_PAUSE, SHED_PAUSE, SMALLEST_BACKLOG,
+        SMALLEST_WINDOW,
+    },
+    placed::Placed,
 };
 
-/// With no queue, the rate that is let in grows by this in each tick, from so many a second.
-const OPENING: f64 = 1.05;
-const LEAST_RATE: f64 = 1000.0;
+/// The part of a queue's excess by which the window changes in a tick. The queue lags the door by
+/// about four ticks, so with twice this it would swing.
+const GAIN: f64 = 0.15;
 /// The best rate is halved in 7 s.
 const FADING: f64 = 0.99;
 /// A payment brings a few reads. Shedding payments would not cure a flood of more.
 const CALLS_PER_TRANSACTION: usize = 8;
+/// One small claim in so many goes as a payment, and others in each second, so that none starves.
+const CLAIMS_TURN: u8 = 8;
 
 /// One tick.
 #[derive(Clone, Copy)]
 struct Span {
     began: Instant,
     sent: usize,
-    /// The fewest jobs that waited at any moment.
+    /// The fewest jobs that waited for a batch at any moment.
     least_jobs: usize,
-    /// At its end, those that the pool had neither proved nor said that it had queued.
-    proving: usize,
+    /// At its end, those in the window, and how long the way to the provers took.
+    inside: usize,
+    for_pool: Duration,
     /// The shortest that any call waited for the machine, and how many came, and with a transaction.
     least_wait: Option<Duration>,
     calls: usize,
     transactions: usize,
 }
 
-/// What the door may know of an overload, so that it can refuse most of a flood more cheaply.
+/// The door at one moment of an overload. Other threads can refuse most of a flood by it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Overload {
-    pub jobs_per_second: u64,
     /// How long work queues.
     pub backlog: Duration,
-    pause: Duration,
+    window: usize,
+    inside: usize,
+    lasted: Duration,
 }
 
 impl Overload {
+    /// Whether to let in a back end's call, after `ahead` more jobs.
+    pub fn passes(&self, ahead: usize, call: &Decoded) -> bool {
+        let patience = match call.request.call {
+            Call::Prove {
+                patience_ms: ms @ 1..,
+                ..
+            } => Duration::from_millis(ms.into()),
+            _ => Duration::MAX,
+        };
+        let intent = call.intent.as_ref().filter(|_| call.is_transaction());
+        intent.is_none_or(|it| self.admits(ahead, it, patience, true))
+    }
+
+    /// Small claims can wait, so they give way first. A client with many jobs under way leaves some
+    /// room, so a flood keeps out no phone.
+    pub(super) fn admits(
+        &self,
+        ahead: usize,
+        intent: &Placed,
+        patience: Duration,
+        is_heavy: bool,
+    ) -> bool {
+        let turn = intent.id().0[1].wrapping_add(self.lasted.as_secs() as u8);
+        let can_wait = intent.is_small_claim && !turn.is_multiple_of(CLAIMS_TURN);
+        let eighths = match is_heavy {
+            // One that is about to be given up would only take the place of one that can commit.
+            _ if can_wait || patience < ACCEPT_AFTER => 6,
+            true => 8,
+            false => 9,
+        };
+        self.inside + ahead < self.window * eighths / 8
+    }
+
     /// `draw` is random, so that those who were shed together do not return together.
     pub fn refusal(&self, draw: u8) -> Refusal {
-        let pause = self.pause * (256 + u32::from(draw)) / 512;
+        let longest = (2 * SHED_PAUSE + 2 * self.lasted).min(LONGEST_SHED_PAUSE);
+        let pause = longest * (256 + u32::from(draw)) / 512;
         Refusal::new(Cause::Overloaded, "the network is full").with_retry_after(pause)
     }
 }
 
 struct Shedding {
     began: Instant,
-    /// Jobs a second.
-    rate: f64,
-    tokens: f64,
-    filled: Instant,
+    window: f64,
     backlog: Duration,
-    last_refusal: Instant,
 }
 
 pub(crate) struct Admission {
@@ -74,6 +114,8 @@ pub(crate) struct Admission {
     /// Jobs a second, now and at its recent best.
     leaving: f64,
     most_leaving: f64,
+    /// How much longer a round trip to the provers takes than one to a replica.
+    pub pool_delay: Duration,
 }
 
 impl Span {
@@ -82,7 +124,8 @@ impl Span {
             began,
             sent: 0,
             least_jobs: jobs,
-            proving: 0,
+            inside: 0,
+            for_pool: Duration::ZERO,
             least_wait: None,
             calls: 0,
             transactions: 0,
@@ -98,14 +141,21 @@ impl Admission {
             shedding: None,
             leaving: 0.0,
             most_leaving: 0.0,
+            pool_delay: Duration::ZERO,
         }
     }
 
-    pub fn overload(&self) -> Option<Overload> {
+    pub fn is_shedding(&self) -> bool {
+        self.shedding.is_some()
+    }
+
+    /// With so many jobs `inside` the window.
+    pub fn overload(&self, inside: usize) -> Option<Overload> {
         self.shedding.as_ref().map(|it| Overload {
-            jobs_per_second: it.rate as u64,
             backlog: it.backlog.min(LONGEST_SHED_PAUSE),
-            pause: (2 * SHED_PAUSE + 2 * (self.open.began - it.began)).min(LONGEST_SHED_PAUSE),
+            window: it.window as usize,
+            inside,
+            lasted: self.open.began - it.began,
         })
     }
 
@@ -117,8 +167,9 @@ impl Admission {
 
     /// It is slow for the load that it carries, which would only swamp another gateway.
     pub fn is_at_full_stretch(&self) -> bool {
-        let is_behind = self.past.iter().any(|it| it.least_wait > Some(BACKLOG / 4));
-        (is_behind || self.shedding.is_some()) && self.leaving >= self.most_leaving / 2.0
+        let is_behind = |it: &Span| it.least_wait.unwrap_or_default() + it.for_pool > BACKLOG / 2;
+        (self.is_shedding() || self.past.iter().any(is_behind))
+            && self.leaving >= self.most_leaving / 2.0
     }
 
     /// After a batch. `waiting` jobs have a proof and are in none.
@@ -128,9 +179,11 @@ impl Admission {
     }
 
     pub fn tick(&mut self, now: Instant, [proving, waiting]: [usize; 2], blocks_come: bool) {
-        self.open.proving = proving;
-        self.open.least_jobs = self.open.least_jobs.min(waiting);
-        (self.past).push_front(std::mem::replace(&mut self.open, Span::new(now, waiting)));
+        let open = &mut self.open;
+        (open.inside, open.least_jobs) = (proving + waiting, open.least_jobs.min(waiting));
+        // So few jobs cannot be what makes the way slow.
+        open.for_pool = self.pool_delay * u32::from(proving > SMALLEST_WINDOW);
+        (self.past).push_front(std::mem::replace(open, Span::new(now, waiting)));
         self.past.truncate(BACKLOG_TICKS);
         let Some(oldest) = self.past.get(BACKLOG_TICKS - 1) else {
             return;
@@ -141,66 +194,40 @@ impl Admission {
         // A ledger that has stalled takes nothing, and that shows no overload: the pool proves on.
         let is_moving =
             blocks_come && self.past.iter().take(3).any(|it| it.sent > 0) && oldest.sent > 0;
-        let counts_credit = is_moving || self.shedding.is_some();
+        let counts_credit = is_moving || self.is_shedding();
         let backlog_of = |span: &Span| {
             let jobs =
                 span.least_jobs.saturating_sub(SMALLEST_BACKLOG) * usize::from(counts_credit);
-            let proving = span.proving.saturating_sub(SMALLEST_PROVING_BACKLOG);
-            let [for_credit, for_proof] =
-                [jobs, proving].map(|it| Duration::from_secs_f64(it as f64 / leaving));
             let for_machine = (span.least_wait)
                 .filter(|_| span.calls <= CALLS_PER_TRANSACTION * span.transactions);
-            for_machine.unwrap_or_default() + for_credit + for_proof.saturating_sub(SLOW_PROOF)
+            let for_credit = Duration::from_secs_f64(jobs as f64 / leaving);
+            for_machine.unwrap_or_default() + span.for_pool + for_credit
         };
-        let stands = blocks_come && self.past.iter().all(|it| backlog_of(it) > BACKLOG / 2);
+        let stands = blocks_come && self.past.iter().all(|it| backlog_of(it) > BACKLOG);
         if self.shedding.is_none() && !stands {
             return;
         }
-        let backlog = self
-            .past
-            .iter()
-            .take(2)
-            .map(backlog_of)
-            .min()
-            .unwrap_or_default();
+        let backlog = backlog_of(&self.past[0]).min(backlog_of(&self.past[1]));
+        let excess = backlog.as_secs_f64() - BACKLOG.as_secs_f64();
+        // What fills the provers and the queue that is wanted. A job that came proved needs no prover.
+        let wanted = (leaving * PROOF.as_secs_f64()).min(proving as f64);
+        let wanted = wanted + leaving * BACKLOG.as_secs_f64();
         let it = self.shedding.get_or_insert(Shedding {
             began: now,
-            rate: leaving,
-            tokens: 0.0,
-            filled: now,
+            window: wanted,
             backlog,
-            last_refusal: now,
         });
-        let room =
-            (BACKLOG.as_secs_f64() - backlog.as_secs_f64()) / BACKLOG_CORRECTION.as_secs_f64();
-        let rate = leaving * (1.0 + room).max(0.0);
-        // Not all that is let in leaves, so with no queue the door opens by itself.
-        it.rate = match backlog < BACKLOG / 4 {
-            true => rate
-                .max(it.rate * OPENING)
-                .clamp(LEAST_RATE, f64::from(u32::MAX)),
-            false => rate,
-        };
         it.backlog = backlog;
-        // Opening it wide on a crowd that still waits would begin the overload again.
-        if backlog <= BACKLOG / 2 && now > it.last_refusal + BACKLOG_CORRECTION {
+        if excess < 0.0 {
+            it.window -= GAIN * excess * self.most_leaving.max(SMALLEST_WINDOW as f64);
+        } else if ((proving + waiting) as f64) < it.window * 1.25 {
+            // Until then it drains what came before the window, which says nothing of the window.
+            it.window -= GAIN * excess.min(BACKLOG.as_secs_f64()) * leaving;
+        }
+        it.window = it.window.max(SMALLEST_WINDOW as f64);
+        let is_roomy = |span: &Span| (span.inside as f64) < it.window / 2.0;
+        if excess < 0.0 && self.past.iter().all(is_roomy) {
             self.shedding = None;
         }
-    }
-
-    /// A client with many jobs under way leaves some room, so a flood keeps out no phone.
-    pub fn admits(&mut self, now: Instant, is_heavy: impl FnOnce() -> bool) -> bool {
-        let Some(it) = &mut self.shedding else {
-            return true;
-        };
-        let most = it.rate * TICK.as_secs_f64() + 2.0;
-        let passed = now - std::mem::replace(&mut it.filled, now);
-        it.tokens = most.min(it.tokens + it.rate * passed.as_secs_f64());
-        let has_room = it.tokens >= 1.0 && (it.tokens >= most / 4.0 || !is_heavy());
-        it.tokens -= f64::from(u8::from(has_room));
-        if !has_room {
-            it.last_refusal = now;
-        }
-        has_room
     }
 }

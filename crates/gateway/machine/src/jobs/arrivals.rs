@@ -129,13 +129,10 @@ impl<C: Caller> Jobs<C> {
             )
         } else if !self.table.has_room_for(job) {
             (Cause::Overloaded, "the ledger is taking all that it can")
-        } else if !self.admission.admits(now, || self.table.is_heavy(job)) {
-            return self
-                .admission
-                .overload()
-                .map(|it| it.refusal(job.intent.id().0[0]));
         } else {
-            return None;
+            let (overload, patience) = (self.overload()?, job.patience_ends - now);
+            return (!overload.admits(0, &job.intent, patience, self.table.is_heavy(job)))
+                .then(|| overload.refusal(job.intent.id().0[0]));
         };
         Some(Refusal::new(cause, why))
     }

@@ -142,12 +142,16 @@ impl<C: Caller> Jobs<C> {
             committed: self.totals.committed,
             proved_again: self.totals.proved_again,
             taken_up: self.totals.taken_up,
-            overload: self.admission.overload(),
+            overload: self.overload(),
             dormant_jobs: self.peers.dormant_jobs(),
             lacks_standby: !self.peers.is_alone() && !self.peers.any_takes_copies(),
             peers: self.peers.count(),
             ..Figures::default()
         }
+    }
+
+    pub fn overload(&self) -> Option<Overload> {
+        self.admission.overload(self.proving + self.backlog())
     }
 
     /// Jobs that have a proof, and wait only for a core or for credit.

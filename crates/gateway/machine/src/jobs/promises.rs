@@ -19,7 +19,7 @@ use super::{
 use crate::{
     Caller, Client,
     chain::Chain,
-    limits::{ACCEPT_AFTER, TAKE_UP_PERIOD, TAKEN_UP_AT_ONCE, TICK},
+    limits::{ACCEPT_AFTER, LONGEST_JOB, TAKE_UP_PERIOD, TAKEN_UP_AT_ONCE, TICK},
     offers::millis,
     outbox::{Asker, Outbox},
     peers::{Peers, Sleeper},
@@ -37,9 +37,13 @@ impl<C: Caller> Jobs<C> {
         let is_far_back = job.ready_at() > Some(now + ACCEPT_AFTER);
         // A sender that hears nothing tries a second gateway by itself.
         let may_be_cut_off = self.blocks == Blocks::MaybeCutOff;
+        // A job that is only held up on its way, and may run out of time, is not worth a promise.
+        let ends = (job.patience_ends)
+            .min(now + chain.time_until(now, job.intent.deadline).min(LONGEST_JOB));
+        let may_last = job.ready_at().is_some() || ends > now + ACCEPT_AFTER;
         let is_due = |it: &Waiter<C>| match (it.until, it.is_sender) {
             (None, _) => false,
-            (Some(at), true) => !may_be_cut_off && (is_far_back || at <= now + TICK),
+            (Some(at), true) => !may_be_cut_off && may_last && (is_far_back || at <= now + TICK),
             (Some(at), false) => at <= now + TICK,
         };
         // The answer carries the tip, which is old when this gateway has just woken from a pause.

@@ -18,7 +18,7 @@ pub struct Pool {
     pub wait: Duration,
     pub is_unreachable: bool,
     pub is_full: bool,
-    /// How long each job occupies the link to the pool, which says nothing of that.
+    /// How long each job occupies the link to the pool.
     pub link_time: Duration,
     link_free: Option<Instant>,
     /// The worst place in the queue that any job has claimed.
@@ -68,6 +68,7 @@ impl World {
             wait: is_up.then_some(self.pool.wait),
             slots: 8,
             height: is_up.then(|| self.ledger.height()),
+            delay: (self.pool.link_free).map_or(Duration::ZERO, |at| at - self.now),
         }));
     }
 
