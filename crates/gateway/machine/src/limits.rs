@@ -61,6 +61,8 @@ pub const CLOSE_CALL_BLOCKS: u64 = 8;
 /// when it has stood for `BACKLOG_TICKS`, which outlasts the catching up after an election.
 pub const BACKLOG: Duration = HICCUP;
 pub const BACKLOG_TICKS: usize = 6;
+/// A session that has had more to read for this long brings no burst, but a flood.
+pub const SESSION_BACKLOG: Duration = part(BACKLOG, 3, 1);
 /// While calls wait this long for the machine, all are refused.
 pub const FAR_BEHIND: Duration = part(BACKLOG, 6, 1);
 /// So many jobs are no queue, however slowly they leave.

@@ -13,7 +13,7 @@ use tally_api::{
     serve::{Handler, Incoming, Responder},
 };
 use tally_gateway_machine::{
-    Caller, Client, Decoded, Figures, Overload,
+    Caller, Client, Decoded, Figures, Gateway, Overload,
     limits::{FAR_BEHIND, HELD_REFUSALS, REFUSAL_HOLD, SHED_PAUSE},
 };
 use tally_node::NodeFolder;
@@ -52,12 +52,15 @@ pub(crate) struct Gate {
     /// They have been passed on, and `overload` does not count them yet.
     unseen_jobs: usize,
     is_far_behind: bool,
+    /// The furthest that a session with jobs was behind, since the machine was last told.
+    behind: Duration,
 }
 
 impl Gate {
     /// The machine has taken so many more `jobs`. The last had `waited` so long, if more still wait.
-    pub fn update(&mut self, overload: Option<Overload>, jobs: usize, waited: Option<Duration>) {
-        (self.overload, self.is_far_behind) = (overload, waited > Some(FAR_BEHIND));
+    pub fn update(&mut self, machine: &mut Gateway<Wallet>, jobs: usize, waited: Option<Duration>) {
+        machine.handle_backlog(std::mem::take(&mut self.behind));
+        (self.overload, self.is_far_behind) = (machine.overload(), waited > Some(FAR_BEHIND));
         self.unseen_jobs -= jobs;
     }
 }
@@ -119,16 +122,21 @@ impl Door {
     }
 
     /// Takes out a back end's transactions if the machine would only refuse them, and counts the rest.
-    fn shed(&self, calls: &mut Vec<(Client, Decoded, Wallet)>, is_back_end: bool) -> usize {
+    /// A back end's session has had more to read for `behind`.
+    fn shed(&self, calls: &mut Vec<(Client, Decoded, Wallet)>, behind: Option<Duration>) -> usize {
         let (mut gate, mut jobs) = (self.gate.lock(), 0);
-        let (overload, ahead) = (gate.overload.filter(|_| is_back_end), gate.unseen_jobs);
+        let (overload, ahead) = (behind.and(gate.overload), gate.unseen_jobs);
+        let behind = behind.unwrap_or_default();
         let shed = calls.extract_if(.., |(_, call, _)| {
-            let passes = overload.is_none_or(|it| it.passes(ahead + jobs, call));
+            let passes = overload.is_none_or(|it| it.passes(ahead + jobs, behind, call));
             jobs += usize::from(passes && call.is_transaction());
             !passes
         });
         let shed: Vec<_> = shed.collect();
         gate.unseen_jobs += jobs;
+        if jobs + shed.len() > 0 {
+            gate.behind = gate.behind.max(behind);
+        }
         drop(gate);
         if let Some(overload) = overload.filter(|_| !shed.is_empty()) {
             let responders = shed.into_iter().map(|(.., wallet)| wallet.0).collect();
@@ -140,6 +148,10 @@ impl Door {
 
 impl Handler for Door {
     fn handle(self: &Arc<Self>, incoming: Vec<Incoming>) {
+        self.handle_backlog(incoming, Instant::now());
+    }
+
+    fn handle_backlog(self: &Arc<Self>, incoming: Vec<Incoming>, since: Instant) {
         let is_back_end = incoming.len() > FEW_CALLS;
         let room = (self.room.clone()).try_acquire_many_owned(incoming.len() as u32);
         let Some(room) = room.ok().filter(|_| !self.gate.lock().is_far_behind) else {
@@ -160,7 +172,7 @@ impl Handler for Door {
                 Err(refusal) => self.refuse(responder, refusal),
             }
         }
-        let jobs = self.shed(&mut calls, is_back_end);
+        let jobs = self.shed(&mut calls, is_back_end.then(|| since.elapsed()));
         if !calls.is_empty() {
             _ = self.machine.send(Calls {
                 calls,

@@ -161,7 +161,7 @@ impl Driver {
                 self.report(now, shutdown.is_cancelled());
             }
             self.flush();
-            gate.lock().update(self.machine.overload(), jobs, waited);
+            gate.lock().update(&mut self.machine, jobs, waited);
             let due = self.machine.poll_timeout().into();
             if timer.deadline() != due {
                 timer.as_mut().reset(due);

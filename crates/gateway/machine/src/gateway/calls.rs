@@ -26,6 +26,11 @@ impl<C: Caller> Gateway<C> {
         }
     }
 
+    /// A session that brings jobs has had more to read for this long.
+    pub fn handle_backlog(&mut self, behind: Duration) {
+        self.jobs.admission.session_is_behind(behind);
+    }
+
     pub fn handle_call(&mut self, now: Instant, client: Client, call: Decoded, caller: C) {
         self.out.now = now;
         match call.request.call {

@@ -17,8 +17,8 @@ use tally_timing::PROOF;
 use crate::{
     Decoded,
     limits::{
-        ACCEPT_AFTER, BACKLOG, BACKLOG_TICKS, LONGEST_SHED_PAUSE, SHED_PAUSE, SMALLEST_BACKLOG,
-        SMALLEST_WINDOW,
+        ACCEPT_AFTER, BACKLOG, BACKLOG_TICKS, LONGEST_SHED_PAUSE, SESSION_BACKLOG, SHED_PAUSE,
+        SMALLEST_BACKLOG, SMALLEST_WINDOW,
     },
     placed::Placed,
 };
@@ -47,6 +47,8 @@ struct Span {
     least_wait: Option<Duration>,
     calls: usize,
     transactions: usize,
+    /// The furthest that any session was behind.
+    behind: Duration,
 }
 
 /// The door at one moment of an overload. Other threads can refuse most of a flood by it.
@@ -60,8 +62,14 @@ pub struct Overload {
 }
 
 impl Overload {
-    /// Whether to let in a back end's call, after `ahead` more jobs.
-    pub fn passes(&self, ahead: usize, call: &Decoded) -> bool {
+    /// Whether to let in a back end's call, after `ahead` more jobs. Sessions are read last, so a
+    /// gateway that is short of cores has its queue in their sockets. The longer that one has been
+    /// `behind`, the less of the window it may use, which harms no other.
+    pub fn passes(&self, ahead: usize, behind: Duration, call: &Decoded) -> bool {
+        let lost = behind
+            .saturating_sub(BACKLOG / 2)
+            .div_duration_f64(SESSION_BACKLOG);
+        let ahead = ahead + (self.window as f64 * lost) as usize;
         let patience = match call.request.call {
             Call::Prove {
                 patience_ms: ms @ 1..,
@@ -129,6 +137,7 @@ impl Span {
             least_wait: None,
             calls: 0,
             transactions: 0,
+            behind: Duration::ZERO,
         }
     }
 }
@@ -165,9 +174,15 @@ impl Admission {
         (open.calls, open.transactions) = (open.calls + calls, open.transactions + transactions);
     }
 
+    pub fn session_is_behind(&mut self, behind: Duration) {
+        self.open.behind = self.open.behind.max(behind);
+    }
+
     /// It is slow for the load that it carries, which would only swamp another gateway.
     pub fn is_at_full_stretch(&self) -> bool {
-        let is_behind = |it: &Span| it.least_wait.unwrap_or_default() + it.for_pool > BACKLOG / 2;
+        let is_behind = |it: &Span| {
+            it.least_wait.unwrap_or_default() + it.for_pool > BACKLOG / 2 || it.behind > BACKLOG
+        };
         (self.is_shedding() || self.past.iter().any(is_behind))
             && self.leaving >= self.most_leaving / 2.0
     }
@@ -204,7 +219,7 @@ impl Admission {
             for_machine.unwrap_or_default() + span.for_pool + for_credit
         };
         let stands = blocks_come && self.past.iter().all(|it| backlog_of(it) > BACKLOG);
-        if self.shedding.is_none() && !stands {
+        if self.shedding.is_none() && !stands && self.past[0].behind < SESSION_BACKLOG {
             return;
         }
         let backlog = backlog_of(&self.past[0]).min(backlog_of(&self.past[1]));
@@ -212,9 +227,10 @@ impl Admission {
         // What fills the provers and the queue that is wanted. A job that came proved needs no prover.
         let wanted = (leaving * PROOF.as_secs_f64()).min(proving as f64);
         let wanted = wanted + leaving * BACKLOG.as_secs_f64();
+        let most_inside = self.past.iter().map(|it| it.inside).max().unwrap_or(0) as f64;
         let it = self.shedding.get_or_insert(Shedding {
             began: now,
-            window: wanted,
+            window: if stands { wanted } else { f64::MAX },
             backlog,
         });
         it.backlog = backlog;
@@ -224,9 +240,9 @@ impl Admission {
             // Until then it drains what came before the window, which says nothing of the window.
             it.window -= GAIN * excess.min(BACKLOG.as_secs_f64()) * leaving;
         }
-        it.window = it.window.max(SMALLEST_WINDOW as f64);
-        let is_roomy = |span: &Span| (span.inside as f64) < it.window / 2.0;
-        if excess < 0.0 && self.past.iter().all(is_roomy) {
+        let is_roomy = it.window > 2.0 * most_inside;
+        it.window = (it.window.min(2.5 * most_inside)).max(SMALLEST_WINDOW as f64);
+        if excess < 0.0 && is_roomy && self.past.iter().all(|it| it.behind < BACKLOG / 2) {
             self.shedding = None;
         }
     }

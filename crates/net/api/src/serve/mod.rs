@@ -31,6 +31,11 @@ pub trait Handler: Send + Sync + 'static {
     /// Calls that arrived together, in order.
     fn handle(self: &Arc<Self>, calls: Vec<Incoming>);
 
+    /// The same from a session, which has had more calls waiting to be read ever `_since` then.
+    fn handle_backlog(self: &Arc<Self>, calls: Vec<Incoming>, _since: std::time::Instant) {
+        self.handle(calls);
+    }
+
     /// These callers cancelled or hung up after their calls were handed over. A call still counts
     /// against its connection until its responder is used or dropped.
     fn gone(self: &Arc<Self>, _callers: Vec<CallerId>) {}

@@ -7,6 +7,7 @@ use std::{
     pin::{Pin, pin},
     sync::Arc,
     task::{Poll, ready},
+    time::Instant,
 };
 
 use bytes::Bytes;
@@ -23,8 +24,10 @@ use crate::{
     frames::{Frame, Item, Items, Reader, decode_call},
 };
 
-/// After this many, the calls are handed over and other connections get a turn.
+/// After this many in a row, the session's own replies and every other task get a turn. So a flood
+/// waits behind the work that was let in. Each `BYTES_A_CALL` count as one more.
 const BATCH_CALLS: u32 = 256;
+const BYTES_A_CALL: usize = 512;
 /// A TLS record.
 const READ_BYTES: usize = 16 << 10;
 
@@ -34,9 +37,35 @@ pub(super) struct Session<H: Handler> {
     outbox: Arc<Outbox>,
     calls: Vec<Incoming>,
     gone: Vec<CallerId>,
-    /// Calls, cancels and pings since the last turn.
+    /// Calls, cancels and pings since the last were handed over.
     taken: u32,
+    run: Run,
     has_sent_directory: bool,
+}
+
+/// Since a session last had to wait for its client.
+struct Run {
+    began: Instant,
+    /// Since its last turn.
+    calls: u32,
+}
+
+impl Run {
+    fn new() -> Self {
+        let began = Instant::now();
+        Self { began, calls: 0 }
+    }
+
+    /// Begins anew if `next` is not ready at once.
+    async fn after<F: Future>(&mut self, next: F) -> F::Output {
+        let mut next = pin!(next);
+        if let Poll::Ready(output) = poll_fn(|it| Poll::Ready(next.as_mut().poll(it))).await {
+            return output;
+        }
+        let output = next.await;
+        *self = Self::new();
+        output
+    }
 }
 
 impl<H: Handler> Session<H> {
@@ -47,6 +76,7 @@ impl<H: Handler> Session<H> {
             calls: Vec::new(),
             gone: Vec::new(),
             taken: 0,
+            run: Run::new(),
             has_sent_directory: false,
         }
     }
@@ -58,7 +88,7 @@ impl<H: Handler> Session<H> {
     ) -> Result<(), Refusal> {
         let (mut chunks, mut reader) = (pin!(chunks), Reader::default());
         let mut arriving = Arriving::on(&self.outbox.connection);
-        while let Some(chunk) = chunks.next().await {
+        while let Some(chunk) = self.run.after(chunks.next()).await {
             reader.push(&chunk?);
             arriving.set(reader.held())?;
             while let Some(frame) = reader.next_frame()? {
@@ -86,7 +116,10 @@ impl<H: Handler> Session<H> {
         let mut items = Items::of(message);
         while let Some(item) = items.next_item()? {
             match item {
-                Item::Encoded(call) => self.take_call(call)?,
+                Item::Encoded(call) => {
+                    self.run.calls += (call.len() / BYTES_A_CALL) as u32;
+                    self.take_call(call)?;
+                }
                 Item::Cancel(id) => self.outbox.cancel(id, &mut self.gone),
                 Item::Directory(_) if !mem::replace(&mut self.has_sent_directory, true) => {
                     self.outbox.send_directory(&directory(&*self.handler));
@@ -112,8 +145,9 @@ impl<H: Handler> Session<H> {
     }
 
     async fn count_one(&mut self) {
-        self.taken += 1;
-        if self.taken == BATCH_CALLS {
+        (self.taken, self.run.calls) = (self.taken + 1, self.run.calls + 1);
+        if self.run.calls >= BATCH_CALLS {
+            self.run.calls = 0;
             self.hand_over().await;
             tokio::task::yield_now().await;
         }
@@ -122,12 +156,13 @@ impl<H: Handler> Session<H> {
     async fn hand_over(&mut self) {
         self.pass_on();
         let taken = mem::take(&mut self.taken);
-        self.outbox.connection.wait_for_turn(taken).await;
+        let turn = self.outbox.connection.wait_for_turn(taken);
+        self.run.after(turn).await;
     }
 
     fn pass_on(&mut self) {
         if !self.calls.is_empty() {
-            self.handler.handle(mem::take(&mut self.calls));
+            (self.handler).handle_backlog(mem::take(&mut self.calls), self.run.began);
         }
         if !self.gone.is_empty() {
             self.handler.gone(mem::take(&mut self.gone));
