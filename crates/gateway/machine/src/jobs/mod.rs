@@ -249,6 +249,12 @@ impl<C: Caller> Jobs<C> {
                 if refusal.cause().is_temporary()
                     && self.table.get(id).is_some_and(is_promised) =>
             {
+                // An operator's rule may stand for days, so whoever waits is told of it.
+                if refusal.cause().is_control() {
+                    for waiter in std::mem::take(&mut self.table[id].waiters) {
+                        refuse(chain, out, waiter.asker, refusal.clone());
+                    }
+                }
                 let pause = Duration::from_millis(refusal.retry_after_ms.into()).max(REVIEW_PERIOD);
                 self.start_again(out, id, Some(out.now + pause));
             }

@@ -365,6 +365,24 @@ fn a_client_that_retries_without_pause_has_its_refusals_held() {
 }
 
 #[test]
+fn a_payment_that_was_accepted_is_told_of_a_freeze_and_outlasts_it() {
+    let mut world = World::new();
+    let intent = world.first(1);
+    (world.pool.wait, world.ledger.frozen) = (Duration::from_secs(2), Some(intent.account()));
+    let phone = world.prove(&intent);
+    world.run(100);
+    assert!(phone.is_accepted());
+    let asker = world.await_outcome(&intent, 20_000);
+    world.run(2500);
+    assert_eq!(asker.cause(), Cause::Frozen);
+    (world.pool.wait, world.ledger.frozen) = (Duration::ZERO, None);
+    world.run(8000);
+    let asker = world.await_outcome(&intent, 0);
+    world.run(10);
+    world.receipt(&asker, &intent);
+}
+
+#[test]
 fn a_frozen_account_cannot_fill_the_log_and_is_never_refused_once_it_has_thawed() {
     let mut world = World::new();
     let intent = world.first(1);
