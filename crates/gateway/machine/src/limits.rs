@@ -61,13 +61,15 @@ pub const CLOSE_CALL_BLOCKS: u64 = 8;
 /// when it has stood for `BACKLOG_TICKS`, which outlasts the catching up after an election.
 pub const BACKLOG: Duration = HICCUP;
 pub const BACKLOG_TICKS: usize = 6;
+/// The ways to the provers and the log may take this long, if that does not grow, and show no queue.
+pub const LONG_WAY: Duration = part(BACKLOG, 5, 1);
 /// A session that has had more to read for this long brings no burst, but a flood.
 pub const SESSION_BACKLOG: Duration = part(BACKLOG, 3, 1);
 /// While calls wait this long for the machine, all are refused.
 pub const FAR_BEHIND: Duration = part(BACKLOG, 6, 1);
 /// So many jobs are no queue, however slowly they leave.
 pub const SMALLEST_BACKLOG: usize = 64;
-/// So many jobs may always be on their way to a batch: a thousand a second.
+/// So many jobs may always be on their way to the log: a thousand a second.
 pub const SMALLEST_WINDOW: usize = 256;
 /// Those who are shed wait this long at first, and longer as the overload lasts. A refusal costs a tenth
 /// of a payment, so with short pauses the retries would become the load.

@@ -69,6 +69,10 @@ impl Offers {
         self.stream.as_ref().map(|stream| stream.replica)
     }
 
+    pub fn unstored(&self) -> usize {
+        self.unstored.len()
+    }
+
     pub fn stuck_since(&self) -> Option<Instant> {
         self.stuck_since
     }

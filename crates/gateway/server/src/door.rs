@@ -14,9 +14,9 @@ use tally_api::{
 };
 use tally_gateway_machine::{
     Caller, Client, Decoded, Figures, Gateway, Overload,
-    limits::{FAR_BEHIND, HELD_REFUSALS, REFUSAL_HOLD, SHED_PAUSE},
+    limits::{BACKLOG, FAR_BEHIND, HELD_REFUSALS, REFUSAL_HOLD, SHED_PAUSE},
 };
-use tally_node::NodeFolder;
+use tally_node::{NodeFolder, threads};
 use tally_protocol::Genesis;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch},
@@ -125,7 +125,9 @@ impl Door {
     /// A back end's session has had more to read for `behind`.
     fn shed(&self, calls: &mut Vec<(Client, Decoded, Wallet)>, behind: Option<Duration>) -> usize {
         let (mut gate, mut jobs) = (self.gate.lock(), 0);
-        let (overload, ahead) = (behind.and(gate.overload), gate.unseen_jobs);
+        // Only the machine knows a repeat of a job that it holds, so it decides while it has the time.
+        let spares_machine = behind.is_some_and(|it| it > BACKLOG / 2 || threads::is_crowded());
+        let (overload, ahead) = (gate.overload.filter(|_| spares_machine), gate.unseen_jobs);
         let behind = behind.unwrap_or_default();
         let shed = calls.extract_if(.., |(_, call, _)| {
             let passes = overload.is_none_or(|it| it.passes(ahead + jobs, behind, call));

@@ -1,10 +1,10 @@
 //! Sheds an overload at the door, before a proof or a link is spent on it.
 //!
 //! Whatever is narrowest, this gateway's jobs queue before it: for its own threads, on the way to the
-//! provers, or for the credit, which follows the replicas' links and disks. Once such a queue stands, as
-//! CoDel tells that from a burst, only a window of jobs may be on their way to a batch. Each that leaves
-//! lets the next in, and the window follows the queue's length, as LEDBAT's does. The pool's own queue
-//! is no such sign, as waiting there wastes nothing. See `journal/shedding.md`.
+//! provers, for the credit, or on the way into the log. Once such a queue stands, as CoDel tells that
+//! from a burst, only a window of jobs may be on their way to being stored. Each that is lets the next
+//! in, and the window follows the queue's length, as LEDBAT's does. The pool's own queue is no such
+//! sign, as waiting there wastes nothing. See `journal/shedding.md`.
 
 use std::{
     collections::VecDeque,
@@ -17,8 +17,8 @@ use tally_timing::PROOF;
 use crate::{
     Decoded,
     limits::{
-        ACCEPT_AFTER, BACKLOG, BACKLOG_TICKS, LONGEST_SHED_PAUSE, SESSION_BACKLOG, SHED_PAUSE,
-        SMALLEST_BACKLOG, SMALLEST_WINDOW,
+        ACCEPT_AFTER, BACKLOG, BACKLOG_TICKS, LONG_WAY, LONGEST_SHED_PAUSE, SESSION_BACKLOG,
+        SHED_PAUSE, SMALLEST_BACKLOG, SMALLEST_WINDOW,
     },
     placed::Placed,
 };
@@ -37,12 +37,12 @@ const CLAIMS_TURN: u8 = 8;
 #[derive(Clone, Copy)]
 struct Span {
     began: Instant,
-    sent: usize,
+    stored: usize,
     /// The fewest jobs that waited for a batch at any moment.
     least_jobs: usize,
-    /// At its end, those in the window, and how long the way to the provers took.
+    /// At its end, those in the window, and how long the ways to the provers and the log took.
     inside: usize,
-    for_pool: Duration,
+    way: Duration,
     /// The shortest that any call waited for the machine, and how many came, and with a transaction.
     least_wait: Option<Duration>,
     calls: usize,
@@ -103,7 +103,7 @@ impl Overload {
 
     /// `draw` is random, so that those who were shed together do not return together.
     pub fn refusal(&self, draw: u8) -> Refusal {
-        let longest = (2 * SHED_PAUSE + 2 * self.lasted).min(LONGEST_SHED_PAUSE);
+        let longest = (SHED_PAUSE + self.lasted).min(LONGEST_SHED_PAUSE);
         let pause = longest * (256 + u32::from(draw)) / 512;
         Refusal::new(Cause::Overloaded, "the network is full").with_retry_after(pause)
     }
@@ -124,16 +124,23 @@ pub(crate) struct Admission {
     most_leaving: f64,
     /// How much longer a round trip to the provers takes than one to a replica.
     pub pool_delay: Duration,
+    /// How long the newest stored batch took to be stored.
+    log_delay: Duration,
+    /// The part of those two that has been shown to be no queue.
+    distance: Duration,
+    /// When each batch that is not stored yet was made and how many jobs it has, and their sum.
+    unstored: VecDeque<(Instant, usize)>,
+    unstored_jobs: usize,
 }
 
 impl Span {
     fn new(began: Instant, jobs: usize) -> Self {
         Self {
             began,
-            sent: 0,
+            stored: 0,
             least_jobs: jobs,
             inside: 0,
-            for_pool: Duration::ZERO,
+            way: Duration::ZERO,
             least_wait: None,
             calls: 0,
             transactions: 0,
@@ -151,6 +158,10 @@ impl Admission {
             leaving: 0.0,
             most_leaving: 0.0,
             pool_delay: Duration::ZERO,
+            log_delay: Duration::ZERO,
+            distance: Duration::ZERO,
+            unstored: VecDeque::new(),
+            unstored_jobs: 0,
         }
     }
 
@@ -158,12 +169,12 @@ impl Admission {
         self.shedding.is_some()
     }
 
-    /// With so many jobs `inside` the window.
-    pub fn overload(&self, inside: usize) -> Option<Overload> {
+    /// With so many jobs on their way to a batch.
+    pub fn overload(&self, unsent: usize) -> Option<Overload> {
         self.shedding.as_ref().map(|it| Overload {
             backlog: it.backlog.min(LONGEST_SHED_PAUSE),
             window: it.window as usize,
-            inside,
+            inside: unsent + self.unstored_jobs,
             lasted: self.open.began - it.began,
         })
     }
@@ -180,70 +191,107 @@ impl Admission {
 
     /// It is slow for the load that it carries, which would only swamp another gateway.
     pub fn is_at_full_stretch(&self) -> bool {
-        let is_behind = |it: &Span| {
-            it.least_wait.unwrap_or_default() + it.for_pool > BACKLOG / 2 || it.behind > BACKLOG
-        };
+        let is_behind = |it: &Span| it.least_wait > Some(BACKLOG / 2) || it.behind > BACKLOG;
         (self.is_shedding() || self.past.iter().any(is_behind))
             && self.leaving >= self.most_leaving / 2.0
     }
 
-    /// After a batch. `waiting` jobs have a proof and are in none.
-    pub fn sent(&mut self, jobs: usize, waiting: usize) {
-        self.open.sent += jobs;
+    /// After a batch of so many `jobs`, or none. `waiting` jobs have a proof and are in no batch.
+    pub fn sent(&mut self, now: Instant, jobs: usize, waiting: usize) {
+        self.unstored.extend((jobs > 0).then_some((now, jobs)));
+        self.unstored_jobs += jobs;
         self.open.least_jobs = self.open.least_jobs.min(waiting);
     }
 
+    /// All but the newest `batches` have been stored.
+    pub fn stored_all_but(&mut self, now: Instant, batches: usize) {
+        for (made, jobs) in self.unstored.drain(..self.unstored.len() - batches) {
+            self.unstored_jobs -= jobs;
+            self.open.stored += jobs;
+            self.log_delay = now - made;
+        }
+    }
+
     pub fn tick(&mut self, now: Instant, [proving, waiting]: [usize; 2], blocks_come: bool) {
-        let open = &mut self.open;
-        (open.inside, open.least_jobs) = (proving + waiting, open.least_jobs.min(waiting));
-        // So few jobs cannot be what makes the way slow.
-        open.for_pool = self.pool_delay * u32::from(proving > SMALLEST_WINDOW);
+        let (open, inside) = (&mut self.open, proving + waiting + self.unstored_jobs);
+        (open.inside, open.least_jobs) = (inside, open.least_jobs.min(waiting));
+        open.way = self.pool_delay + self.log_delay;
         (self.past).push_front(std::mem::replace(open, Span::new(now, waiting)));
         self.past.truncate(BACKLOG_TICKS);
         let Some(oldest) = self.past.get(BACKLOG_TICKS - 1) else {
             return;
         };
-        let sent: usize = self.past.iter().map(|it| it.sent).sum();
-        let leaving = sent.max(1) as f64 / (now - oldest.began).as_secs_f64();
+        let stored: usize = self.past.iter().map(|it| it.stored).sum();
+        let leaving = stored.max(1) as f64 / (now - oldest.began).as_secs_f64();
         (self.leaving, self.most_leaving) = (leaving, leaving.max(self.most_leaving * FADING));
-        // A ledger that has stalled takes nothing, and that shows no overload: the pool proves on.
-        let is_moving =
-            blocks_come && self.past.iter().take(3).any(|it| it.sent > 0) && oldest.sent > 0;
-        let counts_credit = is_moving || self.is_shedding();
-        let backlog_of = |span: &Span| {
-            let jobs =
-                span.least_jobs.saturating_sub(SMALLEST_BACKLOG) * usize::from(counts_credit);
-            let for_machine = (span.least_wait)
-                .filter(|_| span.calls <= CALLS_PER_TRANSACTION * span.transactions);
-            let for_credit = Duration::from_secs_f64(jobs as f64 / leaving);
-            for_machine.unwrap_or_default() + span.for_pool + for_credit
+        let most_inside = self.past.iter().map(|it| it.inside).max().unwrap_or(0);
+        // A long way looks like a queue, and shrinks the window until so few jobs cannot be the cause.
+        self.distance = match most_inside <= SMALLEST_WINDOW * 5 / 4 {
+            true => self.past[0].way,
+            false => self.past[0].way.min(self.distance),
         };
-        let stands = blocks_come && self.past.iter().all(|it| backlog_of(it) > BACKLOG);
+
+        let backlogs = self.backlogs(blocks_come);
+        let stands = blocks_come && backlogs.iter().all(|it| *it > BACKLOG);
         if self.shedding.is_none() && !stands && self.past[0].behind < SESSION_BACKLOG {
             return;
         }
-        let backlog = backlog_of(&self.past[0]).min(backlog_of(&self.past[1]));
+        let backlog = backlogs[0].min(backlogs[1]);
         let excess = backlog.as_secs_f64() - BACKLOG.as_secs_f64();
-        // What fills the provers and the queue that is wanted. A job that came proved needs no prover.
+        // What fills the provers, the ways and the queue that is wanted. A job that came proved needs
+        // no prover. Too small a window costs a moment, and too large a one feeds the repeats inside.
         let wanted = (leaving * PROOF.as_secs_f64()).min(proving as f64);
-        let wanted = wanted + leaving * BACKLOG.as_secs_f64();
-        let most_inside = self.past.iter().map(|it| it.inside).max().unwrap_or(0) as f64;
+        let wanted = wanted + leaving * (self.distance + BACKLOG).as_secs_f64();
         let it = self.shedding.get_or_insert(Shedding {
             began: now,
-            window: if stands { wanted } else { f64::MAX },
+            window: if stands {
+                wanted
+            } else {
+                wanted.max(inside as f64)
+            },
             backlog,
         });
         it.backlog = backlog;
-        if excess < 0.0 {
-            it.window -= GAIN * excess * self.most_leaving.max(SMALLEST_WINDOW as f64);
-        } else if ((proving + waiting) as f64) < it.window * 1.25 {
-            // Until then it drains what came before the window, which says nothing of the window.
-            it.window -= GAIN * excess.min(BACKLOG.as_secs_f64()) * leaving;
+        // While it drains what came before the window, the queue says nothing of the window.
+        if excess < 0.0 || (inside as f64) < it.window * 1.25 {
+            let rate = self.most_leaving.max(SMALLEST_WINDOW as f64);
+            it.window -= GAIN * excess.min(2.0 * BACKLOG.as_secs_f64()) * rate;
         }
+        let most_inside = most_inside as f64;
         let is_roomy = it.window > 2.0 * most_inside;
         it.window = (it.window.min(2.5 * most_inside)).max(SMALLEST_WINDOW as f64);
         if excess < 0.0 && is_roomy && self.past.iter().all(|it| it.behind < BACKLOG / 2) {
             self.shedding = None;
+        }
+    }
+
+    /// How long work queued in each tick, newest first.
+    fn backlogs(&self, blocks_come: bool) -> [Duration; BACKLOG_TICKS] {
+        // A ledger that has stalled takes nothing, and that shows no overload: the pool proves on.
+        let has_stored = |it: &Span| it.stored > 0;
+        let is_moving = blocks_come
+            && self.past.iter().take(3).any(has_stored)
+            && self.past.back().is_some_and(has_stored);
+        let (counts_ledger, excused) = (is_moving || self.is_shedding(), self.excused_delay());
+        std::array::from_fn(|age| {
+            let span = &self.past[age];
+            let jobs =
+                span.least_jobs.saturating_sub(SMALLEST_BACKLOG) * usize::from(counts_ledger);
+            let for_machine = (span.least_wait)
+                .filter(|_| span.calls <= CALLS_PER_TRANSACTION * span.transactions);
+            for_machine.unwrap_or_default()
+                + span.way.saturating_sub(excused) * u32::from(counts_ledger)
+                + Duration::from_secs_f64(jobs as f64 / self.leaving)
+        })
+    }
+
+    /// The part of the ways that is taken for no queue. With the door open, an overload's would grow.
+    fn excused_delay(&self) -> Duration {
+        let [newest, recent, oldest] = [0, 2, BACKLOG_TICKS - 1].map(|age| self.past[age].way);
+        let grows = newest > recent + BACKLOG / 10 && newest > oldest + BACKLOG / 2;
+        match grows || self.is_shedding() {
+            true => self.distance,
+            false => self.distance.max(LONG_WAY),
         }
     }
 }

@@ -371,10 +371,11 @@ impl<C: Caller> Jobs<C> {
             }
             self.advance(chain, out);
         }
-        self.admission.sent(batch.len(), self.backlog());
         // A job that was sent may still end or start again, if its parent does.
         let sent = batch.iter().filter_map(|id| self.table.get(*id)?.proved());
         let proved: Vec<_> = sent.collect();
+        let waiting = self.backlog();
+        self.admission.sent(out.now, proved.len(), waiting);
         self.totals.folded += proved.len() as u64;
         (!proved.is_empty()).then(|| batcher.fold(proved).expect("it was gathered to fit"))
     }

@@ -1,9 +1,10 @@
 use std::time::Duration;
 
 use tally_api::Cause;
-use tally_gateway_machine::Client;
+use tally_gateway_machine::{Client, Decoded};
+use tally_protocol::VERSION;
 
-use crate::world::{Phone, World};
+use crate::world::{GOOD_WITNESS, MS, Phone, World};
 
 /// From one back end, for `ms`. Returns the calls, and how many transactions reached the log.
 fn offer(world: &mut World, per_ms: u32, ms: u64) -> (Vec<Phone>, usize) {
@@ -89,6 +90,101 @@ fn a_full_link_to_the_pool_is_kept_full_and_its_queue_short() {
         "{logged} of 10,000"
     );
     assert!(world.figures().jobs < 8000);
+}
+
+#[test]
+fn a_full_link_to_the_log_is_kept_full_though_credit_is_plenty_and_no_proof_is_wasted() {
+    let mut world = World::new();
+    world.log_time = Duration::from_micros(3);
+    offer(&mut world, 4, 300);
+    let limit = 2 * offer(&mut world, 4, 500).1;
+    offer(&mut world, 4, 3000);
+    let (flood, logged) = offer(&mut world, 4, 4000);
+    assert!(limit < 2400 && refused(&flood) > flood.len() / 3, "{limit}");
+    assert!(logged >= 4 * limit * 9 / 10, "{logged} against {limit}");
+    assert!(world.figures().jobs < limit, "over a second's work waits");
+    offer(&mut world, 1, 2000);
+    assert_eq!(refused(&offer(&mut world, 1, 1000).0), 0);
+    world.run(1000);
+    assert_eq!(
+        (world.pool.proofs, world.offer_streams),
+        (world.ledger.logged, 1)
+    );
+}
+
+#[test]
+fn provers_that_move_far_away_shed_nothing() {
+    let mut world = World::new();
+    let mut phones = offer(&mut world, 2, 1000).0;
+    world.pool.round_trip = 400 * MS;
+    phones.extend(offer(&mut world, 2, 3000).0);
+    world.run(1500);
+    assert_eq!(refused(&phones), 0);
+}
+
+#[test]
+fn a_link_to_the_pool_that_turns_long_and_narrow_at_once_is_kept_full_and_the_door_opens_again() {
+    let mut world = World::new();
+    offer(&mut world, 4, 1000);
+    (world.pool.round_trip, world.pool.link_time) = (400 * MS, MS / 2);
+    offer(&mut world, 4, 8000);
+    let logged = offer(&mut world, 4, 4000).1;
+    assert!(logged >= 8000 * 9 / 10, "{logged} of 8,000");
+    assert!(world.figures().jobs < 2000, "over a second's work waits");
+    offer(&mut world, 1, 1000);
+    assert_eq!(refused(&offer(&mut world, 1, 4000).0), 0);
+}
+
+#[test]
+fn a_queue_for_the_pool_that_grew_slowly_is_drained_too() {
+    let mut world = World::new();
+    world.pool.link_time = MS * 105 / 200;
+    offer(&mut world, 2, 14_000);
+    let logged = offer(&mut world, 2, 2000).1;
+    assert!(logged >= 3700, "{logged} of 3,810");
+    assert!(world.figures().jobs < 1000, "half a second's work waits");
+}
+
+#[test]
+fn a_job_that_was_accepted_commits_through_an_overload() {
+    let mut world = World::new();
+    world.pool.wait = 4000 * MS;
+    let intent = world.first(1);
+    let phone = world.prove(&intent);
+    world.run(100);
+    assert!(phone.is_accepted());
+    (world.pool.wait, world.pool.link_time) = (Duration::ZERO, MS / 2);
+    assert!(refused(&offer(&mut world, 4, 2500).0) > 0);
+    let again = world.prove(&intent);
+    world.run(1);
+    assert!(again.is_accepted());
+    let asker = world.await_outcome(&intent, 5000);
+    offer(&mut world, 4, 2500);
+    world.receipt(&asker, &intent);
+}
+
+#[test]
+fn a_job_that_is_held_up_until_near_its_end_is_not_promised() {
+    let mut world = World::new();
+    world.pool.round_trip = 5000 * MS;
+    let [hasty, patient] = [(1, 1800), (2, 20_000)]
+        .map(|(account, ms)| world.prove_with(&world.first(account), GOOD_WITNESS, ms));
+    world.run(1500);
+    assert!(hasty.waits() && patient.is_accepted());
+}
+
+#[test]
+fn a_session_that_stays_behind_loses_its_window_and_no_other_does() {
+    let mut world = World::new();
+    offer(&mut world, 2, 1000);
+    world.gateway.handle_backlog(1000 * MS);
+    offer(&mut world, 2, 100);
+    let request = World::prove_call(&world.first(1), GOOD_WITNESS, 0).at_least(0);
+    let call = Decoded::new(&world.ledger.tip().network, request, VERSION.into()).unwrap();
+    let overload = world.gateway.overload().unwrap();
+    assert!(overload.passes(0, Duration::ZERO, &call) && !overload.passes(0, 1000 * MS, &call));
+    offer(&mut world, 2, 5000);
+    assert_eq!(world.gateway.overload(), None);
 }
 
 #[test]

@@ -120,6 +120,9 @@ pub struct World {
     /// Offers are lost on every route.
     pub stores_nothing: bool,
     pub credit_per_block: u64,
+    /// How long each byte of a batch occupies the way into the log.
+    pub log_time: Duration,
+    log_free: Instant,
     pub others_delay_ms: Option<u32>,
     /// Each block has a transaction of another gateway's.
     pub others_are_busy: bool,
@@ -164,6 +167,8 @@ impl World {
             feed_is_frozen: false,
             stores_nothing: false,
             credit_per_block: 2 << 20,
+            log_time: Duration::ZERO,
+            log_free: now,
             others_delay_ms: Some(1),
             others_are_busy: false,
             snapshot_time: MS,

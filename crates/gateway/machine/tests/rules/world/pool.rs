@@ -20,6 +20,8 @@ pub struct Pool {
     pub is_full: bool,
     /// How long each job occupies the link to the pool.
     pub link_time: Duration,
+    /// What the way to the provers and back takes with no queue.
+    pub round_trip: Duration,
     link_free: Option<Instant>,
     /// The worst place in the queue that any job has claimed.
     pub least_waited: Option<Duration>,
@@ -68,7 +70,8 @@ impl World {
             wait: is_up.then_some(self.pool.wait),
             slots: 8,
             height: is_up.then(|| self.ledger.height()),
-            delay: (self.pool.link_free).map_or(Duration::ZERO, |at| at - self.now),
+            delay: self.pool.round_trip
+                + (self.pool.link_free).map_or(Duration::ZERO, |at| at - self.now),
         }));
     }
 
@@ -121,7 +124,7 @@ impl World {
                 reference = Reference::of(&it.ledger.signed(reference.height - 1).header);
             }
             it.pool.proofs += 1;
-            it.after(PROOF, move |it| {
+            it.after(PROOF + it.pool.round_trip, move |it| {
                 if it.pool.jobs.remove(&job).is_some() {
                     it.tell(Event::Proved {
                         job,

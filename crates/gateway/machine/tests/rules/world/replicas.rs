@@ -166,19 +166,33 @@ impl World {
         if !self.offers_pass() {
             return;
         }
-        let offers = self.offers.as_mut().unwrap();
         for entry in offered.entries {
+            let offers = self.offers.as_mut().unwrap();
             assert!(
                 offers.received < offers.credit,
                 "a batch was sent without credit"
             );
             offers.received += entry.len() as u64;
-            offers.stored += 1;
-            self.batches += 1;
-            let network = self.ledger.network.genesis.network();
-            self.ledger.store(&Batch::decode(&network, entry).unwrap());
+            let stream = offers.stream;
+            self.log_free = self.log_free.max(self.now) + self.log_time * entry.len() as u32;
+            match self.log_free - self.now {
+                Duration::ZERO => self.store(stream, entry),
+                wait => self.after(wait, move |it| {
+                    it.store(stream, entry);
+                    it.grant();
+                }),
+            }
         }
         self.grant();
+    }
+
+    fn store(&mut self, stream: StreamId, entry: bytes::Bytes) {
+        if let Some(offers) = self.offers.as_mut().filter(|it| it.stream == stream) {
+            offers.stored += 1;
+        }
+        self.batches += 1;
+        let network = self.ledger.network.genesis.network();
+        self.ledger.store(&Batch::decode(&network, entry).unwrap());
     }
 
     pub(super) fn renew_credit(&mut self) {
