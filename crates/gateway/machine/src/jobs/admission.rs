@@ -26,6 +26,8 @@ use crate::{
 /// The part of a queue's excess by which the window changes in a tick. The queue lags the door by
 /// about four ticks, so with twice this it would swing.
 const GAIN: f64 = 0.15;
+/// With no queue the window grows by this in a tick, up to what the best rate needed.
+const REOPENING: f64 = 1.15;
 /// The best rate is halved in 7 s.
 const FADING: f64 = 0.99;
 /// A payment brings a few reads. Shedding payments would not cure a flood of more.
@@ -256,6 +258,10 @@ impl Admission {
         if excess < 0.0 || (inside as f64) < it.window * 1.25 {
             let rate = self.most_leaving.max(SMALLEST_WINDOW as f64);
             it.window -= GAIN * excess.min(2.0 * BACKLOG.as_secs_f64()) * rate;
+        }
+        if backlog < BACKLOG / 4 {
+            let carried = self.most_leaving * (PROOF + self.distance).as_secs_f64();
+            it.window = it.window.max(carried.min(it.window * REOPENING));
         }
         let most_inside = most_inside as f64;
         let is_roomy = it.window > 2.0 * most_inside;

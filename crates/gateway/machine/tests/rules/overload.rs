@@ -113,6 +113,19 @@ fn a_full_link_to_the_log_is_kept_full_though_credit_is_plenty_and_no_proof_is_w
 }
 
 #[test]
+fn after_a_stall_within_an_overload_the_rate_is_soon_back() {
+    let mut world = World::new();
+    world.pool.link_time = MS / 4;
+    offer(&mut world, 8, 3000);
+    world.pool.round_trip = 1500 * MS;
+    offer(&mut world, 8, 1500);
+    world.pool.round_trip = Duration::ZERO;
+    offer(&mut world, 8, 2500);
+    let logged = offer(&mut world, 8, 1000).1;
+    assert!(logged >= 3600, "{logged} of 4,000");
+}
+
+#[test]
 fn provers_that_move_far_away_shed_nothing() {
     let mut world = World::new();
     let mut phones = offer(&mut world, 2, 1000).0;
