@@ -223,7 +223,15 @@ impl Step<'_> {
             Cause::PoolFull => self.pool_full(serial, question, refusal),
             cause if cause.is_temporary() => {
                 self.work.chain.shows_pass |= cause == Cause::RateLimited;
-                self.retry(question, refusal);
+                // The gateway that accepted it goes on with it, however full this one is.
+                let is_accepted = |it: &Attempt| it.is_queued() && !it.turned_away;
+                let hint = match self.work.chain.get(serial).is_some_and(is_accepted) {
+                    true if cause == Cause::Overloaded => {
+                        refusal.retry_after().min(RETRY_PAUSE / 2)
+                    }
+                    _ => refusal.retry_after(),
+                };
+                self.work.retry(self.core, self.now, question, hint);
                 self.consider_device(serial, Duration::ZERO, None);
             }
             cause if from_device => self.proof_refused(serial, cause),

@@ -46,6 +46,24 @@ fn a_ticket_holder_returns_on_time_with_its_ticket_and_the_same_attempt() {
 }
 
 #[test]
+fn an_accepted_payment_does_not_stay_away_for_as_long_as_a_full_gateway_asks() {
+    let mut world = World::new();
+    let (mut payer, start, mut sends) = (world.device(0), world.now, 0);
+    let shed = Refusal::new(Cause::Overloaded, "full").with_retry_after(10 * SECOND);
+    payer.network = Box::new(move |call| {
+        sends += usize::from(is_attempt(call));
+        match (is_attempt(call), sends) {
+            (true, 1) => Fate::Accepted(SECOND),
+            (true, 2) => Fate::refuse(shed.clone()),
+            _ => Fate::Deliver,
+        }
+    });
+    world.pay(&mut payer, "k", world.keys(1).address(), 5);
+    assert_eq!(route(&payer), "PPP");
+    assert!(world.now - start < 7 * SECOND, "{:?}", world.now - start);
+}
+
+#[test]
 fn a_payment_does_not_wait_for_a_claims_ticket_and_takes_the_claim_along() {
     let mut world = World::new();
     let (mut payer, mut payee) = (world.device(0), world.device(1));
