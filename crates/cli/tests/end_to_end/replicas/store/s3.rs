@@ -3,6 +3,7 @@
 use std::{
     fs,
     net::{SocketAddr, TcpListener},
+    path::Path,
     process::Stdio,
 };
 
@@ -25,26 +26,29 @@ fn free_address() -> SocketAddr {
     listener.local_addr().unwrap()
 }
 
-/// Its bucket has Object Lock.
-async fn start_minio() -> (Child, SocketAddr, TempDir) {
-    let (dir, address) = (tempfile::tempdir().unwrap(), free_address());
-    let server = Command::new("minio")
-        .args([
-            "server",
-            text(dir.path()),
-            "--address",
-            &address.to_string(),
-        ])
+fn serve_minio(dir: &Path, address: SocketAddr, password: &str) -> Child {
+    Command::new("minio")
+        .args(["server", text(dir), "--address", &address.to_string()])
         .envs([
             ("MINIO_ROOT_USER", USER),
-            ("MINIO_ROOT_PASSWORD", PASSWORD),
+            ("MINIO_ROOT_PASSWORD", password),
             ("MINIO_BROWSER", "off"),
             ("MINIO_UPDATE", "off"),
         ])
         .stdout(Stdio::null())
         .kill_on_drop(true)
         .spawn()
-        .unwrap();
+        .unwrap()
+}
+
+fn keys_with(password: &str) -> String {
+    format!("access_key_id = '{USER}'\nsecret_access_key = '{password}'\n")
+}
+
+/// Its bucket has Object Lock.
+async fn start_minio() -> (Child, SocketAddr, TempDir) {
+    let (dir, address) = (tempfile::tempdir().unwrap(), free_address());
+    let server = serve_minio(dir.path(), address, PASSWORD);
     let made = async || {
         let mut curl = Command::new("curl");
         curl.args(["--fail", "--silent", "--noproxy", "*", "--request", "PUT"])
@@ -86,8 +90,7 @@ async fn be_strict(listener: tokio::net::TcpListener, server: SocketAddr) {
 async fn replicas_with_store_at(address: SocketAddr) -> Replicas {
     let replicas = Replicas::start_with(settings(Some("none"))).await;
     let (keys, endpoint) = (replicas.dir().join("keys"), format!("http://{address}"));
-    let contents = format!("access_key_id = '{USER}'\nsecret_access_key = '{PASSWORD}'\n");
-    fs::write(&keys, contents).unwrap();
+    fs::write(&keys, keys_with(PASSWORD)).unwrap();
     let set = ["backup", "set-store", "s3://ledger/some/prefix"];
     let how = ["--endpoint", &endpoint, "--keys", text(&keys)];
     let set = run([&set[..], &how, &["--dir", text(replicas.dir())]].concat()).await;
@@ -155,6 +158,28 @@ async fn a_real_s3_server_holds_old_blocks_and_backups_and_may_hang() {
     let height = replicas.tip().await.height;
     replicas.wait_for_backup(ALL[1], height).await;
     replicas.restore_all(&[]).await;
+    replicas.assert_all_keep(&paid).await;
+    replicas.audit_and_finish().await;
+}
+
+/// The step for a store's stolen keys in docs/security.md.
+#[tokio::test]
+#[ignore = "needs `minio`, which .ci/run installs"]
+async fn a_real_s3_server_gets_new_keys_and_the_replicas_take_them_in_turn() {
+    const NEW_PASSWORD: &str = "also-only-for-this-test";
+    let (mut server, address, dir) = start_minio().await;
+    let replicas = replicas_with_store_at(address).await;
+    let mut paid = replicas.pay_and_age().await;
+    server.kill().await.unwrap();
+    let _server = serve_minio(dir.path(), address, NEW_PASSWORD);
+    replicas.alarm_with(ALL[0], "403 Forbidden").await;
+    for replica in ALL {
+        let keys = replicas.folder_path(replica).join("secrets/store.toml");
+        fs::write(keys, keys_with(NEW_PASSWORD)).unwrap();
+        replicas.restart(replica).await.unwrap();
+        paid.push(replicas.pay(1).await);
+    }
+    paid.push(replicas.pay_and_back_up().await);
     replicas.assert_all_keep(&paid).await;
     replicas.audit_and_finish().await;
 }
