@@ -108,6 +108,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 
 - [The baseline](baseline.md)
 - [Breaking the system on purpose](deliberate-breaks.md)
+- [Tests that changed since 447d41e, and tests that fail on it](changed-tests.md)
 - [What the fault runs found](fault-runs.md)
 - [Failures that similar systems have had](known-failures.md)
 - [Measuring one failure at a time, on separate machines](failures-in-three-zones.md)
