@@ -1,12 +1,13 @@
 //! What the two kinds of tree hold, and its bytes, which are both hashed and stored.
 
 use std::cell::RefCell;
+use std::sync::LazyLock;
 use std::thread::LocalKey;
 
 use tally_protocol::sparse::{Key, Value};
 use tally_protocol::{AccountLeaf, Hash, Namespace, spent_leaf};
 
-use crate::tree::{Leaf, Writer};
+use crate::tree::{Leaf, Plan, SparesByKey};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Account {
@@ -63,9 +64,14 @@ impl Leaf for Account {
         Namespace::AccountLeaf.hash_each(leaves, Self::bytes, hashes);
     }
 
-    fn writer() -> &'static LocalKey<RefCell<Writer<Self>>> {
-        thread_local!(static WRITER: RefCell<Writer<Account>> = RefCell::default());
-        &WRITER
+    fn plan() -> &'static LocalKey<RefCell<Plan<Self>>> {
+        thread_local!(static PLAN: RefCell<Plan<Account>> = RefCell::default());
+        &PLAN
+    }
+
+    fn spares() -> &'static SparesByKey<Self> {
+        static SPARES: LazyLock<SparesByKey<Account>> = LazyLock::new(SparesByKey::default);
+        &SPARES
     }
 
     fn decode(bytes: &[u8]) -> Self {
@@ -104,9 +110,14 @@ impl Leaf for Spent {
         Namespace::SpentLeaf.hash_each(leaves, Self::bytes, hashes);
     }
 
-    fn writer() -> &'static LocalKey<RefCell<Writer<Self>>> {
-        thread_local!(static WRITER: RefCell<Writer<Spent>> = RefCell::default());
-        &WRITER
+    fn plan() -> &'static LocalKey<RefCell<Plan<Self>>> {
+        thread_local!(static PLAN: RefCell<Plan<Spent>> = RefCell::default());
+        &PLAN
+    }
+
+    fn spares() -> &'static SparesByKey<Self> {
+        static SPARES: LazyLock<SparesByKey<Spent>> = LazyLock::new(SparesByKey::default);
+        &SPARES
     }
 
     fn decode(bytes: &[u8]) -> Self {

@@ -45,14 +45,15 @@ impl<L: Leaf> Node<L> {
             Self::Empty if leaves.len() > BATCH_LEAVES => {
                 (&[Self::Empty, Self::Empty], &NO_CHILDREN)
             }
+            _ if leaves.is_empty() => {
+                Spares::default().reclaim(dead);
+                let (hash, node) = (*hash, self.clone());
+                return Subtree { hash, node };
+            }
             _ => {
-                return L::writer().with_borrow_mut(|writer| {
-                    writer.spares.reclaim(dead);
-                    if leaves.is_empty() {
-                        let (hash, node) = (*hash, self.clone());
-                        return Subtree { hash, node };
-                    }
-                    writer.write(self, leaves, depth)
+                return L::spares().near(leaves[0].key(), |spares| {
+                    spares.reclaim(dead);
+                    L::plan().with_borrow_mut(|plan| self.write(leaves, depth, plan, spares))
                 });
             }
         };
@@ -66,18 +67,33 @@ impl<L: Leaf> Node<L> {
         let right = || nodes[1].with(&hashes[1], for_right, depth + 1, dead_right);
         Subtree::fork(rayon::join(left, right).into())
     }
-}
 
-/// What one thread needs while it inserts, and keeps for the next batch.
-pub(crate) struct Writer<L> {
-    plan: Plan<L>,
-    spares: Spares<L>,
-}
-
-impl<L> Default for Writer<L> {
-    fn default() -> Self {
-        let (plan, spares) = Default::default();
-        Self { plan, spares }
+    fn write(
+        &self,
+        leaves: &[L],
+        depth: usize,
+        plan: &mut Plan<L>,
+        spares: &mut Spares<L>,
+    ) -> Subtree<L> {
+        let (mut node, cell) = (Node::Empty, plan.begin(depth));
+        let mut batch = Batch {
+            plan,
+            spares,
+            forks: Vec::with_capacity(8 * leaves.len()),
+            buckets: Vec::with_capacity(2 * leaves.len()),
+            partings: Vec::with_capacity(6 * leaves.len()),
+            later: Vec::new(),
+        };
+        let ends = batch.copy_forks(Change {
+            old: self,
+            new: &mut node,
+            leaves,
+            cell,
+        });
+        batch.copy_buckets(ends);
+        batch.fill_in_hashes();
+        let hash = plan.hash(cell);
+        Subtree { hash, node }
     }
 }
 
@@ -108,31 +124,6 @@ struct Shape<'a, L> {
     partings: [u16; 256],
     /// The slots whose leaves are new.
     changed: u32,
-}
-
-impl<L: Leaf> Writer<L> {
-    fn write(&mut self, old: &Node<L>, leaves: &[L], depth: usize) -> Subtree<L> {
-        let (mut node, cell) = (Node::Empty, self.plan.begin(depth));
-        let mut batch = Batch {
-            plan: &mut self.plan,
-            spares: &mut self.spares,
-            forks: Vec::with_capacity(8 * leaves.len()),
-            buckets: Vec::with_capacity(2 * leaves.len()),
-            partings: Vec::with_capacity(6 * leaves.len()),
-            later: Vec::new(),
-        };
-        let new = &mut node;
-        let ends = batch.copy_forks(Change {
-            old,
-            new,
-            leaves,
-            cell,
-        });
-        batch.copy_buckets(ends);
-        batch.fill_in_hashes();
-        let hash = self.plan.hash(cell);
-        Subtree { hash, node }
-    }
 }
 
 impl<'a, L: Leaf> Batch<'a, L> {

@@ -23,10 +23,11 @@ use tally_protocol::{Hash, hash_pair};
 use triomphe::Arc;
 
 use bucket::Bucket;
-pub(crate) use insert::Writer;
 use pages::{Files, PageRef};
 pub(crate) use pages::{PAGES_EXTENSION, SavedPages};
+pub(crate) use plan::Plan;
 pub(crate) use runs::{RUN_EXTENSION, Run};
+pub(crate) use spares::SparesByKey;
 
 /// Leaves inserted at a time while loading: enough to keep the workers busy, in about 20 MB.
 pub(crate) const LEAVES_PER_LOAD: usize = 1 << 18;
@@ -48,7 +49,9 @@ pub(crate) trait Leaf: Copy + Send + Sync + 'static {
     fn encode(&self, out: &mut Vec<u8>);
     /// `bytes` is `BYTES` long.
     fn decode(bytes: &[u8]) -> Self;
-    fn writer() -> &'static LocalKey<RefCell<Writer<Self>>>;
+    /// Each thread keeps its plan's memory for the next batch.
+    fn plan() -> &'static LocalKey<RefCell<Plan<Self>>>;
+    fn spares() -> &'static SparesByKey<Self>;
 }
 
 #[derive(Clone)]

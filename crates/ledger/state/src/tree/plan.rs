@@ -35,7 +35,7 @@ struct Level {
     parents: Vec<u32>,
 }
 
-pub(super) struct Plan<L> {
+pub(crate) struct Plan<L> {
     /// By depth. Those from `top` on are in use, up to the first that is empty.
     levels: Box<[Level; 258]>,
     top: usize,
@@ -59,7 +59,7 @@ impl<L> Default for Plan<L> {
 
 impl<L: Leaf> Plan<L> {
     /// Forgets the last plan, and returns the cell of the new one's root.
-    pub fn begin(&mut self, depth: usize) -> Cell {
+    pub(super) fn begin(&mut self, depth: usize) -> Cell {
         let used = self.top..self.end();
         for level in &mut self.levels[used] {
             level.siblings.clear();
@@ -77,19 +77,19 @@ impl<L: Leaf> Plan<L> {
     }
 
     #[inline(always)]
-    pub fn known(&mut self, cell: Cell, hash: &Hash) {
+    pub(super) fn known(&mut self, cell: Cell, hash: &Hash) {
         self.levels[cell.depth()].siblings.as_flattened_mut()[cell.index as usize] = *hash;
     }
 
     #[inline(always)]
-    pub fn leaf(&mut self, cell: Cell, leaf: &L) {
+    pub(super) fn leaf(&mut self, cell: Cell, leaf: &L) {
         self.leaves.push(*leaf);
         self.leaf_cells.push(cell);
     }
 
     /// Returns the cell of the left child. The children have these hashes unless they are planned.
     #[inline(always)]
-    pub fn fork(&mut self, cell: Cell, children: &[Hash; 2]) -> Cell {
+    pub(super) fn fork(&mut self, cell: Cell, children: &[Hash; 2]) -> Cell {
         let depth = cell.depth + 1;
         let level = &mut self.levels[depth as usize];
         let index = 2 * level.siblings.len() as u32;
@@ -98,7 +98,7 @@ impl<L: Leaf> Plan<L> {
         Cell { depth, index }
     }
 
-    pub fn run(&mut self) {
+    pub(super) fn run(&mut self) {
         let end = self.end();
         let hashed = &mut self.hashed;
         hashed.resize(hashed.len().max(self.leaves.len()), Hash::ZERO);
@@ -121,12 +121,12 @@ impl<L: Leaf> Plan<L> {
     }
 
     #[inline(always)]
-    pub fn hash(&self, cell: Cell) -> Hash {
+    pub(super) fn hash(&self, cell: Cell) -> Hash {
         self.with_sibling(cell)[cell.index as usize % 2]
     }
 
     #[inline(always)]
-    pub fn with_sibling(&self, cell: Cell) -> &[Hash; 2] {
+    pub(super) fn with_sibling(&self, cell: Cell) -> &[Hash; 2] {
         &self.levels[cell.depth()].siblings[cell.index as usize / 2]
     }
 }

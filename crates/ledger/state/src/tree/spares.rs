@@ -2,21 +2,45 @@
 //!
 //! Finding that a node is dead brings it into the cache, so it is written again right then. The
 //! allocator would hand it out much later, and miss the cache a second time.
+//!
+//! Spares stay with their range of keys, so the nodes of a range stay on few pages of memory. A miss
+//! costs several times less there than anywhere in a few gigabytes.
 
 use std::mem;
+use std::sync::Mutex;
 
 use tally_protocol::Hash;
 use triomphe::{Arc, UniqueArc};
 
 use super::bucket::{Bucket, CAPACITY, Slot};
-use super::{Fork, Leaf, Node};
+use super::{Fork, Key, Leaf, Node, prefix};
 
-/// Of each size. More would not stay in the cache.
-const MOST_BUCKETS: usize = 1024;
+/// Keys that start with this many equal bits make a range: a batch or two of a large block.
+const RANGE_BITS: u32 = 7;
+/// For one range, and of each size: what two large blocks leave dead.
+const MOST_BUCKETS: usize = 128;
 const MOST_FORKS: usize = 4096;
 /// Dead nodes that are fetched at once.
 const STEP: usize = 64;
 const FORKS_AHEAD: usize = 8;
+
+pub(crate) struct SparesByKey<L>([Mutex<Spares<L>>; 1 << RANGE_BITS]);
+
+impl<L> Default for SparesByKey<L> {
+    fn default() -> Self {
+        Self(std::array::from_fn(|_| Mutex::default()))
+    }
+}
+
+impl<L> SparesByKey<L> {
+    /// Nobody waits for a range, however many keys crowd into it: a second user starts with none.
+    pub(super) fn near<T>(&self, key: &Key, work: impl FnOnce(&mut Spares<L>) -> T) -> T {
+        match self.0[(prefix(key) >> (u64::BITS - RANGE_BITS)) as usize].try_lock() {
+            Ok(mut spares) => work(&mut spares),
+            Err(_) => work(&mut Spares::default()),
+        }
+    }
+}
 
 pub(super) struct Spares<L> {
     forks: Vec<UniqueArc<Fork<L>>>,
