@@ -2,6 +2,7 @@
 //!
 //! One hash leaves most of the processor waiting. Many that do not depend on each other go side by side.
 
+use smart_default::SmartDefault;
 use tally_protocol::{Hash, hash_pairs};
 
 use super::Leaf;
@@ -35,26 +36,15 @@ struct Level {
     parents: Vec<u32>,
 }
 
+#[derive(SmartDefault)]
 pub(crate) struct Plan<L> {
     /// By depth. Those from `top` on are in use, up to the first that is empty.
+    #[default(Box::new(std::array::from_fn(|_| Level::default())))]
     levels: Box<[Level; 258]>,
     top: usize,
     leaves: Vec<L>,
     leaf_cells: Vec<Cell>,
     hashed: Vec<Hash>,
-}
-
-impl<L> Default for Plan<L> {
-    fn default() -> Self {
-        let (top, leaves, leaf_cells, hashed) = Default::default();
-        Self {
-            levels: Box::new(std::array::from_fn(|_| Level::default())),
-            top,
-            leaves,
-            leaf_cells,
-            hashed,
-        }
-    }
 }
 
 impl<L: Leaf> Plan<L> {

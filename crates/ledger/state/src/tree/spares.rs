@@ -9,6 +9,7 @@
 use std::mem;
 use std::sync::Mutex;
 
+use smart_default::SmartDefault;
 use tally_protocol::Hash;
 use triomphe::{Arc, UniqueArc};
 
@@ -24,13 +25,10 @@ const MOST_FORKS: usize = 4096;
 const STEP: usize = 64;
 const FORKS_AHEAD: usize = 8;
 
-pub(crate) struct SparesByKey<L>([Mutex<Spares<L>>; 1 << RANGE_BITS]);
-
-impl<L> Default for SparesByKey<L> {
-    fn default() -> Self {
-        Self(std::array::from_fn(|_| Mutex::default()))
-    }
-}
+#[derive(SmartDefault)]
+pub(crate) struct SparesByKey<L>(
+    #[default(std::array::from_fn(|_| Mutex::default()))] [Mutex<Spares<L>>; 1 << RANGE_BITS],
+);
 
 impl<L> SparesByKey<L> {
     /// Nobody waits for a range, however many keys crowd into it: a second user starts with none.
@@ -42,19 +40,11 @@ impl<L> SparesByKey<L> {
     }
 }
 
+#[derive(SmartDefault)]
 pub(super) struct Spares<L> {
     forks: Vec<UniqueArc<Fork<L>>>,
     /// By number of slots.
     buckets: [Vec<Bucket<L>>; CAPACITY + 1],
-}
-
-impl<L> Default for Spares<L> {
-    fn default() -> Self {
-        Self {
-            forks: Vec::new(),
-            buckets: Default::default(),
-        }
-    }
 }
 
 impl<L: Leaf> Spares<L> {
