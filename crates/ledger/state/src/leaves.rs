@@ -43,6 +43,7 @@ impl Spent {
 
 impl Leaf for Account {
     const BYTES: usize = 80;
+    const PER_BUCKET: usize = 8;
 
     fn key(&self) -> &Key {
         &self.id
@@ -89,6 +90,8 @@ impl Leaf for Account {
 
 impl Leaf for Spent {
     const BYTES: usize = 40;
+    /// Page files depend on this.
+    const PER_BUCKET: usize = 16;
 
     fn key(&self) -> &Key {
         &self.digest
