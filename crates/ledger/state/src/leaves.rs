@@ -43,7 +43,6 @@ impl Spent {
 
 impl Leaf for Account {
     const BYTES: usize = 80;
-    const PER_BUCKET: usize = 8;
 
     fn key(&self) -> &Key {
         &self.id
@@ -90,8 +89,6 @@ impl Leaf for Account {
 
 impl Leaf for Spent {
     const BYTES: usize = 40;
-    /// Page files depend on this.
-    const PER_BUCKET: usize = 16;
 
     fn key(&self) -> &Key {
         &self.digest

@@ -8,8 +8,8 @@ use triomphe::Arc;
 
 use super::{CACHE_LINE, Key, Leaf, left_count, order, prefix, side};
 
-/// No [`Leaf::PER_BUCKET`] is larger.
-pub(super) const MOST_SLOTS: usize = 16;
+/// Larger buckets save forks, but a changed bucket is copied whole. Page files depend on this.
+pub(super) const CAPACITY: usize = 16;
 
 #[derive(Clone)]
 pub(super) struct Bucket<L>(Arc<[Slot<L>]>);

@@ -5,7 +5,7 @@ use std::mem;
 use tally_protocol::Hash;
 use triomphe::Arc;
 
-use super::bucket::Slot;
+use super::bucket::{CAPACITY, Slot};
 use super::plan::{Cell, Plan};
 use super::spares::Spares;
 use super::{
@@ -227,7 +227,7 @@ impl<'a, L: Leaf> Batch<'a, L> {
         changed: &[usize],
         cell: Cell,
     ) {
-        if slots.len() > L::PER_BUCKET {
+        if slots.len() > CAPACITY {
             let fork = self.spares.fork(new);
             fork.newest = newest(slots.iter().map(|slot| &slot.leaf));
             let middle = left_count(slots, cell.depth(), |slot| slot.leaf.key());

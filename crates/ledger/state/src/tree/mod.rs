@@ -40,8 +40,6 @@ const NOT_FETCHED: &str = "the caller has fetched the paths of its keys";
 pub(crate) trait Leaf: Copy + Send + Sync + 'static {
     /// The length of what `encode` appends.
     const BYTES: usize;
-    /// Larger buckets save forks, but a changed bucket is copied whole.
-    const PER_BUCKET: usize;
 
     fn key(&self) -> &Key;
     /// The height of the block that wrote it.
@@ -69,7 +67,7 @@ struct Subtree<L> {
     node: Node<L>,
 }
 
-/// Invariant: a node is a fork exactly when it has more than [`Leaf::PER_BUCKET`] leaves.
+/// Invariant: a node is a fork exactly when it has more than `bucket::CAPACITY` leaves.
 #[derive(Clone)]
 enum Node<L> {
     Empty,

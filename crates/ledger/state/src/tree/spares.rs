@@ -13,7 +13,7 @@ use smart_default::SmartDefault;
 use tally_protocol::Hash;
 use triomphe::{Arc, UniqueArc};
 
-use super::bucket::{Bucket, MOST_SLOTS, Slot};
+use super::bucket::{Bucket, CAPACITY, Slot};
 use super::{Fork, Key, Leaf, Node, prefix};
 
 /// Keys that start with this many equal bits make a range: a batch or two of a large block.
@@ -44,7 +44,7 @@ impl<L> SparesByKey<L> {
 pub(super) struct Spares<L> {
     forks: Vec<UniqueArc<Fork<L>>>,
     /// By number of slots.
-    buckets: [Vec<Bucket<L>>; MOST_SLOTS + 1],
+    buckets: [Vec<Bucket<L>>; CAPACITY + 1],
 }
 
 impl<L: Leaf> Spares<L> {
