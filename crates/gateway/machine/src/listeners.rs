@@ -104,6 +104,8 @@ impl<C: Caller> Listeners<C> {
             (ReplyBody::Notes(page), Some(chain))
                 if is_empty(&page) && out.now < listener.until =>
             {
+                // The replica may be ahead of the feed, whose older tip could not vouch for that position.
+                listener.asker.min_height = listener.asker.min_height.max(page.height);
                 listener.from = page.next_position;
                 match listener.from >= chain.tip().next_position() {
                     true => self.park(out, listener),

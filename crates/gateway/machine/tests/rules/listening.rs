@@ -95,6 +95,23 @@ fn notes_from_before_the_feed_carried_any_are_not_missed() {
 }
 
 #[test]
+fn a_page_never_ends_past_its_own_header_when_a_replica_has_read_ahead_of_the_feed() {
+    let mut world = World::new();
+    pay(&mut world, &[OTHER]);
+    world.run(250);
+    world.feed_is_frozen = true;
+    pay(&mut world, &[OTHER]);
+    world.run(130);
+    let phone = world.call(mailbox(0, 1024, 100));
+    world.run(300);
+    let page = page(&phone);
+    assert_eq!(
+        (page.next_position, page.tip.header.next_position()),
+        (2, 2)
+    );
+}
+
+#[test]
 fn a_note_in_a_gap_of_the_feed_is_not_missed() {
     let mut world = listened_to();
     let phone = world.call(mailbox(0, 1024, 60_000));
