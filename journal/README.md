@@ -67,6 +67,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [Sizing the pool](scaler.md)
 - [Proving in the gateway's zone, and leaving the silent sooner](pool-zones.md)
 - [Payrolls, surges, and more than a dispatcher can take](pool-overload.md)
+- [Payrolls that land together: turns for claims, and credit for payments](payrolls.md)
 - [One health rule, named time-outs, and one dispatcher](said-once-in-the-pool.md)
 - [Saying each thing once: what went, and why the target was missed](said-once.md)
 

@@ -22,6 +22,8 @@ So we changed nothing in the pool, and this workload needs its generator on othe
 
 What remains is probably a wave: claims fill every free slot within 50 ms, and few come free for a proof's time after that. Keeping slots from claims would shorten it, and was not built.
 
+The checks did turn out to be the main cause, once each process had cores of its own: see [payrolls.md](payrolls.md).
+
 ## The surge
 
 `surge.toml --until 330 --set give_up_s=90` (042021c) had a p99 of 58.9 s and wasted 0.09% of its proofs, and its worst 10 s used 98.4% of the slots.
