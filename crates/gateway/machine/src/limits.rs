@@ -61,6 +61,9 @@ pub const CLOSE_CALL_BLOCKS: u64 = 8;
 /// when it has stood for `BACKLOG_TICKS`, which outlasts the catching up after an election.
 pub const BACKLOG: Duration = HICCUP;
 pub const BACKLOG_TICKS: usize = 6;
+/// The same for jobs that come with a proof. Nothing is repeated while they wait, so a refusal would
+/// only make their wait longer.
+pub const SUBMIT_BACKLOG: Duration = part(STALL, 1, 2);
 /// The ways to the provers and the log may take this long, if that does not grow, and show no queue.
 pub const LONG_WAY: Duration = part(BACKLOG, 5, 1);
 /// A session that has had more to read for this long brings no burst, but a flood.

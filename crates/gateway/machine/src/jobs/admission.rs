@@ -18,7 +18,7 @@ use crate::{
     Decoded,
     limits::{
         ACCEPT_AFTER, BACKLOG, BACKLOG_TICKS, LONG_WAY, LONGEST_SHED_PAUSE, SESSION_BACKLOG,
-        SHED_PAUSE, SMALLEST_BACKLOG, SMALLEST_WINDOW,
+        SHED_PAUSE, SMALLEST_BACKLOG, SMALLEST_WINDOW, SUBMIT_BACKLOG,
     },
     placed::Placed,
 };
@@ -71,7 +71,8 @@ impl Overload {
         let lost = behind
             .saturating_sub(BACKLOG / 2)
             .div_duration_f64(SESSION_BACKLOG);
-        let ahead = ahead + (self.window as f64 * lost) as usize;
+        let needs_proof = matches!(call.request.call, Call::Prove { .. });
+        let ahead = ahead + (self.window as f64 * lost) as usize * usize::from(needs_proof);
         let patience = match call.request.call {
             Call::Prove {
                 patience_ms: ms @ 1..,
@@ -124,6 +125,8 @@ pub(crate) struct Admission {
     /// Jobs a second, now and at its recent best.
     leaving: f64,
     most_leaving: f64,
+    /// The part of the recent jobs that came with a proof.
+    proved_share: f64,
     /// How much longer a round trip to the provers takes than one to a replica.
     pub pool_delay: Duration,
     /// How long the newest stored batch took to be stored.
@@ -159,6 +162,7 @@ impl Admission {
             shedding: None,
             leaving: 0.0,
             most_leaving: 0.0,
+            proved_share: 0.0,
             pool_delay: Duration::ZERO,
             log_delay: Duration::ZERO,
             distance: Duration::ZERO,
@@ -185,6 +189,10 @@ impl Admission {
         let open = &mut self.open;
         open.least_wait = Some(open.least_wait.map_or(waited, |it| it.min(waited)));
         (open.calls, open.transactions) = (open.calls + calls, open.transactions + transactions);
+    }
+
+    pub fn job_came(&mut self, has_proof: bool) {
+        self.proved_share += (f64::from(has_proof) - self.proved_share) / SMALLEST_WINDOW as f64;
     }
 
     pub fn session_is_behind(&mut self, behind: Duration) {
@@ -234,16 +242,18 @@ impl Admission {
         };
 
         let backlogs = self.backlogs(blocks_come);
-        let stands = blocks_come && backlogs.iter().all(|it| *it > BACKLOG);
+        let target = BACKLOG.max(SUBMIT_BACKLOG.mul_f64(self.proved_share));
+        let stands = blocks_come && backlogs.iter().all(|it| *it > target);
         if self.shedding.is_none() && !stands && self.past[0].behind < SESSION_BACKLOG {
             return;
         }
         let backlog = backlogs[0].min(backlogs[1]);
-        let excess = backlog.as_secs_f64() - BACKLOG.as_secs_f64();
+        let step = BACKLOG.as_secs_f64();
+        let excess = (backlog.as_secs_f64() - target.as_secs_f64()).clamp(-step, 2.0 * step);
         // What fills the provers, the ways and the queue that is wanted. A job that came proved needs
         // no prover. Too small a window costs a moment, and too large a one feeds the repeats inside.
         let wanted = (leaving * PROOF.as_secs_f64()).min(proving as f64);
-        let wanted = wanted + leaving * (self.distance + BACKLOG).as_secs_f64();
+        let wanted = wanted + leaving * (self.distance + target).as_secs_f64();
         let it = self.shedding.get_or_insert(Shedding {
             began: now,
             window: if stands {
@@ -257,7 +267,7 @@ impl Admission {
         // While it drains what came before the window, the queue says nothing of the window.
         if excess < 0.0 || (inside as f64) < it.window * 1.25 {
             let rate = self.most_leaving.max(SMALLEST_WINDOW as f64);
-            it.window -= GAIN * excess.min(2.0 * BACKLOG.as_secs_f64()) * rate;
+            it.window -= GAIN * excess * rate;
         }
         if backlog < BACKLOG / 4 {
             let carried = self.most_leaving * (PROOF + self.distance).as_secs_f64();

@@ -62,6 +62,7 @@ impl<C: Caller> Jobs<C> {
             ms => LONGEST_JOB.min(Duration::from_millis(ms.into())),
         };
         let mut job = Job::new(intent, source, client, [now, now + patience]);
+        self.admission.job_came(job.witness().is_none());
         let waiter = Waiter {
             asker,
             is_sender: true,

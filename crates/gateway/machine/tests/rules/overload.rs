@@ -61,6 +61,32 @@ fn at_twice_the_credit_the_ledger_stays_full_no_proof_is_wasted_and_a_phone_gets
 }
 
 #[test]
+fn proved_transactions_may_queue_through_a_stall_and_only_a_flood_of_them_is_shed() {
+    let mut world = World::new();
+    world.credit_per_block = 24_000;
+    world.change_leader(1);
+    let (mut accounts, mut open) = (0.., Vec::<Phone>::new());
+    let mut keep_under_way = |world: &mut World, count: usize, ms: u64| {
+        let mut refusals = 0;
+        for _ in 0..ms / 5 {
+            refusals += refused(&open);
+            open.retain(Phone::waits);
+            let new = accounts.by_ref().take((count - open.len()).min(200));
+            open.extend(new.map(|it| world.submit(&world.first(it))));
+            world.run(5);
+        }
+        refusals
+    };
+    assert_eq!(keep_under_way(&mut world, 1400, 2000), 0);
+    assert!(world.ledger.logged < 7000, "it waits for over 400 ms");
+    world.makes_blocks = false;
+    assert_eq!(keep_under_way(&mut world, 1400, 250), 0);
+    world.makes_blocks = true;
+    assert_eq!(keep_under_way(&mut world, 1400, 2000), 0);
+    assert!(keep_under_way(&mut world, 6000, 2000) > 0);
+}
+
+#[test]
 fn a_stall_a_burst_and_a_slow_ledger_shed_nothing() {
     let mut world = World::new();
     let mut phones = offer(&mut world, 2, 1000).0;
