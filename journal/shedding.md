@@ -7,13 +7,18 @@ jobs once proofs had waited 30 blocks for credit, and nothing at all watched the
 
 ## The rule
 
-A limit on jobs in flight would refuse payments after every election, and would shrink to nothing on a ledger that is merely slow. So
-the gateway looks for a **queue that stands**, as CoDel does: the least that waited in each of six ticks, counted in time at the rate at which jobs
-leave. It then lets jobs in at that rate, corrected to keep 200 ms of queue.
+A fixed limit on jobs in flight would refuse payments after every election. So the gateway looks for a **queue that stands**, as CoDel does: over 100 ms
+in each of six ticks, for its own thread, on the way to the provers, for the credit or on the way into the log. Only then is there a **window**. Each job that is stored
+lets the next in, and the window follows the queue's length, as LEDBAT's does. Small claims may use three quarters of it, so payments go first.
+Transactions that come with a proof may queue for 1 s. With the first rule's 200 ms, `bench-ledger --wait-ms 400` had about 10,000 refusals a second at 320,000,
+and a p99 of 1,050 ms where release 447d41e had 640 to 740.
 
-## What we got wrong, in order
+A gateway that is short of cores has its queue in its sessions' sockets, where the machine cannot see it. So a session says how long it has had
+more to read, and loses its part of the window for that.
 
-Two gateways on separate 4-core virtual machines, with two dispatchers and timer provers, carry about 90,000 payments a second. Each row is
+## The first rule: a rate
+
+It let jobs in at the rate at which they left, corrected to keep 200 ms of queue. Two gateways on separate 4-core virtual machines, with two dispatchers and timer provers, carry about 90,000 payments a second. Each row is
 one run of 25 to 35 s, with a give-up time of 8 s. The rates are the gateways' own counts. The generator ran late in the one that was audited, so these show
 the shape and no more.
 
@@ -27,10 +32,7 @@ the shape and no more.
 With proved transactions alone (`bench-ledger`), the same gateways committed 133,600 a second at their limit, and **135,100 when offered 274,000**, with a clean
 audit. In virtual time, with the credit or the link to the pool as the narrowest stage, twice the limit keeps 95% of it and wastes no proof.
 
-## What is not met
-
-The aim was 90% of the limit at twice the limit. The whole path does not meet it. The rate holds at first, and sags once the first deadlines pass. Each payment
-that was shed must then learn its "never" from a replica, and relaying that costs the gateway's one thread about as much as a payment.
+On the whole path the rate held at first, and sagged once the first deadlines passed:
 
 | With the last version above, one run each | Limit | Offered | Committed a second |
 |---|---|---|---|
@@ -39,8 +41,69 @@ that was shed must then learn its "never" from a replica, and relaying that cost
 
 The same 8 gateways carried 150,000 a second calmly, at a mean of 360 ms from call to receipt. That run was not audited.
 
-So a gateway now answers one "never" itself: the deadline has passed at a fresh tip, and its own copy shows the account short of the nonce. That is the very rule that a
-replica applies, on the same facts. A transaction that consumes notes still goes to a replica. **This has not been measured on separate machines.**
+A gateway has since answered one "never" itself: the deadline has passed at a fresh tip, and its own copy shows the account short of the nonce.
+We thought that this was the cure. But a wallet that gives up believes no such answer: it reads its account, and that still goes to a replica.
 
-Pinned to one core and offered 2.4 times its limit, a gateway fell to under a fifth of it, in the third version. A refusal costs it 3.5 µs against 40 for a payment,
-so the floor there is about 85% even if nobody retried or asked. Running sessions at a lower priority than the feed and the pool's links is the next thing to try.
+## A small limit on one machine
+
+Each stage was made narrow in turn, so that the generator could keep up. Taps jump to about twice the limit from second 3 to 17, and then fall to under half of it.
+Four notes in five are claimed, and payments give up after 8 s. Other work on the machine changed a core's speed up to twofold between runs.
+
+| Narrow stage | How | Limit, transactions/s | Taps/s |
+|---|---|---|---|
+| Pool | 800 slots | 4,000 | 4,400 |
+| Ledger | `slow_link` on both followers | About 5,300 | 5,200 |
+| Dispatchers' links | `slow_link` on both | About 2,000 | 3,000 |
+| Gateways' links | `slow_link` on both | About 2,900 | 3,000 |
+| Gateways' cores | Both on one core, of which a real-time loop takes 70% | 7,000 to 8,000 in one ramp | 9,000 |
+
+Each row is one run. A star marks one in which the generator ran late. "Lost" payments were told "accepted" and did not commit.
+
+| Narrow stage | Rule | Committed/s in seconds 4 to 17 | In 10 to 17 | Unresolved | Lost | Taps that failed, 5 to 9 s after the fall |
+|---|---|---|---|---|---|---|
+| Pool | Rate (4b57b4c)* | 3,930 | 3,930 | 0 | 0 | 0 |
+| | Window* | 3,950 | 3,980 | 0 | 0 | 0 |
+| Ledger | Rate* | 2,930 | 1,670 | 373 | 2,170 | 17% |
+| | Window, until a batch is made* | 2,730 | 1,770 | 3,033 | 38,075 | 71% |
+| | Window, until it is stored | 4,180 | 5,250 | 370 | 0 | 0 |
+| | A smaller first window, shorter first pauses | 3,720; 2,810* | 4,860; 3,790* | 4; 370* | 0; 28* | 0; 2%* |
+| | It reopens quickly | 3,680 | 4,480 | 432 | 10 | 0.5% |
+| | **An accepted payment asks again soon**\* | 3,060 | 3,900 | 0 | 1 | 0 |
+| Dispatchers' links | Rate | 390 | 80 | 0 | 52 | 42% |
+| | Window, any delay taken for a queue | 850 | 830 | 0 | 0 | 10% |
+| | A falling rate taken to show that there is no queue | 520 | 160 | 39 | 535 | 42% |
+| | Only few jobs taken to show that | 560 | 390 | 56 | 97 | 8% |
+| | A smaller first window, shorter first pauses | 1,060; 1,290 | 1,170; 1,510 | 1; 9 | 0; 1 | 1%; 14% |
+| | It reopens quickly | 840 | 880 | 50 | 51 | 16% |
+| | **An accepted payment asks again soon** | 1,130 | 1,260 | 0 | 6 | 2% |
+| Gateways' links | Rate | 1,650 | 1,400 | 13,747 | 7 | 20% |
+| | Window, without the wallet's change* | 1,800 | 1,570 | 13,327 | 1 | 7% |
+| Gateways' cores, side by side | Rate* | 1,920 | 940 | 3,497 | 11 | 47% |
+| | **Window** | 2,490 | 2,100 | 0 | 0 | 12% |
+
+With the cores as the limit, three earlier builds of the window made 2,000 to 5,800 and the rate 3,350, each at another time. That spread is mostly the machine's.
+The quick reopening has no gain that these runs can tell from noise.
+
+## What we got wrong with the window
+
+- **Credit does not show a full link to a follower.** The first share is 2 MiB a block, so seconds of work entered the log. Blocks then stopped, which the gateway took for an
+  outage, and it shed nothing. Now a job stays in the window until it is stored, and the time that this takes counts as a queue.
+- **A long way looks like a queue.** With 400 ms to the provers the window fell to its floor, and calm traffic was refused. Now a delay of up to 500 ms that does not grow starts nothing.
+- **A falling rate does not show that the queue has gone.** We raised the estimate of the way when the rate fell and the delay stayed, as BBR might. But a
+  long queue lowers the rate too, since proofs are then made again, and the estimate ran away. The only proof that we trust is a delay that stays with almost no jobs under way.
+- **A large first window is worse than a small one.** We began from the jobs inside less the measured queue. That measure lags, and the repeats inside never died down.
+- **An accepted payment could be kept away for 10 s.** Its wallet asked another gateway, heard "pending", sent it again and was shed, while the first gateway committed it.
+  That was every unresolved payment that we looked at in the ledger's and the dispatchers' last rows. Such a wallet now waits 1 s, and the door leaves refusals to the machine, which knows repeats, while that has time.
+
+## What is not met
+
+The aim was 90% of the limit, nothing unresolved, and calm 5 s after the load falls. Only the pool meets it, as it did before. In virtual time the credit, the log and the link to the pool do too.
+
+- **Shedding a payment is not free.** It costs the gateway about two refusals, and one or two relayed reads of the account when it gives up. When cores or the
+  gateway's own link are the limit, those take the place of payments, and the rate sags after the first deadlines. On a 2 MB/s link 11,000 reads waited at one gateway.
+  Not tried: a back end's client that refuses for a full gateway, a wallet that reads only once its deadline has passed, and relaying reads off the home thread.
+- **The first half second is let in whole.** Behind the followers' links that is followed by a stall of 1.5 s, and the rate is back only after 4 to 9 s. Three of the five runs since stalled again near second 16.
+  We guess that the leader's lease of 400 ms runs out on a full link with a round trip of 200 ms, and have not shown it.
+- **Claims that gave way keep the stage full** for 10 s after the fall. The median wait is calm by then, but the p99 is several seconds.
+- **A server's chain of claims** leaves thousands of children waiting for a parent that was shed.
+- The 8 gateways that collapsed have not been run again, nor has `bench-ledger`.
