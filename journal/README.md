@@ -95,6 +95,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [The state trees](state-trees.md)
 - [The ledger's roofline, and the way towards it](ledger-roofline.md)
 - [The ledger alone: 400,000 a second](ledger-speed.md)
+- [The ledger waits for memory](ledger-memory.md)
 - [The archive and its mailbox index](archive.md)
 - [Finding an old transaction, and what a read may cost](old-transactions.md)
 - [Checkpoints of the ledger](checkpoints.md)
