@@ -88,14 +88,14 @@ keys, some of them crowded, to the plain definition of a root.
 | Of that, the ledger's workers | 7.0, 6.6 | 4.5, 4.6 |
 | ms to apply a block | 57, 50 | 31, 34 |
 
-That is still over three times the roofline, kernel included.
+That is still over three times the roofline, kernel included. A run of 0b125db at 60,000 a second, with frequent checkpoints, audited clean.
 
 **A trap:** we passed both `--setting 'replica.store.location="none"'`, and 447d41e takes that for a folder's name. It went on copying every block, at 2.2 µs
 each and twice the disk's bytes. The table leaves those threads out, but not what they cost the others.
 
 On a quiet 32-core machine we then ran `--seconds 45 --gateways 4 --wait-ms 400` with `replica.resident_eras=1`, and with the same trap:
 
-| Three runs each | 447d41e, with a store | 6388b8f, with none |
+| Three runs each | 447d41e, with a store | 6388b8f (before the spares by range), with none |
 |---|---|---|
 | Committed a second | 292,496; 324,617; 322,468 | 304,622; 326,669; 335,942 |
 | p99, ms | 741; 659; 641 | **1,044; 1,060; 1,046** |
@@ -104,7 +104,7 @@ On a quiet 32-core machine we then ran `--seconds 45 --gateways 4 --wait-ms 400`
 | The gateways | 28.2 | 32.8; 31.6; 31.1 |
 
 So the rate hardly rose, the store may explain most of the replicas' gain there, and **the p99 got worse**. It was about 600 ms in most seconds, and 1.1 to 2.5 s about every
-eighth. That is how often one of the three replicas begins a checkpoint. Receipts then stopped for about 250 ms, the gateways refused callers, and their retries made the tail.
+eighth. That is how often one of the three replicas begins a checkpoint. Receipts then stopped for about 250 ms, and we think that the refused callers' retries made the tail.
 We did not find what causes that stop. The gateways cost nearly as much as the replicas: a third of their time is the proofs' signatures, and half of that is decompressing points.
 
 Where a replica's time goes, at 200,000 a second and 9.9 µs, before the last two changes and with a checkpoint three times as often as shipped:
