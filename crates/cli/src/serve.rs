@@ -76,12 +76,12 @@ pub async fn run(
 }
 
 /// For the roles that have a home thread. A payment waits for half a turn each time that it enters
-/// one: twice at a gateway and twice at a dispatcher. A replica's reads come in bursts already.
+/// one: twice at a gateway and twice at a dispatcher. In a replica only reads wait for it.
 fn longest_turn(role: Role) -> Option<Duration> {
     match role {
         Role::Gateway => Some(PROOF / 80),
         Role::Dispatcher => Some(PROOF / 100),
-        Role::Replica => Some(Duration::ZERO),
+        Role::Replica => Some(PROOF / 50),
         _ => None,
     }
 }

@@ -3,7 +3,6 @@
 
 pub mod datagram;
 pub mod frames;
-pub mod gather;
 mod pass;
 mod refusal;
 mod request;

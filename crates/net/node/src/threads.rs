@@ -62,12 +62,7 @@ pub fn start(turn: Duration) -> io::Result<()> {
     (THREADS.set(threads)).map_err(|_| io::Error::other("the home thread has been started"))?;
     runtime.spawn(THREADS.wait().watch());
     let thread = thread::Builder::new().name("home".to_owned());
-    let spawned = thread.spawn(move || {
-        if !turn.is_zero() {
-            tally_api::gather::never_pause_on_this_thread();
-        }
-        runtime.block_on(pending::<()>());
-    })?;
+    let spawned = thread.spawn(move || runtime.block_on(pending::<()>()))?;
     _ = HOME_THREAD.set(spawned.thread().clone());
     Ok(())
 }

@@ -7,7 +7,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    task::{Context, Poll, Waker, ready},
+    task::{Context, Poll, Waker},
 };
 
 use bytes::Bytes;
@@ -18,7 +18,6 @@ use super::{CallerId, Connection, ConnectionId, Responder, Route, Slot};
 use crate::{
     Refusal, ReplyBody,
     frames::{FULL_MESSAGE_BYTES, PING, Writer},
-    gather::Gatherer,
     pb,
 };
 
@@ -36,9 +35,6 @@ struct State {
     awaited: BTreeSet<Slot>,
     full: VecDeque<Bytes>,
     filling: Writer,
-    /// The replies in `filling`.
-    replies: usize,
-    gatherer: Gatherer,
     pings: usize,
     /// Goes out with the first reply.
     datagram_key: Option<SealingKey>,
@@ -133,10 +129,6 @@ impl Outbox {
         if let Some(message) = state.full.pop_front() {
             return Poll::Ready(Some(message));
         }
-        ready!(state.gatherer.poll_ready(context));
-        if !state.filling.is_empty() {
-            state.gatherer.wrote(state.replies, state.filling.len());
-        }
         match self.take_filling(state) {
             None if !(state.no_more_calls && state.awaited.is_empty()) => {
                 state.writer = Some(context.waker().clone());
@@ -167,7 +159,6 @@ impl Outbox {
             body,
             charter: (self.charter)(),
         });
-        state.replies += 1;
         let written = state.filling.len() - before;
         if state.filling.len() >= FULL_MESSAGE_BYTES {
             self.finish_message(state);
@@ -181,7 +172,6 @@ impl Outbox {
     }
 
     fn take_filling(&self, state: &mut State) -> Option<Bytes> {
-        state.replies = 0;
         let message = mem::take(&mut state.filling).finish();
         (!message.is_empty()).then(|| self.connection.until_sent(message))
     }

@@ -253,7 +253,7 @@ impl Shared {
 
     fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
-        let (result, waker) = (change(&mut state), state.take_waker());
+        let (result, waker) = (change(&mut state), state.waker.take());
         self.publish(&state);
         drop(state);
         waker.inspect(|waker| waker.wake_by_ref());

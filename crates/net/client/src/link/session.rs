@@ -14,7 +14,6 @@ use prost::Message;
 use tally_api::{
     Refusal, ReplyBody, datagram,
     frames::{FILLER, Frame, Item, Items, PING, Reader, SPARE_NAME, decode_reply_and},
-    gather::Gatherer,
     pb,
 };
 use tally_timing::{HICCUP, PHONE_ROUND_TRIP, SLOWEST_ANSWER};
@@ -50,7 +49,6 @@ pub(super) async fn run(link: &Shared) -> io::Error {
         reader: Reader::default(),
         writing: Vec::new(),
         written: 0,
-        gatherer: Gatherer::default(),
     };
     let Err(error) = poll_fn(|context| session.poll(context)).await;
     error
@@ -159,7 +157,6 @@ struct Session<'a> {
     reader: Reader,
     writing: Vec<u8>,
     written: usize,
-    gatherer: Gatherer,
 }
 
 impl Session<'_> {
@@ -178,13 +175,7 @@ impl Session<'_> {
         }
         (self.writing, self.written) = (Vec::new(), 0);
         ready!(Pin::new(&mut self.wire).poll_flush(context))?;
-        let is_gathering = self.gatherer.poll_ready(context).is_pending();
         let mut state = self.link.state.lock();
-        (state.is_gathering, state.is_writing) = (is_gathering, false);
-        if is_gathering {
-            return Poll::Pending;
-        }
-        let calls = state.unwritten.len();
         let (ping, message) = (
             state.liveness.take_ping(Instant::now()),
             state.take_message(),
@@ -196,7 +187,6 @@ impl Session<'_> {
         }
         drop(state);
         self.writing = message.map(|encode| encode()).unwrap_or_default();
-        self.gatherer.wrote(calls, self.writing.len());
         if ping {
             self.writing.splice(..0, PING.iter().copied());
         }

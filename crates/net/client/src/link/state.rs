@@ -117,8 +117,6 @@ pub(super) struct State {
     pub is_open: bool,
     /// Part of a message is still to be written.
     pub is_writing: bool,
-    /// The session will look for new calls in a moment, and need not be woken for them.
-    pub is_gathering: bool,
     pub failure: Option<String>,
     pub segments: Segments,
     pub failures: u32,
@@ -165,7 +163,6 @@ impl State {
             liveness: Liveness::new(patience),
             is_open: false,
             is_writing: false,
-            is_gathering: false,
             failure: None,
             segments: Segments::default(),
             failures: 0,
@@ -191,10 +188,6 @@ impl State {
             is_turning_away: false,
             connected_in: None,
         }
-    }
-
-    pub fn take_waker(&mut self) -> Option<Waker> {
-        self.waker.take_if(|_| !self.is_gathering)
     }
 
     pub fn admit(
@@ -486,7 +479,6 @@ impl State {
     /// Forgets the session. After a failure, it returns every caller.
     pub fn close(&mut self, failure: Option<&str>) -> Vec<Caller> {
         (self.is_open, self.is_writing, self.has_datagrams) = (false, false, false);
-        self.is_gathering = false;
         self.liveness = Liveness::new(self.patience);
         self.cancels.clear();
         let Some(failure) = failure else {
