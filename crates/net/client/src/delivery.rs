@@ -117,6 +117,7 @@ impl Delivery {
                         progress.failed.push(server);
                     }
                     progress.refusal = Some(refusal);
+                    self.doubt_twins(servers, progress);
                     self.go_on(servers, progress)
                 }
                 // A copy that is only there for speed must not spoil the first one's chance.
@@ -142,6 +143,9 @@ impl Delivery {
         self.step(|servers, progress| {
             let copy = progress.copies.iter_mut().find(|it| it.server == server);
             let is_news = copy.is_some_and(|it| !mem::replace(&mut it.is_silent, true));
+            if is_news {
+                self.doubt_twins(servers, progress);
+            }
             let next = self.go_round(servers, progress);
             let newest = progress.copies.last().map(|it| servers.link(it.server));
             if is_news && !newest.is_some_and(|it| it.has_just_answered()) {
@@ -177,6 +181,20 @@ impl Delivery {
         let progress = self.state.lock();
         let first = progress.copies.iter().find(|it| !it.is_silent);
         first.is_some_and(|it| it.server != server)
+    }
+
+    /// When another server that holds a copy was last heard, if that one's session is well.
+    pub fn twin_heard_at(&self, server: usize) -> Option<Instant> {
+        let (servers, progress) = (self.servers.upgrade()?, self.state.lock());
+        let mut others = progress.copies.iter().filter(|it| it.server != server);
+        others.find_map(|it| servers.link(it.server).heard_on_session_at())
+    }
+
+    /// What ended one of a listener's connections may have ended the other too.
+    fn doubt_twins(&self, servers: &Servers, progress: &Progress) {
+        if self.wait == Wait::Subscription {
+            (progress.copies.iter()).for_each(|it| servers.link(it.server).doubt());
+        }
     }
 
     /// A live server has `held` this payment for too long. Returns `false` to be told again.

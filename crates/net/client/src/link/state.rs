@@ -24,9 +24,9 @@ const MAX_DATAGRAMS_AT_ONCE: usize = 4;
 const MAX_DATAGRAMS_IN_A_ROW: u32 = 16;
 /// A phone keeps an unused session, or its trust that UDP gets through, for this long.
 pub(super) const LINGER: Duration = SLOWEST_ROUND_TRIP.saturating_mul(10);
-/// A phone that expects money pings this often. Its second subscription covers a gateway's failure,
-/// so this is for a router that forgets both.
-const EXPECTING_PING: Duration = Duration::from_secs(4);
+/// A phone that expects money pings this often, on each of its two connections in turn. One covers
+/// the other's gateway, so this is for a router that forgets both, which may cost 6 s in all.
+pub(super) const EXPECTING_PING: Duration = Duration::from_millis(3500);
 /// The same while it waits for a payment's outcome, which it does at one gateway only.
 const OUTCOME_PING: Duration = STALL.checked_div(2).unwrap();
 /// Beyond this round trip, the three that open a session may outlast the pool's queue, so a phone

@@ -1,10 +1,18 @@
 //! A link's timers: checks while the server owes an answer, and pings while it does not.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    sync::atomic::Ordering::Relaxed,
+    time::{Duration, SystemTime},
+};
 
+use tally_timing::READING_LIFE;
 use tokio::time::{Instant, sleep};
 
-use super::{SILENT, Shared, fail, liveness::Verdict, state::State};
+use super::{
+    SILENT, Shared, fail,
+    liveness::Verdict,
+    state::{EXPECTING_PING, State},
+};
 
 /// The monotonic clock stops while a phone is suspended, so a long sleep looks at the wall clock
 /// this often. That wakes neither the radio nor a suspended phone.
@@ -62,14 +70,45 @@ impl Shared {
                 let is_owed = state.owed(self.on_demand).is_some();
                 (is_owed || plan(state) != time).then_some(is_owed)
             });
+            let due = async {
+                sleep_through_suspend(time, SystemTime::now).await;
+                if time == EXPECTING_PING {
+                    sleep_through_suspend(self.time_to_its_turn(), SystemTime::now).await;
+                }
+            };
             tokio::select! {
                 biased;
                 is_owed = stirred => if is_owed { return Some(()) },
-                () = sleep_through_suspend(time, SystemTime::now) => {
+                () = due => {
                     self.change(|state| state.end_idling(self.on_demand))?;
                     self.review_subscriptions();
                 }
             }
+        }
+    }
+
+    /// Of two links that hold the same subscriptions, the one that was heard earlier pings first.
+    fn time_to_its_turn(&self) -> Duration {
+        let state = self.state.lock();
+        let (own, subscriptions) = (state.heard_at, state.subscriptions());
+        drop(state);
+        let twins = (subscriptions.iter()).map(|(it, index)| it.twin_heard_at(*index));
+        match twins.min().flatten() {
+            Some(twin) if Some(twin) > own => EXPECTING_PING.saturating_sub(twin.elapsed()),
+            Some(_) => EXPECTING_PING,
+            None => Duration::ZERO,
+        }
+    }
+
+    /// When its open session last heard the server, unless that is overdue.
+    pub fn heard_on_session_at(&self) -> Option<Instant> {
+        (self.state.lock().heard_at).filter(|_| self.up.load(Relaxed))
+    }
+
+    /// Pings now, unless the server has just been heard.
+    pub fn doubt(&self) {
+        if (self.heard_on_session_at()).is_some_and(|at| at.elapsed() > READING_LIFE) {
+            self.change(|state| state.liveness.want_ping());
         }
     }
 

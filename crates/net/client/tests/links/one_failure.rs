@@ -155,6 +155,27 @@ async fn a_phone_that_expects_money_listens_in_two_zones_and_replaces_one_that_v
     eventually("it listens once", || zones.holders().len() == 1).await;
 }
 
+#[tokio::test]
+async fn a_phone_that_listens_twice_pings_its_gateways_in_turn() {
+    let zones = Zones::holding(2).await;
+    let phone = zones.phone();
+    phone.expect_money(true);
+    phone.send(subscription().into(), |reply| panic!("{reply:?}"));
+    eventually("it listens twice", || zones.holders().len() == 2).await;
+    let bytes = || [0, 1].map(|gateway| zones.proxies[gateway].traffic().tcp_bytes);
+    let mut pinged = Vec::new();
+    for _ in 0..3 {
+        // The exchange before has ended by then, and the next is not due.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let before = bytes();
+        eventually("it pings", || bytes() != before).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        pinged.push([0, 1].map(|gateway| bytes()[gateway] > before[gateway]));
+    }
+    let [first, second] = [[true, false], [false, true]];
+    assert!(pinged == [first, second, first] || pinged == [second, first, second]);
+}
+
 /// Each asks again as a wallet would. In the background, it takes minutes unless the app tells it.
 #[tokio::test]
 async fn a_listener_whose_router_forgets_it_subscribes_again() {
