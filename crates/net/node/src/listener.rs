@@ -108,7 +108,7 @@ pub(crate) enum Admit {
     Roles(Arc<[Role]>),
 }
 
-/// Yields admitted connections until the receiver is dropped.
+/// Yields admitted connections until the receiver is dropped. The current runtime accepts them.
 pub(crate) fn accept(
     listener: TcpListener,
     tls: &Tls,
@@ -121,6 +121,11 @@ pub(crate) fn accept(
     let files = getrlimit(Resource::Nofile).current.filter(|_| !mutual);
     let files = files.map_or(u64::MAX, |limit| limit - OWN_FILES.min(limit / 4));
     let capacity = files.min(MAX_CONNECTIONS as u64) as usize;
+    // Strangers' handshakes would hold up the thread that accepts them.
+    let workers = match mutual {
+        true => Handle::current(),
+        false => threads::others(),
+    };
     let door = Door {
         config: Arc::new(tls.server_config(mutual, protocols)?),
         for_peers: Arc::new(tls.server_config(true, protocols)?),
@@ -132,7 +137,8 @@ pub(crate) fn accept(
         capacity,
         places: Arc::new(Semaphore::new(capacity)),
         room_wanted: Arc::default(),
-        turns: Semaphore::new(Handle::current().metrics().num_workers()),
+        turns: Semaphore::new(workers.metrics().num_workers()),
+        workers,
         admit,
         head_starts,
         tls: tls.clone(),
@@ -158,6 +164,8 @@ struct Door {
     room_wanted: Arc<Notify>,
     /// For the costly step of a handshake. Nobody holds one while waiting for the network.
     turns: Semaphore,
+    /// They make the handshakes, and watch the sockets of all but sessions.
+    workers: Handle,
     admit: Admit,
     /// Takes the packets that hellos carry.
     head_starts: Option<mpsc::Sender<Vec<u8>>>,
@@ -191,25 +199,30 @@ async fn accept_loop(listener: TcpListener, door: Arc<Door>) {
         let door = door.clone();
         tokio::spawn(async move {
             // A phone whose datagram got through hangs up without a word.
-            if !timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut [0]))
-                .await
-                .is_ok_and(|it| matches!(it, Ok(1)))
-            {
-                return;
-            }
-            match Box::pin(door.handshake(socket, address, place)).await {
-                // Sending fails only while the server is stopping.
-                Ok(connection) => _ = door.ready.send(connection).await,
-                Err(error) => {
-                    door.refused.inc();
-                    tracing::debug!(%address, error = format!("{error:#}"), "connection refused");
-                }
+            if let Ok(Ok(1)) = timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut [0])).await {
+                (door.workers).spawn(door.clone().let_in(socket, address, place));
             }
         });
     }
 }
 
 impl Door {
+    async fn let_in(
+        self: Arc<Self>,
+        socket: TcpStream,
+        address: SocketAddr,
+        place: OwnedSemaphorePermit,
+    ) {
+        match self.handshake(socket, address, place).await {
+            // Sending fails only while the server is stopping.
+            Ok(connection) => _ = self.ready.send(connection).await,
+            Err(error) => {
+                self.refused.inc();
+                tracing::debug!(%address, error = format!("{error:#}"), "connection refused");
+            }
+        }
+    }
+
     /// A crowd's handshakes take seconds of CPU. They go a few at a time, each behind the work that
     /// is ready, so that calls on open connections do not queue behind them all.
     ///
@@ -245,6 +258,8 @@ impl Door {
         address: SocketAddr,
         mut place: OwnedSemaphorePermit,
     ) -> Result<Connection> {
+        // From here on this runtime watches it, and not the one that accepted it.
+        let socket = TcpStream::from_std(socket.into_std()?)?;
         socket.set_nodelay(true)?;
         let start = Instant::now();
         let (mut stream, is_spare) = timeout(HANDSHAKE_TIMEOUT, self.secure(socket)).await??;

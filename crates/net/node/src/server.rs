@@ -164,13 +164,20 @@ pub async fn serve_public<H: Handler>(
         handler.clone(),
         Some(datagram_secret.public()),
     )];
-    let socket = DatagramSocket::bind(listener.local_addr()?)?;
     let (head_starts, from_hellos) = mpsc::channel(HEAD_START_QUEUE);
-    let datagrams = socket.serve(
-        DatagramServer::new(handler.clone(), datagram_secret, unix_time()),
-        from_hellos,
-    );
-    let _datagrams = AbortOnDropHandle::new(tokio::spawn(datagrams));
+    let arrivals = threads::start_for_arrivals()?;
+    let (_datagrams, connections) = {
+        let _on_that_thread = arrivals.enter();
+        let datagrams = DatagramSocket::bind(listener.local_addr()?)?.serve(
+            DatagramServer::new(handler.clone(), datagram_secret, unix_time()),
+            from_hellos,
+        );
+        let listener = TcpListener::from_std(listener.into_std()?)?;
+        (
+            AbortOnDropHandle::new(tokio::spawn(datagrams)),
+            listener::accept(listener, tls, Admit::Anyone, PROTOCOLS, Some(head_starts))?,
+        )
+    };
     let server = Server::builder()
         .initial_stream_window_size(PUBLIC_WINDOW)
         .initial_connection_window_size(PUBLIC_WINDOW)
@@ -179,7 +186,6 @@ pub async fn serve_public<H: Handler>(
         .http2_keepalive_interval(Some(PUBLIC_PING_AFTER))
         .http2_keepalive_timeout(Some(PING_TIMEOUT));
     let routes = other.add_service(grpc_service(handler));
-    let connections = listener::accept(listener, tls, Admit::Anyone, PROTOCOLS, Some(head_starts))?;
     run(server, routes, takers, connections, shutdown).await
 }
 

@@ -12,7 +12,7 @@ use std::{
     io,
     pin::Pin,
     sync::{
-        OnceLock,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     task::Poll,
@@ -30,12 +30,11 @@ use tokio_util::task::AbortOnDropHandle;
 use self::load::{Load, SAMPLE};
 
 static THREADS: OnceLock<Threads> = OnceLock::new();
-static HOME_THREAD: OnceLock<thread::Thread> = OnceLock::new();
 
 struct Threads {
-    home: Handle,
+    home: TurnTaker,
     others: Handle,
-    load: Mutex<Load>,
+    turn: Duration,
     is_crowded: AtomicBool,
     /// What movable tasks have taken on the other threads since the last sample.
     away_nanos: AtomicU64,
@@ -44,32 +43,67 @@ struct Threads {
 /// Starts the home thread, which lasts as long as the process. At its busiest it looks at its sockets
 /// once in `turn`. The current runtime has the other threads, and must never be shut down.
 pub fn start(turn: Duration) -> io::Result<()> {
-    let runtime = Builder::new_current_thread()
-        .enable_all()
-        .on_thread_park(|| {
-            let nap = THREADS.wait().load.lock().end_turn(Instant::now());
-            thread::park_timeout(nap);
-        })
-        .on_thread_unpark(|| THREADS.wait().load.lock().begin_turn(Instant::now()))
-        .build()?;
     let threads = Threads {
-        home: runtime.handle().clone(),
+        home: TurnTaker::start("home", turn)?,
         others: Handle::current(),
-        load: Load::new(Instant::now(), turn).into(),
+        turn,
         is_crowded: false.into(),
         away_nanos: 0.into(),
     };
     (THREADS.set(threads)).map_err(|_| io::Error::other("the home thread has been started"))?;
-    runtime.spawn(THREADS.wait().watch());
-    let thread = thread::Builder::new().name("home".to_owned());
-    let spawned = thread.spawn(move || runtime.block_on(pending::<()>()))?;
-    _ = HOME_THREAD.set(spawned.thread().clone());
+    home().spawn(THREADS.wait().watch());
     Ok(())
+}
+
+/// Starts a thread for a public port's datagrams and new connections. It takes turns as the home
+/// thread does, but waits for none of its work. A process with no home thread gets the current runtime.
+pub fn start_for_arrivals() -> io::Result<Handle> {
+    let Some(threads) = THREADS.get() else {
+        return Ok(Handle::current());
+    };
+    let TurnTaker { runtime, load, .. } = TurnTaker::start("arrivals", threads.turn)?;
+    runtime.spawn(async move {
+        loop {
+            sleep(SAMPLE).await;
+            load.lock().sample(Instant::now(), Duration::ZERO);
+        }
+    });
+    Ok(runtime)
+}
+
+/// A thread that naps between its turns, and lasts as long as the process.
+struct TurnTaker {
+    runtime: Handle,
+    thread: thread::Thread,
+    load: Arc<Mutex<Load>>,
+}
+
+impl TurnTaker {
+    fn start(name: &str, turn: Duration) -> io::Result<Self> {
+        let load = Arc::new(Mutex::new(Load::new(Instant::now(), turn)));
+        let (parking, waking) = (load.clone(), load.clone());
+        let runtime = Builder::new_current_thread()
+            .enable_all()
+            .on_thread_park(move || {
+                let nap = parking.lock().end_turn(Instant::now());
+                thread::park_timeout(nap);
+            })
+            .on_thread_unpark(move || waking.lock().begin_turn(Instant::now()))
+            .build()?;
+        let (handle, thread) = (runtime.handle().clone(), thread::Builder::new());
+        let spawned =
+            (thread.name(name.to_owned())).spawn(move || runtime.block_on(pending::<()>()))?;
+        Ok(Self {
+            runtime: handle,
+            thread: spawned.thread().clone(),
+            load,
+        })
+    }
 }
 
 /// The home thread's runtime, or the current one in a process that has none.
 pub fn home() -> Handle {
-    (THREADS.get()).map_or_else(Handle::current, |threads| threads.home.clone())
+    (THREADS.get()).map_or_else(Handle::current, |threads| threads.home.runtime.clone())
 }
 
 /// The runtime of the other threads.
@@ -79,7 +113,7 @@ pub fn others() -> Handle {
 
 /// Ends the home thread's nap, after a message that many are waiting for.
 pub fn end_nap() {
-    HOME_THREAD.get().inspect(|thread| thread.unpark());
+    THREADS.get().inspect(|it| it.home.thread.unpark());
 }
 
 /// The home thread does not keep up alone.
@@ -129,7 +163,7 @@ impl Threads {
         loop {
             sleep(SAMPLE).await;
             let away = Duration::from_nanos(self.away_nanos.swap(0, Relaxed));
-            let is_crowded = self.load.lock().sample(Instant::now(), away);
+            let is_crowded = self.home.load.lock().sample(Instant::now(), away);
             self.is_crowded.store(is_crowded, Relaxed);
             crowded.set(is_crowded.into());
         }
