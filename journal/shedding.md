@@ -84,6 +84,22 @@ Each row is one run. A star marks one in which the generator ran late. "Lost" pa
 With the cores as the limit, three earlier builds of the window made 2,000 to 5,800 and the rate 3,350, each at another time. That spread is mostly the machine's.
 The quick reopening has no gain that these runs can tell from noise.
 
+## What it costs other loads
+
+| Valid runs, side by side | Rate (4b57b4c) | Window |
+|---|---|---|
+| `evening-peak.toml` at 6,400 transactions/s for 15 s: p50 and p99 in ms, two runs | 344, 502; 345, 504 | 343, 502; 344, 504 |
+| `surge.toml` at three tenths of its load, squeezed into 26 s, one run | 3,201, 6,614 | 3,202, 6,569 |
+
+An earlier calm pair, with too few cores for the generator, had p99s of 599 and 637 ms.
+
+| `bench-ledger --gateways 2 --wait-ms 400` for 14 s on 16 cores, one run each | Committed/s | Refused/s | p99, ms |
+|---|---|---|---|
+| Proved transactions queue for 100 ms, as others do | 283,000 | 68,600 | 2,061 |
+| **For 1 s** | 280,800 | 0 | 721 |
+
+Every other run of the window on this page is from before that last change.
+
 ## What we got wrong with the window
 
 - **Credit does not show a full link to a follower.** The first share is 2 MiB a block, so seconds of work entered the log. Blocks then stopped, which the gateway took for an
@@ -106,4 +122,4 @@ The aim was 90% of the limit, nothing unresolved, and calm 5 s after the load fa
   We guess that the leader's lease of 400 ms runs out on a full link with a round trip of 200 ms, and have not shown it.
 - **Claims that gave way keep the stage full** for 10 s after the fall. The median wait is calm by then, but the p99 is several seconds.
 - **A server's chain of claims** leaves thousands of children waiting for a parent that was shed.
-- The 8 gateways that collapsed have not been run again, nor has `bench-ledger`.
+- The 8 gateways that collapsed have not been run again, nor has `bench-ledger` at twice its limit.
