@@ -40,6 +40,7 @@ since 447d41e, and compared the two lists of test names. Then we ran the tests o
 | 042021c | `nothing_leaves_the_disk…` | New networks have a store, so it first removes that setting |
 | 23ebeae | Alerts | An overloaded pool has its own case, and an idle dispatcher must raise nothing |
 | 5acea15 | Two of the dispatcher's tests | They send the gateway's new message. No assertion changed |
+| cc36373 | `only_a_session_that_keeps_gathering…` | Deleted with the pauses that it tested |
 
 ## The faults of 447d41e, on 447d41e
 
@@ -82,6 +83,11 @@ It now has a case with a deadline. Two steps for stolen keys had no test, and no
 - The other steps for stolen keys, on 447d41e. Most use commands that it lacks.
 - The independent check's mends. [Its own entry](independent-check-2.md) judged the doctored records by the old checks, and we did not repeat that.
 
+## On two cores
+
+Pinned to two cores that builds were also using, the end-to-end tests passed: 212 in 20 minutes, with the 6 that need other programs left out. So did the tests
+with real sockets or files in the client, api, node, consensus, prover and wallet crates. Each ran once. The simulations and the independent check were not run this way.
+
 ## Reading the wallet's last five commits
 
 We found no way to lose money in 2dafc8d to 76b8d54. Each of the first two rows has a test that failed before its fix.
@@ -90,6 +96,7 @@ We found no way to lose money in 2dafc8d to 76b8d54. Each of the first two rows 
 |---|---|
 | While an old failure was being voided, a cancel or another device's void saved it as unfinished. In an outage "failed" then became "unknown" | Fixed |
 | Two gateways' pages could both bring a hidden note before it was saved, so an app heard of it twice | Fixed |
+| The cross-check moved a mailbox's bytes three times | 6388b8f compares positions alone |
 | With `--on-device`, two races lost to another device send the witness to a prover | Left, and now in security.md. The alternative is a device that starves |
 | After one `RATE_LIMITED`, a busy wallet shows its pass with every attempt, and each counts against its 200 a second | Left. It costs time, and only above that rate |
 
