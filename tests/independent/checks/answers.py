@@ -38,6 +38,7 @@ STATUS_OF_CAUSE = {
     }.items()
     for cause in causes.split()
 }
+LARGEST_PAGE = 1024
 CONTROL_CAUSES = ("FROZEN", "OVER_CEILING", "NO_PERMIT")
 PASSING = ("RESOURCE_EXHAUSTED", "UNAVAILABLE")
 ONLY_REFUSALS = {*STATUS_OF_CAUSE.values()} - {"UNAVAILABLE"}
@@ -185,6 +186,8 @@ class Answers:
                     require(held == note.output, "another tag or other sealed bytes")
             case "get_notes":
                 self.check_mailbox(each, call.get_notes, reply.notes)
+            case "get_note_positions":
+                self.check_positions(each, call.get_note_positions, reply.note_positions)
             case "get_transactions":
                 try:
                     self.check_transactions(each, call.get_transactions, reply.transactions)
@@ -209,8 +212,22 @@ class Answers:
         ends_rightly = first <= end <= tip.end_position() and (
             answer.more or end == tip.end_position()
         )
-        if shown != held or not ends_rightly or len(shown) > (asked.limit or 1024):
+        if shown != held or not ends_rightly or len(shown) > (asked.limit or LARGEST_PAGE):
             said = f"{len(shown)} notes of {len(held)} from {first} to {end}"
+            self.findings.add(Check.MAILBOX_WHOLE, f"{each}: {said}")
+
+    def check_positions(
+        self,
+        each: Decoded,
+        asked: api.GetNotePositionsRequest,
+        answer: api.GetNotePositionsResponse,
+    ) -> None:
+        first, end = asked.from_position, answer.next_position
+        held = [at for at in self.chain.mailboxes[asked.tag] if first <= at < end]
+        last = self.chain.headers[answer.height].end_position()
+        ends_rightly = first <= end <= last and (answer.more or end == last)
+        if list(answer.positions) != held or not ends_rightly or len(held) > LARGEST_PAGE:
+            said = f"{len(answer.positions)} positions of {len(held)} from {first} to {end}"
             self.findings.add(Check.MAILBOX_WHOLE, f"{each}: {said}")
 
     def check_transactions(

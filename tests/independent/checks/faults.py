@@ -77,7 +77,7 @@ class Faults:
         return [members, members | {member.name for member in charter.leaving}]
 
     def by_old_release(self, each: Decoded) -> bool:
-        """Excuses the four faults of release 447d41e that README.md names, and nothing else."""
+        """Excuses the five faults of release 447d41e that README.md names, and nothing else."""
         exchange = each.exchange
         return exchange.server in self._hit(exchange.sent, exchange.ended, "old release")
 

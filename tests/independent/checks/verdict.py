@@ -36,7 +36,9 @@ def check_record(setting: Setting, chain: Chain, record: Record, findings: Findi
     faults = Faults(setting.nodes, charters, record, exchanges)
     answers = Answers(genesis, chain, exchanges, findings)
     for each in exchanges:
-        answers.check(each)
+        unknown_call = each.asked == "get_note_positions" and faults.by_old_release(each)
+        if not (unknown_call and each.height is None):
+            answers.check(each)
     findings.figures["calls"] = len(exchanges)
     findings.figures["answers"] = dict(sorted(answers.seen.items()))
     check_timing(genesis, chain, exchanges, seen, faults, findings)

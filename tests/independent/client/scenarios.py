@@ -196,6 +196,9 @@ async def read_around(home: Household, wallet: Wallet, _: Wallet) -> None:
         from_nonce=max(wallet.state.nonce - rng.choice([-1, 0, 1, 5, 1000]), 0),
     )
     notes_page = api.GetNotesRequest(tag=wallet.address.mailbox(), limit=rng.randint(1, 8))
+    positions = api.GetNotePositionsRequest(
+        tag=wallet.address.mailbox(), from_position=rng.choice([0, *notes])
+    )
     calls = [
         api.Call(get_genesis=api.GetGenesisRequest()),
         api.Call(get_header=api.GetHeaderRequest(block=old_block)),
@@ -203,6 +206,7 @@ async def read_around(home: Household, wallet: Wallet, _: Wallet) -> None:
         api.Call(get_account=api.GetAccountRequest(account=os.urandom(32))),
         api.Call(get_nullifiers=api.GetNullifiersRequest(nullifiers=nullifiers)),
         api.Call(get_notes=notes_page),
+        api.Call(get_note_positions=positions),
         api.Call(get_block_path=api.GetBlockPathRequest(block=old_block)),
         api.Call(get_transactions=transactions),
     ]

@@ -27,6 +27,7 @@ REPLY_FIELDS = {
     "get_account": "account",
     "get_nullifiers": "nullifiers",
     "get_notes": "notes",
+    "get_note_positions": "note_positions",
     "get_note_paths": "notes",
     "get_transactions": "transactions",
     "get_outcome": "outcome",

@@ -260,6 +260,19 @@ def a_page_leaves_its_notes_out(run: Run) -> None:
         del each.reply.notes.notes[:], each.reply.notes.blocks[:]
 
 
+@flagged_as(Check.MAILBOX_WHOLE)
+def a_list_of_positions_leaves_one_out(run: Run) -> None:
+    with run.answer(lambda each: each.reply.note_positions.positions) as each:
+        del each.reply.note_positions.positions[0]
+
+
+@flagged_as(Check.MAILBOX_WHOLE)
+def a_list_of_positions_ends_early_and_does_not_say_so(run: Run) -> None:
+    with run.answer(lambda each: each.reply.note_positions.positions) as each:
+        answer = each.reply.note_positions
+        answer.next_position, answer.more = answer.positions.pop(), False
+
+
 @flagged_as(Check.PASS_HOLDS)
 def a_job_with_its_owners_pass_is_pushed_out(run: Run) -> None:
     run.record.faults = [each for each in run.record.faults if each.effect != "old release"]

@@ -22,6 +22,7 @@ def test_the_run_tried_everything(short_run: ShortRun, findings: Findings) -> No
     stops = {"refused FROZEN", "refused OVER_CEILING", "refused NO_PERMIT"}
     assert "TALLY_OLD" in os.environ or stops <= checked["answers"].keys()
     assert checked["client"]["forged"]
+    assert checked["answers"]["get_note_positions"]
     assert checked["passes"]["true"] and checked["passes"]["false_and_turned_away"]
     scenarios = {"pay", "claim", "two devices", "near expiry", "old anchor", "chain", "replayed"}
     assert scenarios <= checked["client"]["committed"].keys()
