@@ -37,6 +37,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [Slow links, silent servers and slow gateways](slow-links.md)
 - [Answering a datagram once](replayed-datagrams.md)
 - [Phones through any one failure](one-failure-phones.md)
+- [What riding out a failure costs in calm](calm-cpu.md)
 - [15,000 connections on one gateway](connections.md)
 - [Roles in certificates](tls-roles.md)
 
@@ -47,6 +48,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [One table for every transaction under way](gateway-table.md)
 - [The gateway](gateway.md)
 - [A second gateway for accepted jobs](standby.md)
+- [Accepted payments that lost to their own claims](overtaken-payments.md)
 - [No account is locked](no-locks.md)
 - [The caveats that excused a wrong result](last-caveats.md)
 - [Shedding an overload](shedding.md)
