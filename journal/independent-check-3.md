@@ -65,6 +65,8 @@ but for replicas on a full disk.
 | 7 | A byte that is flipped in a replica's own file raises an alarm that blames the object store | Seen on 413d0db, on one machine. Not tried again |
 | 8 | After all replicas had lost power for 16 s, one phone of six waited 5.3 s for a receipt once a majority answered again. The other five waited at most 4.3 s. The stall in all was 18 to 20 s on each network, about the wallets' patience, and up to 0.6% of the round's taps went unpaid | **Not fixed, and not run again.** It breaks the 5 s. The gateways' machines were up to 97% busy just afterwards, so the backlog may be the cause |
 
+[After an outage](after-an-outage.md) has what was later done about findings 5 to 8.
+
 No run showed a lost or reverted commit, a double spend, a wrong root, a late or forged commit, a false "never", a commit past a control,
 an old receipt that failed, or a removed key's attestation.
 
