@@ -112,5 +112,7 @@ A flipped byte in a replica's own file made it differ from its sound copy, and t
 - Taps whose wallets need a read before they can build, such as a payment from a note just received, wait out the outage. Those from its first 2 s then ran out of their 20 s of patience.
 - In the disturbed run, a gateway said for under a second that it could not get transactions stored, while the backlog's blocks came.
 - The simulation's seed 281 passes, and so did 150 fresh seeds before the last changes. On 0b125db, 298 of 300 passed. Both others found no wrong answer, but had not settled in time.
-  In 810190 a phone that proves for itself, at 4.7 s a transaction, was still working off its orders. In 810146 a wallet stayed busy for 85 s while it only read its mailbox. Neither is traced.
+  In 810190 a phone that proves for itself, at 4.7 s a transaction, was still working off its orders. In 810146 a wallet stayed busy for 85 s while it only read its mailbox.
+  We took that for a stuck wallet, but its state shows a reclaim that waits for its note's moment, 180.3 s on the chain clock. A window counts from its attempt's deadline, and the simulation's
+  allowance for settling, which ends at 150 s, does not know that. We left the allowance as it is, so both seeds still fail on that commit.
 - Late outcomes on slow disks and on slow or lossy links were not looked for.
