@@ -128,6 +128,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [The load generator](load-generator.md)
 - [Running clusters on one machine](local-clusters.md)
 - [A rolling upgrade, by the manual](rolling-upgrade-run.md)
+- [Old against new on a quiet machine](against-447d41e.md)
 - [Reading the servers after the rewrite](server-review.md)
 - [Leaving the single machine](several-machines.md)
 - [The simulation](simulation.md)

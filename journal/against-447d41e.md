@@ -1,0 +1,40 @@
+# Old against new on a quiet machine
+
+Small runs beside builds had left three questions open: the calm CPU, the ledger's limit, and whether faults had become worse. So we ran 447d41e and the new program in turn, on a
+virtual AMD EPYC of 32 hardware threads that did nothing else. Every audit was clean, and every `tally bench` run was valid.
+
+## `real-phones.toml` at full length
+
+| In the order run | Ordinary p50; p99; worst 10 s | Cold p99 | Notice p99 | Servers' µs a transaction | Of that, gateways |
+|---|---|---|---|---|---|
+| 447d41e | 359; 517; 523 | 521 | 476 | 209 | 99 |
+| d92b42f | 357; 515; 521 | 522 | 475 | 247 | 133 |
+| 447d41e | 358; 516; 521 | 522 | 476 | 206 | 99 |
+| d92b42f | 360; 518; 525 | 529 | 479 | 237 | 124 |
+| 447d41e | 357; 515; 521 | 521 | 475 | 204 | 98 |
+| d92b42f | 357; 514; 520 | 522 | 474 | 236 | 125 |
+
+The waits and the proofs are the same, and no claim was left. The CPU is 15% higher by the medians, where we allowed 10%. [It was 33%](calm-cpu.md).
+
+## The ledger alone
+
+`tally bench-ledger --seconds 45 --seed 1 --gateways 4 --wait-ms 400 --setting replica.resident_eras=1`, with the new program's store turned off.
+
+| Program | Committed/s | p99, ms | Refused/s | Three replicas' µs | Gateways' µs |
+|---|---|---|---|---|---|
+| 447d41e | 306,322; 323,753; 322,059 | 880; 761; 771 | 0 | 38.9; 36.2; 35.5 | 27.1; 27.0; 26.6 |
+| d92b42f | 327,634; 281,272; 299,530 | 805; 773; 766 | 0 | 30.6; 29.5; 31.6 | 31.3; 30.7; 32.9 |
+| 6388b8f, on another such machine | 304,622; 326,669; 335,942 | 1,044; 1,060; 1,046 | About 10,000 | 35.3; 35.1; 33.9 | 32.8; 31.6; 31.1 |
+
+The replicas need 15% less CPU and the gateways 16% more, and the median rate is **7% lower**. The new runs stalled for 460 to 650 ms, which we have not traced.
+The refusals at 6388b8f came from [the gateway's door](shedding.md). Our first comparison was unfair: 447d41e took `store.location="none"` for a folder, and copied every block there.
+
+## Faults and a surge, one pair each
+
+| 447d41e → 4b57b4c | Longest stall, ms | p99, ms | Worst 10 s, ms | Servers' µs |
+|---|---|---|---|---|
+| `gray-faults.toml --scale-time 0.5 --set give_up_s=10` | 760 → 221 | 816 → 676 | 1,440 → 1,107 | 166 → 188 |
+| `faults.toml --scale-time 0.4 --set give_up_s=10` | 530 → 172 | 731 → 539 | 1,271 → 665 | 177 → 202 |
+| `surge.toml --scale-time 0.25 --set give_up_s=30` | 446 → 426 | 16,395 → 16,397 | 16,620 → 16,621 | 207 → 260 |
+
+One fault was worse: with a slow leader, the p99 was 696 ms and then 579, against 662 and 515.
