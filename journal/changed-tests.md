@@ -41,6 +41,7 @@ since 447d41e, and compared the two lists of test names. Then we ran the tests o
 | 23ebeae | Alerts | An overloaded pool has its own case, and an idle dispatcher must raise nothing |
 | 5acea15 | Two of the dispatcher's tests | They send the gateway's new message. No assertion changed |
 | cc36373 | `only_a_session_that_keeps_gathering…` | Deleted with the pauses that it tested |
+| After d92b42f | `a_real_s3_server_holds_old_blocks_and_backups_and_may_hang` | It failed half the time, since the check before each backup can leave the block in the cache, and the read then rightly succeeds. The replica now restarts first, with the store hung. A second reader found that this lost the case of live connections that hang, so that is asserted before the restart. 10 of 10 runs pass |
 
 ## The faults of 447d41e, on 447d41e
 

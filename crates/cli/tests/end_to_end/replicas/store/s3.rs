@@ -142,6 +142,11 @@ async fn a_real_s3_server_holds_old_blocks_and_backups_and_may_hang() {
     let mut paid = replicas.pay_and_age().await;
 
     kill_process(pid, Signal::STOP).unwrap();
+    paid.extend(replicas.pay_often().await);
+    replicas.alarm_with(ALL[0], "no answer in").await;
+    // The check before each backup may have left the block in its cache, which nothing can refill now.
+    replicas.restart(ALL[0]).await.unwrap();
+    replicas.wait_ready(&ALL).await.unwrap();
     let (reader, block) = (replicas.only(ALL[0]), paid[0].1.height());
     let stuck = (0..20).map(|_| reader.block(block));
     let (stuck, meanwhile) = tokio::join!(futures::future::join_all(stuck), replicas.pay_often());
