@@ -200,8 +200,7 @@ impl<P> Reads<P> {
         queue.in_flight -= entry.cost.unwrap_or(0);
         if let ReplyBody::Refusal(refusal) = reply
             && refusal.cause().is_local_to_server()
-            // The others say something about the request, which waiting would not mend.
-            && (refusal.cause() == Cause::Unavailable || choose(replicas, entry.tried, 0).is_some())
+            && (may_pass(refusal) || choose(replicas, entry.tried, 0).is_some())
         {
             queue.turns.push(&mut LastTurn::default(), 0, id);
             return None;
@@ -280,6 +279,11 @@ impl<P> Reads<P> {
 
 pub(crate) fn too_many_reads() -> Refusal {
     Refusal::new(Cause::Overloaded, "too many reads are under way")
+}
+
+/// Other refusals say something about the request, which waiting would not mend.
+fn may_pass(refusal: &Refusal) -> bool {
+    refusal.cause() == Cause::Unavailable && !refusal.is_unknown_call()
 }
 
 /// A near replica in turn, or after those any that serves, since it may hold what they lack.

@@ -201,10 +201,8 @@ pub fn decode_call(call: Bytes) -> Result<(u64, Result<Request, Refusal>), Refus
     let pb::Call { id, body } = pb::Call::decode(&call[..]).map_err(malformed)?;
     let request = match body {
         Some(body) => Request::try_from(body).map_err(Refusal::from),
-        None => Err(Refusal::new(
-            Cause::Malformed,
-            "the call is of an unknown kind",
-        )),
+        None if call.len() > (pb::Call { id, body }).encoded_len() => Err(Refusal::unknown_call()),
+        None => Err(malformed("the call is empty")),
     };
     Ok((id, request))
 }
@@ -221,7 +219,14 @@ pub fn decode_reply_and(
     let pb::Reply { id, body, charter } = pb::Reply::decode(reply).map_err(malformed)?;
     hear_of(charter);
     let unknown = || Refusal::new(Cause::Unavailable, "the reply is of an unknown kind");
-    Ok((id, body.unwrap_or_else(|| unknown().into())))
+    let body = match body {
+        // Release 447d41e calls it malformed.
+        Some(crate::ReplyBody::Refusal(it)) if it.is_unknown_call() => {
+            Refusal::unknown_call().into()
+        }
+        body => body.unwrap_or_else(|| unknown().into()),
+    };
+    Ok((id, body))
 }
 
 pub(crate) enum Value {

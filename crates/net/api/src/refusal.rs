@@ -13,6 +13,8 @@ const REFUSAL_TRAILER: &str = "tally-refusal-bin";
 const RETRY_TRAILER: &str = "grpc-retry-pushback-ms";
 /// About the time that a block takes, since most causes pass with one.
 const DEFAULT_RETRY: Duration = tally_timing::HICCUP.saturating_mul(2);
+/// Every release words it so, and that is how it is known.
+const UNKNOWN_CALL: &str = "the call is of an unknown kind";
 
 impl Cause {
     pub fn code(self) -> Code {
@@ -66,6 +68,15 @@ impl Refusal {
         } else {
             refusal
         }
+    }
+
+    /// The call is of a later release than this server. Another may know it, as this one will.
+    pub fn unknown_call() -> Self {
+        Self::new(Cause::Unavailable, UNKNOWN_CALL)
+    }
+
+    pub fn is_unknown_call(&self) -> bool {
+        self.message == UNKNOWN_CALL
     }
 
     #[must_use]

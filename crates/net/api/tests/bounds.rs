@@ -417,3 +417,15 @@ fn nothing_costly_or_long_is_done_for_a_datagram() {
     }
     assert!(it.holder.held.lock().is_empty());
 }
+
+#[test]
+fn a_call_of_a_later_release_is_unavailable_and_only_an_empty_one_is_malformed() {
+    let mut call = pb::Call { id: 9, body: None }.encode_to_vec();
+    let cause = |call: &[u8]| {
+        let (_, request) = frames::decode_call(Bytes::copy_from_slice(call)).unwrap();
+        request.unwrap_err().cause()
+    };
+    assert_eq!(cause(&call), Cause::Malformed);
+    prost::encoding::bytes::encode(99, &Bytes::new(), &mut call);
+    assert_eq!(cause(&call), Cause::Unavailable);
+}

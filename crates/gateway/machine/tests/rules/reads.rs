@@ -112,3 +112,20 @@ fn a_read_moves_on_from_a_silent_replica_and_waits_out_an_outage() {
     world.run(600);
     assert!(late.reply().is_ok());
 }
+
+#[test]
+fn a_call_that_old_replicas_do_not_know_goes_to_a_new_one_or_is_unavailable_at_once() {
+    for upgraded in 0..3 {
+        let mut world = World::new();
+        (world.replicas.iter_mut()).for_each(|it| it.is_old = true);
+        let (reads, early) = (world.reads(), history(&mut world));
+        world.run(10);
+        assert_eq!(early.cause(), Cause::Unavailable);
+        assert_eq!(world.reads() - reads, 3);
+
+        world.replicas[upgraded].is_old = false;
+        let late = history(&mut world);
+        world.run(10);
+        assert!(late.reply().is_ok());
+    }
+}
