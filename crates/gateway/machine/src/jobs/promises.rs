@@ -6,15 +6,16 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tally_api::{
     ReplyBody,
-    pb::{self, Bulletin, JobCopy, outcome_response::Outcome},
+    pb::{self, Bulletin, JobCopy, Promised, outcome_response::Outcome},
 };
 use tally_protocol::{Hash, Intent, Reference};
 use tally_timing::PROOF;
 
 use super::{
-    Blocks, JobId, Jobs,
+    Blocks, Ending, JobId, Jobs,
     job::{Job, Lineage, Order, Promise, Source, Stage, Waiter, Witness},
     look_up,
+    table::Rivals,
 };
 use crate::{
     Caller, Client,
@@ -80,25 +81,33 @@ impl<C: Caller> Jobs<C> {
 
     /// A wallet that pays while its claim is queued takes the claim's notes along, under the same
     /// nonce. Were the claim to commit first, the wallet might not be there to build the payment again.
-    /// The payment may have been promised by a peer, for which this gateway stands by.
     pub(super) fn would_break_a_promise(&self, id: JobId) -> bool {
         let job = &self.table[id];
-        if !job.intent.is_claim() {
-            return false;
-        }
-        let is_payment = |it: &Sleeper| {
-            Intent::decode(&self.genesis.network(), it.copy.intent.clone())
-                .is_ok_and(|it| !it.is_claim())
+        let is_promised_payment = |it: &Job<C>| it.is_promised() && !it.intent.is_claim();
+        job.intent.is_claim()
+            && (self.table.at(&job.slot()))
+                .any(|(_, it)| is_promised_payment(it) && it.queued_since > job.queued_since)
+    }
+
+    /// The same for a payment that a peer promises. Nothing is kept of that, so its claims end now.
+    fn yield_to(&mut self, chain: &Chain, out: &mut Outbox<C>, payment: &Promised) {
+        let Ok(account) = payment.account[..].try_into() else {
+            return;
         };
-        let own = self.table.at(&job.slot()).map(|it| it.1);
-        let own = own.filter(|it| it.is_promised() && !it.intent.is_claim());
-        let kept = self
-            .peers
-            .sleepers_at(job.slot())
-            .filter(|it| is_payment(it));
-        (own.map(|it| it.queued_since))
-            .chain(kept.map(|it| it.queued_since))
-            .any(|since| since > job.queued_since)
+        let (slot, now, network) = ((account, payment.nonce), out.now, self.genesis.network());
+        let is_older = |since| millis(now - since) > payment.waited_ms;
+        for (dormant, _) in self.peers.dormant() {
+            dormant.end_at(now, &slot, |it| {
+                let intent = Intent::decode(&network, it.copy.intent.clone());
+                is_older(it.queued_since) && intent.is_ok_and(|it| it.is_claim())
+            });
+        }
+        for id in Rivals::from_slice(self.table.rivals(&slot)) {
+            let job = &self.table[id];
+            if job.intent.is_claim() && is_older(job.queued_since) && !job.is_sent() {
+                self.give_up(chain, out, id, Ending::LookUp);
+            }
+        }
     }
 
     pub fn hear_peer(
@@ -106,11 +115,14 @@ impl<C: Caller> Jobs<C> {
         chain: Option<&Chain>,
         out: &mut Outbox<C>,
         from: u32,
-        word: Bulletin,
+        mut word: Bulletin,
     ) {
+        let promised = std::mem::take(&mut word.promised);
         let confirmed = self.peers.hear(out.now, from, word);
         if let Some(chain) = chain {
+            promised.iter().for_each(|it| self.yield_to(chain, out, it));
             (confirmed.into_iter()).for_each(|id| self.accept(chain, out, id));
+            self.advance(chain, out);
         }
     }
 
@@ -137,8 +149,16 @@ impl<C: Caller> Jobs<C> {
                     .collect();
                 for id in missing.into_iter().rev() {
                     let job = &mut self.table[id];
-                    job.promise =
-                        Promise::Copied(self.peers.send(peer, id, copy_of(chain, now, job)));
+                    let copy = copy_of(chain, now, job);
+                    if !job.intent.is_claim() {
+                        let payment = Promised {
+                            account: job.slot().0.to_vec().into(),
+                            nonce: job.slot().1,
+                            waited_ms: copy.waited_ms,
+                        };
+                        self.peers.announce(now, &payment);
+                    }
+                    job.promise = Promise::Copied(self.peers.send(peer, id, copy));
                 }
             }
             self.to_copy.pop_front();

@@ -19,6 +19,8 @@ use crate::{
 pub(crate) struct Sleeper {
     pub copy: JobCopy,
     slot: Slot,
+    /// The number of the one before it in that slot.
+    earlier: Option<u64>,
     pub queued_since: Instant,
     pub ends: Instant,
     /// The job that it became, unless the table had it already.
@@ -53,8 +55,15 @@ impl Dormant {
         self.bytes
     }
 
-    pub(super) fn latest_at(&self, slot: &Slot) -> Option<&Sleeper> {
-        self.sleepers.get(self.latest.get(slot)?)
+    /// Ends the time of the slot's sleepers that `are_over`.
+    pub fn end_at(&mut self, now: Instant, slot: &Slot, are_over: impl Fn(&Sleeper) -> bool) {
+        let mut next = self.latest.get(slot).copied();
+        while let Some(sleeper) = next.and_then(|it| self.sleepers.get_mut(&it)) {
+            next = sleeper.earlier;
+            if are_over(sleeper) {
+                sleeper.ends = now;
+            }
+        }
     }
 
     /// False if it is no job.
@@ -72,8 +81,8 @@ impl Dormant {
             return true;
         }
         self.bytes += size(&copy);
-        self.latest.insert(slot, self.next);
         let sleeper = Sleeper {
+            earlier: self.latest.insert(slot, self.next),
             queued_since: now.checked_sub(span(copy.waited_ms)).unwrap_or(now),
             copy,
             slot,

@@ -8,15 +8,17 @@ use std::{
     time::Instant,
 };
 
-use tally_api::pb::{Bulletin, JobCopy, bulletin::State};
+use tally_api::pb::{Bulletin, JobCopy, Promised, bulletin::State};
 use tally_health::Silence;
 
 pub(crate) use self::dormant::{Dormant, Sleeper};
 use crate::{
     accounts::{AccountKey, Accounts},
     jobs::JobId,
-    limits::{BULLETIN_BYTES, BULLETIN_PERIOD, COPY_WINDOW, DORMANT_BYTES, PEER_SILENCE, TICK},
-    placed::Slot,
+    limits::{
+        ANNOUNCE_WITHIN, BULLETIN_BYTES, BULLETIN_PERIOD, COPY_WINDOW, DORMANT_BYTES, PEER_SILENCE,
+        TICK,
+    },
 };
 
 /// Names the copy of a job that was sent to a peer. Its ancestors' went there before it.
@@ -35,6 +37,8 @@ struct Peer {
     /// For how long it has not said that it can finish its jobs, while this gateway could.
     absence: Silence,
     next_bulletin: Instant,
+    /// For its next bulletin.
+    promised: Vec<Promised>,
     outgoing: Outgoing,
     incoming: Incoming,
 }
@@ -118,6 +122,7 @@ impl Peers {
             silence: Silence::default(),
             absence: Silence::default(),
             next_bulletin: now,
+            promised: Vec::new(),
             outgoing: Outgoing::default(),
             incoming: Incoming::default(),
         });
@@ -267,6 +272,14 @@ impl Peers {
         CopyId { peer, number }
     }
 
+    /// Tells every peer soon, since any may hold a claim that this payment replaces.
+    pub fn announce(&mut self, now: Instant, payment: &Promised) {
+        for peer in self.all.values_mut() {
+            peer.promised.push(payment.clone());
+            peer.next_bulletin = peer.next_bulletin.min(now + ANNOUNCE_WITHIN);
+        }
+    }
+
     pub fn poll(&mut self, now: Instant) -> Option<(u32, Bulletin)> {
         let is_due = |it: &Peer| it.next_bulletin <= now || !it.outgoing.unsent.is_empty();
         let to = *self.all.iter().find(|(_, it)| is_due(it))?.0;
@@ -289,6 +302,7 @@ impl Peers {
             received: peer.incoming.received,
             lost: peer.incoming.lost,
             is_full,
+            promised: std::mem::take(&mut peer.promised),
         };
         Some((to, bulletin))
     }
@@ -299,11 +313,6 @@ impl Peers {
             let is_absent = peer.is_absent();
             (&mut peer.incoming.dormant, is_absent)
         })
-    }
-
-    /// Each peer's latest copy of a job for this account and nonce.
-    pub fn sleepers_at(&self, slot: Slot) -> impl Iterator<Item = &Sleeper> {
-        (self.all.values()).filter_map(move |it| it.incoming.dormant.latest_at(&slot))
     }
 
     pub fn dormant_jobs(&self) -> usize {

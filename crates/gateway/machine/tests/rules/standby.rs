@@ -359,6 +359,27 @@ fn an_accepted_payment_is_not_overtaken_by_the_claim_that_it_replaces() {
 }
 
 #[test]
+fn a_claim_yields_at_a_gateway_that_neither_holds_the_payment_nor_stands_by_for_it() {
+    // The claims' gateway is well, or it fails before the payments come, or after.
+    for stopped in [[0, 0], [1, 1], [0, 1]] {
+        let mut network = Network::new(&[0, 1, 2, 3]);
+        let (payments, world) = (network.payments(30), &mut network.worlds[1]);
+        let claim = |note: u8| claiming(world, &payments[usize::from(note / 2)], note);
+        let claims: Vec<_> = (0..60).map(claim).collect();
+        claims.iter().for_each(|it| _ = world.prove(it));
+        network.run(2000);
+        network.stopped = vec![1; stopped[0]];
+        network.run(1500);
+        network.accept(&payments[1..]);
+        network.stopped = vec![1; stopped[1]];
+        network.run(13_000);
+        assert_eq!(network.committed(0, &payments), 29);
+        let commits = (0..4).map(|gateway| network.committed(gateway, &claims));
+        assert_eq!(commits.sum::<usize>(), 1);
+    }
+}
+
+#[test]
 fn a_payment_is_not_accepted_while_a_claim_for_its_nonce_is_on_its_way_into_a_block() {
     let mut network = Network::new(&[0, 1]);
     let (payment, world) = (network.payments(1).remove(0), &mut network.worlds[0]);
