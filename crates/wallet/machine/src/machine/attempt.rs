@@ -17,6 +17,10 @@ use super::{
     work::{Step, unsound},
 };
 
+/// Gateways drop a claim once a payment for its nonce is accepted. One that had left for the log just
+/// before shows within so many blocks.
+const CLAIM_SHOWS_WITHIN: u32 = 3;
+
 impl Step<'_> {
     pub fn send_to_pool(&mut self, serial: Serial) {
         if let Some(question) = self.prove_question(serial) {
@@ -162,22 +166,28 @@ impl Step<'_> {
         tip: &CheckedHeader,
     ) {
         let (own_time, now) = (self.own_proof_time(), self.now);
+        let doubt = CLAIM_SHOWS_WITHIN * u32::from(self.work.chain.raced_nonce > self.core.nonce());
         let Some(attempt) = self.fit_to_wait(serial, expected) else {
             return;
         };
         let first = !matches!(asked.call, Call::Outcome { .. });
         (attempt.expected_at, attempt.turned_away) = (Some(now + expected), false);
         let waited = now.saturating_sub(attempt.built_at);
+        if first {
+            attempt.promise_at = Some(tip.height + u64::from(doubt));
+        }
+        let promised = attempt.promise_at.take_if(|at| tip.height >= *at);
         // A device that could prove comes back in time to hear that the pool has slowed down.
-        let wait = (2 * expected)
-            .max(waited)
-            .min(own_time.unwrap_or(Duration::MAX))
-            + SLOWEST_ANSWER;
+        let longest = own_time.unwrap_or(Duration::MAX);
+        let wait = match attempt.promise_at {
+            Some(_) => (doubt * Duration::from_millis(tip.interval_ms.into())).max(waited),
+            None => (2 * expected).max(waited).min(longest) + SLOWEST_ANSWER,
+        };
         let call = Call::Outcome {
             intent: attempt.signed.intent.bytes().clone(),
             wait_ms: millis(wait).min(MAX_WAIT_MS),
         };
-        let keys = first.then(|| attempt.keys.clone());
+        let keys = promised.map(|_| attempt.keys.clone());
         let mut question = self.question(Lane::Attempt(serial), call);
         if let Some(sent_at) = asked.sent_at.filter(|_| !first) {
             question.ask_at = sent_at + HICCUP;

@@ -237,6 +237,7 @@ impl Step<'_> {
             sealed_witness: None,
             ticket: Bytes::new(),
             expected_at: None,
+            promise_at: None,
             turned_away: false,
             device: if on_device {
                 Device::Wanted(self.now)

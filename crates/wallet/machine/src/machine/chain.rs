@@ -86,6 +86,8 @@ pub(super) struct Attempt {
     pub ticket: Bytes,
     /// When the pool expects to prove it, if it has had to wait.
     pub expected_at: Option<Time>,
+    /// The pool has accepted it, and the user is told once the chain has reached this height.
+    pub promise_at: Option<u64>,
     /// The pool has refused it, and has not taken it since.
     pub turned_away: bool,
     pub device: Device,
@@ -138,6 +140,8 @@ pub(super) struct Chain {
     pub not_before: Time,
     /// A claim has made way for an order, and is not built again before that is.
     pub order_is_next: bool,
+    /// The nonce of the last claim that did, which it may yet take.
+    pub raced_nonce: u64,
     /// Races for a nonce that another device has won since this one last did.
     pub outrun: u32,
     pub device_refused: bool,

@@ -214,6 +214,7 @@ impl Step<'_> {
         if held_up || self.wants_to_void() || self.race_deadline().is_some() {
             self.drop_attempts(claim.serial);
             self.work.chain.order_is_next = true;
+            self.work.chain.raced_nonce = before.nonce + 1;
         } else if outgrown() {
             self.drop_attempts(claim.serial);
             // Its own paths would only make the same claim again.

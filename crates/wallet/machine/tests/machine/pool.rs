@@ -131,6 +131,32 @@ fn a_payment_overtakes_a_claim_that_the_pool_holds_whichever_then_commits() {
 }
 
 #[test]
+fn a_payment_is_not_called_accepted_until_the_claim_that_it_replaces_would_have_shown() {
+    for claim_was_sent in [true, false] {
+        let mut world = World::new();
+        let (mut payer, mut payee) = (world.device(0), world.device(1));
+        world.pay(&mut payer, "in", payee.address(), 5);
+        world.chain.pool_wait = Some(60 * SECOND);
+        payee.claim();
+        world.run(1, &mut [&mut payee]);
+        let may_leave = |it: &Event| matches!(it, Event::Accepted { keys, .. } if !keys.is_empty());
+        world.tap(&mut payee, "out", payer.address(), 1);
+        world.exchange(&mut payee);
+        assert_eq!(payee.count(may_leave), 0);
+        if claim_was_sent {
+            world.chain.held.truncate(1);
+            world.chain.pool_wait = None;
+            world.run(1, &mut []);
+            world.chain.pool_wait = Some(60 * SECOND);
+        }
+        world.run(8, &mut [&mut payee]);
+        assert_eq!(payee.count(may_leave), 1);
+        let nonce = world.chain.held.last().map(|it| it.nonce());
+        assert_eq!(nonce, Some(1 + u64::from(claim_was_sent)));
+    }
+}
+
+#[test]
 fn a_phone_proves_for_itself_only_when_that_is_sooner_and_in_time() {
     let cases = [
         (Proving::Either(6 * SECOND), 30, "PD"),
