@@ -20,6 +20,8 @@ use crate::Time;
 const CLAIM_LIFETIME: Duration = Duration::from_secs(600);
 /// A claim ends before any of its safe notes can be reclaimed, and lives at least this long.
 const SHORTEST_CLAIM: Duration = Duration::from_secs(15);
+/// A reclaim may wait for days, and is over once the payee has claimed. It looks for that this often.
+const LOOK_UP_PERIOD: Duration = Duration::from_secs(60);
 const MAX_RIVALS: usize = 1 << 16;
 /// A device that claims without a break is always a nonce ahead of the account's other devices.
 /// So it stops after this long, which gives their payments four chances in the usual two minutes.
@@ -165,6 +167,11 @@ impl Step<'_> {
             return;
         };
         let at = self.time_to_look_for(locked.reclaim_ms, self.core.tip_at);
+        if self.has_reached(self.work.mailbox.next_look_up) {
+            self.work.mailbox.next_look_up = self.now + LOOK_UP_PERIOD;
+            let locked = self.core.notes.due(false, after, u64::MAX).map(position);
+            self.look_up_soon(locked.collect());
+        }
         if self.core.tip.is_none() || self.has_reached(at) {
             self.ask_once(Lane::Tip, Call::TIP);
         }

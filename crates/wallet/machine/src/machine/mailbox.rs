@@ -16,6 +16,7 @@ use super::{
     paths::{Paths, block_of, positions},
     work::{Step, unsound},
 };
+use crate::Time;
 
 /// About 2 ms of unsealing. Less is not worth waking a thread for.
 const NOTES_A_THREAD: usize = 64;
@@ -38,6 +39,8 @@ pub(super) struct Mailbox {
     pub expected: BTreeSet<Hash>,
     /// Positions whose nullifiers are still to be looked up.
     suspects: Vec<u64>,
+    /// For the notes whose reclaim waits.
+    pub next_look_up: Time,
     /// Those in the question that is out.
     asked: Vec<u64>,
 }
@@ -272,6 +275,10 @@ impl Step<'_> {
         let held = self.core.notes.iter().map(|entry| &entry.held);
         let reclaimable = held.filter(|held| held.note.reclaim.is_some());
         positions.extend(reclaimable.map(|held| held.position));
+        self.look_up_soon(positions);
+    }
+
+    pub fn look_up_soon(&mut self, mut positions: Vec<u64>) {
         positions.append(&mut self.work.mailbox.suspects);
         positions.sort_unstable();
         positions.dedup();

@@ -147,6 +147,25 @@ fn a_reclaim_waits_for_its_moment() {
 }
 
 #[test]
+fn a_reclaim_that_waits_for_its_moment_ends_within_a_minute_of_the_payees_claim() {
+    let mut world = World::new();
+    let (mut sender, mut payee) = (world.device(0), world.device(1));
+    world.tap_reclaimable(&mut sender, "k", payee.address(), 1 << 20);
+    world.finish(&mut [&mut sender]);
+    let note = sender.note("k");
+    sender.reclaim(note).unwrap();
+    world.run(8, &mut [&mut sender]);
+    payee.claim();
+    world.finish(&mut [&mut payee]);
+    let (claimed, calls) = (world.now, sender.sent.len());
+    while world.now < claimed + 60 * SECOND {
+        world.run(1, &mut [&mut sender]);
+    }
+    assert_eq!(sender.count(|it| matches!(it, Event::NoteLost(_))), 1);
+    assert!(!sender.is_busy() && sender.sent.len() <= calls + 2);
+}
+
+#[test]
 fn a_sender_who_reclaims_one_note_a_block_cannot_hold_up_the_others() {
     let mut world = World::new();
     let (mut griefer, mut honest, mut merchant) =
