@@ -2,6 +2,7 @@
 //! their fields decoded, and nothing yet checked against a header.
 
 pub mod datagram;
+mod field;
 pub mod frames;
 mod pass;
 mod refusal;

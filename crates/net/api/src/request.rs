@@ -2,10 +2,12 @@
 
 use bytes::Bytes;
 use tally_proof::MAX_PROOF_BYTES;
-use tally_protocol::{AccountId, DecodeError, Nullifier, Reference, Tag, decode, encode};
+use tally_protocol::{AccountId, DecodeError, Nullifier, Reference, Tag, decode};
 
 use crate::{
-    CallBody, MAX_ITEMS, MAX_SEALED_WITNESS_BYTES, MAX_TICKET_BYTES, MAX_WAIT_MS, Pass, pb,
+    CallBody, MAX_ITEMS, MAX_SEALED_WITNESS_BYTES, MAX_TICKET_BYTES, MAX_WAIT_MS, Pass,
+    field::{Field, to_bytes},
+    pb,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -81,220 +83,93 @@ impl Call {
     }
 }
 
-pub(crate) fn to_bytes(value: &impl borsh::BorshSerialize) -> Bytes {
-    encode(value).into()
+/// Pairs each call with its message, and names the fields once for both directions. Every message
+/// has a `min_height` too.
+macro_rules! calls {
+    ($(
+        $body:ident($message:ident) =
+        $call:ident $(($only:ident))? $({ $($field:ident),* })? $(and $pass:ident)?;
+    )*) => {
+        impl From<Request> for CallBody {
+            fn from(Request { min_height, call, pass }: Request) -> Self {
+                match call {$(
+                    Call::$call $(($only))? $({ $($field),* })? => Self::$body(pb::$message {
+                        min_height,
+                        $($only: $only.to_wire(),)?
+                        $($($field: $field.to_wire(),)*)?
+                        $($pass: pass.map_or_else(Bytes::new, |it| to_bytes(&it)),)?
+                    }),
+                )*}
+            }
+        }
+
+        fn decode_fields(body: CallBody) -> Result<Request, DecodeError> {
+            Ok(match body {$(
+                CallBody::$body(message) => Request {
+                    $($pass: decode_pass(&message.$pass)?,)?
+                    ..Call::$call
+                        $((Field::from_wire(message.$only)?))?
+                        $({ $($field: Field::from_wire(message.$field)?),* })?
+                        .at_least(message.min_height)
+                },
+            )*})
+        }
+    };
 }
 
-impl From<Request> for CallBody {
-    fn from(request: Request) -> Self {
-        let min_height = request.min_height;
-        let pass = request.pass.map_or_else(Bytes::new, |it| to_bytes(&it));
-        match request.call {
-            Call::Genesis => Self::GetGenesis(pb::GetGenesisRequest { min_height }),
-            Call::Header { block } => Self::GetHeader(pb::GetHeaderRequest { min_height, block }),
-            Call::BlockPath { block } => {
-                Self::GetBlockPath(pb::GetBlockPathRequest { min_height, block })
-            }
-            Call::Block { block, from_entry } => Self::GetBlock(pb::GetBlockRequest {
-                min_height,
-                block,
-                from_entry,
-            }),
-            Call::Account(account) => Self::GetAccount(pb::GetAccountRequest {
-                min_height,
-                account: Bytes::copy_from_slice(&account.0),
-            }),
-            Call::Nullifiers(nullifiers) => {
-                let nullifiers = nullifiers.iter().map(to_bytes).collect();
-                Self::GetNullifiers(pb::GetNullifiersRequest {
-                    min_height,
-                    nullifiers,
-                })
-            }
-            Call::Notes {
-                tag,
-                from_position,
-                limit,
-                wait_ms,
-            } => {
-                let tag = Bytes::copy_from_slice(&tag.0);
-                Self::GetNotes(pb::GetNotesRequest {
-                    min_height,
-                    tag,
-                    from_position,
-                    limit,
-                    wait_ms,
-                })
-            }
-            Call::NotePositions { tag, from_position } => {
-                Self::GetNotePositions(pb::GetNotePositionsRequest {
-                    min_height,
-                    tag: to_bytes(&tag),
-                    from_position,
-                })
-            }
-            Call::NotePaths(positions) => Self::GetNotePaths(pb::GetNotePathsRequest {
-                min_height,
-                positions,
-            }),
-            Call::Transactions {
-                account,
-                block,
-                from_nonce,
-            } => {
-                let account = to_bytes(&account);
-                Self::GetTransactions(pb::GetTransactionsRequest {
-                    min_height,
-                    account,
-                    block,
-                    from_nonce,
-                })
-            }
-            Call::Outcome { intent, wait_ms } => Self::GetOutcome(pb::GetOutcomeRequest {
-                min_height,
-                intent,
-                wait_ms,
-            }),
-            Call::Submit {
-                intent,
-                reference,
-                proof,
-            } => Self::Submit(pb::SubmitRequest {
-                min_height,
-                intent,
-                proof,
-                reference: to_bytes(&reference),
-                pass,
-            }),
-            Call::Prove {
-                intent,
-                sealed_witness,
-                ticket,
-                own_proof_ms,
-                anchor_height,
-                patience_ms,
-            } => Self::Prove(pb::ProveRequest {
-                min_height,
-                intent,
-                sealed_witness,
-                ticket,
-                own_proof_ms,
-                anchor_height,
-                patience_ms,
-                pass,
-            }),
-        }
-    }
+calls! {
+    GetGenesis(GetGenesisRequest) = Genesis;
+    GetHeader(GetHeaderRequest) = Header { block };
+    GetBlockPath(GetBlockPathRequest) = BlockPath { block };
+    GetBlock(GetBlockRequest) = Block { block, from_entry };
+    GetAccount(GetAccountRequest) = Account(account);
+    GetNullifiers(GetNullifiersRequest) = Nullifiers(nullifiers);
+    GetNotes(GetNotesRequest) = Notes { tag, from_position, limit, wait_ms };
+    GetNotePositions(GetNotePositionsRequest) = NotePositions { tag, from_position };
+    GetNotePaths(GetNotePathsRequest) = NotePaths(positions);
+    GetTransactions(GetTransactionsRequest) = Transactions { account, block, from_nonce };
+    GetOutcome(GetOutcomeRequest) = Outcome { intent, wait_ms };
+    Submit(SubmitRequest) = Submit { intent, reference, proof } and pass;
+    Prove(ProveRequest) = Prove {
+        intent, sealed_witness, ticket, own_proof_ms, anchor_height, patience_ms
+    } and pass;
 }
 
 impl TryFrom<CallBody> for Request {
     type Error = DecodeError;
 
     fn try_from(body: CallBody) -> Result<Self, DecodeError> {
-        let limit = DecodeError::check_limit;
-        let pass = match &body {
-            CallBody::Submit(pb::SubmitRequest { pass, .. })
-            | CallBody::Prove(pb::ProveRequest { pass, .. })
-                if !pass.is_empty() =>
-            {
-                Some(decode("pass", pass)?)
-            }
-            _ => None,
-        };
-        let request = match body {
-            CallBody::GetGenesis(r) => Call::Genesis.at_least(r.min_height),
-            CallBody::GetHeader(r) => Call::Header { block: r.block }.at_least(r.min_height),
-            CallBody::GetBlockPath(r) => Call::BlockPath { block: r.block }.at_least(r.min_height),
-            CallBody::GetBlock(r) => Call::Block {
-                block: r.block,
-                from_entry: r.from_entry,
-            }
-            .at_least(r.min_height),
-            CallBody::GetAccount(r) => {
-                Call::Account(decode("account id", &r.account)?).at_least(r.min_height)
-            }
-            CallBody::GetNullifiers(r) => {
-                limit("the number of nullifiers", r.nullifiers.len(), MAX_ITEMS)?;
-                let nullifiers = r.nullifiers.iter().map(|bytes| decode("nullifier", bytes));
-                Call::Nullifiers(nullifiers.collect::<Result<_, _>>()?).at_least(r.min_height)
-            }
-            CallBody::GetNotes(r) => {
-                limit("the page size", r.limit as usize, MAX_ITEMS)?;
-                limit("wait_ms", r.wait_ms as usize, MAX_WAIT_MS as usize)?;
-                let call = Call::Notes {
-                    tag: decode("tag", &r.tag)?,
-                    from_position: r.from_position,
-                    limit: if r.limit == 0 {
-                        MAX_ITEMS as u32
-                    } else {
-                        r.limit
-                    },
-                    wait_ms: r.wait_ms,
-                };
-                call.at_least(r.min_height)
-            }
-            CallBody::GetNotePositions(r) => Call::NotePositions {
-                tag: decode("tag", &r.tag)?,
-                from_position: r.from_position,
-            }
-            .at_least(r.min_height),
-            CallBody::GetNotePaths(r) => {
-                limit("the number of positions", r.positions.len(), MAX_ITEMS)?;
-                Call::NotePaths(r.positions).at_least(r.min_height)
-            }
-            CallBody::GetTransactions(r) => {
-                let account = decode("account id", &r.account)?;
-                Call::Transactions {
-                    account,
-                    block: r.block,
-                    from_nonce: r.from_nonce,
-                }
-                .at_least(r.min_height)
-            }
-            CallBody::GetOutcome(r) => {
-                limit("wait_ms", r.wait_ms as usize, MAX_WAIT_MS as usize)?;
-                Call::Outcome {
-                    intent: r.intent,
-                    wait_ms: r.wait_ms,
-                }
-                .at_least(r.min_height)
-            }
-            CallBody::Submit(r) => {
-                limit("the proof's size", r.proof.len(), MAX_PROOF_BYTES)?;
-                Call::Submit {
-                    intent: r.intent,
-                    reference: decode("reference", &r.reference)?,
-                    proof: r.proof,
-                }
-                .at_least(r.min_height)
-            }
-            CallBody::Prove(pb::ProveRequest {
-                min_height,
-                intent,
-                sealed_witness,
-                ticket,
-                own_proof_ms,
-                anchor_height,
-                patience_ms,
-                ..
-            }) => {
-                limit(
-                    "the witness's size",
-                    sealed_witness.len(),
-                    MAX_SEALED_WITNESS_BYTES,
-                )?;
-                limit("the ticket's size", ticket.len(), MAX_TICKET_BYTES)?;
-                Call::Prove {
-                    intent,
-                    sealed_witness,
-                    ticket,
-                    own_proof_ms,
-                    anchor_height,
-                    patience_ms,
-                }
-                .at_least(min_height)
-            }
-        };
-        Ok(Self { pass, ..request })
+        check_limits(&body)?;
+        let mut request = decode_fields(body)?;
+        if let Call::Notes {
+            limit: limit @ 0, ..
+        } = &mut request.call
+        {
+            *limit = MAX_ITEMS as u32;
+        }
+        Ok(request)
     }
+}
+
+fn check_limits(body: &CallBody) -> Result<(), DecodeError> {
+    let limit = DecodeError::check_limit;
+    let items = |what, count| limit(what, count, MAX_ITEMS);
+    let wait = |wait_ms: u32| limit("wait_ms", wait_ms as usize, MAX_WAIT_MS as usize);
+    match body {
+        CallBody::GetNullifiers(it) => items("the number of nullifiers", it.nullifiers.len()),
+        CallBody::GetNotes(it) => items("the page size", it.limit as usize).and(wait(it.wait_ms)),
+        CallBody::GetNotePaths(it) => items("the number of positions", it.positions.len()),
+        CallBody::GetOutcome(it) => wait(it.wait_ms),
+        CallBody::Submit(it) => limit("the proof's size", it.proof.len(), MAX_PROOF_BYTES),
+        CallBody::Prove(it) => {
+            let witness = it.sealed_witness.len();
+            limit("the witness's size", witness, MAX_SEALED_WITNESS_BYTES)?;
+            limit("the ticket's size", it.ticket.len(), MAX_TICKET_BYTES)
+        }
+        _ => Ok(()),
+    }
+}
+
+fn decode_pass(pass: &[u8]) -> Result<Option<Box<Pass>>, DecodeError> {
+    (!pass.is_empty()).then(|| decode("pass", pass)).transpose()
 }

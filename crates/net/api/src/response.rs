@@ -1,6 +1,5 @@
 //! Answers with their fields decoded. No signature or path in them has been checked.
 
-use borsh::BorshDeserialize;
 use bytes::Bytes;
 use tally_protocol::{
     AccountProof, BlockPath, DecodeError, Genesis, Hash, NeverReason, NotePath, NullifierProof,
@@ -9,8 +8,8 @@ use tally_protocol::{
 
 use crate::{
     Cause, Refusal, ReplyBody,
+    field::{Field, to_bytes},
     pb::{self, never::Reason, outcome_response::Outcome as WireOutcome},
-    request::to_bytes,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -130,6 +129,57 @@ answer_kinds!(
     Outcome(Outcome)
 );
 
+/// Pairs each part of an answer with its message, and names the fields once for both directions.
+macro_rules! parts {
+    ($($part:ident { $($field:ident),* })*) => {$(
+        impl Field for $part {
+            type Wire = pb::$part;
+
+            fn to_wire(self) -> pb::$part {
+                pb::$part { $($field: self.$field.to_wire()),* }
+            }
+
+            fn from_wire(wire: pb::$part) -> Result<Self, DecodeError> {
+                Ok(Self { $($field: Field::from_wire(wire.$field)?),* })
+            }
+        }
+    )*};
+}
+
+parts! {
+    LedgerNote { commitment, tag, sealed, path }
+    CommittedTransaction { intent, receipt, first_note }
+}
+
+/// The same for a whole answer, whose message has a `height` too.
+macro_rules! answers {
+    ($($message:ident = $answer:ident { $($field:ident),* })*) => {$(
+        impl $answer {
+            fn at(self, height: u64) -> pb::$message {
+                pb::$message { height, $($field: self.$field.to_wire()),* }
+            }
+        }
+
+        impl TryFrom<pb::$message> for $answer {
+            type Error = DecodeError;
+
+            fn try_from(wire: pb::$message) -> Result<Self, DecodeError> {
+                Ok(Self { $($field: Field::from_wire(wire.$field)?),* })
+            }
+        }
+    )*};
+}
+
+answers! {
+    GetBlockPathResponse = BlockPathAnswer { tip, path }
+    GetBlockResponse = BlockPage { header, entries, entry_count }
+    GetAccountResponse = AccountAnswer { tip, proof }
+    GetNullifiersResponse = NullifiersAnswer { tip, proofs }
+    NotesResponse = NotesPage { tip, notes, blocks, next_position, more }
+    GetNotePositionsResponse = PositionsPage { positions, next_position, more }
+    GetTransactionsResponse = TransactionsPage { transactions, more, earlier_block }
+}
+
 impl From<Response> for ReplyBody {
     fn from(Response { height, answer }: Response) -> Self {
         match answer {
@@ -145,65 +195,13 @@ impl From<Response> for ReplyBody {
                 height,
                 header: to_bytes(&header),
             }),
-            Answer::BlockPath(BlockPathAnswer { tip, path }) => {
-                Self::BlockPath(pb::GetBlockPathResponse {
-                    height,
-                    tip: to_bytes(&tip),
-                    path: to_bytes(&path),
-                })
-            }
-            Answer::Block(BlockPage {
-                header,
-                entries,
-                entry_count,
-            }) => Self::Block(pb::GetBlockResponse {
-                height,
-                header: to_bytes(&header),
-                entries,
-                entry_count,
-            }),
-            Answer::Account(AccountAnswer { tip, proof }) => {
-                Self::Account(pb::GetAccountResponse {
-                    height,
-                    tip: to_bytes(&tip),
-                    proof: to_bytes(&proof),
-                })
-            }
-            Answer::Nullifiers(NullifiersAnswer { tip, proofs }) => {
-                let proofs = proofs.iter().map(to_bytes).collect();
-                Self::Nullifiers(pb::GetNullifiersResponse {
-                    height,
-                    tip: to_bytes(&tip),
-                    proofs,
-                })
-            }
-            Answer::Notes(page) => Self::Notes(pb::NotesResponse {
-                height,
-                tip: to_bytes(&page.tip),
-                notes: page.notes.into_iter().map(note_to_wire).collect(),
-                blocks: page.blocks.iter().map(to_bytes).collect(),
-                next_position: page.next_position,
-                more: page.more,
-            }),
-            Answer::NotePositions(page) => Self::NotePositions(pb::GetNotePositionsResponse {
-                height,
-                positions: page.positions,
-                next_position: page.next_position,
-                more: page.more,
-            }),
-            Answer::Transactions(TransactionsPage {
-                transactions,
-                more,
-                earlier_block,
-            }) => {
-                let transactions = transactions.into_iter().map(transaction_to_wire).collect();
-                Self::Transactions(pb::GetTransactionsResponse {
-                    height,
-                    transactions,
-                    more,
-                    earlier_block,
-                })
-            }
+            Answer::BlockPath(it) => Self::BlockPath(it.at(height)),
+            Answer::Block(it) => Self::Block(it.at(height)),
+            Answer::Account(it) => Self::Account(it.at(height)),
+            Answer::Nullifiers(it) => Self::Nullifiers(it.at(height)),
+            Answer::Notes(it) => Self::Notes(it.at(height)),
+            Answer::NotePositions(it) => Self::NotePositions(it.at(height)),
+            Answer::Transactions(it) => Self::Transactions(it.at(height)),
             Answer::Outcome(outcome) => Self::Outcome(outcome_to_wire(height, outcome)),
         }
     }
@@ -230,132 +228,17 @@ impl ReplyBody {
                 (r.height, Answer::Genesis(genesis))
             }
             Self::Header(r) => (r.height, Answer::Header(decode("header", &r.header)?)),
-            Self::BlockPath(r) => {
-                let (tip, path) = (decode("header", &r.tip)?, decode("block path", &r.path)?);
-                (r.height, Answer::BlockPath(BlockPathAnswer { tip, path }))
-            }
-            Self::Block(r) => {
-                let header = decode("header", &r.header)?;
-                (
-                    r.height,
-                    Answer::Block(BlockPage {
-                        header,
-                        entries: r.entries,
-                        entry_count: r.entry_count,
-                    }),
-                )
-            }
-            Self::Account(r) => {
-                let (tip, proof) = (
-                    decode("header", &r.tip)?,
-                    decode("account proof", &r.proof)?,
-                );
-                (r.height, Answer::Account(AccountAnswer { tip, proof }))
-            }
-            Self::Nullifiers(r) => {
-                let (tip, proofs) = (
-                    decode("header", &r.tip)?,
-                    decode_each("nullifier proof", &r.proofs)?,
-                );
-                (
-                    r.height,
-                    Answer::Nullifiers(NullifiersAnswer { tip, proofs }),
-                )
-            }
-            Self::Notes(r) => {
-                let page = NotesPage {
-                    tip: decode("header", &r.tip)?,
-                    notes: r
-                        .notes
-                        .into_iter()
-                        .map(note_from_wire)
-                        .collect::<Result<_, _>>()?,
-                    blocks: decode_each("block path", &r.blocks)?,
-                    next_position: r.next_position,
-                    more: r.more,
-                };
-                (r.height, Answer::Notes(page))
-            }
-            Self::NotePositions(r) => {
-                let page = PositionsPage {
-                    positions: r.positions,
-                    next_position: r.next_position,
-                    more: r.more,
-                };
-                (r.height, Answer::NotePositions(page))
-            }
-            Self::Transactions(r) => {
-                let transactions = r
-                    .transactions
-                    .into_iter()
-                    .map(transaction_from_wire)
-                    .collect::<Result<_, _>>()?;
-                (
-                    r.height,
-                    Answer::Transactions(TransactionsPage {
-                        transactions,
-                        more: r.more,
-                        earlier_block: r.earlier_block,
-                    }),
-                )
-            }
+            Self::BlockPath(r) => (r.height, Answer::BlockPath(r.try_into()?)),
+            Self::Block(r) => (r.height, Answer::Block(r.try_into()?)),
+            Self::Account(r) => (r.height, Answer::Account(r.try_into()?)),
+            Self::Nullifiers(r) => (r.height, Answer::Nullifiers(r.try_into()?)),
+            Self::Notes(r) => (r.height, Answer::Notes(r.try_into()?)),
+            Self::NotePositions(r) => (r.height, Answer::NotePositions(r.try_into()?)),
+            Self::Transactions(r) => (r.height, Answer::Transactions(r.try_into()?)),
             Self::Outcome(r) => (r.height, Answer::Outcome(outcome_from_wire(r)?)),
         };
         Ok(Ok(Response { height, answer }))
     }
-}
-
-fn decode_each<T: BorshDeserialize>(
-    what: &'static str,
-    items: &[Bytes],
-) -> Result<Vec<T>, DecodeError> {
-    items.iter().map(|bytes| decode(what, bytes)).collect()
-}
-
-fn note_to_wire(
-    LedgerNote {
-        commitment,
-        tag,
-        sealed,
-        path,
-    }: LedgerNote,
-) -> pb::LedgerNote {
-    pb::LedgerNote {
-        commitment: to_bytes(&commitment),
-        tag: to_bytes(&tag),
-        sealed,
-        path: to_bytes(&path),
-    }
-}
-
-fn note_from_wire(note: pb::LedgerNote) -> Result<LedgerNote, DecodeError> {
-    Ok(LedgerNote {
-        commitment: decode("note commitment", &note.commitment)?,
-        tag: decode("tag", &note.tag)?,
-        sealed: note.sealed,
-        path: decode("note path", &note.path)?,
-    })
-}
-
-fn transaction_to_wire(transaction: CommittedTransaction) -> pb::CommittedTransaction {
-    pb::CommittedTransaction {
-        intent: transaction.intent,
-        receipt: to_bytes(&transaction.receipt),
-        first_note: transaction.first_note.as_ref().map(to_bytes),
-    }
-}
-
-fn transaction_from_wire(
-    wire: pb::CommittedTransaction,
-) -> Result<CommittedTransaction, DecodeError> {
-    Ok(CommittedTransaction {
-        intent: wire.intent,
-        receipt: decode("receipt", &wire.receipt)?,
-        first_note: wire
-            .first_note
-            .map(|path| decode("note path", &path))
-            .transpose()?,
-    })
 }
 
 fn outcome_to_wire(height: u64, outcome: Outcome) -> pb::OutcomeResponse {

@@ -6,7 +6,7 @@ use tally_protocol::{
     decode,
 };
 
-use crate::{pb, request::to_bytes};
+use crate::{field::to_bytes, pb};
 
 /// Enough of an account's state to tell whether an intent extends it. Half a hash is as hard to
 /// match as a signature is to forge, and the ledger checks all of it.
