@@ -181,7 +181,9 @@ async fn install(node: &Node, leader: Vote) -> anyhow::Result<Vote> {
         staged.position.term <= leader.term,
         "the leader was replaced meanwhile"
     );
-    let _installing = Installing::begin(node);
+    // No commit is inferred until this returns.
+    node.notices.lock().installs += 1;
+    scopeguard::defer!(node.notices.lock().installs -= 1);
     {
         let log = node.log.state.get();
         if log.inferred >= Some(staged.position) {
@@ -195,20 +197,4 @@ async fn install(node: &Node, leader: Vote) -> anyhow::Result<Vote> {
         .install_full_snapshot(convert::raft_vote(leader), snapshot)
         .await?;
     Ok(convert::vote(answer.vote))
-}
-
-/// No commit is inferred while one of these exists.
-struct Installing<'a>(&'a Node);
-
-impl<'a> Installing<'a> {
-    fn begin(node: &'a Node) -> Self {
-        node.notices.lock().installs += 1;
-        Self(node)
-    }
-}
-
-impl Drop for Installing<'_> {
-    fn drop(&mut self) {
-        self.0.notices.lock().installs -= 1;
-    }
 }

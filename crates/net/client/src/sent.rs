@@ -1,9 +1,6 @@
 //! The handle to a call under way.
 
-use std::{
-    mem,
-    sync::{Arc, Weak},
-};
+use std::sync::{Arc, Weak};
 
 use tally_api::{Cause, Refusal, ReplyBody};
 use tokio::sync::oneshot;
@@ -41,16 +38,10 @@ impl Sent {
 
     /// The reply to what `send` sends. Dropping the future cancels the call.
     pub(crate) async fn reply(send: impl FnOnce(Done) -> Self) -> ReplyBody {
-        struct CancelOnDrop(Sent);
-        impl Drop for CancelOnDrop {
-            fn drop(&mut self) {
-                mem::take(&mut self.0).cancel();
-            }
-        }
         let (sender, reply) = oneshot::channel();
-        let mut sent = CancelOnDrop(send(Box::new(|body| _ = sender.send(body))));
+        let sent = scopeguard::guard(send(Box::new(|body| _ = sender.send(body))), Self::cancel);
         let reply = reply.await;
-        sent.0 = Self::default();
+        scopeguard::ScopeGuard::into_inner(sent);
         reply.unwrap_or_else(|_| Refusal::new(Cause::Unavailable, "the link has closed").into())
     }
 }

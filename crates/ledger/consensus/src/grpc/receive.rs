@@ -95,20 +95,15 @@ impl Staging {
         Ok(Staged {
             position: position?,
             folder: folder.clone(),
-            _claim: Box::new(Claim(Some(folder))),
+            _claim: Box::new(scopeguard::guard(folder, release)),
         })
     }
 }
 
 /// Removes what the machine leaves behind, and only then lets the next transfer in.
-struct Claim(Option<OwnedMutexGuard<PathBuf>>);
-
-impl Drop for Claim {
-    fn drop(&mut self) {
-        if let (Some(folder), Ok(runtime)) = (self.0.take(), tokio::runtime::Handle::try_current())
-        {
-            runtime.spawn_blocking(move || fs::remove_dir_all(&*folder));
-        }
+fn release(folder: OwnedMutexGuard<PathBuf>) {
+    if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+        runtime.spawn_blocking(move || fs::remove_dir_all(&*folder));
     }
 }
 

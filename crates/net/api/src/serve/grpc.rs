@@ -17,8 +17,8 @@ use tokio::sync::oneshot;
 use tonic::{Status, body::Body, codegen::http, metadata::GRPC_CONTENT_TYPE};
 
 use super::{
-    CallerId, Connection, ConnectionId, Handler, Incoming, Responder, Route, Slot,
-    connection::Arriving, outbox::Outbox, session::Session,
+    Connection, ConnectionId, Handler, Incoming, Responder, Route, Slot, connection::Arriving,
+    outbox::Outbox, session::Session,
 };
 use crate::{
     Refusal, ReplyBody,
@@ -97,10 +97,11 @@ impl<H: Handler> Service<H> {
         let &(_, field) = known.ok_or_else(|| Status::unimplemented("there is no such method"))?;
         let begun = begin_unary(&connection, field, chunks).await;
         let (call, reply) = begun.inspect_err(|refusal| self.0.refused(refusal))?;
-        let mut waiting = Waiting(self.0.clone(), Some(call.responder.caller()));
+        // Tells the handler if the call is dropped before its reply.
+        let waiting = scopeguard::guard(call.responder.caller(), |it| self.0.gone(vec![it]));
         self.0.handle(vec![call]);
         let reply = reply.await.expect("a dropped responder replies too");
-        waiting.1 = None;
+        scopeguard::ScopeGuard::into_inner(waiting);
         let message = match connection.fit_reply(reply, 0) {
             ReplyBody::Refusal(refusal) => return Err(refusal.into()),
             reply => unary_message(&reply),
@@ -185,17 +186,6 @@ fn respond(
     let headers = response.headers_mut();
     headers.insert(http::header::CONTENT_TYPE, GRPC_CONTENT_TYPE);
     response
-}
-
-/// Tells the handler if a unary call is dropped before its reply.
-struct Waiting<H: Handler>(Arc<H>, Option<CallerId>);
-
-impl<H: Handler> Drop for Waiting<H> {
-    fn drop(&mut self) {
-        if let Some(caller) = self.1 {
-            self.0.gone(vec![caller]);
-        }
-    }
 }
 
 struct Unary {
