@@ -79,6 +79,7 @@ impl Replica {
     }
 }
 
+#[derive(Default)]
 pub(crate) struct Replicas {
     all: Vec<Replica>,
     /// Those to use, best first. Empty only if none serves.
@@ -96,13 +97,8 @@ pub(crate) struct Replicas {
 impl Replicas {
     pub fn new(now: Instant, count: usize, in_zone: Vec<usize>) -> Self {
         let mut replicas = Self {
-            all: Vec::new(),
-            usable: Vec::new(),
             in_zone,
-            nearest: Vec::new(),
-            spikes: Duration::ZERO,
-            is_lossy: false,
-            lateness: Duration::ZERO,
+            ..Self::default()
         };
         replicas.grow(now, count);
         replicas

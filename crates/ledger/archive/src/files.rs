@@ -6,7 +6,7 @@ use std::{
     path::Path,
 };
 
-pub use tally_files::is_damage;
+pub use tally_files::{damaged, is_damage};
 
 pub const UNFINISHED: &str = "unfinished";
 pub const CHECKSUM_BYTES: usize = 4;
@@ -45,10 +45,6 @@ pub fn sync_parent(path: &Path) -> io::Result<()> {
 /// Adds the path to an error, keeping whether it means damage.
 pub fn naming(path: &Path) -> impl Fn(io::Error) -> io::Error {
     move |error| tally_files::naming(path, error)
-}
-
-pub fn damaged(why: impl ToString) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, why.to_string())
 }
 
 /// A sound file of another version is left alone: it is not damage.

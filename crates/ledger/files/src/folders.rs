@@ -49,8 +49,8 @@ pub fn is_damage(error: &io::Error) -> bool {
         || matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
 }
 
-pub fn damaged(message: impl Into<String>) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, message.into())
+pub fn damaged(why: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, why.to_string())
 }
 
 /// Advises the kernel that the start of a synced file need not stay in the page cache.

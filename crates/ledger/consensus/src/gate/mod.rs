@@ -77,6 +77,7 @@ struct Bounds {
     floor: Option<Position>,
 }
 
+#[derive(Default)]
 pub struct Gate {
     me: ReplicaIndex,
     /// Asked too, since the members that an old disk names may be gone, and these know better.
@@ -101,14 +102,7 @@ impl Gate {
             me,
             configured,
             roster: Roster::guess(configured),
-            phase: Phase::Silent,
-            round: None,
-            rounds_started: 0,
-            bounds: None,
-            sources: BTreeMap::new(),
-            copying_from: None,
-            leader_reported_at: None,
-            actions: VecDeque::new(),
+            ..Self::default()
         }
     }
 
