@@ -39,8 +39,7 @@ pub const BLOCKS_AHEAD: u64 = 8;
 pub const REVIEW_PERIOD: Duration = part(HICCUP, 5, 1);
 /// The same for a job that is far back in the pool's queue, of which there may be half a million.
 pub const QUEUED_REVIEW_PERIOD: Duration = part(REVIEW_PERIOD, 8, 1);
-/// A caller is told "accepted" in place of a wait this long, before a phone tries a second gateway.
-pub const ACCEPT_AFTER: Duration = part(STALL, 1, 2);
+pub use tally_api::ACCEPT_AFTER;
 /// A child waits this long for a parent that is on its way, or is with another gateway.
 pub const ORPHAN_WAIT: Duration = SLOWEST_ROUND_TRIP;
 /// A job with no deadline and no limit to its patience.
@@ -63,7 +62,7 @@ pub const BACKLOG: Duration = HICCUP;
 pub const BACKLOG_TICKS: usize = 6;
 /// The same for jobs that come with a proof. Nothing is repeated while they wait, so a refusal would
 /// only make their wait longer.
-pub const SUBMIT_BACKLOG: Duration = part(STALL, 1, 2);
+pub const SUBMIT_BACKLOG: Duration = part(SLOWEST_ANSWER, 1, 2);
 /// The ways to the provers and the log may take this long, if that does not grow, and show no queue.
 pub const LONG_WAY: Duration = part(BACKLOG, 5, 1);
 /// A session that has had more to read for this long brings no burst, but a flood.

@@ -37,6 +37,8 @@ pub const PAGE_BYTES: usize = 2 << 20;
 pub const MAX_ITEMS: usize = tally_protocol::MAX_NOTES;
 /// The longest that a call may wait for a note or an outcome.
 pub const MAX_WAIT_MS: u32 = 3_600_000;
+/// A caller is told "accepted" in place of a wait this long, before a phone tries a second gateway.
+pub const ACCEPT_AFTER: std::time::Duration = tally_timing::SLOWEST_ANSWER.checked_div(2).unwrap();
 /// Holds the most notes in and out, with each consumed one from a different block.
 pub const MAX_SEALED_WITNESS_BYTES: usize = 3 << 20;
 pub const MAX_TICKET_BYTES: usize = 256;

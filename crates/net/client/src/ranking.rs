@@ -14,7 +14,7 @@ const CALM_PAYMENT: Duration = PROOF.saturating_add(Duration::from_millis(125));
 /// A payment that has been held this long is worth a second proof, if the delay is its server's own.
 pub(crate) const OVERDUE: Duration = CALM_PAYMENT.saturating_mul(2);
 /// A well gateway answers by this time whatever the delay, if only with "accepted".
-const UNANSWERED: Duration = Duration::from_secs(1).saturating_add(HICCUP);
+const UNANSWERED: Duration = tally_api::ACCEPT_AFTER.saturating_add(HICCUP);
 
 /// A verdict on speed needs this many payments, or half as many while wallets are coming back.
 const WINDOW_PAYMENTS: usize = 16;
