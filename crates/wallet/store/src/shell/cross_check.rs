@@ -106,7 +106,7 @@ impl Driver {
     fn compare(&self, gateway: &str, page: PositionsPage) -> Result<Stretch, Error> {
         let end = page.next_position.min(self.wallet.progress().cursor);
         let range = self.store.listed.next_for(gateway)..end;
-        let known = BTreeSet::from_iter(self.store.book().positions_in(&range)?.0);
+        let known = BTreeSet::from_iter(self.store.book().notes_in(&range)?);
         let is_unknown = |at: &u64| range.contains(at) && !known.contains(at);
         let mut unknown = page.positions.iter().copied().filter(is_unknown);
         let wanted = unknown.by_ref().take(NOTES_A_PAGE).collect();
@@ -128,7 +128,8 @@ impl Driver {
         unknown: Option<NotesPage>,
     ) -> Result<bool, Error> {
         if let Some(page) = unknown {
-            let (known, consumed) = self.store.book().positions_in(&stretch.range)?;
+            let known = self.store.book().notes_in(&stretch.range)?;
+            let consumed = self.store.book().consumed_in(&stretch.range)?;
             let is_new = |at| stretch.unknown.contains(&at) && !known.contains(&at);
             let now = self.now();
             let found =

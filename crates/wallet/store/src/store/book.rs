@@ -188,15 +188,21 @@ impl Book {
         self.exists("SELECT 1 FROM consumed WHERE position = ?", [position])
     }
 
-    /// Those of the notes in the file, and those that the account has consumed.
-    pub(crate) fn positions_in(&self, range: &Range<u64>) -> Result<(Vec<u64>, Vec<u64>), Error> {
-        let of = |table| {
-            let sql = format!("SELECT position FROM {table} WHERE position >= ? AND position < ?");
-            let mut query = self.connection.prepare_cached(&sql)?;
-            let rows = query.query_map([range.start, range.end], |row| row.get(0))?;
-            rows.collect::<Result<_, _>>()
-        };
-        Ok((of("notes")?, of("consumed")?))
+    /// The positions of the notes in the file.
+    pub(crate) fn notes_in(&self, range: &Range<u64>) -> Result<Vec<u64>, Error> {
+        self.positions_in("notes", range)
+    }
+
+    /// Those of the notes that the account has consumed.
+    pub(crate) fn consumed_in(&self, range: &Range<u64>) -> Result<Vec<u64>, Error> {
+        self.positions_in("consumed", range)
+    }
+
+    fn positions_in(&self, table: &str, range: &Range<u64>) -> Result<Vec<u64>, Error> {
+        let sql = format!("SELECT position FROM {table} WHERE position >= ? AND position < ?");
+        let mut query = self.connection.prepare_cached(&sql)?;
+        let rows = query.query_map([range.start, range.end], |row| row.get(0))?;
+        Ok(rows.collect::<Result<_, _>>()?)
     }
 
     pub(crate) fn unfinished_payout(&self) -> Result<Option<String>, Error> {
