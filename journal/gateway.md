@@ -22,7 +22,7 @@ Failover then costs nothing, and the feeds' heights say which replicas are fresh
 
 ## Verifying in batches
 
-`cargo run --release -p tally-proof --example costs`, on a busy machine, in µs a proof. Signing took 9.9.
+`cargo run --release -p tally-proof --example costs`, which d92b42f holds, on a busy machine, in µs a proof. Signing took 9.9.
 
 | At once | No forgeries | 1% forged | 50% forged |
 |---|---|---|---|

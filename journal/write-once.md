@@ -19,7 +19,7 @@ extra bytes and syncs. The whole ledger came later, and is at the end of the fig
 
 ## Figures
 
-`cargo run --release -p tally-consensus --example log_throughput -- --folder DIR --seconds 6 [--twice]`: 200 MB/s
+`cargo run --release -p tally-consensus --example log_throughput -- --folder DIR --seconds 6 [--twice]`, which d92b42f holds: 200 MB/s
 offered in 500 KB entries, six alternating pairs. The 32-core machine was busy (load average 77-128), and its disk
 shared. The wait runs from when an entry was due until a replica's machine had it durably.
 
