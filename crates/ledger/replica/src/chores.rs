@@ -18,7 +18,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::{driver::Driver, links::Links, machine::Output, peers};
+use crate::{driver::Driver, links::Links, machine::Output};
 
 pub struct Chores {
     driver: Arc<Driver>,
@@ -103,12 +103,9 @@ impl Chores {
                 });
             }
             Output::Probe(peer) => {
-                let channel = self.links.to(peer);
+                let links = self.links.clone();
                 self.running.push(Box::pin(async move {
-                    let answer = match channel {
-                        Ok(channel) => peers::progress(&channel).await,
-                        Err(_) => None,
-                    };
+                    let answer = links.progress(peer).await;
                     driver.tell(|machine, now| machine.handle_progress(now, peer, answer));
                 }));
             }

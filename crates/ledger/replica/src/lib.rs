@@ -35,7 +35,6 @@ mod run;
 mod service;
 mod settings;
 mod storage;
-mod workers;
 
 /// What replicas say to each other about blocks.
 pub mod wire {

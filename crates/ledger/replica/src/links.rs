@@ -8,10 +8,13 @@ use parking_lot::Mutex;
 use tally_consensus::ReplicaSet;
 use tally_node::{NodeFolder, Peer};
 use tally_timing::RETRY_PAUSE;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
 
-use crate::peers;
+use crate::{
+    machine::PROBE_TIMEOUT,
+    wire::{ProgressRequest, ProgressResponse, blocks_client::BlocksClient},
+};
 
 /// One connection to each peer, made when it is first needed. Clones share them.
 #[derive(Clone)]
@@ -41,10 +44,16 @@ impl Links {
     /// For connections that are first needed when a leader has gone, and have no time for a handshake.
     pub async fn keep_open(self) -> Result<()> {
         loop {
-            let channels = Vec::from_iter(self.peers().iter().filter_map(|it| self.to(it).ok()));
-            join_all(channels.iter().map(peers::progress)).await;
+            join_all(self.peers().iter().map(|peer| self.progress(peer))).await;
             sleep(RETRY_PAUSE).await;
         }
+    }
+
+    /// `None` if the peer does not answer soon.
+    pub async fn progress(&self, peer: u32) -> Option<ProgressResponse> {
+        let mut client = BlocksClient::new(self.to(peer).ok()?);
+        let progress = timeout(PROBE_TIMEOUT, client.progress(ProgressRequest {})).await;
+        Some(progress.ok()?.ok()?.into_inner())
     }
 
     pub fn to(&self, peer: u32) -> Result<Channel> {

@@ -2,27 +2,26 @@
 
 use std::sync::Arc;
 
+use anyhow::Result;
 use bytes::Bytes;
 use futures::{StreamExt, stream, stream::BoxStream};
 use tally_archive::Archive;
 use tally_files::with_remote_reads;
-use tally_node::NodeFolder;
 use tally_protocol::encode;
 use tally_timing::unix_ms;
 use tokio::{
     sync::{Semaphore, mpsc},
     task::spawn_blocking,
-    time::{sleep, timeout},
+    time::sleep,
 };
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::{Request, Response, Status, transport::Channel};
+use tonic::{Request, Response, Status};
 
 use crate::{
     driver::Driver,
-    links::{self, Links},
+    links::Links,
     machine::{
-        ATTESTATIONS_PER_STREAM, Attestations, EARLY_BLOCKS, PROBE_TIMEOUT,
-        REOPEN_ATTESTATIONS_AFTER, Replica,
+        ATTESTATIONS_PER_STREAM, Attestations, EARLY_BLOCKS, REOPEN_ATTESTATIONS_AFTER, Replica,
     },
     wire::{
         AttestRequest, Attested, BlockEnd, BlockPart, Entry, FetchRequest, ProgressRequest,
@@ -55,27 +54,14 @@ pub fn server(archive: Arc<Archive>, driver: Arc<Driver>) -> BlocksServer<Servic
     })
 }
 
-/// A new link to each other replica, with its index.
-pub fn channels(folder: &NodeFolder) -> anyhow::Result<Vec<(usize, Channel)>> {
-    let peers = links::members(folder).without(folder.config.index).iter();
-    (peers.map(|peer| Ok((peer as usize, links::dial(folder, peer)?)))).collect()
-}
-
-/// `None` if the peer does not answer soon.
-pub async fn progress(peer: &Channel) -> Option<ProgressResponse> {
-    let mut client = BlocksClient::new(peer.clone());
-    let progress = timeout(PROBE_TIMEOUT, client.progress(ProgressRequest {})).await;
-    Some(progress.ok()?.ok()?.into_inner())
-}
-
 /// Gathers one peer's attestations, whenever it is a member.
-pub async fn gather(driver: Arc<Driver>, links: Links, peer: u32) -> anyhow::Result<()> {
+pub async fn gather(driver: Arc<Driver>, links: Links, peer: u32) -> Result<()> {
     loop {
         // A replica that replays old blocks gets their proofs from today's members.
         let is_member = |it: &Replica| (it.members() | links.peers()).contains(peer);
         driver.wait_until(is_member).await;
         let before = driver.ask(Replica::attested);
-        if let Err(error) = read_attestations(&driver, links.to(peer), before + 1).await {
+        if let Err(error) = read_attestations(&driver, &links, peer, before + 1).await {
             tracing::debug!(peer, "no attestations: {error:#}");
         }
         if driver.ask(Replica::attested) == before {
@@ -86,11 +72,12 @@ pub async fn gather(driver: Arc<Driver>, links: Links, peer: u32) -> anyhow::Res
 
 async fn read_attestations(
     driver: &Driver,
-    channel: anyhow::Result<Channel>,
+    links: &Links,
+    peer: u32,
     from_height: u64,
-) -> anyhow::Result<()> {
+) -> Result<()> {
     let genesis = driver.tip.borrow().view.genesis().clone();
-    let mut client = BlocksClient::new(channel?);
+    let mut client = BlocksClient::new(links.to(peer)?);
     let mut stream = (client.attest(AttestRequest { from_height }).await?).into_inner();
     while let Some(message) = stream.message().await? {
         let is_needed = driver.tell(|machine, now| {

@@ -7,9 +7,8 @@ use anyhow::Result;
 use futures::future::join_all;
 use tally_node::{NodeFolder, NodeStatus, status};
 use tokio::time::sleep;
-use tonic::transport::Channel;
 
-use crate::{peers, storage};
+use crate::{links::Links, storage};
 
 /// Longer than a replica goes on serving once it has lost its majority.
 const ASK_EVERY: Duration = tally_timing::STALL;
@@ -19,19 +18,21 @@ const ASK_EVERY: Duration = tally_timing::STALL;
 /// Only a minority may forget. So it first waits until the others are seen making blocks without
 /// it: replicas that all met the same damage must wait for an operator, not start a new chain.
 pub async fn forget_log(folder: &NodeFolder) -> Result<()> {
-    let peers = peers::channels(folder)?;
+    let links = Links::new(folder);
+    let peers = links.peers();
     let alarm = "the ledger's checkpoint was damaged: this replica rebuilds from its peers as soon \
                  as they make blocks without it";
     tracing::error!("{alarm}");
     let waiting = NodeStatus {
         state: "damaged".to_owned(),
-        waiting_for: peers.iter().map(|(index, _)| *index as u32).collect(),
+        waiting_for: peers.iter().collect(),
         alarm: Some(alarm.to_owned()),
         ..NodeStatus::default()
     };
     status::publish(move || waiting.clone());
 
-    let ask_all = || join_all(peers.iter().map(|(_, channel)| serving_tip(channel)));
+    let serving_tip = async |peer| links.progress(peer).await?.serving_tip;
+    let ask_all = || join_all(peers.iter().map(serving_tip));
     let mut earlier = ask_all().await;
     loop {
         sleep(ASK_EVERY).await;
@@ -42,8 +43,4 @@ pub async fn forget_log(folder: &NodeFolder) -> Result<()> {
         }
         earlier = later;
     }
-}
-
-async fn serving_tip(channel: &Channel) -> Option<u64> {
-    peers::progress(channel).await?.serving_tip
 }

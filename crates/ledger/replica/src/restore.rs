@@ -40,8 +40,8 @@ use tonic::{Request, Response, Status, transport::Channel};
 
 use crate::{
     driver::Driver,
+    links::Links,
     machine::{Replica, stalled},
-    peers,
     rules::{LOOK_EVERY, STALLED_AFTER},
     storage::{self, Storage},
 };
@@ -145,10 +145,7 @@ impl Restore {
             let _stops_server = stop.drop_guard_ref();
             let meanwhile = TcpListener::from_std(listener.try_clone()?)?;
             tokio::spawn(server.serve(meanwhile, stop.clone()));
-            let way = restore
-                .ask_until_allowed(folder.config.index, &peers::channels(folder)?)
-                .await;
-            restore.join(way)?;
+            restore.join(restore.ask_until_allowed(folder).await?)?;
         }
         Ok((restore, TcpListener::from_std(listener)?))
     }
@@ -260,36 +257,27 @@ impl Restore {
         self.disk.borrow().0
     }
 
-    async fn ask_until_allowed(&self, me: u32, peers: &[(usize, Channel)]) -> Joining {
-        let began = Instant::now();
+    async fn ask_until_allowed(&self, folder: &NodeFolder) -> Result<Joining> {
+        let (began, links) = (Instant::now(), Links::new(folder));
+        let (me, peers) = (folder.config.index, links.peers());
+        let channels = Result::<Vec<_>>::from_iter(peers.iter().map(|peer| links.to(peer)))?;
         loop {
-            let answers = join_all(peers.iter().map(|(_, channel)| ask(channel))).await;
+            let answers = join_all(channels.iter().map(ask)).await;
             (answers.iter().flatten()).for_each(|peer| self.raise_high_water(high_water(peer)));
             let own = self.disk();
-            let indexes = peers.iter().map(|(index, _)| *index as u32);
-            let (indexes, answers): (Vec<_>, Vec<_>) =
-                those_that_count(me, indexes.zip(answers).collect())
-                    .into_iter()
-                    .unzip();
+            let counted = those_that_count(me, peers.iter().zip(answers).collect());
+            let answers: Vec<_> = counted.iter().map(|(_, disk)| *disk).collect();
             if let Some(way) = way_to_join(&own, &answers) {
-                return way;
+                return Ok(way);
             }
-            let silent = indexes
-                .iter()
-                .zip(&answers)
-                .filter(|(_, disk)| disk.is_none());
+            let silent = counted.iter().filter(|(_, disk)| disk.is_none());
             let known = || answers.iter().flatten().chain([&own]);
             let is_loss = 2 * known().filter(|disk| disk.is_lost).count() > answers.len()
                 && known().any(|disk| disk.has_history);
             let too_old = is_too_old(&own, &answers).then_some(TOO_OLD);
             let alarm = is_loss.then_some(WHAT_TO_DO).or(too_old);
             let waiting = NodeStatus {
-                state: if alarm.is_some() {
-                    "restored"
-                } else {
-                    "silent"
-                }
-                .to_owned(),
+                state: alarm.map_or("silent", |_| "restored").to_owned(),
                 waiting_for: silent.map(|(index, _)| *index).collect(),
                 alarm: (alarm.map(str::to_owned))
                     .or_else(|| (began.elapsed() > STALLED_AFTER).then(|| stalled("is silent"))),

@@ -9,7 +9,7 @@ use tally_history::Keeper;
 use tally_node::{InternalServer, NodeFolder, Role, status};
 use tally_proof::Verifier;
 use tokio::{
-    sync::mpsc,
+    sync::{mpsc, oneshot},
     task::{JoinSet, spawn_blocking},
 };
 use tokio_util::sync::CancellationToken;
@@ -34,7 +34,6 @@ use crate::{
     restore::{self, Restore},
     service::{self, Service},
     storage::{self, Storage},
-    workers::stage,
 };
 
 /// Runs a replica until `shutdown`, and then hands over the lead if it has it.
@@ -110,7 +109,12 @@ impl Stages {
     }
 
     fn thread(&mut self, name: &'static str, work: impl FnOnce() -> Result<()> + Send + 'static) {
-        self.running.spawn(stage(name, work));
+        self.running.spawn(async move {
+            let (done, result) = oneshot::channel();
+            let thread = std::thread::Builder::new().name(name.to_owned());
+            thread.spawn(move || _ = done.send(work()))?;
+            result.await.with_context(|| format!("{name} panicked"))?
+        });
     }
 }
 
@@ -199,16 +203,11 @@ async fn start(
             folder,
             &settings.store,
         );
-        _ = driver.store.set(store.clone());
+        _ = driver.store.set(store);
         stages.thread("store", move || keeper.run());
-        let stop = stages.stop.clone();
-        tokio::spawn(async move {
-            stop.cancelled().await;
-            store.close();
-        });
     }
 
-    let members = crate::links::members(folder);
+    let members = links::members(folder);
     let place = members.iter().filter(|it| *it < index).count() as u32;
     let (schedule, orders) = Schedule::new(settings, place, members.len() as u32);
     let publisher = Publisher::new(
@@ -218,15 +217,12 @@ async fn start(
         folder.tls.clone(),
     );
     stages.thread("publish", move || publisher.run(&work.events));
-    let (stop, steps, events) = (
-        stages.stop.clone(),
-        driver.steps.clone(),
-        driver.events.clone(),
-    );
+    let (stop, stopped) = (stages.stop.clone(), driver.clone());
     tokio::spawn(async move {
         stop.cancelled().await;
-        _ = steps.send(Step::Stop);
-        _ = events.send(Event::Stop);
+        stopped.store.get().inspect(|store| store.close());
+        _ = stopped.steps.send(Step::Stop);
+        _ = stopped.events.send(Event::Stop);
     });
     let (synced, log) = (archive.clone(), consensus.clone());
     stages.thread("checkpoint", move || {

@@ -87,16 +87,8 @@ pub(crate) struct Jobs<C> {
     junk: Budget,
     /// Since when owners' jobs have waited and none has committed.
     pub fruitless_since: Option<Instant>,
-    totals: Totals,
-}
-
-#[derive(Default)]
-struct Totals {
-    taken: u64,
-    folded: u64,
-    committed: u64,
-    proved_again: u64,
-    taken_up: u64,
+    /// Only those that count up.
+    totals: Figures,
 }
 
 /// How a job ends that did not commit in a block of the feed.
@@ -129,7 +121,7 @@ impl<C: Caller> Jobs<C> {
             suspects: Suspects::default(),
             junk: Budget::default(),
             fruitless_since: None,
-            totals: Totals::default(),
+            totals: Figures::default(),
         }
     }
 
@@ -137,16 +129,11 @@ impl<C: Caller> Jobs<C> {
         Figures {
             jobs: self.table.len(),
             job_bytes: self.table.bytes(),
-            taken: self.totals.taken,
-            folded: self.totals.folded,
-            committed: self.totals.committed,
-            proved_again: self.totals.proved_again,
-            taken_up: self.totals.taken_up,
             overload: self.overload(),
             dormant_jobs: self.peers.dormant_jobs(),
             lacks_standby: !self.peers.is_alone() && !self.peers.any_takes_copies(),
             peers: self.peers.count(),
-            ..Figures::default()
+            ..self.totals
         }
     }
 
