@@ -114,5 +114,9 @@ A flipped byte in a replica's own file made it differ from its sound copy, and t
 - The simulation's seed 281 passes, and so did 150 fresh seeds before the last changes. On 0b125db, 298 of 300 passed. Both others found no wrong answer, but had not settled in time.
   In 810190 a phone that proves for itself, at 4.7 s a transaction, was still working off its orders. In 810146 a wallet stayed busy for 85 s while it only read its mailbox.
   We took that for a stuck wallet, but its state shows a reclaim that waits for its note's moment, 180.3 s on the chain clock. A window counts from its attempt's deadline, and the simulation's
-  allowance for settling, which ends at 150 s, does not know that. We left the allowance as it is, so both seeds still fail on that commit.
+  allowance for settling, which ends at 150 s, does not know that. We left the allowance as it is.
+  Both pass on later commits, but their events differ there, so that shows nothing. Their old traces show this:
+  - 810146 was very likely the wallet's fault after all. Every payee claimed throughout those 90 s, and the waiting reclaim never asked whether its note was still there. It now looks once a minute.
+  - In 810190 we found no fault. A stray answer takes the first 16 s. Then the phone, set to prove for itself, proves 16 transactions without a break, since overdrafts, claims and rotations
+    part its payments. The allowance counts such a backlog only for the issuer. One that counted it for all would be looser, so such a seed can fail again.
 - Late outcomes on slow disks and on slow or lossy links were not looked for.

@@ -78,6 +78,31 @@ runs alternated on copies of one folder, beside other work.
 Of those, 2 to 3 s are still the log. Not checking the old part at all would save most of that, but a leader would then
 find the damage while feeding a follower, and stop. We kept the check.
 
+## A start is now mostly the replay
+
+In [the fourth check](independent-check-4.md), replicas of 2 cores took 4.0 to 6.4 s to serve after all had lost power, with 600,000 accounts and 5,400 transactions/s.
+Their logs give 0.9 to 1.7 s to the trees, 0.2 to 0.8 s to the log, about 1 s to the gate and the election, and 1.5 to 3 s to the blocks since the checkpoint.
+A replica with a fresh checkpoint gains nothing, since it serves only once a majority has replayed. The two starts of 9.5 s were an emptied and an old disk,
+which fetched a checkpoint and then replayed behind a moving chain.
+
+A profile of such a start shows no hot spot: about 60% is the ledger's ordinary work on its trees, and 30% is reading, decoding and checking entries and attestations.
+So only a shorter replay would help much. We tried `checkpoint_blocks = 160`.
+
+| | 480 blocks | 160 blocks |
+|---|---|---|
+| Until a majority serves | 2.0, 3.0, 3.0 s | 1.3, 1.8, 1.5 s |
+| Until all three do | 3.0, 4.3, 4.3 s | 1.5, 1.8, 1.8 s |
+| Written by each replica in 106 s of the evening peak, with its store | 1.7 to 1.9 GB | 2.2 to 2.4 GB |
+| Each replica's CPU in that time | 74 to 81 s | 77 to 85 s |
+
+The starts alternated, on cold copies of one killed network for each setting, at the check's size and with 2 cores a replica. The peak was run once with each, and we have no waits from it.
+Builds ran on the machine's other cores.
+
+**We kept 480.** The gain is a second or two when every replica restarts at once, and one replica's restart delays no payment. The price is paid always: a quarter more writes,
+seven backups that span two minutes and not seven, and more checkpoints in a flood.
+
+Not built, each worth under a second: replaying as far as the archive during the election, opening the log while the trees load, and trusting the signatures in one's own log.
+
 ## What it costs
 
 - The time to start follows the number of accounts, and the 8 threads that hash them.

@@ -43,7 +43,7 @@ false "never", commit past a control, failed old receipt, or attestation by a re
 
 ## Findings on d92b42f
 
-None of these is fixed.
+None of these was fixed when the check ended.
 
 | | What happened |
 |---|---|
