@@ -151,6 +151,10 @@ pub const LONGEST_READ_WAIT: Duration = part(RESTART, 4, 5);
 pub const LISTENERS: usize = 2 << 20;
 /// Listeners looked at in one tick. A full gateway's time-outs are late by up to two seconds.
 pub const LISTENERS_SWEPT: usize = 32 << 10;
+/// Whether a listener has gone is in its connection's memory, which no cache holds. So that is asked
+/// of each once in this many ticks, or sooner where there are few.
+pub const TICKS_TO_ASK_ALL: usize = 20;
+pub const FEWEST_ASKED: usize = 1 << 10;
 /// Blocks whose headers and notes are kept: a reference's lifetime, and a slow phone's round trip.
 pub const RECENT_BLOCKS: usize = tally_protocol::LIFETIME_BLOCKS as usize + 4;
 pub const RECENT_NOTE_BYTES: usize = 128 << 20;

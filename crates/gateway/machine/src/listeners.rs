@@ -1,6 +1,6 @@
 //! Mailboxes that wallets are waiting on, matched against each block of the feed.
 
-use std::time::Instant;
+use std::{ops::Range, time::Instant};
 
 use foldhash::HashMap;
 use slab::Slab;
@@ -13,7 +13,10 @@ use crate::{
     Caller, Client,
     budget::Budget,
     chain::Chain,
-    limits::{BLOCKS_AHEAD, LISTENERS, LISTENERS_SWEPT, NOTE_BURST, NOTE_COST, NOTES_LINGER},
+    limits::{
+        BLOCKS_AHEAD, FEWEST_ASKED, LISTENERS, LISTENERS_SWEPT, NOTE_BURST, NOTE_COST,
+        NOTES_LINGER, TICKS_TO_ASK_ALL,
+    },
     outbox::{Asker, Outbox, Purpose},
     shares::Shares,
 };
@@ -38,6 +41,7 @@ pub(crate) struct Listeners<C> {
     #[default(Budget::new(NOTE_BURST))]
     work: Budget,
     swept_to: usize,
+    asked_to: usize,
     last_waited: Option<Instant>,
 }
 
@@ -146,14 +150,18 @@ impl<C: Caller> Listeners<C> {
             return;
         }
         self.last_waited = Some(out.now);
-        let end = self.parked.capacity().min(self.swept_to + LISTENERS_SWEPT);
-        for key in self.swept_to..end {
+        let keys = self.parked.capacity();
+        let asked = (keys / TICKS_TO_ASK_ALL).clamp(FEWEST_ASKED, LISTENERS_SWEPT);
+        for key in advance(&mut self.asked_to, asked, keys) {
+            if (self.parked.get(key)).is_some_and(|(it, _)| it.asker.caller.is_gone()) {
+                self.take(key);
+            }
+        }
+        for key in advance(&mut self.swept_to, LISTENERS_SWEPT, keys) {
             let Some((listener, _)) = self.parked.get(key) else {
                 continue;
             };
-            if listener.asker.caller.is_gone() {
-                self.take(key);
-            } else if self.shares.is_over(&listener.asker.client.holder()) {
+            if self.shares.is_over(&listener.asker.client.holder()) {
                 let Asker { caller, client, .. } = self.take(key).asker;
                 out.refuse(caller, client, too_many());
             } else if listener.until <= out.now {
@@ -162,7 +170,6 @@ impl<C: Caller> Listeners<C> {
                 self.serve(Some(chain), out, listener);
             }
         }
-        self.swept_to = end % self.parked.capacity();
     }
 
     pub fn refuse_all(&mut self, out: &mut Outbox<C>, refusal: &Refusal) {
@@ -192,6 +199,12 @@ impl<C: Caller> Listeners<C> {
         self.shares.give_back(listener.asker.client.holder(), 1);
         listener
     }
+}
+
+/// The next `count` of so many `keys`, in a walk that goes round them.
+fn advance(cursor: &mut usize, count: usize, keys: usize) -> Range<usize> {
+    let end = keys.min(*cursor + count);
+    std::mem::replace(cursor, end % keys)..end
 }
 
 fn too_many() -> Refusal {
