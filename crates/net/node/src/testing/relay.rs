@@ -65,12 +65,12 @@ pub async fn relay<W: Way>(mut caller: TcpStream, target: &str, ways: [W; 2]) ->
     let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
     let [there, back] = ways;
     tokio::select! {
-        ended = carry(from_caller, to_callee, there) => ended,
-        ended = carry(from_callee, to_caller, back) => ended,
+        ended = carry(from_caller, to_callee, there) => ended.and(callee.shutdown().await),
+        ended = carry(from_callee, to_caller, back) => ended.and(caller.shutdown().await),
     }
 }
 
-/// Returns once the stream's end has been passed on. A reset travels as an end.
+/// Returns once the stream's end or reset has arrived. The caller passes that on as it sees fit.
 pub async fn carry<W: Way>(
     from: impl AsyncRead + Unpin,
     mut to: impl AsyncWrite + Unpin,
@@ -95,7 +95,7 @@ pub async fn carry<W: Way>(
             }
             to.write_all(&piece).await?;
         }
-        to.shutdown().await
+        io::Result::Ok(())
     };
     tokio::try_join!(biased; send, receive).map(drop)
 }
