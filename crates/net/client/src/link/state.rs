@@ -109,6 +109,14 @@ pub(super) struct Outlook {
     pub has_just_answered: bool,
 }
 
+/// What a link does while nothing is owed.
+#[derive(PartialEq, Eq)]
+pub(super) struct Idling {
+    pub time: Duration,
+    /// The phone expects money, so after that time its two connections are pinged in turn.
+    pub takes_turns: bool,
+}
+
 pub(super) struct State {
     patience: Patience,
     pub driver: Option<AbortHandle>,
@@ -457,17 +465,17 @@ impl State {
                 || self.liveness.is_in_transfer())
     }
 
-    /// How long to sleep while nothing is owed.
-    pub fn idle_time(&self, on_demand: bool) -> Duration {
-        if on_demand && self.flights.is_empty() {
-            LINGER
+    pub fn idling(&self, on_demand: bool) -> Idling {
+        let (time, takes_turns) = if on_demand && self.flights.is_empty() {
+            (LINGER, false)
         } else if self.waiting[Wait::Outcome as usize] > 0 {
-            self.idle_ping.min(OUTCOME_PING)
+            (self.idle_ping.min(OUTCOME_PING), false)
         } else if self.expects_money {
-            self.idle_ping.min(EXPECTING_PING)
+            (self.idle_ping.min(EXPECTING_PING), true)
         } else {
-            self.idle_ping
-        }
+            (self.idle_ping, false)
+        };
+        Idling { time, takes_turns }
     }
 
     /// `None` to hang up.

@@ -64,15 +64,15 @@ impl Shared {
     /// Sleeps until the server owes an answer, or returns nothing if it is time to hang up.
     async fn idle(&self) -> Option<()> {
         loop {
-            let plan = |state: &State| state.idle_time(self.on_demand);
-            let time = plan(&self.state.lock());
+            let plan = |state: &State| state.idling(self.on_demand);
+            let idling = plan(&self.state.lock());
             let stirred = self.until(|state| {
                 let is_owed = state.owed(self.on_demand).is_some();
-                (is_owed || plan(state) != time).then_some(is_owed)
+                (is_owed || plan(state) != idling).then_some(is_owed)
             });
             let due = async {
-                sleep_through_suspend(time, SystemTime::now).await;
-                if time == EXPECTING_PING {
+                sleep_through_suspend(idling.time, SystemTime::now).await;
+                if idling.takes_turns {
                     sleep_through_suspend(self.time_to_its_turn(), SystemTime::now).await;
                 }
             };
