@@ -86,9 +86,18 @@ impl Reader {
 
 /// Builds one `Calls` or `Replies` with its prefix.
 #[derive(Default)]
-pub struct Writer(Vec<u8>);
+pub struct Writer {
+    bytes: Vec<u8>,
+    /// What it takes at its first item, so that it seldom has to grow.
+    room: usize,
+}
 
 impl Writer {
+    pub fn with_room(room: usize) -> Self {
+        let bytes = Vec::new();
+        Self { bytes, room }
+    }
+
     /// Adds a `Call` or a `Reply`.
     pub fn push(&mut self, item: &impl Message) {
         encoding::message::encode(ITEMS_FIELD, item, self.body());
@@ -110,27 +119,27 @@ impl Writer {
     }
 
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.bytes.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.bytes.is_empty()
     }
 
     /// Empty if nothing was added.
     pub fn finish(mut self) -> Vec<u8> {
-        if let Some((prefix, body)) = self.0.split_first_chunk_mut::<PREFIX_BYTES>() {
+        if let Some((prefix, body)) = self.bytes.split_first_chunk_mut::<PREFIX_BYTES>() {
             prefix[1..].copy_from_slice(&(body.len() as u32).to_be_bytes());
         }
-        self.0
+        self.bytes
     }
 
     pub(crate) fn body(&mut self) -> &mut Vec<u8> {
-        if self.0.is_empty() {
-            self.0.reserve(2 << 10);
-            self.0.extend(PING);
+        if self.bytes.is_empty() {
+            self.bytes.reserve(self.room.max(2 << 10));
+            self.bytes.extend(PING);
         }
-        &mut self.0
+        &mut self.bytes
     }
 }
 

@@ -172,8 +172,10 @@ impl Outbox {
     }
 
     fn take_filling(&self, state: &mut State) -> Option<Bytes> {
-        let message = mem::take(&mut state.filling).finish();
-        (!message.is_empty()).then(|| self.connection.until_sent(message))
+        let length = state.filling.len();
+        let next = Writer::with_room(FULL_MESSAGE_BYTES.min(length + length / 4));
+        (length > 0)
+            .then(|| (self.connection).until_sent(mem::replace(&mut state.filling, next).finish()))
     }
 }
 

@@ -315,26 +315,30 @@ impl State {
 
     /// The calls and cancels for the session's next message.
     pub fn take_message(&mut self) -> Option<impl FnOnce() -> Vec<u8> + use<>> {
-        let (mut calls, mut bytes) = (Vec::new(), 0);
-        while bytes < FULL_MESSAGE_BYTES
-            && let Some((id, body)) = self.unwritten.pop_first()
-        {
+        let (mut bytes, mut rest) = (0, None);
+        for (&id, body) in &self.unwritten {
+            if bytes >= FULL_MESSAGE_BYTES {
+                rest = Some(id);
+                break;
+            }
             self.flights
                 .entry(id)
                 .and_modify(|it| (it.is_written, it.is_sent) = (true, true));
             let length = body.encoded_len();
             self.liveness.wrote_call(length);
             bytes += length;
-            calls.push(pb::Call {
-                id,
-                body: Some(body),
-            });
         }
+        // Popping them one by one would shift the others each time.
+        let rest = rest.map(|id| self.unwritten.split_off(&id));
+        let calls = mem::replace(&mut self.unwritten, rest.unwrap_or_default());
         let cancels = mem::take(&mut self.cancels);
         let wants_directory = mem::take(&mut self.wants_directory);
         (!calls.is_empty() || !cancels.is_empty()).then_some(move || {
-            let mut message = Writer::default();
-            calls.iter().for_each(|call| message.push(call));
+            let mut message = Writer::with_room(bytes + bytes / 4);
+            for (id, body) in calls {
+                let body = Some(body);
+                message.push(&pb::Call { id, body });
+            }
             message.cancel(&cancels);
             if wants_directory {
                 message.directory(&pb::Directory::default());
