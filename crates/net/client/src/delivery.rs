@@ -330,6 +330,8 @@ impl Delivery {
         {
             return true;
         }
+        let is_spare =
+            self.wait == Wait::Subscription && progress.copies.iter().any(|it| !it.is_silent);
         let mut passed_over = Vec::new();
         servers.put_other_zones_first(
             &mut progress.untried,
@@ -341,7 +343,7 @@ impl Delivery {
             let link = servers.link(server);
             let has_it = progress.copies.iter().any(|it| it.server == server);
             let is_fit = || link.is_promising() && (!racing || link.may_stand_in());
-            if has_it || (among != Among::All && !is_fit()) {
+            if has_it || (among != Among::All && !is_fit()) || (is_spare && !link.takes_spares()) {
                 continue;
             }
             if among == Among::Heard && !link.has_just_answered() {

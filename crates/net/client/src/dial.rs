@@ -20,6 +20,8 @@ use crate::{
 
 /// The name in every gateway's certificate.
 pub const GATEWAY_NAME: &str = "gateway.tally.internal";
+/// How a handshake fails if its hello names a spare, and the gateway has no room for those.
+pub(crate) const NO_ROOM: io::ErrorKind = io::ErrorKind::QuotaExceeded;
 
 #[derive(Clone)]
 pub struct Dialer {
@@ -73,11 +75,12 @@ impl Dialer {
 }
 
 fn explain(error: io::Error) -> io::Error {
-    use rustls::{AlertDescription::NoApplicationProtocol, Error::AlertReceived};
+    use rustls::{AlertDescription::*, Error::AlertReceived};
     match error.get_ref().and_then(|cause| cause.downcast_ref()) {
         Some(AlertReceived(NoApplicationProtocol)) => {
             io::Error::other("the server runs an older version of Tally, and must be upgraded")
         }
+        Some(AlertReceived(AccessDenied)) => io::Error::new(NO_ROOM, error),
         _ => error,
     }
 }

@@ -43,4 +43,11 @@ async fn a_gateway_that_is_short_of_files_gives_up_second_subscriptions_for_firs
         "{counts:?}"
     );
     network.back_end().await;
+
+    // A phone reviews its subscriptions at each ping, and must not ask again each time.
+    let refused = tally_node::metrics::counter("connections_refused", "");
+    let before = refused.get();
+    tokio::time::sleep(std::time::Duration::from_secs(11)).await;
+    let (again, lacking) = (refused.get() - before, 2 * FILES - held(0) - held(1));
+    assert!(again <= lacking as u64, "{again} refusals for {lacking}");
 }

@@ -9,9 +9,12 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result};
 use rustix::process::{Resource, getrlimit};
-use rustls::{ServerConfig, server::Acceptor};
+use rustls::{
+    ServerConfig,
+    server::{Acceptor, ResolvesServerCertUsingSni},
+};
 use socket2::{Domain, Type};
 use tally_api::{
     datagram,
@@ -126,8 +129,15 @@ pub(crate) fn accept(
         true => Handle::current(),
         false => threads::others(),
     };
+    if !mutual {
+        accept_only_with_data(&listener);
+    }
+    let config = tls.server_config(mutual, protocols)?;
+    let mut for_no_one = config.clone();
+    for_no_one.cert_resolver = Arc::new(ResolvesServerCertUsingSni::new());
     let door = Door {
-        config: Arc::new(tls.server_config(mutual, protocols)?),
+        config: config.into(),
+        for_no_one: for_no_one.into(),
         for_peers: Arc::new(tls.server_config(true, protocols)?),
         port: if mutual {
             Port::for_nodes()
@@ -153,10 +163,29 @@ pub(crate) fn accept(
     Ok(connections)
 }
 
+/// A phone whose datagram got through hangs up without a word. The kernel keeps a silent connection
+/// to itself for a second, so that those cost the process nothing.
+#[cfg(target_os = "linux")]
+#[expect(
+    unsafe_code,
+    reason = "neither socket2 nor rustix wraps TCP_DEFER_ACCEPT"
+)]
+fn accept_only_with_data(listener: &TcpListener) {
+    let (socket, seconds) = (std::os::fd::AsRawFd::as_raw_fd(listener), 1 as libc::c_int);
+    let (value, length) = ((&raw const seconds).cast(), size_of_val(&seconds) as _);
+    // SAFETY: the system reads `length` bytes of `seconds`.
+    unsafe { libc::setsockopt(socket, libc::SOL_TCP, libc::TCP_DEFER_ACCEPT, value, length) };
+}
+
+#[cfg(not(target_os = "linux"))]
+fn accept_only_with_data(_: &TcpListener) {}
+
 struct Door {
     config: Arc<ServerConfig>,
     /// Asks for a certificate. A node names this very one in its hello, and a wallet only the role.
     for_peers: Arc<ServerConfig>,
+    /// Has no certificate, so it answers a hello with the alert `access_denied`, at no cost.
+    for_no_one: Arc<ServerConfig>,
     port: Arc<Port>,
     capacity: usize,
     places: Arc<Semaphore>,
@@ -198,7 +227,6 @@ async fn accept_loop(listener: TcpListener, door: Arc<Door>) {
         };
         let door = door.clone();
         tokio::spawn(async move {
-            // A phone whose datagram got through hangs up without a word.
             if let Ok(Ok(1)) = timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut [0])).await {
                 (door.workers).spawn(door.clone().let_in(socket, address, place));
             }
@@ -218,7 +246,7 @@ impl Door {
             Ok(connection) => _ = self.ready.send(connection).await,
             Err(error) => {
                 self.refused.inc();
-                tracing::debug!(%address, error = format!("{error:#}"), "connection refused");
+                tracing::debug!(%address, %error, "connection refused");
             }
         }
     }
@@ -227,7 +255,7 @@ impl Door {
     /// is ready, so that calls on open connections do not queue behind them all.
     ///
     /// Also returns whether the connection is a spare.
-    async fn secure(&self, socket: TcpStream) -> Result<(TlsStream<Socket>, bool)> {
+    async fn secure(&self, socket: TcpStream) -> io::Result<(TlsStream<Socket>, bool)> {
         let socket = Socket::new(Box::new(socket));
         let hello = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
         if let Some((taker, names)) = self.head_starts.as_ref().zip(hello.client_hello().alpn()) {
@@ -237,9 +265,11 @@ impl Door {
         }
         let names = hello.client_hello().alpn();
         let is_spare = names.is_some_and(|mut names| names.any(|it| it == SPARE_NAME));
-        let has_room = self.places.available_permits() >= self.capacity / ROOM_PART;
-        ensure!(has_room || !is_spare, "there is no room for a spare");
-        let turn = timeout(TURN_TIMEOUT, self.turns.acquire()).await??;
+        if is_spare && self.places.available_permits() < self.capacity / ROOM_PART {
+            _ = hello.into_stream(self.for_no_one.clone()).await;
+            return Err(io::Error::other("there is no room for a spare"));
+        }
+        let turn = timeout(TURN_TIMEOUT, self.turns.acquire()).await?;
         tokio::task::yield_now().await;
         let is_peer = hello.client_hello().server_name() == Some(&self.tls.peer().server_name());
         let config = if is_peer {
@@ -257,7 +287,7 @@ impl Door {
         socket: TcpStream,
         address: SocketAddr,
         mut place: OwnedSemaphorePermit,
-    ) -> Result<Connection> {
+    ) -> io::Result<Connection> {
         // From here on this runtime watches it, and not the one that accepted it.
         let socket = TcpStream::from_std(socket.into_std()?)?;
         socket.set_nodelay(true)?;
@@ -273,15 +303,16 @@ impl Door {
             certificate.and_then(key_named_in),
         );
         if let Admit::Roles(roles) = &self.admit {
-            let peer = peer.context("the certificate names no node")?;
-            ensure!(
-                roles.contains(&peer.role),
-                "{peer} has no business on this port"
-            );
-            ensure!(
-                !key.is_some_and(|key| self.tls.refuses(&key)),
-                "{peer} is revoked"
-            );
+            let why = match peer {
+                None => Some("the certificate names no node".to_owned()),
+                Some(peer) if !roles.contains(&peer.role) => {
+                    Some(format!("{peer} has no business on this port"))
+                }
+                Some(peer) => {
+                    (key.filter(|key| self.tls.refuses(key))).map(|_| format!("{peer} is revoked"))
+                }
+            };
+            why.map(io::Error::other).map_or(Ok(()), Err)?;
         }
         let protocol = stream.get_ref().1.alpn_protocol().unwrap_or_default();
         let is_session = protocol == SESSION_PROTOCOL;
@@ -298,7 +329,8 @@ impl Door {
         } else {
             // Where files run out before memory does, it counts for less.
             let more = (HTTP2_PLACES - 1) * self.capacity / MAX_CONNECTIONS;
-            place.merge(self.places.clone().try_acquire_many_owned(more as u32)?);
+            let more = self.places.clone().try_acquire_many_owned(more as u32);
+            place.merge(more.map_err(io::Error::other)?);
         }
         let stream = Wire::new(stream, filler)
             .while_trusted_by(self.tls.trust())

@@ -188,6 +188,11 @@ impl Shared {
         }
     }
 
+    pub fn takes_spares(&self) -> bool {
+        let state = self.state.lock();
+        state.is_open || state.spare_at <= Some(Instant::now())
+    }
+
     /// It has answered a datagram during this call, or only just before, and takes payments.
     pub fn has_just_answered(&self) -> bool {
         let time = HEDGE.limit(self.memory.lock().round_trip().smoothed()) + READING_LIFE;

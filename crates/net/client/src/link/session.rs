@@ -16,7 +16,7 @@ use tally_api::{
     frames::{FILLER, Frame, Item, Items, PING, Reader, SPARE_NAME, decode_reply_and},
     pb,
 };
-use tally_timing::{HICCUP, PHONE_ROUND_TRIP, SLOWEST_ANSWER};
+use tally_timing::{HICCUP, IDLE_CONNECTION, PHONE_ROUND_TRIP, SLOWEST_ANSWER, backoff};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     time::{Instant, sleep_until},
@@ -27,19 +27,28 @@ use super::{
     liveness::Heard,
     state::{LINGER, State},
 };
-use crate::wire::Wire;
+use crate::{dial::NO_ROOM, wire::Wire};
 
 /// A TLS record.
 const READ_BYTES: usize = 16 << 10;
 /// What a gateway takes to open a datagram, beyond what its kernel takes to accept a connection.
 const OPENING_TIME: Duration = Duration::from_millis(3);
+/// A gateway with no room for a spare is not asked again for up to this long. Its places come free
+/// about as slowly as idle connections end.
+const SPARE_PAUSE: Duration = IDLE_CONNECTION.checked_div(5).unwrap();
 
 /// Returns why the session ended, or could not be opened.
 pub(super) async fn run(link: &Shared) -> io::Error {
     // Boxed, so that an open link does not keep the handshake's memory.
     let wire = match Box::pin(open(link)).await {
         Ok(wire) => wire,
-        Err(error) => return error,
+        Err(error) => {
+            if error.kind() == NO_ROOM {
+                let pause = backoff(SPARE_PAUSE, SPARE_PAUSE, 1, rand::random());
+                link.state.lock().spare_at = Some(Instant::now() + pause);
+            }
+            return error;
+        }
     };
     let mut session = Session {
         link,

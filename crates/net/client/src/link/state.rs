@@ -129,6 +129,8 @@ pub(super) struct State {
     pub segments: Segments,
     pub failures: u32,
     pub retry_at: Instant,
+    /// No connection is opened for a spare subscription before then.
+    pub spare_at: Option<Instant>,
 
     last_id: u64,
     pub flights: BTreeMap<u64, Flight>,
@@ -175,6 +177,7 @@ impl State {
             segments: Segments::default(),
             failures: 0,
             retry_at: Instant::now(),
+            spare_at: None,
             last_id: 0,
             flights: BTreeMap::new(),
             waiting: [0; 4],
