@@ -316,7 +316,7 @@ impl World {
                 self.net.crash(Node::Prover(index));
                 self.restart(Node::Prover(index))?;
             }
-            Some(Message::Dispatcher(_) | Message::Charter(_)) | None => {}
+            Some(Message::Dispatcher(_) | Message::Charter(_) | Message::Void(_)) | None => {}
         }
         Ok(())
     }

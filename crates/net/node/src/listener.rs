@@ -61,6 +61,9 @@ const IDLE_SILENCE: Duration = IDLE_CONNECTION.saturating_mul(2);
 const NODE_SILENCE: Duration = SLOWEST_ANSWER.saturating_mul(2);
 /// Well inside a client's patience, or a long line would serve only those who are about to hang up.
 const TURN_TIMEOUT: Duration = SLOWEST_ANSWER.saturating_mul(2);
+/// A busy thread comes round only a few times a second, and a pool's provers all dial at once. So it
+/// makes this many nodes' handshakes in one round, which takes about 10 ms.
+const NODE_TURNS: usize = 32;
 /// Finished handshakes that the server has not picked up yet.
 const READY_QUEUE: usize = 1024;
 /// Accepting fails when file descriptors run out, and retrying at once would spin.
@@ -147,7 +150,9 @@ pub(crate) fn accept(
         capacity,
         places: Arc::new(Semaphore::new(capacity)),
         room_wanted: Arc::default(),
-        turns: Semaphore::new(workers.metrics().num_workers()),
+        turns: Semaphore::new(
+            workers.metrics().num_workers() * if mutual { NODE_TURNS } else { 1 },
+        ),
         workers,
         admit,
         head_starts,

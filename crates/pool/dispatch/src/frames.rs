@@ -17,6 +17,7 @@ use tally_health::Silence;
 use tally_timing::SLOWEST_ANSWER;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::task::unconstrained;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
@@ -36,7 +37,19 @@ const TURN_BYTES: usize = 128 << 10;
 pub async fn exchange<In: Message + Default, Out: Message>(
     stream: impl AsyncRead + AsyncWrite,
     outbox: &mut UnboundedReceiver<Out>,
+    handle: impl FnMut(&mut Vec<In>) -> Result<()>,
+) -> Result<()> {
+    exchange_patiently(stream, outbox, handle, SILENCE, |_| {}).await
+}
+
+/// The same, but it ends only after a silence of `patience`. `is_present` is told when the peer has
+/// been silent for [`SILENCE`], and when it speaks again, before what it says is handled.
+pub async fn exchange_patiently<In: Message + Default, Out: Message>(
+    stream: impl AsyncRead + AsyncWrite,
+    outbox: &mut UnboundedReceiver<Out>,
     mut handle: impl FnMut(&mut Vec<In>) -> Result<()>,
+    patience: Duration,
+    mut is_present: impl FnMut(bool),
 ) -> Result<()> {
     let stream = pin!(stream);
     let mut frames = Frames {
@@ -50,20 +63,28 @@ pub async fn exchange<In: Message + Default, Out: Message>(
     };
     let mut beats = interval_at(first_beat(), BEAT);
     beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut arrived = Vec::new();
-    poll_fn(|cx| {
+    let (mut arrived, mut was_present) = (Vec::new(), true);
+    let turns = poll_fn(|cx| {
         let reading = frames.read(cx, &mut arrived);
+        if !was_present && reading.is_ok() && frames.silence.length().is_zero() {
+            was_present = true;
+            is_present(true);
+        }
         if !arrived.is_empty() {
             handle(&mut arrived)?;
             arrived.clear();
         }
         reading?;
         while beats.poll_tick(cx).is_ready() {
-            frames.beat()?;
+            if frames.beat(patience)? >= SILENCE && std::mem::take(&mut was_present) {
+                is_present(false);
+            }
         }
         frames.poll_write(cx, outbox)
-    })
-    .await
+    });
+    // A turn is bounded by its bytes. Tokio's own budget counts each message taken from the outbox,
+    // and a busy link would spend all of it on that, turn after turn, and never get to write.
+    unconstrained(turns).await
 }
 
 /// A process's links beat in a few groups, so that idle ones share their wakings.
@@ -108,18 +129,17 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Frames<S> {
         Ok(())
     }
 
-    fn beat(&mut self) -> Result<()> {
-        ensure!(
-            self.silence.check(BEAT) + BEAT < SILENCE,
-            "it has gone silent"
-        );
+    /// Returns the longest that the peer may have been silent.
+    fn beat(&mut self, patience: Duration) -> Result<Duration> {
+        let silence = self.silence.check(BEAT) + BEAT;
+        ensure!(silence < patience, "it has gone silent");
         let is_read = self.is_flushed || self.blockage.check(BEAT) < LONGEST_BLOCKAGE;
         ensure!(is_read, "it has stopped reading");
         if !self.wrote {
             self.put(&());
         }
         self.wrote = false;
-        Ok(())
+        Ok(silence)
     }
 
     /// Straight into the buffer, which saves the codec's copy.
@@ -158,5 +178,41 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Frames<S> {
             Poll::Pending => {}
         }
         Poll::Pending
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+    use tokio::sync::mpsc::unbounded_channel;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_link_with_many_small_messages_writes_them_in_its_first_turn() {
+        let ((near, mut far), (sender, mut outbox)) = (duplex(TURN_BYTES), unbounded_channel());
+        (0..1000).for_each(|_| sender.send(()).unwrap());
+        let link = exchange(near, &mut outbox, |_: &mut Vec<()>| Ok(()));
+        assert!(link.now_or_never().is_none());
+        let written = far.read_to_end(&mut Vec::new()).await.unwrap();
+        assert_eq!(written, 1000 * size_of::<u32>());
+    }
+
+    #[tokio::test]
+    async fn a_patient_link_outlasts_a_silence_and_says_when_it_begins_and_ends() {
+        let ((near, mut far), (_open, mut outbox)) =
+            (duplex(TURN_BYTES), unbounded_channel::<()>());
+        let (tell, mut told) = unbounded_channel();
+        let (handle, tell) = (|_: &mut Vec<()>| Ok(()), |it| tell.send(it).unwrap());
+        let peer = async {
+            assert_eq!(told.recv().await, Some(false));
+            far.write_u32_le(0).await.unwrap();
+            assert_eq!(told.recv().await, Some(true));
+        };
+        tokio::select! {
+            ended = exchange_patiently(near, &mut outbox, handle, 10 * SILENCE, tell) => panic!("{ended:?}"),
+            () = peer => {}
+        }
     }
 }

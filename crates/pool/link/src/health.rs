@@ -12,7 +12,8 @@ use tally_protocol::LIFETIME_BLOCKS;
 use tally_timing::{HICCUP, READING_LIFE, RETRY_PAUSE, ZONE_ROUND_TRIP};
 
 use crate::Time;
-use crate::wire::Status;
+use crate::strain::Strain;
+use crate::wire::{Status, WHOLE_SHARE};
 
 /// Rounds that are remembered, and that a trial lasts.
 const ROUNDS: usize = 16;
@@ -23,6 +24,10 @@ pub const TICK: Duration = READING_LIFE.checked_div(ROUNDS as u32).unwrap();
 /// the proofs that were in progress.
 const SILENT_AFTER: Duration = HICCUP.saturating_mul(3).checked_div(2).unwrap();
 const MARGIN: Margin = Margin::twice_plus(ZONE_ROUND_TRIP.saturating_mul(3));
+/// Dispatchers that work off a backlog all answer late, by turns. Leaving one would add its queue to
+/// the work of the rest, so it may then be this much later, or silent for this much longer.
+const BACKLOG_GRACE: Duration = TICK.saturating_mul(ROUNDS as u32 / 2);
+const HICCUP_ROUNDS: usize = HICCUP.as_micros().div_ceil(TICK.as_micros()) as usize;
 /// One hiccup makes two or three rounds late, and must not be enough.
 const IN_USE: Policy = Policy {
     slow_after: TICK.saturating_mul(6),
@@ -99,6 +104,10 @@ impl Dispatcher {
         matches!(self.phase, Phase::OnTrial { .. })
     }
 
+    fn has_short_queue(&self) -> bool {
+        self.status.is_some_and(|it| it.queued <= it.slots.into())
+    }
+
     fn height(&self) -> Option<u64> {
         self.status?.height
     }
@@ -132,6 +141,15 @@ impl Dispatcher {
         round
             .took
             .filter(|_| is_loaded && self.overloaded_until <= round.sent)
+    }
+
+    /// What it often takes. A hiccup's rounds do not show in it, and a lack of cores does, though
+    /// some of the pings are then answered at once.
+    fn often_takes(&self) -> Duration {
+        let rounds = self.rounds.iter();
+        let mut took = Vec::from_iter(rounds.filter_map(|it| self.took_under_load(it.number)));
+        took.sort_unstable_by(|a, b| b.cmp(a));
+        took.get(HICCUP_ROUNDS).copied().unwrap_or_default()
     }
 
     fn take_into_use(&mut self, now: Time) {
@@ -177,6 +195,7 @@ pub(crate) struct Dispatchers {
     /// The newest block that the gateway knows.
     pub tip: u64,
     round: u64,
+    pub strain: Strain,
 }
 
 impl Dispatchers {
@@ -200,6 +219,13 @@ impl Dispatchers {
 
     pub fn is_in_use(&self, index: u32) -> bool {
         (self.all.get(&index)).is_some_and(|it| it.is_in_use(self.tip))
+    }
+
+    /// This gateway's part of some slots. A dispatcher's are shared as the gateways' demands on it are.
+    pub fn share_of(&self, slots: fn(&Status) -> u32) -> f64 {
+        let own = f64::from(WHOLE_SHARE) / self.in_use().count() as f64;
+        let share = |it: &Status| f64::from(slots(it)) * own / own.max(it.demand as f64);
+        self.in_use().map(|(_, it)| share(it)).sum()
     }
 
     pub fn count_sent(&mut self, index: u32, bytes: usize) {
@@ -267,24 +293,32 @@ impl Dispatchers {
     }
 
     /// Returns the dispatchers that have just gone out of use.
-    pub fn judge(&mut self, now: Time) -> Vec<(u32, Fault)> {
+    pub fn judge(&mut self, now: Time, has_jobs: bool) -> Vec<(u32, Fault)> {
         for it in self.all.values_mut() {
             it.silence.check(TICK);
             if it.is_clogged(now) {
                 it.overloaded_until = now + RETRY_PAUSE;
             }
         }
+        let has_room = |it: &Dispatcher| it.is_in_use(self.tip) && it.has_short_queue();
+        let are_long = has_jobs && !self.all.values().any(has_room);
+        let lacks_provers = has_jobs && self.in_use().all(|(_, it)| it.slots == 0);
+        self.strain.observe(now, lacks_provers, are_long);
         let indexes: Vec<_> = self.connected().map(|(index, _)| index).collect();
         let judge = |index| Some((index, self.judge_one(now, index)?));
-        let faults = indexes.into_iter().filter_map(judge).collect();
+        let faults = Vec::from_iter(indexes.into_iter().filter_map(judge));
+        if faults.iter().any(|(_, fault)| *fault == Fault::Slow) {
+            self.strain.dispatcher_was_left();
+        }
         self.keep_one_in_use(now);
         faults
     }
 
     fn judge_one(&mut self, now: Time, index: u32) -> Option<Fault> {
         while let Some((round, is_late)) = self.next_verdict(now, index) {
-            let rounds = self.peers(index).flat_map(|it| &it.rounds);
-            let best = rounds.filter_map(|round| round.took).min();
+            let quickest = |it: &Dispatcher| it.rounds.iter().filter_map(|it| it.took).min();
+            let usual = |it: &Dispatcher| Some(quickest(it)?.max(it.often_takes()));
+            let best = self.peers(index).filter_map(usual).min();
             let it = self.all.get_mut(&index)?;
             it.judged = round;
             // One that is only starting has done nothing wrong.
@@ -295,14 +329,21 @@ impl Dispatchers {
             }
         }
         let another_speaks = self.peers(index).any(|it| it.silence.length().is_zero());
+        let usual = self.peers(index).map(Dispatcher::often_takes).min();
+        let silent_after =
+            SILENT_AFTER.max(MARGIN.limit(usual.unwrap_or_default())) + self.grace(index);
         let it = self.all.get_mut(&index)?;
         // Behind a long queue the moment that this saves is worth less than moving the queue costs.
-        let is_prompt = it.status.is_some_and(|it| it.queued <= it.slots.into());
-        let is_silent = it.silence.length() >= SILENT_AFTER && another_speaks && is_prompt;
+        let is_silent =
+            it.silence.length() >= silent_after && another_speaks && it.has_short_queue();
         (is_silent && it.is_in_use(self.tip)).then(|| {
             it.is_silent = true;
             Fault::Silent
         })
+    }
+
+    fn grace(&self, index: u32) -> Duration {
+        BACKLOG_GRACE * u32::from(self.strain.lasts() && self.is_in_use(index))
     }
 
     /// The oldest round that has not counted yet and whether it was late, once that is known.
@@ -312,9 +353,11 @@ impl Dispatchers {
         let newest = peers.clone().filter_map(Dispatcher::height).max();
         let lags = (own.height().zip(newest)).is_some_and(|(own, it)| own + LAGGING_BLOCKS < it);
         let standard = own.standard.filter(|(_, until)| now < *until);
-        let others = peers.filter_map(|it| it.took_under_load(round.number));
+        let others =
+            peers.filter_map(|it| Some(it.took_under_load(round.number)?.max(it.often_takes())));
         let others = others.chain(standard.map(|(best, _)| best));
-        let is_late = lags || MARGIN.is_exceeded(round.took.unwrap_or(now - round.sent), others);
+        let took = round.took.unwrap_or(now - round.sent);
+        let is_late = lags || MARGIN.is_exceeded(took.saturating_sub(self.grace(index)), others);
         (is_late || round.took.is_some()).then_some((round.number, is_late))
     }
 

@@ -3,8 +3,10 @@
 
 mod claims;
 mod health;
+mod recalls;
 mod route;
 mod router;
+mod strain;
 mod types;
 pub mod wire;
 

@@ -3,14 +3,16 @@
 //! Feed it with the `handle_*` methods, call [`Router::handle_tick`] every [`TICK`](crate::TICK),
 //! and drain [`Router::poll_output`] after either.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tally_protocol::Hash;
-use tally_timing::RETRY_PAUSE;
+use tally_timing::{PROOF, RETRY_PAUSE};
 
 use crate::claims::ClaimPace;
 use crate::health::{CLOGGED_AFTER, Dispatchers, Fault};
+use crate::recalls::Recalls;
 use crate::wire::{self, WHOLE_SHARE, from_gateway::Message as Sent, to_gateway::Message as Heard};
 use crate::{
     Cause, Command, Event, Job, JobId, Maker, Outlook, Reference, Refusal, Start, Time, route,
@@ -21,6 +23,8 @@ const LARGE_JOB_BYTES: usize = 32 << 10;
 /// Jobs leave their zone before this part of its slots is taken. All gateways there count on the
 /// same free slots until their next news, and a job that has to queue costs a check.
 const ZONE_RESERVE: u32 = 32;
+/// A job that queues away from its account's dispatcher may be proved twice, so it must gain this much.
+const WORTH_LEAVING_HOME: Duration = PROOF.saturating_mul(3);
 const MAX_PADDING_BYTES: usize = 1 << 20;
 
 /// Each dispatcher is reached over two connections, which open and close together.
@@ -66,6 +70,7 @@ pub struct Router {
     /// Jobs that wait for any dispatcher to be in use.
     unplaced: BTreeSet<JobId>,
     claims: ClaimPace,
+    recalls: Recalls,
     bytes_this_round: usize,
     /// On the main lanes, smoothed.
     bytes_a_round: usize,
@@ -167,8 +172,9 @@ impl Router {
             Some(Heard::Returned(job)) if self.is_at(job, dispatcher) => self.place(now, job),
             Some(Heard::Status(status)) => {
                 self.dispatchers.handle_status(now, dispatcher, status);
+                (self.recalls).handle_status(dispatcher);
                 self.place_the_waiting(now);
-                self.recall();
+                self.recall(now);
             }
             Some(Heard::Dispatcher(address)) => self.outputs.push_back(Output::Dial(address)),
             Some(Heard::Refused(_) | Heard::Returned(_)) | None => {}
@@ -176,7 +182,7 @@ impl Router {
     }
 
     pub fn handle_tick(&mut self, now: Time) {
-        for (dispatcher, fault) in self.dispatchers.judge(now) {
+        for (dispatcher, fault) in self.dispatchers.judge(now, !self.jobs.is_empty()) {
             if fault == Fault::Slow {
                 self.outputs.push_back(Output::Reset { dispatcher });
                 self.handle_lost(now, dispatcher);
@@ -189,7 +195,8 @@ impl Router {
         self.place_the_waiting(now);
         self.drop_the_overdue(now);
         self.ping(now);
-        self.claims.tick(self.share_of_slots());
+        self.claims.tick(self.dispatchers.share_of(|it| it.slots));
+        self.recalls.tick(now, self.dispatchers.longest_delay());
         self.tell(Event::Outlook(self.outlook()));
     }
 
@@ -203,7 +210,9 @@ impl Router {
             wait: (serving.clone().map(|(_, it)| it.wait_us).max()).map(Duration::from_micros),
             slots: serving.map(|(_, it)| u64::from(it.slots)).sum(),
             height: heights.max(),
-            delay: self.dispatchers.longest_delay(),
+            // A pool that works off an outage is as busy as it can be, whatever the door lets in.
+            delay: self.dispatchers.longest_delay()
+                * u32::from(!self.dispatchers.strain.is_from_an_outage()),
         }
     }
 
@@ -213,7 +222,17 @@ impl Router {
 
     fn jobs_at(&self, dispatcher: u32) -> Vec<JobId> {
         let there = self.jobs.iter().filter(|(_, it)| it.is_at(dispatcher));
-        there.map(|(id, _)| *id).collect()
+        self.oldest_first(there.map(|(id, _)| *id))
+    }
+
+    /// A backlog takes a while to move, and its first jobs start meanwhile.
+    fn oldest_first(&self, ids: impl IntoIterator<Item = JobId>) -> Vec<JobId> {
+        let mut ids = Vec::from_iter(ids);
+        ids.sort_by_cached_key(|id| {
+            let Tracked { job, since, .. } = &self.jobs[id];
+            (since.saturating_sub(job.waited), Reverse(job.waited))
+        });
+        ids
     }
 
     /// One in the gateway's zone while that has room, then any with a free slot. When jobs must
@@ -229,7 +248,19 @@ impl Router {
             .or_else(|| route::choose(account, in_use.clone().map(|(at, _)| (at, 1))))?;
         let with_room = in_use.filter(|(_, it)| it.free_slots > 0);
         let best = with_room.max_by_key(|(at, it)| (*at == home, it.free_slots));
-        Some(best.map_or(home, |(at, _)| at))
+        Some(best.map_or_else(|| self.queue_for(home), |(at, _)| at))
+    }
+
+    /// An outage leaves equal queues, which machines work off at unequal rates.
+    fn queue_for(&self, home: u32) -> u32 {
+        let serving = self.dispatchers.in_use().filter(|(_, it)| it.slots > 0);
+        let serving = serving.filter(|_| self.dispatchers.strain.is_from_an_outage());
+        let wait = |&(at, it): &(u32, &wire::Status)| {
+            Duration::from_micros(it.wait_us) + WORTH_LEAVING_HOME * u32::from(at != home)
+        };
+        let is_home_serving = serving.clone().any(|(at, _)| at == home);
+        let best = serving.min_by_key(wait).filter(|_| is_home_serving);
+        best.map_or(home, |(at, _)| at)
     }
 
     fn place(&mut self, now: Time, id: JobId) {
@@ -247,7 +278,8 @@ impl Router {
         let tracked = self.jobs.get_mut(&id).expect("it was just found");
         let (prove, lifted) = (tracked.request(now), tracked.lifted);
         let bytes = prove.sealed.as_ref().map_or(0, wire::Sealed::bytes);
-        let lane = match bytes > LARGE_JOB_BYTES || tracked.was_queued {
+        let is_backlog = tracked.was_queued || now >= tracked.since + CLOGGED_AFTER;
+        let lane = match bytes > LARGE_JOB_BYTES || is_backlog {
             true => Lane::Bulk,
             false => Lane::Main,
         };
@@ -293,17 +325,10 @@ impl Router {
         is_full.then(|| self.claims.refusal(now, job))?
     }
 
-    /// A dispatcher's slots are shared as the gateways' demands on it are.
-    fn share_of_slots(&self) -> f64 {
-        let in_use = self.dispatchers.in_use();
-        let own = f64::from(WHOLE_SHARE) / in_use.clone().count() as f64;
-        let share = |it: &wire::Status| f64::from(it.slots) * own / own.max(it.demand as f64);
-        in_use.map(|(_, it)| share(it)).sum()
-    }
-
     fn place_the_waiting(&mut self, now: Time) {
         if self.dispatchers.in_use().next().is_some() {
-            for id in std::mem::take(&mut self.unplaced) {
+            let waiting = std::mem::take(&mut self.unplaced);
+            for id in self.oldest_first(waiting) {
                 self.place(now, id);
             }
         }
@@ -323,27 +348,10 @@ impl Router {
         }
     }
 
-    /// Takes jobs back from a queue while slots stand idle elsewhere, or while it has no prover.
-    fn recall(&mut self) {
-        let in_use = self.dispatchers.in_use();
-        let free: u32 = in_use.clone().map(|(_, it)| it.free_slots).sum();
-        let any_slots = in_use.clone().any(|(_, it)| it.slots > 0);
-        let queues = in_use.filter(|(_, it)| it.queued > 0);
-        let queues: Vec<_> = queues.map(|(at, it)| (at, *it)).collect();
-        for (dispatcher, status) in queues {
-            let limit = match status.slots {
-                0 if any_slots => None,
-                _ if free == 0 => continue,
-                _ => Some(free),
-            };
-
-            // One recall for each report of a queue.
-            self.dispatchers
-                .status_mut(dispatcher)
-                .into_iter()
-                .for_each(|it| it.queued = 0);
+    fn recall(&mut self, now: Time) {
+        for (dispatcher, recall) in self.recalls.due(now, &self.dispatchers) {
             for lane in [Lane::Main, Lane::Bulk] {
-                self.send(dispatcher, lane, Sent::Recall(wire::Recall { limit }));
+                self.send(dispatcher, lane, Sent::Recall(recall));
             }
         }
     }

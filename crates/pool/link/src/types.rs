@@ -110,6 +110,7 @@ pub struct Outlook {
     /// The newest block that any dispatcher knows, or `None` if none can be reached.
     pub height: Option<u64>,
     /// A round trip to the provers by the slowest dispatcher in use, behind the jobs on its links.
+    /// It is zero while the pool works off an outage.
     pub delay: Duration,
 }
 

@@ -192,8 +192,16 @@ impl Node {
         sender.send(from_prover::Message::Hello(hello).into())?;
         self.state.lock().outboxes.insert(link, sender);
         let ended = exchange(stream, &mut outbox, |messages: &mut Vec<ToProver>| {
-            for message in messages.drain(..).filter_map(|it| it.message) {
+            // After a pause, its first round of proofs would otherwise be wasted.
+            let is_void = |it: &ToProver| matches!(it.message, Some(Message::Void(_)));
+            let void = messages.iter().rposition(is_void);
+            for (index, message) in messages.drain(..).enumerate() {
+                let Some(message) = message.message else {
+                    continue;
+                };
                 match message {
+                    Message::Task(_) if Some(index) < void => {}
+                    Message::Void(_) => {}
                     Message::Task(task) => self.with(|slots, _| slots.handle_task(link, task)),
                     Message::ComeFrom(from) => {
                         self.with(|slots, now| slots.handle_call(now, link, from))

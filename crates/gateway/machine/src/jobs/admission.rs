@@ -18,7 +18,7 @@ use crate::{
     Decoded,
     limits::{
         ACCEPT_AFTER, BACKLOG, BACKLOG_TICKS, LONG_WAY, LONGEST_SHED_PAUSE, SESSION_BACKLOG,
-        SHED_PAUSE, SMALLEST_BACKLOG, SMALLEST_WINDOW, SUBMIT_BACKLOG,
+        SHED_PAUSE, SMALLEST_BACKLOG, SMALLEST_WINDOW, SUBMIT_BACKLOG, TICK,
     },
     placed::Placed,
 };
@@ -40,6 +40,8 @@ const CLAIMS_TURN: u8 = 8;
 struct Span {
     began: Instant,
     stored: usize,
+    /// Phones' payments that were let in beyond the window.
+    spared: usize,
     /// The fewest jobs that waited for a batch at any moment.
     least_jobs: usize,
     /// At its end, those in the window, and how long the ways to the provers and the log took.
@@ -143,6 +145,7 @@ impl Span {
         Self {
             began,
             stored: 0,
+            spared: 0,
             least_jobs: jobs,
             inside: 0,
             way: Duration::ZERO,
@@ -183,6 +186,16 @@ impl Admission {
             inside: unsent + self.unstored_jobs,
             lasted: self.open.began - it.began,
         })
+    }
+
+    /// Whether to let in a job that the window has no room for. A queue in the pool feeds the window
+    /// past the door, and would keep it shut for as long as that lasts. So phones' payments always
+    /// get one place for every two jobs that leave.
+    pub fn spares(&mut self, intent: &Placed, is_heavy: bool) -> bool {
+        let left = (self.leaving * TICK.as_secs_f64()) as usize;
+        let is_spared = !is_heavy && !intent.is_small_claim && self.open.spared < left / 2;
+        self.open.spared += usize::from(is_spared);
+        is_spared
     }
 
     pub fn calls_came(&mut self, waited: Duration, calls: usize, transactions: usize) {

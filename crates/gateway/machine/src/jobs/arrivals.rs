@@ -132,8 +132,10 @@ impl<C: Caller> Jobs<C> {
             (Cause::Overloaded, "the ledger is taking all that it can")
         } else {
             let (overload, patience) = (self.overload()?, job.patience_ends - now);
-            return (!overload.admits(0, &job.intent, patience, self.table.is_heavy(job)))
-                .then(|| overload.refusal(job.intent.id().0[0]));
+            let is_heavy = self.table.is_heavy(job);
+            let is_let_in = overload.admits(0, &job.intent, patience, is_heavy)
+                || (patience >= ACCEPT_AFTER && self.admission.spares(&job.intent, is_heavy));
+            return (!is_let_in).then(|| overload.refusal(job.intent.id().0[0]));
         };
         Some(Refusal::new(cause, why))
     }

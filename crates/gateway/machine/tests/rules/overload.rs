@@ -106,6 +106,24 @@ fn a_stall_a_burst_and_a_slow_ledger_shed_nothing() {
 }
 
 #[test]
+fn a_phone_gets_in_while_the_pools_queue_alone_fills_the_window() {
+    let mut world = World::new();
+    world.credit_per_block = 24_000;
+    world.change_leader(1);
+    world.pool.wait = 3000 * MS;
+    offer(&mut world, 5, 3000);
+    world.pool.wait = Duration::ZERO;
+    world.run(2000);
+    assert_eq!(refused(&offer(&mut world, 1, 5).0), 5);
+
+    world.client = Client::Connection(2);
+    let intent = world.first(1);
+    let phone = world.prove(&intent);
+    world.run(50);
+    assert!(phone.waits());
+}
+
+#[test]
 fn a_full_link_to_the_pool_is_kept_full_and_its_queue_short() {
     let mut world = World::new();
     world.pool.link_time = Duration::from_micros(200);

@@ -23,12 +23,20 @@ const WORTH_MOVING: f64 = 0.75;
 impl Dispatcher {
     pub(super) fn call_provers(&mut self, now: Time) {
         let (me, demand) = (self.index, self.demand(now));
-        if self.is_stopping || demand.get(&me).is_none_or(|it| *it == 0) {
+        if self.is_stopping
+            || now < self.no_calls_until
+            || demand.get(&me).is_none_or(|it| *it == 0)
+        {
             return;
         }
         let (mut slots, mut near_slots) = (BTreeMap::<u32, u64>::new(), 0.0);
         let mut elsewhere = Vec::new();
-        for (&link, prover) in self.provers.all().iter().filter(|(_, it)| !it.is_leaving) {
+        for (&link, prover) in self
+            .provers
+            .all()
+            .iter()
+            .filter(|(_, it)| it.is_available())
+        {
             let Some(serving) = prover.offer.serving else {
                 continue;
             };

@@ -1,7 +1,10 @@
 //! Having a witness checked ahead of its proof. Only a prover can see the owner's signature, so
 //! until then a job has no bearing on the account that it names.
 
+use std::time::Duration;
+
 use tally_pool_link::wire::to_gateway::Message;
+use tally_timing::{HICCUP, READING_LIFE, SLOWEST_ANSWER};
 
 use super::job::{Check, Entry, Stage};
 use super::{Call, Class, Dispatcher, JobKey, Task, Time};
@@ -9,6 +12,12 @@ use super::{Call, Class, Dispatcher, JobKey, Task, Time};
 /// Claims are checked at once if this many for each slot already wait for that. It bounds what a
 /// stranger can keep in the queue to about 10 s of work.
 const UNCHECKED_CLAIMS_PER_SLOT: usize = 50;
+/// Checks that can wait go out only while there is less than one under way for this many slots.
+/// Prompt provers then make many for each proof, and those that are short of time make few.
+const SLOTS_PER_CHECK: u32 = 16;
+/// A backlog that takes less than this is only proved. Its callers would have their receipts later
+/// for hearing "accepted" first.
+const WORTH_A_LATE_CHECK: Duration = SLOWEST_ANSWER.saturating_mul(2);
 
 impl Dispatcher {
     /// A caller wants to hear when this job has passed.
@@ -41,9 +50,15 @@ impl Dispatcher {
     /// Has a queued job checked although nobody has asked, without letting checks crowd out proofs.
     pub(super) fn plan_check(&mut self, now: Time, key: JobKey) {
         let most = UNCHECKED_CLAIMS_PER_SLOT * self.slots() as usize;
-        if self.jobs[&key].applicant.class == Class::Claim && self.unchecked_claims.len() < most {
+        let entry = &self.jobs[&key];
+        let is_backlog = self.slots() == 0 || entry.asked + READING_LIFE < entry.admitted;
+        if entry.applicant.class == Class::Claim && self.unchecked_claims.len() < most {
             // A payroll's claims come many times faster than the pool can prove.
             self.unchecked_claims.push_back(key);
+        } else if is_backlog || self.are_provers_late() {
+            // A check is as much work as a proof for the links, and for all but the prover's slot.
+            self.unchecked_backlog.push_back(key);
+            self.send_checks(now);
         } else if self.wait_of(now, key) <= Some(2 * self.proof_time) {
             // Before a short wait ends, a check could change little.
             self.check_later.push_back((now + self.proof_time, key));
@@ -57,7 +72,8 @@ impl Dispatcher {
         while (self.unchecked_claims.front()).is_some_and(|key| !self.is_queued(*key)) {
             self.unchecked_claims.pop_front();
         }
-        if let Some(key) = self.unchecked_claims.pop_back()
+        if !self.are_provers_late()
+            && let Some(key) = self.unchecked_claims.pop_back()
             && self.is_queued(key)
         {
             self.want_check(now, key);
@@ -65,6 +81,9 @@ impl Dispatcher {
     }
 
     pub(super) fn check_the_waiting(&mut self, now: Time) {
+        while (self.unchecked_backlog.front()).is_some_and(|key| !self.is_queued(*key)) {
+            self.unchecked_backlog.pop_front();
+        }
         while let Some((_, key)) = self.check_later.pop_front_if(|(due, _)| *due <= now) {
             if self.is_queued(key) {
                 self.want_check(now, key);
@@ -84,7 +103,7 @@ impl Dispatcher {
     }
 
     pub(super) fn send_checks(&mut self, now: Time) {
-        while let Some(&key) = self.unchecked.front()
+        while let Some(key) = self.next_to_check(now)
             && let Some(prover) = self.provers.next_with_room(now, Task::Check)
         {
             self.unchecked.pop_front();
@@ -95,6 +114,33 @@ impl Dispatcher {
                 self.assign(now, prover, Task::Check, key);
             }
         }
+    }
+
+    /// Leaves it at the front of `unchecked`. A backlog's newest go first, as the claims' do.
+    fn next_to_check(&mut self, now: Time) -> Option<JobKey> {
+        while self.unchecked.is_empty() && self.has_time_for_checks() {
+            let key = *self.unchecked_backlog.back()?;
+            let wait = self.wait_of(now, key);
+            if wait.is_some_and(|it| it < WORTH_A_LATE_CHECK) {
+                return None;
+            }
+            self.unchecked_backlog.pop_back();
+            if wait.is_some()
+                && let Some(entry) = self.checked_as(key, Check::NotWanted)
+            {
+                entry.check = Check::Wanted;
+                self.unchecked.push_back(key);
+            }
+        }
+        self.unchecked.front().copied()
+    }
+
+    fn are_provers_late(&self) -> bool {
+        self.echoes.usual() > HICCUP / 2
+    }
+
+    fn has_time_for_checks(&self) -> bool {
+        self.provers.totals().checks < self.slots().div_ceil(SLOTS_PER_CHECK)
     }
 
     fn checked_as(&mut self, key: JobKey, check: Check) -> Option<&mut Entry> {

@@ -75,7 +75,9 @@ impl Dispatcher {
                 self.handle_recall(now, limit as usize, |call| call.link == link);
             }
             Some(Message::Recall(wire::Recall { limit: None })) => {
-                for (_, key) in gateway.jobs_in_order() {
+                let mut jobs = gateway.jobs_in_order();
+                jobs.sort_by_cached_key(|(_, key)| self.jobs.get(key).map(|it| it.asked));
+                for (_, key) in jobs {
                     self.handle_recall_of(now, key);
                 }
             }

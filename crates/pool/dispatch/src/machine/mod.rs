@@ -87,6 +87,8 @@ pub struct Dispatcher {
     check_later: VecDeque<(Time, JobKey)>,
     /// Small claims, of which one is checked for each proof that is made.
     unchecked_claims: VecDeque<JobKey>,
+    /// Jobs from an outage, or from while the provers were late, to check as they have time.
+    unchecked_backlog: VecDeque<JobKey>,
 
     turned_away: TurnedAway,
     /// Recent proofs, and when to forget each.
@@ -99,6 +101,7 @@ pub struct Dispatcher {
     last_status: (Time, wire::Status),
     provers: Provers,
     echoes: Echoes,
+    no_calls_until: Time,
     /// Names that may not join, until when, and what they are told.
     barred: BTreeMap<String, (Time, &'static str)>,
     revoked: HashSet<PublicKey>,
@@ -162,6 +165,7 @@ impl Dispatcher {
             unchecked: VecDeque::new(),
             check_later: VecDeque::new(),
             unchecked_claims: VecDeque::new(),
+            unchecked_backlog: VecDeque::new(),
             turned_away: TurnedAway::default(),
             proofs: HashMap::default(),
             proof_expiries: VecDeque::new(),
@@ -170,6 +174,7 @@ impl Dispatcher {
             last_status: Default::default(),
             provers: Provers::default(),
             echoes: Echoes::default(),
+            no_calls_until: Time::ZERO,
             barred: BTreeMap::new(),
             revoked: HashSet::default(),
             others: BTreeMap::new(),

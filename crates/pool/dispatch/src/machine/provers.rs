@@ -37,6 +37,8 @@ pub(super) struct Prover {
     pub called: Option<Time>,
     /// Its link is closed once it holds no job here.
     pub is_leaving: bool,
+    /// Since when it has been in touch, or `None` while its link is silent.
+    pub present_since: Option<Time>,
     /// The slots that it last offered here, and whether that offer stands.
     slots: u32,
     is_offered: bool,
@@ -57,6 +59,7 @@ impl Prover {
             offer: wire::Offer::default(),
             called: None,
             is_leaving: false,
+            present_since: Some(Time::ZERO),
             slots: 0,
             is_offered: false,
             leases: Default::default(),
@@ -68,7 +71,18 @@ impl Prover {
 
     /// A prover that is past a lease may be frozen, so it gets nothing more until it answers.
     fn is_serving(&self) -> bool {
-        self.is_offered && !self.is_leaving && self.overdue == 0
+        self.is_offered && self.is_available() && self.overdue == 0
+    }
+
+    pub fn is_available(&self) -> bool {
+        self.present_since.is_some() && !self.is_leaving
+    }
+
+    /// Ends its leases, and returns what it held.
+    pub fn go_absent(&mut self) -> Vec<(Task, JobKey)> {
+        let held = self.held().collect();
+        (self.present_since, self.leases, self.overdue) = (None, Default::default(), 0);
+        held
     }
 
     pub fn held(&self) -> impl Iterator<Item = (Task, JobKey)> {
@@ -95,6 +109,7 @@ impl Prover {
             slots_serving: serving * self.slots,
             slots_busy: self.slots.min(self.proofs()),
             slots_free: serving * self.slots.saturating_sub(self.proofs()),
+            checks: self.leases[Task::Check as usize].len() as u32,
         }
     }
 }
@@ -105,6 +120,7 @@ pub(super) struct Totals {
     pub slots_serving: u32,
     pub slots_busy: u32,
     pub slots_free: u32,
+    pub checks: u32,
 }
 
 impl Totals {
@@ -113,6 +129,7 @@ impl Totals {
         self.slots_serving = self.slots_serving + new.slots_serving - old.slots_serving;
         self.slots_busy = self.slots_busy + new.slots_busy - old.slots_busy;
         self.slots_free = self.slots_free + new.slots_free - old.slots_free;
+        self.checks = self.checks + new.checks - old.checks;
     }
 }
 
@@ -168,7 +185,9 @@ impl Provers {
             slots_busy: prover.totals().slots_busy,
             draining: prover.is_leaving,
         };
-        let is_here = |it: &&Prover| it.is_offered || it.held().next().is_some();
+        let is_here = |it: &&Prover| {
+            (it.is_offered && it.present_since.is_some()) || it.held().next().is_some()
+        };
         self.provers.values().filter(is_here).map(figures).collect()
     }
 

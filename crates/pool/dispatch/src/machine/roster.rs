@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tally_pool_link::wire::{self, from_prover::Message, to_prover};
 use tally_protocol::{Credential, Grant, Hash, Intent, PublicKey, Reference, Transaction, decode};
+use tally_timing::HICCUP;
 
 use super::attempts::Made;
 use super::provers::Prover;
@@ -18,6 +19,9 @@ const BAD_PROOF_BAR: Duration = Duration::from_secs(600);
 const MAX_PROVERS: usize = 20_000;
 const REVOKED: &str = "this prover's key is revoked";
 const ECHO_SAMPLES: usize = 16;
+/// Provers that were silent together return within this long. Sharing out the first of them would
+/// only move them twice.
+const RETURN_TIME: Duration = HICCUP.saturating_mul(5);
 
 /// Round trips to the provers, taken in turn.
 #[derive(Default)]
@@ -65,11 +69,30 @@ impl Dispatcher {
             (true, Some(Message::Answer(answer))) => self.take_answer(now, link, answer),
             (true, Some(Message::Echo(sent_us))) => {
                 let sent = Duration::from_micros(sent_us);
-                self.echoes.add(now.saturating_sub(sent));
+                if (self.provers[link].present_since).is_some_and(|since| since <= sent) {
+                    self.echoes.add(now.saturating_sub(sent));
+                }
                 self.try_suspects(now, link, sent);
             }
             (true, Some(Message::Hello(_)) | None) => {}
         }
+    }
+
+    /// A prover's link has gone silent, or speaks again. Meanwhile it counts as lost, and what it
+    /// then says of its earlier jobs is ignored, as their references may have died.
+    pub fn handle_presence(&mut self, now: Time, link: LinkId, is_present: bool) {
+        if is_present {
+            if self.slots() == 0 && !self.provers.all().values().any(Prover::is_available) {
+                self.no_calls_until = now + RETURN_TIME;
+            }
+            self.provers.update(link, |it| it.present_since = Some(now));
+        } else if let Some(held) = self.provers.update(link, Prover::go_absent) {
+            self.tell_prover(link, to_prover::Message::Void(true));
+            for (task, key) in held {
+                self.task_failed(now, task, key);
+            }
+        }
+        self.after_answer(now, link);
     }
 
     /// Gives the named prover no job for a while.
@@ -161,7 +184,8 @@ impl Dispatcher {
 
     pub(super) fn send_echo(&mut self, now: Time) {
         let later = self.provers.all().range(self.echoes.last_asked + 1..);
-        match later.chain(self.provers.all()).next() {
+        let mut in_turn = later.chain(self.provers.all());
+        match in_turn.find(|(_, it)| it.present_since.is_some()) {
             Some((&link, _)) => {
                 self.echoes.last_asked = link;
                 self.tell_prover(link, to_prover::Message::Echo(now.as_micros() as u64));

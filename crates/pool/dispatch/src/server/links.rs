@@ -1,16 +1,22 @@
 //! A task for each connection of a gateway, a prover or another dispatcher.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use tally_node::{Connection, Peer, Role, Tls};
 use tally_pool_link::wire::Address;
+use tally_timing::RESTART;
 use tokio::sync::mpsc::{Receiver, unbounded_channel};
 use tokio::task::JoinSet;
 
 use super::Shared;
 use crate::dial::{Dialer, Redial};
-use crate::frames::exchange;
+use crate::frames::{exchange, exchange_patiently};
 
+/// A silent prover loses its jobs soon, and its link only after this long. Provers that were paused
+/// together then go on at once, with no handshakes. One that was cut off dials again by itself.
+const PROVER_PATIENCE: Duration = RESTART.saturating_mul(12);
 /// The longest host name, a port and a zone.
 const MAX_ADDRESS_BYTES: usize = 300;
 
@@ -49,15 +55,18 @@ async fn serve_link(shared: Shared, peer: Peer, connection: Connection) {
         Role::Prover => {
             let (sender, mut outbox) = unbounded_channel();
             shared.add_prover(link, sender);
-            exchange(connection, &mut outbox, |messages| {
+            let handle = |messages: &mut Vec<_>| {
                 shared.with(|machine, now| {
                     messages
                         .drain(..)
                         .for_each(|it| machine.handle_prover_message(now, link, it));
                 });
                 Ok(())
-            })
-            .await
+            };
+            let is_present = |is_present| {
+                shared.with(|machine, now| machine.handle_presence(now, link, is_present))
+            };
+            exchange_patiently(connection, &mut outbox, handle, PROVER_PATIENCE, is_present).await
         }
         _ => {
             let (_open, mut nothing) = unbounded_channel::<Address>();

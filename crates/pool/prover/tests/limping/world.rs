@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
+use tally_dispatch::frames::SILENCE;
 use tally_dispatch::machine::{self, Config, Dispatcher, testing};
 use tally_pool_link::wire::{self, answer, from_gateway, to_prover};
 use tally_pool_link::{self as link, Command, Event, Job, Lane, Router, Start, Time};
@@ -30,6 +31,8 @@ pub enum Fault {
     /// For 90 ms of every 100.
     Stutters,
     Frozen,
+    /// It looks at its links only once in this long, as when it has thousands to serve.
+    LongRounds(Duration),
     /// Each way, with one buffer of any size for all its connections.
     SlowLink {
         delay: Duration,
@@ -50,6 +53,7 @@ pub enum Fault {
 enum ToDispatcher {
     Joined,
     Closed,
+    IsPresent(bool),
     Gateway(wire::FromGateway),
     Prover(wire::FromProver),
 }
@@ -90,6 +94,11 @@ pub struct World {
     pub live_gateways: usize,
     /// Proofs that were started.
     pub proofs: u64,
+    pub checks: u64,
+    /// Jobs that were sent to a dispatcher again.
+    pub moves: u32,
+    /// By zone, when its paused provers go on.
+    paused_until: [Time; 3],
     /// Jobs that crossed between zones on their way to a dispatcher, and on to a prover.
     pub crossings: [u64; 2],
     /// Gateway, dispatcher and prover N are in the zone N modulo this. With 0 there are no zones.
@@ -131,6 +140,9 @@ impl World {
             may_shed: false,
             live_gateways: GATEWAYS,
             proofs: 0,
+            checks: 0,
+            moves: 0,
+            paused_until: Default::default(),
             crossings: [0; 2],
             zones,
             dispatchers: (0..dispatchers).map(dispatcher).collect(),
@@ -162,6 +174,20 @@ impl World {
             for gateway in 0..2 {
                 self.close(gateway, dispatcher);
                 self.routers[gateway].handle_lost(self.now, dispatcher as u32);
+            }
+        }
+    }
+
+    /// Their links stay open. The zones return a moment apart.
+    pub fn pause_provers(&mut self, time: Duration) {
+        self.paused_until = [0, 1, 2].map(|zone| self.now + time + 30 * zone * STEP);
+        for at in 0..self.dispatchers.len() {
+            for link in 0..self.provers.len() as u64 {
+                let back = self.paused_until[link as usize % 3];
+                for (when, is_present) in [(self.now + SILENCE, false), (back, true)] {
+                    let input = ToDispatcher::IsPresent(is_present);
+                    self.plan(when, Happening::AtDispatcher(at, link, input));
+                }
             }
         }
     }
@@ -266,12 +292,18 @@ impl World {
             }
             Happening::AtProver(link, _) | Happening::Done(link, _)
                 if self.has_vanished(link.number) => {}
+            Happening::AtProver(link, _) | Happening::Done(link, _)
+                if now < self.paused_until[link.number as usize % 3] =>
+            {
+                self.plan(self.paused_until[link.number as usize % 3], happening)
+            }
             Happening::AtProver(link, message) => {
                 let prover = &mut self.provers[link.number as usize];
                 match message.message.unwrap() {
                     to_prover::Message::Task(task) => prover.handle_task(link, task),
                     to_prover::Message::ComeFrom(from) => prover.handle_call(now, link, from),
                     to_prover::Message::Echo(echo) => prover.handle_echo(link, echo),
+                    to_prover::Message::Void(_) => {}
                     other => panic!("{other:?}"),
                 }
                 self.drain_prover(link.number);
@@ -305,6 +337,7 @@ impl World {
         ) = (self.now, &mut self.dispatchers[at]);
         if matches!(fault, Fault::Frozen | Fault::ZoneVanishes)
             || (*fault == Fault::Stutters && now.as_millis() % 100 < 90)
+            || matches!(fault, Fault::LongRounds(round) if now.as_millis() % round.as_millis() >= 50)
         {
             return;
         }
@@ -312,6 +345,7 @@ impl World {
             match input {
                 ToDispatcher::Joined => machine.handle_gateway_joined(link),
                 ToDispatcher::Closed => machine.handle_closed(now, link),
+                ToDispatcher::IsPresent(it) => machine.handle_presence(now, link, it),
                 ToDispatcher::Gateway(message) => {
                     machine.handle_gateway_message(now, link, message)
                 }
@@ -353,6 +387,8 @@ impl World {
                     if let Some(link) = self.main_lane(gateway, dispatcher as usize) {
                         let is_job =
                             matches!(message.message, Some(from_gateway::Message::Prove(_)));
+                        let has_moved = matches!(&message.message, Some(from_gateway::Message::Prove(it)) if it.moved);
+                        self.moves += u32::from(has_moved);
                         let is_far = !self.is_near(gateway, dispatcher as usize);
                         self.crossings[0] += u64::from(is_job && is_far);
                         let link = link + u64::from(lane == Lane::Bulk);
@@ -411,6 +447,7 @@ impl World {
                         reference_hash: [0; 32][..].into(),
                     };
                     self.proofs += u64::from(!check);
+                    self.checks += u64::from(check);
                     self.crossings[1] += u64::from(!check && !link.is_near);
                     let takes = if check { Duration::ZERO } else { PROOF };
                     self.plan(self.now + takes, Happening::Done(link, answer));
@@ -434,7 +471,7 @@ impl World {
         let bytes = match &input {
             ToDispatcher::Gateway(message) => message.encoded_len(),
             ToDispatcher::Prover(message) => message.encoded_len(),
-            ToDispatcher::Joined | ToDispatcher::Closed => 0,
+            ToDispatcher::Joined | ToDispatcher::Closed | ToDispatcher::IsPresent(_) => 0,
         };
         let arrival = self.cross(at, 0, link, bytes);
         self.plan(arrival, Happening::AtDispatcher(at, link, input));

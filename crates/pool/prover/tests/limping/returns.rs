@@ -1,0 +1,89 @@
+//! Every prover is paused, and then all return to a backlog.
+
+use std::time::Duration;
+
+use tally_timing::PROOF;
+
+use crate::world::{Fault, World};
+use crate::{PROVERS, assert_calm, secs, slow_link};
+
+const PAUSE_AT: u64 = 4;
+/// Proofs a second.
+const POOL: u32 = PROVERS * 20;
+
+fn calm(payments: u32) -> World {
+    let mut world = World::in_zones(3, 3, PROVERS.into());
+    world.run(secs(2));
+    world.rate = payments;
+    world
+}
+
+/// Runs until all is proved. Returns the longest that a payment waited while there were provers.
+fn pause(world: &mut World, seconds: u64, then: u64) -> Duration {
+    world.run(secs(PAUSE_AT) - world.now);
+    world.pause_provers(secs(seconds));
+    world.run(secs(seconds + then));
+    world.rate = 0;
+    world.run(secs(2));
+    let back = secs(PAUSE_AT + seconds);
+    let since_back = |&(sent, wait): &(Duration, Option<Duration>)| {
+        (sent + wait.expect("it was proved")).saturating_sub(back.max(sent))
+    };
+    let longest = world.waits.iter().map(since_back).max().unwrap();
+    let (resets, moves, checks) = (world.resets.len(), world.moves, world.checks);
+    println!("{longest:?} at most, {resets} resets, {moves} moves, {checks} checks");
+    longest
+}
+
+#[test]
+fn machines_that_carry_twice_the_load_spend_their_time_on_the_backlogs_proofs() {
+    let (payments, claims) = (POOL * 3 / 20, POOL / 8);
+    let mut world = calm(payments);
+    for (at, bytes_per_second) in [5_500_000, 6_250_000, 7_000_000].into_iter().enumerate() {
+        world.set_fault(at, slow_link(1, bytes_per_second));
+    }
+    world.claim(claims * 26, secs(26), 3);
+    let longest = pause(&mut world, 10, 25);
+    assert!(longest < secs(5), "{longest:?}");
+    assert_eq!(world.resets.len(), 0);
+    assert!(world.moves < payments * 10 / 4, "{}", world.moves);
+    assert_eq!(world.claims_proved.len() as u32, claims * 26);
+}
+
+/// No order of the queue can do better than the backlog over the pool's rate.
+#[test]
+fn in_a_pool_with_little_to_spare_nobody_waits_longer_than_the_backlog_takes() {
+    for busy_percent in [70, 85] {
+        let mut world = calm(POOL * busy_percent / 100);
+        let longest = pause(&mut world, 5, 36);
+        let floor = secs(5) * busy_percent / 100 + PROOF;
+        assert!(longest < floor + 3 * PROOF, "{longest:?} against {floor:?}");
+        assert_eq!(world.resets.len(), 0);
+        assert_calm(&world, 43..45);
+    }
+}
+
+#[test]
+fn a_dispatcher_that_freezes_under_the_backlog_is_still_left() {
+    let mut world = calm(POOL / 4);
+    world.run(secs(2));
+    world.pause_provers(secs(10));
+    world.run(secs(10) + PROOF);
+    world.set_fault(0, Fault::Frozen);
+    world.run(secs(5));
+    let mut backlog = world.waits.iter().filter(|(sent, _)| *sent < secs(14));
+    assert!(backlog.all(|(_, wait)| wait.is_some()));
+}
+
+#[test]
+fn dispatchers_that_are_all_short_of_cores_and_late_by_turns_are_all_kept() {
+    let mut world = calm(POOL / 4);
+    world.run(secs(2));
+    for (at, ms) in [170, 230, 290].into_iter().enumerate() {
+        world.set_fault(at, Fault::LongRounds(Duration::from_millis(ms)));
+    }
+    world.run(secs(20));
+    assert_eq!(world.resets.len(), 0);
+    let proved = world.waits.iter().filter(|it| it.1.is_some()).count() as u64;
+    assert!(world.proofs < proved * 11 / 10, "{}", world.proofs);
+}
