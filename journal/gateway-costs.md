@@ -17,7 +17,7 @@ At the evening peak a payment also brings three reads, and calls come a few at a
 |---|---|---|
 | Batches spaced by the time that the block stays open | One every 2 ms, so up to 62 a block | At most 12 a block, and in virtual time no proof that came over 3 ms before the close missed it |
 | Reads sent on every 5 ms to one replica, and jobs every 1 ms, when busy | 6,000 writes a second at 1,600 transactions a second | 2,500 to 3,600. The gateway's own CPU hardly moved, and the replicas' fell from 303 µs to about 200, though that build also had faster trees |
-| A frame's accounts fetched in one tight loop | 5.5 µs in the machine (`examples/cost.rs`) | 4.7 |
+| A frame's accounts fetched in one tight loop | 5.5 µs in the machine (`examples/cost.rs` of d92b42f) | 4.7 |
 | The intent's fields copied out, and clones and frees moved to other cores | 3.0 µs, side by side | 2.8 |
 
 Each gap between batches is half of the time that is left. One late batch just before the close would be cheaper still, but a timer that

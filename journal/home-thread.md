@@ -72,7 +72,7 @@ moved to the other threads, and the p99 stayed at 514 ms.
 |---|---|---|
 | A read thread calls another to help at a backlog of 96, not 16 | 152 to 163 ms of CPU a second, and 800 wake-ups | 86, and 220 |
 | A group of receipts locks each session once, and one thread at a time records their times. At 140,000 a second | 18,100 wake-ups a second, and 25.1 µs | 2,300, and 20.2 to 22.0 |
-| The machine fetches table slots, accounts and intents side by side, and lists sent jobs in place of a map | 2.7 to 3.5 µs in `examples/cost.rs`, and 3.9 in the server | 2.2 to 2.7 before the last two fetches, which gave perhaps a tenth more; 3.6 in the server |
+| The machine fetches table slots, accounts and intents side by side, and lists sent jobs in place of a map | 2.7 to 3.5 µs in `examples/cost.rs` of d92b42f, and 3.9 in the server | 2.2 to 2.7 before the last two fetches, which gave perhaps a tenth more; 3.6 in the server |
 
 ## What did not help
 
