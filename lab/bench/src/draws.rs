@@ -46,6 +46,7 @@ pub struct Traits {
     pub proof_ms: Option<Ms>,
     pub impatient: bool,
     pub presence: Presence,
+    pub expects_money: bool,
     /// How far its clock has run ahead since it last saw a header.
     pub drift_ms: i16,
 }
@@ -59,6 +60,7 @@ impl Traits {
                 proof_ms: None,
                 impatient: false,
                 presence: Presence::Shared,
+                expects_money: false,
                 drift_ms: 0,
             };
         }
@@ -75,6 +77,7 @@ impl Traits {
                 true => Presence::Cold,
                 false => Presence::Shared,
             },
+            expects_money: workload.expects_money(wallet),
         }
     }
 

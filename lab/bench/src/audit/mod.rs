@@ -18,13 +18,10 @@ use deadline::Deadlines;
 
 use crate::{
     draws::Traits,
-    plan::Plan,
+    plan::{PaymentId, Plan},
     record::{Belief, Built, Fingerprint, Record},
     workload::{WalletId, Workload},
 };
-
-/// So many unresolved payments are described, since a count alone cannot be traced.
-const EXAMPLES: u64 = 10;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
 pub struct Violations {
@@ -91,6 +88,8 @@ pub struct Findings {
     pub violations: Violations,
     /// The unresolved payments, and those that only an outage excuses.
     pub late_by_the_clock: u64,
+    /// By when the payer of each unresolved payment should have known.
+    pub overdue: HashMap<PaymentId, i64>,
     /// By `PaymentId`.
     pub fates: Vec<Fate>,
     /// By height.
@@ -161,6 +160,7 @@ impl<'a> Audit<'a> {
             believed_gains: evidence.beliefs.iter().map(unknown_yet).collect(),
             supply: first.supply,
             found: Findings {
+                overdue: HashMap::new(),
                 violations: Violations::default(),
                 late_by_the_clock: 0,
                 fates: vec![Fate::default(); plan.payments.len()],
@@ -353,7 +353,7 @@ impl<'a> Audit<'a> {
                 .saturating_add(drift.try_into().unwrap_or(u64::MAX));
         }
         let deadlines = Deadlines::new(self.workload, self.record, &found.blocks);
-        for ((row, fate), payment) in payments().zip(&self.plan.payments) {
+        for (((row, fate), payment), id) in payments().zip(&self.plan.payments).zip(0..) {
             let round_trip = Traits::of(self.workload, payment.payer).rtt_ms;
             let Some(deadline) = deadlines.of(row, fate, round_trip) else {
                 continue;
@@ -364,9 +364,7 @@ impl<'a> Audit<'a> {
             let due = deadline.outages_excused;
             if learned > due {
                 violations.unresolved_payments += 1;
-                if violations.unresolved_payments <= EXAMPLES {
-                    eprintln!("a payment was still in doubt at {due} ms: {row:?}, {fate:?}");
-                }
+                found.overdue.insert(id, due);
             }
         }
         found.violations = violations;

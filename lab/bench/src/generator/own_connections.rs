@@ -23,7 +23,7 @@ use crate::{
 
 /// Leaves room for a rush, and keeps a process to a part of one core.
 const MAX_SOCKETS_A_PROCESS: u64 = 10_000;
-/// On average. A listener holds two, and a cold phone more only while a call is under way.
+/// On average. A listener holds up to two, and a cold phone more only while a call is under way.
 const SOCKETS_A_PHONE: f64 = 2.0;
 /// Listeners of one shard that connect at once during the set-up.
 const DIALLING_AT_ONCE: usize = 200;
@@ -72,7 +72,7 @@ impl Device {
             life: self.connection,
             rtt_ms: self.traits.rtt_ms,
             drift_ms: self.traits.drift_ms,
-            expects_money: self.traits.presence == Presence::Listening,
+            expects_money: self.traits.expects_money,
         }
     }
 }

@@ -48,6 +48,7 @@ impl Run<'_> {
                 serde_json::to_string_pretty(&summary)? + "\n",
             )?;
             tables::write_payments(&dir.join("payments.csv"), self, &taps)?;
+            tables::write_unresolved(&dir.join("unresolved.csv"), self, &taps)?;
             tables::write_seconds(&dir.join("seconds.csv"), &seconds)?;
             fs::write(
                 dir.join("report.html"),

@@ -1,4 +1,4 @@
-//! `payments.csv` and `seconds.csv`.
+//! `payments.csv`, `unresolved.csv` and `seconds.csv`.
 
 use std::path::Path;
 
@@ -10,7 +10,7 @@ use super::{Run, Tap};
 use crate::{
     draws::{Presence, Traits},
     record::ServerSecond,
-    workload::Ms,
+    workload::{Ms, WalletId},
 };
 
 const PAYMENT_COLUMNS: [&str; 14] = [
@@ -64,6 +64,40 @@ pub(super) fn write_payments(path: &Path, run: &Run, taps: &[Tap]) -> Result<()>
             }),
             row.noticed,
         ))?;
+    }
+    Ok(file.flush()?)
+}
+
+#[derive(Serialize)]
+struct Unresolved {
+    payer: WalletId,
+    flags: String,
+    tap_ms: Ms,
+    attempts: u32,
+    accepted: bool,
+    height: Option<u64>,
+    due_ms: i64,
+    learned_ms: Option<Ms>,
+}
+
+/// The file is empty if the audit found none.
+pub(super) fn write_unresolved(path: &Path, run: &Run, taps: &[Tap]) -> Result<()> {
+    let mut file = csv::Writer::from_path(path)?;
+    for tap @ Tap { payment, row, .. } in taps {
+        let Some(&due_ms) = run.findings.overdue.get(&tap.id) else {
+            continue;
+        };
+        let fate = run.findings.fates[tap.id as usize];
+        file.serialize(Unresolved {
+            payer: payment.payer,
+            flags: join(&tap.flags()),
+            tap_ms: tap.at,
+            attempts: row.attempts,
+            accepted: row.accepted,
+            height: (fate.commits > 0).then_some(fate.height),
+            due_ms,
+            learned_ms: row.receipt.or(row.failed),
+        })?;
     }
     Ok(file.flush()?)
 }

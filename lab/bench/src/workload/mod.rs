@@ -79,6 +79,7 @@ pub struct Workload {
     pub faults: Vec<Fault>,
     pub cold_share: Share,
     pub listening: Count,
+    pub background_share: Share,
 }
 
 impl Workload {
@@ -118,6 +119,12 @@ impl Workload {
 
     pub fn listeners(&self) -> std::ops::Range<WalletId> {
         FIRST_PHONE..FIRST_PHONE.saturating_add(self.listening.0)
+    }
+
+    /// The first listeners have their app in front. The others are in the background.
+    pub fn expects_money(&self, wallet: WalletId) -> bool {
+        let in_front = f64::from(self.listening.0) * (1.0 - self.background_share.0);
+        (FIRST_PHONE..FIRST_PHONE + in_front.round() as u32).contains(&wallet)
     }
 
     pub fn burst_taps(&self) -> f64 {
@@ -356,6 +363,14 @@ mod tests {
         }
         assert!(error("seed = 1").contains("`rate` is required"));
         assert!(error("rate = [[1, 5], [2, 5]]").contains("start at 0 s"));
+    }
+
+    #[test]
+    fn only_the_first_listeners_expect_money() {
+        let text = format!("{RATE}listening = 500\nbackground_share = 0.98");
+        let workload = Workload::parse(&text, &[]).unwrap();
+        let expecting = (0..2000).filter(|&wallet| workload.expects_money(wallet));
+        assert!(expecting.eq(1000..1010));
     }
 
     #[test]
