@@ -203,6 +203,9 @@ pub const GATEWAY_POLICY: Policy = Policy {
     first_rest: PROBATION,
     longest_rest: LONGEST_PROBATION,
 };
+/// Listeners that a slow gateway sends away in one tick. Each costs another gateway a handshake, and
+/// all at once they would make that one slow too. The rest still hear of their notes meanwhile.
+pub const LISTENERS_MOVED: usize = 32;
 /// How long a node must be well before it is used again. A gateway's doubles with each relapse.
 pub const PROBATION: Duration = RETRY_PAUSE;
 pub const LONGEST_PROBATION: Duration = part(PROBATION, 8, 1);

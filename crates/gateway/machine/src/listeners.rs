@@ -178,6 +178,13 @@ impl<C: Caller> Listeners<C> {
         }
     }
 
+    pub fn refuse_some(&mut self, out: &mut Outbox<C>, refusal: &Refusal, count: usize) {
+        let keys: Vec<_> = self.parked.iter().take(count).map(|(key, _)| key).collect();
+        for key in keys {
+            out.refuse_now(self.take(key).asker.caller, refusal.clone());
+        }
+    }
+
     fn park(&mut self, out: &mut Outbox<C>, listener: Listener<C>) {
         let client = listener.asker.client;
         if !self.shares.try_take(client.holder(), 1) {

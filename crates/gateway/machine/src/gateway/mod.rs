@@ -16,7 +16,7 @@ use crate::{
     feed::Feed,
     fitness::{Fitness, Signs},
     jobs::{Blocks, Jobs},
-    limits::{LONG_OUTAGE, TICK},
+    limits::{LISTENERS_MOVED, LONG_OUTAGE, TICK},
     listeners::Listeners,
     offers::Offers,
     outbox::{Outbox, Purpose},
@@ -215,6 +215,10 @@ impl<C: Caller> Gateway<C> {
             chain.compare(now, &self.replicas);
         }
         self.judge();
+        if self.fitness.unfit() == Some(Unfit::Slow) {
+            let refusal = Unfit::Slow.refusal();
+            (self.listeners).refuse_some(&mut self.out, &refusal, LISTENERS_MOVED);
+        }
         self.steer();
         self.out.tick();
         let accounts = self.chain.as_ref().map(|chain| &chain.accounts);
@@ -357,7 +361,7 @@ impl<C: Caller> Gateway<C> {
         if unfit != Unfit::Draining {
             self.jobs.send_away(&mut self.out, &unfit.refusal(), false);
         }
-        if unfit.affects_reads() {
+        if unfit.affects_reads() && unfit != Unfit::Slow {
             self.listeners.refuse_all(&mut self.out, &unfit.refusal());
         }
         self.advance();

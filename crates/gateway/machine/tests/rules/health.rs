@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use tally_api::{Call, Cause};
 use tally_gateway_machine::{Config, Trouble, Unfit};
+use tally_protocol::Tag;
 
 use crate::world::{Phone, World, config};
 
@@ -127,6 +128,27 @@ fn a_gateway_on_a_slow_link_sends_its_wallets_away_until_it_is_well() {
     assert_eq!(changes_of_mind(&mut world, 25_000, |_| {}), 0);
     delay_all(&mut world, 0);
     assert_eq!(changes_of_mind(&mut world, 4000, |_| {}), 1);
+}
+
+#[test]
+fn a_slow_gateway_sends_its_listeners_away_a_few_at_a_time() {
+    let mut world = World::new();
+    let mailbox = Call::Notes {
+        tag: Tag([1; 8]),
+        from_position: 0,
+        limit: 1,
+        wait_ms: 3_600_000,
+    };
+    let phones: Vec<_> = (0..2000).map(|_| world.call(mailbox.clone())).collect();
+    let waiting = || phones.iter().filter(|it| it.waits()).count();
+    world.run(3000);
+    assert_eq!(waiting(), 2000);
+    delay_all(&mut world, 200);
+    world.run(2000);
+    assert_eq!(world.figures().unfit, Some(Unfit::Slow));
+    assert!((1500..2000).contains(&waiting()), "{}", waiting());
+    world.run(7000);
+    assert_eq!((waiting(), world.figures().listeners), (0, 0));
 }
 
 #[test]

@@ -184,7 +184,7 @@ impl Sequencer {
             credit_bytes: self.admission.credit(id),
             leader: self.leader,
             open_for_us: self.closer.due_at().saturating_sub(now).as_micros() as u32,
-            others_delay_ms: others.filter_map(|(_, hint)| hint.delay_ms).min(),
+            others_delay_ms: typical_delay(others.map(|(_, hint)| hint.delay_ms)),
             ..Grant::default()
         };
         Some((id, grant))
@@ -202,4 +202,12 @@ impl Sequencer {
             .filter_map(|(id, it)| Some((*id, it.hint?)));
         hints.filter(move |(_, hint)| now < hint.at + HINT_LASTS)
     }
+}
+
+/// The lower median, where a gateway that has no room counts as the slowest. Among many gateways one
+/// is always idle or lucky, and the rest must not all send it their wallets.
+fn typical_delay(delays_ms: impl Iterator<Item = Option<u32>>) -> Option<u32> {
+    let mut delays_ms: Vec<_> = delays_ms.collect();
+    delays_ms.sort_unstable_by_key(|delay| (delay.is_none(), *delay));
+    *delays_ms.get(delays_ms.len().checked_sub(1)? / 2)?
 }

@@ -230,3 +230,24 @@ fn only_a_wait_that_every_gateway_sees_stretches_blocks() {
     assert_eq!(promise([Some(50_000), Some(10_000)]), 200);
     assert_eq!(promise([Some(25_000), None]), 500);
 }
+
+#[test]
+fn a_gateway_is_compared_with_the_typical_other_and_with_none_if_most_have_no_room() {
+    let told = |others: &[Option<u32>]| {
+        let mut leader = Leader::new(others.len() as u64 + 1);
+        for (id, &delay_ms) in (1..).zip(others) {
+            let offered = Offered {
+                delay_ms,
+                ..Offered::default()
+            };
+            leader.sequencer.handle_hint(ms(100), id, &offered);
+        }
+        leader.poll(ms(125));
+        leader.grants[0].others_delay_ms
+    };
+    assert_eq!(told(&[]), None);
+    assert_eq!(told(&[None, Some(5)]), Some(5));
+    assert_eq!(told(&[Some(90), Some(5)]), Some(5));
+    assert_eq!(told(&[Some(90), None, Some(5), Some(80)]), Some(80));
+    assert_eq!(told(&[None, Some(5), None]), None);
+}
