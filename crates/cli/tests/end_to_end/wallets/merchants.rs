@@ -95,6 +95,31 @@ async fn watch_prints_each_payment_once_across_a_crash_and_lets_a_refund_in() {
 }
 
 #[tokio::test]
+async fn watch_and_the_statement_go_on_past_a_note_that_only_another_device_could_read() {
+    let (town, issuer) = Town::start().await;
+    let shop = town.person("shop").await;
+    let till = town.restore("till", &shop).await;
+    let mut unreadable: tally_kernel::Address = shop.address.parse().unwrap();
+    unreadable.sealing_key = tally_protocol::SealingKey::from_secret(&[1; 32]);
+    let pay = ["pay", &unreadable.to_string(), "50", "--key", "garbled"];
+    issuer.json(&pay).await;
+    let receipt = issuer.run(&["receipt", "garbled"]).await.success();
+    let receipt = town.write("receipt", receipt);
+    shop.json(&["claim", "--receipt", &receipt]).await;
+    issuer.pay(&shop, 7, &[]).await;
+
+    for device in [&till, &town.restore("restored", &shop).await] {
+        let printed = device.run(&["watch", "--once"]).await.success();
+        assert!(printed.contains(r#""amount":7"#), "it printed {printed:?}");
+        let csv = device.run(&["history", "--csv"]).await.success();
+        let rows = csv::Reader::from_reader(csv.as_bytes()).into_records();
+        let changes: Vec<_> = rows.map(|row| row.unwrap()[4].to_owned()).collect();
+        assert_eq!(changes, ["50", "7"]);
+    }
+    town.network.finish().await;
+}
+
+#[tokio::test]
 async fn a_request_is_paid_once_and_its_receipt_convinces_a_stranger_offline() {
     let (town, issuer) = Town::start().await;
     let (shop, memo) = (town.person("shop").await, "=HYPERLINK(\"x\");@A1 \u{1b}[2J");

@@ -158,10 +158,9 @@ impl Step<'_> {
         self.take_notes(&page, &page.notes[start..end], &positions[start..end])?;
 
         let (progress, is_upgraded) = (&mut self.core.progress, tip.version != FIRST_VERSION);
-        if is_old {
-            let finished = is_upgraded && (!page.more || end < positions.len());
-            progress.old_cursor = if finished { u64::MAX } else { cursor.max(to) };
-        }
+        // A network that began at version 2 has no old mailbox, and so nothing to wait for there.
+        let is_done = !is_old || (is_upgraded && (!page.more || end < positions.len()));
+        progress.old_cursor = if is_done { u64::MAX } else { cursor.max(to) };
         if !(is_old && is_upgraded) {
             progress.cursor = progress.cursor.max(to);
             self.core.notes.forget_consumed_before(to);
