@@ -23,8 +23,24 @@ The file keeps how far each gateway has listed, and a stretch is done once two h
 phone that only listens makes no call, and a caller waits four round trips at most. Nothing is unsealed twice. The first draft let one check run at a time,
 which a liar could have drawn out for ever; a new one now replaces the last.
 
-The test moves the file's cursor as a false page would. No test runs a lying gateway. A hidden note that another device has claimed meanwhile
-enters the history and the statement, but `watch` on this device may already have passed its cursor.
+### With a gateway that really lies
+
+The first test only moved the file's cursor. The tests now put a server with a true certificate in front of a real gateway, and it leaves notes out. That found two faults.
+
+**`watch`, webhooks and the statement could stop for good, with no liar at all.** They wait at a claimed note that the file lacks until both mailboxes are read past it. A network that began at version 2 has no old
+mailbox, so that cursor stayed 0. One wrongly sealed note, claimed from its receipt, then silenced every other device and every restored one. 447d41e does the same. The old test had that note last, where stopping and passing look alike.
+We noticed only because a new test passed after 60 s, when we expected it to fail. The cursor is now marked as finished.
+
+**That stop had been hiding the second.** One gateway hides a note, another device claims it, and `watch` passes its cursor before the next minute's check: it printed 5 where 700 was due.
+
+| Option | Why not |
+|---|---|
+| Wait at such a note until two gateways have listed it | A till stops while one of two gateways is down, and for good on a network of one |
+| Fetch the note by its position | The same gateway may answer, and no proof covers the sealed bytes |
+| **Check at once, before a page passes such a note** (chosen) | It waits 2 s and four round trips at most, so a wallet that reaches only the liar still skips it |
+
+A page that passes no such note costs one more query of the file and no call. Until the check, a statement shows the hidden note's amount with no id or memo.
+If two gateways hide a note, both marks pass it, and only a restore finds it.
 
 ## 64 false rivals pushed out the owner's attempt
 
@@ -70,3 +86,6 @@ We also saved payrolls, receipts, `client.json`, phrases and links in the forms 
 | A passphrase leaves the history readable | Reading with no passphrase is a documented use. The file is private to its owner |
 | A webhook may come twice, and a receipt can be shown twice | No sender can know that its message was taken |
 | Strangers can slow a gateway | It costs time and no answer |
+| If every replica restarts while most dates are ahead, reclaim windows end early | No replica can tell that from a real outage, through which deadlines must run. `watch` prints only what cannot be taken back |
+| A rollback of most replicas' whole folders, with their stores, records no loss | Nothing is left that knows of the later blocks but the wallets, which do notice. A shared store is such a witness |
+| Only the device that claims a wrongly sealed note can print it | The note is in no record. Other devices' statements show its amount |

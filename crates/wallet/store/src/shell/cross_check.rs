@@ -13,7 +13,7 @@ use futures::future::join_all;
 use rand::seq::SliceRandom;
 use tally_api::{Call, NotesPage, PositionsPage};
 use tally_client::Link;
-use tally_timing::HICCUP;
+use tally_timing::{HICCUP, SLOWEST_ANSWER};
 use tokio::{task::JoinHandle, time::timeout};
 
 use super::{
@@ -21,7 +21,7 @@ use super::{
     driver::{Driver, Input},
     run_on,
 };
-use crate::{Error, Time};
+use crate::{Error, Incoming, Time};
 
 /// One more than may lie.
 const GATEWAYS: usize = 2;
@@ -37,11 +37,15 @@ const WATCHERS_PERIOD: Duration = Duration::from_secs(60);
 pub(crate) struct Listed(BTreeMap<String, u64>);
 
 impl Listed {
-    fn next_for(&self, gateway: &str) -> u64 {
+    /// No note is hidden before this position.
+    fn agreed(&self) -> u64 {
         let mut ends: Vec<_> = self.0.values().copied().collect();
         ends.sort_unstable();
-        let agreed = ends.into_iter().nth_back(GATEWAYS - 1);
-        agreed.max(self.0.get(gateway).copied()).unwrap_or(0)
+        ends.into_iter().nth_back(GATEWAYS - 1).unwrap_or(0)
+    }
+
+    fn next_for(&self, gateway: &str) -> u64 {
+        self.agreed().max(self.0.get(gateway).copied().unwrap_or(0))
     }
 }
 
@@ -64,20 +68,54 @@ impl OpenWallet {
         let wait = ROUND_TRIPS_WAITED * self.client().round_trip() + HICCUP;
         Ok(matches!(timeout(wait, check).await, Ok(Ok(true))))
     }
+
+    /// A reader's cursor never goes back, so it passes another device's claim of a note that this
+    /// one has not seen only after a check. A gateway that does not answer holds up no till for long.
+    pub(super) async fn checked_incoming(
+        &self,
+        cursor: u64,
+        limit: usize,
+    ) -> Result<Vec<Incoming>, Error> {
+        let mut checked = None;
+        loop {
+            let read = self.read(move |book| {
+                let page = book.incoming(cursor, limit)?;
+                let end = page.last().map_or(0, |it| it.cursor);
+                Ok((book.last_unseen_between(cursor, end)?, page))
+            });
+            let (unseen, page) = read.await?;
+            if unseen <= checked {
+                return Ok(page);
+            }
+            checked = unseen;
+            let start = move |it: &mut Driver| {
+                Ok((unseen >= Some(it.store.listed.agreed())).then(|| it.listings()))
+            };
+            if let Some(check) = self.with(start).await? {
+                let wait = ROUND_TRIPS_WAITED * self.client().round_trip() + SLOWEST_ANSWER;
+                _ = timeout(wait, check).await;
+            }
+        }
+    }
 }
 
 impl Driver {
-    /// It replaces the last one, which a gateway could draw out for ever.
-    fn cross_check(&mut self) -> JoinHandle<bool> {
+    /// Whether they find a note.
+    fn listings(&self) -> impl Future<Output = bool> + use<> {
         let mut links = self.handles.client.links().to_vec();
         links.shuffle(&mut rand::rng());
         links.sort_by_key(|link| link.failure().is_some());
         links.truncate(GATEWAYS);
         let inputs = self.handles.inputs.clone();
-        let check = self.handles.runtime.spawn(async move {
+        async move {
             let lists = links.iter().map(|link| list_again(&inputs, link));
             join_all(lists).await.contains(&true)
-        });
+        }
+    }
+
+    /// It replaces the last one, which a gateway could draw out for ever.
+    fn cross_check(&mut self) -> JoinHandle<bool> {
+        let check = self.handles.runtime.spawn(self.listings());
         let next = (self.now() + WATCHERS_PERIOD, check.abort_handle());
         if let Some((_, last)) = self.last_cross_check.replace(next) {
             last.abort();

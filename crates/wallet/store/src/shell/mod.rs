@@ -260,7 +260,7 @@ impl OpenWallet {
             self.catch_up().await?;
             self.has_caught_up.store(true, Ordering::Relaxed);
         }
-        let read = || self.read(move |book| book.incoming(cursor, limit));
+        let read = || self.checked_incoming(cursor, limit);
         match read().await {
             Err(Error::UnknownCursor { .. } | Error::Rereading) => {
                 self.sync().await.and(read().await)

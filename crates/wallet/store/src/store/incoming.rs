@@ -105,6 +105,13 @@ impl Book {
         Ok(found)
     }
 
+    /// The highest position that was claimed between these cursors, and of which the file has no note.
+    pub(crate) fn last_unseen_between(&self, after: u64, end: u64) -> Result<Option<u64>, Error> {
+        let sql = "SELECT max(position) FROM consumed LEFT JOIN notes USING (position)
+            WHERE cursor > ? AND cursor < ? AND body IS NULL";
+        self.value(sql, [after.min(end), end])
+    }
+
     /// Every note of the mailbox before this position is in the file.
     pub(super) fn read_up_to(&self) -> Result<u64, Error> {
         let progress = self.progress()?;

@@ -1,0 +1,159 @@
+//! A gateway that has a true certificate, and leaves notes out of its answers.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+};
+
+use tally_api::{
+    Answer, Call, Cause, Refusal, Request, Response,
+    serve::{Handler, Incoming},
+};
+use tally_client::Client;
+use tally_kernel::SealingSecret;
+use tally_node::{Peer, serve_public, testing::loopback_listener};
+use tokio::task::JoinSet;
+
+use super::{Person, Town, merchants::Watch};
+use crate::harness::{eventually, text};
+
+/// Stands in front of a real gateway.
+struct Front {
+    behind: Client,
+    /// It hides the notes of the blocks below this height.
+    hides_below: AtomicU64,
+    /// It sends a reader of the mailbox to another gateway, as one that lags would.
+    lags: AtomicBool,
+    hidden: AtomicUsize,
+}
+
+impl Front {
+    async fn answer(&self, request: Request) -> Result<Response, Refusal> {
+        let reads_mailbox = matches!(request.call, Call::Notes { .. });
+        if reads_mailbox && self.lags.load(Relaxed) {
+            return Err(Refusal::new(Cause::Behind, "this gateway lags"));
+        }
+        let mut response = self.behind.call(request).await?;
+        let hides_below = self.hides_below.load(Relaxed);
+        match &mut response.answer {
+            Answer::Notes(page) if reads_mailbox => {
+                let hidden = page.notes.extract_if(.., |it| it.path.height < hides_below);
+                self.hidden.fetch_add(hidden.count(), Relaxed);
+                page.blocks.retain(|it| it.header.height >= hides_below);
+            }
+            Answer::NotePositions(page) if hides_below > 0 => page.positions.clear(),
+            _ => {}
+        }
+        Ok(response)
+    }
+}
+
+impl Handler for Front {
+    fn handle(self: &Arc<Self>, calls: Vec<Incoming>) {
+        for Incoming { request, responder } in calls {
+            let this = self.clone();
+            tokio::spawn(async move { responder.respond(this.answer(request).await) });
+        }
+    }
+}
+
+/// The wallet's two gateways. Its pages come from the first, which lies.
+struct Fronts {
+    liar: Arc<Front>,
+    other: Arc<Front>,
+    _servers: JoinSet<anyhow::Result<()>>,
+}
+
+impl Fronts {
+    async fn serve(town: &Town, person: &Person) -> Self {
+        let (mut file, mut servers) = (town.network.client_file(), JoinSet::new());
+        let [liar, other] = [0, 1].map(|index| {
+            let front = Arc::new(Front {
+                behind: town.network.gateway(index),
+                hides_below: if index == 0 { u64::MAX } else { 0 }.into(),
+                lags: (index == 1).into(),
+                hidden: 0.into(),
+            });
+            let tls = town.network.folder(Peer::gateway(index)).unwrap().tls;
+            let ((listener, address), handler) = (loopback_listener(), front.clone());
+            let secret = SealingSecret::new(&rand::random());
+            file.gateways[index as usize] = address;
+            file.gateway_keys[index as usize] = secret.public();
+            let (routes, never) = Default::default();
+            servers.spawn(async move {
+                serve_public(&tls, secret, handler, routes, listener, never).await
+            });
+            front
+        });
+        let path = town.path("fronts.json");
+        file.write(&path).unwrap();
+        person.json(&["network", text(&path)]).await;
+        Self {
+            liar,
+            other,
+            _servers: servers,
+        }
+    }
+
+    /// The liar's page was believed, so no later page will hold the note.
+    async fn hide_from(&self, person: &Person) {
+        let is_hidden = async || {
+            person.json(&["balance"]).await;
+            (self.liar.hidden.load(Relaxed) > 0).then_some(())
+        };
+        eventually("the liar has left the note out", is_hidden).await;
+        self.other.lags.store(false, Relaxed);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_lying_gateway_cannot_hide_a_note_from_a_phone() {
+    let (town, issuer) = Town::start().await;
+    let phone = town.person("phone").await;
+    let fronts = Fronts::serve(&town, &phone).await;
+    issuer.pay(&phone, 700, &[]).await;
+    fronts.hide_from(&phone).await;
+    let claimed = async || (phone.json(&["claim"]).await["balance"] == 700).then_some(());
+    eventually("the hidden note is claimed", claimed).await;
+    phone.pay(&issuer, 700, &[]).await;
+    assert_eq!(phone.money().await, [0, 0, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn watch_skips_no_payment_that_a_gateway_hid_and_another_device_claimed() {
+    let (town, issuer) = Town::start().await;
+    let till = town.person("till").await;
+    let tablet = town.restore("tablet", &till).await;
+    let Fronts { liar, .. } = &Fronts::serve(&town, &till).await;
+    let mut watch = Watch::start(&till, &0.into());
+    liar.hides_below.store(0, Relaxed);
+    issuer.pay(&till, 1, &[]).await;
+    assert_eq!(watch.next().await["amount"], 1);
+
+    liar.hides_below.store(u64::MAX, Relaxed);
+    let height = issuer.pay(&till, 700, &[]).await["height"].as_u64();
+    let is_hidden = async || (liar.hidden.load(Relaxed) > 0).then_some(());
+    eventually("the liar has left the note out", is_hidden).await;
+    liar.hides_below.store(height.unwrap() + 1, Relaxed);
+    assert_eq!(tablet.json(&["claim"]).await["balance"], 701);
+    issuer.pay(&till, 5, &[]).await;
+    for amount in [700, 5] {
+        assert_eq!(watch.next().await["amount"], amount);
+    }
+    town.network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_note_that_two_gateways_hid_is_found_by_a_restore() {
+    let (town, issuer) = Town::start().await;
+    let phone = town.person("phone").await;
+    let fronts = Fronts::serve(&town, &phone).await;
+    fronts.other.hides_below.store(u64::MAX, Relaxed);
+    issuer.pay(&phone, 700, &[]).await;
+    fronts.hide_from(&phone).await;
+    assert_eq!(phone.money().await, [0, 0, 0]);
+    let restored = town.restore("restored", &phone).await;
+    assert_eq!(restored.money().await, [0, 700, 0]);
+    town.network.finish().await;
+}
