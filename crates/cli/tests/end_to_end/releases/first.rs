@@ -1,5 +1,6 @@
 //! The data of release 0.1.0, whose chain is of version 1.
 
+use serde_json::Value;
 use tally_cluster::LocalCluster;
 use tally_node::{Peer, Role};
 
@@ -91,28 +92,35 @@ async fn a_released_backup_fits_an_upgraded_network_which_waits_for_every_replic
     assert_eq!(release.audit().await["transactions"], 8);
 }
 
+impl Release {
+    /// From the backup that release 0.1.0 saved.
+    async fn restore_every_disk(&self) {
+        let (network, store) = (self.path("net"), self.path("backups"));
+        let cluster = LocalCluster::open(TALLY.as_ref(), network.as_ref()).unwrap();
+        for replica in cluster.nodes_of(Role::Replica) {
+            cluster.wipe(replica).unwrap();
+            let folder = self.path(&format!("net/{replica}"));
+            let restored = run(["backup", "restore", "--dir", &folder, "--store", &store]).await;
+            restored.success();
+            cluster.start(replica).unwrap();
+        }
+        run(["backup", "resume", "--dir", &network]).await.success();
+        cluster.stop_all().await.unwrap();
+        drop(cluster);
+    }
+}
+
 #[tokio::test]
 async fn a_restore_of_every_disk_from_before_the_upgrade_records_the_loss() {
     let (_turn, release) = (turn().await, Release::unpack(1).await);
-    let (network, store) = (release.path("net"), release.path("backups"));
-    let bo = release.made("bo", "address");
+    let (network, bo) = (release.path("net"), release.made("bo", "address"));
     let up = Up::start(network.as_ref()).await;
     release
         .wallet("ann", &["pay", &bo, "5", "--key", "lost"])
         .await;
     up.ctrl_c().await;
 
-    let cluster = LocalCluster::open(TALLY.as_ref(), network.as_ref()).unwrap();
-    for replica in cluster.nodes_of(Role::Replica) {
-        cluster.wipe(replica).unwrap();
-        let folder = release.path(&format!("net/{replica}"));
-        let restored = run(["backup", "restore", "--dir", &folder, "--store", &store]).await;
-        restored.success();
-        cluster.start(replica).unwrap();
-    }
-    run(["backup", "resume", "--dir", &network]).await.success();
-    cluster.stop_all().await.unwrap();
-    drop(cluster);
+    release.restore_every_disk().await;
     let up = Up::start(network.as_ref()).await;
     let tip = run(["block", "--json", "--network", &network]).await.json();
     assert!(tip["version"] == 2 && tip["restored_ms"] != 0, "{tip}");
@@ -121,5 +129,41 @@ async fn a_restore_of_every_disk_from_before_the_upgrade_records_the_loss() {
         .wallet("ann", &["pay", &bo, "7", "--key", "new"])
         .await;
     assert_eq!(release.audit().await["supply"], 10_000);
+    up.ctrl_c().await;
+}
+
+#[tokio::test]
+async fn watch_skips_no_payment_after_a_restore_from_before_the_upgrade() {
+    let (_turn, release) = (turn().await, Release::unpack(1).await);
+    let (network, bo) = (release.path("net"), release.made("bo", "address"));
+    let watch = async |cursor: &Value| {
+        let (file, cursor) = (release.path("bo.wallet"), cursor.to_string());
+        run([
+            "wallet", "-w", &file, "watch", "--once", "--cursor", &cursor,
+        ])
+        .await
+    };
+    let lines = |printed: String| -> Vec<Value> {
+        let lines = printed.lines().map(serde_json::from_str);
+        lines.map(Result::unwrap).collect()
+    };
+    let up = Up::start(network.as_ref()).await;
+    release.wallet("ann", &["pay", &bo, "5"]).await;
+    let before = lines(watch(&0.into()).await.success());
+    up.ctrl_c().await;
+
+    release.restore_every_disk().await;
+    let up = Up::start(network.as_ref()).await;
+    release.wallet("ann", &["balance"]).await;
+    release.wallet("ann", &["pay", &bo, "7"]).await;
+    // The new payment takes the lost one's place in the new claim.
+    release.wallet("bo", &["claim"]).await;
+    let (kept, lost) = (&before[0]["cursor"], &before.last().unwrap()["cursor"]);
+    let refused = watch(lost).await;
+    refused.fails_with(&format!("The last one before it is {kept}."));
+    let since = lines(watch(kept).await.success());
+    let mut amounts: Vec<_> = since.iter().map(|it| it["amount"].as_u64()).collect();
+    amounts.sort_unstable();
+    assert_eq!(amounts, [3, 7, 20, 400].map(Some));
     up.ctrl_c().await;
 }

@@ -5,14 +5,15 @@ use std::{fs, path::Path, time::Duration};
 
 use tally_api::{Call, Cause, pb::replica_client::ReplicaClient};
 use tally_client::Client;
+use tally_cluster::{LocalCluster, NetworkSpec, Shape};
 use tally_kernel::{SealingSecret, Witness};
 use tally_node::{ClientFile, NodeFolder, Peer, Role, SecretName};
-use tally_protocol::{Attestation, Genesis, Header, Receipt, SignedHeader, decode, encode};
+use tally_protocol::{Attestation, Genesis, Grant, Header, Receipt, SignedHeader, decode, encode};
 use tally_wallet::Book;
 use tokio_util::sync::CancellationToken;
 
 use super::{Person, Town};
-use crate::harness::{Network, eventually, run, settle, text};
+use crate::harness::{Network, TALLY, eventually, prover, run, settle, text};
 
 async fn credential(network: &Network, args: &[&str]) -> String {
     let args = [&["credential"], args].concat();
@@ -489,4 +490,58 @@ async fn a_stolen_scalers_folder_is_refused() {
     .await;
     assert_eq!(sees(&network.folder(scaler).unwrap()).await, 2);
     town.network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_stolen_issuer_key_had_minted_is_frozen() {
+    let (town, thief) = Town::start().await;
+    let (network, fence) = (&town.network, town.person("fence").await);
+    credential(network, &["replace", "issuer"]).await;
+    thief.pay(&fence, 1, &[]).await;
+    let freeze = ["control", "freeze", &thief.address];
+    network.tally(&freeze).await.success();
+    let pay = ["pay", &fence.address, "999", "--give-up", "3"];
+    thief.run(&pay).await.fails_with("frozen");
+    assert_eq!(fence.money().await, [0, 1, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_stolen_phrase_holds_nothing_once_everything_is_paid_to_a_new_account() {
+    let (town, issuer) = Town::start().await;
+    let (owner, new) = (town.person("owner").await, town.person("new").await);
+    issuer.pay(&owner, 100, &[]).await;
+    owner.json(&["claim"]).await;
+    issuer.pay(&owner, 20, &[]).await;
+    let thief = town.restore("thief", &owner).await;
+    assert_eq!(thief.money().await, [100, 20, 0]);
+
+    owner.pay(&new, 120, &[]).await;
+    let pay = ["pay", &issuer.address, "1"];
+    thief.run(&pay).await.fails_with("overdraft");
+    assert_eq!(thief.money().await, [0, 0, 0]);
+    assert_eq!(new.money().await, [0, 120, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_stolen_operators_folder_is_worth_nothing_on_a_new_network() {
+    let (network, dir) = (Network::start().await, tempfile::tempdir().unwrap());
+    let spec = NetworkSpec {
+        work_rounds: Some(1000),
+        ..NetworkSpec::default()
+    };
+    let old = LocalCluster::create(TALLY.as_ref(), dir.path(), Shape::default(), spec).unwrap();
+    assert!(reaches_a_replica(network.operator().folder(), &network).await);
+    assert!(!reaches_a_replica(old.operator().folder(), &network).await);
+
+    let key = old.operator().certify(Grant::Prover).unwrap();
+    let thief = prover(network.genesis(), &key);
+    let payment = network
+        .account()
+        .payment(&network.tip().await, &network.account(), 1);
+    let forged = network.submit_with(&thief, &payment.intent);
+    let refusal = settle(network.reader.client(), forged).await.unwrap_err();
+    assert_eq!(refusal.cause(), Cause::UnknownKey);
+    network.finish().await;
 }

@@ -149,6 +149,24 @@ fn a_stale_or_borrowed_ticket_is_worth_nothing() {
 }
 
 #[test]
+fn a_ticket_under_a_key_that_was_replaced_is_worth_nothing() {
+    for (key, jumps_the_line) in [(testing::TICKET_KEY, true), (b"another", false)] {
+        let ticket = full_pool().refusal_of(payment(100)).ticket;
+        let mut pool = Pool::holding(41, 1);
+        pool.run(secs(1));
+        keep_full(&mut pool, secs(5));
+        pool.machine.set_ticket_key(key);
+        let started = pool.assigned.len();
+        pool.ask(Request {
+            ticket: signed(ticket),
+            ..payment(100)
+        });
+        pool.run(PROOF);
+        assert_eq!(pool.assigned[started] == (0, 100), jumps_the_line);
+    }
+}
+
+#[test]
 fn a_ticket_from_a_clock_far_ahead_does_not_lock_its_holder_out() {
     let mut pool = Pool::new(1, 1);
     pool.ask(payment(0));

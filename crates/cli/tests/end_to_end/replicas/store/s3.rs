@@ -5,18 +5,27 @@ use std::{
     net::{SocketAddr, TcpListener},
     path::Path,
     process::Stdio,
+    time::{Duration, Instant},
 };
 
+use futures::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
+use tally_cluster::Reading;
+use tally_node::testing::{Conditions, Proxy};
+use tally_protocol::{Outcome, Receipt};
 use tempfile::TempDir;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     process::{Child, Command},
+    time::timeout,
 };
 
 use super::{ALL, Replicas, settings};
-use crate::harness::{eventually, run, text};
+use crate::{
+    harness::{PATIENCE, eventually, run, text},
+    replicas::{Paid, final_outcome, reads::chained},
+};
 
 const USER: &str = "tally-test";
 const PASSWORD: &str = "only-for-this-test";
@@ -149,7 +158,7 @@ async fn a_real_s3_server_holds_old_blocks_and_backups_and_may_hang() {
     replicas.wait_ready(&ALL).await.unwrap();
     let (reader, block) = (replicas.only(ALL[0]), paid[0].1.height());
     let stuck = (0..20).map(|_| reader.block(block));
-    let (stuck, meanwhile) = tokio::join!(futures::future::join_all(stuck), replicas.pay_often());
+    let (stuck, meanwhile) = tokio::join!(join_all(stuck), replicas.pay_often());
     assert!(stuck.iter().all(Result::is_err));
     paid.extend(meanwhile);
     replicas.alarm_with(ALL[0], "no answer in").await;
@@ -187,4 +196,84 @@ async fn a_real_s3_server_gets_new_keys_and_the_replicas_take_them_in_turn() {
     paid.push(replicas.pay_and_back_up().await);
     replicas.assert_all_keep(&paid).await;
     replicas.audit_and_finish().await;
+}
+
+impl Replicas {
+    /// The first payments of `accounts` accounts, each of which then pays in 30 more large blocks.
+    async fn pay_in_turns(&self, accounts: usize) -> Vec<Paid> {
+        let chains: Vec<_> = (0..accounts).map(|_| chained(self.draft(0), 31)).collect();
+        let mut firsts = Vec::new();
+        for turn in 0..31 {
+            let own = chains.iter().map(|chain| chain[turn].clone());
+            let block = own.flat_map(|own| [own, self.draft(30)]);
+            let paid = self.commit(block.collect()).await;
+            firsts.extend(paid.into_iter().step_by(2).filter(|_| turn == 0));
+        }
+        firsts
+    }
+
+    async fn restart_with(&self, checkpoint_blocks: i64, local_bytes: i64) {
+        for replica in ALL {
+            let mut folder = self.folder(replica).unwrap();
+            folder.config.settings["checkpoint_blocks"] = checkpoint_blocks.into();
+            folder.config.settings["store"]["local_bytes"] = local_bytes.into();
+            folder.save_config().unwrap();
+        }
+        self.restart_all().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs `minio`, which .ci/run installs"]
+async fn a_real_s3_server_gives_918_old_outcomes_while_a_replica_is_rebuilt() {
+    const NEVER: i64 = 1_000_000;
+    let (_server, address, _dir) = start_minio().await;
+    let replicas = replicas_with_store_at(address).await;
+    replicas.restart_with(NEVER, 1 << 30).await;
+    let mut old = Vec::new();
+    for _ in 0..9 {
+        old.push(replicas.pay_in_turns(102).await);
+    }
+    // Neighbours in the queue are not neighbours in the chain.
+    let old: Vec<_> = (0..918).map(|it| &old[it % 9][it / 9]).collect();
+    replicas.pass_blocks(40).await;
+    let held = replicas.segments();
+    replicas.restart_with(100, 0).await;
+    for path in held {
+        let is_gone = async || {
+            replicas.pay(1).await;
+            (!path.exists()).then_some(())
+        };
+        eventually("the blocks have left the disks", is_gone).await;
+    }
+
+    let far = Conditions {
+        round_trip: Duration::from_millis(20),
+        bytes_per_second: Some(12_500_000),
+        ..Conditions::default()
+    };
+    let link = Proxy::to(&address.to_string(), far);
+    let endpoint = format!("http://{}", link.address);
+    replicas.edit_store_settings(|store| store["endpoint"] = endpoint.clone().into());
+    let [asked, _, rebuilt] = ALL;
+    replicas.kill_all();
+    replicas.wipe(rebuilt).unwrap();
+    replicas.restart_with(NEVER, 1 << 30).await;
+    let missing = async || {
+        let metrics = replicas.operator().metrics(rebuilt).await.unwrap();
+        Reading::parse(&metrics).get("blocks_missing").unwrap()
+    };
+    assert!(missing().await > 0.0);
+
+    let (reader, began) = (replicas.only(asked), Instant::now());
+    let answers = old.iter().map(async |(intent, receipt)| {
+        let outcome = timeout(PATIENCE, final_outcome(&reader, intent)).await;
+        let is_it = |it: &Receipt| it.block.header == receipt.block.header;
+        matches!(outcome, Ok(Outcome::Committed(it)) if is_it(&it))
+    });
+    let answered = join_all(answers).await.into_iter().filter(|it| *it).count();
+    let (took, bytes, left) = (began.elapsed(), link.traffic().bytes(), missing().await);
+    println!("{answered} answers in {took:?}, for {bytes} bytes, with {left} blocks to rebuild");
+    assert_eq!(answered, old.len());
+    replicas.pay(1).await;
 }

@@ -1,6 +1,6 @@
 //! Backups of a stopped replica, in a folder.
 
-use std::{fs, os::unix::fs::MetadataExt};
+use std::{fs, os::unix::fs::MetadataExt, path::PathBuf, process::Command};
 
 use super::{ALL, Replicas, files_under, flip_bits, objects, settings};
 use crate::harness::{run, text};
@@ -138,4 +138,46 @@ async fn a_saved_backup_holds_the_blocks_that_had_left_the_disk_and_fills_a_moun
     replicas.resume_restored().await;
     replicas.assert_all_keep(&paid).await;
     replicas.audit_and_finish().await;
+}
+
+/// A small disk in memory.
+struct Mount(PathBuf);
+
+impl Mount {
+    fn on(folder: PathBuf) -> Self {
+        fs::create_dir_all(&folder).unwrap();
+        let mut mount = Command::new("mount");
+        mount.args(["-t", "tmpfs", "-o", "size=256m", "tmpfs", text(&folder)]);
+        assert!(mount.status().unwrap().success());
+        Self(folder)
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs the right to mount"]
+async fn a_real_mount_takes_a_restore_from_either_kind_of_backup() {
+    let store = tempfile::tempdir().unwrap();
+    let replicas = Replicas::start_with(settings(Some(text(store.path())))).await;
+    let (mut paid, dir) = (replicas.pay_and_age().await, replicas.dir().join("saved"));
+    let saved = ["--store", text(&dir)];
+    replicas.stop(ALL[0]).await.unwrap();
+    replicas.backup("save", ALL[0], &saved).await.success();
+    let mut mounts = Vec::new();
+    for (replica, from) in [(ALL[0], &saved[..]), (ALL[1], &[])] {
+        replicas.kill(replica);
+        replicas.wipe(replica).unwrap();
+        mounts.push(Mount::on(replicas.data(replica)));
+        replicas.backup("restore", replica, from).await.success();
+        replicas.start_node(replica);
+        replicas.wait_ready(&ALL).await.unwrap();
+        paid.push(replicas.pay(1).await);
+        replicas.assert_keeps(replica, &paid).await;
+    }
+    replicas.kill_all();
 }
