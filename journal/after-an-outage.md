@@ -119,4 +119,5 @@ A flipped byte in a replica's own file made it differ from its sound copy, and t
   - 810146 was very likely the wallet's fault after all. Every payee claimed throughout those 90 s, and the waiting reclaim never asked whether its note was still there. It now looks once a minute.
   - In 810190 we found no fault. A stray answer takes the first 16 s. Then the phone, set to prove for itself, proves 16 transactions without a break, since overdrafts, claims and rotations
     part its payments. The allowance counts such a backlog only for the issuer. One that counted it for all would be looser, so such a seed can fail again.
+  - On c68748c, 400 fresh seeds from 930000 all passed.
 - Late outcomes on slow disks and on slow or lossy links were not looked for.
