@@ -12,6 +12,9 @@ const SHORTEST_TURN: Duration = Duration::from_micros(500);
 /// It is crowded from a sample in which it all but never rested, until all the work would fit.
 const CROWDED_AT: f64 = 0.97;
 const ROOMY_AT: f64 = 0.85;
+/// Work takes about twice as long away, where it is not gathered into turns and each piece wakes a
+/// thread. Counted in full, it would keep a thread crowded that could do all of it in half its time.
+const COST_AT_HOME: f64 = 0.5;
 /// The weight of each sample in the averages.
 const NEWEST: f64 = 0.2;
 
@@ -22,7 +25,7 @@ pub(super) struct Load {
     sampled: Instant,
     /// Since the last sample.
     rested: Duration,
-    /// The recent work of the home thread and of the tasks that left it, in threads.
+    /// The share of its time that the recent work would take, with that of the tasks that left.
     work: f64,
     is_crowded: bool,
 }
@@ -58,7 +61,8 @@ impl Load {
     pub fn sample(&mut self, now: Instant, away: Duration) -> bool {
         let period = now - std::mem::replace(&mut self.sampled, now);
         let busy = 1.0 - std::mem::take(&mut self.rested).div_duration_f64(period);
-        self.work += NEWEST * (busy.max(0.0) + away.div_duration_f64(period) - self.work);
+        let away = COST_AT_HOME * away.div_duration_f64(period);
+        self.work += NEWEST * (busy.max(0.0) + away - self.work);
         self.is_crowded = busy > CROWDED_AT || (self.is_crowded && self.work > ROOMY_AT);
         self.is_crowded
     }
@@ -97,5 +101,13 @@ mod tests {
         assert!(run(&mut load, 1.0, 0.0).1);
         assert!(run(&mut load, 0.4, 1.0).1);
         assert!(!run(&mut load, 0.3, 0.3).1);
+    }
+
+    #[test]
+    fn tasks_return_after_a_burst_although_they_cost_more_while_away() {
+        let mut load = Load::new(Instant::now(), TURN);
+        assert!(!run(&mut load, 0.7, 0.0).1);
+        assert!(run(&mut load, 1.0, 0.0).1);
+        assert!(!run(&mut load, 0.5, 0.55).1);
     }
 }
