@@ -173,7 +173,7 @@ impl Outbox {
 
     fn take_filling(&self, state: &mut State) -> Option<Bytes> {
         let length = state.filling.len();
-        let next = Writer::with_room(FULL_MESSAGE_BYTES.min(length + length / 4));
+        let next = Writer::with_room(length.min(FULL_MESSAGE_BYTES) * 5 / 4);
         (length > 0)
             .then(|| (self.connection).until_sent(mem::replace(&mut state.filling, next).finish()))
     }
