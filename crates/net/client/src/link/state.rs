@@ -287,12 +287,15 @@ impl State {
         if !by_datagram || !udp_works || probes_first || outlook.doubts_datagrams {
             self.unwritten.insert(id, body);
         }
-        let is_fresh = self.heard_at.is_some_and(|at| now - at < READING_LIFE);
-        if wait == Wait::SmallPayment && self.is_open && !is_fresh {
+        if wait == Wait::SmallPayment && self.is_open && !self.is_fresh(now) {
             // A session has no acknowledgement, so the answer to this stands for one.
             self.liveness.want_ping();
         }
         id
+    }
+
+    fn is_fresh(&self, now: Instant) -> bool {
+        self.heard_at.is_some_and(|at| now - at < READING_LIFE)
     }
 
     /// Returns whether a datagram should carry this call.
@@ -319,6 +322,8 @@ impl State {
     /// The calls and cancels for the session's next message.
     pub fn take_message(&mut self) -> Option<impl FnOnce() -> Vec<u8> + use<>> {
         let (mut bytes, mut rest) = (0, None);
+        // A listener that renews its subscription after a note is soon pinged anyway.
+        let is_known_well = self.expects_money && self.is_fresh(Instant::now());
         for (&id, body) in &self.unwritten {
             if bytes >= FULL_MESSAGE_BYTES {
                 rest = Some(id);
@@ -328,7 +333,9 @@ impl State {
                 .entry(id)
                 .and_modify(|it| (it.is_written, it.is_sent) = (true, true));
             let length = body.encoded_len();
-            self.liveness.wrote_call(length);
+            if !(is_known_well && Wait::of(body) == Wait::Subscription) {
+                self.liveness.wrote_call(length);
+            }
             bytes += length;
         }
         // Popping them one by one would shift the others each time.

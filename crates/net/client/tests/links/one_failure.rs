@@ -6,7 +6,7 @@ use tally_api::{Call, pb};
 use tally_client::{Client, Connection, Gateways, Learned};
 use tally_node::testing::{Conditions, Proxy};
 
-use crate::servers::{Network, Script, eventually, payment, receipt, send, subscription};
+use crate::servers::{Network, Script, eventually, payment, receipt, send, subscription, tip};
 
 /// Long enough that a busy machine's delays do not look like silence.
 const ROUND_TRIP_MS: u32 = 600;
@@ -174,6 +174,29 @@ async fn a_phone_that_listens_twice_pings_its_gateways_in_turn() {
     }
     let [first, second] = [[true, false], [false, true]];
     assert!(pinged == [first, second, first] || pinged == [second, first, second]);
+}
+
+#[tokio::test]
+async fn a_subscription_that_follows_an_answer_costs_no_ping_of_its_own() {
+    let zones = Zones::holding(1).await;
+    let (phone, held) = (zones.phone(), &zones.network.servers[0].held);
+    phone.expect_money(true);
+    let bytes = || zones.proxies[0].traffic().tcp_bytes;
+    let answer = async {
+        eventually("it listens", || zones.holders() == [0]).await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let before = bytes();
+        eventually("it pings", || bytes() != before).await;
+        held.lock().pop().unwrap().respond(Ok(tip(1)));
+    };
+    tokio::join!(phone.call(subscription()), answer).0.unwrap();
+    phone.send(subscription().into(), |reply| panic!("{reply:?}"));
+    eventually("it listens again", || zones.holders() == [0]).await;
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    let before = bytes();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(bytes(), before);
+    eventually("it pings in its time", || bytes() != before).await;
 }
 
 /// Each asks again as a wallet would. In the background, it takes minutes unless the app tells it.
