@@ -204,13 +204,18 @@ impl Dispatcher {
         }
     }
 
+    fn usual_time(&self) -> Duration {
+        self.patience
+            .with(self.proof_time.max(self.config.proof_time))
+    }
+
     fn lease_time(&self) -> Duration {
-        self.proof_time.max(self.config.proof_time) * self.config.lease_multiple
+        self.usual_time() * self.config.lease_multiple
     }
 
     /// A prover that is late with a proof is asked for an echo. If it is alive it has the whole lease.
     pub(super) fn watch_leases(&mut self, now: Time) {
-        let usual = self.proof_time.max(self.config.proof_time);
+        let usual = self.usual_time();
         let (quiet, silent) = self.provers.check_silences(usual, usual + HICCUP);
         for prover in quiet {
             self.tell_prover(prover, to_prover::Message::Echo(now.as_micros() as u64));

@@ -15,6 +15,7 @@ mod checks;
 mod config;
 mod gateways;
 mod job;
+mod patience;
 mod provers;
 mod queue;
 mod roster;
@@ -38,6 +39,7 @@ pub use self::config::Config;
 use self::gateways::Gateway;
 pub use self::job::{Call, Job, JobKey, Request, key_of};
 use self::job::{Entry, Stage};
+use self::patience::Patience;
 use self::provers::Provers;
 use self::queue::Queue;
 use self::roster::Echoes;
@@ -108,6 +110,7 @@ pub struct Dispatcher {
     others: BTreeMap<u32, wire::Address>,
 
     proof_time: Duration,
+    patience: Patience,
     /// When a slot was last left without a job.
     last_idle: Time,
     /// When there last was a slot at all.
@@ -144,6 +147,7 @@ impl Dispatcher {
         Self {
             index,
             proof_time: config.proof_time.max(MIN_PROOF_TIME),
+            patience: Patience::default(),
             config,
             genesis: genesis.clone(),
             tickets: TicketKey::new(ticket_key),
@@ -287,6 +291,7 @@ impl Dispatcher {
                 self.arrivals_of[class].sample(after);
             }
             self.lapsing_payments.sample(after);
+            (self.patience).sample(self.counters, self.queue.counts().total() > 0);
             self.turned_away.forget_absent(now);
             self.strikes.retain(|_, strikes| strikes.until > now);
         }

@@ -87,3 +87,18 @@ fn dispatchers_that_are_all_short_of_cores_and_late_by_turns_are_all_kept() {
     let proved = world.waits.iter().filter(|it| it.1.is_some()).count() as u64;
     assert!(world.proofs < proved * 11 / 10, "{}", world.proofs);
 }
+
+#[test]
+fn few_jobs_are_proved_twice_in_a_full_pool_of_which_half_is_slow() {
+    let mut world = calm(POOL * 3 / 4);
+    world.slow_provers = u64::from(PROVERS / 2);
+    let mut after = |seconds| {
+        world.run(secs(seconds));
+        let proved = world.waits.iter().filter(|it| it.1.is_some()).count() as u64;
+        (world.proofs, proved)
+    };
+    let (first, last) = (after(5), after(15));
+    let (proofs, proved) = (last.0 - first.0, last.1 - first.1);
+    println!("{proofs} proofs for {proved} jobs");
+    assert!(proofs < proved + proved / 25);
+}

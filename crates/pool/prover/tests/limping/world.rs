@@ -95,6 +95,8 @@ pub struct World {
     /// Proofs that were started.
     pub proofs: u64,
     pub checks: u64,
+    /// So many provers take five times as long over a proof.
+    pub slow_provers: u64,
     /// Jobs that were sent to a dispatcher again.
     pub moves: u32,
     /// By zone, when its paused provers go on.
@@ -141,6 +143,7 @@ impl World {
             live_gateways: GATEWAYS,
             proofs: 0,
             checks: 0,
+            slow_provers: 0,
             moves: 0,
             paused_until: Default::default(),
             crossings: [0; 2],
@@ -449,7 +452,8 @@ impl World {
                     self.proofs += u64::from(!check);
                     self.checks += u64::from(check);
                     self.crossings[1] += u64::from(!check && !link.is_near);
-                    let takes = if check { Duration::ZERO } else { PROOF };
+                    let proof = PROOF * if number < self.slow_provers { 5 } else { 1 };
+                    let takes = if check { Duration::ZERO } else { proof };
                     self.plan(self.now + takes, Happening::Done(link, answer));
                 }
             }
