@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tally_timing::{PROOF, RETRY_PAUSE};
+use tally_timing::{PROOF, RETRY_PAUSE, backoff};
 
 use crate::{Cause, Job, Refusal, Start, TICK, Time};
 
@@ -54,7 +54,8 @@ impl ClaimPace {
         if wait < LAST_TURN {
             self.next_turn = now + wait + Duration::from_secs(1).div_f64(self.rate.max(LEAST_RATE));
         } else {
-            wait = LAST_TURN * (256 + u32::from(job.intent.id().0[0])) / 512;
+            let draw = u32::from(job.intent.id().0[0]) << 24;
+            wait = backoff(LAST_TURN, LAST_TURN, 1, draw);
         }
         let retry_after = wait.checked_sub(SLACK)?;
         Some(Refusal {

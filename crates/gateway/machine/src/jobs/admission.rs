@@ -12,7 +12,7 @@ use std::{
 };
 
 use tally_api::{Call, Cause, Refusal};
-use tally_timing::PROOF;
+use tally_timing::{PROOF, backoff};
 
 use crate::{
     Decoded,
@@ -109,7 +109,7 @@ impl Overload {
     /// `draw` is random, so that those who were shed together do not return together.
     pub fn refusal(&self, draw: u8) -> Refusal {
         let longest = (SHED_PAUSE + self.lasted).min(LONGEST_SHED_PAUSE);
-        let pause = longest * (256 + u32::from(draw)) / 512;
+        let pause = backoff(longest, longest, 1, u32::from(draw) << 24);
         Refusal::new(Cause::Overloaded, "the network is full").with_retry_after(pause)
     }
 }
