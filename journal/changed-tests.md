@@ -122,8 +122,8 @@ It now has a case with a deadline.
 **The 918 outcomes** are the first payments of accounts that each paid in 30 later blocks, which have all left the disks. MinIO is behind 20 ms and 100 Mbit/s, which the rebuild shares,
 and the rebuild was still running at the end of both runs. Each ran once, on busy cores. The reported fault had no answer at all, on a link and a history that we do not have.
 
-**Names** are looked up through nss_wrapper, which gives one process its own hosts file, since no name on the machine had two addresses or one of IPv6. We first called the gateway `localhost`, and
-447d41e then passed once. The look-up had probably fallen back to the machine's own file. The name is now one that only the test knows.
+**Names.** No name on the machine had two addresses or one of IPv6, so a preloaded `getaddrinfo` of five lines answers the wallet's real look-up. We first used nss_wrapper 1.1.12, under which 447d41e once passed and
+today's wallet once aborted. It is not safe on threads: a program that only looks one name up on four threads crashed or got a wrong list in 22 of 200 runs. Both tests then passed 10 of 10.
 
 **The doctored records** all come from one record of 447d41e, 60 s long, written out and judged by each checker's own `main.py`. We took out the calls that the old checker cannot decode.
 It then passes the old checker, while today's finds 1,483 wrong reply ids, 22 answered replays and 2 ignored passes. With those mended both find nothing, and each doctor starts from there.

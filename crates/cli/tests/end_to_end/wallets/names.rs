@@ -1,4 +1,4 @@
-//! Gateways that a wallet knows by name. nss_wrapper gives the wallet's process its own hosts file.
+//! Gateways that a wallet knows by name. `resolver.c` answers the wallet's look-ups.
 
 use std::{net::SocketAddr, time::Duration};
 
@@ -29,8 +29,10 @@ impl Town {
         file.write(&path).unwrap();
         let payee = self.person("payee").await;
         payer.json(&["network", text(&path)]).await;
-        let hosts = addresses.iter().map(|it| format!("{it} {NAME}\n"));
-        let hosts = self.write("hosts", String::from_iter(hosts));
+        let source = self.write("resolver.c", include_str!("resolver.c"));
+        let (mut gcc, resolver) = (Command::new("gcc"), self.path("resolver.so"));
+        gcc.args(["-shared", "-fPIC", &source, "-ldl", "-o", text(&resolver)]);
+        Ran(gcc.output().await.unwrap()).success();
         let mut pay = Command::new(TALLY);
         pay.args([
             "wallet",
@@ -40,15 +42,14 @@ impl Town {
             &payee.address,
             "5",
         ])
-        .env("LD_PRELOAD", "libnss_wrapper.so")
-        .env("NSS_WRAPPER_HOSTS", hosts);
+        .env("LD_PRELOAD", resolver)
+        .envs(["FIRST_ADDRESS", "SECOND_ADDRESS"].iter().zip(addresses));
         Ran(pay.kill_on_drop(true).output().await.unwrap()).success();
         assert_eq!(payee.money().await, [0, 5, 0]);
     }
 }
 
 #[tokio::test]
-#[ignore = "needs `libnss-wrapper`, which .ci/run installs"]
 async fn a_name_whose_first_address_is_silent_is_paid_through() {
     let (town, issuer) = Town::start().await;
     let first = SocketAddr::from(([127, 0, 0, 2], town.gateways_port()));
@@ -66,7 +67,6 @@ async fn a_name_whose_first_address_is_silent_is_paid_through() {
 }
 
 #[tokio::test]
-#[ignore = "needs `libnss-wrapper`, which .ci/run installs"]
 async fn a_name_whose_only_address_is_of_ipv6_is_paid_through() {
     if std::net::TcpListener::bind("[::1]:0").is_err() {
         return eprintln!("this machine has no IPv6");

@@ -1,0 +1,13 @@
+// Preloaded into one process, it gives every name the addresses in FIRST_ADDRESS and SECOND_ADDRESS.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <netdb.h>
+#include <stdlib.h>
+
+int getaddrinfo(const char *name, const char *port, const struct addrinfo *hints,
+                struct addrinfo **found) {
+    __typeof__(getaddrinfo) *real = dlsym(RTLD_NEXT, "getaddrinfo");
+    const char *second = getenv("SECOND_ADDRESS");
+    int error = real(getenv("FIRST_ADDRESS"), port, hints, found);
+    return error || !second ? error : real(second, port, hints, &(*found)->ai_next);
+}
