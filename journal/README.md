@@ -52,6 +52,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [No account is locked](no-locks.md)
 - [The caveats that excused a wrong result](last-caveats.md)
 - [Shedding an overload](shedding.md)
+- [500,000 listeners, and gateways that drove them in circles](crowd.md)
 - [One thread for a server's messages](home-thread.md)
 - [An overload that outlived its cause](batch-collapse.md)
 - [Outcomes that came late](late-verdicts.md)
@@ -116,6 +117,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [What the fault runs found](fault-runs.md)
 - [Failures that similar systems have had](known-failures.md)
 - [Measuring one failure at a time, on separate machines](failures-in-three-zones.md)
+- [The full size again, on separate machines](full-size.md)
 - [Fuzzing](fuzzing.md)
 - [Saying whether payments work](health-at-a-glance.md)
 - [A benchmark with real phones and limping machines](honest-benchmark.md)

@@ -93,7 +93,7 @@ Steady claims follow payments, so they never outrun their turns. At `--scale 0.5
 
 ## What is left
 
-- The run on separate machines has not been repeated.
+- [On separate machines](full-size.md#payrolls) the worst 10 s still have a p99 of 721 ms.
 - The tight layout still slows bystanders. Turns come at the pool's whole rate, payments take part of that, and so a queue still forms in which each claim is checked. Spacing turns by what payments leave might spare those checks.
 - The first claims take all free slots at once, and none of those comes free for a proof's time. If payments rise in that moment, as when recipients pay on, some wait up to 0.1 s more.
 - A merchant's small claims wait with the payroll's: their p99 is 1.2 to 2 s meanwhile, as before.

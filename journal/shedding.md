@@ -122,4 +122,4 @@ The aim was 90% of the limit, nothing unresolved, and calm 5 s after the load fa
   We guess that the leader's lease of 400 ms runs out on a full link with a round trip of 200 ms, and have not shown it.
 - **Claims that gave way keep the stage full** for 10 s after the fall. The median wait is calm by then, but the p99 is several seconds.
 - **A server's chain of claims** leaves thousands of children waiting for a parent that was shed.
-- The 8 gateways that collapsed have not been run again, nor has `bench-ledger` at twice its limit.
+- The 8 gateways that collapsed [no longer do](full-size.md#over-the-limit), but some outcomes come late. `bench-ledger` has not been run again at twice its limit.
