@@ -43,7 +43,7 @@ since 447d41e, and compared the two lists of test names. Then we ran the tests o
 | cc36373 | `only_a_session_that_keeps_gathering…` | Deleted with the pauses that it tested |
 | After d92b42f | `a_real_s3_server_holds_old_blocks_and_backups_and_may_hang` | It failed half the time, since the check before each backup can leave the block in the cache, and the read then rightly succeeds. The replica now restarts first, with the store hung. A second reader found that this lost the case of live connections that hang, so that is asserted before the restart. 10 of 10 runs pass. A third reader found it as strict as on 447d41e: the 20 reads now hang on new connections, but under the same time limit, and it also stops a replica while its store hangs |
 | fe60991 | `a_gateway_that_is_short_of_files…` | One more assertion |
-| 1c0c577, c68748c | The worlds of the gateway's and the pool's tests | New kinds of fault, which no older test turns on |
+| 1c0c577, c68748c, c21f26a | The worlds of the gateway's and the pool's tests | New kinds of fault, which no older test turns on |
 | 787a1ba | The tests' slow link | It still passes an end on. Only the benchmark's phones now pass on a reset |
 | 56776f9 | The benchmark's audit | It lists every unresolved payment, not ten. The count is the same |
 | With the table below | `a_restore_of_every_disk_from_before…` | Its restore became a function that a second test shares |
@@ -77,7 +77,7 @@ so that the fault is what fails. Seven of our first tries failed for other reaso
 | The same, where nothing may be mounted | `a_saved_backup…fills_a_mounted_one`, cut | It replaces `data/`, and refuses `lost+found` | Passes |
 | Two processes on a volume | `a_second_copy_of_a_folder…` | The second loads the live ledger, and stops only at the port | Passes |
 | Old outcomes | `an_old_outcome_takes…`, with a counter added | 63 calls to the store, against at most 40 | Passes |
-| 918 old outcomes during a rebuild | `a_real_s3_server_gives_918…` | **101 answered in 60 s**, with 731 MB moved | **918 in 14 s**, with 155 MB |
+| 918 old outcomes during a rebuild | `a_real_s3_server_gives_918…` | **116 answered in 60 s**, with 767 MB moved | **918 in 13 s**, with 188 MB |
 | **Strangers and thieves** | | | |
 | A shop is locked out | `a_payer_who_keeps_reclaiming…` | `RATE_LIMITED` | Passes |
 | A replayed datagram | `a_replayed_datagram…`, cut | It is answered again | Passes |
@@ -120,7 +120,7 @@ so that the fault is what fails. Seven of our first tries failed for other reaso
 It now has a case with a deadline.
 
 **The 918 outcomes** are the first payments of accounts that each paid in 30 later blocks, which have all left the disks. MinIO is behind 20 ms and 100 Mbit/s, which the rebuild shares,
-and the rebuild was still running at the end of both runs. Each ran once, on busy cores. The reported fault had no answer at all, on a link and a history that we do not have.
+and the rebuild was still running at the end of both runs. Each ran once, side by side on busy cores. A first form, whose accounts shared fewer blocks and took minutes to set up, gave 101 in 60 s against 918 in 14 s. The reported fault had no answer at all, on a link and a history that we do not have.
 
 **Names.** No name on the machine had two addresses or one of IPv6, so a preloaded `getaddrinfo` of five lines answers the wallet's real look-up. We first used nss_wrapper 1.1.12, under which 447d41e once passed and
 today's wallet once aborted. It is not safe on threads: a program that only looks one name up on four threads crashed or got a wrong list in 22 of 200 runs. Both tests then passed 10 of 10.

@@ -230,10 +230,7 @@ async fn a_real_s3_server_gives_918_old_outcomes_while_a_replica_is_rebuilt() {
     let (_server, address, _dir) = start_minio().await;
     let replicas = replicas_with_store_at(address).await;
     replicas.restart_with(NEVER, 1 << 30).await;
-    let mut old = Vec::new();
-    for _ in 0..9 {
-        old.push(replicas.pay_in_turns(102).await);
-    }
+    let old = join_all((0..9).map(|_| replicas.pay_in_turns(102))).await;
     // Neighbours in the queue are not neighbours in the chain.
     let old: Vec<_> = (0..918).map(|it| &old[it % 9][it / 9]).collect();
     replicas.pass_blocks(40).await;
