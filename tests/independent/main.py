@@ -13,6 +13,8 @@ from checks.verdict import check_record
 from client.run import MOST_HOUSEHOLDS, Options, run
 from record import Record, Setting, read_blocks, read_funded
 
+NEVER = 1 << 30
+
 
 def judge(folder: Path, *, follow: bool, processes: int) -> Findings:
     setting, findings = Setting.load(folder), Findings()
@@ -44,6 +46,9 @@ def main() -> int:
     if given.pop("command") == "record":
         if not 1 <= given["households"] <= MOST_HOUSEHOLDS:
             parser.error(f"--households is from 1 to {MOST_HOUSEHOLDS}")
+        # A full collection walks every wallet's history, and would stop the client for seconds.
+        young, middle, _ = gc.get_threshold()
+        gc.set_threshold(young, middle, NEVER)
         asyncio.run(run(Options(**given)))
         return 0
     gc.disable()  # The replay holds millions of objects and makes no cycles.
