@@ -38,6 +38,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [Answering a datagram once](replayed-datagrams.md)
 - [Phones through any one failure](one-failure-phones.md)
 - [What riding out a failure costs in calm](calm-cpu.md)
+- [Where the calm gateway's extra quarter went](calm-cpu-again.md)
 - [15,000 connections on one gateway](connections.md)
 - [Roles in certificates](tls-roles.md)
 

@@ -51,7 +51,7 @@ Wallets' sessions keep their own framing, for [the reason already found](said-on
 | Replicas' runtime: 408 and 284 | Probably the messages for [faster failover](faster-failover.md), and clearing new pages | Failover would be slower |
 | The store's threads: 76 and none | A backup, with every piece read back | A backup that is not read back is not known to be one |
 
-A listener whose second subscription is refused for want of files tries again at each ping. Backing off would save little where the limit is set properly, and would slow its return after a restart. Not built.
+A listener whose second subscription is refused for want of files tries again at each ping. We thought that backing off would save little. That was wrong: the full workload fills the port, and [it was a large part of the excess](calm-cpu-again.md).
 
 ## Failover
 
