@@ -3,7 +3,7 @@
 ## The problem
 
 At full size a calm transaction cost [15% more than at 447d41e](against-447d41e.md), nearly all of it in the gateways: 125 µs against 99. We had blamed the listeners' second connections and pings.
-Most of it had two other causes, which [the runs at half load](calm-cpu.md) could not show: there the port was not full, and the home thread had room.
+We found two other causes, which [the runs at half load](calm-cpu.md) could not show: there the port was not full, and the home thread had room.
 
 ## How to measure on a busy machine
 
@@ -34,7 +34,7 @@ That is 18% less. Neither was crowded, so it leaves out the second change below.
 | Cause | Change | Its own gain |
 |---|---|---|
 | A full port refused second subscriptions without a word, and each phone asked again at every ping: by calculation a thousand connections a second at full size. With `RUST_BACKTRACE` set, each refusal also built a backtrace | The alert `access_denied`, after which a phone waits 30 to 60 s. A dead gateway sends none, so a restarted one gets its listeners back as soon as before | The runtime's 77, and part of arrivals: about a tenth of a gateway |
-| Work takes about twice as long away from home, and was counted in full. After one busy 50 ms, a home thread that could do it all in 55% of its time stayed crowded for good | Away time counts half | Gateways took 2,109 ms a second in a crowded run and 1,745 in one that was not, with dispatchers at 688 and 659. Four of the six runs before were crowded, and none of the five after (all at half load) |
+| Work takes about twice as long away from home, and was counted in full. After one busy 50 ms, a home thread that could do it all in 55% of its time stayed crowded for good | Away time counts half | Gateways took 2,109 ms a second in a crowded run and 1,745 in one that was not, with dispatchers at 688 and 659. Four of the six runs before were crowded, and none of the five after (all at half load, and the later ones in a quieter hour) |
 | Each cold call's unused TCP connection was accepted, watched and closed | `TCP_DEFER_ACCEPT` | 2% of a gateway's samples in those three system calls |
 | Each tick asked every listener's connection whether it had gone | Once in 2 s where there are many | 0.8 to 1.4% of the samples |
 | Calls were popped from a map one by one, and each busy message grew from 2 KB | Take the map whole, and start at the last size | About 3% of the samples |
