@@ -23,10 +23,13 @@ const ECHO_SAMPLES: usize = 16;
 /// only move them twice.
 const RETURN_TIME: Duration = HICCUP.saturating_mul(5);
 
-/// Round trips to the provers, taken in turn.
+/// Round trips to a fair sample of the provers.
 #[derive(Default)]
 pub(super) struct Echoes {
-    last_asked: LinkId,
+    /// How far along the provers the last one was, as a fraction.
+    position: u32,
+    /// Late provers are also asked for echoes, which are no fair sample.
+    asked: VecDeque<(LinkId, u64)>,
     samples: VecDeque<Duration>,
     usual: Duration,
 }
@@ -35,6 +38,15 @@ impl Echoes {
     /// The lower quartile, which a large job ahead of some echoes does not move.
     pub fn usual(&self) -> Duration {
         self.usual
+    }
+
+    /// One machine's provers join in a row, so each step is the golden section of them all.
+    fn ask_one_of(&mut self, now: Time, links: &[LinkId]) -> Option<LinkId> {
+        self.position = self.position.wrapping_add(0x9e37_79b9);
+        let link = *links.get(((u64::from(self.position) * links.len() as u64) >> 32) as usize)?;
+        self.asked.truncate(4 * ECHO_SAMPLES);
+        self.asked.push_front((link, now.as_micros() as u64));
+        Some(link)
     }
 
     fn add(&mut self, sample: Duration) {
@@ -69,7 +81,9 @@ impl Dispatcher {
             (true, Some(Message::Answer(answer))) => self.take_answer(now, link, answer),
             (true, Some(Message::Echo(sent_us))) => {
                 let sent = Duration::from_micros(sent_us);
-                if (self.provers[link].present_since).is_some_and(|since| since <= sent) {
+                if (self.provers[link].present_since).is_some_and(|since| since <= sent)
+                    && self.echoes.asked.contains(&(link, sent_us))
+                {
                     self.echoes.add(now.saturating_sub(sent));
                 }
                 self.try_suspects(now, link, sent);
@@ -183,13 +197,9 @@ impl Dispatcher {
     }
 
     pub(super) fn send_echo(&mut self, now: Time) {
-        let later = self.provers.all().range(self.echoes.last_asked + 1..);
-        let mut in_turn = later.chain(self.provers.all());
-        match in_turn.find(|(_, it)| it.present_since.is_some()) {
-            Some((&link, _)) => {
-                self.echoes.last_asked = link;
-                self.tell_prover(link, to_prover::Message::Echo(now.as_micros() as u64));
-            }
+        let present = self.provers.select(|it| it.present_since.is_some());
+        match self.echoes.ask_one_of(now, &present) {
+            Some(link) => self.tell_prover(link, to_prover::Message::Echo(now.as_micros() as u64)),
             None => self.echoes = Echoes::default(),
         }
     }

@@ -102,3 +102,15 @@ fn few_jobs_are_proved_twice_in_a_full_pool_of_which_half_is_slow() {
     println!("{proofs} proofs for {proved} jobs");
     assert!(proofs < proved + proved / 25);
 }
+
+/// Gateways shed by this delay.
+#[test]
+fn one_machine_of_distant_provers_does_not_make_the_pool_look_slow() {
+    let mut world = calm(POOL * 3 / 4);
+    world.distant_provers = u64::from(PROVERS / 3);
+    for _ in 0..100 {
+        world.run(PROOF);
+        assert!(world.delay() < PROOF / 2, "{:?}", world.delay());
+    }
+    assert_eq!(world.resets.len(), 0);
+}

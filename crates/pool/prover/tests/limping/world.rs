@@ -97,6 +97,8 @@ pub struct World {
     pub checks: u64,
     /// So many provers take five times as long over a proof.
     pub slow_provers: u64,
+    /// So many provers, which joined in a row, are 100 ms further from every dispatcher.
+    pub distant_provers: u64,
     /// Jobs that were sent to a dispatcher again.
     pub moves: u32,
     /// By zone, when its paused provers go on.
@@ -144,6 +146,7 @@ impl World {
             proofs: 0,
             checks: 0,
             slow_provers: 0,
+            distant_provers: 0,
             moves: 0,
             paused_until: Default::default(),
             crossings: [0; 2],
@@ -193,6 +196,10 @@ impl World {
                 }
             }
         }
+    }
+
+    pub fn delay(&self) -> Duration {
+        self.routers[0].outlook().delay
     }
 
     pub fn slots(&self) -> Vec<u32> {
@@ -488,7 +495,8 @@ impl World {
             .get(&(link & !1))
             .map_or(link as usize, |it| it.0);
         let is_far = self.zones > 0 && !self.is_near(at, peer);
-        let between_zones = ZONE_ROUND_TRIP / 2 * u32::from(is_far);
+        let between_zones = ZONE_ROUND_TRIP / 2 * u32::from(is_far)
+            + 100 * STEP * u32::from(link < self.distant_provers);
         let dispatcher = &mut self.dispatchers[at];
         let is_strained = dispatcher.fault == Fault::Strained
             && dispatcher.machine.figures(self.now).provers_serving as usize
