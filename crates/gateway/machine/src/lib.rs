@@ -20,6 +20,7 @@ mod outbox;
 mod peers;
 mod placed;
 mod reads;
+mod relayed;
 mod replicas;
 mod shares;
 mod types;

@@ -49,10 +49,9 @@ pub const LONGEST_JOB: Duration = Duration::from_millis(tally_api::MAX_WAIT_MS a
 pub const SUSPECTS: usize = 1 << 20;
 pub const SUSPICION: Duration = Duration::from_secs(600);
 /// After so many of an account's transactions in a row were late, the next needs this much time left
-/// to its deadline, and so many blocks to its proof's expiry.
+/// to its deadline.
 pub const CLOSE_CALLS_LOST: u32 = 3;
 pub const CLOSE_CALL: Duration = SLOWEST_ANSWER;
-pub const CLOSE_CALL_BLOCKS: u64 = 8;
 
 // Overload.
 

@@ -12,6 +12,7 @@ use crate::{
     limits::{HELD_REFUSALS, POOL_FULL_COST, REFUSAL_COST, REFUSAL_HOLD},
     listeners::Listener,
     reads::{Reads, too_many_reads},
+    relayed::RelayedTip,
 };
 
 /// A call that is owed an answer.
@@ -48,6 +49,7 @@ pub(crate) struct Outbox<C> {
     pub outputs: VecDeque<Output<C>>,
     pub commands: Vec<Command>,
     pub reads: Reads<Purpose<C>>,
+    pub relayed: RelayedTip,
     refusals: Budget,
     held: VecDeque<(Instant, C, Refusal)>,
     last_stream: StreamId,
@@ -60,6 +62,7 @@ impl<C: Caller> Outbox<C> {
             outputs: VecDeque::new(),
             commands: Vec::new(),
             reads: Reads::default(),
+            relayed: RelayedTip::default(),
             refusals: Budget::default(),
             held: VecDeque::new(),
             last_stream: 0,

@@ -40,6 +40,7 @@ impl<C: Caller> Gateway<C> {
         );
         self.jobs.send_away(out, &refusal, true);
         self.listeners.refuse_all(out, &refusal);
+        out.relayed = Default::default();
         self.chain = None;
         self.feed.forget(now);
         self.offers = Offers::new(now);

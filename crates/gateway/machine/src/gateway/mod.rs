@@ -114,7 +114,10 @@ impl<C: Caller> Gateway<C> {
         match (purpose, &mut self.chain) {
             (Purpose::Relay(caller, client), _) => match reply {
                 ReplyBody::Refusal(refusal) => out.refuse(caller, client, refusal),
-                reply => out.reply(caller, reply),
+                reply => {
+                    out.relayed.note(&reply, self.restored_ms);
+                    out.reply(caller, reply);
+                }
             },
             (Purpose::Listen(listener), chain) => {
                 (self.listeners).replica_answered(chain.as_ref(), out, listener, reply);

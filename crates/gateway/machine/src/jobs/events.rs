@@ -263,16 +263,15 @@ impl<C: Caller> Jobs<C> {
                 job.promise = Promise::None;
                 Err(Ending::Refuse(Refusal::new(Cause::Unavailable, why)))
             }
-            Rejection::Expired | Rejection::RevokedProver if spoiled(chain, job).is_none() => {
-                Ok(())
-            }
             Rejection::Expired | Rejection::RevokedProver | Rejection::UnknownReference => {
-                if job.witness().is_none() {
-                    self.suspects.rejected(out.now, job.slot().0, why);
-                }
-                let refusal =
-                    spoiled(chain, job).unwrap_or(Refusal::new(Cause::StaleReference, why));
                 let has_failed = why == Rejection::UnknownReference;
+                // After a gap in the feed a reference cannot be checked. That is reason enough for a
+                // new proof, but not to tell a caller that its own is bad.
+                let is_doubted = has_failed && job.witness().is_some();
+                let doubt = is_doubted.then(|| Refusal::new(Cause::StaleReference, why));
+                let Some(refusal) = spoiled(chain, job).or(doubt) else {
+                    return Ok(());
+                };
                 job.attempts = job.attempts.saturating_add(has_failed.into());
                 self.prove_again(out, id, refusal)
             }

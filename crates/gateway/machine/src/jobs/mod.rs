@@ -288,10 +288,15 @@ fn no_pool(own_proof_ms: u32) -> Refusal {
 
 /// A device that is told to prove needs a block to prove against, unless it has seen a later one.
 fn refuse<C: Caller>(chain: &Chain, out: &mut Outbox<C>, asker: Asker<C>, mut refusal: Refusal) {
-    if matches!(refusal.cause(), Cause::PoolFull | Cause::StaleReference)
-        && asker.min_height <= chain.height()
-    {
-        refusal.tip = chain.signed.clone();
+    match (refusal.cause(), asker.min_height <= chain.height()) {
+        (Cause::PoolFull | Cause::StaleReference, true) => refusal.tip = chain.signed.clone(),
+        (Cause::PoolFull, false) => refusal.tip = out.relayed.at_least(asker.min_height),
+        // That cause says that the intent is still alive, and a block yet to come here may hold it.
+        (Cause::StaleReference, false) => {
+            let why = "this gateway's blocks have not reached the call's height";
+            refusal = Refusal::new(Cause::Behind, why);
+        }
+        _ => {}
     }
     out.refuse(asker.caller, asker.client, refusal);
 }

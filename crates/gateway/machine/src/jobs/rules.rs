@@ -215,9 +215,7 @@ impl<C: Caller> Jobs<C> {
             return Err(Ending::Refuse(refusal_for(why)));
         }
         let stopped = self.suspects.stopped(out.now, &job.intent);
-        if let Some(refusal) =
-            stopped.or_else(|| self.suspects.too_close(chain, &job.intent, job.reference()))
-        {
+        if let Some(refusal) = stopped.or_else(|| self.suspects.too_close(chain, &job.intent)) {
             return Err(Ending::Refuse(refusal));
         }
         // Its reviews bring it back.

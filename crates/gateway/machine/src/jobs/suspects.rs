@@ -8,13 +8,13 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use tally_api::{Cause, Refusal};
-use tally_protocol::{Genesis, IntentId, LIFETIME_BLOCKS, Reference, Rejection, Supply};
+use tally_protocol::{Genesis, IntentId, Rejection, Supply};
 
 use super::job::{Account, Job};
 use crate::{
     accounts::AccountKey,
     chain::Chain,
-    limits::{CLOSE_CALL, CLOSE_CALL_BLOCKS, CLOSE_CALLS_LOST, SUSPECTS, SUSPICION},
+    limits::{CLOSE_CALL, CLOSE_CALLS_LOST, SUSPECTS, SUSPICION},
     placed::Placed,
 };
 
@@ -91,22 +91,11 @@ impl Suspects {
     }
 
     /// Refuses what may well be late, if the account's last few transactions were.
-    pub fn too_close(
-        &self,
-        chain: &Chain,
-        intent: &Placed,
-        own_proof: Option<&Reference>,
-    ) -> Option<Refusal> {
+    pub fn too_close(&self, chain: &Chain, intent: &Placed) -> Option<Refusal> {
         (self.accounts.get(&intent.slot.0)).filter(|it| it.times_late >= CLOSE_CALLS_LOST)?;
         let left = Duration::from_millis(intent.deadline.saturating_sub(chain.tip().clock_ms));
-        if left < CLOSE_CALL {
-            let why = "its deadline is close, and this account's last few transactions were late";
-            return Some(Refusal::new(Cause::RateLimited, why).with_retry_after(left));
-        }
-        let age = chain.height().saturating_sub(own_proof?.height);
-        let why = "its proof is about to expire, and this account's last few were late";
-        (age + CLOSE_CALL_BLOCKS > LIFETIME_BLOCKS)
-            .then(|| Refusal::new(Cause::StaleReference, why))
+        let why = "its deadline is close, and this account's last few transactions were late";
+        (left < CLOSE_CALL).then(|| Refusal::new(Cause::RateLimited, why).with_retry_after(left))
     }
 
     pub fn tick(&mut self, now: Instant) {

@@ -216,6 +216,73 @@ fn a_proof_against_an_old_or_foreign_block_is_refused_before_it_is_verified() {
 }
 
 #[test]
+fn a_reference_with_blocks_left_is_taken_however_late_the_last_ones_were() {
+    let mut world = World::new();
+    world.run(8000);
+    let intent = world.first(1);
+    for _ in 0..4 {
+        // Its own deadline is far off, and each rival's passes on the way to its block.
+        let soon = world.ledger.tip().clock_ms + 1;
+        let late = world.changed(&intent, |it| it.deadline = soon);
+        world.submit(&late);
+        world.run(500);
+    }
+    assert_eq!(world.ledger.logged, 3, "the fourth was not turned away");
+    let phone = world.submit_at(&intent, world.ledger.height() - 57);
+    world.run(300);
+    world.receipt(&phone, &intent);
+}
+
+#[test]
+fn a_good_reference_is_not_called_stale_for_another_copys_bad_one() {
+    let mut world = World::new();
+    world.log_time = Duration::from_millis(1);
+    let intent = world.first(1);
+    let phone = world.submit(&intent);
+    world.run(10);
+    let foreign = Reference {
+        hash: intent.id().into(),
+        height: world.ledger.height(),
+    };
+    (world.ledger.open).push((intent.clone(), foreign, key(PROVER).public()));
+    world.run(3000);
+    world.receipt(&phone, &intent);
+}
+
+#[test]
+fn a_gateway_whose_feed_is_behind_sends_no_device_to_prove_without_a_header() {
+    let mut world = World::new();
+    world.run(8000);
+    (world.feed_is_frozen, world.pool.is_full) = (true, true);
+    world.run(400);
+    let (intent, seen) = (world.first(1), world.ledger.height());
+    world.request(Call::TIP.at_least(seen));
+    world.run(10);
+    let reference = Reference::of(&world.ledger.signed(1).header);
+    let submit = Call::Submit {
+        intent: intent.bytes().clone(),
+        reference,
+        proof: world.proof(&intent, reference),
+    };
+    let prove = World::prove_call(&world.first(2), GOOD_WITNESS, 0);
+    let [stale, full] = [submit.clone(), prove].map(|it| world.request(it.at_least(seen)));
+    world.run(50);
+    let served = tally_protocol::encode(world.ledger.signed(seen));
+    assert_eq!(
+        [stale.cause(), full.cause()],
+        [Cause::Behind, Cause::PoolFull]
+    );
+    assert_eq!(full.reply().unwrap_err().tip, served);
+
+    world.feed_is_frozen = false;
+    world.run(200);
+    let again = world.request(submit.at_least(seen));
+    world.run(10);
+    let refusal = again.reply().unwrap_err();
+    assert!(refusal.cause() == Cause::StaleReference && !refusal.tip.is_empty());
+}
+
+#[test]
 fn a_reference_that_the_feed_has_not_brought_yet_is_waited_for() {
     let mut world = World::new();
     world.feed_is_frozen = true;

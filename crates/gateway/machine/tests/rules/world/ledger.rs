@@ -96,6 +96,8 @@ impl Ledger {
         for (intent, reference, prover) in std::mem::take(&mut self.open) {
             let why = if height > reference.expiry() {
                 Rejection::Expired
+            } else if reference != Reference::of(&self.signed(reference.height).header) {
+                Rejection::UnknownReference
             } else if clock_ms > intent.deadline() {
                 Rejection::PastDeadline
             } else if self.revoked.contains(&prover) {
