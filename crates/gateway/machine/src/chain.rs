@@ -141,6 +141,13 @@ impl Chain {
             && self.accounts.get(account).is_some_and(is_short)
     }
 
+    /// The intent's deadline is still ahead, and its account has not reached its nonce.
+    pub fn is_undecided(&self, intent: &Placed) -> bool {
+        let (account, nonce) = &intent.slot;
+        intent.deadline > self.tip().clock_ms
+            && (self.accounts.get(account)).is_some_and(|state| state.nonce < *nonce)
+    }
+
     /// No later block can hold a transaction with this reference.
     pub fn is_stale(&self, reference: &Reference) -> bool {
         let Some(age) = self.height().checked_sub(reference.height) else {

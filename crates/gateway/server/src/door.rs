@@ -7,7 +7,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tally_api::{
-    Cause, Refusal,
+    Call, Cause, Refusal,
     datagram::Condition,
     pb,
     serve::{Handler, Incoming, Responder},
@@ -27,6 +27,8 @@ use crate::metrics::Metrics;
 
 /// Calls that the machine has not looked at yet.
 const UNSEEN_CALLS: usize = 128 << 10;
+/// Phones' calls about payments that get in however far behind the machine is: some 10 ms of its work.
+const RESERVED_CALLS: usize = 1 << 10;
 /// More calls than this at once come from a back end, and not from a phone.
 const FEW_CALLS: usize = 4;
 
@@ -68,6 +70,7 @@ impl Gate {
 pub(crate) struct Door {
     genesis: Genesis,
     room: Arc<Semaphore>,
+    reserve: Arc<Semaphore>,
     gate: Arc<Mutex<Gate>>,
     held: Arc<Semaphore>,
     machine: mpsc::UnboundedSender<Calls>,
@@ -89,6 +92,7 @@ impl Door {
             figures,
             directory: folder.config.directory(),
             room: Arc::new(Semaphore::new(UNSEEN_CALLS)),
+            reserve: Arc::new(Semaphore::new(RESERVED_CALLS)),
             gate,
             held: Arc::new(Semaphore::new(HELD_REFUSALS)),
             machine,
@@ -119,6 +123,38 @@ impl Door {
             }
             _ => Responder::reply_all(replies),
         }
+    }
+
+    /// Refuses what the machine has no time for. A phone's payment may have committed, and only the
+    /// machine knows, so some room is kept for those.
+    fn make_room(
+        &self,
+        incoming: &mut Vec<Incoming>,
+        is_back_end: bool,
+    ) -> Option<OwnedSemaphorePermit> {
+        let take = |room: &Arc<Semaphore>, calls: usize| {
+            room.clone().try_acquire_many_owned(calls as u32).ok()
+        };
+        let room = take(&self.room, incoming.len());
+        if room.is_some() && !self.gate.lock().is_far_behind {
+            return room;
+        }
+        let is_urgent = |it: &Incoming| {
+            use Call::{Outcome, Prove, Submit};
+            !is_back_end
+                && matches!(
+                    it.request.call,
+                    Prove { .. } | Submit { .. } | Outcome { .. }
+                )
+        };
+        let urgent = incoming.iter().filter(|it| is_urgent(it)).count();
+        let room = take(&self.reserve, urgent).filter(|_| urgent > 0);
+        let refused = incoming.extract_if(.., |it| room.is_none() || !is_urgent(it));
+        let responders = refused.map(|it| it.responder).collect();
+        let why = "calls are coming faster than this gateway can take them";
+        let refusal = Refusal::new(Cause::Overloaded, why).with_retry_after(SHED_PAUSE);
+        self.refuse_all(responders, refusal, is_back_end);
+        room
     }
 
     /// Takes out a back end's transactions if the machine would only refuse them, and counts the rest.
@@ -153,14 +189,10 @@ impl Handler for Door {
         self.handle_backlog(incoming, Instant::now());
     }
 
-    fn handle_backlog(self: &Arc<Self>, incoming: Vec<Incoming>, since: Instant) {
+    fn handle_backlog(self: &Arc<Self>, mut incoming: Vec<Incoming>, since: Instant) {
         let is_back_end = incoming.len() > FEW_CALLS;
-        let room = (self.room.clone()).try_acquire_many_owned(incoming.len() as u32);
-        let Some(room) = room.ok().filter(|_| !self.gate.lock().is_far_behind) else {
-            let why = "calls are coming faster than this gateway can take them";
-            let refusal = Refusal::new(Cause::Overloaded, why).with_retry_after(SHED_PAUSE);
-            let responders = incoming.into_iter().map(|it| it.responder).collect();
-            return self.refuse_all(responders, refusal, is_back_end);
+        let Some(room) = self.make_room(&mut incoming, is_back_end) else {
+            return;
         };
         let mut calls = Vec::with_capacity(incoming.len());
         for Incoming { request, responder } in incoming {
@@ -203,5 +235,59 @@ impl Handler for Door {
 
     fn refused(&self, refusal: &Refusal) {
         self.metrics.count(refusal);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tally_api::{
+        pb::tally_client::TallyClient,
+        serve::{Port, service},
+    };
+    use tally_protocol::{
+        AccountId,
+        testing::{TestNetwork, opening_fields},
+    };
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_machine_that_is_far_behind_still_hears_a_few_phones_ask_about_their_payments() {
+        let genesis = TestNetwork::default().genesis;
+        let intent = opening_fields(AccountId([1; 32])).encode(&genesis.network());
+        let question = pb::GetOutcomeRequest {
+            intent: intent.unwrap().bytes().clone(),
+            ..Default::default()
+        };
+        let gate = Gate {
+            is_far_behind: true,
+            ..Gate::default()
+        };
+        let (machine, mut unseen) = mpsc::unbounded_channel();
+        let door = Door {
+            genesis,
+            room: Arc::new(Semaphore::new(UNSEEN_CALLS)),
+            reserve: Arc::new(Semaphore::new(1)),
+            gate: Arc::new(Mutex::new(gate)),
+            held: Arc::new(Semaphore::new(HELD_REFUSALS)),
+            machine,
+            metrics: Arc::default(),
+            figures: watch::channel(Figures::default()).1,
+            directory: Vec::new(),
+        };
+        let connect = |_: &_| Some(Port::for_strangers().connect());
+        let mut phone = TallyClient::new(service(Arc::new(door), connect));
+        let cause = |status| Refusal::from(status).cause();
+
+        let read = phone.get_header(pb::GetHeaderRequest::default()).await;
+        assert_eq!(cause(read.unwrap_err()), Cause::Overloaded);
+        for _ in 0..2 {
+            let _unseen = tokio::select! {
+                calls = unseen.recv() => calls,
+                reply = phone.get_outcome(question.clone()) => panic!("{reply:?}"),
+            };
+            let beyond = phone.get_outcome(question.clone()).await;
+            assert_eq!(cause(beyond.unwrap_err()), Cause::Overloaded);
+        }
     }
 }

@@ -17,7 +17,7 @@ use crate::{
     chain::Chain,
     limits::{
         ACCEPT_AFTER, CALLERS_OF_JOB, JUNK_COST, LONGEST_JOB, QUEUED_REVIEW_PERIOD, REVIEW_PERIOD,
-        RIVALS, RIVALS_OF_CLIENT,
+        RIVALS, RIVALS_OF_CLIENT, SMALLEST_BACKLOG,
     },
     outbox::{Asker, Outbox},
     placed::Placed,
@@ -176,6 +176,15 @@ impl<C: Caller> Jobs<C> {
         wait: Duration,
     ) {
         let Some(id) = self.holding(intent) else {
+            // Every payment that is shed asks, and nearly all in vain. The replicas are kept for the rest.
+            if let Some(overload) = self.overload()
+                && wait.is_zero()
+                && out.reads.len() > SMALLEST_BACKLOG
+                && chain.is_undecided(intent)
+                && chain.can_answer(out.now, asker.min_height)
+            {
+                return refuse(chain, out, asker, overload.refusal(intent.id().0[0]));
+            }
             return look_up(chain, out, asker, intent);
         };
         let waiter = Waiter {

@@ -253,6 +253,25 @@ fn a_job_that_was_accepted_commits_through_an_overload() {
 }
 
 #[test]
+fn the_questions_of_those_who_were_shed_cost_few_reads_and_a_committed_one_is_answered() {
+    let mut world = World::new();
+    world.pool.link_time = MS / 2;
+    let paid = world.first(1);
+    world.commit_elsewhere(&paid);
+    assert!(refused(&offer(&mut world, 4, 2500).0) > 0);
+    let reads = world.reads();
+    let crowd: Vec<_> = (2..2000)
+        .map(|it| world.await_outcome(&world.first(it), 0))
+        .collect();
+    let asker = world.await_outcome(&paid, 0);
+    let waiter = world.await_outcome(&world.first(2), 5000);
+    world.run(700);
+    world.receipt(&asker, &paid);
+    assert!(waiter.is_pending() && crowd[0].is_pending());
+    assert!(world.reads() - reads < 100 && refused(&crowd) > 1900);
+}
+
+#[test]
 fn a_job_that_is_held_up_until_near_its_end_is_not_promised() {
     let mut world = World::new();
     world.pool.round_trip = 5000 * MS;

@@ -193,6 +193,8 @@ impl Step<'_> {
             question.ask_at = sent_at + HICCUP;
         }
         self.work.calls.put(question);
+        self.work.calls.cancel(Lane::Doubt(serial));
+        self.work.renew_doubt(serial);
         self.tell(match keys {
             Some(keys) => Event::Accepted { keys, expected },
             None => Event::Waiting { expected },
@@ -231,17 +233,19 @@ impl Step<'_> {
         let from_device = matches!(question.call, Call::Submit { .. });
         match refusal.cause() {
             Cause::PoolFull => self.pool_full(serial, question, refusal),
-            cause if cause.is_temporary() => {
-                self.work.chain.shows_pass |= cause == Cause::RateLimited;
+            Cause::Overloaded => {
                 // The gateway that accepted it goes on with it, however full this one is.
                 let is_accepted = |it: &Attempt| it.is_queued() && !it.turned_away;
                 let hint = match self.work.chain.get(serial).is_some_and(is_accepted) {
-                    true if cause == Cause::Overloaded => {
-                        refusal.retry_after().min(RETRY_PAUSE / 2)
-                    }
-                    _ => refusal.retry_after(),
+                    true => refusal.retry_after().min(RETRY_PAUSE / 2),
+                    false => refusal.retry_after(),
                 };
-                self.work.retry(self.core, self.now, question, hint);
+                self.shed(serial, question, hint);
+                self.consider_device(serial, Duration::ZERO, None);
+            }
+            cause if cause.is_temporary() => {
+                self.work.chain.shows_pass |= cause == Cause::RateLimited;
+                self.retry(question, refusal);
                 self.consider_device(serial, Duration::ZERO, None);
             }
             cause if from_device => self.proof_refused(serial, cause),

@@ -239,6 +239,7 @@ impl Step<'_> {
             expected_at: None,
             promise_at: None,
             turned_away: false,
+            asks_left: super::doubts::ASKS,
             device: if on_device {
                 Device::Wanted(self.now)
             } else {

@@ -39,6 +39,8 @@ pub(super) enum Lane {
     /// Whether the chain still holds the block at this height.
     Check(u64),
     Attempt(Serial),
+    /// Whether another copy has committed, while the attempt waits to be sent again.
+    Doubt(Serial),
     /// A reference block for the device's proof.
     Reference(Serial),
 }

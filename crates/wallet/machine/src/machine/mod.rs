@@ -20,6 +20,7 @@ mod chain;
 mod claims;
 mod clock;
 mod device;
+mod doubts;
 mod losses;
 mod mailbox;
 mod notes;
@@ -198,7 +199,7 @@ impl Wallet {
     pub fn attempt_of(&self, call: CallId) -> Option<IntentId> {
         let work = self.work.as_ref()?;
         match work.calls.get(call)?.lane {
-            Lane::Attempt(serial) => Some(work.chain.get(serial)?.id()),
+            Lane::Attempt(serial) | Lane::Doubt(serial) => Some(work.chain.get(serial)?.id()),
             _ => None,
         }
     }

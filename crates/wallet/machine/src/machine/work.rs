@@ -169,6 +169,7 @@ impl<'a> Step<'a> {
             Lane::Probe => self.probe_answer(answer.try_into()?),
             Lane::Check(height) => self.check_answer(height, answer.try_into()?),
             Lane::Attempt(serial) => self.outcome(serial, question, answer.try_into()?),
+            Lane::Doubt(serial) => self.doubt_answer(serial, question, answer.try_into()?),
             Lane::Reference(serial) => self.reference_answer(serial, question, answer),
         }
     }
@@ -179,6 +180,7 @@ impl<'a> Step<'a> {
         }
         match question.lane {
             Lane::Attempt(serial) => self.attempt_refused(serial, question, &refusal),
+            Lane::Doubt(serial) => self.ask_after(serial, &question),
             Lane::Probe => {}
             Lane::Paths if refusal.cause() == Cause::NotFound => {
                 self.work.checks.add(self.core.progress.notes_block);

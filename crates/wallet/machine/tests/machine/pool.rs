@@ -63,6 +63,53 @@ fn an_accepted_payment_does_not_stay_away_for_as_long_as_a_full_gateway_asks() {
     assert!(world.now - start < 7 * SECOND, "{:?}", world.now - start);
 }
 
+fn shed() -> Fate {
+    Fate::refuse(Refusal::new(Cause::Overloaded, "full").with_retry_after(10 * SECOND))
+}
+
+#[test]
+fn a_payment_that_is_kept_away_learns_within_four_seconds_that_another_copy_has_committed() {
+    for blocks_until_copy in [1, 30, 60, 80] {
+        let mut world = World::new();
+        let mut payer = world.device(0);
+        payer.spoil_attempts(usize::MAX, shed);
+        world.tap(&mut payer, "k", world.keys(1).address(), 5);
+        world.run(blocks_until_copy, &mut [&mut payer]);
+        let copy = payer.calls().into_iter().find(|it| is_attempt(it));
+        world.chain.receive(copy.unwrap());
+        world.run(32, &mut [&mut payer]);
+        assert!(
+            matches!(payer.outcome("k"), Some(Ok(_))),
+            "{blocks_until_copy}"
+        );
+    }
+}
+
+#[test]
+fn a_payment_that_is_kept_away_asks_three_times_and_again_only_after_a_call_is_lost() {
+    let mut world = World::new();
+    let mut payer = world.device(0);
+    let asks = |payer: &Device| {
+        let calls = payer.calls().into_iter();
+        calls
+            .filter(|it| matches!(it, Call::Outcome { .. }))
+            .count()
+    };
+    payer.spoil_attempts(usize::MAX, shed);
+    world.tap(&mut payer, "k", world.keys(1).address(), 5);
+    world.run(8 * 39, &mut [&mut payer]);
+    assert_eq!((asks(&payer), route(&payer).as_str()), (3, "PPPP"));
+
+    let mut is_first = true;
+    payer.network = Box::new(move |call| match call {
+        _ if !is_attempt(call) => Fate::Deliver,
+        _ if std::mem::take(&mut is_first) => Fate::LoseReply,
+        _ => shed(),
+    });
+    world.run(8 * 12, &mut [&mut payer]);
+    assert!(matches!(payer.outcome("k"), Some(Ok(_))));
+}
+
 #[test]
 fn a_payment_does_not_wait_for_a_claims_ticket_and_takes_the_claim_along() {
     let mut world = World::new();
