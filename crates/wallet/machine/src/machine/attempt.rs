@@ -141,6 +141,7 @@ impl Step<'_> {
             (attempt.receipt, attempt.device) = (Some(receipt), Device::Nothing);
             attempt.turned_away = false;
         }
+        self.fetch_ancestors_receipts();
         Ok(())
     }
 

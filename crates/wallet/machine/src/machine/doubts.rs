@@ -42,6 +42,22 @@ impl Step<'_> {
             self.ask_after(serial, &asked);
         }
         self.work.calls.retry(self.now, asked, hint);
+        self.fetch_ancestors_receipts();
+    }
+
+    /// Every attempt before one that has committed has too, so none need wait to be sent again.
+    pub fn fetch_ancestors_receipts(&mut self) {
+        let (attempts, calls) = (self.work.chain.attempts.iter(), &self.work.calls);
+        let is_paused = |it: &Question| {
+            it.sent_at.is_none() && matches!(it.call, Call::Prove { .. } | Call::Submit { .. })
+        };
+        let paused: Vec<_> = (attempts.rev().skip_while(|it| it.receipt.is_none()))
+            .filter(|it| calls.on(Lane::Attempt(it.serial)).is_some_and(is_paused))
+            .map(|it| (it.serial, it.signed.intent.bytes().clone()))
+            .collect();
+        for (serial, intent) in paused {
+            self.ask(Lane::Attempt(serial), Call::Outcome { intent, wait_ms: 0 });
+        }
     }
 
     /// Asks a while after `last` was sent. Nobody waits for a claim, and a payout's intents are large.

@@ -111,6 +111,22 @@ fn a_payment_that_is_kept_away_asks_three_times_and_again_only_after_a_call_is_l
 }
 
 #[test]
+fn a_payment_that_has_committed_does_not_wait_out_the_pause_of_the_claim_before_it() {
+    let mut world = World::new();
+    let (mut payer, mut phone) = (world.device(0), world.device(50));
+    world.pay(&mut payer, "in", phone.address(), 5);
+    phone.spoil_attempts(1, shed);
+    phone.claim();
+    world.exchange(&mut phone);
+    let copy = phone.calls().into_iter().find(|it| is_attempt(it));
+    world.chain.receive(copy.unwrap());
+    world.tap(&mut phone, "out", payer.address(), 5);
+    world.run(2, &mut [&mut phone]);
+    assert!(matches!(phone.outcome("out"), Some(Ok(_))));
+    assert_eq!(route(&phone), "PP");
+}
+
+#[test]
 fn a_payment_does_not_wait_for_a_claims_ticket_and_takes_the_claim_along() {
     let mut world = World::new();
     let (mut payer, mut payee) = (world.device(0), world.device(1));
