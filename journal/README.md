@@ -73,6 +73,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [Proving in the gateway's zone, and leaving the silent sooner](pool-zones.md)
 - [Payrolls, surges, and more than a dispatcher can take](pool-overload.md)
 - [Payrolls that land together: turns for claims, and credit for payments](payrolls.md)
+- [When all provers return at once](provers-return.md)
 - [One health rule, named time-outs, and one dispatcher](said-once-in-the-pool.md)
 - [Saying each thing once: what went, and why the target was missed](said-once.md)
 
