@@ -43,7 +43,9 @@ since 447d41e, and compared the two lists of test names. Then we ran the tests o
 | cc36373 | `only_a_session_that_keeps_gathering…` | Deleted with the pauses that it tested |
 | After d92b42f | `a_real_s3_server_holds_old_blocks_and_backups_and_may_hang` | It failed half the time, since the check before each backup can leave the block in the cache, and the read then rightly succeeds. The replica now restarts first, with the store hung. A second reader found that this lost the case of live connections that hang, so that is asserted before the restart. 10 of 10 runs pass. A third reader found it as strict as on 447d41e: the 20 reads now hang on new connections, but under the same time limit, and it also stops a replica while its store hangs |
 | fe60991 | `a_gateway_that_is_short_of_files…` | One more assertion |
-| 1c0c577, c68748c, c21f26a | The worlds of the gateway's and the pool's tests | New kinds of fault, which no older test turns on |
+| 1c0c577, c68748c, c21f26a, abb92d9 | The worlds of the gateway's and the pool's tests | New kinds of fault, which no older test turns on |
+| 5aebc8b | The ledger of the gateway's tests | It now rejects an unknown reference, as the real one does |
+| ab0a11c | The independent client | It makes no full garbage collections. No check, limit or workload changed |
 | 787a1ba | The tests' slow link | It still passes an end on. Only the benchmark's phones now pass on a reset |
 | 56776f9 | The benchmark's audit | It lists every unresolved payment, not ten. The count is the same |
 | With the table below | `a_restore_of_every_disk_from_before…` | Its restore became a function that a second test shares |
