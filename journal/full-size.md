@@ -67,7 +67,7 @@ Deadlines are 8 s. The rate is the mean of the plateau, which lasts 20 and 30 s.
 The collapse is gone, and the rate grows with the machines: 22,000 for each gateway in both. Offers count the claims that the taps would bring. Both audits fail on late outcomes, and on nothing else.
 
 - All 20 late payments that we looked at had **committed**, and their wallets learned it 5 to 8 s later, most of them only after their deadline. We guess that a copy was shed and told to stay away while the first went on, as
-  [accepted payments once were](shedding.md#what-we-got-wrong-with-the-window). Only 3 of the 20 had heard "accepted". We have not shown it.
+  [accepted payments once were](shedding.md#what-we-got-wrong-with-the-window). Only 3 of the 20 had heard "accepted". It has since been [mended on one machine](late-outcomes.md).
 - With 8 gateways, 53,000 to 90,000 reads waited at six of them, while the replicas served 109,000 a second. With 3, under 2,000 did.
 - Shedding is uneven. Two of the 8 refused 42,000 and 30,000 calls a second and committed 12,000 and 16,000, while two refused almost none and committed 21,000 and 31,000.
 - 21 of 56,313 payments that heard "accepted" did not commit, and 1 of 15,485.
