@@ -114,6 +114,37 @@ enum Ping {
     Sent(Instant),
 }
 
+/// Checks that would find nothing, and are counted afterwards instead of being made.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Nap {
+    start: Instant,
+    period: Duration,
+    checks: u32,
+}
+
+impl Nap {
+    fn periods_until(&self, now: Instant) -> u32 {
+        (now - self.start).div_duration_f64(self.period) as u32
+    }
+
+    /// When the next real check is due, if nothing cuts the nap short.
+    pub fn end(&self) -> Instant {
+        self.start + self.period * (self.checks + 1)
+    }
+
+    /// The same, if it is cut short `now`.
+    pub fn end_early(&self, now: Instant) -> Instant {
+        (self.start + self.period * (self.periods_until(now) + 1)).min(self.end())
+    }
+
+    /// A process that overslept may not have read its answer yet, so that time counts against the nap.
+    fn skipped(&self, now: Instant) -> u32 {
+        let periods = self.periods_until(now);
+        let overslept = periods.saturating_sub(self.checks + 1);
+        periods.min(self.checks).saturating_sub(overslept)
+    }
+}
+
 pub(super) struct Liveness {
     patience: Patience,
     pub is_late: bool,
@@ -134,6 +165,7 @@ pub(super) struct Liveness {
     most_bytes_in_a_check: u64,
     ping: Ping,
     measured_at: Option<Instant>,
+    nap: Option<Nap>,
 }
 
 impl Liveness {
@@ -152,11 +184,13 @@ impl Liveness {
             most_bytes_in_a_check: 0,
             ping: Ping::None,
             measured_at: None,
+            nap: None,
         }
     }
 
     /// Any sign of life.
     pub fn stir(&mut self) {
+        self.end_nap();
         self.stutter = (self.stutter.max(self.silence.length())).min(self.patience.longest_excuse);
         self.silence.end();
         (self.asked_at, self.is_late, self.has_written) = (None, false, false);
@@ -197,13 +231,18 @@ impl Liveness {
 
     /// Something has been sent whose answer is due at once.
     pub fn ask(&mut self) {
+        self.end_nap();
         let next_check = self.silence.length() + self.patience.check_period;
         self.asked_at.get_or_insert(next_check);
     }
 
+    pub fn wants_ping(&self) -> bool {
+        self.ping == Ping::Wanted
+    }
+
     /// Whether to write a ping now.
     pub fn take_ping(&mut self, now: Instant) -> bool {
-        let wanted = self.ping == Ping::Wanted;
+        let wanted = self.wants_ping();
         if wanted {
             self.ping = Ping::Sent(now);
         }
@@ -223,7 +262,64 @@ impl Liveness {
         (self.is_greeted, self.measured_at) = (true, Some(now));
     }
 
-    /// Call it once a check period, until it says `Idle`. `owed` is `None` if nothing is.
+    /// Skips the checks that come before the next ping or verdict can, and within `longest`. It
+    /// lasts until the server is heard or asked, and must be ended if `urgency` changes.
+    pub fn begin_nap(
+        &mut self,
+        now: Instant,
+        longest: Duration,
+        urgency: Urgency,
+        round_trip: RoundTrip,
+    ) -> Option<Nap> {
+        let (silence, period) = (self.silence.length(), self.patience.check_period);
+        let has_session = self.measured_at.is_some();
+        let next_event = match self.asked_at {
+            // Until it is greeted, the round trip is a guess that another link may correct.
+            _ if !self.is_greeted || self.is_late || self.is_in_transfer() => return None,
+            Some(at) if !has_session || self.ping != Ping::None => {
+                at + self.limits(urgency, round_trip).0
+            }
+            None if !has_session || !silence.is_zero() => self.patience.quiet,
+            _ => return None,
+        };
+        let time = (next_event.saturating_sub(silence)).min(longest.min(self.patience.quiet));
+        let checks = (time.as_nanos().saturating_sub(1) / period.as_nanos()) as u32;
+        self.nap = (checks > 0).then_some(Nap {
+            start: now,
+            period,
+            checks,
+        });
+        self.nap
+    }
+
+    pub fn is_napping(&self) -> bool {
+        self.nap.is_some()
+    }
+
+    pub fn end_nap(&mut self) {
+        for _ in 0..self.nap.take().map_or(0, |it| it.skipped(Instant::now())) {
+            self.count_period();
+        }
+    }
+
+    /// Returns the silence.
+    fn count_period(&mut self) -> Duration {
+        self.stutter -= self.stutter / STUTTER_FADE;
+        self.silence.check(self.patience.check_period)
+    }
+
+    /// How long an answer may take, and how long after that the server is dead.
+    fn limits(&self, urgency: Urgency, round_trip: RoundTrip) -> (Duration, Duration) {
+        match urgency {
+            Urgency::Payer => (HEDGE.limit(round_trip.smoothed()), self.patience.dead_after),
+            Urgency::Usual => (round_trip.late_after(), self.patience.dead_after),
+            Urgency::Listener => (round_trip.late_after(), REPLACE_AFTER),
+            Urgency::Background => (round_trip.late_after() + SLOWEST_ROUND_TRIP, REPLACE_AFTER),
+        }
+    }
+
+    /// Call it once a check period, or as a nap says, until it says `Idle`. `owed` is `None` if
+    /// nothing is.
     pub fn check(&mut self, now: Instant, owed: Option<Urgency>, round_trip: RoundTrip) -> Verdict {
         if self.bytes_this_check > 0 {
             let faded = self.most_bytes_in_a_check * 7 / 8;
@@ -233,7 +329,7 @@ impl Liveness {
             (self.silence, self.asked_at, self.is_late) = (Silence::default(), None, false);
             return Verdict::Idle;
         };
-        let silence = self.silence.check(self.patience.check_period);
+        let silence = self.count_period();
         let is_stale = |measured_at| silence.is_zero() && now - measured_at > MEASURE_EVERY;
         if !self.is_greeted {
             self.asked_at = Some(Duration::ZERO);
@@ -244,14 +340,8 @@ impl Liveness {
                 None => self.ask(),
             }
         }
-        let (answer_time, dead_after) = match urgency {
-            Urgency::Payer => (HEDGE.limit(round_trip.smoothed()), self.patience.dead_after),
-            Urgency::Usual => (round_trip.late_after(), self.patience.dead_after),
-            Urgency::Listener => (round_trip.late_after(), REPLACE_AFTER),
-            Urgency::Background => (round_trip.late_after() + SLOWEST_ROUND_TRIP, REPLACE_AFTER),
-        };
+        let (answer_time, dead_after) = self.limits(urgency, round_trip);
         let due = (self.asked_at).map(|asked_at| asked_at + answer_time + self.burst_time());
-        self.stutter -= self.stutter / STUTTER_FADE;
         let excused = match urgency {
             Urgency::Usual => STUTTER
                 .limit(self.stutter)
@@ -282,7 +372,76 @@ impl Liveness {
 
 #[cfg(test)]
 mod tests {
+    use tokio::time::{advance, sleep_until};
+
     use super::*;
+
+    const ROUND_TRIP: RoundTrip = RoundTrip::guess(Duration::from_millis(70));
+
+    fn phone(has_session: bool) -> Liveness {
+        let mut liveness = Liveness::new(Patience::PHONE);
+        liveness.is_greeted = true;
+        if has_session {
+            liveness.open(Instant::now());
+        }
+        liveness
+    }
+
+    /// When it pings a server that is last heard after `heard`, when that is late, and how many
+    /// checks it took.
+    async fn watch_silence(
+        mut liveness: Liveness,
+        urgency: Urgency,
+        heard: Duration,
+        longest_nap: Duration,
+    ) -> ((Vec<Duration>, Duration), u32) {
+        let (start, mut pings, mut checks) = (Instant::now(), Vec::new(), 0);
+        loop {
+            let now = Instant::now();
+            let nap = liveness.begin_nap(now, longest_nap, urgency, ROUND_TRIP);
+            let mut next = nap.map_or(now + Patience::PHONE.check_period, |it| it.end());
+            if (now..next).contains(&(start + heard)) {
+                sleep_until(start + heard).await;
+                liveness.handle_pong(start + heard);
+                liveness.stir();
+                next = nap.map_or(next, |it| it.end_early(start + heard));
+            }
+            sleep_until(next).await;
+            liveness.end_nap();
+            checks += 1;
+            if liveness.check(next, Some(urgency), ROUND_TRIP) == Verdict::Late {
+                return ((pings, next - start), checks);
+            }
+            pings.extend(liveness.take_ping(next).then(|| next - start));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn naps_save_most_checks_and_move_no_ping_or_verdict() {
+        use Urgency::*;
+        for urgency in [Payer, Usual, Listener, Background] {
+            for has_session in [false, true] {
+                for heard in (1..400).step_by(7).map(Duration::from_millis) {
+                    let watch = |nap| watch_silence(phone(has_session), urgency, heard, nap);
+                    let (awake, napping) = (watch(Duration::ZERO).await, watch(STALL).await);
+                    assert_eq!(awake.0, napping.0, "{urgency:?}, heard after {heard:?}");
+                    assert!(2 * napping.1 <= awake.1, "{napping:?} and {awake:?}");
+                }
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_phone_that_oversleeps_does_not_blame_the_server() {
+        let mut liveness = phone(true);
+        liveness.want_ping();
+        let nap = liveness.begin_nap(Instant::now(), STALL, Urgency::Payer, ROUND_TRIP);
+        assert!(nap.is_some());
+        advance(STALL).await;
+        liveness.end_nap();
+        let verdict = liveness.check(Instant::now(), Some(Urgency::Payer), ROUND_TRIP);
+        assert_eq!(verdict, Verdict::Waiting);
+    }
 
     #[test]
     fn a_server_that_stutters_is_late_once_and_one_that_stops_within_a_second() {

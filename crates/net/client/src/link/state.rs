@@ -441,6 +441,13 @@ impl State {
         None
     }
 
+    /// No payment is overdue any sooner.
+    pub fn time_to_overdue(&self, now: Instant) -> Duration {
+        let mut flights = self.flights.range(self.first_in_time..);
+        let first = flights.find(|(_, it)| it.wait == Wait::SmallPayment);
+        first.map_or(OVERDUE, |(_, it)| OVERDUE.saturating_sub(now - it.since))
+    }
+
     /// The first read or subscription from `first_read` on.
     pub fn next_read(&mut self) -> Option<Carried> {
         self.flights

@@ -6,11 +6,11 @@ use std::{
 };
 
 use tally_timing::READING_LIFE;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     SILENT, Shared, fail,
-    liveness::Verdict,
+    liveness::{Nap, Urgency, Verdict},
     state::{EXPECTING_PING, State},
 };
 
@@ -45,7 +45,7 @@ impl Shared {
             loop {
                 self.idle().await?;
                 loop {
-                    sleep(self.patience.check_period).await;
+                    self.wait_for_check().await;
                     match self.check() {
                         Verdict::Idle => break,
                         Verdict::Dead => return Some(SILENT.to_owned()),
@@ -59,6 +59,36 @@ impl Shared {
             () = unneeded => None,
             failure = checks => failure,
         }
+    }
+
+    async fn wait_for_check(&self) {
+        let Some((nap, urgency)) = self.begin_nap() else {
+            return sleep(self.patience.check_period).await;
+        };
+        let disturbed = self.until(|state| {
+            let is_as_before = state.owed(self.on_demand) == Some(urgency);
+            (!is_as_before || !state.liveness.is_napping()).then_some(())
+        });
+        let check_at = tokio::select! {
+            biased;
+            () = disturbed => Some(nap.end_early(Instant::now())),
+            () = sleep_until(nap.end()) => None,
+        };
+        self.state.lock().liveness.end_nap();
+        if let Some(check_at) = check_at {
+            sleep_until(check_at).await;
+        }
+    }
+
+    /// Only a phone naps. Other links are few and busy, and judge their reads at every check.
+    fn begin_nap(&self) -> Option<(Nap, Urgency)> {
+        let round_trip = self.on_demand.then(|| self.memory.lock().round_trip())?;
+        let (now, mut state) = (Instant::now(), self.state.lock());
+        let (urgency, longest) = (state.owed(self.on_demand)?, state.time_to_overdue(now));
+        let nap = state
+            .liveness
+            .begin_nap(now, longest, urgency, round_trip)?;
+        Some((nap, urgency))
     }
 
     /// Sleeps until the server owes an answer, or returns nothing if it is time to hang up.
@@ -121,32 +151,39 @@ impl Shared {
 
     fn check(&self) -> Verdict {
         let (now, round_trip) = (Instant::now(), self.memory.lock().round_trip());
-        let (verdict, silent, failed) = self.change(|state| {
-            let owed = state.owed(self.on_demand);
-            match state.liveness.check(now, owed, round_trip) {
-                Verdict::Late => (
-                    Verdict::Late,
-                    state.deliveries(),
-                    state.give_up_direct_calls(),
-                ),
-                verdict => (verdict, Vec::new(), Vec::new()),
-            }
-        });
-        if self.on_demand && verdict == Verdict::Late {
-            self.memory.lock().silent_since.get_or_insert(now);
+        let mut state = self.state.lock();
+        let owed = state.owed(self.on_demand);
+        let verdict = state.liveness.check(now, owed, round_trip);
+        self.publish(&state);
+        // Waking polls the whole link again, and most checks give it nothing to do.
+        if state.liveness.wants_ping() {
+            state.waker.take().inspect(|waker| waker.wake_by_ref());
         }
-        fail(failed, SILENT);
-        (silent.iter()).for_each(|(delivery, index)| delivery.silent_on(*index));
-        if verdict == Verdict::Waiting {
-            self.report_overdue(now);
-            self.move_reads();
+        drop(state);
+        match verdict {
+            Verdict::Late => self.report_silence(now),
+            Verdict::Waiting => {
+                self.report_overdue(now);
+                self.move_reads();
+            }
+            Verdict::Idle | Verdict::Dead => {}
         }
         verdict
     }
 
+    fn report_silence(&self, now: Instant) {
+        let (silent, failed) =
+            self.change(|state| (state.deliveries(), state.give_up_direct_calls()));
+        if self.on_demand {
+            self.memory.lock().silent_since.get_or_insert(now);
+        }
+        fail(failed, SILENT);
+        (silent.iter()).for_each(|(delivery, index)| delivery.silent_on(*index));
+    }
+
     /// A read may take any time, so it is judged by how its server does with payments.
     fn move_reads(&self) {
-        let next = || self.state.lock().next_read().filter(|_| !self.on_demand);
+        let next = || (!self.on_demand).then(|| self.state.lock().next_read())?;
         while next().is_some_and(|(delivery, index)| delivery.follow_payments(index)) {
             self.state.lock().first_read += 1;
         }
