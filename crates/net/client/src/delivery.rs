@@ -9,7 +9,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tally_api::{CallBody, Cause, Refusal, ReplyBody, pb::outcome_response::Outcome};
-use tally_timing::RETRY_PAUSE;
+use tally_timing::{RETRY_PAUSE, SLOWEST_ANSWER};
 use tokio::time::Instant;
 
 use crate::{
@@ -23,6 +23,13 @@ use crate::{
 const ROUND: Duration = RETRY_PAUSE.checked_div(2).unwrap();
 /// How many more gateways a phone probes each time that one leaves it waiting.
 const SCOUTS_ON_SILENCE: usize = 3;
+
+/// How much longer a gateway may hold a payment that is `overdue` at so many others. One copy gets
+/// past any one failure. If that is held too, the pool or the ledger has probably stopped, and
+/// further copies only add sessions and proofs.
+fn extra_time(overdue: usize) -> Duration {
+    SLOWEST_ANSWER * (overdue * overdue) as u32
+}
 
 pub(crate) struct Delivery {
     /// Weak, or a call in flight would keep its own link alive.
@@ -356,6 +363,8 @@ impl Delivery {
             let caller = Caller::Delivery((self.clone(), server), racing);
             match link.submit(self.body.clone(), caller) {
                 Ok(id) => {
+                    let overdue = progress.copies.iter().filter(|it| it.is_overdue);
+                    link.give_time(id, extra_time(overdue.filter(|it| !it.is_silent).count()));
                     let since = Instant::now();
                     progress.copies.push(Copy {
                         server,

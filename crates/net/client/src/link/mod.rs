@@ -247,6 +247,14 @@ impl Shared {
         })
     }
 
+    /// Puts off the moment when a phone's payment is overdue. A back end has a budget for copies
+    /// instead, and its later payments must not wait behind this one.
+    pub fn give_time(&self, id: u64, time: Duration) {
+        if self.on_demand {
+            self.state.lock().give_time(id, time);
+        }
+    }
+
     pub fn cancel(&self, id: u64) {
         drop(self.change(|state| state.cancel(id)));
     }

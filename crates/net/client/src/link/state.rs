@@ -89,6 +89,7 @@ impl Wait {
 pub(super) struct Flight {
     caller: Caller,
     wait: Wait,
+    /// Its time counts from then, which may be still to come.
     since: Instant,
     /// It has gone out on the session.
     pub is_written: bool,
@@ -409,13 +410,17 @@ impl State {
             .collect()
     }
 
+    pub fn give_time(&mut self, id: u64, time: Duration) {
+        self.flights.entry(id).and_modify(|it| it.since += time);
+    }
+
     /// Time in which a phone's link is being opened, or is busy with a large message of its own,
     /// does not count against its payments.
     pub fn excuse_payments(&mut self, now: Instant) {
         let is_busy = self.liveness.is_in_transfer() && self.waiting[Wait::Read as usize] > 0;
         if is_busy || !self.liveness.is_greeted {
             for (_, flight) in self.flights.range_mut(self.first_in_time..) {
-                flight.since = now.min(flight.since + self.patience.check_period);
+                flight.since += (now - flight.since).min(self.patience.check_period);
             }
         }
     }

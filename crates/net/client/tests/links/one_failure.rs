@@ -1,6 +1,6 @@
 //! A phone whose gateway, zone or router fails without a word.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tally_api::{Call, pb};
 use tally_client::{Client, Connection, Gateways, Learned};
@@ -107,6 +107,17 @@ async fn a_payment_leaves_a_gateway_that_vanishes_after_acknowledging_it_by_data
         receipt(9)
     );
     assert_eq!(zones.network.servers[1].by_datagram(), [true]);
+}
+
+#[tokio::test]
+async fn a_payment_that_every_gateway_holds_is_copied_ever_more_slowly() {
+    let zones = Zones::holding(6).await;
+    let (phone, start) = (zones.phone(), Instant::now());
+    let _sent = phone.send(payment(900), drop);
+    let asked = || zones.calls().iter().filter(|&&calls| calls > 0).count();
+    eventually("a fourth gateway has it", || asked() >= 4).await;
+    // The second and the third get 2 s and 8 s more than the first. A busy machine only adds to that.
+    assert!(start.elapsed() > Duration::from_secs(10));
 }
 
 #[tokio::test]
