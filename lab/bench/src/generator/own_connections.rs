@@ -1,9 +1,6 @@
 //! Cold and listening phones, whose calls go through a client of their own.
 
-use std::{
-    thread,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use foldhash::HashMap;
@@ -24,11 +21,8 @@ use crate::{
     workload::{Ms, WalletId},
 };
 
-/// Leaves room for a rush.
+/// Leaves room for a rush, and keeps a process to a part of one core.
 const MAX_SOCKETS_A_PROCESS: u64 = 10_000;
-/// A process has one thread. So many phones take about a sixth of it, and several times that during
-/// an outage, when they wait on sessions or dial again.
-const PHONES_A_PROCESS: f64 = 2000.0;
 /// On average. A listener holds up to two, and a cold phone more only while a call is under way.
 const SOCKETS_A_PHONE: f64 = 2.0;
 /// Listeners of one shard that connect at once during the set-up.
@@ -57,11 +51,8 @@ impl OwnConnections {
         let sockets = clients / shards * SOCKETS_A_PHONE;
         let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let room = (allowed / 2).min(MAX_SOCKETS_A_PROCESS) as f64;
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        let for_work = (clients / shards / PHONES_A_PROCESS).ceil() as usize;
-        let for_work = for_work.min(cores.div_ceil(world.placement.phone_shards as usize));
         let processes = match world.placement.holds_phones(shard) {
-            true => for_work.max((sockets / room).ceil() as usize),
+            true => (sockets / room).ceil() as usize,
             false => 0,
         };
         let inbox = world.inboxes[shard as usize].clone();
