@@ -106,6 +106,48 @@ Neither simulation could have found these: their ledgers apply a block in 3 ms a
 
 A flipped byte in a replica's own file made it differ from its sound copy, and the alarm said that the store was damaged. The alarm now names the side whose checksum fails.
 
+## Why the generator runs late in an outage
+
+On separate machines the generator ran 1 to 7 s late in every outage and recovery, and its audit counted thousands of late outcomes. It runs the product's client, so this could have been a storm of retries.
+
+One machine ran 3 replicas, 6 gateways and 3,960 timer slots on 9 cores, and the generator on 7 others, with builds on further cores. The load was `real-phones.toml` at `--scale 0.3`, at its peak rate and with no payroll.
+Every gateway was killed at 8 s for 6.5 s, and every prover paused at 29 s for 10.3 s. The servers were always ab0a11c. That showed lateness of up to 0.9 s, **but not the thousands of late outcomes.** A loss of all replicas was not run.
+
+The wallets do not retry too much: their threads use less CPU in an outage than in calm. What saturates is the three threads that hold the cold and listening phones' real clients. There are three causes.
+
+1. **With the provers paused, a phone copied its payment to one gateway after another.** A gateway says "accepted" only after the kernel's checks, so all stayed silent, and the phone took each for slow. Every copy had a session,
+   four pings a second and a job. The first copy still goes when it did, since it gets past any one failure. The second gateway now gets 2 s more, and the third 8 s. The cost: a payment that two live gateways hold reaches a third 2 s later.
+2. **A waiting link woke every 25 ms, and each check woke it again.** Tokio and the client's own code were about half of those threads' time. A phone now sleeps through the checks that can find nothing, and counts them afterwards.
+   A test in virtual time shows that no ping or verdict moves. Time that the process overslept is taken off, as before, so a busy phone does not blame its gateway.
+3. **With every gateway dead, each of a phone's retries dials all six.** That is 30,000 dials a second, and 46,000 if the generator has the threads. This is not fixed.
+
+Cells with several figures have one for each run. CPU is in cores. Lateness is the worst in that phase.
+
+| | ab0a11c | With 1 and 2, as shipped | 2 alone, six threads | 1 and 2, six threads | The same, at `nice` 5 |
+|---|---|---|---|---|---|
+| Calm: the clients' CPU | 0.99, 1.06 | 0.94, 0.88, 0.91 | 1.30 | 1.28 | 1.32 |
+| Provers paused: the clients' CPU | 2.95, 2.98 | 2.79, 2.84, 2.72 | 5.21 | 3.72 | 3.66 |
+| The gateways' CPU | 3.8, 3.8 | 4.0, 3.6, 3.8 | 4.9 | 4.1 | 4.2 |
+| Dials a second | 2,431, 2,608 | 1,767, 1,918, 1,788 | 3,388 | 1,248 | 1,296 |
+| Lateness, ms | 452, 526 | **857, 893, 738** | 303 | 41 | 37 |
+| Gateways back: lateness, ms | 861, 741 | 1,009, 1,042, 838 | 3,327 | 2,717 | 811 |
+| Held taps' p99, s: cold phones | 6.2, 5.6 | 6.2, 6.9, 5.6 | 3.8 | 3.8 | 4.2 |
+| The same, all others | 6.0, 6.0 | 5.2, 5.8, 5.9 | 6.8 | 7.1 | 7.9 |
+| Unresolved | not counted, 0 | 0, 3, 1 | 1 | 17 | 26 |
+
+The first run had no file of faults, so its audit could not excuse the outage. The old runs came first, and the builds' noise was not the same throughout.
+
+Saturated threads hide the gain, so the first fix shows best with six: 63% fewer dials, and 29% less CPU in the clients. With three, they now saturate about 3 s later in the pause, but then run later than before. We do not know why.
+The first receipt came at most 1.2 s after a repair in every run.
+
+**More threads were built and taken out again** (7957632, 553e37b). They suit the cold phones, but take cores from the threads that play nine payers in ten. A lower priority cured that lateness, in one run,
+but more outcomes were late, and there was no time to learn why. All 48 late outcomes of these runs were of phones on shared connections, and 47 had tapped in the second before the kill.
+They were probably shed by the returning gateways. These runs lack 5048808, which lets such a payment learn that it has committed, so six threads at a lower priority are worth another try.
+
+**A recovery needs more cores than calm does.** In calm the generator takes 2.9 cores for 5,000 transactions a second. On separate machines a recovery commits up to 18,000, which at that cost is 10 cores. Give it those, or split it with `--part`.
+
+Weighed and not built, for the third cause: a subscription that dials only some of the failed gateways at each retry. It would halve the listeners' dials, and double the time to find the one gateway that has come back.
+
 ## What is still wrong
 
 - A starved gateway still leaves some outcomes late, and stays overloaded for as long as it is starved.
