@@ -141,7 +141,7 @@ Saturated threads hide the gain, so the first fix shows best with six: 63% fewer
 The first receipt came at most 1.2 s after a repair in every run.
 
 **More threads were built and taken out again** (7957632, 553e37b). They suit the cold phones, but take cores from the threads that play nine payers in ten. A lower priority cured that lateness, in one run,
-but more outcomes were late, and there was no time to learn why. All 48 late outcomes of these runs were of phones on shared connections, and 47 had tapped in the second before the kill.
+but more outcomes were late, and there was no time to learn why. Of the 48 late outcomes in these runs, 46 were of phones on shared connections that had tapped in the second before the kill.
 They were probably shed by the returning gateways. These runs lack 5048808, which lets such a payment learn that it has committed, so six threads at a lower priority are worth another try.
 
 **A recovery needs more cores than calm does.** In calm the generator takes 2.9 cores for 5,000 transactions a second. On separate machines a recovery commits up to 18,000, which at that cost is 10 cores. Give it those, or split it with `--part`.
