@@ -12,7 +12,7 @@ use super::{
     network::{Asked, Asker, CallPurpose},
     shard::Shard,
 };
-use crate::workload::{FIRST_PHONE, WalletId, ms};
+use crate::workload::WalletId;
 
 type Reply = Result<Response, Refusal>;
 
@@ -127,21 +127,6 @@ impl Shard<'_> {
             .max(*seen);
     }
 
-    fn accepted(&mut self, device: &mut Device, asker: &Asker) {
-        let world = self.world;
-        let attempt = asker.about.and_then(|id| device.attempt_mut(id));
-        let pays = attempt.map_or(&[][..], |it| &self.evidence.built[it.built].pays);
-        let taps = pays.iter().filter_map(|&payment| {
-            let mut row = world.row(payment);
-            row.accepted = true;
-            row.tap
-        });
-        let leaves = world.options.offline_when_accepted && device.owner >= FIRST_PHONE;
-        if let Some(tap) = taps.max().filter(|_| leaves) {
-            self.go_offline(device, tap + ms(world.workload.give_up_s.0));
-        }
-    }
-
     fn tell_wallet(
         &mut self,
         device: &mut Device,
@@ -189,10 +174,6 @@ impl Shard<'_> {
                     ..
                 })
             );
-        let answer = reply.as_ref().map(|response| &response.answer);
-        if matches!(answer, Ok(Answer::Outcome(Outcome::Accepted { .. }))) {
-            self.accepted(device, asker);
-        }
         device
             .wallet
             .handle_reply(self.time(device), &self.headers, asked.call, reply);

@@ -293,6 +293,7 @@ impl Shard<'_> {
                 });
                 self.respend_after_claims(device);
             }
+            Event::Accepted { keys, .. } => self.accepted(device, &keys),
             Event::Committed { key, note, .. } => self.resolve(device, payment_under(&key), note),
             Event::Failed { key, .. } => self.resolve(device, payment_under(&key), None),
             Event::Settled(settled) => {
@@ -307,6 +308,19 @@ impl Shard<'_> {
             Event::NoteConsumed { note, .. } => self.note_ended(device, &note.note, true),
             Event::NoteLost(held) => self.note_ended(device, &held.note, false),
             _ => {}
+        }
+    }
+
+    fn accepted(&mut self, device: &mut Device, keys: &[Key]) {
+        let world = self.world;
+        let taps = keys.iter().filter_map(|key| {
+            let mut row = world.row(payment_under(key));
+            row.accepted = true;
+            row.tap
+        });
+        let leaves = world.options.offline_when_accepted && device.owner >= FIRST_PHONE;
+        if let Some(tap) = taps.max().filter(|_| leaves) {
+            self.go_offline(device, tap + ms(world.workload.give_up_s.0));
         }
     }
 

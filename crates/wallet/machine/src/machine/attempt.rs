@@ -168,6 +168,7 @@ impl Step<'_> {
     ) {
         let (own_time, now) = (self.own_proof_time(), self.now);
         let doubt = CLAIM_SHOWS_WITHIN * u32::from(self.work.chain.raced_nonce > self.core.nonce());
+        let done_by_ms = (tip.clock_ms).saturating_add(to_ms(expected + expected / 4));
         let Some(attempt) = self.fit_to_wait(serial, expected) else {
             return;
         };
@@ -177,10 +178,13 @@ impl Step<'_> {
         if first {
             attempt.promise_at = Some(tip.height + u64::from(doubt));
         }
-        let promised = attempt.promise_at.take_if(|at| tip.height >= *at);
+        // The gateway keeps a job that may miss its deadline, since the pool may grow. Its user
+        // must stay to hear how that ends.
+        let is_in_time = done_by_ms < attempt.signed.intent.deadline();
+        let promised = (attempt.promise_at).take_if(|at| is_in_time && tip.height >= *at);
         // A device that could prove comes back in time to hear that the pool has slowed down.
         let longest = own_time.unwrap_or(Duration::MAX);
-        let wait = match attempt.promise_at {
+        let wait = match attempt.promise_at.filter(|at| tip.height < *at) {
             Some(_) => (doubt * Duration::from_millis(tip.interval_ms.into())).max(waited),
             None => (2 * expected).max(waited).min(longest) + SLOWEST_ANSWER,
         };

@@ -5,7 +5,7 @@ use tally_api::{Call, Cause, Refusal};
 use tally_protocol::BULK_CLAIM_NOTES;
 use tally_wallet_machine::{Action, Event, Failure, Payment, Proving};
 
-use crate::world::{Device, Fate, SECOND, World, is_attempt, key};
+use crate::world::{Device, Fate, GIVE_UP, SECOND, World, is_attempt, key};
 
 fn full(come_back_s: u32, expected_s: u32) -> Fate {
     Fate::refuse(Refusal {
@@ -216,6 +216,22 @@ fn a_payment_is_not_called_accepted_until_the_claim_that_it_replaces_would_have_
         assert_eq!(payee.count(may_leave), 1);
         let nonce = world.chain.held.last().map(|it| it.nonce());
         assert_eq!(nonce, Some(1 + u64::from(claim_was_sent)));
+    }
+}
+
+#[test]
+fn a_payment_is_called_accepted_only_if_its_wait_ends_well_before_its_deadline() {
+    for (wait, promises) in [(GIVE_UP / 2, 1), (GIVE_UP - SECOND, 0), (2 * GIVE_UP, 0)] {
+        let mut world = World::new();
+        let mut payer = world.device(0);
+        world.chain.pool_wait = Some(wait);
+        world.tap(&mut payer, "k", world.keys(1).address(), 5);
+        world.run(8, &mut [&mut payer]);
+        world.chain.pool_wait = None;
+        world.run(2, &mut [&mut payer]);
+        assert!(matches!(payer.outcome("k"), Some(Ok(_))));
+        let told = payer.count(|it| matches!(it, Event::Accepted { .. }));
+        assert_eq!((told, payer.submissions()), (promises, 1), "{wait:?}");
     }
 }
 
