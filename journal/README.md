@@ -50,6 +50,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [The gateway](gateway.md)
 - [A second gateway for accepted jobs](standby.md)
 - [Accepted payments that lost to their own claims](overtaken-payments.md)
+- ["Accepted", with no time left](accepted-too-late.md)
 - [No account is locked](no-locks.md)
 - [The caveats that excused a wrong result](last-caveats.md)
 - [Shedding an overload](shedding.md)

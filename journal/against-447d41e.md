@@ -38,3 +38,22 @@ The refusals at 6388b8f came from [the gateway's door](shedding.md). Our first c
 | `surge.toml --scale-time 0.25 --set give_up_s=30` | 446 → 426 | 16,395 → 16,397 | 16,620 → 16,621 | 207 → 260 |
 
 One fault was worse: with a slow leader, the p99 was 696 ms and then 579, against 662 and 515.
+
+## Four workloads at full length
+
+Later we ran three pairs of each against ab0a11c, each pair on a virtual machine of its own with 8 cores, and the middle pair with the new program first. The load is `--scale 0.3` with 900,000 wallets, and each pair has a new seed.
+Every audit was clean and every tap paid.
+
+| 447d41e → ab0a11c, for each pair | p99, ms | Worst 10 s, ms | Servers' µs a transaction | Valid |
+|---|---|---|---|---|
+| `faults.toml` | 587 → 529; 565 → 522; 561 → 537 | 1,306 → 907; 1,308 → 654; 1,266 → 933 | 381 → 395; 364 → 388; 383 → 451 | All |
+| `gray-faults.toml` | 560 → 553; 555 → 552; 548 → **571** | 1,284 → 1,024; 1,358 → 1,043; 1,141 → 962 | 390 → 445; 360 → 437; 319 → 437 | All |
+| `payrolls.toml` | 722 → 580; 836 → 719; 754 → 550 | 1,341 → 691; 1,220 → 972; 1,043 → 664 | 410 → 516; 427 → 495; 503 → 491 | None |
+| The same at `--scale 0.12` | 500 → 496; 507 → 500; 504 → 505 | 520 → 514; 548 → 536; 533 → 531 | 764 → 844; 743 → 894; 886 → 1,059 | All |
+| `surge.toml`, in seconds | 58.2 → 58.1; 59.3 → 59.2; 59.8 → 59.8 | 58.8 → **59.8**; 59.8 → **63.8**; 60.4 → **62.2** | 460 → 529; 431 → 515; 421 → 502 | None |
+
+Eight cores were too few for the generator in the invalid runs, old and new alike. The faults' worst windows are better in every pair. The surge's worst window is 2 to 7% longer, and we did not trace that.
+The servers' CPU is higher in 14 of the 15 pairs, by up to 37%. These workloads have no listeners, so the second subscription is not all of the added cost.
+
+Two more runs of ab0a11c at that scale were valid and clean. `expected-surge.toml` had a p99 of 496 ms, and 512 in its worst 10 s, on a mean of 164 of 300 provers.
+`surge.toml --set give_up_s=15` wasted 0.18% of its proofs, and used at least 97.9% of the slots.

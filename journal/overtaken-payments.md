@@ -68,7 +68,7 @@ We ran no surge with them: `tally bench` makes two gateways, where the first rac
 - The claim's gateway is paused or cut off when the others are told, and sends the claim when it is back, before the payment has committed. Only a wallet that builds on the claim, at once or in reserve, would close that.
 - The claim left in the last block or two, and the wallet does not know of it or is of release 447d41e.
 - The payment is built on a bulk claim, which is itself racing the small claim that it replaced.
-- A job is accepted even if its quoted wait passes its deadline, since the pool may grow.
+- The wait is [much longer than was quoted](accepted-too-late.md).
 
 A phone that stays online recovers from the first three.
 
