@@ -130,6 +130,7 @@ An entry describes the program as it was when it was written. [The manual](../RE
 - [The independent check of version 2](independent-check-2.md)
 - [The independent check of charters, controls and zones](independent-check-3.md)
 - [The independent check after the fixes for outages](independent-check-4.md)
+- [The independent check at the full peak](independent-check-5.md)
 - [After an outage](after-an-outage.md)
 - [The live page](live-page.md)
 - [The load generator](load-generator.md)
