@@ -13,7 +13,7 @@ use tally_timing::PROOF;
 
 use super::{
     Blocks, Ending, JobId, Jobs,
-    job::{Job, Lineage, Order, Promise, Source, Stage, Waiter, Witness},
+    job::{Account, Job, Lineage, Order, Promise, Source, Stage, Waiter, Witness},
     look_up,
     table::Rivals,
 };
@@ -55,7 +55,10 @@ impl<C: Caller> Jobs<C> {
         // the fate of a claim that is about to take the nonce.
         let is_outrun = (self.table.at(&job.slot()))
             .any(|(rival, it)| rival != id && it.intent.is_claim() && it.order() != Order::NotYet);
-        let is_checked = job.lineage >= Lineage::Owners && !is_outrun;
+        // After a gap in the feed it may have committed unseen, until its account has been read again.
+        let is_open = matches!(job.account, Account::Extended | Account::Unopened)
+            || chain.is_undecided(&job.intent);
+        let is_checked = job.lineage >= Lineage::Owners && !is_outrun && is_open;
         let job = &mut self.table[id];
         if is_checked && job.promise == Promise::None {
             job.promise = Promise::Uncopied;

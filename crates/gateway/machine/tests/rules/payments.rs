@@ -365,6 +365,37 @@ fn a_job_that_committed_during_a_gap_in_the_feed_gets_its_receipt() {
 }
 
 #[test]
+fn a_job_that_committed_during_a_gap_in_the_feed_is_not_called_accepted_after_it() {
+    let mut world = World::new();
+    world.pool.wait = Duration::from_secs(60);
+    let intent = world.first(1);
+    world.prove(&intent);
+    world.run(100);
+    world.feed_is_frozen = true;
+    let before = world.figures().height.unwrap();
+    world.commit_elsewhere(&intent);
+    (0..200).for_each(|_| world.ledger.close(world.clock_ms()));
+    world.feed_is_frozen = false;
+    world.change_leader(1);
+    let source = world.figures().feed_from.unwrap();
+    world.replicas[source].is_cut = true;
+    world.snapshot_time = Duration::from_secs(5);
+    (world.replicas.iter_mut()).for_each(|it| it.delay = Duration::from_millis(50));
+    while world.figures().height == Some(before) {
+        world.run(1);
+    }
+    let mut phones = Vec::new();
+    for _ in 0..4 {
+        phones.push(world.prove(&intent));
+        world.run(20);
+    }
+    world.run(900);
+    for phone in &phones {
+        assert!(world.receipt(phone, &intent) > before);
+    }
+}
+
+#[test]
 fn a_restore_that_lost_blocks_makes_the_gateway_forget_them() {
     let mut world = World::new();
     let intent = world.first(1);
