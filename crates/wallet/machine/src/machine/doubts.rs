@@ -88,8 +88,11 @@ impl Step<'_> {
             Outcome::Committed(_) | Outcome::Never { .. } => {
                 return self.outcome(serial, question, outcome);
             }
-            Outcome::Accepted { .. } => self.work.renew_doubt(serial),
-            Outcome::Pending { .. } => {}
+            Outcome::Accepted { tip, .. } => {
+                self.check_tip(question, *tip)?;
+                self.work.renew_doubt(serial);
+            }
+            Outcome::Pending { tip } => drop(self.check_tip(question, *tip)?),
         }
         self.ask_after(serial, question);
         Ok(())

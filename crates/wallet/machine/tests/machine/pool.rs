@@ -86,6 +86,17 @@ fn a_payment_that_is_kept_away_learns_within_four_seconds_that_another_copy_has_
 }
 
 #[test]
+fn a_payment_that_is_kept_away_never_reads_from_below_the_answer_to_its_question() {
+    let mut world = World::new();
+    let mut payer = world.device(0);
+    payer.spoil_attempts(usize::MAX, shed);
+    world.tap(&mut payer, "k", world.keys(1).address(), 5);
+    world.run(32, &mut [&mut payer]);
+    assert!(matches!(payer.calls().last(), Some(Call::Outcome { .. })));
+    assert!(payer.progress().seen.height + 8 > world.chain.tip().height);
+}
+
+#[test]
 fn a_payment_that_is_kept_away_asks_three_times_and_again_only_after_a_call_is_lost() {
     let mut world = World::new();
     let mut payer = world.device(0);
