@@ -9,7 +9,6 @@ use foldhash::HashMap;
 use slotmap::SlotMap;
 use smart_default::SmartDefault;
 use tally_api::{Call, Cause, Refusal, ReplyBody, Request};
-use tally_timing::RETRY_PAUSE;
 use tally_turns::{LastTurn, Turns};
 
 use crate::{
@@ -21,8 +20,6 @@ use crate::{
     replicas::Replicas,
     shares::Shares,
 };
-
-const WINDOW_OF_READS: usize = READ_WINDOW / SMALL_READ;
 
 slotmap::new_key_type! { pub struct ReadId; }
 
@@ -139,20 +136,6 @@ impl<P> Reads<P> {
         }
     }
 
-    /// Call it every tick. An outage's reads can take a minute to work off, and at the full window they
-    /// would delay payments so much that those were shed all that time.
-    pub fn give_way(&mut self, now: Instant, is_shedding: bool) {
-        match &mut self.backlog_until {
-            Some(until) if *until <= now && self.entries.len() <= WINDOW_OF_READS => {
-                self.backlog_until = None
-            }
-            Some(until) if is_shedding && self.entries.len() > WINDOW_OF_READS => {
-                *until = (*until).max(now + RETRY_PAUSE)
-            }
-            _ => {}
-        }
-    }
-
     /// The next read to send. Those that nobody wants any more are dropped on the way.
     pub fn poll(
         &mut self,
@@ -237,7 +220,7 @@ impl<P> Reads<P> {
         refusal: Option<Refusal>,
         is_wanted: impl Fn(&P) -> bool,
     ) -> Vec<(P, Refusal)> {
-        if self.entries.is_empty() && self.entries.capacity() > WINDOW_OF_READS {
+        if self.entries.is_empty() && self.entries.capacity() > READ_WINDOW / SMALL_READ {
             // Or every later sweep would walk the room that a flood once took.
             *self = Self::default();
         }
@@ -248,7 +231,7 @@ impl<P> Reads<P> {
                 queue.turns.push(&mut LastTurn::default(), 0, id);
             }
         }
-        let is_long = self.entries.len() > WINDOW_OF_READS;
+        let is_long = self.entries.len() > READ_WINDOW / SMALL_READ;
         if is_long && refusal.is_none() && self.next_sweep > Some(now) {
             return Vec::new();
         }

@@ -228,7 +228,6 @@ impl<C: Caller> Gateway<C> {
         (self.jobs.peers).tick(now, self.fitness.state(now), accounts);
         let unfit =
             (self.fitness.unfit()).filter(|it| it.affects_reads() && *it != Unfit::Draining);
-        (self.out.reads).give_way(now, self.jobs.admission.is_shedding());
         for (purpose, refusal) in
             (self.out.reads).sweep(now, unfit.map(Unfit::refusal), Purpose::is_wanted)
         {

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use tally_api::{Call, Cause};
+use tally_api::Cause;
 use tally_gateway_machine::{Client, Decoded};
 use tally_protocol::VERSION;
 
@@ -121,38 +121,6 @@ fn a_phone_gets_in_while_the_pools_queue_alone_fills_the_window() {
     let phone = world.prove(&intent);
     world.run(50);
     assert!(phone.waits());
-}
-
-#[test]
-fn an_outages_reads_give_way_for_as_long_as_payments_are_shed() {
-    let mut world = World::new();
-    let account = world.first(1).account();
-    let mut readers = Vec::new();
-    // Returns the most reads that were with the replicas at once.
-    let mut second = |world: &mut World, payments_per_ms| {
-        let history = || Call::Transactions {
-            account,
-            block: 1,
-            from_nonce: 0,
-        };
-        world.client = Client::Connection(2);
-        readers.extend((0..4000).map(|_| world.call(history())));
-        (world.client, world.most_reads_in_flight) = (Client::Connection(1), 0);
-        offer(world, payments_per_ms, 1000);
-        world.most_reads_in_flight
-    };
-    world.makes_blocks = false;
-    (world.replicas.iter_mut()).for_each(|it| it.is_cut = true);
-    (0..3).for_each(|_| _ = second(&mut world, 0));
-    (world.makes_blocks, world.pool.link_time) = (true, MS);
-    (world.replicas.iter_mut()).for_each(|it| (it.is_cut, it.delay) = (false, 30 * MS));
-    let shedding = Vec::from_iter((0..12).map(|_| second(&mut world, 2)));
-    assert!(world.figures().overload.is_some());
-    let calm = Vec::from_iter((0..6).map(|_| second(&mut world, 0)));
-    assert!(
-        shedding[11] <= shedding[4] && calm[5] > 2 * shedding[11],
-        "{shedding:?} {calm:?}"
-    );
 }
 
 #[test]
