@@ -55,6 +55,19 @@ None of these was fixed in the commit that ran.
 The trial's peak came through the same outage far better, with 1.1% of its taps unpaid against 9.2%. Both the program and the generator changed between the runs, so we cannot say which made it worse.
 Our guess is the generator: with twice the cores it delivers the retries that it had been too busy to send.
 
+## Changed afterwards, and not checked again
+
+The check has not been run on these three commits, which end at f5b9a74. So its verdict stands.
+
+| Finding | Cause | Change |
+|---|---|---|
+| 2 | After a gap in its feed, a gateway reads each job's account again. Meanwhile it could still say `accepted`, with the new tip. That gateway had been 9 s behind | It waits for the account. A test in virtual time gave that answer before, and gives the receipt now |
+| 3 | The wallet ignored the header in the answer to [a shed payment's question](late-outcomes.md), which was new since the trial. The benchmark counted that header as seen, and the wallet's next call asked for less. So no gateway need have gone backward | The wallet checks and keeps that header. Its test failed before |
+| 1 | Not proven. From 220 to 240 s the trial's replicas served 67,000 to 98,000 reads a second, and the queues were nearly gone by 260 s. The final run's served 29,000 to 56,000, and the queues stayed until 310 s. 464bedf keeps the window for reads narrow while payments are shed, and the queue may itself keep them shed | 464bedf is reverted, with its test. It had shown a gain only in virtual time |
+
+The causes of 2 and 3 come from reading the code, and fit the records. The trial, without 464bedf, also needed a minute to recover. The root is that half a million reads may wait in each gateway through
+an outage. Refusing most of them with a time to return is what we would try next.
+
 ## Found in the trial, on c68748c
 
 | What happened | Outcome |

@@ -70,7 +70,7 @@ Both were found at 17,000 transactions/s. Each has a virtual-time test that fail
 - **One of three provers' machines got a slow link, and proofs fell from 17,500 to about 4,000 a second.** Dispatchers measured their provers' delay on 16 in a row,
   which shared a machine, and asked late ones more often. Gateways took that delay for a queue, and shrank their windows. The sample is now spread over all provers.
 - **Shedding went on for up to a minute after all replicas lost power.** Each gateway had about 500,000 reads waiting, and stopped shedding when those were gone.
-  Their window widened after 8 s, and payments then waited behind them. It now stays narrow while payments are shed.
+  Their window widened after 8 s, and payments then waited behind them. 464bedf kept it narrow while payments were shed. The next run was [much worse](independent-check-5.md#changed-afterwards-and-not-checked-again), and we reverted that.
 
 ## Wrong guesses, and what is left
 
