@@ -31,5 +31,14 @@ the two rows below differ in both.
 | ab0a11c | 50,826 | 1,089 | 1.68% |
 | 703f23e | 49,428 | **33** | 1.43% |
 
+At full length, one run each:
+
+| Never committed, of those that heard "accepted" | ab0a11c | 703f23e |
+|---|---|---|
+| Phones leave, and a gateway and a dispatcher are killed | 6,533 of 388,463 | **304** of 377,654 |
+| `give_up_s = 15` | 118,625 of 396,502 | **391** of 168,696 |
+
+In the first row every unpaid tap of 703f23e was a phone's second within 120 s. Its audits failed on 1 and 2 late outcomes, of impatient phones that can prove, and the second run was invalid, with the generator late in 8 seconds.
+
 The change pays few more taps. It stops the app from being told that it may leave. We did not examine the 33, and guess that their waits ran more than a quarter over the quote. We tried no other margin.
 Wallets of 447d41e still pass the gateway's word on as it comes.

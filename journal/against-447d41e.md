@@ -57,3 +57,21 @@ The servers' CPU is higher in 14 of the 15 pairs, by up to 37%. These workloads 
 
 Two more runs of ab0a11c at that scale were valid and clean. `expected-surge.toml` had a p99 of 496 ms, and 512 in its worst 10 s, on a mean of 164 of 300 provers.
 `surge.toml --set give_up_s=15` wasted 0.18% of its proofs, and used at least 97.9% of the slots.
+
+## After [the second attempt at the CPU](calm-cpu-again.md)
+
+| `real-phones.toml`, 447d41e → 703f23e | p99; worst 10 s; cold, ms | Servers' µs | Gateways' | Replicas' |
+|---|---|---|---|---|
+| Full size, `--until 130`, 32 threads, one pair | 523; 528; 526 → 525; 531; 528 | 325 → 365, **+12%** | 152 → 175 | 115 → 131 |
+| Full length, `--scale 0.25`, 8 cores | 506; 519; 511 → 507; 516; 510 | 451 → 501, **+11%** | 186 → 205 | 182 → 214 |
+| The same, new first | 505; 517; 509 → 511; 529; 512 | 432 → 499, **+16%** | 178 → 203 | 175 → 216 |
+| The same | 505; 517; 509 → 502; 508; 507 | 430 → 466, +8% | 177 → 192 | 175 → 197 |
+
+All were valid and clean, and wasted under 0.03% of their proofs. The first machine was slower than the one at the top of this entry, so only the ratios compare.
+The limit of 10% is still missed. The gateways' excess fell from 27% to 8 to 15%. But the **replicas** now take 13 to 23% more, which is about half of the difference, and we had profiled only the gateways.
+
+`silent-gateway.toml` at full length and that scale, one pair: in the silent gateway's first 10 s the p99 went from 1,152 to 578 ms, with 758 for cold phones and 611 for notices. For the rest of that fault it was 521, 754 and 478.
+The new run was invalid, with the generator late in 3 seconds.
+
+`surge.toml` on 703f23e at full length and `--scale 0.15` was valid and clean, with a p99 of 59.1 s and at least 98.3% of the slots in use. Taps from 60 to 280 s took 1.12 submissions each, against a target of 1.1.
+With the impatient phones, which resend every second whatever they are told, that is 3.84.
