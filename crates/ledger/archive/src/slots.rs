@@ -9,6 +9,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tally_files::confirming_damage;
 
 use crate::files::{self, CHECKSUM_BYTES};
 
@@ -41,14 +42,11 @@ impl<T: Slot> Slots<T> {
 
     /// `None` for a slot that was never written, or is torn or damaged.
     pub fn read(&self, number: u64) -> io::Result<Option<T>> {
-        let mut bytes = vec![0; Self::STRIDE];
-        match self.file.read_exact_at(&mut bytes, Self::offset(number)) {
-            Ok(()) => Ok(files::checked(number, &bytes)
-                .filter(|content| content.iter().any(|byte| *byte != 0))
-                .and_then(|content| borsh::from_slice(content).ok())),
-            Err(error) if files::is_damage(&error) => Ok(None),
-            Err(error) => Err(files::naming(&self.path)(error)),
-        }
+        let content = read_checked(&self.file, number, Self::offset(number), Self::STRIDE);
+        let content = content.map_err(files::naming(&self.path))?;
+        Ok(content
+            .filter(|content| content.iter().any(|byte| *byte != 0))
+            .and_then(|content| borsh::from_slice(&content).ok()))
     }
 
     /// Durable after [`Self::sync`].
@@ -84,13 +82,30 @@ impl<T: Slot> Slots<T> {
     }
 }
 
+/// What `length` bytes at `offset` hold before their checksum. `None` if they are damaged.
+fn read_checked(
+    file: &File,
+    place: u64,
+    offset: u64,
+    length: usize,
+) -> io::Result<Option<Vec<u8>>> {
+    let mut bytes = vec![0; length];
+    let read = confirming_damage(|| {
+        file.read_exact_at(&mut bytes, offset)?;
+        let content = files::checked(place, &bytes).ok_or(io::ErrorKind::InvalidData)?;
+        Ok(content.to_vec())
+    });
+    match read {
+        Err(error) if files::is_damage(&error) => Ok(None),
+        read => read.map(Some),
+    }
+}
+
 fn open_versioned(path: &Path) -> io::Result<File> {
     let mut options = File::options();
     let file = options.read(true).write(true).create(true).open(path)?;
-    let mut preamble = [0; PREAMBLE_BYTES];
-    file.read_at(&mut preamble, 0)?;
-    if let Some(version) = files::checked(PREAMBLE_PLACE, &preamble) {
-        files::check_version(borsh::from_slice(version)?, VERSION)?;
+    if let Some(version) = read_checked(&file, PREAMBLE_PLACE, 0, PREAMBLE_BYTES)? {
+        files::check_version(borsh::from_slice(&version)?, VERSION)?;
     } else {
         let preamble = files::with_checksum(PREAMBLE_PLACE, borsh::to_vec(&VERSION)?);
         file.write_all_at(&preamble, 0)?;

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tally_timing::unix_time;
 
-use crate::{Remote, folders, remote};
+use crate::{Remote, confirming_damage, damaged, folders, naming, remote};
 
 /// Names the format and its version.
 const SEGMENT_HEADER: &[u8] = b"tally bodies v1\n";
@@ -205,7 +205,7 @@ impl Bodies {
 
     /// Deletes a closed segment from this disk.
     pub fn remove(&self, segment: &Segment) -> io::Result<()> {
-        fs::remove_file(&segment.path).map_err(|error| folders::naming(&segment.path, error))?;
+        fs::remove_file(&segment.path).map_err(|error| naming(&segment.path, error))?;
         // The last close frees the file's blocks, which is too slow to do under the lock.
         let _file = self.folder.open.write().remove(&segment.id);
         Ok(())
@@ -225,16 +225,16 @@ impl Bodies {
         self.read_range(location, 0..location.length())
     }
 
-    /// Reads and checks only the pages that hold `range` of a body.
+    /// Reads and checks only the pages that hold `range` of a body. Damage has been met twice.
     pub fn read_range(&self, location: Location, range: Range<usize>) -> io::Result<Bytes> {
-        self.read_pages(location, range)
-            .map_err(|error| folders::naming(&self.path(location.segment), error))
+        confirming_damage(|| self.read_pages(location, range.clone()))
+            .map_err(|error| naming(&self.path(location.segment), error))
     }
 
     /// Makes a segment durable that an earlier process may have left unsynced.
     pub fn sync(&self, segment: u64) -> io::Result<()> {
         let synced = self.segment(segment).and_then(|file| file.sync_data());
-        synced.map_err(|error| folders::naming(&self.path(segment), error))
+        synced.map_err(|error| naming(&self.path(segment), error))
     }
 
     fn read_pages(&self, location: Location, range: Range<usize>) -> io::Result<Bytes> {
@@ -271,7 +271,7 @@ impl Bodies {
             if location.checksum(page, content) != checksum {
                 let offset = location.offset;
                 let message = format!("the body at offset {offset} fails its checksum{whence}");
-                return Err(folders::damaged(message));
+                return Err(damaged(message));
             }
         }
         Ok(Bytes::from(bytes).slice(range.start - start..range.end - start))
@@ -285,7 +285,7 @@ impl Bodies {
         let mut header = [0; SEGMENT_HEADER.len()];
         file.read_exact_at(&mut header, 0)?;
         if header != SEGMENT_HEADER {
-            return Err(folders::damaged("not a version 1 segment"));
+            return Err(damaged("not a version 1 segment"));
         }
         let mut open = self.folder.open.write();
         if open.len() >= MAX_OPEN_SEGMENTS
@@ -355,7 +355,7 @@ impl BodyWriter {
         if let Some(segment) = self.segment.take() {
             folders::uncache(&segment.file, u32::MAX.into());
         }
-        folders::naming(&self.bodies.folder.path, error)
+        naming(&self.bodies.folder.path, error)
     }
 
     fn try_append<B: AsRef<[u8]>>(&mut self, bodies: &[B]) -> io::Result<Vec<Location>> {

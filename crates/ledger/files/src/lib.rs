@@ -1,12 +1,14 @@
 //! What the log and the archive share on disk: segments of records that are written once.
 
 mod bodies;
+mod damage;
 mod folders;
 mod lazy_file;
 mod remote;
 
 pub use bodies::{Bodies, BodyWriter, Location, SEGMENT_BYTES, Segment};
-pub use folders::{create_folder, damaged, is_damage, naming, sync_folder, uncache};
+pub use damage::{confirming_damage, damaged, is_damage, naming, read_twice_if};
+pub use folders::{create_folder, sync_folder, uncache};
 pub use lazy_file::{LazyFile, MAX_OPEN_FILES};
 pub use remote::{Remote, needs_remote, with_remote_reads};
 
