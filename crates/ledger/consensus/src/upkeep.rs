@@ -35,15 +35,20 @@ pub async fn stay_ready_to_lead(node: Arc<Node>) -> anyhow::Result<()> {
     }
 }
 
-/// Passes one ReadIndex barrier, after which the machine holds everything committed before the start.
+/// Passes one barrier, after which the machine holds everything committed before the start.
+///
+/// The leader's ReadIndex is not enough, since followers [infer](crate::inference) commits before
+/// it knows of them. A log that has passed the gate holds those. Its last entry either commits,
+/// or gives way to a later term's, which compares greater.
 pub async fn catch_up(node: Arc<Node>) -> anyhow::Result<()> {
-    let barrier = loop {
+    let known_to_leader = loop {
         match read_index(&node).await {
             Ok(position) => break position,
             Err(_) => sleep(HEARTBEAT).await,
         }
     };
-    node.feeder.settle(barrier).await?;
+    let own_last = node.log.state.get().last().unwrap_or_default();
+    node.feeder.settle(known_to_leader.max(own_last)).await?;
     node.member.lock().caught_up = true;
     node.refresh_status();
     Ok(())

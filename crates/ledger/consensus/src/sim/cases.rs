@@ -230,6 +230,28 @@ fn a_leaders_forgotten_notice_commits_nothing_when_its_entry_arrives_late() {
 }
 
 #[test]
+fn a_restarted_follower_is_not_caught_up_below_a_commit_that_it_had_inferred() {
+    script(async |world, [leader, follower, _]| {
+        world.commit().await;
+        world.wait(100).await;
+        let applied = world.history.lock().len();
+        world.hold_messages(move |it| it.topic == Entries && it.to == leader);
+        let proposal = world.propose(leader);
+        let is_inferred = || world.history.lock().len() > applied;
+        world.until("an inferred commit", is_inferred).await;
+        world.wait(20).await;
+
+        world.crash(follower);
+        world.boot(follower);
+        let is_open = || world.status(follower).phase == Phase::Open;
+        world.until("it to open", is_open).await;
+        world.wait(300).await;
+        assert!(!proposal.is_finished(), "the leader knows of the commit");
+        assert!(!world.status(follower).caught_up);
+    });
+}
+
+#[test]
 fn a_deposed_leader_commits_nothing_through_a_replica_that_is_polling() {
     script(async |world, [deposed, b, c]| {
         let backup = world.backup(c);

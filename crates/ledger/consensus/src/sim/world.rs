@@ -51,7 +51,7 @@ struct Host {
     node: Option<Arc<Node>>,
     /// Rolled back, and not open since.
     stale: bool,
-    /// The last entry acknowledged before this process started.
+    /// The last entry that was acknowledged, or applied anywhere, before this process started.
     must_hold: Option<Position>,
 }
 
@@ -187,10 +187,8 @@ impl World {
         Consensus(node.clone()).want(self.wanted());
         let host = &mut self.hosts.lock()[index as usize];
         host.node = Some(node);
-        host.must_hold = self
-            .acknowledged
-            .lock()
-            .iter()
+        host.must_hold = (self.acknowledged.lock().iter())
+            .chain(self.history.lock().last())
             .map(|(position, _)| *position)
             .max();
     }
