@@ -1,12 +1,15 @@
 //! `tally credential`: issue, list, revoke and replace keys on a running network.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use tally_cluster::{NetworkSpec, Operator};
 use tally_node::{Peer, ProverConfig, Role};
 use tally_page::views::parse_account;
-use tally_protocol::{AccountId, Grant};
+use tally_protocol::{AccountId, Grant, PublicKey};
 
 pub type Args = crate::network::OperatorArgs<Command>;
 
@@ -81,28 +84,36 @@ pub struct NewNode {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let mut operator = Operator::open(&args.dir)?;
+    let dir = &args.dir;
     match args.command {
-        Command::Issue(kind) => issue(&mut operator, kind).await,
-        Command::Replace(args) => crate::replace::run(&mut operator, args).await,
-        Command::Renew { nodes, days } => renew(&operator, nodes, days),
-        Command::Publish => operator
-            .publish()
-            .await
-            .map(|()| println!("Wallets now learn the present gateways.")),
-        Command::List => list(&operator).await,
+        Command::Issue(kind) => issue(dir, kind).await,
+        Command::Replace(args) => {
+            let (mut operator, _turn) = Operator::open_in_turn(dir)?;
+            crate::replace::run(&mut operator, args).await
+        }
+        Command::Renew { nodes, days } => renew(dir, nodes, days).await,
+        Command::Publish => {
+            let (operator, _turn) = Operator::open_in_turn(dir)?;
+            operator.publish().await?;
+            println!("Wallets now learn the present gateways.");
+            Ok(())
+        }
+        Command::List => list(&Operator::open(dir)?).await,
         Command::Revoke {
             name_or_key,
             issued_elsewhere,
-        } => revoke(&mut operator, name_or_key.trim(), issued_elsewhere).await,
+        } => revoke(dir, name_or_key.trim(), issued_elsewhere).await,
     }
 }
 
-fn renew(operator: &Operator, mut nodes: Vec<Peer>, days: u32) -> Result<()> {
+async fn renew(dir: &Path, mut nodes: Vec<Peer>, days: u32) -> Result<()> {
+    let (operator, _turn) = Operator::open_in_turn(dir)?;
     if nodes.is_empty() {
         nodes = operator.key_holders()?;
     }
-    operator.renew(&nodes, Duration::from_hours(24) * days)?;
+    operator
+        .renew(&nodes, Duration::from_hours(24) * days)
+        .await?;
     println!(
         "Renewed {} certificates for {days} days. Copy the nodes' folders in {} over the running ones.",
         nodes.len(),
@@ -111,7 +122,8 @@ fn renew(operator: &Operator, mut nodes: Vec<Peer>, days: u32) -> Result<()> {
     Ok(())
 }
 
-async fn issue(operator: &mut Operator, kind: Kind) -> Result<()> {
+async fn issue(dir: &Path, kind: Kind) -> Result<()> {
+    let (mut operator, _turn) = Operator::open_in_turn(dir)?;
     let (role, node, prover) = match kind {
         Kind::Prover { node, slots } => (
             Role::Prover,
@@ -144,7 +156,7 @@ async fn issue(operator: &mut Operator, kind: Kind) -> Result<()> {
         node.host
     );
     if role == Role::Gateway {
-        announce_gateways(operator).await?;
+        announce_gateways(&operator).await?;
     }
     Ok(())
 }
@@ -168,17 +180,38 @@ async fn list(operator: &Operator) -> Result<()> {
         .context("cannot tell which keys are revoked")
 }
 
-async fn revoke(operator: &mut Operator, name_or_key: &str, issued_elsewhere: bool) -> Result<()> {
-    let mut issued = operator.issued()?.into_iter();
-    let given_key = name_or_key.parse().ok();
-    let line = issued.find(|line| line.name == name_or_key || Some(line.key) == given_key);
-    let key = line
-        .as_ref()
-        .map(|line| line.key)
-        .or(given_key)
-        .with_context(|| {
+/// Nothing undoes a revocation, so it does not wait for another command.
+async fn revoke(dir: &Path, name_or_key: &str, issued_elsewhere: bool) -> Result<()> {
+    let operator = Operator::open(dir)?;
+    let (mut lines, given_key) = (operator.issued()?, name_or_key.parse().ok());
+    lines.retain(|line| line.goes_by(name_or_key) || Some(line.key) == given_key);
+    let mut keys: Vec<_> = lines.iter().map(|it| (&*it.name, it.key)).collect();
+    if keys.is_empty() {
+        let key = given_key.with_context(|| {
             format!("{name_or_key:?} is neither a public key nor a name in `tally credential list`")
         })?;
+        check_unregistered(&operator, key, issued_elsewhere).await?;
+        keys.push(("a key that is not in the register", key));
+    }
+    for (name, key) in keys {
+        let height = operator.revoke(key).await?;
+        println!("Revoked {name} ({key}) as of block {height}.");
+    }
+    if let Some(node) = lines.iter().find_map(|it| it.name.parse::<Peer>().ok()) {
+        let (mut operator, _turn) = Operator::open_in_turn(dir)?;
+        operator.forget(node)?;
+        if node.role == Role::Gateway {
+            announce_gateways(&operator).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn check_unregistered(
+    operator: &Operator,
+    key: PublicKey,
+    issued_elsewhere: bool,
+) -> Result<()> {
     let (authority, charter) = (
         operator.genesis().parameters().authority,
         operator.genesis().keys(),
@@ -188,27 +221,14 @@ async fn revoke(operator: &mut Operator, name_or_key: &str, issued_elsewhere: bo
         "that key is in genesis or the charter, and revoking would not stop it: see `tally credential replace`"
     );
     ensure!(
-        line.is_some() || issued_elsewhere,
+        issued_elsewhere,
         "no credential in `tally credential list` has that key, so nothing was revoked. An account's id is not a key: its device keys are in that list"
     );
-    if line.is_none() {
-        let (_, account) = operator.reader()?.account(AccountId(key.0)).await?;
-        ensure!(
-            account.is_none() && key.is_sound(),
-            "that is an account's id or no key at all, so nothing was revoked"
-        );
-    }
-    let height = operator.revoke(key).await?;
-    let name = line.map_or("a key that is not in the register".to_owned(), |line| {
-        line.name
-    });
-    println!("Revoked {name} ({key}) as of block {height}.");
-    if let Ok(node) = name.parse::<Peer>() {
-        operator.forget(node)?;
-        if node.role == Role::Gateway {
-            announce_gateways(operator).await?;
-        }
-    }
+    let (_, account) = operator.reader()?.account(AccountId(key.0)).await?;
+    ensure!(
+        account.is_none() && key.is_sound(),
+        "that is an account's id or no key at all, so nothing was revoked"
+    );
     Ok(())
 }
 

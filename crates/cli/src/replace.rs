@@ -44,6 +44,7 @@ pub async fn run(
     let next = match (what.as_str(), node, finish) {
         ("pool", _, false) => operator
             .prepare_pool_key()
+            .await
             .map(|()| copy("the provers' folders"))?,
         ("pool", _, true) => {
             operator.finish_pool_key().await?;
@@ -59,10 +60,11 @@ pub async fn run(
         }
         ("ticket", ..) => operator
             .replace_ticket_key()
+            .await
             .map(|()| copy("the dispatchers' folders"))?,
         ("issuer", ..) => replace_issuer(operator, owner).await?,
         (_, Some(node), false) if is_prover => {
-            operator.prepare_prover_key(node)?;
+            operator.prepare_prover_key(node).await?;
             copy(&format!("the files of {node}"))
         }
         (_, Some(node), true) => {

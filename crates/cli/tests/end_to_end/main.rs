@@ -11,6 +11,7 @@ mod gateway_rules;
 mod gateways;
 mod getting_started;
 mod harness;
+mod key_changes;
 mod layering;
 mod links;
 #[cfg(feature = "lab")]

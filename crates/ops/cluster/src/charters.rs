@@ -10,11 +10,9 @@ use tally_api::{
     pb::{GetRulesRequest, Rules, authority_client::AuthorityClient},
 };
 use tally_node::{ClientFile, NodeFolder, Peer, Role};
-use tally_protocol::{
-    AccountId, Charter, Control, Directive, Grant, ListedGateway, SignedCharter, decode,
-};
+use tally_protocol::{AccountId, Charter, Directive, Grant, ListedGateway, SignedCharter, decode};
 
-use crate::{Operator, directives::ORDER_TIMEOUT};
+use crate::{NodeReport, Operator, controls::ControlRecord, directives::ORDER_TIMEOUT};
 
 const RECORD: &str = "keys.json";
 /// Older ones are left to the expiry of their certificates.
@@ -30,8 +28,12 @@ pub(crate) struct KeyRecord {
     pub authority_serial: u32,
     /// Every replica has been seen to read charters and controls, so one that is down does too.
     pub is_upgraded: bool,
-    /// Each with its serial, to be ordered again after a loss of blocks.
-    pub controls: Vec<(u64, Control)>,
+    /// The hosts of a `replicas add` that has not ended, and the replicas that it chose for them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub adding: Option<(Vec<String>, Vec<Peer>)>,
+    /// To be ordered again after a loss of blocks.
+    #[serde(flatten)]
+    pub controls: ControlRecord,
 }
 
 impl Operator {
@@ -59,9 +61,10 @@ impl Operator {
             let mut replica = AuthorityClient::new(channel).max_decoding_message_size(usize::MAX);
             Ok(replica.get_rules(request.clone()).await?.into_inner())
         };
-        let rules = self.ask_any_replica(ask).await?;
+        let rules = self.ask_replicas(ask, |rules| rules.height).await?;
         adopt_charter(self.genesis(), &rules.charter)?;
         self.folder().save_charter()?;
+        self.key_record(|record| record.controls.observe(&rules, None))?;
         Ok(rules)
     }
 
@@ -72,12 +75,8 @@ impl Operator {
         let mut is_upgraded = true;
         for report in self.reports().await {
             let node = report.node;
-            if report.has_answered() {
-                ensure!(
-                    report.status.directives >= Directive::KINDS,
-                    "{node} runs an older program: restart every node with this one first"
-                );
-            } else if node.role == Role::Replica && !was_upgraded {
+            check_program(&report)?;
+            if !report.has_answered() && node.role == Role::Replica && !was_upgraded {
                 ensure!(
                     leaving.contains(&node),
                     "{node} does not answer, and must first be seen to run this program"
@@ -88,8 +87,14 @@ impl Operator {
         self.key_record(|record| record.is_upgraded |= is_upgraded)
     }
 
-    /// Orders a charter that `change` makes from the one in force, and returns once it holds.
-    /// `change` runs again if another charter gets there first.
+    /// An older program does not take up new files. Nodes may be down, as for an expired certificate.
+    pub(crate) async fn check_none_runs_an_older_program(&self) -> Result<()> {
+        self.reports().await.iter().try_for_each(check_program)
+    }
+
+    /// Orders a charter that `change` makes from the one in force, and returns once it holds. A
+    /// command holds its [`Turn`](crate::Turn) meanwhile. `change` runs again if a charter from
+    /// another copy of the folder gets there first.
     pub(crate) async fn amend_charter(
         &self,
         change: impl Fn(&mut Charter) -> Result<()>,
@@ -122,6 +127,7 @@ impl Operator {
         };
         self.order("change", ORDER_TIMEOUT, needed).await?;
         refusal.into_inner().map_or(Ok(()), Err)?;
+        self.share_charter()?;
         self.write_client_file()
     }
 
@@ -186,9 +192,12 @@ impl Operator {
         (self.client_file()).write(&self.network_dir().join(ClientFile::FILE_NAME))
     }
 
-    /// Gives `node`'s folder the newest charter.
-    pub(crate) fn share_charter(&self, node: Peer) -> Result<()> {
-        NodeFolder::write_charter(&self.folder_of(node), self.genesis())
+    /// Gives the newest charter to every node's folder beside the operator's. A node that is rebuilt
+    /// from one must find the replicas where they now are.
+    pub(crate) fn share_charter(&self) -> Result<()> {
+        let folders = self.key_holders()?.into_iter().map(|it| self.folder_of(it));
+        (folders.filter(|it| it.exists()))
+            .try_for_each(|it| NodeFolder::write_charter(&it, self.genesis()))
     }
 
     /// What a chain that has lost blocks must be told again. Each counts only once.
@@ -198,7 +207,15 @@ impl Operator {
             .charter()
             .map(|it| it.to_directive().directive);
         let controls = self.key_record(|record| record.controls.clone())?;
-        let control = |(serial, control)| Directive::Control { serial, control };
-        Ok((charter.into_iter().chain(controls.into_iter().map(control))).collect())
+        Ok(charter.into_iter().chain(controls.directives()).collect())
     }
+}
+
+fn check_program(report: &NodeReport) -> Result<()> {
+    ensure!(
+        !report.has_answered() || report.status.directives >= Directive::KINDS,
+        "{} runs an older program: restart every node with this one first",
+        report.node
+    );
+    Ok(())
 }

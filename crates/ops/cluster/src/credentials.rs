@@ -1,6 +1,6 @@
 //! Issuing credentials on a running network, and the register of those issued.
 
-use std::{fs::File, path::Path};
+use std::path::Path;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,8 @@ use tally_protocol::{AccountId, Credential, Grant, PublicKey, SealingKey};
 use crate::{Layout, Operator, Place};
 
 const REGISTER: &str = "issued.json";
+/// Ends the name of a line whose key has been replaced.
+pub(crate) const OLD: &str = ".old";
 
 /// One line of the operator's register, which is how a stolen machine's key is found again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,6 +29,13 @@ pub struct Issued {
     pub address: Option<String>,
 }
 
+impl Issued {
+    /// A node's name covers the keys that it had before, too.
+    pub fn goes_by(&self, name: &str) -> bool {
+        self.name == name || self.name.strip_suffix(OLD) == Some(name)
+    }
+}
+
 impl Operator {
     pub fn issued(&self) -> Result<Vec<Issued>> {
         self.read_file(REGISTER)
@@ -39,6 +48,7 @@ impl Operator {
         files::write_json(&self.folder().path().join(REGISTER), &issued)
     }
 
+    /// The new line takes the name from any line that had it.
     pub(crate) fn register(
         &self,
         name: String,
@@ -52,7 +62,11 @@ impl Operator {
             datagram_key,
             address: None,
         };
-        self.amend_register(|issued| issued.push(line))
+        self.amend_register(|issued| {
+            let replaced = issued.iter_mut().filter(|it| it.name == line.name);
+            replaced.for_each(|it| it.name += OLD);
+            issued.push(line)
+        })
     }
 
     /// Has the next charter list `node`, if it is a gateway. The caller holds the lock.
@@ -151,12 +165,5 @@ impl Operator {
         change(&mut layout)?;
         *self = Self::create(self.folder().clone(), layout)?;
         self.save()
-    }
-
-    /// Keeps two commands from losing each other's changes to the register and the list of nodes.
-    pub(crate) fn lock(&self) -> Result<File> {
-        let folder = File::open(self.folder().path())?;
-        folder.lock()?;
-        Ok(folder)
     }
 }

@@ -2,15 +2,16 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use anyhow::{Context, Result, ensure};
-use futures::future::select_ok;
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use tally_api::{
     BlockSummary, MAX_MESSAGE_BYTES, adopt_charter,
     pb::{FollowRequest, replica_client::ReplicaClient},
 };
 use tally_protocol::{CheckedHeader, Directive, Entry, PublicKey, VERSION};
-use tally_timing::{RESTART, SLOWEST_ANSWER};
-use tokio::time::timeout;
+use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
+use tokio::time::{Instant, timeout_at};
 use tonic::transport::Channel;
 
 use crate::{Operator, Orderer, retry};
@@ -39,12 +40,9 @@ impl Operator {
     /// Orders the revocation through the ledger. Returns a height from which it holds.
     pub async fn revoke(&self, key: PublicKey) -> Result<u64> {
         self.record_revoked([key])?;
-        let needed = async || {
-            let is_revoked = self.read_chain().await?.revoked.contains(&key);
-            Ok((!is_revoked).then_some(Directive::Revoke(key)))
-        };
-        self.order("revocation", ORDER_TIMEOUT, needed).await?;
-        Ok(self.revoked().await?.0)
+        let revocation =
+            |it: &ChainState| (!it.revoked.contains(&key)).then_some(Directive::Revoke(key));
+        self.order_for_good("revocation", revocation).await
     }
 
     /// Moves the network to this program's rules. Returns a height from which they hold.
@@ -52,12 +50,26 @@ impl Operator {
         if self.chain().await?.tip.version < VERSION {
             self.check_upgraded(&[]).await?;
         }
+        let upgrade =
+            |it: &ChainState| (it.tip.version < VERSION).then(|| upgrade_after(it.tip.height));
+        self.order_for_good("upgrade", upgrade).await
+    }
+
+    /// For what no later directive undoes. Returns the height of the tip that lacked nothing.
+    async fn order_for_good(
+        &self,
+        what: &str,
+        lacking: impl Fn(&ChainState) -> Option<Directive>,
+    ) -> Result<u64> {
+        let height = Mutex::new(0);
         let needed = async || {
-            let tip = self.read_chain().await?.tip;
-            Ok((tip.version < VERSION).then(|| upgrade_after(tip.height)))
+            let chain = self.read_chain().await?;
+            self.record_revoked(chain.revoked.iter().copied())?;
+            *height.lock() = chain.tip.height;
+            Ok(lacking(&chain))
         };
-        self.order("upgrade", ORDER_TIMEOUT, needed).await?;
-        Ok(self.revoked().await?.0)
+        self.order(what, ORDER_TIMEOUT, needed).await?;
+        Ok(height.into_inner())
     }
 
     /// The newest height, and every key revoked up to it.
@@ -104,7 +116,7 @@ impl Operator {
     }
 
     pub(crate) async fn read_chain(&self) -> Result<ChainState> {
-        self.ask_any_replica(async |channel| {
+        let ask = async |channel| {
             let mut replica =
                 ReplicaClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
             let request = FollowRequest {
@@ -120,19 +132,32 @@ impl Operator {
                 tip,
                 revoked: summary.revoked.into_iter().collect(),
             })
-        })
-        .await
+        };
+        self.ask_replicas(ask, |chain| chain.tip.height).await
     }
 
-    /// Asks them all, and takes the first answer.
-    pub(crate) async fn ask_any_replica<T, F: Future<Output = Result<T>>>(
+    /// Takes the highest answer of a majority, since a replica that is cut off serves its last block
+    /// for a moment longer. It does not wait long for that many, so the answer can still be old.
+    pub(crate) async fn ask_replicas<T, F: Future<Output = Result<T>>>(
         &self,
         ask: impl Fn(Channel) -> F,
+        height: impl Fn(&T) -> u64,
     ) -> Result<T> {
         let replicas = self.folder().replica_channels()?.into_iter();
-        let first = select_ok(replicas.map(|it| Box::pin(ask(it))));
-        let silent = "no replica answered";
-        let answer = timeout(SLOWEST_ANSWER, first).await.context(silent)?;
-        Ok(answer.context(silent)?.0)
+        let mut asked: FuturesUnordered<_> = replicas.map(ask).collect();
+        let (mut answers, mut failure) = (Vec::new(), anyhow!("the time ran out"));
+        let mut deadline = Instant::now() + SLOWEST_ANSWER;
+        while answers.len() < self.genesis().majority() {
+            match timeout_at(deadline, asked.next()).await {
+                Ok(Some(Ok(answer))) => {
+                    answers.push(answer);
+                    deadline = deadline.min(Instant::now() + 5 * HICCUP);
+                }
+                Ok(Some(Err(error))) => failure = error,
+                Ok(None) | Err(_) => break,
+            }
+        }
+        let highest = answers.into_iter().max_by_key(height);
+        highest.ok_or_else(|| failure.context("no replica answered"))
     }
 }

@@ -21,6 +21,8 @@ mod replicas;
 mod report;
 mod retry;
 mod survey;
+mod tls_authority;
+mod turn;
 
 pub use controls::accounts_in;
 pub use credentials::Issued;
@@ -35,3 +37,4 @@ pub use reading::Reading;
 pub use report::NodeReport;
 pub use retry::retry;
 pub use survey::{Reason, Survey, Verdict};
+pub use turn::Turn;

@@ -14,7 +14,7 @@ use tally_protocol::{
 };
 use zeroize::Zeroizing;
 
-use crate::{Layout, NodeReport};
+use crate::{Layout, NodeReport, tls_authority::take_up_ordered_authority};
 
 pub(crate) const CA_KEY: &str = "ca.key";
 const NODES: &str = "nodes.json";
@@ -33,7 +33,9 @@ impl Operator {
     /// `dir` is the operator's folder, or the network's folder that holds it.
     pub fn open(dir: &Path) -> Result<Self> {
         let nested = dir.join(Self::FOLDER);
-        let folder = NodeFolder::inspect(if nested.is_dir() { &nested } else { dir })?;
+        let path = if nested.is_dir() { &nested } else { dir };
+        take_up_ordered_authority(path)?;
+        let folder = NodeFolder::inspect(path)?;
         let layout = files::read_json(&folder.path().join(NODES))?;
         Self::create(folder, layout)
     }

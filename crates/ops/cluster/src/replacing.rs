@@ -4,13 +4,10 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use tally_node::{CertificateAuthority, NodeFolder, Peer, Role, Secret, SecretName, files};
+use tally_node::{NodeFolder, Peer, Role, Secret, SecretName};
 use tally_protocol::{Charter, Grant, PublicKey, SealingKey};
 
-use crate::{NodeReport, Operator, operator::CA_KEY};
-
-/// Marks a register's line whose key has been replaced.
-const OLD: &str = ".old";
+use crate::{NodeReport, Operator, credentials::OLD, tls_authority::move_durably};
 
 impl Operator {
     /// A year, and a month in which to renew it.
@@ -45,7 +42,12 @@ impl Operator {
     }
 
     /// Gives each of `nodes` a new TLS key, and a certificate that lasts for `life`.
-    pub fn renew(&self, nodes: &[Peer], life: Duration) -> Result<()> {
+    pub async fn renew(&self, nodes: &[Peer], life: Duration) -> Result<()> {
+        self.check_none_runs_an_older_program().await?;
+        self.write_certificates(nodes, life)
+    }
+
+    pub(crate) fn write_certificates(&self, nodes: &[Peer], life: Duration) -> Result<()> {
         for &node in nodes {
             self.check_holds_keys(node)?;
             let name = node.to_string();
@@ -63,7 +65,7 @@ impl Operator {
             folder.is_ok_and(|it| it.tls.certificate().is_due())
         };
         let due: Vec<_> = self.key_holders()?.into_iter().filter(is_due).collect();
-        self.renew(&due, Self::usual_life())
+        self.write_certificates(&due, Self::usual_life())
     }
 
     /// Shuts out every certificate that `node` has had, and gives it a new one.
@@ -72,7 +74,7 @@ impl Operator {
         match node.role {
             // Their folders are wherever `issue monitor` put them.
             Role::Monitor => Ok(()),
-            _ => self.renew(&[node], Self::usual_life()),
+            _ => self.write_certificates(&[node], Self::usual_life()),
         }
     }
 
@@ -85,7 +87,8 @@ impl Operator {
         (self.amend_charter(|charter| self.recertify(charter, node))).await
     }
 
-    pub fn replace_ticket_key(&self) -> Result<()> {
+    pub async fn replace_ticket_key(&self) -> Result<()> {
+        self.check_none_runs_an_older_program().await?;
         self.share_secret(
             Role::Dispatcher,
             SecretName::Ticket.file_name(),
@@ -101,7 +104,8 @@ impl Operator {
     }
 
     /// Gives the provers a new pool key beside their old ones. Wallets are not told yet.
-    pub fn prepare_pool_key(&self) -> Result<()> {
+    pub async fn prepare_pool_key(&self) -> Result<()> {
+        self.check_none_runs_an_older_program().await?;
         let number = self.folder().pool_secrets()?.len();
         self.share_secret(
             Role::Prover,
@@ -132,23 +136,20 @@ impl Operator {
 
     /// Gives a prover's folder, which any number of provers may share, a new signing key and TLS key.
     /// The old ones still hold.
-    pub fn prepare_prover_key(&self, node: Peer) -> Result<()> {
+    pub async fn prepare_prover_key(&self, node: Peer) -> Result<()> {
         self.check_holds_keys(node)?;
+        self.check_none_runs_an_older_program().await?;
         let (key, name, folder) = (
             self.certify(Grant::Prover)?,
             node.to_string(),
             self.folder_of(node),
         );
         let lock = self.lock()?;
-        self.amend_register(|lines| {
-            let replaced = lines.iter_mut().filter(|it| it.name == name);
-            replaced.for_each(|line| line.name += OLD);
-        })?;
         self.register(name, &key.credential, None)?;
         drop(lock);
         NodeFolder::write_secret(&folder, SecretName::Signing.file_name(), &key.secret)?;
         NodeFolder::write_credential(&folder, &key.credential)?;
-        self.renew(&[node], Self::usual_life())
+        self.write_certificates(&[node], Self::usual_life())
     }
 
     /// Revokes the keys that the prover's folder had before.
@@ -163,6 +164,7 @@ impl Operator {
             !old.is_empty(),
             "{node} has no new key: leave out --finish first"
         );
+        self.check_none_runs_an_older_program().await?;
         let is_old = |report: &NodeReport| {
             (old.iter()).any(|key| report.status.details["signing_key"] == key.to_string())
         };
@@ -197,61 +199,13 @@ impl Operator {
         })
         .await?;
         if owner.is_none() {
-            std::fs::rename(next, path)?;
+            move_durably(&next, &path)?;
         }
         Ok(())
     }
 
-    /// Has everyone trust a new TLS authority beside the old, and renews every certificate under it.
-    pub async fn prepare_tls_authority(&mut self) -> Result<()> {
-        self.check_upgraded(&[]).await?;
-        let new = CertificateAuthority::generate()?;
-        self.amend_charter(|charter| {
-            let trusted = &mut charter.tls_authorities;
-            if trusted.is_empty() {
-                trusted.push(CertificateAuthority::der_of(
-                    self.folder().tls.authority_pem(),
-                )?);
-            }
-            trusted.insert(0, CertificateAuthority::der_of(new.certificate_pem())?);
-            Ok(())
-        })
-        .await?;
-        // Only certificates of the new authority get this serial, or a higher one.
-        self.key_record(|record| {
-            record.serial += 1;
-            record.authority_serial = record.serial;
-        })?;
-        let (folder, terms) = (self.folder(), Default::default());
-        files::write_secret(&folder.secret_path(CA_KEY), new.key_pem().as_bytes())?;
-        NodeFolder::write_identity(
-            folder.path(),
-            &new.issue(folder.peer(), &terms)?,
-            self.genesis(),
-        )?;
-        *self = Self::open(folder.path())?;
-        self.renew(&self.key_holders()?, Self::usual_life())?;
-        self.write_client_file()
-    }
-
-    /// Ends the trust in every TLS authority but the newest.
-    pub async fn finish_tls_authority(&self) -> Result<()> {
-        let serial = self.key_record(|record| record.authority_serial)?;
-        ensure!(
-            serial > 0,
-            "no new TLS authority has been made: leave out --finish first"
-        );
-        self.check_taken_up(|it| it.status.certificate >= serial)
-            .await?;
-        self.amend_charter(|charter| {
-            charter.tls_authorities.truncate(1);
-            Ok(())
-        })
-        .await
-    }
-
     /// Waits a little for every node that answers to run on its new files.
-    async fn check_taken_up(&self, has: impl Fn(&NodeReport) -> bool) -> Result<()> {
+    pub(crate) async fn check_taken_up(&self, has: impl Fn(&NodeReport) -> bool) -> Result<()> {
         let check = async || {
             let reports = self.reports().await;
 

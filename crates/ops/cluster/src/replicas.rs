@@ -18,6 +18,40 @@ impl Operator {
         self.check_upgraded(&[]).await?;
         self.rules(&[]).await?;
         let before = self.genesis().keys();
+        let is_member = |node: &Peer| before.member(node.index).is_some();
+        let added = match self.key_record(|record| record.adding.clone())? {
+            Some((begun, added)) if begun == hosts && added.iter().all(is_member) => added,
+            _ => self.begin_adding(hosts, first_port).await?,
+        };
+        self.amend_charter(|charter| {
+            let mut members = charter.replicas.clone();
+            for &node in &added {
+                if let Some(member) = charter.member(node.index) {
+                    ensure!(
+                        *member == self.member(node, member.key)?,
+                        "{node} has just been added on another host"
+                    );
+                    // The order of an earlier try may land after this one has made another key.
+                    let held = NodeFolder::inspect(self.folder_of(node))?.signing_key()?;
+                    if charter.key_number(&held.public()) == Some(member.key) {
+                        continue;
+                    }
+                }
+                self.make_replica_folder(node)?;
+                members.retain(|it| it.index != node.index);
+                members.push(self.member(node, self.new_replica_key(charter, node)?)?);
+            }
+            charter.set_replicas(members);
+            Ok(())
+        })
+        .await?;
+        self.key_record(|record| record.adding = None)?;
+        Ok(added)
+    }
+
+    /// Chooses a replica for each host, and lists it.
+    async fn begin_adding(&mut self, hosts: &[String], first_port: u16) -> Result<Vec<Peer>> {
+        let before = self.genesis().keys();
         let is_free = |index: &u32| {
             (before.replicas.iter().chain(&before.leaving)).all(|it| it.index != *index)
         };
@@ -47,23 +81,7 @@ impl Operator {
             (added.iter().zip(hosts))
                 .try_for_each(|(node, host)| layout.add(*node, host, first_port))
         })?;
-        self.amend_charter(|charter| {
-            let mut members = charter.replicas.clone();
-            for &node in &added {
-                ensure!(
-                    charter.member(node.index).is_none(),
-                    "{node} has just been added"
-                );
-                self.make_replica_folder(node)?;
-                members.push(self.member(node, self.new_replica_key(charter, node)?)?);
-            }
-            charter.set_replicas(members);
-            Ok(())
-        })
-        .await?;
-        added
-            .iter()
-            .try_for_each(|node| self.share_charter(*node))?;
+        self.key_record(|record| record.adding = Some((hosts.to_vec(), added.clone())))?;
         Ok(added)
     }
 
@@ -75,8 +93,11 @@ impl Operator {
         let is_named = |it: &Member| nodes.contains(&Peer::replica(it.index));
         for node in nodes {
             let mut known = before.replicas.iter().chain(&before.leaving);
+            // An earlier try, of this or of an add, may have got only halfway.
+            let is_left_over = node.role == Role::Replica
+                && (self.layout().place(*node).is_ok() || before.has_retired(&node.to_string(), 0));
             ensure!(
-                known.any(|it| Peer::replica(it.index) == *node),
+                is_left_over || known.any(|it| Peer::replica(it.index) == *node),
                 "the network has no {node} among its replicas"
             );
         }
@@ -157,7 +178,7 @@ impl Operator {
         })
         .await?;
         self.change_layout(relocate)?;
-        self.finish_change_of(node).await?;
+        self.end_broken_sets().await?;
         Ok(kept.is_some())
     }
 
@@ -174,12 +195,11 @@ impl Operator {
             self.recertify(charter, node)
         })
         .await?;
-        self.finish_change_of(node).await
+        self.end_broken_sets().await
     }
 
     /// Only once a change holds is it known up to which block the old keys prove headers.
-    async fn finish_change_of(&self, node: Peer) -> Result<()> {
-        self.share_charter(node)?;
+    async fn end_broken_sets(&self) -> Result<()> {
         let mut ended = Charter::clone(&self.genesis().keys());
         ended.end_broken_sets(0);
         if ended != *self.genesis().keys() {
@@ -204,7 +224,12 @@ impl Operator {
 
     /// Payments would stop unless those of `staying` that serve are a majority of `count` replicas.
     async fn check_enough(&self, staying: &[Peer], count: usize) -> Result<()> {
-        let serves = |it: &&NodeReport| it.status.ready && staying.contains(&it.node);
+        let charter = self.genesis().keys();
+        // One that has just been shut out calls itself ready until it misses its leader.
+        let is_shut_out =
+            |it: &NodeReport| charter.has_retired(&it.node.to_string(), it.status.certificate);
+        let serves =
+            |it: &&NodeReport| it.status.ready && staying.contains(&it.node) && !is_shut_out(it);
         let serving = self.reports().await.iter().filter(serves).count();
         if serving <= count / 2 {
             bail!(

@@ -235,3 +235,27 @@ async fn a_restore_brings_back_no_replaced_key_and_lifts_no_control() {
     is_stopped(&old_issuer, &["pay", &ada.address, "1"], "frozen").await;
     town.network.finish().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_resume_orders_again_a_freeze_that_was_cut_off_and_repeated() {
+    let (town, _) = Town::start().await;
+    town.back_up().await;
+    let operator = town.network.operator();
+    let accounts = [(); 2].map(|()| town.network.account().id());
+    // All that a command does before a Ctrl-C in its last moment.
+    let cut_off = operator.sign(Directive::Control {
+        serial: 1,
+        control: Control::Freeze(accounts[0]),
+    });
+    let orderer = Orderer::new(operator.folder().replica_channels().unwrap());
+    let entry = Entry::Directive(cut_off.unwrap()).to_bytes();
+    orderer.order(entry, PATIENCE).await.unwrap();
+    for account in accounts.iter().rev() {
+        control(&town, &["freeze", &account.to_string()]).await;
+    }
+    town.lose_every_disk().await;
+
+    let shown = control(&town, &["show"]).await;
+    assert_eq!(shown.matches("frozen: ").count(), 2, "{shown}");
+    town.network.finish().await;
+}

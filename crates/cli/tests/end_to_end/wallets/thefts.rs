@@ -414,6 +414,7 @@ async fn a_certificate_warns_before_it_expires_and_is_renewed_without_a_restart(
     network
         .operator()
         .renew(&[gateway], Duration::ZERO)
+        .await
         .unwrap();
     is_shut_out(&network.folder(gateway).unwrap(), network).await;
     let expired = async || {
