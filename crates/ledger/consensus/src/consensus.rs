@@ -1,6 +1,8 @@
 //! The handle that a replica holds.
 
+use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
@@ -35,15 +37,15 @@ impl Consensus {
     ///
     /// `machine` must stand at `checkpoint`, and gets every entry after it. `dial` is called
     /// several times for each peer, and must make a new, lazy connection each time.
-    pub async fn start(
+    pub async fn start<M: Machine>(
         config: Config,
         bodies: Bodies,
         dial: impl Fn(ReplicaIndex) -> anyhow::Result<Channel> + Send + Sync + 'static,
         checkpoint: Option<Checkpoint>,
-        machine: impl Machine,
+        machine: M,
     ) -> anyhow::Result<Self> {
         config.validate()?;
-        let transport = Arc::new(Peers::new(&config, dial));
+        let transport = Arc::new(Peers::new(&config, M::check, dial));
         let folder = config.folder.clone();
         let position = checkpoint.as_ref().map(|checkpoint| checkpoint.position);
         let open = move || {
@@ -131,9 +133,57 @@ impl Consensus {
     /// may be deleted as soon as this returns. One older than the newest is ignored.
     pub fn checkpointed(&self, checkpoint: Checkpoint) {
         self.0.log.state.update(|log| {
-            if Some(checkpoint.position) > log.checkpointed() {
+            if Some(checkpoint.position) >= log.checkpointed() {
                 log.checkpoint = Some(checkpoint);
             }
+        });
+    }
+
+    /// Waits until a peer finds this replica's checkpoint damaged, or a file of it cannot be sent.
+    /// Says false if the replica stops first.
+    pub async fn checkpoint_is_doubted(&self) -> bool {
+        let doubted = self.0.soundness.doubted.notified();
+        self.0.halt.unless_halted(doubted).await.is_some()
+    }
+
+    pub fn doubt_checkpoint(&self) {
+        self.0.soundness.doubted.notify_one();
+    }
+
+    /// Whether to refuse peers the checkpoint, because it is damaged.
+    pub fn withhold_checkpoint(&self, is_withheld: bool) {
+        self.0.soundness.is_withheld.store(is_withheld, Relaxed);
+    }
+
+    pub fn withholds_checkpoint(&self) -> bool {
+        self.0.soundness.is_withheld.load(Relaxed)
+    }
+
+    /// Fetches one peer's checkpoint after another until `take` accepts the checked files in a
+    /// folder, and gives what that returns. Neither the log nor the machine hears of it.
+    pub async fn borrow_checkpoint<T>(
+        &self,
+        take: impl Fn(&Path) -> anyhow::Result<T>,
+    ) -> Option<T> {
+        let node = &self.0;
+        for peer in node.other_voters().iter() {
+            let own = node.log.state.get().checkpoint.clone();
+            let held = own.map(|it| it.files).unwrap_or_default();
+            let fetched = node.transport.fetch_checkpoint(peer, held);
+            match (node.halt.unless_halted(fetched).await?).and_then(|it| take(&it.folder)) {
+                Ok(taken) => return Some(taken),
+                Err(error) => tracing::warn!(peer, "cannot use a checkpoint: {error:#}"),
+            }
+        }
+        None
+    }
+
+    /// Adds to the status's alarms, in place of `outdated`.
+    pub fn raise_alarm(&self, alarm: &str, outdated: Option<&str>) {
+        tracing::error!("{alarm}");
+        self.0.status.send_modify(|status| {
+            (status.alarms).retain(|it| it != alarm && Some(it.as_str()) != outdated);
+            status.alarms.push(alarm.to_owned());
         });
     }
 

@@ -57,6 +57,12 @@ pub trait Machine: Send + 'static {
     /// to `caught_up` or `leading`.
     fn settle(&mut self) -> impl Future<Output = anyhow::Result<()>> + Send;
 
+    /// Checks a peer's checkpoint, whose files have arrived in `staging`, before the log hears of
+    /// it. It may block. An error fails only that transfer, and makes the peer check its own files.
+    fn check(_staging: &Path) -> anyhow::Result<()> {
+        Ok(())
+    }
+
     /// Replaces the whole state by a peer's checkpoint, whose checked and synced files are in
     /// `staging` and may be moved away. The switch must be atomic, and durable on return.
     fn install(

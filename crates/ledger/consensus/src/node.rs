@@ -14,6 +14,7 @@ use tokio_util::task::TaskTracker;
 use crate::config::{CALL_TIMEOUT, LEADER_SILENCE};
 use crate::feeder::Feeder;
 use crate::gate::ballot::Ballot;
+use crate::grpc::Soundness;
 use crate::halt::Halt;
 use crate::inference::{self, Notices};
 use crate::log::{Disk, Log, Recovered, Vote};
@@ -82,6 +83,7 @@ pub struct Node {
     pub notices: Mutex<Notices>,
     pub ballot: Watched<Ballot>,
     pub proposals: Proposals,
+    pub soundness: Soundness,
     pub status: watch::Sender<Status>,
     pub halt: Halt,
     tasks: TaskTracker,
@@ -125,6 +127,7 @@ impl Node {
             notices: Mutex::new(Notices::new(nonce)),
             ballot: Watched::default(),
             proposals,
+            soundness: Soundness::default(),
             status: watch::Sender::new(Status {
                 alarms,
                 ..Status::default()

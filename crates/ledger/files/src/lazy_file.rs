@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock};
@@ -46,12 +47,30 @@ impl LazyFile {
 
     /// Deletes a file. Each `LazyFile` of that path goes on reading it until it is dropped.
     pub fn delete(path: &Path) -> io::Result<()> {
+        Self::hold_open(path)?;
+        fs::remove_file(path)
+    }
+
+    /// Renames a file. Each `LazyFile` of one that this replaces goes on reading the old one.
+    pub fn replace(from: &Path, to: &Path) -> io::Result<()> {
+        let is_other = |old: fs::Metadata| io::Result::Ok(old.ino() != from.metadata()?.ino());
+        if to.try_exists()? && is_other(to.metadata()?)? {
+            Self::hold_open(to)?;
+        }
+        fs::rename(from, to)
+    }
+
+    /// Whether it has been deleted or replaced.
+    pub fn is_unlinked(&self) -> bool {
+        self.hold.get().is_some()
+    }
+
+    fn hold_open(path: &Path) -> io::Result<()> {
         let in_use = IN_USE.lock();
         for (_, hold) in in_use.range((path.to_owned(), 0)..(path.to_owned(), u64::MAX)) {
             _ = hold.set(Arc::new(File::open(path)?));
         }
-        drop(in_use);
-        fs::remove_file(path)
+        Ok(())
     }
 }
 

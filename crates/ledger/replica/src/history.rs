@@ -29,7 +29,9 @@ impl tally_history::Host for Host {
     }
 
     fn last_loss_ms(&self) -> Option<u64> {
-        Some(self.driver.serving_tip().ok()?.header.restored_ms)
+        let tip = self.driver.serving_tip().ok()?;
+        // Backups of a damaged checkpoint would push out the sound ones.
+        (!self.consensus.withholds_checkpoint()).then_some(tip.header.restored_ms)
     }
 }
 

@@ -4,6 +4,7 @@ use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, Result};
 use tally_consensus::{Checkpoint, Committed, Machine, Position};
+use tally_ledger::StorageError;
 use tally_proof::Verifier;
 use tokio::sync::oneshot;
 
@@ -32,6 +33,14 @@ impl Machine for Intake {
     async fn settle(&mut self) -> Result<()> {
         self.driver.wait_until(Replica::is_settled).await;
         Ok(())
+    }
+
+    fn check(staging: &Path) -> Result<()> {
+        match tally_ledger::Checkpoint::staged(staging).and_then(|it| it.verify()) {
+            // The fault is this program's, which `install` then stops, saying so.
+            Err(StorageError::UnknownVersion { .. }) => Ok(()),
+            checked => Ok(checked?),
+        }
     }
 
     async fn install(&mut self, _: Position, staging: &Path) -> Result<Checkpoint> {

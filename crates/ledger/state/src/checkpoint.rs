@@ -1,7 +1,6 @@
 //! A folder of checkpoints: writing the next one, taking a peer's, and deleting the old ones.
 
 use std::collections::HashSet;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -9,7 +8,7 @@ use tally_files::LazyFile;
 
 use crate::file::{FileWriter, Pause, UNFINISHED, VERSION, sync_dir};
 use crate::leaves::Spent;
-use crate::manifest::{self, Manifest, SavedEra, file_names};
+use crate::manifest::{self, Manifest, SavedEra, Verified, file_names};
 use crate::tree::{PAGES_EXTENSION, RUN_EXTENSION, Tree};
 use crate::{Checkpoint, StorageError, View};
 
@@ -22,6 +21,8 @@ pub struct Checkpoints {
     dir: PathBuf,
     resident_eras: usize,
     latest: Option<Checkpoint>,
+    /// Whether the next checkpoint may build on the latest one's runs.
+    shares_runs: bool,
     pause: Option<Pause>,
 }
 
@@ -35,6 +36,7 @@ impl Checkpoints {
             dir,
             resident_eras: DEFAULT_RESIDENT_ERAS,
             latest,
+            shares_runs: true,
             pause: None,
         })
     }
@@ -57,12 +59,18 @@ impl Checkpoints {
         self.latest.as_ref()
     }
 
+    /// Has the next checkpoint share no run with the latest, which may have a damaged one.
+    pub fn forget_runs(&mut self) {
+        self.shares_runs = false;
+    }
+
     /// Saves `view`, writing little more than what changed since the latest checkpoint.
     /// `position` comes back from [`Checkpoint::position`].
     pub fn write(&mut self, view: &View, position: Vec<u8>) -> Result<Checkpoint, StorageError> {
         let (state, height) = (&*view.0, view.height());
         self.check_not_superseded(height)?;
-        let earlier = self.latest.as_ref().map(Checkpoint::manifest);
+        let shared = self.latest.as_ref().filter(|_| self.shares_runs);
+        let earlier = shared.map(Checkpoint::manifest);
         let accounts = state.accounts.save_runs(
             || self.create(format!("accounts-{height}")),
             earlier.map_or(&[], |earlier| &earlier.accounts),
@@ -79,23 +87,24 @@ impl Checkpoints {
             eras,
         };
         let checkpoint = Checkpoint::commit(&self.dir, manifest)?;
+        self.shares_runs = true;
         Ok(self.latest.insert(checkpoint).clone())
     }
 
-    /// Checks a peer's checkpoint, whose synced files are in `staging` on the same file system,
-    /// and moves it in. Other files there are left alone. A crash leaves the old checkpoint or
-    /// the new.
+    /// Moves in a peer's checkpoint, whose synced files are in `staging` on the same file system.
+    /// It checks their checksums, and leaves the pages to [`Checkpoint::verify`]. Other files there
+    /// are left alone. A crash leaves the old checkpoint or the new.
     pub fn install(&mut self, staging: &Path) -> Result<Checkpoint, StorageError> {
-        let checkpoint = Checkpoint::find(staging)?
-            .ok_or_else(|| StorageError::damaged(staging, "it has no manifest"))?;
+        let checkpoint = Checkpoint::staged(staging)?;
         self.check_not_superseded(checkpoint.height())?;
-        checkpoint.verify()?;
+        checkpoint.verify_checksums(&mut Verified::default())?;
         for info in checkpoint.file_infos() {
             let path = staging.join(&info.name);
             if path == checkpoint.path() {
                 sync_dir(&self.dir)?;
             }
-            fs::rename(&path, self.dir.join(&info.name)).map_err(StorageError::io(&path))?;
+            LazyFile::replace(&path, &self.dir.join(&info.name))
+                .map_err(StorageError::io(&path))?;
         }
         sync_dir(&self.dir)?;
         Ok(self.latest.insert(checkpoint.moved_to(&self.dir)).clone())
@@ -158,10 +167,10 @@ impl Checkpoints {
             Some((SavedEra::OnDisk(pages), _)) => {
                 SavedEra::OnDisk(tree.save_pages(create()?, &pages.files)?)
             }
-            Some((SavedEra::Resident(runs), _)) if resident => {
+            Some((SavedEra::Resident(runs), _)) if resident && self.shares_runs => {
                 SavedEra::Resident(tree.save_runs(create, runs, height)?)
             }
-            None if resident => SavedEra::Resident(tree.save_runs(create, &[], height)?),
+            _ if resident => SavedEra::Resident(tree.save_runs(create, &[], height)?),
             _ => SavedEra::OnDisk(tree.save_pages(create()?, &[])?),
         })
     }

@@ -1,4 +1,4 @@
-//! The files of a checkpoint: written once, versioned, and named after their checksum.
+//! The files of a checkpoint: written once, versioned, and named after their contents.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -15,6 +15,9 @@ const NEWEST_VERSION: u32 = tally_protocol::VERSION as u32;
 pub(crate) const PREAMBLE_BYTES: usize = MAGIC.len() + size_of::<u32>();
 pub(crate) const UNFINISHED: &str = "unfinished";
 
+/// Of a file's BLAKE3 hash, in its name.
+const HASH_DIGITS: usize = 32;
+
 /// Syncing as we go keeps a large file from queueing ahead of the Raft log's own syncs.
 const SYNC_BYTES: usize = 4 << 20;
 
@@ -23,6 +26,9 @@ const SYNC_BYTES: usize = 4 << 20;
 pub enum StorageError {
     #[error("{}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
+    /// It is missing, or has an unreadable sector.
+    #[error("{} is damaged: {cause}", path.display())]
+    Unreadable { path: PathBuf, cause: io::Error },
     #[error("{} is damaged: {problem}", path.display())]
     Damaged {
         path: PathBuf,
@@ -38,22 +44,37 @@ pub enum StorageError {
 
 impl StorageError {
     pub(crate) fn io(path: &Path) -> impl Fn(io::Error) -> Self {
+        move |cause| Self::Io {
+            path: path.to_owned(),
+            cause,
+        }
+    }
+
+    /// Only a read shows damage. A write that fails says nothing of the files that are there.
+    pub(crate) fn reading(path: &Path) -> impl Fn(io::Error) -> Self {
         move |cause| match cause.kind() {
             io::ErrorKind::UnexpectedEof => Self::damaged(path, "it is cut short"),
-            _ => Self::Io {
+            _ if tally_files::is_damage(&cause) => Self::Unreadable {
                 path: path.to_owned(),
                 cause,
             },
+            _ => Self::io(path)(cause),
+        }
+    }
+
+    /// The file that could not be read.
+    pub fn path(&self) -> Option<&Path> {
+        match self {
+            Self::Io { path, .. } | Self::Unreadable { path, .. } | Self::Damaged { path, .. } => {
+                Some(path)
+            }
+            _ => None,
         }
     }
 
     /// Whether part of the checkpoint is lost, as opposed to out of reach for now.
     pub fn is_damage(&self) -> bool {
-        match self {
-            Self::Damaged { .. } => true,
-            Self::Io { cause, .. } => cause.kind() == io::ErrorKind::NotFound,
-            _ => false,
-        }
+        matches!(self, Self::Damaged { .. } | Self::Unreadable { .. })
     }
 
     pub(crate) fn damaged(path: &Path, problem: &'static str) -> Self {
@@ -64,7 +85,10 @@ impl StorageError {
     }
 }
 
-/// One finished file. Two files with the same name have the same bytes, on any replica.
+/// One finished file. Two with the same name have the same bytes if the name has a hash in it.
+///
+/// Earlier releases named files by their checksum alone. That says nothing of a file of pages:
+/// each page ends in its own CRC-32, so the whole file's depends only on the pages' lengths.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FileInfo {
     pub name: String,
@@ -80,6 +104,7 @@ pub(crate) struct FileWriter {
     pending: Vec<u8>,
     written: u64,
     checksum: crc32fast::Hasher,
+    hash: blake3::Hasher,
     pause: Option<Pause>,
 }
 
@@ -105,6 +130,7 @@ impl FileWriter {
             pending,
             written: 0,
             checksum: crc32fast::Hasher::new(),
+            hash: blake3::Hasher::new(),
             pause,
         })
     }
@@ -120,8 +146,15 @@ impl FileWriter {
         Ok(offset)
     }
 
-    /// Syncs the file and gives it its name. The name is durable after `sync_dir`.
+    /// Syncs the file and names it by its hash. The name is durable after `sync_dir`.
     pub fn finish(mut self, extension: &str) -> Result<FileInfo, StorageError> {
+        let hash = self.hash.clone().update(&self.pending).finalize().to_hex();
+        self.stem = format!("{}-{}", self.stem, &hash[..HASH_DIGITS]);
+        self.finish_by_checksum(extension)
+    }
+
+    /// For a manifest, whose name every release parses.
+    pub fn finish_by_checksum(mut self, extension: &str) -> Result<FileInfo, StorageError> {
         self.sync()?;
         let checksum = self.checksum.finalize();
         let name = format!("{}-{checksum:08x}.{extension}", self.stem);
@@ -140,6 +173,7 @@ impl FileWriter {
             .and_then(|()| self.file.sync_data())
             .map_err(StorageError::io(&self.path))?;
         self.checksum.update(&self.pending);
+        self.hash.update(&self.pending);
         self.written += self.pending.len() as u64;
         self.pending.clear();
         Ok(())
@@ -158,7 +192,7 @@ pub(crate) struct FileReader {
 impl FileReader {
     pub fn open(dir: &Path, info: &FileInfo) -> Result<Self, StorageError> {
         let path = dir.join(&info.name);
-        let file = File::open(&path).map_err(StorageError::io(&path))?;
+        let file = File::open(&path).map_err(StorageError::reading(&path))?;
         if file.metadata().map_err(StorageError::io(&path))?.len() != info.bytes {
             return Err(StorageError::damaged(&path, "its length is wrong"));
         }
@@ -203,7 +237,7 @@ impl FileReader {
         let mut bytes = vec![0; self.remaining.min(limit as u64) as usize];
         self.file
             .read_exact(&mut bytes)
-            .map_err(StorageError::io(&self.path))?;
+            .map_err(StorageError::reading(&self.path))?;
         self.checksum.update(&bytes);
         self.remaining -= bytes.len() as u64;
         Ok(bytes)

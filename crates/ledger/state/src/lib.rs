@@ -22,5 +22,5 @@ pub use controls::Controls;
 pub use file::StorageError;
 pub use judge::Verdict;
 pub use ledger::{Applied, ApplyError, FundingError, Ledger, funding};
-pub use manifest::Checkpoint;
+pub use manifest::{Checkpoint, Verified};
 pub use view::{Outlook, View};

@@ -1,16 +1,19 @@
 //! The small file that makes a set of larger ones a checkpoint.
 
+use std::collections::HashSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tally_files::read_twice_if;
 use tally_protocol::Header;
 
 use crate::StorageError;
 use crate::directives::Appendix;
 use crate::file::{FileInfo, FileReader, FileWriter, sync_dir};
-use crate::tree::{Run, SavedPages};
+use crate::leaves::Spent;
+use crate::tree::{Run, SavedPages, Tree};
 use crate::view::Summary;
 
 pub(crate) const EXTENSION: &str = "manifest";
@@ -55,6 +58,13 @@ pub struct Checkpoint {
     manifest: Arc<Manifest>,
 }
 
+/// The files, and the stacks of files of pages, that have been found sound.
+#[derive(Debug, Default)]
+pub struct Verified {
+    files: HashSet<String>,
+    stacks: HashSet<Vec<String>>,
+}
+
 impl Checkpoint {
     pub fn header(&self) -> &Header {
         &self.manifest.summary.header
@@ -69,17 +79,56 @@ impl Checkpoint {
         &self.manifest.position
     }
 
-    /// All that a peer needs, the manifest last. Files with equal names have equal bytes.
+    /// All that a peer needs, the manifest last.
     pub fn files(&self) -> Vec<PathBuf> {
         self.file_infos()
             .map(|info| self.dir.join(&info.name))
             .collect()
     }
 
-    /// Reads every file to its end, and checks its checksum.
+    /// Checks every file against its checksum, and every page on disk against its parent's hash.
+    /// Only the pages show a stack whose files are each whole but do not belong together.
     pub fn verify(&self) -> Result<(), StorageError> {
-        self.file_infos()
-            .try_for_each(|info| FileReader::open(&self.dir, info)?.finish())
+        self.verify_new(&mut Verified::default())
+    }
+
+    /// As [`Self::verify`], but for what `verified` has seen in earlier checkpoints of this folder.
+    pub fn verify_new(&self, verified: &mut Verified) -> Result<(), StorageError> {
+        self.verify_checksums(verified)?;
+        for era in &self.manifest.eras {
+            let SavedEra::OnDisk(pages) = era else {
+                continue;
+            };
+            let stack = Vec::from_iter(pages.files.iter().map(|it| it.name.clone()));
+            if !verified.stacks.contains(&stack) {
+                Tree::<Spent>::open_pages(&self.dir, pages)?.verify_pages()?;
+                verified.stacks.insert(stack);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn verify_checksums(&self, verified: &mut Verified) -> Result<(), StorageError> {
+        for info in self.file_infos() {
+            if !verified.files.contains(&info.name) {
+                let read = || FileReader::open(&self.dir, info)?.finish();
+                read_twice_if(StorageError::is_damage, read)?;
+                verified.files.insert(info.name.clone());
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a ledger that reads from `other` can [adopt](crate::Ledger::adopt) this one instead.
+    pub fn has_on_disk_all_eras_of(&self, other: &Self) -> bool {
+        let is_on_disk = |era: &SavedEra| matches!(era, SavedEra::OnDisk(_));
+        let mut eras = self.manifest.eras.iter().zip(&other.manifest.eras);
+        eras.all(|(ours, theirs)| is_on_disk(ours) || !is_on_disk(theirs))
+    }
+
+    /// The checkpoint that a peer has sent to `staging`. Only its manifest is read.
+    pub fn staged(staging: &Path) -> Result<Self, StorageError> {
+        Self::find(staging)?.ok_or_else(|| StorageError::damaged(staging, "it has no manifest"))
     }
 
     pub(crate) fn dir(&self) -> &Path {
@@ -124,7 +173,7 @@ impl Checkpoint {
             None,
         )?;
         out.append(|bytes| bytes.extend(manifest.to_bytes()))?;
-        let file = out.finish(EXTENSION)?;
+        let file = out.finish_by_checksum(EXTENSION)?;
         sync_dir(dir)?;
         Ok(Self {
             dir: dir.to_owned(),

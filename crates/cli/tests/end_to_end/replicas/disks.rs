@@ -186,6 +186,78 @@ async fn a_damaged_era_on_disk_stops_the_replica_and_its_next_start_repairs_it()
     assert_eq!(spent_at, Some(paid[0].1.height()));
 }
 
+/// Changes a file in a way that no CRC-32 shows, neither a page's nor the file's.
+fn spoil(path: &Path) {
+    const POLYNOMIAL: [u8; 5] = [0x41, 0x06, 0x71, 0xdb, 0x01];
+    let mut bytes = fs::read(path).unwrap();
+    (bytes[20..].iter_mut().zip(POLYNOMIAL)).for_each(|(byte, mask)| *byte ^= mask);
+    fs::write(path, bytes).unwrap();
+}
+
+fn ledger_files(replicas: &Replicas, replica: Peer, extension: &str) -> Vec<PathBuf> {
+    let mut files = files_in(&replicas.data(replica).join("ledger"));
+    files.retain(|path| path.extension().is_some_and(|it| it == extension));
+    files
+}
+
+async fn wait_until_mended(replicas: &Replicas, replica: Peer) {
+    let is_mended = async || {
+        let alarm = replicas.status(replica).await.ok()?.alarm?;
+        alarm.contains("replaced by a sound one").then_some(())
+    };
+    eventually("it has mended its checkpoint", is_mended).await;
+}
+
+#[tokio::test]
+async fn eras_that_are_spoilt_on_most_replicas_are_mended_before_a_claim_meets_them() {
+    let replicas = Replicas::start().await;
+    let spent = [(); 200].map(|()| Nullifier {
+        era: 0,
+        digest: Hash(rand::random()),
+    });
+    let mut draft = replicas.draft(300);
+    draft.nullifiers = spent.to_vec();
+    let paid = replicas.commit(vec![draft]).await;
+    let is_on_disk = |it: &Peer| !ledger_files(&replicas, *it, "pages").is_empty();
+    let all_are = async || ALL.iter().all(is_on_disk).then_some(());
+    eventually("the era is on disk", all_are).await;
+    replicas.pass_blocks(30).await;
+    for victim in &ALL[..2] {
+        replicas.kill(*victim);
+        (ledger_files(&replicas, *victim, "pages").iter()).for_each(|path| spoil(path));
+    }
+    ALL[..2].iter().for_each(|it| replicas.start(*it).unwrap());
+
+    for victim in &ALL[..2] {
+        wait_until_mended(&replicas, *victim).await;
+        replicas.pass_blocks(3).await;
+        replicas.assert_keeps(*victim, &paid).await;
+        for nullifier in spent {
+            let read = async || replicas.only(*victim).nullifier(nullifier).await.ok();
+            let (_, spent_at) = eventually("it answers", read).await;
+            assert_eq!(spent_at, Some(paid[0].1.height()));
+        }
+    }
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn replicas_whose_checkpoints_have_rotted_mend_them_and_rebuild_an_empty_one() {
+    let replicas = Replicas::start().await;
+    let paid = pay_during(&replicas, replicas.pass_blocks(40)).await;
+    replicas.pass_blocks(30).await;
+    let [_, _, wiped] = replicas.roles().await;
+    replicas.kill(wiped);
+    replicas.wipe(wiped).unwrap();
+    for rotten in ALL.into_iter().filter(|it| *it != wiped) {
+        (ledger_files(&replicas, rotten, "run").iter()).for_each(|path| scramble(path));
+    }
+    replicas.start(wiped).unwrap();
+
+    replicas.assert_keeps(wiped, &paid).await;
+    replicas.finish().await;
+}
+
 /// A limit on the size of files fails writes the way a full disk does, and needs no privilege.
 #[tokio::test]
 async fn a_replica_with_a_full_disk_stops_and_says_why_and_resumes_once_there_is_room() {

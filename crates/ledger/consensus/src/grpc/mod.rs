@@ -10,6 +10,7 @@ use std::collections::btree_map::{BTreeMap, Entry};
 use std::future::ready;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Context;
 use futures::channel::oneshot;
@@ -21,8 +22,9 @@ use tonic::transport::Channel;
 use tonic::{Code, Request, Response, Status, Streaming};
 
 use self::naming::Namer;
-use self::receive::Staging;
 pub use self::receive::clear_staging;
+use self::receive::{Check, Staging};
+pub use self::send::Soundness;
 use crate::config::BATCH_BYTES;
 use crate::node::Node;
 use crate::transport::{Answer, AppendReplies, Staged, Traffic, Transport};
@@ -49,6 +51,7 @@ pub struct Peers {
 impl Peers {
     pub fn new(
         config: &Config,
+        check: Check,
         dial: impl Fn(ReplicaIndex) -> anyhow::Result<Channel> + Send + Sync + 'static,
     ) -> Self {
         Self {
@@ -56,7 +59,7 @@ impl Peers {
             clients: Mutex::default(),
             stash: config.stash.clone(),
             namers: Mutex::default(),
-            staging: Staging::new(&config.folder),
+            staging: Staging::new(&config.folder, check),
         }
     }
 
@@ -228,9 +231,19 @@ impl Replication for Handler {
         &self,
         request: Request<wire::CheckpointRequest>,
     ) -> Served<Self::FetchCheckpointStream> {
+        if self.0.soundness.is_withheld.load(Relaxed) {
+            return Err(Status::unavailable(
+                "its checkpoint is damaged, and is being mended",
+            ));
+        }
         let checkpoint = self.0.log.state.get().checkpoint.clone();
         let checkpoint = checkpoint.ok_or_else(|| Status::not_found("there is no checkpoint"))?;
-        let parts = send::parts(checkpoint, request.into_inner().held);
+        let parts = send::parts(self.0.clone(), checkpoint, request.into_inner().held);
         Ok(Response::new(parts.map_err(unavailable).boxed()))
+    }
+
+    async fn doubt_checkpoint(&self, _: Request<wire::Empty>) -> Served<wire::Empty> {
+        self.0.soundness.doubted.notify_one();
+        Ok(Response::new(wire::Empty {}))
     }
 }

@@ -17,12 +17,13 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::{Client, brief, send};
+use crate::config::CALL_TIMEOUT;
 use crate::transport::Staged;
-use crate::wire::{CheckpointRequest, FileDigest, checkpoint_part::Kind};
+use crate::wire::{CheckpointRequest, Empty, FileDigest, HeldFile, checkpoint_part::Kind};
 use crate::{Position, files};
 
 const FOLDER: &str = "staging";
-/// Long enough for the sender to checksum a file of many gigabytes that it need not send.
+/// Long enough for the sender to hash a file of many gigabytes that it need not send.
 const PART_TIMEOUT: Duration = Duration::from_secs(120);
 /// Syncing as it goes keeps one huge flush from stalling the log on the same disk.
 const SYNC_BYTES: u64 = 16 << 20;
@@ -35,16 +36,21 @@ pub fn clear_staging(log_folder: &Path) -> io::Result<()> {
     }
 }
 
+/// [`Machine::check`](crate::Machine::check).
+pub type Check = fn(&Path) -> anyhow::Result<()>;
+
 #[derive(Clone)]
 pub struct Staging {
+    check: Check,
     folder: Arc<Mutex<PathBuf>>,
     /// Bytes in files that arrived whole, and the most that those and a part of one have come to.
     fetched_bytes: Arc<[AtomicU64; 2]>,
 }
 
 impl Staging {
-    pub fn new(log_folder: &Path) -> Self {
+    pub fn new(log_folder: &Path, check: Check) -> Self {
         Self {
+            check,
             folder: Arc::new(Mutex::new(log_folder.join(FOLDER))),
             fetched_bytes: Arc::default(),
         }
@@ -92,8 +98,15 @@ impl Staging {
         }
         drop(parts);
         let (position, folder) = writer.await?;
+        let (position, check) = (position?, self.check);
+        let (checked, folder) = spawn_blocking(move || (check(&folder), folder)).await?;
+        if let Err(error) = checked {
+            // The files stay, so that only those that the peer has mended come again.
+            _ = timeout(CALL_TIMEOUT, client.doubt_checkpoint(Empty {})).await;
+            return Err(error.context("the peer's checkpoint fails its check"));
+        }
         Ok(Staged {
-            position: position?,
+            position,
             folder: folder.clone(),
             _claim: Box::new(scopeguard::guard(folder, release)),
         })
@@ -108,7 +121,7 @@ fn release(folder: OwnedMutexGuard<PathBuf>) {
 }
 
 /// Links `own` files in, and lists what the folder holds.
-fn prepare(folder: &Path, own: &[PathBuf]) -> anyhow::Result<Vec<FileDigest>> {
+fn prepare(folder: &Path, own: &[PathBuf]) -> anyhow::Result<Vec<HeldFile>> {
     files::create_folder(folder)?;
     for (path, name) in own
         .iter()
@@ -117,11 +130,12 @@ fn prepare(folder: &Path, own: &[PathBuf]) -> anyhow::Result<Vec<FileDigest>> {
         // A file that cannot be linked is simply sent.
         _ = fs::hard_link(path, folder.join(name));
     }
-    let digest = |entry: io::Result<fs::DirEntry>| {
-        let (name, file) = send::open(&entry?.path())?;
-        send::digest(&name, &file, |_| Ok(()))
+    // So is one that cannot be read.
+    let identify = |entry: io::Result<fs::DirEntry>| {
+        let (name, file) = send::open(&entry.ok()?.path()).ok()?;
+        send::identify(&name, &file).ok()
     };
-    fs::read_dir(folder)?.map(digest).collect()
+    Ok(fs::read_dir(folder)?.filter_map(identify).collect())
 }
 
 /// On success the folder holds exactly the checkpoint's files, synced.
@@ -129,7 +143,7 @@ fn receive(folder: &Path, mut parts: impl Iterator<Item = Kind>) -> anyhow::Resu
     let mut received = BTreeSet::new();
     let position = loop {
         let path = match parts.next().context("the transfer broke off")? {
-            Kind::Keep(digest) => path_in(folder, &digest.name)?,
+            Kind::Keep(name) => path_in(folder, &name)?,
             Kind::Begin(name) => receive_file(folder, name, &mut parts)?,
             Kind::Complete(position) => break position,
             Kind::Data(_) | Kind::End(_) => bail!("a part belongs to no file"),
@@ -264,6 +278,20 @@ mod tests {
         );
         assert_eq!(contents(staging.path()), contents(theirs.path()));
         assert_eq!(contents(ours.path()), before);
+    }
+
+    #[test]
+    fn a_file_with_the_peers_name_length_and_checksum_but_other_bytes_is_sent() {
+        let page = |body: &[u8]| [body, &crc32fast::hash(body).to_le_bytes()].concat();
+        let (one, twin) = (page(b"one"), page(b"two"));
+        assert_eq!(crc32fast::hash(&one), crc32fast::hash(&twin));
+        let (theirs, files) = write_files(&[("era", &one)]);
+        let (_ours, own) = write_files(&[("era", &twin)]);
+        let staging = tempfile::tempdir().unwrap();
+
+        let parts = parts(&files, staging.path(), &own);
+        receive(staging.path(), parts.into_iter()).unwrap();
+        assert_eq!(contents(staging.path()), contents(theirs.path()));
     }
 
     #[test]

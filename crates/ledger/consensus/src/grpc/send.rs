@@ -3,22 +3,35 @@
 use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use futures::{Stream, stream};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 
-use crate::wire::{CheckpointPart, FileDigest, checkpoint_part::Kind};
+use crate::node::Node;
+use crate::wire::{CheckpointPart, FileDigest, HeldFile, checkpoint_part::Kind};
 use crate::{Checkpoint, files};
 
 const PART_BYTES: u64 = 256 << 10;
 /// Parts between the disk and the network, at either end.
 pub const QUEUED_PARTS: usize = 32;
 
+/// What a replica knows of the soundness of its own checkpoint.
+#[derive(Default)]
+pub struct Soundness {
+    /// A peer found it damaged, or one of its files could not be read.
+    pub doubted: Notify,
+    /// It is known to be damaged, and is not sent.
+    pub is_withheld: AtomicBool,
+}
+
 pub fn parts(
+    node: Arc<Node>,
     checkpoint: Checkpoint,
-    held: Vec<FileDigest>,
+    held: Vec<HeldFile>,
 ) -> impl Stream<Item = anyhow::Result<CheckpointPart>> {
     let (parts, mut queued) = mpsc::channel(QUEUED_PARTS);
     tokio::task::spawn_blocking(move || {
@@ -29,6 +42,10 @@ pub fn parts(
                 .map_err(|_| anyhow!("the receiver has gone"))
         };
         if let Err(error) = send(&checkpoint, &held, emit) {
+            let is_current = node.log.state.get().checkpoint.as_ref() == Some(&checkpoint);
+            if is_current && error.downcast_ref().is_some_and(files::is_damage) {
+                node.soundness.doubted.notify_one();
+            }
             _ = parts.blocking_send(Err(error));
         }
     });
@@ -37,26 +54,31 @@ pub fn parts(
 
 pub(super) fn send(
     checkpoint: &Checkpoint,
-    held: &[FileDigest],
+    held: &[HeldFile],
     mut emit: impl FnMut(Kind) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     // Opened together, because the machine deletes them once it has a newer checkpoint.
     let opened = checkpoint.files.iter().map(|path| open(path));
     for (name, mut file) in opened.collect::<anyhow::Result<Vec<_>>>()? {
-        let length = file.metadata()?.len();
-        if let Some(theirs) = held
-            .iter()
-            .find(|held| held.name == name && held.length == length)
-        {
-            if digest(&name, &file, |_| Ok(()))? == *theirs {
-                emit(Kind::Keep(theirs.clone()))?;
+        if let Some(theirs) = held.iter().find(|held| held.name == name) {
+            if identify(&name, &file)? == *theirs {
+                emit(Kind::Keep(name))?;
                 continue;
             }
             file.rewind()?;
         }
         emit(Kind::Begin(name.clone()))?;
-        let sent = digest(&name, &file, |part| emit(Kind::Data(part)))?;
-        emit(Kind::End(sent))?;
+        let (mut length, mut checksum) = (0, crc32fast::Hasher::new());
+        while let Some(part) = read_part(&file).with_context(|| format!("cannot read {name}"))? {
+            length += part.len() as u64;
+            checksum.update(&part);
+            emit(Kind::Data(part))?;
+        }
+        emit(Kind::End(FileDigest {
+            name,
+            length,
+            crc32: checksum.finalize(),
+        }))?;
     }
     emit(Kind::Complete(checkpoint.position))
 }
@@ -70,22 +92,13 @@ pub fn open(path: &Path) -> anyhow::Result<(String, File)> {
     ))
 }
 
-/// Reads the file to its end, showing each part to `visit`.
-pub fn digest(
-    name: &str,
-    file: &File,
-    mut visit: impl FnMut(Bytes) -> anyhow::Result<()>,
-) -> anyhow::Result<FileDigest> {
-    let (mut length, mut checksum) = (0, crc32fast::Hasher::new());
-    while let Some(part) = read_part(file).with_context(|| format!("cannot read {name}"))? {
-        length += part.len() as u64;
-        checksum.update(&part);
-        visit(part)?;
-    }
-    Ok(FileDigest {
+/// By a real hash: files whose parts each end in their own CRC-32 share the CRC-32 of the whole.
+pub fn identify(name: &str, file: &File) -> anyhow::Result<HeldFile> {
+    let mut hasher = blake3::Hasher::new();
+    (hasher.update_reader(file)).with_context(|| format!("cannot read {name}"))?;
+    Ok(HeldFile {
         name: name.to_owned(),
-        length,
-        crc32: checksum.finalize(),
+        hash: Bytes::copy_from_slice(hasher.finalize().as_bytes()),
     })
 }
 

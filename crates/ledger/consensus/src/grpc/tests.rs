@@ -44,6 +44,10 @@ impl Replication for Earlier {
     ) -> Served<Self::FetchCheckpointStream> {
         Err(Status::unimplemented(""))
     }
+
+    async fn doubt_checkpoint(&self, _: Request<wire::Empty>) -> Served<wire::Empty> {
+        Err(Status::unimplemented(""))
+    }
 }
 
 #[tokio::test]
@@ -55,9 +59,11 @@ async fn a_follower_that_knows_no_names_gets_whole_entries_at_every_first_try() 
         InternalServer::new(&follower).service(ReplicationServer::new(Earlier), &[Role::Replica]);
     tokio::spawn(server.serve(listener, CancellationToken::new()));
     let config = Config::new(0, ReplicaSet::first(2), "");
-    let peers = Peers::new(&config, move |it| {
-        leader.channel(Peer::replica(it), &address)
-    });
+    let peers = Peers::new(
+        &config,
+        |_| Ok(()),
+        move |it| leader.channel(Peer::replica(it), &address),
+    );
 
     for byte in 0..3 {
         let payload = bytes::Bytes::from(vec![byte; 100]);

@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_files::LazyFile;
+use tally_files::{LazyFile, read_twice_if};
 use tally_protocol::Hash;
 use triomphe::Arc;
 
@@ -28,6 +28,13 @@ pub(super) type Files = [Arc<PageFile>];
 pub(super) struct PageFile {
     file: LazyFile,
     info: FileInfo,
+}
+
+impl PageFile {
+    /// `None` once its name has gone, or has gone to a peer's file, which may have other bytes.
+    fn as_named(&self) -> Option<&FileInfo> {
+        (!self.file.is_unlinked()).then_some(&self.info)
+    }
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -83,7 +90,13 @@ impl<L: Leaf> Tree<L> {
     }
 
     pub fn reads_from(&self, saved: &SavedPages) -> bool {
-        self.files.iter().map(|file| &file.info).eq(&saved.files)
+        let named = self.files.iter().map(|file| file.as_named());
+        named.eq(saved.files.iter().map(Some))
+    }
+
+    /// Reads every page that is on disk, and keeps none.
+    pub fn verify_pages(&self) -> Result<(), StorageError> {
+        (self.root.node).verify_pages(&self.root.hash, 0, &self.files)
     }
 
     /// Saves a tree that is not empty, building on those of its files that are still `available`.
@@ -95,7 +108,7 @@ impl<L: Leaf> Tree<L> {
         let usable = self
             .files
             .iter()
-            .take_while(|file| available.contains(&file.info));
+            .take_while(|file| file.as_named().is_some_and(|it| available.contains(it)));
         let sizes: Vec<u64> = usable.map(|file| file.info.bytes).collect();
         let keep = files_to_keep(&sizes, self.root.node.bytes_in_memory());
         let mut writer = PageWriter {
@@ -133,6 +146,17 @@ impl<L: Leaf> Node<L> {
             Self::Stored(..) => pointer,
             Self::Bucket(bucket) => pointer + (bucket.leaves().len() * L::BYTES) as u64,
             Self::Fork(fork) => fork.nodes.iter().map(Self::bytes_in_memory).sum(),
+        }
+    }
+
+    fn verify_pages(&self, hash: &Hash, depth: usize, files: &Files) -> Result<(), StorageError> {
+        match self {
+            Self::Empty | Self::Bucket(_) => Ok(()),
+            Self::Stored(page, _) => {
+                (page.load::<L>(hash, depth, files)?).verify_pages(hash, depth, files)
+            }
+            Self::Fork(fork) => (fork.nodes.iter().zip(&fork.hashes))
+                .try_for_each(|(node, hash)| node.verify_pages(hash, depth + 1, files)),
         }
     }
 
@@ -193,9 +217,20 @@ impl PageRef {
         depth: usize,
         files: &Files,
     ) -> Result<Node<L>, StorageError> {
+        read_twice_if(StorageError::is_damage, || self.read(hash, depth, files))
+    }
+
+    fn read<L: Leaf>(
+        self,
+        hash: &Hash,
+        depth: usize,
+        files: &Files,
+    ) -> Result<Node<L>, StorageError> {
         let Some(PageFile { file, .. }) = files.get(usize::from(self.file)).map(Arc::as_ref) else {
             return Err(StorageError::damaged(
-                Path::new("an era"),
+                files
+                    .last()
+                    .map_or(Path::new("an era"), |it| it.file.path()),
                 "a page points to no file",
             ));
         };
@@ -204,7 +239,7 @@ impl PageRef {
         (file
             .open()
             .and_then(|file| file.read_exact_at(&mut page, u64::from_le_bytes(self.offset))))
-        .map_err(StorageError::io(path))?;
+        .map_err(StorageError::reading(path))?;
         decode(&page, depth)
             .and_then(|subtree| (subtree.hash == *hash).then_some(subtree.node))
             .ok_or_else(|| StorageError::damaged(path, "a page fails its checksum or its hash"))

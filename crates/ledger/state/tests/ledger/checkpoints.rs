@@ -282,6 +282,55 @@ fn a_peer_catches_up_from_the_files_alone_and_refuses_damaged_ones() {
     ));
 }
 
+/// Two replicas at one height, whose newest files of pages have the same length and checksum, but
+/// point into different older files. Returns each with that file.
+fn twins() -> [(Saved, PathBuf); 2] {
+    let prefix = |index: u64| nullifier(0, index).digest.0[..2].to_vec();
+    let neighbour = (ERA + 1..).find(|it| prefix(*it) == prefix(ERA)).unwrap();
+    [false, true].map(|is_later| {
+        let mut saved = Saved::new();
+        saved.spend(0, ERA..ERA + 1);
+        if is_later {
+            saved.checkpoints = Checkpoints::open(saved.dir.path().join("later")).unwrap();
+            saved.save();
+        }
+        saved.spend(0, neighbour..neighbour + 1);
+        let mut files = saved.save().files().into_iter();
+        let newest = files.rfind(|file| file.extension().unwrap() == "pages");
+        (saved, newest.unwrap())
+    })
+}
+
+#[test]
+fn twin_files_have_different_names_and_one_in_the_others_place_is_found() {
+    let [(saved, own), (_other, twin)] = twins();
+    let [own_bytes, twin_bytes] = [&own, &twin].map(|file| fs::read(file).unwrap());
+    assert_ne!(own_bytes, twin_bytes);
+    assert_eq!(crc32fast::hash(&own_bytes), crc32fast::hash(&twin_bytes));
+    assert_ne!(own.file_name(), twin.file_name());
+
+    let checkpoint = saved.checkpoints.latest().unwrap();
+    checkpoint.verify().unwrap();
+    fs::write(&own, twin_bytes).unwrap();
+    assert!(checkpoint.verify().unwrap_err().is_damage());
+}
+
+#[test]
+fn a_ledger_that_reads_a_twin_adopts_the_sound_file_that_is_installed_under_its_name() {
+    let [(mut saved, own), (_other, twin)] = twins();
+    let sound = copy(&saved.files());
+    fs::copy(twin, own).unwrap();
+    let read_all = |saved: &Saved| {
+        let read = |index| saved.chain.view().spent_at(&nullifier(0, index)).map(drop);
+        (0..ERA).try_for_each(read)
+    };
+    assert!(read_all(&saved).unwrap_err().is_damage());
+
+    let installed = saved.checkpoints.install(sound.path()).unwrap();
+    saved.chain.ledger.adopt(&installed).unwrap();
+    read_all(&saved).unwrap();
+}
+
 #[test]
 fn another_networks_checkpoint_is_refused() {
     let saved = Saved::new();

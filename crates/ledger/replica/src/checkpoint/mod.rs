@@ -1,5 +1,7 @@
 //! Writes checkpoints in the background, and takes a peer's.
 
+mod mend;
+
 use std::{
     path::Path,
     sync::{Arc, mpsc},
@@ -7,14 +9,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use parking_lot::Mutex;
 use tally_archive::Archive;
 use tally_consensus::{Consensus, Position};
 use tally_ledger::{Checkpoint, Checkpoints, StorageError};
 use tally_node::metrics;
-use tally_protocol::{Genesis, encode};
+use tally_protocol::{Genesis, decode, encode};
+use tokio::runtime::Handle;
 
+use self::mend::Mender;
 use crate::{
     Settings,
     cadence::Cadence,
@@ -58,6 +62,7 @@ pub struct CheckpointStore {
     checkpoints: Mutex<Checkpoints>,
     /// Written, and not yet adopted by the ledger.
     fresh: Mutex<Option<Checkpoint>>,
+    runtime: Handle,
 }
 
 impl CheckpointStore {
@@ -65,6 +70,7 @@ impl CheckpointStore {
         Self {
             checkpoints: Mutex::new(checkpoints),
             fresh: Mutex::new(None),
+            runtime: Handle::current(),
         }
     }
 
@@ -82,7 +88,7 @@ impl CheckpointStore {
     }
 
     pub fn write_all(
-        &self,
+        self: Arc<Self>,
         orders: mpsc::Receiver<Order>,
         archive: &Archive,
         consensus: &Consensus,
@@ -93,17 +99,33 @@ impl CheckpointStore {
             let pauses = (0..MOST_PAUSES).take_while(|_| log.unsynced_bytes() > PRESSING_LOG_BYTES);
             pauses.for_each(|_| thread::sleep(PAUSE));
         });
+        let mender = Mender::start(self.clone(), consensus.clone())?;
         for order in orders {
             let start = Instant::now();
             // The log before a checkpoint may go, and is then no way to get its blocks back.
             archive.sync()?;
-            (self.write(order, consensus)).context("cannot write a checkpoint")?;
+            let is_mending = mender.has_damage();
+            if is_mending {
+                if mender.take_a_peers(archive, order.0.header.height) {
+                    continue;
+                }
+                self.checkpoints.lock().forget_runs();
+            }
+            if let Err(error) = self.write(order, consensus) {
+                match error.downcast_ref::<StorageError>() {
+                    Some(error) if error.is_damage() => mender.handle_damage(error),
+                    _ => return Err(error.context("cannot write a checkpoint")),
+                }
+                self.checkpoints.lock().prune()?;
+            } else if is_mending {
+                consensus.doubt_checkpoint();
+            }
             seconds.observe(start.elapsed().as_secs_f64());
         }
         Ok(())
     }
 
-    fn write(&self, (tip, position): Order, consensus: &Consensus) -> Result<(), StorageError> {
+    fn write(&self, (tip, position): Order, consensus: &Consensus) -> Result<()> {
         let bookmark = Bookmark {
             position,
             block_proof: tip.header.signed().attestations.clone(),
@@ -113,10 +135,21 @@ impl CheckpointStore {
             Err(StorageError::Superseded { .. }) => return Ok(()),
             written => written?,
         };
+        tracing::debug!(height = tip.header.height, "wrote a checkpoint");
+        self.put_to_use(&mut checkpoints, checkpoint, consensus)
+    }
+
+    /// Hands the latest checkpoint to the log and the ledger, and deletes the ones before.
+    fn put_to_use(
+        &self,
+        checkpoints: &mut Checkpoints,
+        checkpoint: Checkpoint,
+        consensus: &Consensus,
+    ) -> Result<()> {
+        let Bookmark { position, .. } = decode("checkpoint's bookmark", checkpoint.position())?;
         let files = checkpoint.files();
         consensus.checkpointed(tally_consensus::Checkpoint { position, files });
         *self.fresh.lock() = Some(checkpoint);
-        tracing::debug!(height = tip.header.height, "wrote a checkpoint");
-        checkpoints.prune()
+        Ok(checkpoints.prune()?)
     }
 }
