@@ -42,6 +42,11 @@ pub const QUEUED_REVIEW_PERIOD: Duration = part(REVIEW_PERIOD, 8, 1);
 pub use tally_api::ACCEPT_AFTER;
 /// A child waits this long for a parent that is on its way, or is with another gateway.
 pub const ORPHAN_WAIT: Duration = SLOWEST_ROUND_TRIP;
+/// The most of a job's time that is kept back from the pool for its commit. A proof that needs much
+/// longer outlives its reference.
+pub const LONGEST_COMMIT: Duration = part(SLOWEST_ANSWER, 2, 1);
+/// How slow commits were is forgotten once no job has shown it for this long.
+pub const MARGIN_LIFE: Duration = part(LONGEST_COMMIT, 2, 1);
 /// A job with no deadline and no limit to its patience.
 pub const LONGEST_JOB: Duration = Duration::from_millis(tally_api::MAX_WAIT_MS as u64);
 

@@ -7,7 +7,7 @@ use tally_protocol::{Outcome, Rejection};
 
 use super::{
     Ending, JobId, Jobs, Verdicts,
-    job::{Account, Lineage, Order, Promise, Proof, Source, Stage, Vetting},
+    job::{Account, Footing, Order, Promise, Proof, Source, Stage, Vetting},
     look_up,
     rules::spoiled,
     suspects::refusal_for,
@@ -72,6 +72,7 @@ impl<C: Caller> Jobs<C> {
                 if let Source::Witness(witness) = &mut job.source {
                     witness.ticket = refusal.ticket.clone();
                 }
+                job.has_lapsed |= refusal.cause == pool::Cause::OutOfTime;
                 if refusal.cause == pool::Cause::BadWitness {
                     self.junk.spend(out.now, job.client, JUNK_COST);
                 }
@@ -140,7 +141,7 @@ impl<C: Caller> Jobs<C> {
             Ok((height, Answer::Account(answer))) => {
                 let account = job.intent.account();
                 let Ok(leaf) = answer.proof.check(&answer.tip.header, &account) else {
-                    return self.end(chain, out, id, Ending::LookUp);
+                    return self.end(chain, out, id, Ending::Setback);
                 };
                 let row = leaf.map(|it| AccountRow::new(&account, it.nonce, &it.commitment));
                 job.account = match chain.accounts.merge(height, row.as_slice()) && row.is_none() {
@@ -157,7 +158,7 @@ impl<C: Caller> Jobs<C> {
                     *vetting = Vetting::Over;
                 }
             }
-            Ok(_) => return self.end(chain, out, id, Ending::LookUp),
+            Ok(_) => return self.end(chain, out, id, Ending::Decided),
         }
         self.marked.push_back(id);
     }
@@ -183,7 +184,7 @@ impl<C: Caller> Jobs<C> {
                     continue;
                 }
                 // Its children are marked below, with every other job of the next nonce.
-                self.table[id].lineage = Lineage::Broken;
+                self.table[id].footing = Footing::NONE;
                 let mut job = self.remove(out, id).expect("it was just read");
                 foreign -= usize::from(job.is_sent());
                 if std::mem::take(&mut is_first) {
@@ -196,7 +197,7 @@ impl<C: Caller> Jobs<C> {
                         _ => None,
                     };
                     if let (Some(_), Some([_, proved, _])) = (job.witness(), stages) {
-                        self.margin.committed(out.now - proved);
+                        self.margin.committed(out.now, proved);
                     }
                     receipts.waits.push(Waits {
                         in_all: out.now - job.arrived,
@@ -234,7 +235,7 @@ impl<C: Caller> Jobs<C> {
                 self.end(chain, out, id, ending);
             }
         }
-        self.margin.block_came();
+        self.margin.block_came(out.now);
         self.marked.extend(self.early.drain(..));
         foreign
     }
@@ -257,7 +258,7 @@ impl<C: Caller> Jobs<C> {
                 self.table[id].set_order(Order::NotYet);
                 Ok(())
             }
-            Rejection::StaleAccount => Err(Ending::LookUp),
+            Rejection::StaleAccount => Err(Ending::Setback),
             Rejection::RevokedGateway if !chain.revoked.contains(&self.key) => Ok(()),
             Rejection::RevokedGateway => {
                 job.promise = Promise::None;
@@ -277,7 +278,7 @@ impl<C: Caller> Jobs<C> {
             }
             Rejection::NoteSpent | Rejection::PastDeadline => {
                 self.suspects.rejected(out.now, job.slot().0, why);
-                Err(Ending::LookUp)
+                Err(Ending::Decided)
             }
             Rejection::Frozen | Rejection::OverCeiling | Rejection::NoPermit => {
                 self.suspects.stop(out.now, &job.intent, why);
@@ -290,7 +291,7 @@ impl<C: Caller> Jobs<C> {
 
 fn ending_for(refusal: pool::Refusal) -> Ending {
     let cause = match refusal.cause {
-        pool::Cause::OutOfTime => return Ending::LookUp,
+        pool::Cause::OutOfTime => return Ending::Setback,
         pool::Cause::Full => Cause::PoolFull,
         pool::Cause::BadWitness => Cause::BadWitness,
     };

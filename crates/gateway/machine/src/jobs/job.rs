@@ -40,7 +40,7 @@ pub(crate) enum Stage {
         not_before: Option<Instant>,
     },
     Pooled {
-        /// The pool checks it, and will prove it once its ancestors have passed their checks.
+        /// The pool checks it, and will prove it once [`Job::must_be_held`] is false.
         is_held: bool,
         is_check_asked: bool,
         /// When the pool said that the proof would be ready.
@@ -126,6 +126,35 @@ pub(crate) enum Lineage {
     Sent,
 }
 
+/// What a job and its ancestors in the table give a child to stand on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Footing {
+    pub lineage: Lineage,
+    /// None of them waits for its first proof or for a control to be lifted, so a child's proof
+    /// would not have to wait long.
+    pub is_moving: bool,
+}
+
+impl Footing {
+    pub const NONE: Self = Self {
+        lineage: Lineage::Broken,
+        is_moving: false,
+    };
+    /// The account's state itself.
+    pub const FIRM: Self = Self {
+        lineage: Lineage::Sent,
+        is_moving: true,
+    };
+
+    /// Either of two copies of a parent will do.
+    pub fn or(self, other: Self) -> Self {
+        Self {
+            lineage: self.lineage.max(other.lineage),
+            is_moving: self.is_moving || other.is_moving,
+        }
+    }
+}
+
 /// What a job's bytes count against, as its client's.
 #[derive(Clone, Copy)]
 pub(crate) enum Allowance {
@@ -150,13 +179,19 @@ pub(crate) struct Job<C> {
     pub account: Account,
     pub promise: Promise,
     /// What its children stand on.
-    pub lineage: Lineage,
+    pub footing: Footing,
     /// A kernel or a proof has shown that the owner signed it.
     pub is_owners: bool,
     /// It came with a sound [`Pass`](tally_api::Pass).
     pub has_pass: bool,
     /// Its callers were sent to try another gateway, and are kept if they come back.
     pub was_doubted: bool,
+    /// It has had a proof that came to nothing.
+    pub was_proved: bool,
+    /// A control has stopped it, so its children wait until it has committed.
+    pub was_stopped: bool,
+    /// The pool has dropped it for want of time.
+    pub has_lapsed: bool,
     pub attempts: u8,
     pub waiters: SmallVec<[Waiter<C>; 1]>,
     pub client: Client,
@@ -188,10 +223,13 @@ impl<C> Job<C> {
             source,
             stage: Stage::waiting(None, None),
             account: Account::Unknown,
-            lineage: Lineage::Broken,
+            footing: Footing::NONE,
             is_owners: false,
             has_pass: false,
             was_doubted: false,
+            was_proved: false,
+            was_stopped: false,
+            has_lapsed: false,
             attempts: 0,
             waiters: SmallVec::new(),
             client,
@@ -248,6 +286,28 @@ impl<C> Job<C> {
             self.stage,
             Stage::Waiting { .. } | Stage::Pooled { is_held: true, .. }
         )
+    }
+
+    /// No proof is spent on what may be a stranger's child. Nor is a second one while the ancestors
+    /// stand still: it would expire as the first did, and take a slot that they need.
+    pub fn must_be_held(&self, parents: Footing) -> bool {
+        parents.lineage < Lineage::Owners || (self.was_proved && !parents.is_moving)
+    }
+
+    /// What its children stand on, given what it stands on itself.
+    pub fn footing_on(&self, parents: Footing) -> Footing {
+        let lineage = match self.stage {
+            _ if self.is_sent() && !self.was_stopped => Lineage::Sent,
+            _ if self.is_owners => Lineage::Owners,
+            Stage::Waiting { .. } => Lineage::Broken,
+            _ => Lineage::Linked,
+        };
+        // Second proofs keep their early places, so a chain's are made side by side.
+        let is_proved = self.proof().is_some() || (self.was_proved && self.has_started());
+        Footing {
+            lineage: lineage.min(parents.lineage),
+            is_moving: parents.is_moving && is_proved && !self.was_stopped,
+        }
     }
 
     pub fn is_asking(&self) -> bool {

@@ -26,8 +26,9 @@ use std::{
 
 use slotmap::Key;
 use tally_api::{Call, Cause, Refusal, ReplyBody, pb};
-use tally_pool_link::Command;
+use tally_pool_link::{COMMIT_MARGIN, Command};
 use tally_protocol::{Genesis, Intent, PublicKey};
+use tally_timing::PROOF;
 
 pub(crate) use self::{
     admission::Admission,
@@ -93,8 +94,11 @@ pub(crate) struct Jobs<C> {
 
 /// How a job ends that did not commit in a block of the feed.
 enum Ending {
-    /// A replica tells its callers whether it is pending, committed or never will be.
-    LookUp,
+    /// By the ledger, a rival, an ancestor's end, or its own deadline or patience. A replica tells
+    /// its callers whether it is pending, committed or never will be.
+    Decided,
+    /// Another try might commit. A promised job has one, and other callers hear the same replica.
+    Setback,
     Refuse(Refusal),
 }
 
@@ -219,7 +223,7 @@ impl<C: Caller> Jobs<C> {
         if job.is_pooled() {
             out.commands.push(Command::Withdraw(pool_id(id)));
         }
-        if job.lineage > Lineage::Broken {
+        if job.footing.lineage > Lineage::Broken {
             self.marked.extend(self.table.children(&job.intent));
         }
         if job.order() != Order::NotYet {
@@ -231,22 +235,24 @@ impl<C: Caller> Jobs<C> {
     /// A promised job does not end for a reason that may pass, since nobody would send it again.
     fn end(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId, ending: Ending) {
         let is_promised = |job: &Job<C>| job.is_promised() && job.witness().is_some();
-        match &ending {
-            Ending::Refuse(refusal)
-                if refusal.cause().is_temporary()
-                    && self.table.get(id).is_some_and(is_promised) =>
-            {
-                // An operator's rule may stand for days, so whoever waits is told of it.
-                if refusal.cause().is_control() {
-                    for waiter in std::mem::take(&mut self.table[id].waiters) {
-                        refuse(chain, out, waiter.asker, refusal.clone());
-                    }
-                }
-                let pause = Duration::from_millis(refusal.retry_after_ms.into()).max(REVIEW_PERIOD);
-                self.start_again(out, id, Some(out.now + pause));
+        let pause = match &ending {
+            Ending::Decided => None,
+            Ending::Setback => Some(Duration::ZERO),
+            Ending::Refuse(it) => (it.cause().is_temporary()).then(|| it.retry_after()),
+        };
+        let Some(pause) = pause.filter(|_| self.table.get(id).is_some_and(is_promised)) else {
+            return self.give_up(chain, out, id, ending);
+        };
+        // An operator's rule may stand for days, so whoever waits is told of it.
+        if let Ending::Refuse(refusal) = ending
+            && refusal.cause().is_control()
+        {
+            self.table[id].was_stopped = true;
+            for waiter in std::mem::take(&mut self.table[id].waiters) {
+                refuse(chain, out, waiter.asker, refusal.clone());
             }
-            _ => self.give_up(chain, out, id, ending),
         }
+        self.start_again(out, id, Some(out.now + pause.max(REVIEW_PERIOD)));
     }
 
     fn give_up(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId, ending: Ending) {
@@ -254,9 +260,11 @@ impl<C: Caller> Jobs<C> {
             return;
         };
         let is_late = job.intent.deadline <= chain.tip().clock_ms || job.patience_ends <= out.now;
-        if is_late && job.is_owners && job.witness().is_some() && job.has_started() {
-            let since_proof = job.proof().map(|proof| out.now - proof.came);
-            self.margin.came_too_late(since_proof.unwrap_or_default());
+        // A caller that left no time for a calm commit has shown nothing about commits.
+        let had_time = out.now >= job.arrived + PROOF + COMMIT_MARGIN;
+        if is_late && had_time && job.is_owners && job.witness().is_some() && job.has_started() {
+            let proved = job.proof().map_or(out.now, |proof| proof.came);
+            self.margin.came_too_late(out.now, proved);
         }
         for waiter in job.waiters {
             // One who only asked may have been given a stranger's copy to wait on.
@@ -267,7 +275,7 @@ impl<C: Caller> Jobs<C> {
                 continue;
             }
             match &ending {
-                Ending::LookUp => look_up(chain, out, waiter.asker, &job.intent),
+                Ending::Decided | Ending::Setback => look_up(chain, out, waiter.asker, &job.intent),
                 Ending::Refuse(refusal) => refuse(chain, out, waiter.asker, refusal.clone()),
             }
         }

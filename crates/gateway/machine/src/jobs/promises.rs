@@ -58,7 +58,7 @@ impl<C: Caller> Jobs<C> {
         // After a gap in the feed it may have committed unseen, until its account has been read again.
         let is_open = matches!(job.account, Account::Extended | Account::Unopened)
             || chain.is_undecided(&job.intent);
-        let is_checked = job.lineage >= Lineage::Owners && !is_outrun && is_open;
+        let is_checked = job.footing.lineage >= Lineage::Owners && !is_outrun && is_open;
         let job = &mut self.table[id];
         if is_checked && job.promise == Promise::None {
             job.promise = Promise::Uncopied;
@@ -108,7 +108,7 @@ impl<C: Caller> Jobs<C> {
         for id in Rivals::from_slice(self.table.rivals(&slot)) {
             let job = &self.table[id];
             if job.intent.is_claim() && is_older(job.queued_since) && !job.is_sent() {
-                self.give_up(chain, out, id, Ending::LookUp);
+                self.give_up(chain, out, id, Ending::Decided);
             }
         }
     }

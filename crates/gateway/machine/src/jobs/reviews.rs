@@ -4,11 +4,7 @@ use std::{cmp::Reverse, time::Instant};
 
 use tally_api::{Cause, Refusal};
 
-use super::{
-    Ending, JobId, Jobs,
-    job::{Job, Lineage},
-    rules::spoiled,
-};
+use super::{Ending, JobId, Jobs, job::Job, rules::spoiled};
 use crate::{
     Caller,
     chain::Chain,
@@ -29,6 +25,9 @@ impl<C: Caller> Jobs<C> {
     pub fn tick(&mut self, chain: &Chain, out: &mut Outbox<C>, blocks: Blocks) {
         let now = out.now;
         self.blocks = blocks;
+        if blocks != Blocks::Coming {
+            self.margin.blocks_have_stopped(now);
+        }
         self.junk.forget_paid(now);
         self.suspects.tick(now);
         self.verifying.tick();
@@ -73,20 +72,22 @@ impl<C: Caller> Jobs<C> {
             return;
         };
         job.waiters.retain(|waiter| !waiter.asker.caller.is_gone());
+        let job = &self.table[id];
         let waits = job.is_waiting() && !job.is_asking();
         // Without blocks, its parent may have committed unseen.
-        let is_orphan = match job.is_promised() {
-            true => job.lineage == Lineage::Broken && self.blocks == Blocks::Coming,
+        let is_orphan = || match job.is_promised() {
+            true => self.blocks == Blocks::Coming && self.is_orphan(chain, job),
             false => self.blocks == Blocks::Coming || job.waiters.is_empty(),
         };
         if (!job.is_sent() && now >= job.patience_ends)
-            || (waits && is_orphan && now >= job.arrived + ORPHAN_WAIT)
+            || (waits && now >= job.arrived + ORPHAN_WAIT && is_orphan())
         {
-            return self.end(chain, out, id, Ending::LookUp);
+            return self.end(chain, out, id, Ending::Decided);
         }
         if waits || job.intent.deadline <= chain.tip().clock_ms || spoiled(chain, job).is_some() {
             self.marked.push_back(id);
         }
+        let job = &mut self.table[id];
         // A sender that hears nothing tries a second gateway by itself. The others are told to, once.
         if self.blocks == Blocks::MaybeCutOff && !job.was_doubted {
             for waiter in job.waiters.drain_filter(|waiter| !waiter.is_sender) {

@@ -5,13 +5,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use prefetch_index::prefetch_index;
 use tally_api::{Call, Cause, Refusal};
-use tally_pool_link::{self as pool, Command, Start};
+use tally_pool_link::{self as pool, COMMIT_MARGIN, Command, Start};
 use tally_proof::Batcher;
 use tally_protocol::{Batch, MAX_BATCH_BYTES, Rejection};
+use tally_timing::PROOF;
 
 use super::{
     Ending, JobId, Jobs,
-    job::{Account, Job, Lineage, Order, Proof, Source, Stage, Vetting},
+    job::{Account, Footing, Job, Lineage, Order, Proof, Source, Stage, Vetting},
     outcome_of, pool_id,
     suspects::{refusal_for, sure_rejection},
     table::Rivals,
@@ -28,7 +29,7 @@ use crate::{
 enum Ground {
     /// The account's state itself.
     Next,
-    On(Lineage),
+    On(Footing),
     /// The account has passed its nonce, or reached it in another state.
     Gone,
     /// The copy of the accounts is not whole yet.
@@ -70,32 +71,36 @@ impl<C: Caller> Jobs<C> {
                     false => Ground::Gone,
                 }
             }
-            _ => match self
-                .table
-                .parents(&job.intent)
-                .map(|(_, it)| it.lineage)
-                .max()
-            {
-                None | Some(Lineage::Broken) if state.is_none() => Ground::Unknown,
-                parents => Ground::On(parents.unwrap_or(Lineage::Broken)),
-            },
+            _ => {
+                let parents = self.table.parents(&job.intent);
+                match parents.fold(Footing::NONE, |best, (_, it)| best.or(it.footing)) {
+                    it if it.lineage == Lineage::Broken && state.is_none() => Ground::Unknown,
+                    it => Ground::On(it),
+                }
+            }
         }
+    }
+
+    /// Its parent is neither in the table nor in a block.
+    pub(super) fn is_orphan(&self, chain: &Chain, job: &Job<C>) -> bool {
+        matches!(self.ground(chain, job), Ground::On(_))
+            && self.table.parents(&job.intent).next().is_none()
     }
 
     fn step(&mut self, chain: &Chain, out: &mut Outbox<C>, id: JobId) -> Result<(), Ending> {
         let job = &self.table[id];
         if job.intent.deadline <= chain.tip().clock_ms {
-            return Err(Ending::LookUp);
+            return Err(Ending::Decided);
         }
         if matches!(job.stage, Stage::Waiting { not_before, .. } if not_before > Some(out.now)) {
             return Ok(());
         }
         let ground = self.ground(chain, job);
         let job = &mut self.table[id];
-        let parents = match ground {
+        let footing = match ground {
             Ground::Next => {
                 job.account = Account::Extended;
-                Lineage::Sent
+                Footing::FIRM
             }
             Ground::Unknown => {
                 let is_new = std::mem::replace(&mut job.account, Account::Asked) != Account::Asked;
@@ -105,11 +110,12 @@ impl<C: Caller> Jobs<C> {
                     false => Ok(()),
                 };
             }
-            Ground::On(Lineage::Broken) if job.lineage == Lineage::Broken => return Ok(()),
+            Ground::On(footing) if footing.lineage > Lineage::Broken => footing,
+            Ground::On(_) if job.footing.lineage == Lineage::Broken => return Ok(()),
             // A child dies with its parent.
-            Ground::Gone | Ground::On(Lineage::Broken) => return Err(Ending::LookUp),
-            Ground::On(parents) => parents,
+            Ground::Gone | Ground::On(_) => return Err(Ending::Decided),
         };
+        let (parents, must_be_held) = (footing.lineage, job.must_be_held(footing));
         if let Some(refusal) = spoiled(chain, job) {
             return self.prove_again(out, id, refusal);
         }
@@ -117,12 +123,12 @@ impl<C: Caller> Jobs<C> {
         let may_send =
             job.proved().is_some() && parents == Lineage::Sent && !self.table.has_sent(&slot);
         if may_send && self.would_break_a_promise(id) {
-            return Err(Ending::LookUp);
+            return Err(Ending::Decided);
         }
         let job = &mut self.table[id];
         match &mut job.stage {
-            Stage::Waiting { .. } => self.start(chain, out, id, parents)?,
-            Stage::Pooled { is_held, .. } if *is_held && parents >= Lineage::Owners => {
+            Stage::Waiting { .. } => self.start(chain, out, id, must_be_held)?,
+            Stage::Pooled { is_held, .. } if *is_held && !must_be_held => {
                 out.commands.push(Command::Release(pool_id(id)));
                 *is_held = false;
                 self.proving += usize::from(job.is_being_proved());
@@ -150,7 +156,7 @@ impl<C: Caller> Jobs<C> {
                 self.have_checked(out, rival);
             }
         }
-        self.set_lineage(id, parents);
+        self.set_footing(id, footing);
         if parents == Lineage::Owners && self.table[id].is_owners {
             self.lift_parents(out, id);
         }
@@ -184,15 +190,10 @@ impl<C: Caller> Jobs<C> {
         }
     }
 
-    fn set_lineage(&mut self, id: JobId, parents: Lineage) {
+    fn set_footing(&mut self, id: JobId, parents: Footing) {
         let job = &mut self.table[id];
-        let lineage = parents.min(match job.stage {
-            _ if job.is_sent() => Lineage::Sent,
-            _ if job.is_owners => Lineage::Owners,
-            Stage::Waiting { .. } => Lineage::Broken,
-            _ => Lineage::Linked,
-        });
-        if std::mem::replace(&mut job.lineage, lineage) != lineage {
+        let footing = job.footing_on(parents);
+        if std::mem::replace(&mut job.footing, footing) != footing {
             (self.marked).extend(self.table.children(&self.table[id].intent));
         }
     }
@@ -203,7 +204,7 @@ impl<C: Caller> Jobs<C> {
         chain: &Chain,
         out: &mut Outbox<C>,
         id: JobId,
-        parents: Lineage,
+        is_held: bool,
     ) -> Result<(), Ending> {
         let (now, job) = (out.now, &mut self.table[id]);
         let anchor = job.witness().and_then(|witness| witness.anchor_height);
@@ -218,8 +219,10 @@ impl<C: Caller> Jobs<C> {
         if let Some(refusal) = stopped.or_else(|| self.suspects.too_close(chain, &job.intent)) {
             return Err(Ending::Refuse(refusal));
         }
+        let time_left = time_for_pool(chain, now, job, self.margin.extra());
+        let would_lapse = job.has_lapsed && time_left < PROOF + COMMIT_MARGIN;
         // Its reviews bring it back.
-        if self.suspects.must_wait(now, &job.intent) {
+        if would_lapse || self.suspects.must_wait(now, &job.intent) {
             return Ok(());
         }
         let Stage::Waiting {
@@ -257,18 +260,15 @@ impl<C: Caller> Jobs<C> {
                 return Ok(());
             }
         };
-        let is_held = parents == Lineage::Linked;
         // A phone that was told "accepted" may have left, and cannot prove it after all.
         let may_prove = witness.own_proof_ms > 0 && job.has_sender() && !job.is_promised();
-        let to_deadline = chain.time_until(now, job.intent.deadline);
-        let time_left = to_deadline.min(job.patience_ends.duration_since(now));
         out.commands.push(Command::Prove(pool::Job {
             id: pool_id(id),
             intent: (*job.intent).clone(),
             sealed_witness: witness.sealed.clone(),
             anchor_height: witness.anchor_height,
             start: if is_held { Start::Held } else { Start::Now },
-            time_left: self.margin.for_pool(time_left),
+            time_left,
             waited: now - job.queued_since,
             own_proof: may_prove.then(|| Duration::from_millis(witness.own_proof_ms.into())),
             ticket: witness.ticket.clone(),
@@ -324,8 +324,10 @@ impl<C: Caller> Jobs<C> {
         not_before: Option<Instant>,
     ) {
         let mut job = self.remove(out, id).expect("it was just read");
+        job.was_proved |= job.proof().is_some();
         job.stage = Stage::waiting(None, not_before);
-        job.lineage = job.lineage.min(Lineage::Owners);
+        job.footing.lineage = job.footing.lineage.min(Lineage::Owners);
+        job.footing.is_moving = false;
         if job.account == Account::Asked {
             job.account = Account::Unknown;
         }
@@ -358,14 +360,14 @@ impl<C: Caller> Jobs<C> {
             }
             self.to_send.pop(out.now, id);
             if job.patience_ends <= out.now || job.intent.deadline <= chain.tip().clock_ms {
-                self.end(chain, out, id, Ending::LookUp);
+                self.end(chain, out, id, Ending::Decided);
             } else if spoiled(chain, job).is_some() {
                 self.marked.push_back(id);
             } else {
                 batch.push(id);
                 fetch_for_batch(job);
                 self.table.set_sent(id, out.now);
-                self.set_lineage(id, Lineage::Sent);
+                self.set_footing(id, Footing::FIRM);
             }
             self.advance(chain, out);
         }
@@ -376,6 +378,17 @@ impl<C: Caller> Jobs<C> {
         self.admission.sent(out.now, proved.len(), waiting);
         self.totals.folded += proved.len() as u64;
         (!proved.is_empty()).then(|| batcher.fold(proved).expect("it was gathered to fit"))
+    }
+}
+
+/// A job's first try always gets half of its time, so that a figure which is too high cannot shut
+/// out the jobs that would correct it.
+fn time_for_pool<C>(chain: &Chain, now: Instant, job: &Job<C>, margin: Duration) -> Duration {
+    let to_deadline = chain.time_until(now, job.intent.deadline);
+    let left = to_deadline.min(job.patience_ends.duration_since(now));
+    match job.has_lapsed {
+        true => left.saturating_sub(margin),
+        false => left - margin.min(left / 2),
     }
 }
 

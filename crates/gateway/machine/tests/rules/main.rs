@@ -9,6 +9,7 @@ mod overload;
 mod payments;
 mod payrolls;
 mod reads;
+mod setbacks;
 mod standby;
 mod strangers;
 mod world;

@@ -274,6 +274,7 @@ impl Dispatcher {
         }
         self.unpark(now, ..);
         self.check_the_waiting(now);
+        self.order_chains(now);
         self.release_suspects(now);
         self.fill_slots(now);
         self.send_echo(now);

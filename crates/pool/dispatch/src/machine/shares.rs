@@ -3,8 +3,10 @@
 //! An account's checked jobs get places that are spaced out on a clock of its own, so one that asks
 //! for much sorts behind those who ask later for little. A place is only a rank: a slot that would
 //! otherwise idle takes a job whose place is still to come.
+//!
+//! The places go by nonce, whatever the order of the checks, since no job commits before its parent.
 
-use std::collections::hash_map::Entry as MapEntry;
+use std::collections::{BTreeSet, hash_map::Entry as MapEntry};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -27,9 +29,12 @@ struct Queued {
     key: JobKey,
     nonce: u64,
     class: Class,
+    /// The least time from its place to that of the account's next job.
+    gap: Duration,
 }
 
 struct Account {
+    /// By nonce.
     jobs: SmallVec<[Queued; 1]>,
     next_place: ByClass<Time>,
     is_heavy: bool,
@@ -39,6 +44,8 @@ struct Account {
 #[derive(Default)]
 pub(super) struct Shares {
     accounts: HashMap<u64, Box<Account>>,
+    /// Those with a job that was checked after its descendants, which have yet to make way for it.
+    disordered: BTreeSet<u64>,
 }
 
 impl Shares {
@@ -59,19 +66,34 @@ impl Shares {
         self.accounts.get(&account).map_or(&[], |it| &it.jobs)
     }
 
-    /// Returns the job's place, and whether it is heavy. `cost` is the time that its class needs to serve it.
-    fn add(&mut self, account: u64, job: Queued, earliest: Time, cost: Duration) -> (Time, bool) {
-        let account = self.accounts.entry(account).or_insert_with(|| {
+    /// Returns the job's place, and whether it is heavy. `place_of` gives another job's.
+    fn add(
+        &mut self,
+        digest: u64,
+        job: Queued,
+        earliest: Time,
+        place_of: impl Fn(JobKey) -> Option<Time>,
+    ) -> (Time, bool) {
+        let account = self.accounts.entry(digest).or_insert_with(|| {
             Box::new(Account {
                 jobs: SmallVec::new(),
                 next_place: ByClass::default(),
                 is_heavy: false,
             })
         });
-        account.jobs.push(job);
+        let index = account.jobs.partition_point(|it| it.nonce <= job.nonce);
+        account.jobs.insert(index, job);
         account.is_heavy |= account.jobs.len() > LIGHT_JOBS;
+        let is_of_its_class = |it: &&Queued| it.class == job.class;
+        let (before, after) = (&account.jobs[..index], &account.jobs[index + 1..]);
+        if after.iter().any(|it| is_of_its_class(&it)) {
+            self.disordered.insert(digest);
+            let parent = before.iter().rfind(is_of_its_class);
+            let free = parent.and_then(|it| Some(place_of(it.key)? + it.gap));
+            return (earliest.max(free.unwrap_or_default()), account.is_heavy);
+        }
         let place = earliest.max(account.next_place[job.class]);
-        account.next_place[job.class] = place + cost * PARTS;
+        account.next_place[job.class] = place + job.gap;
         (place, account.is_heavy)
     }
 }
@@ -83,10 +105,12 @@ impl Dispatcher {
         let Applicant { account, nonce, .. } = entry.applicant;
         let (class, asked) = (entry.applicant.class, entry.asked);
         let others = self.shares.jobs_of(account);
-        if others.len() >= self.config.max_queued_per_account {
-            return self.evict(now, key);
+        match others.get(self.config.max_queued_per_account - 1) {
+            Some(last) if last.nonce > nonce => self.evict(now, last.key),
+            Some(_) => return self.evict(now, key),
+            None => {}
         }
-        let rivals = others.iter().filter(|other| other.nonce == nonce);
+        let rivals = (self.shares.jobs_of(account).iter()).filter(|other| other.nonce == nonce);
         let rival = rivals
             .map(|other| other.key)
             .max_by_key(|key| self.recency(*key));
@@ -94,9 +118,38 @@ impl Dispatcher {
         if let Some(rival) = rival {
             self.settle_rivals([key, rival]);
         }
-        let place = self.jobs[&key].queued_as().map(|(_, rank)| rank.place);
-        if place > Some(asked + self.config.min_come_back) {
+        self.quote_if_put_back(now, key, asked);
+    }
+
+    fn quote_if_put_back(&mut self, now: Time, key: JobKey, from: Time) {
+        if self.rank_of(key).place > from + self.config.min_come_back {
             self.quote(now, key);
+        }
+    }
+
+    fn rank_of(&self, key: JobKey) -> Rank {
+        self.jobs[&key].queued_as().expect("it has a share").1
+    }
+
+    /// Puts each job behind its ancestors. A backlog is checked newest first, so doing this at each
+    /// check would move a whole chain once for each of its jobs.
+    pub(super) fn order_chains(&mut self, now: Time) {
+        for account in std::mem::take(&mut self.shares.disordered) {
+            let mut jobs = self.shares.jobs_of(account).to_vec();
+            jobs.sort_by_cached_key(|job| (job.nonce, self.rank_of(job.key)));
+            let mut next_place = ByClass::<Time>::default();
+            for (index, job) in jobs.into_iter().enumerate() {
+                let rank = self.rank_of(job.key);
+                let place = (rank.place.max(next_place[job.class])).min(now + MAX_SENIORITY);
+                let is_heavy = rank.is_heavy || index >= LIGHT_JOBS;
+                self.queue_at(job.key, job.class, place, is_heavy);
+                self.quote_if_put_back(now, job.key, rank.place);
+                next_place[job.class] = place + job.gap;
+            }
+            if let Some(account) = self.shares.accounts.get_mut(&account) {
+                account.next_place =
+                    ByClass::from_fn(|class| next_place[class].max(account.next_place[class]));
+            }
         }
     }
 
@@ -119,10 +172,14 @@ impl Dispatcher {
         let entry = &self.jobs[&key];
         let Applicant { account, nonce, .. } = entry.applicant;
         let proofs = 1.0 + entry.job.bytes as f64 / BYTES_PER_PROOF;
-        let cost = Duration::from_secs_f64(proofs / self.service_rate(class));
-        let (place, is_heavy) =
-            self.shares
-                .add(account, Queued { key, nonce, class }, earliest, cost);
+        let job = Queued {
+            key,
+            nonce,
+            class,
+            gap: Duration::from_secs_f64(proofs / self.service_rate(class)) * PARTS,
+        };
+        let place_of = |key| Some(self.jobs[&key].queued_as()?.1.place);
+        let (place, is_heavy) = self.shares.add(account, job, earliest, place_of);
         self.queue_at(key, class, place.min(now + MAX_SENIORITY), is_heavy);
     }
 

@@ -196,3 +196,58 @@ fn a_burst_of_claims_is_checked_no_faster_than_the_pool_proves() {
     pool.run(2 * PROOF);
     assert!(pool.answer(500).is_some() && pool.answer(2000).is_some());
 }
+
+/// As a job comes from another dispatcher or from a standby: unchecked, and with its old place.
+fn moved(request: Request, waited: std::time::Duration) -> Request {
+    Request {
+        waited,
+        moved: true,
+        ..request
+    }
+}
+
+#[test]
+fn a_chain_that_has_moved_is_proved_in_its_order_and_within_its_share() {
+    let mut pool = Pool::new(1, 4);
+    for nonce in 0..400 {
+        pool.ask(moved(link(payment(1000 + nonce), PAYER, nonce), secs(2)));
+    }
+    pool.run(secs(6));
+    assert!(pool.checked.len() > 200);
+    let before = pool.started().len();
+    (0..60).for_each(|number| pool.ask(payment(number)));
+    pool.run(secs(20));
+    let chain = pool.started().into_iter().filter(|job| *job >= 1000);
+    assert_eq!(Vec::from_iter(chain), Vec::from_iter(1000..1400));
+    assert!(pool.turn_of(59).unwrap() - before < 60 + 16);
+}
+
+#[test]
+fn an_accounts_first_payment_keeps_its_place_when_it_moves_with_the_second() {
+    let mut pool = Pool::new(1, 1);
+    for number in 0..100 {
+        let request = match number {
+            40 => link(payment(number), PAYER, 1),
+            99 => link(payment(number), PAYER, 2),
+            _ => payment(number),
+        };
+        pool.ask(moved(request, secs(12) - ms(100) * number as u32));
+    }
+    pool.run(secs(21));
+    assert_eq!([40, 99].map(|job| pool.turn_of(job)), [40, 99].map(Some));
+}
+
+#[test]
+fn a_parent_that_comes_back_to_a_full_share_takes_the_place_of_the_last_child() {
+    let config = Config {
+        max_queued_per_account: 10,
+        ..Config::default()
+    };
+    let mut pool = Pool::with(config, 1, 1);
+    (0..5).for_each(|number| pool.ask(payment(number)));
+    (1..=10).for_each(|nonce| pool.ask(link(payment(1000 + nonce), PAYER, nonce)));
+    pool.run(STEP);
+    pool.ask(link(payment(1000), PAYER, 0));
+    pool.run(secs(4));
+    assert_eq!(pool.started()[5..], Vec::from_iter(1000..1010));
+}

@@ -5,7 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tally_pool_link::{Cause, Command, Event, Job, JobId, Maker, Outlook, Refusal, Start};
+use tally_pool_link::{
+    COMMIT_MARGIN, Cause, Command, Event, Job, JobId, Maker, Outlook, Refusal, Start,
+};
 use tally_protocol::Reference;
 use tally_timing::PROOF;
 
@@ -18,6 +20,10 @@ pub struct Pool {
     pub wait: Duration,
     pub is_unreachable: bool,
     pub is_full: bool,
+    /// Jobs with this nonce get no slot.
+    pub starved_nonce: Option<u64>,
+    /// It drops a job whose time runs out while it queues.
+    pub keeps_time: bool,
     /// How long each job occupies the link to the pool.
     pub link_time: Duration,
     /// What the way to the provers and back takes with no queue.
@@ -113,10 +119,23 @@ impl World {
         let free =
             self.pool.link_free.map_or(self.now, |at| at.max(self.now)) + self.pool.link_time;
         self.pool.link_free = Some(free);
-        self.after(wait + (free - self.now), move |it| {
+        let latest = |it: &Job| it.time_left.saturating_sub(PROOF + COMMIT_MARGIN);
+        match self.pool.jobs.get(&job).map(latest) {
+            Some(latest) if self.pool.keeps_time && latest < wait => {
+                self.after(latest, move |it| it.refuse(job, Cause::OutOfTime))
+            }
+            _ => self.start_after(wait + (free - self.now), job),
+        }
+    }
+
+    fn start_after(&mut self, wait: Duration, job: JobId) {
+        self.after(wait, move |it| {
             let Some(intent) = it.pool.jobs.get(&job).map(|job| job.intent.clone()) else {
                 return;
             };
+            if it.pool.starved_nonce == Some(intent.nonce()) {
+                return it.start_after(PROOF, job);
+            }
             let mut reference = Reference::of(it.ledger.tip());
             let proof = it.proof(&intent, reference);
             if it.pool.forgeries > 0 {
