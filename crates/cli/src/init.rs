@@ -149,7 +149,11 @@ pub fn run(args: Args) -> Result<()> {
         );
     }
     println!(
-        "\nGive wallets {}. It holds no secret.",
+        "\nThen run `tally status --dir {} --wait 60` here, which begins the chain.",
+        args.dir.display()
+    );
+    println!(
+        "Give wallets {}. It holds no secret.",
         ClientFile::FILE_NAME
     );
     println!(

@@ -1,9 +1,13 @@
 //! Runs one server role from its folder.
 
-use std::{net::SocketAddr, path::PathBuf, time::Duration};
+use std::{
+    env, net::SocketAddr, os::unix::process::CommandExt, path::PathBuf, process::Command,
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use tally_node::{NodeFolder, Role, logs, monitor, status, threads};
+use tally_replica::StartOver;
 use tally_timing::PROOF;
 use tokio_util::sync::CancellationToken;
 
@@ -70,9 +74,20 @@ pub async fn run(
     }
     tracing::info!(node = %peer, version = env!("CARGO_PKG_VERSION"), "starting");
     tokio::spawn(status::log_changes());
-    node(folder, shutdown).await?;
+    match node(folder, shutdown).await {
+        Err(error) if error.is::<StartOver>() => return Err(start_over().context(error)),
+        ended => ended?,
+    }
     tracing::info!(node = %peer, "stopped");
     Ok(())
+}
+
+/// Keeps the process's id and standard streams, so a supervisor sees nothing. It returns only if
+/// that fails.
+fn start_over() -> anyhow::Error {
+    tracing::info!("starting again, to go on to another chain");
+    let run = |program| Command::new(program).args(env::args_os().skip(1)).exec();
+    env::current_exe().map_or_else(|error| error, run).into()
 }
 
 /// For the roles that have a home thread. A payment waits for half a turn each time that it enters

@@ -15,7 +15,8 @@ pub struct Args {
     /// The network's folder, or the operator's or a monitor's.
     #[arg(long)]
     dir: PathBuf,
-    /// First wait up to this long for all to be well, as between planned restarts.
+    /// First wait up to this long for all to be well, as between planned restarts. With the
+    /// operator's folder, this also begins a network that has never run.
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     wait: u32,
     /// Print a JSON list.
@@ -29,6 +30,9 @@ pub async fn run(args: Args) -> Result<()> {
     let deadline = Instant::now() + Duration::from_secs(args.wait.into());
     let mut survey = operator.survey().await;
     while check(&survey).is_err() && Instant::now() < deadline {
+        if operator.begin_if_new().await? {
+            eprintln!("The network is new, and its replicas have begun the chain.");
+        }
         tokio::time::sleep(POLL).await;
         survey = operator.survey().await;
     }

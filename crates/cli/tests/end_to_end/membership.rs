@@ -1,5 +1,7 @@
 //! The operator changes the replicas while payments go on, and none of those fails.
 
+mod disks;
+
 use std::{
     net::TcpListener,
     sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -50,17 +52,6 @@ impl Busy<'_> {
         self.network.tally(args).await.success();
     }
 
-    /// Runs a command that gives replicas new ports.
-    async fn run_with_ports(&self, args: &[&str]) {
-        let are_free = |first: &u16| {
-            (*first..first + 4).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok())
-        };
-        // Below the ports that the system hands out by itself.
-        let mut drawn = std::iter::repeat_with(|| rand::random_range(10_000..30_000));
-        let first = drawn.find(are_free).unwrap().to_string();
-        self.run(&[args, &["--first-port", &first]].concat()).await;
-    }
-
     fn start(&self, replicas: &[u32]) {
         (replicas.iter()).for_each(|it| self.network.start(Peer::replica(*it)).unwrap());
     }
@@ -69,29 +60,45 @@ impl Busy<'_> {
         (replicas.iter()).for_each(|it| self.network.kill(Peer::replica(*it)));
     }
 
-    /// Each of them serves, and has just these as its logs' members.
     async fn settles_on(&self, replicas: &[u32]) {
-        let wanted = serde_json::json!(replicas);
-        let agree = async || {
-            let operator = tally_cluster::Operator::open(self.network.dir()).unwrap();
-            let mut reports = operator.reports().await.into_iter();
-            let agrees = |report: tally_cluster::NodeReport| {
-                let details = &report.status.details;
-                let has_them = details["voters"] == wanted && details["members"] == wanted;
-                report.node.role != Role::Replica || (report.status.ready && has_them)
-            };
-            reports.all(agrees).then_some(())
-        };
-        eventually("the replicas have settled", agree).await;
+        settles_on(self.network, replicas).await;
         self.sees_payments().await;
     }
+}
+
+/// Runs a command that gives replicas new ports.
+async fn run_with_ports(network: &Network, args: &[&str]) {
+    let are_free = |first: &u16| {
+        (*first..first + 4).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok())
+    };
+    // Below the ports that the system hands out by itself.
+    let mut drawn = std::iter::repeat_with(|| rand::random_range(10_000..30_000));
+    let first = drawn.find(are_free).unwrap().to_string();
+    let args = [args, &["--first-port", &first]].concat();
+    network.tally(&args).await.success();
+}
+
+/// Each of them serves, and has just these as its logs' members.
+async fn settles_on(network: &Network, replicas: &[u32]) {
+    let wanted = serde_json::json!(replicas);
+    let agree = async || {
+        let operator = tally_cluster::Operator::open(network.dir()).unwrap();
+        let mut reports = operator.reports().await.into_iter();
+        let agrees = |report: tally_cluster::NodeReport| {
+            let details = &report.status.details;
+            let has_them = details["voters"] == wanted && details["members"] == wanted;
+            report.node.role != Role::Replica || (report.status.ready && has_them)
+        };
+        reports.all(agrees).then_some(())
+    };
+    eventually("the replicas have settled", agree).await;
 }
 
 #[tokio::test]
 async fn three_replicas_become_five_and_then_another_three() {
     let network = Network::start().await;
     while_paying(&network, async |busy| {
-        (busy.run_with_ports(&["replicas", "add", "127.0.0.1,127.0.0.1"])).await;
+        (run_with_ports(&network, &["replicas", "add", "127.0.0.1,127.0.0.1"])).await;
         busy.sees_payments().await;
         busy.start(&[3, 4]);
         busy.settles_on(&[0, 1, 2, 3, 4]).await;
@@ -135,7 +142,7 @@ async fn the_leader_is_removed_and_a_dead_replica_is_replaced() {
             busy.kill(&[leader.index]);
             busy.settles_on(&others).await;
             std::fs::remove_dir_all(network.folder_path(leader)).unwrap();
-            busy.run_with_ports(&["replicas", "add", "127.0.0.1"]).await;
+            run_with_ports(&network, &["replicas", "add", "127.0.0.1"]).await;
             busy.start(&[leader.index]);
             busy.settles_on(&[0, 1, 2]).await;
         }
@@ -152,7 +159,7 @@ async fn a_replica_gets_new_keys_and_another_moves() {
     while_paying(&network, async |busy| {
         busy.run(&["credential", "replace", "replica-0"]).await;
         busy.settles_on(&[0, 1, 2]).await;
-        (busy.run_with_ports(&["replicas", "move", "replica-1", "127.0.0.1"])).await;
+        (run_with_ports(&network, &["replicas", "move", "replica-1", "127.0.0.1"])).await;
         busy.kill(&[1]);
         network.wipe(Peer::replica(1)).unwrap();
         busy.start(&[1]);

@@ -38,8 +38,9 @@ mod wire {
 
 pub use config::{Config, MAX_PAYLOAD_BYTES, MAX_REPLICAS};
 pub use consensus::Consensus;
+pub use disk::{read_index, reset_voters};
 pub use grpc::Service;
-pub use log::CheckpointMissing;
+pub use log::{CheckpointMissing, Recovered};
 pub use machine::{Checkpoint, Committed, Machine, Position};
 pub use members::ReplicaSet;
 pub use proposal::{Proposal, ProposeError};

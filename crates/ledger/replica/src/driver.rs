@@ -201,10 +201,12 @@ impl Driver {
         permit.check(self.now()).map(|()| tip)
     }
 
-    pub fn status(&self, archive: &Archive) -> NodeStatus {
+    /// `alarm` is shown with those of the archive and the store.
+    pub fn status(&self, archive: &Archive, alarm: Option<String>) -> NodeStatus {
         let missing = backfill::count(&archive.gaps(self.height() + 1));
         let store_alarm = self.store.get().and_then(|store| store.alarm());
-        let alarms = Vec::from_iter(archive.latest_damage().into_iter().chain(store_alarm));
+        let alarms = [alarm, archive.latest_damage(), store_alarm];
+        let alarms = alarms.into_iter().flatten().collect();
         let mut status = self.tell(|machine, now| machine.status(now, missing, alarms));
         status.details["copies_used"] = self.stash.taken().into();
         status.details["mailbox_runs"] = serde_json::json!(archive.mailbox_runs());

@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tally_consensus::ReplicaSet;
-use tally_node::{NodeFolder, Peer};
+use tally_node::{Chain, NodeFolder, Peer};
 use tally_timing::RETRY_PAUSE;
 use tokio::time::{sleep, timeout};
 use tonic::transport::Channel;
@@ -18,12 +18,12 @@ use crate::{
 
 /// One connection to each peer, made when it is first needed. Clones share them.
 #[derive(Clone)]
-pub struct Links(Arc<(NodeFolder, Mutex<BTreeMap<u32, Channel>>)>);
+pub struct Links(Arc<Shared>);
 
-/// A new connection. The charter names the address of a replica that `node.toml` does not list.
-pub fn dial(folder: &NodeFolder, peer: u32) -> Result<Channel> {
-    let address = folder.config.replicas.get(peer as usize);
-    (folder.tls).channel(Peer::replica(peer), address.map_or("", String::as_str))
+struct Shared {
+    folder: NodeFolder,
+    chain: Option<Chain>,
+    known: Mutex<BTreeMap<u32, Channel>>,
 }
 
 /// By the newest charter that this process knows of.
@@ -32,12 +32,26 @@ pub fn members(folder: &NodeFolder) -> ReplicaSet {
 }
 
 impl Links {
-    pub fn new(folder: &NodeFolder) -> Self {
-        Self(Arc::new((folder.clone(), Mutex::default())))
+    /// Only the replicas of `chain` answer on them.
+    pub fn new(folder: &NodeFolder, chain: Chain) -> Self {
+        Self::naming(folder, Some(chain))
+    }
+
+    /// For finding out which chain the peers are on.
+    pub fn to_any_chain(folder: &NodeFolder) -> Self {
+        Self::naming(folder, None)
+    }
+
+    fn naming(folder: &NodeFolder, chain: Option<Chain>) -> Self {
+        Self(Arc::new(Shared {
+            folder: folder.clone(),
+            chain,
+            known: Mutex::default(),
+        }))
     }
 
     pub fn peers(&self) -> ReplicaSet {
-        let (folder, _) = &*self.0;
+        let folder = &self.0.folder;
         members(folder).without(folder.config.index)
     }
 
@@ -57,11 +71,24 @@ impl Links {
     }
 
     pub fn to(&self, peer: u32) -> Result<Channel> {
-        let (folder, known) = &*self.0;
+        let known = &self.0.known;
         if let Some(channel) = known.lock().get(&peer) {
             return Ok(channel.clone());
         }
-        let channel = dial(folder, peer)?;
+        let channel = self.dial(peer)?;
         Ok(known.lock().entry(peer).or_insert(channel).clone())
+    }
+
+    /// A new connection. The charter names the address of a replica that `node.toml` does not list.
+    pub fn dial(&self, peer: u32) -> Result<Channel> {
+        let Shared { folder, chain, .. } = &*self.0;
+        let address = folder.config.replicas.get(peer as usize);
+        let endpoint =
+            (folder.tls).endpoint(Peer::replica(peer), address.map_or("", String::as_str))?;
+        let endpoint = match chain {
+            Some(chain) => chain.label(endpoint)?,
+            None => endpoint,
+        };
+        Ok(endpoint.connect_lazy())
     }
 }

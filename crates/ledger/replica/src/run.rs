@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::FutureExt;
+use tally_archive::Archive;
 use tally_consensus::{CheckpointMissing, Config, Consensus, MAX_REPLICAS, ReplicaSet};
 use tally_history::Keeper;
 use tally_node::{InternalServer, NodeFolder, Role, status};
@@ -30,35 +31,21 @@ use crate::{
     peers,
     publish::{Event, Publisher},
     reads::Reads,
-    repair,
-    restore::{self, Restore},
+    restore::{self, Restore, StartOver},
     service::{self, Service},
     storage::{self, Storage},
 };
 
-/// Runs a replica until `shutdown`, and then hands over the lead if it has it.
+/// Runs a replica until `shutdown`, and then hands over the lead if it has it. It fails with
+/// [`StartOver`] when the operator has announced a loss of blocks.
 pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> {
-    let (listed, known) = (
-        folder.config.replicas.len(),
-        folder.genesis().parameters().replicas.len(),
-    );
-    ensure!(
-        listed >= known,
-        "node.toml lists {listed} replicas, and genesis has {known}"
-    );
     let mut stages = Stages::default();
-    let consensus = match start(&folder, &mut stages, &shutdown).await {
+    restore::finish_replacing(&folder.data_dir())?;
+    let consensus = match start(&folder, &mut stages, &shutdown, false).await {
         Err(error)
             if error.is::<CheckpointMissing>() && storage::lost_its_ledger(&folder.data_dir()) =>
         {
-            match shutdown
-                .run_until_cancelled(repair::forget_log(&folder))
-                .await
-            {
-                Some(forgotten) => forgotten?,
-                None => return Ok(()),
-            }
-            start(&folder, &mut stages, &shutdown).await?
+            start(&folder, &mut stages, &shutdown, true).await?
         }
         started => started?,
     };
@@ -88,6 +75,10 @@ pub async fn run(folder: NodeFolder, shutdown: CancellationToken) -> Result<()> 
             kept_at.display()
         ));
     }
+    if errors.iter().any(|error| error.is::<StartOver>()) && !shutdown.is_cancelled() {
+        return Err(StartOver.into());
+    }
+    errors.retain(|error| !error.is::<StartOver>());
     // One failure brings down its neighbours, and any of them may be noticed first.
     let causes: Vec<_> = errors.iter().map(|error| format!("{error:#}")).collect();
     ensure!(causes.is_empty(), "{}", causes.join("; "));
@@ -123,6 +114,7 @@ async fn start(
     folder: &NodeFolder,
     stages: &mut Stages,
     shutdown: &CancellationToken,
+    lacks_checkpoint: bool,
 ) -> Result<Option<Consensus>> {
     let settings: Settings = folder.settings()?;
     let opened = (folder.clone(), settings.clone());
@@ -132,13 +124,14 @@ async fn start(
     tracing::info!(height, ?after, "loaded the ledger");
     let (genesis, index) = (folder.genesis(), folder.config.index);
     let signer = folder.keep_reading(crate::apply::read_signer)?;
-    let joining = shutdown.run_until_cancelled(Restore::wait_to_join(folder, &storage));
-    let Some((restore, listener)) = joining.await.transpose()? else {
+    let joining = Restore::wait_to_join(folder, &storage, lacks_checkpoint);
+    let Some((restore, listener)) = shutdown.run_until_cancelled(joining).await.transpose()? else {
         return Ok(None);
     };
-    let for_attestations = Links::new(folder);
+    let new_links = || Links::new(folder, restore.chain());
+    let for_attestations = new_links();
 
-    let (restored, archive) = (storage.restored, Arc::new(storage.archive));
+    let (restored, archive) = (storage.restored, storage.archive);
     let tip = Tip::new(restored.header, restored.ledger.view().clone());
     let (driver, work) = Driver::new(index, tip);
     driver.tell(|machine, _| machine.copy_from(settings.copy_bytes_per_second));
@@ -146,11 +139,7 @@ async fn start(
         driver.tell(|machine, _| machine.raise_alarm(alarm));
     }
     restore.start(&driver)?;
-    stages.task(history::note_high_water(folder.clone(), driver.clone()));
-    stages.task(restore.clone().hold(driver.clone()));
     let verifier = Arc::new(Verifier::new(genesis.clone()));
-    let (damage, mut damaged) = mpsc::channel(1);
-    let reads = Reads::start(driver.clone(), archive.clone(), damage)?;
 
     let intake = Intake {
         verifier: verifier.clone(),
@@ -161,11 +150,16 @@ async fn start(
         stash: driver.stash.clone(),
         ..Config::new(index, links::members(folder), storage.log_dir)
     };
-    let dialer = folder.clone();
-    let dial = move |peer| links::dial(&dialer, peer);
+    let dialer = new_links();
+    let dial = move |peer| dialer.dial(peer);
     let consensus = Consensus::start(config, storage.bodies, dial, restored.checkpoint, intake);
     let consensus = consensus.await.context("cannot open the log")?;
     tracing::info!(after = ?began.elapsed(), "opened the log");
+    stages.task(history::note_high_water(folder.clone(), driver.clone()));
+    stages.task(restore.clone().hold(driver.clone()));
+    stages.task(restore.clone().watch_peers());
+    let (damage, mut damaged) = mpsc::channel(1);
+    let reads = Reads::start(driver.clone(), archive.clone(), damage)?;
     let chores = Chores::new(
         driver.clone(),
         consensus.clone(),
@@ -236,16 +230,16 @@ async fn start(
         archive: archive.clone(),
         driver: driver.clone(),
     };
-    stages.task(Arc::new(backfill).run(Links::new(folder)));
+    stages.task(Arc::new(backfill).run(new_links()));
     stages.task(async move {
         damaged
             .recv()
             .await
             .map_or(Ok(()), |error| Err(error.into()))
     });
-    publish_status(&driver, &archive);
+    publish_status(&driver, &archive, &restore);
 
-    let for_relays = Links::new(folder);
+    let for_relays = new_links();
     stages.task(for_relays.clone().keep_open());
     let service = Service {
         offers: Offers {
@@ -255,7 +249,7 @@ async fn start(
         },
         driver: driver.clone(),
     };
-    let server = InternalServer::new(&folder.tls)
+    let server = InternalServer::on_chain(&folder.tls, restore.chain())
         .service(consensus.service(), &[Role::Replica])
         .service(authority::server(driver.clone()), authority::CALLERS)
         .service(peers::server(archive, driver), &[Role::Replica])
@@ -267,13 +261,15 @@ async fn start(
     Ok(Some(consensus))
 }
 
-/// Holds neither, so that a stopped replica's files are closed.
-fn publish_status(driver: &Arc<Driver>, archive: &Arc<tally_archive::Archive>) {
+/// Holds none of them, so that a stopped replica's files are closed.
+fn publish_status(driver: &Arc<Driver>, archive: &Arc<Archive>, restore: &Arc<Restore>) {
     let (driver, archive) = (Arc::downgrade(driver), Arc::downgrade(archive));
+    let restore = Arc::downgrade(restore);
     status::publish(move || {
-        let running = driver.upgrade().zip(archive.upgrade());
-        running.map_or_else(Default::default, |(driver, archive)| {
-            driver.status(&archive)
-        })
+        let running = || {
+            let (archive, alarm) = (archive.upgrade()?, restore.upgrade()?.alarm());
+            Some(driver.upgrade()?.status(&archive, alarm))
+        };
+        running().unwrap_or_default()
     });
 }

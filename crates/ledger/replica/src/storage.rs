@@ -60,7 +60,7 @@ pub struct Storage {
     /// The log's, which never reads from the store.
     pub bodies: Bodies,
     pub store: Option<Arc<Store>>,
-    pub archive: Archive,
+    pub archive: Arc<Archive>,
     pub checkpoints: Checkpoints,
     pub restored: Restored,
     pub log_dir: PathBuf,
@@ -95,12 +95,12 @@ impl Storage {
         };
         let archive = Archive::open(&dir.join(ARCHIVE), archived, folder.genesis(), limits);
         Ok(Self {
-            archive: archive.context("cannot open the archive")?,
+            archive: archive.context("cannot open the archive")?.into(),
             bodies,
             store,
             checkpoints,
             restored,
-            log_dir: dir.join(LOG),
+            log_dir: log_dir(&dir),
             alarm,
         })
     }
@@ -136,8 +136,12 @@ pub fn lost_its_ledger(data_dir: &Path) -> bool {
         && fs::read_dir(ledger).is_ok_and(|mut files| files.next().is_none())
 }
 
+pub fn log_dir(data_dir: &Path) -> PathBuf {
+    data_dir.join(LOG)
+}
+
 pub fn has_log(data_dir: &Path) -> io::Result<bool> {
-    data_dir.join(LOG).try_exists()
+    log_dir(data_dir).try_exists()
 }
 
 /// Whether the replica has ever stored an entry of its log.
@@ -152,7 +156,10 @@ pub fn set_ledger_aside(data_dir: &Path) -> Result<PathBuf> {
 }
 
 pub fn set_log_aside(data_dir: &Path) -> Result<()> {
-    set_aside(data_dir, LOG).map(drop)
+    if has_log(data_dir)? {
+        set_aside(data_dir, LOG)?;
+    }
+    Ok(())
 }
 
 /// Keeps a folder for an operator to look at, in place of the one kept last time.

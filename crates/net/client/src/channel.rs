@@ -72,6 +72,12 @@ impl Endpoint {
         })
     }
 
+    /// Every call then says `product` of its sender.
+    pub fn with_user_agent(self, product: String) -> Result<Self> {
+        let http2 = self.http2.user_agent(product)?;
+        Ok(Self { http2, ..self })
+    }
+
     /// A channel with its own connection, which its clones share. Call it inside a Tokio runtime.
     pub fn connect_lazy(&self) -> Channel {
         let (dialer, silence) = (self.dialer.clone(), self.keep_alive.silence);

@@ -1,9 +1,12 @@
 //! What every Tally process shares: its folder, TLS links, metrics, status and logs.
 
 mod certificates;
+mod chain;
 mod channel;
 mod config;
 mod datagrams;
+pub mod disks;
+mod first_start;
 mod folder;
 pub mod funded;
 mod listener;
@@ -22,7 +25,9 @@ pub mod threads;
 mod tls;
 
 pub use certificates::{CertificateAuthority, Terms};
+pub use chain::Chain;
 pub use config::{NodeConfig, ProveMode, ProverConfig};
+pub use first_start::FirstStart;
 pub use folder::NodeFolder;
 pub use listener::{Caller, Connection, bind};
 pub use reload::Reloaded;

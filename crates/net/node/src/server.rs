@@ -28,7 +28,7 @@ use tonic::{
 };
 
 use crate::{
-    Caller, Connection, NodeFolder, Peer, Role, Tls,
+    Caller, Chain, Connection, NodeFolder, Peer, Role, Tls,
     datagrams::DatagramSocket,
     listener::{self, Admit},
     threads,
@@ -57,6 +57,7 @@ type Taker = Box<dyn Fn(Connection, &CancellationToken) -> Option<Connection> + 
 /// A mutual-TLS server on which every service names the roles that may call it.
 pub struct InternalServer {
     tls: Tls,
+    chain: Option<Chain>,
     routes: Routes,
     roles: Vec<Role>,
     takers: Vec<Taker>,
@@ -66,9 +67,18 @@ impl InternalServer {
     pub fn new(tls: &Tls) -> Self {
         Self {
             tls: tls.clone(),
+            chain: None,
             routes: Routes::default(),
             roles: Vec::new(),
             takers: Vec::new(),
+        }
+    }
+
+    /// A replica's, whose services refuse the replicas of other chains.
+    pub fn on_chain(tls: &Tls, chain: Chain) -> Self {
+        Self {
+            chain: Some(chain),
+            ..Self::new(tls)
         }
     }
 
@@ -84,7 +94,12 @@ impl InternalServer {
             + 'static,
         S::Future: Send + 'static,
     {
-        let guard = move |request: Request<()>| Peer::require(&request, roles).map(|_| request);
+        let chain = self.chain;
+        let guard = move |request: Request<()>| {
+            Peer::require(&request, roles)?;
+            chain.map_or(Ok(()), |it| it.admit(&request))?;
+            Ok(request)
+        };
         self.routes = self
             .routes
             .add_service(InterceptedService::new(service, guard));

@@ -5,8 +5,8 @@ use std::{fs, path::Path};
 use anyhow::{Context, Result, ensure};
 use smart_default::SmartDefault;
 use tally_node::{
-    CertificateAuthority, NodeConfig, NodeFolder, Peer, ProveMode, ProverConfig, Role, Secret,
-    SecretName, files, funded,
+    CertificateAuthority, FirstStart, NodeConfig, NodeFolder, Peer, ProveMode, ProverConfig, Role,
+    Secret, SecretName, files, funded,
 };
 use tally_protocol::{Funding, Genesis, Parameters, PublicKey, SealingKey, VERSION};
 use tally_timing::unix_ms;
@@ -103,6 +103,7 @@ pub fn init(dir: &Path, layout: Layout, mut spec: NetworkSpec) -> Result<Operato
         if place.node.role == Role::Replica {
             let key = &attesters[place.node.index as usize];
             node.save_secret(SecretName::Signing, key)?;
+            FirstStart::of(operator.folder()).grant(place.node)?;
         }
     }
     operator.save()?;

@@ -1,5 +1,7 @@
 //! Restores that lose blocks.
 
+mod histories;
+
 use std::fs;
 
 use tally_node::Peer;

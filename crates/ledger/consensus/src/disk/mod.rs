@@ -22,7 +22,8 @@ use parking_lot::Mutex;
 use self::index::{Completion, Index};
 use crate::config::BATCH_BYTES;
 use crate::log::{Disk, Entry, OnDurable, Recovered, Write};
-use crate::{Bodies, BodyWriter, Location, Position};
+use crate::members::Roster;
+use crate::{Bodies, BodyWriter, Location, Position, ReplicaSet};
 
 /// The most payload that one sync covers, so that a backlog is acknowledged in steps.
 const GROUP_BYTES: u64 = 32 * BATCH_BYTES;
@@ -68,6 +69,24 @@ impl FileDisk {
             recovered,
         ))
     }
+}
+
+/// What a start would find in the index of the stopped log in `folder`. It repairs as a start does,
+/// so give it a copy. Blocks.
+pub fn read_index(folder: &Path) -> anyhow::Result<Recovered> {
+    Ok(Index::open(folder, &mut Vec::new())?.recover()?)
+}
+
+/// Makes `voters` the only members that the stopped log in `folder` has ever had. Its changes of
+/// members become blank entries. Do the same to every log that it will meet. Blocks.
+pub fn reset_voters(folder: &Path, voters: ReplicaSet) -> anyhow::Result<()> {
+    anyhow::ensure!(voters.is_valid(), "{voters:?} cannot be a log's voters");
+    let mut alarms = Vec::new();
+    let mut index = Index::open(folder, &mut alarms)
+        .with_context(|| format!("cannot open the log in {}", folder.display()))?;
+    (alarms.iter()).for_each(|alarm| tracing::error!(alarm, "repaired a damaged log"));
+    index.save_roster(&Roster::new(voters))?;
+    Ok(index.recover().map(drop)?)
 }
 
 impl Disk for FileDisk {

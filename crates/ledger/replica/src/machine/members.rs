@@ -43,9 +43,11 @@ impl Replica {
         }
     }
 
-    /// A ledger that is being replayed passes through lists that are long out of date.
+    /// A ledger that is being replayed passes through lists that are long out of date, and so
+    /// may be that of one which is held after a loss.
     pub(super) fn ask_for_members(&mut self) {
-        if self.is_caught_up && self.wanted.replace(self.members) != Some(self.members) {
+        let is_current = self.is_caught_up && self.health.permit.hold.is_none();
+        if is_current && self.wanted.replace(self.members) != Some(self.members) {
             self.outputs.push_back(Output::Want(self.members));
         }
     }

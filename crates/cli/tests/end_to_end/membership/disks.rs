@@ -1,0 +1,225 @@
+//! Disks are lost after the replicas have changed, and spare folders and backups are from before.
+
+use std::{fs, path::Path, time::Duration};
+
+use tally_cluster::{NetworkSpec, Shape};
+use tally_node::{NodeFolder, Peer, Role};
+use tally_protocol::Hash;
+use tokio::time::sleep;
+
+use super::{run_with_ports, settles_on};
+use crate::harness::{Network, eventually, run, text};
+
+fn each(replicas: &[u32]) -> impl Iterator<Item = Peer> {
+    replicas.iter().copied().map(Peer::replica)
+}
+
+fn start(network: &Network, replicas: &[u32]) {
+    each(replicas).for_each(|it| network.start(it).unwrap());
+}
+
+/// Leaves each with its folder as `tally init` made it.
+fn lose_machines(network: &Network, replicas: &[u32]) {
+    each(replicas).for_each(|it| network.kill(it));
+    for replica in each(replicas) {
+        network.wipe(replica).unwrap();
+        let folder = network.folder_path(replica);
+        for name in ["charter.json", "high-water"] {
+            _ = fs::remove_file(folder.join(name));
+        }
+        fs::remove_dir_all(folder.join(NodeFolder::DEFAULT_STORE)).unwrap();
+        fs::create_dir(folder.join(NodeFolder::DEFAULT_STORE)).unwrap();
+    }
+}
+
+async fn add(network: &Network, added: &[u32], members: &[u32]) {
+    let hosts = vec!["127.0.0.1"; added.len()].join(",");
+    run_with_ports(network, &["replicas", "add", &hosts]).await;
+    start(network, added);
+    settles_on(network, members).await;
+}
+
+async fn remove(network: &Network, removed: &[u32]) {
+    let names = Vec::from_iter(each(removed).map(|it| it.to_string())).join(",");
+    network
+        .tally(&["replicas", "remove", &names])
+        .await
+        .success();
+    each(removed).for_each(|it| network.kill(it));
+}
+
+async fn backup(network: &Network, action: &str, replica: Peer, store: &Path) {
+    let folder = network.folder_path(replica);
+    let places = ["--dir", text(&folder), "--store", text(store)];
+    run([&["backup", action][..], &places].concat())
+        .await
+        .success();
+}
+
+async fn block_one(network: &Network) -> Hash {
+    let read = async || network.operator().reader().ok()?.block(1).await.ok();
+    eventually("it is served", read).await.signed.header.hash()
+}
+
+/// Several times as long as a new chain takes to begin.
+async fn assert_none_serves(network: &Network, replicas: &[u32]) {
+    for replica in each(replicas) {
+        eventually("it runs", async || network.status(replica).await.ok()).await;
+    }
+    sleep(Duration::from_secs(4)).await;
+    for replica in each(replicas) {
+        let status = network.status(replica).await.unwrap();
+        assert_eq!((status.ready, status.height), (false, None), "{status:?}");
+    }
+}
+
+#[tokio::test]
+async fn the_first_three_of_five_begin_no_second_chain_from_their_spare_folders() {
+    let network = Network::start().await;
+    add(&network, &[3, 4], &[0, 1, 2, 3, 4]).await;
+    let first = block_one(&network).await;
+    each(&[3, 4]).for_each(|it| network.pause(it).unwrap());
+    lose_machines(&network, &[0, 1, 2]);
+    start(&network, &[0, 1, 2]);
+    assert_none_serves(&network, &[0, 1, 2]).await;
+
+    each(&[3, 4]).for_each(|it| network.resume(it).unwrap());
+    network.tally(&["backup", "resume"]).await.success();
+    settles_on(&network, &[0, 1, 2, 3, 4]).await;
+    assert_eq!(block_one(&network).await, first);
+}
+
+#[tokio::test]
+async fn two_of_five_whose_folders_know_no_others_wait_for_them_and_rejoin() {
+    let network = Network::start().await;
+    remove(&network, &[2]).await;
+    fs::remove_dir_all(network.folder_path(Peer::replica(2))).unwrap();
+    let of_two = fs::read(network.operator().folder().path().join("charter.json")).unwrap();
+    add(&network, &[2], &[0, 1, 2]).await;
+    add(&network, &[3, 4], &[0, 1, 2, 3, 4]).await;
+    let first = block_one(&network).await;
+    each(&[2, 3, 4]).for_each(|it| network.pause(it).unwrap());
+    lose_machines(&network, &[0, 1]);
+    for replica in each(&[0, 1]) {
+        fs::write(network.folder_path(replica).join("charter.json"), &of_two).unwrap();
+    }
+    start(&network, &[0, 1]);
+    assert_none_serves(&network, &[0, 1]).await;
+
+    each(&[2, 3, 4]).for_each(|it| network.resume(it).unwrap());
+    settles_on(&network, &[0, 1, 2, 3, 4]).await;
+    assert_eq!(block_one(&network).await, first);
+}
+
+#[tokio::test]
+async fn a_spare_folder_from_before_an_addition_joins() {
+    let network = Network::start().await;
+    add(&network, &[3, 4], &[0, 1, 2, 3, 4]).await;
+    lose_machines(&network, &[0]);
+    start(&network, &[0]);
+    settles_on(&network, &[0, 1, 2, 3, 4]).await;
+}
+
+#[tokio::test]
+async fn a_spare_folder_that_knows_nobodys_address_joins() {
+    let network = Network::start().await;
+    for moved in [1, 2] {
+        let name = Peer::replica(moved).to_string();
+        run_with_ports(&network, &["replicas", "move", &name, "127.0.0.1"]).await;
+        network.kill(Peer::replica(moved));
+        start(&network, &[moved]);
+        settles_on(&network, &[0, 1, 2]).await;
+    }
+    lose_machines(&network, &[0]);
+    start(&network, &[0]);
+    settles_on(&network, &[0, 1, 2]).await;
+}
+
+#[tokio::test]
+async fn half_of_four_disks_are_lost_and_the_resume_goes_on_from_the_others() {
+    let network = Network::start().await;
+    add(&network, &[3], &[0, 1, 2, 3]).await;
+    let first = block_one(&network).await;
+    lose_machines(&network, &[0, 1]);
+    start(&network, &[0, 1]);
+    network.tally(&["backup", "resume"]).await.success();
+    settles_on(&network, &[0, 1, 2, 3]).await;
+    assert_eq!(block_one(&network).await, first);
+}
+
+/// Saves a backup, has `change` leave the network with `members`, and resumes them from that backup.
+async fn assert_resumes_from_before(
+    adjust: impl FnOnce(&mut Shape, &mut NetworkSpec),
+    change: impl AsyncFnOnce(&Network),
+    members: &[u32],
+) {
+    let (network, store) = (
+        Network::start_with(adjust).await,
+        tempfile::tempdir().unwrap(),
+    );
+    let (mut payer, payee) = (network.account(), network.account());
+    let paid = network.pay(&mut payer, &payee, 1).await;
+    network.wait_for_height(paid.receipt.height() + 10).await;
+    network.stop(Peer::replica(0)).await.unwrap();
+    backup(&network, "save", Peer::replica(0), store.path()).await;
+    start(&network, &[0]);
+    (network.wait_ready(&network.nodes_of(Role::Replica)).await).unwrap();
+    change(&network).await;
+
+    each(members).for_each(|it| network.kill(it));
+    for replica in each(members) {
+        network.wipe(replica).unwrap();
+        backup(&network, "restore", replica, store.path()).await;
+    }
+    start(&network, members);
+    let resume = tokio::time::timeout(
+        crate::harness::PATIENCE,
+        network.tally(&["backup", "resume"]),
+    );
+    resume.await.expect("the resume ends").success();
+    settles_on(&network, members).await;
+    let height = paid.receipt.height();
+    let read = async || network.operator().reader().ok()?.block(height).await.ok();
+    let kept = eventually("it is served", read).await.signed.header;
+    assert_eq!(kept, paid.receipt.block.header);
+    eventually("it audits", async || {
+        network
+            .tally(&["audit"])
+            .await
+            .0
+            .status
+            .success()
+            .then_some(())
+    })
+    .await;
+
+    // The log's own list of members is the new one too.
+    each(members).for_each(|it| network.kill(it));
+    start(&network, members);
+    settles_on(&network, members).await;
+}
+
+#[tokio::test]
+async fn a_backup_of_five_replicas_is_resumed_by_the_three_that_stayed() {
+    let shrink = async |network: &Network| remove(network, &[3, 4]).await;
+    assert_resumes_from_before(|shape, _| shape.replicas = 5, shrink, &[0, 1, 2]).await;
+}
+
+#[tokio::test]
+async fn a_backup_is_resumed_when_most_of_its_voters_have_been_replaced() {
+    let replace = async |network: &Network| {
+        add(network, &[3, 4], &[0, 1, 2, 3, 4]).await;
+        remove(network, &[0, 1]).await;
+    };
+    assert_resumes_from_before(|_, _| {}, replace, &[2, 3, 4]).await;
+}
+
+#[tokio::test]
+async fn a_folder_that_is_written_after_the_network_has_shrunk_starts() {
+    let network = Network::start_with(|shape, _| shape.replicas = 5).await;
+    remove(&network, &[3, 4]).await;
+    run_with_ports(&network, &["replicas", "move", "replica-2", "127.0.0.1"]).await;
+    network.kill(Peer::replica(2));
+    start(&network, &[2]);
+    settles_on(&network, &[0, 1, 2]).await;
+}

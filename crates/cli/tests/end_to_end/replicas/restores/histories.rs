@@ -1,0 +1,283 @@
+//! A network begins once, and disks of different histories never mix.
+
+use std::{fs, path::Path, process::Command, time::Duration};
+
+use tally_cluster::{LocalCluster, NetworkSpec, Operator, Shape};
+use tally_node::{NodeFolder, Peer};
+use tokio::time::sleep;
+
+use super::{ALL, Replicas, assert_waiting, backup, resume};
+use crate::harness::{TALLY, eventually, run, text, turn};
+
+fn copy(from: &Path, to: &Path) {
+    _ = fs::remove_dir_all(to);
+    let copied = Command::new("cp").arg("-a").args([from, to]).status();
+    assert!(copied.unwrap().success());
+}
+
+fn start_all(cluster: &LocalCluster) {
+    ALL.iter().for_each(|node| cluster.start(*node).unwrap());
+}
+
+/// With the witnesses that lie beside each data folder.
+fn lose_machines(cluster: &LocalCluster) {
+    ALL.iter().for_each(|node| cluster.kill(*node));
+    for replica in ALL {
+        cluster.wipe(replica).unwrap();
+        let folder = cluster.folder_path(replica);
+        _ = fs::remove_file(folder.join("high-water"));
+        fs::remove_dir_all(folder.join(NodeFolder::DEFAULT_STORE)).unwrap();
+        fs::create_dir(folder.join(NodeFolder::DEFAULT_STORE)).unwrap();
+    }
+}
+
+async fn alarm_with(cluster: &LocalCluster, replica: Peer, words: &str) {
+    let raised =
+        async || (cluster.status(replica).await.ok()?.alarm).filter(|it| it.contains(words));
+    eventually(&format!("{replica}'s alarm says {words:?}"), raised).await;
+}
+
+/// Saves every block so far.
+async fn save(replicas: &Replicas, replica: Peer) {
+    replicas.assert_keeps(replica, &[]).await;
+    replicas.stop(replica).await.unwrap();
+    backup(replicas, "save", replica).await;
+    replicas.start(replica).unwrap();
+    replicas.wait_ready(&ALL).await.unwrap();
+}
+
+async fn restore(replicas: &Replicas, lost: &[Peer]) {
+    lost.iter().for_each(|node| replicas.kill(*node));
+    for &replica in lost {
+        replicas.wipe(replica).unwrap();
+        backup(replicas, "restore", replica).await;
+        replicas.start(replica).unwrap();
+    }
+}
+
+async fn resume_and_serve(replicas: &mut Replicas) {
+    replicas.forget_heights();
+    resume(replicas).await.success();
+    replicas.wait_ready(&ALL).await.unwrap();
+}
+
+/// Raises the log's term.
+async fn restart_the_leader(replicas: &Replicas, times: usize) {
+    for _ in 0..times {
+        let leader = replicas.wait_for_leader().await.unwrap();
+        replicas.restart(leader).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn replicas_on_other_machines_begin_at_the_operators_first_wait_and_never_again() {
+    let (_turn, dir) = (turn().await, tempfile::tempdir().unwrap());
+    let spec = NetworkSpec {
+        work_rounds: Some(1),
+        ..NetworkSpec::default()
+    };
+    let net = dir.path().join("net");
+    let cluster = LocalCluster::create(TALLY.as_ref(), &net, Shape::default(), spec).unwrap();
+    let elsewhere = dir.path().join(Operator::FOLDER);
+    fs::rename(net.join(Operator::FOLDER), &elsewhere).unwrap();
+    let status = async |wait| run(["status", "--dir", text(&elsewhere), "--wait", wait]).await;
+    (cluster.nodes().into_iter()).for_each(|node| cluster.start(node).unwrap());
+    alarm_with(&cluster, ALL[0], "tally status --wait").await;
+    status("0").await.fails_with("not ready");
+    status("120").await.success();
+
+    lose_machines(&cluster);
+    start_all(&cluster);
+    alarm_with(&cluster, ALL[0], "tally backup resume").await;
+    status("4").await.fails_with("not ready");
+    assert_eq!(cluster.status(ALL[0]).await.unwrap().height, None);
+}
+
+#[tokio::test]
+async fn replicas_that_lose_every_disk_and_witness_wait_for_a_resume() {
+    let mut replicas = Replicas::start().await;
+    let paid = [replicas.pay(1).await];
+    save(&replicas, ALL[0]).await;
+    // The second time, the network has been resumed before.
+    for _ in 0..2 {
+        lose_machines(&replicas);
+        start_all(&replicas);
+        replicas.forget_heights();
+        assert_waiting(&replicas, &ALL).await;
+        restore(&replicas, &ALL).await;
+        resume_and_serve(&mut replicas).await;
+        replicas.assert_keeps(ALL[1], &paid).await;
+    }
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn a_disk_from_before_a_loss_stays_out_whatever_its_term_and_both_sides_say_so() {
+    let mut replicas = Replicas::start().await;
+    let [old, second, third] = ALL;
+    save(&replicas, third).await;
+    restart_the_leader(&replicas, 4).await;
+    replicas.pay(1).await;
+    replicas.kill_all();
+    let old_disk = replicas.dir().join("old-disk");
+    copy(&replicas.data(old), &old_disk);
+    restore(&replicas, &ALL).await;
+    resume_and_serve(&mut replicas).await;
+    let mut paid = vec![replicas.pay(1).await];
+
+    replicas.kill(old);
+    copy(&old_disk, &replicas.data(old));
+    replicas.start(old).unwrap();
+    alarm_with(&replicas, old, "this replica is on chain 0").await;
+    alarm_with(&replicas, second, "replica-0 on chain 0").await;
+    paid.push(replicas.pay(1).await);
+    assert_eq!(replicas.status(old).await.unwrap().state, "silent");
+    resume(&replicas).await.fails_with("no replica is waiting");
+
+    replicas.kill(old);
+    replicas.wipe(old).unwrap();
+    replicas.start(old).unwrap();
+    replicas.assert_keeps(old, &paid).await;
+    let is_quiet = async || {
+        replicas
+            .status(second)
+            .await
+            .ok()?
+            .alarm
+            .is_none()
+            .then_some(())
+    };
+    eventually("the alarm has ended", is_quiet).await;
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn a_second_resume_refuses_a_backup_that_holds_payments_lost_in_the_first() {
+    let mut replicas = Replicas::start().await;
+    let [first, second, survivor] = ALL;
+    let (store, later) = (replicas.dir().join("backups"), replicas.dir().join("later"));
+    save(&replicas, survivor).await;
+    fs::rename(&store, replicas.dir().join("earlier")).unwrap();
+    restart_the_leader(&replicas, 3).await;
+    replicas.pay(1).await;
+    save(&replicas, survivor).await;
+    fs::rename(&store, &later).unwrap();
+    fs::rename(replicas.dir().join("earlier"), &store).unwrap();
+    restore(&replicas, &ALL).await;
+    resume_and_serve(&mut replicas).await;
+    let paid = [replicas.pay(1).await];
+    replicas.assert_keeps(survivor, &paid).await;
+
+    // The survivor is down, so the restore cannot ask it for the network's chain.
+    replicas.stop(survivor).await.unwrap();
+    copy(&later, &store);
+    restore(&replicas, &[first, second]).await;
+    replicas.start(survivor).unwrap();
+    let refused = tokio::time::timeout(crate::harness::PATIENCE, resume(&replicas)).await;
+    refused
+        .unwrap()
+        .fails_with("replica-0 has chain 0 up to block");
+
+    for replica in [first, second] {
+        replicas.kill(replica);
+        replicas.wipe(replica).unwrap();
+        replicas.start(replica).unwrap();
+    }
+    resume_and_serve(&mut replicas).await;
+    replicas.assert_keeps(first, &paid).await;
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn a_newer_backup_on_one_replica_wins_over_the_empty_blocks_of_rolled_back_disks() {
+    let mut replicas = Replicas::start().await;
+    let [restored, second, third] = ALL;
+    let snapshot_of = |replica: Peer| replicas.dir().join(format!("snapshot-{replica}"));
+    replicas.kill_all();
+    (ALL.iter()).for_each(|it| copy(&replicas.data(*it), &snapshot_of(*it)));
+    start_all(&replicas);
+    replicas.wait_ready(&ALL).await.unwrap();
+    replicas.pass_blocks(20).await;
+    let paid = [replicas.pay(1).await];
+    save(&replicas, restored).await;
+    let saved_below = replicas.tip().await.height;
+
+    replicas.kill_all();
+    (ALL.iter()).for_each(|it| copy(&snapshot_of(*it), &replicas.data(*it)));
+    start_all(&replicas);
+    replicas.forget_heights();
+    for replica in ALL {
+        alarm_with(&replicas, replica, "tally backup resume").await;
+    }
+    let passed =
+        async || (replicas.status(third).await.ok()?.height).filter(|it| *it > saved_below);
+    eventually("their empty blocks have passed the backup", passed).await;
+    restore(&replicas, &[restored]).await;
+    resume_and_serve(&mut replicas).await;
+    for replica in ALL {
+        replicas.assert_keeps(replica, &paid).await;
+    }
+    assert!(replicas.data(second).join("replaced/archive").is_dir());
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn a_backup_saved_before_any_checkpoint_shows_the_resume_joins() {
+    let mut replicas = Replicas::start_with(toml::toml! { checkpoint_blocks = 1_000_000 }).await;
+    save(&replicas, ALL[2]).await;
+    restore(&replicas, &ALL).await;
+    resume_and_serve(&mut replicas).await;
+    let paid = [replicas.pay(1).await];
+    save(&replicas, ALL[2]).await;
+    restore(&replicas, &[ALL[1]]).await;
+    replicas.assert_keeps(ALL[1], &paid).await;
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn a_loss_is_recorded_although_the_date_is_before_the_last_one() {
+    let mut replicas = Replicas::start().await;
+    let record = replicas.operator().folder().path().join("directives.json");
+    let far_ahead = 2 * tally_timing::unix_ms();
+    fs::write(
+        &record,
+        format!(r#"{{"revoked": [], "restored_ms": {far_ahead}}}"#),
+    )
+    .unwrap();
+    let mut recorded = far_ahead;
+    for _ in 0..2 {
+        // A checkpoint shows the last loss by then.
+        replicas.pass_blocks(20).await;
+        _ = fs::remove_dir_all(replicas.dir().join("backups"));
+        save(&replicas, ALL[2]).await;
+        lose_machines(&replicas);
+        restore(&replicas, &ALL).await;
+        resume_and_serve(&mut replicas).await;
+        let earlier = std::mem::replace(&mut recorded, replicas.tip().await.restored_ms);
+        assert!(recorded > earlier);
+        // As in a copy of the operator's folder from before that resume.
+        fs::remove_file(&record).unwrap();
+    }
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn one_damaged_checkpoint_does_not_keep_the_others_down_after_all_restart() {
+    let replicas = Replicas::start().await;
+    let mut paid = Vec::new();
+    // Far enough that the log no longer reaches back to genesis.
+    while replicas.tip().await.height < 80 {
+        paid.push(replicas.pay(5).await);
+    }
+    sleep(Duration::from_secs(1)).await;
+    replicas.kill_all();
+    for file in fs::read_dir(replicas.data(ALL[1]).join("ledger")).unwrap() {
+        let path = file.unwrap().path();
+        let flipped: Vec<_> = fs::read(&path).unwrap().iter().map(|it| it ^ 1).collect();
+        fs::write(path, flipped).unwrap();
+    }
+    start_all(&replicas);
+    replicas.assert_keeps(ALL[1], &paid).await;
+    assert!(replicas.data(ALL[1]).join("log.damaged").exists());
+    replicas.finish().await;
+}

@@ -1,0 +1,90 @@
+//! Which blocks a disk holds, so that a resume can compare it with the others.
+
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use tally_api::pb::{BlockId, HeldBlocks};
+use tally_archive::Archive;
+use tally_protocol::Header;
+
+use crate::storage::Storage;
+
+/// Every method may block on the disk.
+pub struct Blocks {
+    /// The archive may lack this block, if the checkpoint came from a peer.
+    pub checkpoint: Header,
+    /// Weak, so that a stopped replica's files are closed.
+    archive: Weak<Archive>,
+}
+
+impl Blocks {
+    pub fn new(storage: &Storage) -> Self {
+        Self {
+            checkpoint: Header::clone(&storage.restored.header),
+            archive: Arc::downgrade(&storage.archive),
+        }
+    }
+
+    /// Of the newest block.
+    pub fn height(&self) -> u64 {
+        let end = (self.archive.upgrade()).and_then(|it| Some(it.gaps(u64::MAX).last()?.start));
+        end.unwrap_or(0)
+            .saturating_sub(1)
+            .max(self.checkpoint.height)
+    }
+
+    pub fn newest_restored_ms(&self) -> u64 {
+        self.newest().map_or(0, |it| it.restored_ms)
+    }
+
+    /// `None` if the newest block cannot be read.
+    pub fn held(&self, heights: &[u64]) -> Option<HeldBlocks> {
+        let newest = self.newest()?;
+        let found = heights.iter().filter_map(|height| self.header(*height));
+        Some(HeldBlocks {
+            found: found.map(|it| id_of(&it)).collect(),
+            newest: Some(id_of(&newest)),
+            last_paid: Some(id_of(&self.last_paid(newest))),
+        })
+    }
+
+    /// A block that turns out to be damaged leaves the archive, and the one before is the newest.
+    fn newest(&self) -> Option<Header> {
+        loop {
+            let height = self.height();
+            match self.header(height) {
+                None if self.height() < height => {}
+                header => return header,
+            }
+        }
+    }
+
+    /// Every transaction raises a nonce, so the accounts never return to an earlier root. A block
+    /// that is missing can only make the answer later.
+    fn last_paid(&self, newest: Header) -> Header {
+        let (mut first_unseen, mut found) = (0, newest);
+        while first_unseen < found.height {
+            let middle = first_unseen.midpoint(found.height);
+            match self.header(middle) {
+                Some(header) if header.account_root == found.account_root => found = header,
+                _ => first_unseen = middle + 1,
+            }
+        }
+        found
+    }
+
+    fn header(&self, height: u64) -> Option<Header> {
+        if height == self.checkpoint.height {
+            return Some(self.checkpoint.clone());
+        }
+        let archive = self.archive.upgrade()?;
+        archive.read(height, |it| Ok(it.header().clone())).ok()
+    }
+}
+
+fn id_of(header: &Header) -> BlockId {
+    BlockId {
+        height: header.height,
+        hash: Bytes::copy_from_slice(&header.hash().0),
+    }
+}

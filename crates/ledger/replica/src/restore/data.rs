@@ -1,0 +1,173 @@
+//! What a data folder says of where it comes from, and of the chain that it is on.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use prost::Message;
+use tally_api::pb::{Disk, Loss};
+use tally_consensus::ReplicaSet;
+use tally_files::{ANNOUNCED_LOSS, RESTORED_MARK, create_folder, sync_folder};
+use tally_node::files;
+
+use super::{blocks::Blocks, show_loss};
+use crate::storage;
+
+/// The chain that the log is of. The ledger and the archive show that only some blocks later.
+const LABEL: &str = "chain";
+/// In a data folder that was lost, from when its replica joins until its log has caught up.
+const CATCHING_UP: &str = "catching-up";
+/// What the folder held until a resume went on without it, for an operator to look at.
+const REPLACED: &str = "replaced";
+/// The same, while it is being filled.
+const REPLACING: &str = "replacing";
+
+pub struct Data(PathBuf);
+
+impl Data {
+    pub fn new(path: PathBuf) -> Self {
+        Self(path)
+    }
+
+    /// `lacks_checkpoint` says that the log has turned out to begin after the ledger's last block.
+    pub fn read(&self, blocks: &Blocks, lacks_checkpoint: bool) -> Result<(Disk, Loss)> {
+        let loss = self.read_file(ANNOUNCED_LOSS)?.unwrap_or_default();
+        let loss = Loss::decode(&*loss).with_context(|| self.cannot_read(ANNOUNCED_LOSS))?;
+        let is_restored = self.has(RESTORED_MARK)?;
+        let is_lost = self.must_ask()? || self.has(CATCHING_UP)? || lacks_checkpoint;
+        let has_history = is_restored || blocks.height() > 0 || self.has_entries()?;
+        let label = self.read_label()?;
+        let chain = label.unwrap_or_else(|| blocks.newest_restored_ms());
+        let chain = chain.max(blocks.checkpoint.restored_ms);
+        if has_history && label != Some(chain) {
+            self.label(chain)?;
+        }
+        let is_rebuilding = is_lost && !is_restored && storage::lost_its_ledger(&self.0);
+        let mut disk = Disk {
+            is_lost,
+            has_history,
+            is_damaged: lacks_checkpoint || is_rebuilding,
+            chain: Some(chain),
+            restored_ms: blocks.checkpoint.restored_ms,
+            ..Disk::default()
+        };
+        show_loss(&mut disk, &loss, loss.time_ms > 0);
+        Ok((disk, loss))
+    }
+
+    /// Whether the folder is empty or restored, and its replica has yet to join the others.
+    pub fn must_ask(&self) -> io::Result<bool> {
+        Ok(self.has(RESTORED_MARK)? || !storage::has_log(&self.0)?)
+    }
+
+    pub fn has_entries(&self) -> io::Result<bool> {
+        storage::has_entries(&self.0)
+    }
+
+    /// Gives the folder a log on the first chain.
+    pub fn begin(&self) -> Result<()> {
+        self.label(0)?;
+        Ok(create_folder(&storage::log_dir(&self.0))?)
+    }
+
+    pub fn join_as_minority(&self, chain: u64) -> Result<()> {
+        files::write_public(&self.0.join(CATCHING_UP), [])?;
+        self.label(chain)?;
+        Ok(self.remove(RESTORED_MARK)?)
+    }
+
+    /// The label comes last, so that a replica which is stopped on the way does all this again.
+    pub fn join_after(&self, loss: &Loss) -> Result<()> {
+        let voters = ReplicaSet::from_bits(loss.members);
+        tally_consensus::reset_voters(&storage::log_dir(&self.0), voters)?;
+        self.set_caught_up()?;
+        self.remove(RESTORED_MARK)?;
+        self.label(loss.time_ms)
+    }
+
+    pub fn set_caught_up(&self) -> io::Result<()> {
+        self.remove(CATCHING_UP)
+    }
+
+    pub fn set_log_aside(&self) -> Result<()> {
+        storage::set_log_aside(&self.0)
+    }
+
+    /// The files are open, so it is left to [`finish_replacing`] at the next start.
+    pub fn begin_replacing(&self) -> io::Result<()> {
+        create_folder(&self.0.join(REPLACING))
+    }
+
+    pub fn label(&self, chain: u64) -> Result<()> {
+        let label = files::with_checksum(chain.to_le_bytes().into());
+        files::write_public(&self.0.join(LABEL), label)
+    }
+
+    pub fn keep_loss(&self, loss: &Loss) -> Result<()> {
+        files::write_public(&self.0.join(ANNOUNCED_LOSS), loss.encode_to_vec())
+    }
+
+    pub fn forget_loss(&self) -> io::Result<()> {
+        self.remove(ANNOUNCED_LOSS)
+    }
+
+    /// A damaged one is made again from the blocks, like that of a backup or an earlier release.
+    fn read_label(&self) -> Result<Option<u64>> {
+        let parse = |it: Vec<u8>| Some(u64::from_le_bytes(files::checked(&it)?.try_into().ok()?));
+        Ok(self.read_file(LABEL)?.and_then(parse))
+    }
+
+    fn read_file(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        match fs::read(self.0.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            read => read.map(Some).with_context(|| self.cannot_read(name)),
+        }
+    }
+
+    fn cannot_read(&self, name: &str) -> String {
+        format!("cannot read {}", self.0.join(name).display())
+    }
+
+    fn has(&self, name: &str) -> io::Result<bool> {
+        self.0.join(name).try_exists()
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        match fs::remove_file(self.0.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed.and_then(|()| sync_folder(&self.0)),
+        }
+    }
+}
+
+/// Leaves a folder that a resume replaces with nothing of its own but the announcement. Call it
+/// before any of its files is opened.
+pub fn finish_replacing(data_dir: &Path) -> Result<()> {
+    let (replacing, replaced) = (data_dir.join(REPLACING), data_dir.join(REPLACED));
+    if !replacing.try_exists()? {
+        return Ok(());
+    }
+    let set_aside = || {
+        if replaced.try_exists()? {
+            fs::remove_dir_all(&replaced)?;
+        }
+        for entry in fs::read_dir(data_dir)?.collect::<io::Result<Vec<_>>>()? {
+            let name = entry.file_name();
+            if ![REPLACING, ANNOUNCED_LOSS, "lost+found"]
+                .iter()
+                .any(|it| name == *it)
+            {
+                fs::rename(entry.path(), replacing.join(name))?;
+            }
+        }
+        sync_folder(&replacing)?;
+        sync_folder(data_dir)?;
+        fs::rename(&replacing, &replaced)?;
+        sync_folder(data_dir)
+    };
+    set_aside().with_context(|| format!("cannot move the data to {}", replaced.display()))?;
+    tracing::warn!(kept_in = %replaced.display(), "the resume goes on from other disks");
+    Ok(())
+}

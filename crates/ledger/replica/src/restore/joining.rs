@@ -1,0 +1,155 @@
+//! The wait of a replica that may not take part in consensus yet, and its end.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Instant,
+};
+
+use anyhow::Result;
+use tally_api::{
+    adopt_charter,
+    pb::{Disk, Loss},
+};
+use tally_consensus::ReplicaSet;
+use tally_history::HighWater;
+use tally_node::{
+    FirstStart, InternalServer, NodeFolder, NodeStatus,
+    disks::{Disks, Joining},
+    status,
+};
+use tokio::{net::TcpListener, task::spawn_blocking, time::sleep};
+use tokio_util::sync::CancellationToken;
+
+use super::{CALLERS, Restore, StartOver, WHAT_TO_DO, high_water, show_loss};
+use crate::{
+    links::Links,
+    machine::stalled,
+    rules::{LOOK_EVERY, STALLED_AFTER},
+    storage::Storage,
+};
+
+const NO_BLOCKS: &str = "no replica that answers has any block. If the network has never run, \
+    `tally status --wait 60` on the operator's machine begins it. If it has, restore a backup, \
+    start every replica, and run `tally backup resume` there";
+const DAMAGED: &str = "the ledger's checkpoint was damaged: this replica rebuilds from its peers \
+    as soon as a majority of the replicas answer with sound disks";
+
+impl Restore {
+    /// Returns once this replica may join the others. Call it before its log is opened, and serve on
+    /// the listener that it returns. `lacks_checkpoint` says that the log could not be opened, since
+    /// it begins after the ledger's last block.
+    pub async fn wait_to_join(
+        folder: &NodeFolder,
+        storage: &Storage,
+        lacks_checkpoint: bool,
+    ) -> Result<(Arc<Self>, TcpListener)> {
+        let listener = folder.bind()?.into_std()?;
+        let restore = Arc::new(Self::open(folder, storage, lacks_checkpoint)?);
+        adopt_charter(folder.genesis(), &restore.disk.borrow().1.charter)?;
+        let witnesses = (folder.clone(), storage.store.clone(), restore.chain().0);
+        let find = move || HighWater::find(&witnesses.0, witnesses.1, witnesses.2);
+        restore.raise_high_water(spawn_blocking(find).await?);
+        if restore.data.must_ask()? || restore.disk().is_leaving || lacks_checkpoint {
+            let stop = CancellationToken::new();
+            let server = InternalServer::new(&folder.tls).service(restore.service(), CALLERS);
+            let _stops_server = stop.drop_guard_ref();
+            let meanwhile = TcpListener::from_std(listener.try_clone()?)?;
+            tokio::spawn(server.serve(meanwhile, stop.clone()));
+            restore.ask_until_joined().await?;
+        }
+        FirstStart::of(folder).spend(folder.peer())?;
+        Ok((restore, TcpListener::from_std(listener)?))
+    }
+
+    async fn ask_until_joined(&self) -> Result<()> {
+        let (began, links) = (Instant::now(), Links::to_any_chain(&self.folder));
+        let me = self.folder.config.index;
+        loop {
+            let may_begin = self.may_begin();
+            let disks = self.ask_peers(&links).await;
+            (disks.answers()).for_each(|(_, disk)| self.raise_high_water(high_water(disk)));
+            if let Some(way) = disks.way_to_join(me, may_begin)
+                && self.join(way, &disks)?
+            {
+                return Ok(());
+            }
+            let waiting = self.waiting(&disks, may_begin, began);
+            status::publish(move || waiting.clone());
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// A charter comes only from a chain that has run.
+    fn may_begin(&self) -> bool {
+        let has_leave = FirstStart::of(&self.folder).is_granted(self.folder.peer());
+        (has_leave || self.may_begin.load(Relaxed)) && self.folder.genesis().charter().is_none()
+    }
+
+    /// Does nothing if a loss has been announced since `disks` were asked.
+    fn join(&self, way: Joining, disks: &Disks) -> Result<bool> {
+        let asked = disks.0[&self.folder.config.index].map(|it| it.loss_ms);
+        let mut joined = Ok(false);
+        self.disk.send_modify(|(disk, loss)| {
+            if asked == Some(disk.loss_ms) {
+                joined = self.prepare(way, disk, loss).map(|chain| {
+                    disk.chain = Some(chain);
+                    disk.is_lost = matches!(way, Joining::AsMinority { .. });
+                    disk.is_damaged &= disk.is_lost;
+                    show_loss(disk, loss, disk.is_held);
+                    true
+                });
+            }
+        });
+        joined
+    }
+
+    /// Makes the data folder fit to join, and returns its chain.
+    fn prepare(&self, way: Joining, disk: &Disk, loss: &Loss) -> Result<u64> {
+        match way {
+            Joining::Beginning => self.data.begin().map(|()| 0),
+            Joining::AsMinority { chain } => {
+                if disk.is_damaged {
+                    self.data.set_log_aside()?;
+                }
+                self.data.join_as_minority(chain).map(|()| chain)
+            }
+            Joining::AfterLoss => {
+                let replaced = ReplicaSet::from_bits(loss.replaced);
+                if disk.has_history
+                    && (disk.is_damaged || replaced.contains(self.folder.config.index))
+                {
+                    self.data.begin_replacing()?;
+                    return Err(StartOver.into());
+                }
+                self.data.join_after(loss).map(|()| loss.time_ms)
+            }
+        }
+    }
+
+    fn waiting(&self, disks: &Disks, may_begin: bool, began: Instant) -> NodeStatus {
+        let is_damaged = self.disk().is_damaged;
+        let need = match disks.have_run() {
+            _ if !disks.need_resume() => None,
+            true => Some(WHAT_TO_DO),
+            false => (!may_begin).then_some(NO_BLOCKS),
+        };
+        let strangers = self.name_strangers(disks);
+        let alarms = [is_damaged.then_some(DAMAGED), strangers.as_deref(), need];
+        let alarms: Vec<_> = alarms.into_iter().flatten().collect();
+        let state = match need {
+            _ if is_damaged => "damaged",
+            Some(NO_BLOCKS) => "empty",
+            _ if alarms.is_empty() => "silent",
+            _ => "restored",
+        };
+        NodeStatus {
+            state: state.to_owned(),
+            waiting_for: disks.voters().silent().collect(),
+            alarm: match alarms.is_empty() {
+                true => (began.elapsed() > STALLED_AFTER).then(|| stalled("is silent")),
+                false => Some(alarms.join("; ")),
+            },
+            ..NodeStatus::default()
+        }
+    }
+}

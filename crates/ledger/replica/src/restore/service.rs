@@ -1,0 +1,108 @@
+//! The `Restore` service, which the other replicas and the operator call.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use anyhow::{Context, Result, ensure};
+use tally_api::{
+    adopt_charter,
+    pb::{
+        BeginRequest, Disk, GetBlocksRequest, GetDiskRequest, HeldBlocks, Loss,
+        restore_server::{self, RestoreServer},
+    },
+};
+use tally_consensus::ReplicaSet;
+use tally_files::with_remote_reads;
+use tally_node::{Peer, Role};
+use tokio::task::spawn_blocking;
+use tonic::{Request, Response, Status};
+
+use super::{Restore, show_loss};
+use crate::machine::Replica;
+
+pub struct Service(Arc<Restore>);
+
+type Served<T> = Result<Response<T>, Status>;
+
+impl Restore {
+    pub fn service(self: &Arc<Self>) -> RestoreServer<Service> {
+        RestoreServer::new(Service(self.clone()))
+    }
+
+    fn describe(&self) -> Result<Disk> {
+        let mut disk = self.disk();
+        disk.has_history |= self.data.has_entries()?;
+        let voters = self.driver.get().map(|it| it.ask(Replica::possible_voters));
+        disk.voters = voters.map_or(0, ReplicaSet::bits);
+        Ok(disk)
+    }
+
+    fn take_announcement(&self, mut loss: Loss) -> Result<Disk> {
+        ensure!(
+            ReplicaSet::from_bits(loss.members).contains(self.folder.config.index),
+            "the announcement does not name this replica as a member, or is an earlier release's"
+        );
+        adopt_charter(self.folder.genesis(), &loss.charter)?;
+        let mut take = |disk: &mut Disk, last: &mut Loss| {
+            if (loss.time_ms, loss.members) == (last.time_ms, last.members) {
+                return Ok(());
+            }
+            let known_ms = disk.chain().max(last.time_ms);
+            ensure!(loss.time_ms > known_ms, "it knows of a later loss");
+            loss.was_doubted = disk.is_doubted;
+            self.data.keep_loss(&loss)?;
+            show_loss(disk, &loss, true);
+            last.clone_from(&loss);
+            Ok(())
+        };
+        let mut taken = Ok(());
+        // Under the lock, so that the end of an earlier hold cannot remove the file.
+        (self.disk).send_modify(|(disk, last)| taken = take(disk, last));
+        taken.and_then(|()| self.describe())
+    }
+}
+
+impl Service {
+    async fn for_operator<Q: Send + 'static, A: Send + 'static>(
+        &self,
+        request: Request<Q>,
+        answer: fn(&Restore, Q) -> Result<A>,
+    ) -> Served<A> {
+        Peer::require(&request, &[Role::Operator])?;
+        let restore = self.0.clone();
+        let answered = spawn_blocking(move || answer(&restore, request.into_inner())).await;
+        respond(answered.map_err(Into::into).flatten())
+    }
+}
+
+fn respond<T>(answer: Result<T>) -> Served<T> {
+    (answer.map(Response::new)).map_err(|error| Status::failed_precondition(format!("{error:#}")))
+}
+
+#[tonic::async_trait]
+impl restore_server::Restore for Service {
+    async fn get_disk(&self, request: Request<GetDiskRequest>) -> Served<Disk> {
+        // A false one changes nothing.
+        _ = adopt_charter(self.0.folder.genesis(), &request.get_ref().charter);
+        respond(self.0.describe())
+    }
+
+    async fn begin(&self, request: Request<BeginRequest>) -> Served<Disk> {
+        let begin = |restore: &Restore, _| {
+            restore.may_begin.store(true, Relaxed);
+            restore.describe()
+        };
+        self.for_operator(request, begin).await
+    }
+
+    async fn get_blocks(&self, request: Request<GetBlocksRequest>) -> Served<HeldBlocks> {
+        let read = |restore: &Restore, asked: GetBlocksRequest| {
+            let held = with_remote_reads(|| restore.blocks.held(&asked.heights));
+            held.context("its newest block cannot be read")
+        };
+        self.for_operator(request, read).await
+    }
+
+    async fn announce(&self, request: Request<Loss>) -> Served<Disk> {
+        self.for_operator(request, Restore::take_announcement).await
+    }
+}

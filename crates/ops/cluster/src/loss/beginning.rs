@@ -1,0 +1,53 @@
+//! A network's first start, which empty disks cannot tell from a loss of every disk.
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use tally_api::pb::BeginRequest;
+use tally_node::{FirstStart, Peer};
+use tally_timing::{HICCUP, RESTART};
+
+use super::disks;
+use crate::{Operator, retry};
+
+impl Operator {
+    /// Begins the chain if this folder still has the [`FirstStart`], and every replica answers and
+    /// shows that it has never run. Returns whether it did.
+    pub async fn begin_if_new(&self) -> Result<bool> {
+        let (folder, leave) = (self.folder(), FirstStart::of(self.folder()));
+        if !self.first_replicas().any(|it| leave.is_granted(it)) {
+            return Ok(false);
+        }
+        let disks = disks::ask_members(folder).await;
+        let has_run = disks.have_run() || self.genesis().charter().is_some();
+        if !has_run && disks.silent().next().is_some() {
+            return Ok(false);
+        }
+        self.spend_first_start()?;
+        if has_run {
+            return Ok(false);
+        }
+        // The word is not stored, so a replica that restarts before it has begun is told again.
+        let tell = async |replica| {
+            let begin = disks::call(folder, replica, async |mut it| {
+                it.begin(BeginRequest {}).await
+            });
+            ensure!(!begin.await?.is_lost, "replica-{replica} has not begun");
+            Ok(())
+        };
+        let tell_all = || try_join_all(disks.0.keys().copied().map(&tell));
+        let told = retry(RESTART, HICCUP, tell_all).await;
+        told.context(
+            "the chain has not begun: start every replica, and run `tally backup resume`",
+        )?;
+        Ok(true)
+    }
+
+    pub(super) fn spend_first_start(&self) -> Result<()> {
+        let leave = FirstStart::of(self.folder());
+        self.first_replicas().try_for_each(|it| leave.spend(it))
+    }
+
+    fn first_replicas(&self) -> impl Iterator<Item = Peer> {
+        (0..self.genesis().parameters().replicas.len() as u32).map(Peer::replica)
+    }
+}

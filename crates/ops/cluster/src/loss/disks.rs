@@ -1,0 +1,117 @@
+//! Asks the replicas about their disks.
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::future::{join_all, try_join_all};
+use tally_api::{
+    charter_bytes,
+    pb::{GetBlocksRequest, GetDiskRequest, HeldBlocks, restore_client::RestoreClient},
+};
+use tally_node::{
+    NodeFolder, Peer,
+    disks::{Disks, Holdings},
+};
+use tally_timing::{HICCUP, RESTART, SLOWEST_ANSWER};
+use tokio::time::timeout;
+use tonic::{Code, transport::Channel};
+
+use crate::retry;
+
+/// Outlasts a search of blocks that have moved to a slow store.
+const CALL_TIMEOUT: std::time::Duration = RESTART.saturating_mul(6);
+
+fn client(folder: &NodeFolder, replica: u32) -> Result<RestoreClient<Channel>> {
+    let address = folder.config.replicas.get(replica as usize);
+    let channel = (folder.tls).channel(Peer::replica(replica), address.map_or("", String::as_str));
+    channel.map(RestoreClient::new)
+}
+
+/// Asks each member once.
+pub async fn ask_members(folder: &NodeFolder) -> Disks {
+    let ask = async |replica| {
+        let (mut client, charter) = (
+            client(folder, replica).ok()?,
+            charter_bytes(folder.genesis()),
+        );
+        let disk = timeout(SLOWEST_ANSWER, client.get_disk(GetDiskRequest { charter })).await;
+        Some(disk.ok()?.ok()?.into_inner())
+    };
+    loop {
+        let charter = folder.genesis().keys();
+        let members = || charter.replicas.iter().map(|it| it.index);
+        let answers = join_all(members().map(ask)).await;
+        // A handshake may have brought a newer list.
+        if charter.serial == folder.genesis().charter_serial() {
+            return Disks(members().zip(answers).collect());
+        }
+    }
+}
+
+/// Allows each member a little time to start, and to finish what an earlier resume began.
+pub async fn ask_every_member(folder: &NodeFolder) -> Result<Disks> {
+    let ask = async || {
+        let disks = ask_members(folder).await;
+        if let Some(replica) = disks.silent().next() {
+            return Err(silence_of(replica));
+        }
+        ensure!(
+            !disks.are_changing_chain(),
+            "the replicas are still starting after an earlier resume: run this again"
+        );
+        Ok(disks)
+    };
+    retry(RESTART, HICCUP, ask).await
+}
+
+/// Makes a call that is safe to repeat, until the replica answers or refuses it.
+pub async fn call<T>(
+    folder: &NodeFolder,
+    replica: u32,
+    call: impl AsyncFn(RestoreClient<Channel>) -> tonic::Result<tonic::Response<T>>,
+) -> Result<T> {
+    let attempt = async || match timeout(CALL_TIMEOUT, call(client(folder, replica)?)).await {
+        Ok(Ok(answer)) => Ok(Ok(answer.into_inner())),
+        Ok(Err(status)) if status.code() == Code::FailedPrecondition => Ok(Err(status)),
+        _ => Err(silence_of(replica)),
+    };
+    let answer = retry(RESTART, HICCUP, attempt).await?;
+    answer.map_err(|refusal| anyhow!("replica-{replica} refuses: {}", refusal.message()))
+}
+
+fn silence_of(replica: u32) -> anyhow::Error {
+    anyhow!(
+        "replica-{replica} does not answer: start every replica, with an empty disk if need be, and run this again"
+    )
+}
+
+/// Of each disk that has history.
+pub async fn holdings(folder: &NodeFolder, disks: &Disks) -> Result<Vec<Holdings>> {
+    let used = || disks.answers().filter(|(_, disk)| disk.has_history);
+    let blocks_at = async |heights: Vec<u64>| {
+        let request = GetBlocksRequest { heights };
+        let ask = async |mut it: RestoreClient<_>| it.get_blocks(request.clone()).await;
+        let held = try_join_all(used().map(|(replica, _)| call(folder, replica, &ask))).await;
+        held.context("cannot compare the disks")
+    };
+    let ends = blocks_at(Vec::new()).await?;
+    let marks = ends.iter().flat_map(|it| [&it.newest, &it.last_paid]);
+    let found = blocks_at(marks.flatten().map(|it| it.height).collect()).await?;
+    // A held replica goes on making empty blocks, so its ends are those that were asked about.
+    let blocks = (ends.into_iter().zip(found)).map(|(ends, it)| HeldBlocks {
+        found: it.found,
+        ..ends
+    });
+    let holdings = |((replica, disk), blocks): ((_, &_), _)| Holdings {
+        replica,
+        disk: *disk,
+        blocks,
+    };
+    Ok(used().zip(blocks).map(holdings).collect())
+}
+
+/// The chain that a replica's peers are on. `None` if none of them runs on a disk of its own.
+pub async fn running_chain(replica: &NodeFolder) -> Result<Option<u64>> {
+    let disks = ask_members(replica).await;
+    let running = (disks.answers().map(|(_, disk)| disk))
+        .filter(|disk| disk.has_history && !disk.is_lost && !disk.is_held);
+    Ok(running.map(|it| it.chain.unwrap_or(it.restored_ms)).max())
+}
