@@ -2,7 +2,10 @@
 
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use tally_wallet::{Error, OrderError, payout::PayoutError};
+use tally_wallet::{
+    Error, OrderError,
+    payout::{Objection, PayoutError},
+};
 
 use super::pay::Accepted;
 
@@ -103,12 +106,21 @@ fn of_wallet(error: &Error) -> (OrderStatus, &'static str, Option<&str>) {
 
 fn of_payout(error: &PayoutError) -> (OrderStatus, &'static str, Option<&str>) {
     match error {
-        PayoutError::AllPaidBefore(name) | PayoutError::PaidRecently { name, .. } => {
-            (OrderStatus::Repeat, "repeat", Some(name))
-        }
-        PayoutError::Wallet(Error::Unknown(..)) | PayoutError::Stopped { .. } => {
-            (OrderStatus::Unknown, "unknown", None)
-        }
+        PayoutError::Refused {
+            paid_now: 0,
+            why:
+                Objection::AllPaidBefore(name)
+                | Objection::PaidRecently { name, .. }
+                | Objection::Misspelt(name),
+            ..
+        } => (OrderStatus::Repeat, "repeat", Some(name)),
+        PayoutError::Refused {
+            why: Objection::Short { .. },
+            ..
+        } => (OrderStatus::Error, "overdraft", None),
+        PayoutError::Wallet(Error::Unknown(..))
+        | PayoutError::Stopped { .. }
+        | PayoutError::Interrupted { .. } => (OrderStatus::Unknown, "unknown", None),
         PayoutError::Cancelled(_) => (OrderStatus::Failed, "cancelled", None),
         PayoutError::Wallet(error) => (OrderStatus::Error, error.code(), None),
         _ => (OrderStatus::Error, "invalid", None),

@@ -111,7 +111,7 @@ impl SupplyArgs {
         let terms = Terms {
             again: self.again,
             retry_failed: self.again,
-            expires: None,
+            ..Terms::default()
         };
         pay::order(wallet, naming, terms, action(self.amount)).await
     }

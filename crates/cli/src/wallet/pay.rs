@@ -104,6 +104,7 @@ pub async fn pay(wallet: &WalletArgs, args: PayArgs) -> Result<()> {
         expires: request.expires,
         again: args.again,
         retry_failed: args.again,
+        ..Terms::default()
     };
     match naming {
         Naming::Given(key) if args.no_wait => {
@@ -123,8 +124,7 @@ pub struct Accepted {
 
 async fn submit(wallet: &WalletArgs, terms: Terms, key: Key, action: Action) -> Result<()> {
     let submit = async |open: &OpenWallet| {
-        check_spelling(open, terms, &key, &action).await?;
-        let submitted = open.submit(terms, key.clone(), action.clone()).await;
+        let submitted = open.submit(typed(terms), key.clone(), action.clone()).await;
         match submitted.map_err(ask_if_repeat)? {
             Submitted::Committed(commit) => print_commit(wallet, open, &key, &action, &commit),
             Submitted::Accepted { expected } => bail!(Accepted { key, expected }),
@@ -175,20 +175,24 @@ pub async fn order(
     action: Action,
 ) -> Result<()> {
     let order = async |open: &OpenWallet| {
-        if let Naming::Given(key) = &naming {
-            check_spelling(open, terms, key, &action).await?;
-        }
-        let ordered = action.clone();
+        let (ordered, is_given) = (action.clone(), matches!(naming, Naming::Given(_)));
         let outcome = match naming {
             Naming::Given(key) => open
-                .order_on(terms, key.clone(), ordered)
+                .order_on(typed(terms), key.clone(), ordered)
                 .await
                 .map(|it| (key, it)),
             Naming::Request(key) => open.order_requested(terms, key, ordered).await,
             Naming::Automatic => open.order_unnamed(terms, ordered).await,
         };
         let (key, commit) = outcome.map_err(ask_if_repeat)?;
-        print_commit(wallet, open, &key, &action, &commit)?;
+        if !is_given && let Err(why) = open.telling(Some(key.clone())).await {
+            eprintln!("The same command may now be taken for a repeat, so give it a --key: {why}");
+        }
+        if let Err(unprinted) = print_commit(wallet, open, &key, &action, &commit) {
+            // If this fails too, the same command asks whether it is a repeat.
+            _ = open.telling(None).await;
+            return Err(unprinted);
+        }
         // The ledger has the order even if the disk is full, and the next command reads it there.
         _ = open.answered(key).await;
         Ok(())
@@ -197,16 +201,10 @@ pub async fn order(
 }
 
 /// People type these keys, and `Invoice-17` for `invoice-17` would pay twice.
-async fn check_spelling(open: &OpenWallet, terms: Terms, key: &Key, action: &Action) -> Result<()> {
-    let order = (key.clone(), action.clone());
-    let earlier = open.read(move |book| book.near_miss(&order.0, &order.1));
-    let Some(earlier) = earlier.await?.filter(|_| !terms.again) else {
-        return Ok(());
-    };
-    match open.order_on(terms, earlier.clone(), action.clone()).await {
-        Ok(commit) => Err(ask_if_repeat(Error::Repeat(earlier, commit.into()))),
-        Err(Error::Failed(..) | Error::TakenBack(_)) => Ok(()),
-        Err(unknown) => Err(unknown.into()),
+fn typed(terms: Terms) -> Terms {
+    Terms {
+        is_typed: true,
+        ..terms
     }
 }
 

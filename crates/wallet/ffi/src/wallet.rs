@@ -193,7 +193,7 @@ impl Wallet {
         let terms = Terms {
             retry_failed: again,
             expires: request.expires,
-            again: false,
+            ..Terms::default()
         };
         let key = match (request.key(), key) {
             (Some(key), _) => key,

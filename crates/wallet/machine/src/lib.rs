@@ -16,5 +16,5 @@ pub use order::{
     Action, Failure, Key, MAX_KEY_BYTES, MAX_ORDERS, Order, OrderError, Payment, Time,
 };
 pub use payment_proof::{Delivery, PaymentProof, ProofError, ProvedPayment};
-pub use record::{TYPICAL_RECORD_BYTES, state_after};
+pub use record::{Recorded, TYPICAL_RECORD_BYTES};
 pub use request::{PaymentRequest, RequestError};

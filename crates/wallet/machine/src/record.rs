@@ -10,7 +10,7 @@ use tally_protocol::{FIRST_VERSION, Intent, Supply, Tag, VERSION, max_record_byt
 use zeroize::Zeroizing;
 
 use crate::{
-    Action, Generation, Key, Keys, Payment,
+    Action, Done, Generation, Key, Keys, Payment,
     keys::{derive, leading},
     order::{read_short_text, write_short_text},
 };
@@ -50,9 +50,33 @@ pub(crate) fn listed_bytes(key: &Key) -> usize {
     2 + key.as_str().len()
 }
 
-/// The generation and the balance that a transaction of this account left, if `keys` can read its record.
-pub fn state_after(keys: &Keys, intent: &Intent) -> Option<(Generation, u64)> {
-    Envelope::open(keys, 0, intent).map(|(envelope, record)| (envelope.generation, record.balance))
+/// What the record of one of this account's transactions says.
+pub struct Recorded {
+    /// After the transaction, as is the balance.
+    pub generation: Generation,
+    pub balance: u64,
+    pub orders: Vec<Done>,
+    pub voided: Vec<Key>,
+}
+
+impl Recorded {
+    /// `before` is the generation that the previous transaction left. `None` if `keys` cannot read it.
+    pub fn read(keys: &Keys, before: Generation, intent: &Intent) -> Option<Self> {
+        let (envelope, record) = Envelope::open(keys, before, intent)?;
+        let mut orders = envelope.orders(keys, &record);
+        Some(Self {
+            generation: envelope.generation,
+            balance: record.balance,
+            voided: take_voids(&mut orders, envelope.generation != before),
+            orders,
+        })
+    }
+}
+
+/// Takes the voided keys out of a record's orders.
+pub(crate) fn take_voids(orders: &mut Vec<Done>, rotated: bool) -> Vec<Key> {
+    let voids = orders.extract_if(.., |it| it.action == Action::Rotate && !rotated);
+    voids.map(|it| it.key).collect()
 }
 
 /// The secrets of one transaction, which its record's key and random nonce fix.
@@ -118,6 +142,19 @@ impl Envelope {
                 }),
         };
         record.payments().zip(0..).map(note).collect()
+    }
+
+    /// The record's orders, each payment with its note. Its voids are among them.
+    pub fn orders(&self, keys: &Keys, record: &Record) -> Vec<Done> {
+        let mut notes = self.notes(keys, record).into_iter();
+        let done = |(key, action): &(Key, Action)| Done {
+            key: key.clone(),
+            action: action.clone(),
+            note: matches!(action, Action::Pay(_))
+                .then(|| notes.next())
+                .flatten(),
+        };
+        record.orders.iter().map(done).collect()
     }
 
     fn cipher(&self) -> (LessSafeKey, Nonce) {

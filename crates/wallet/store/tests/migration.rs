@@ -92,3 +92,39 @@ fn a_wallet_of_version_3_opens_whole() {
     let statement = book.statement(None, 0..=u64::MAX, usize::MAX).unwrap();
     assert_eq!(statement.last().unwrap().balance, sums.balance);
 }
+
+/// In `voids/`, 447d41e read the void of "rent" and then its payment. 71001ba migrated that file,
+/// and paid the key once more. The key "gas" was voided too, and never paid.
+#[test]
+fn a_payment_that_followed_its_keys_void_is_put_back_from_its_record() {
+    let dir = tempfile::tempdir().unwrap();
+    for (file, sent) in [
+        ("wallet-4", &[("rent", 5000), ("tea", 7)][..]),
+        ("wallet-5", &[("rent", 5000), ("tea", 7)]),
+        (
+            "wallet-5-paid-twice",
+            &[("rent", 5000), ("tea", 7), ("rent", 5000)],
+        ),
+    ] {
+        let path = dir.path().join(file);
+        fs::write(&path, released(&format!("voids/{file}"))).unwrap();
+        let store = Store::open(&path, None).unwrap();
+        let fate = |key| store.book().fate(&Key::new(key).unwrap()).unwrap().unwrap();
+        assert!(matches!(fate("rent"), Fate::Committed(_)), "{file}");
+        assert!(fate("gas").has_failed());
+
+        let history = store.book().history().unwrap();
+        let orders = history
+            .iter()
+            .filter_map(|it| Some((it.key.as_deref()?, it.amount)));
+        assert_eq!(Vec::from_iter(orders), sent, "{file}");
+        let statement = store
+            .book()
+            .statement(None, 0..=u64::MAX, usize::MAX)
+            .unwrap();
+        let rows = statement
+            .iter()
+            .filter_map(|it| Some((it.key.as_deref()?, it.amount)));
+        assert_eq!(Vec::from_iter(rows), sent, "{file}");
+    }
+}

@@ -143,7 +143,7 @@ fn a_damaged_newer_or_foreign_file_is_refused() {
     let good = fs::read(&wallet.path).unwrap();
     let load_with_bit_flipped = |at: usize| {
         let mut bytes = good.clone();
-        bytes[at] ^= 2;
+        bytes[at] ^= 8;
         fs::write(&wallet.path, bytes).unwrap();
         Store::open(&wallet.path, None).and_then(|store| store.load())
     };
@@ -152,7 +152,7 @@ fn a_damaged_newer_or_foreign_file_is_refused() {
     // SQLite's header holds its magic at 0, and ends the user's version at 63.
     assert!(matches!(
         load_with_bit_flipped(63),
-        Err(Error::UnknownVersion(7))
+        Err(Error::UnknownVersion(14))
     ));
     assert!(matches!(
         load_with_bit_flipped(0),

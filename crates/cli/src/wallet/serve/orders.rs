@@ -56,7 +56,7 @@ impl Api {
         let terms = Terms {
             retry_failed: pay.again,
             expires: request.expires,
-            again: false,
+            ..Terms::default()
         };
         let key = match pay.key {
             Some(key) => Key::new(&key)?,

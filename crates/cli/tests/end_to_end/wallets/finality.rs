@@ -11,14 +11,14 @@ use super::{Person, Town, serving::Server};
 use crate::harness::{Ran, TALLY, eventually, text};
 
 impl Town {
-    fn stop_proving(&self) {
+    pub(super) fn stop_proving(&self) {
         let pool = [Role::Dispatcher, Role::Prover].map(|it| self.network.nodes_of(it));
         pool.concat()
             .into_iter()
             .for_each(|it| self.network.kill(it));
     }
 
-    async fn start_proving(&self) {
+    pub(super) async fn start_proving(&self) {
         let pool = [Role::Dispatcher, Role::Prover].map(|it| self.network.nodes_of(it));
         pool.concat()
             .into_iter()
@@ -27,9 +27,18 @@ impl Town {
     }
 
     /// Gateways forget the jobs that they hold.
-    async fn drop_jobs(&self) {
+    pub(super) async fn drop_jobs(&self) {
+        self.go_offline();
+        self.go_online();
+    }
+
+    pub(super) fn go_offline(&self) {
         let gateways = self.network.nodes_of(Role::Gateway);
         gateways.iter().for_each(|it| self.network.kill(*it));
+    }
+
+    pub(super) fn go_online(&self) {
+        let gateways = self.network.nodes_of(Role::Gateway);
         gateways
             .iter()
             .for_each(|it| self.network.start(*it).unwrap());
@@ -44,8 +53,19 @@ impl Town {
 }
 
 impl Person {
+    pub(super) async fn open(&self) -> OpenWallet {
+        let open = OpenWallet::open(&self.file, Options::default());
+        open.await.unwrap()
+    }
+
+    /// The exit code of a command that soon stops waiting for the network.
+    pub(super) async fn hurried(&self, args: &[&str]) -> i32 {
+        let ran = self.run(&[args, &["--timeout", "1"]].concat()).await;
+        ran.0.status.code().unwrap()
+    }
+
     /// Starts a payment that cannot end, and is closed once its file holds that.
-    async fn pay_and_close(&self, mut payment: tokio::process::Child) {
+    pub(super) async fn pay_and_close(&self, mut payment: tokio::process::Child) {
         let is_saved = async || (self.count_sent(Status::Pending) > 0).then_some(());
         eventually("the payment is saved", is_saved).await;
         payment.kill().await.unwrap();
@@ -84,7 +104,7 @@ impl Person {
     }
 }
 
-fn again<'a>(command: &[&'a str]) -> Vec<&'a str> {
+pub(super) fn again<'a>(command: &[&'a str]) -> Vec<&'a str> {
     [command, &["--again"]].concat()
 }
 

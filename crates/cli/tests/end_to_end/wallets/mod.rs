@@ -2,22 +2,27 @@
 
 mod answers;
 mod books;
+mod cancels;
 mod controls;
 mod devices;
 mod finality;
 mod liars;
+mod lists;
 mod losses;
 mod merchants;
 mod names;
 mod notices;
 mod payments;
 mod payouts;
+mod payrolls;
 mod phones;
 mod phrases;
+mod refunds;
 mod serving;
 mod slow_links;
 mod thefts;
 mod twice;
+mod typed;
 mod waits;
 
 use std::{fs, path::PathBuf, process::Stdio};

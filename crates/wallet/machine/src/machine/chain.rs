@@ -7,7 +7,7 @@ use tally_kernel::SignedIntent;
 use tally_protocol::{CheckedReceipt, IntentId, MAX_NOTES, Reference};
 
 use super::{
-    Core,
+    Core, Exposure,
     calls::Lane,
     orders::{Stage, Voiding},
     paths::Inputs,
@@ -134,6 +134,8 @@ pub(super) struct Chain {
     pub dead_through: Serial,
     /// The last attempt that left the device with an order in it.
     pub last_exposed: Serial,
+    /// Bounds the attempts that an earlier run sent, which this one cannot build on.
+    pub earlier_run: Exposure,
     /// Dropped from the chain, but they may commit all the same.
     abandoned: VecDeque<(IntentId, Serial)>,
     /// Attempts that came to nothing since the last commit, and whether one has just now.
@@ -159,6 +161,10 @@ pub(super) struct Chain {
 impl Chain {
     pub fn next_serial(&mut self) -> Serial {
         self.built += 1;
+        self.last_serial()
+    }
+
+    pub fn last_serial(&self) -> Serial {
         EARLIER_RUN + self.built
     }
 
@@ -231,8 +237,8 @@ impl Step<'_> {
         self.work.drop_attempts_from(self.core, from);
     }
 
-    /// The account's next transaction is `id`. Returns whether this wallet built it.
-    pub fn advance_chain(&mut self, id: IntentId) -> bool {
+    /// The account's next transaction is `id`. Gives its serial, if this wallet built it.
+    pub fn advance_chain(&mut self, id: IntentId) -> Option<Serial> {
         let lost_a_race = self.work.chain.setbacks > 0 || !self.work.chain.attempts.is_empty();
         let serial = match self.work.chain.attempts.pop_front_if(|it| it.id() == id) {
             Some(attempt) => {
@@ -259,6 +265,6 @@ impl Step<'_> {
         chain.outrun = serial.map_or(chain.outrun.saturating_add(lost_a_race.into()), |_| 0);
         (chain.setbacks, chain.needs_pause, chain.not_before) = Default::default();
         (chain.device_refused, chain.pool_refused) = (false, false);
-        serial.is_some()
+        serial
     }
 }

@@ -7,7 +7,7 @@ use tally_protocol::{CheckedHeader, SignedHeader};
 use tally_timing::SLOWEST_ANSWER;
 
 use super::{
-    BlockMark, CallId, Change, Core, Event, Progress,
+    BlockMark, CallId, Change, Core, Event, Limit, Progress,
     calls::{Lane, Question},
     chain::Serial,
     clock::to_ms,
@@ -209,6 +209,10 @@ impl Step<'_> {
     /// The refusal is for the answer that showed the loss.
     pub fn start_over(&mut self) -> Refusal {
         self.drop_attempts(0);
+        if !self.core.is_alone {
+            // The void that stopped one may be gone.
+            (self.work.orders).owe_voids(|it| it.limit == Limit::Cancelled);
+        }
         let lost_generation = self.core.kept_generation();
         let old = mem::take(&mut self.core.progress);
         // A lost transaction no longer stands in the way of its rivals.

@@ -8,7 +8,8 @@
 //!   attempts, or on a state whose records it has all read, which ends the orders in them.
 //! - An order fails only on a checked account proof that shows no unread transaction, when no
 //!   branch that holds it can commit. A server's "never" only sends the wallet to look.
-//! - Another device may hold the same key, so a transaction voids it before the order fails.
+//! - Another device may hold the same key, so a transaction voids it before the order fails. A void
+//!   ends only the tries that came before it, so each cancel makes its own.
 //!
 //! `docs/wallet-rules.md` has them all, and `tests/rules` searches a model of them.
 
@@ -29,6 +30,7 @@ mod paths;
 mod plan;
 mod saved;
 mod settle;
+mod stops;
 mod types;
 mod verdicts;
 mod work;
@@ -111,6 +113,7 @@ impl Wallet {
         }
         let work = wallet.work.insert(Box::default());
         work.chain.last_exposed = EARLIER_RUN;
+        work.chain.earlier_run = core.progress.exposure;
         if core.progress.rereading {
             work.read_everything(core);
         } else if !saved.orders.is_empty() {
@@ -122,6 +125,11 @@ impl Wallet {
                 Limit::Unmeasured => (Stage::Dormant, u64::MAX),
                 Limit::Deadline(deadline_ms) => (Stage::Waiting, deadline_ms),
                 Limit::Cancelled => (Stage::Doomed(Failure::Cancelled), 0),
+                Limit::Withdrawn => (Stage::Doomed(Failure::Withdrawn), 0),
+            };
+            let voiding = match limit {
+                Limit::Withdrawn => Voiding::Needless,
+                _ => Voiding::Owed,
             };
             work.orders.push(Pending {
                 limit,
@@ -129,7 +137,8 @@ impl Wallet {
                 stage,
                 exposure: core.progress.exposure,
                 sent_in: EARLIER_RUN,
-                ..Pending::new(order, core.next_call, Voiding::Owed)
+                cancelled_after: (limit == Limit::Cancelled).then_some(EARLIER_RUN),
+                ..Pending::new(order, core.next_call, voiding)
             });
         }
         wallet
@@ -185,7 +194,14 @@ impl Wallet {
     }
 
     pub fn pending(&self, key: &Key) -> Option<&Order> {
-        Some(&self.work.as_ref()?.orders.get(key)?.order)
+        let pending = self.work.as_ref()?.orders.get(key);
+        pending.filter(|it| !it.is_bare).map(|it| &it.order)
+    }
+
+    /// The orders that have no outcome yet, oldest first.
+    pub fn unfinished(&self) -> impl Iterator<Item = &Order> {
+        let orders = self.work.iter().flat_map(|work| work.orders.all());
+        orders.map(|it| &it.order)
     }
 
     /// Whether a reply to `call` would still be of use.
@@ -224,30 +240,9 @@ impl Wallet {
         };
     }
 
-    /// Promises that no other device is given this one's keys, or has to get past its claims. An
-    /// order then fails with no transaction, even while the pool is down, and claims leave no gaps.
-    ///
-    /// It is off because a broken promise lets another device pay what this one has called failed.
-    /// Turn it on in an app that draws its own keys and shows them to nobody. See
-    /// `journal/wallet-void-keys.md`.
-    pub fn set_alone(&mut self) {
-        self.core.is_alone = true;
-        let orders = self.work.iter().flat_map(|work| work.orders.all());
-        for key in orders.map(|it| it.order.key.clone()).collect::<Vec<_>>() {
-            self.keep_local(&key);
-        }
-    }
-
-    /// Lets an unfinished order fail without voiding its key, until the wallet is loaded again. It
-    /// is for a key that no other device knows, or whose failure the caller does not call final.
-    pub fn keep_local(&mut self, key: &Key) {
-        if let Some(work) = &mut self.work {
-            work.orders.update(key, |it| it.voiding = Voiding::Needless);
-        }
-    }
-
     /// Takes an order, which ends in one `Committed` or `Failed` event. Repeating an unfinished
-    /// order changes nothing, except that it wakes one that was loaded with [`Limit::Unmeasured`].
+    /// order wakes one that was loaded with [`Limit::Unmeasured`], and undoes
+    /// [`keep_local`](Self::keep_local). An order under a key that is being voided fails with it.
     ///
     /// The caller must not give a key that is paid, whether such an event said so or a `Settled`
     /// one, nor a failed or voided one unless its user asks for a new try: remembering those is the
@@ -258,7 +253,16 @@ impl Wallet {
             &mut self.work.get_or_insert_default().orders,
             order.key.clone(),
         );
+        let voiding = self.core.voiding();
+        orders.update(&key, |known| {
+            if known.voiding == Voiding::Needless && !known.was_stopped() {
+                known.voiding = voiding;
+            }
+        });
         match orders.get(&key) {
+            Some(known) if known.is_bare => {
+                orders.update(&key, |it| (it.order, it.is_bare) = (order, false));
+            }
             Some(known) if known.order.action != order.action => {
                 return Err(OrderError::KeyReused(key));
             }
@@ -270,55 +274,11 @@ impl Wallet {
                 });
             }
             None if orders.len() >= MAX_ORDERS => return Err(OrderError::TooManyOrders),
-            None => orders.push(Pending::new(
-                order,
-                self.core.next_call,
-                self.core.voiding(),
-            )),
+            None => orders.push(Pending::new(order, self.core.next_call, voiding)),
         }
         orders.unsaved.push(key.clone());
         orders.unmeasured.push(key);
         Ok(())
-    }
-
-    /// Stops an unfinished order, and says whether there is one. A transaction voids its key, and
-    /// races any attempt with it for the nonce. The order ends as `Committed` if such an attempt wins.
-    pub fn cancel(&mut self, key: &Key) -> bool {
-        self.stop(key, Failure::Cancelled, self.core.voiding())
-    }
-
-    /// Like [`cancel`](Self::cancel), but on this device alone. The key stays good.
-    pub fn withdraw(&mut self, key: &Key) -> bool {
-        self.stop(key, Failure::Withdrawn, Voiding::Needless)
-    }
-
-    /// Voids the key of an order that has failed on this device alone. It then fails once more.
-    pub fn void(&mut self, order: Order, failure: Failure) {
-        let (key, since) = (order.key.clone(), self.core.next_call);
-        let work = self.work.get_or_insert_default();
-        if work.orders.get(&key).is_none() {
-            work.orders.push(Pending {
-                // So that nothing saves it as unfinished: the store has its answer.
-                limit: Limit::Cancelled,
-                ..Pending::new(order, since, Voiding::Owed)
-            });
-            work.doom(&mut self.core, &key, failure);
-        }
-    }
-
-    fn stop(&mut self, key: &Key, failure: Failure, voiding: Voiding) -> bool {
-        let Some(work) = &mut self.work else {
-            return false;
-        };
-        let stop = |it: &mut Pending| {
-            // A key that is being voided stays so.
-            if !(matches!(it.stage, Stage::Doomed(_)) && it.voiding.is_due()) {
-                it.voiding = voiding;
-            }
-        };
-        let known = work.orders.stop(key, stop);
-        work.doom(&mut self.core, key, failure);
-        known
     }
 
     /// Lets the `sync` or the `Rotate` order that follows use later generations' keys. They are

@@ -6,7 +6,7 @@ use std::{
 };
 
 use super::{CallId, Exposure, Limit, OpenOrder, chain::Serial};
-use crate::{Failure, Key, Order, Time};
+use crate::{Action, Failure, Key, Order, Time};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -45,6 +45,11 @@ pub(super) struct Pending {
     pub latest_ms: u64,
     pub stage: Stage,
     pub voiding: Voiding,
+    /// It was cancelled, and only a void that this wallet builds after this attempt will do. Any
+    /// other may be older than a new try on another device.
+    pub cancelled_after: Option<Serial>,
+    /// It is no order, and is here only to void a key whose answer the store has.
+    pub is_bare: bool,
     /// The first call that was made after the order came, or after it was doomed.
     pub since: CallId,
     pub exposure: Exposure,
@@ -62,10 +67,30 @@ impl Pending {
             latest_ms: u64::MAX,
             stage: Stage::Waiting,
             voiding,
+            cancelled_after: None,
+            is_bare: false,
             since,
             exposure: Exposure::default(),
             sent_in: 0,
         }
+    }
+
+    pub fn bare(key: Key, since: CallId) -> Self {
+        let nothing = Order {
+            key,
+            action: Action::Redeem(0),
+            give_up_at: Time::ZERO,
+        };
+        Self {
+            limit: Limit::Cancelled,
+            is_bare: true,
+            ..Self::new(nothing, since, Voiding::Owed)
+        }
+    }
+
+    /// Whether a cancel, a void or a withdrawal has decided if its key is to be voided.
+    pub fn was_stopped(&self) -> bool {
+        matches!(self.limit, Limit::Cancelled | Limit::Withdrawn)
     }
 
     /// What decides the sets that it is in.
@@ -119,9 +144,9 @@ impl Orders {
         self.all.get(self.places.get(key)?)
     }
 
-    /// In their order of arrival.
+    /// In their order of arrival, without the bare ones.
     pub fn all(&self) -> impl Iterator<Item = &Pending> {
-        self.all.values()
+        self.all.values().filter(|it| !it.is_bare)
     }
 
     pub fn any(&self, test: impl Fn(&Order) -> bool) -> bool {
@@ -133,7 +158,9 @@ impl Orders {
         let places: BTreeSet<_> = keys.iter().filter_map(|key| self.places.get(key)).collect();
         places
             .into_iter()
-            .map(|it| self.all[it].to_open())
+            .map(|it| &self.all[it])
+            .filter(|it| !it.is_bare)
+            .map(Pending::to_open)
             .collect()
     }
 
@@ -175,23 +202,29 @@ impl Orders {
         Some(result)
     }
 
-    /// Has the store learn that no later run may go on with it. Returns whether it is here.
-    pub fn stop(&mut self, key: &Key, change: impl FnOnce(&mut Pending)) -> bool {
-        let limit = self.update(key, |it| {
-            change(it);
-            mem::replace(&mut it.limit, Limit::Cancelled)
+    /// Has the store learn that no later run may go on with it. A cancel outranks a withdrawal.
+    pub fn stop(&mut self, key: &Key, limit: Limit) {
+        let is_new = self.update(key, |it| {
+            it.limit != Limit::Cancelled && mem::replace(&mut it.limit, limit) != limit
         });
-        if limit.is_some_and(|it| it != Limit::Cancelled) {
+        if is_new == Some(true) {
             self.unsaved.push(key.clone());
         }
-        limit.is_some()
     }
 
-    pub fn remove(&mut self, key: &Key) -> Option<Order> {
+    pub fn remove(&mut self, key: &Key) -> Option<Pending> {
         let place = self.places.remove(key)?;
         let pending = self.all.remove(&place)?;
         self.unlist(place, pending.listing());
-        Some(pending.order)
+        Some(pending)
+    }
+
+    /// Has each doomed order that `test` picks wait for a void of its key.
+    pub fn owe_voids(&mut self, test: impl Fn(&Pending) -> bool) {
+        let picked = self.doomed().filter(|it| test(it));
+        for key in picked.map(|it| it.order.key.clone()).collect::<Vec<_>>() {
+            self.update(&key, |it| it.voiding = Voiding::Owed);
+        }
     }
 
     /// Counts each order as last sent in `serial`, and gives the exposure of them all.

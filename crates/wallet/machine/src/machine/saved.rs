@@ -91,7 +91,10 @@ pub enum Limit {
     Unmeasured,
     /// Its give-up time, on the chain clock.
     Deadline(u64),
+    /// It was cancelled, or its key was voided. A later run voids the key before the order fails.
     Cancelled,
+    /// See [`Wallet::withdraw`](super::Wallet::withdraw). A later run drops it, and its key stays good.
+    Withdrawn,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

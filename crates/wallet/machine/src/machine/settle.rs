@@ -8,11 +8,13 @@ use tally_protocol::{CheckedReceipt, Intent};
 
 use super::{
     BlockMark, Change, Done, Event, HeldNote, Settled,
+    chain::Serial,
+    orders::Pending,
     work::{Step, unsound},
 };
 use crate::{
-    Action, Failure, Key,
-    record::{Envelope, Record},
+    Failure,
+    record::{Envelope, Record, take_voids},
 };
 
 /// A committed transaction whose record has been read.
@@ -109,11 +111,11 @@ impl Step<'_> {
                 self.core.keys.through(self.core.kept_generation()),
             ));
         }
-        let own = self.advance_chain(opened.intent.id());
+        let serial = self.advance_chain(opened.intent.id());
+        let own = serial.is_some();
         self.work.turn.is_shared |= !own;
         let mut orders = self.orders_of(&opened);
-        let voids = orders.extract_if(.., |it| it.action == Action::Rotate && !rotated);
-        let voided = voids.map(|it| it.key).collect();
+        let voided = take_voids(&mut orders, rotated);
         self.hold_reclaimable(&opened, &orders);
         let settled = Arc::new(Settled {
             intent: opened.intent,
@@ -128,7 +130,7 @@ impl Step<'_> {
         if state.nonce == 1 {
             self.resume_voiding();
         }
-        self.end_orders(&settled);
+        self.end_orders(&settled, serial);
         self.consume_notes(&settled);
         self.narrow_exposure();
         self.save_progress();
@@ -136,14 +138,14 @@ impl Step<'_> {
         true
     }
 
-    fn end_orders(&mut self, settled: &Arc<Settled>) {
+    fn end_orders(&mut self, settled: &Arc<Settled>, own: Option<Serial>) {
         let mut commitments = settled.intent.outputs().map(|output| output.commitment);
         for done in &settled.orders {
             let note = done.note.as_ref().and_then(|_| commitments.next());
-            let Some(order) = self.work.orders.remove(&done.key) else {
+            let Some(Pending { order, is_bare, .. }) = self.work.orders.remove(&done.key) else {
                 continue;
             };
-            self.tell(if order.action == done.action {
+            self.tell(if is_bare || order.action == done.action {
                 Event::Committed {
                     key: order.key,
                     note,
@@ -157,7 +159,7 @@ impl Step<'_> {
             });
         }
         for key in &settled.voided {
-            self.voided(key, settled.own);
+            self.voided(key, own);
         }
         if self.work.orders.doomed().any(|it| !it.voiding.is_due()) {
             self.work.account.read_by(self.now);
@@ -179,18 +181,7 @@ impl Step<'_> {
     }
 
     fn orders_of(&self, opened: &Opened) -> Vec<Done> {
-        let mut notes = opened
-            .envelope
-            .notes(&self.core.keys, &opened.record)
-            .into_iter();
-        let done = |(key, action): &(Key, Action)| Done {
-            key: key.clone(),
-            action: action.clone(),
-            note: matches!(action, Action::Pay(_))
-                .then(|| notes.next())
-                .flatten(),
-        };
-        opened.record.orders.iter().map(done).collect()
+        opened.envelope.orders(&self.core.keys, &opened.record)
     }
 
     /// Takes the positions of the reclaimable notes that the wallet's own receipts left open.

@@ -16,12 +16,13 @@ use crate::{Failure, Key, Time};
 pub(super) const DEADLINE_SLACK: Duration = tally_timing::SLOWEST_ROUND_TRIP;
 
 impl Work {
-    /// The order gets no new attempt. One that is doomed already keeps its first cause.
+    /// The order gets no new attempt. One that is doomed already keeps its first cause, unless that
+    /// is a withdrawal, which is no answer.
     pub fn doom(&mut self, core: &mut Core, key: &Key, failure: Failure) {
         match self.orders.get(key).map(|it| it.stage) {
+            Some(Stage::Waiting | Stage::Dormant | Stage::Doomed(Failure::Withdrawn)) => {}
             None | Some(Stage::Doomed(_)) => return,
             Some(Stage::Riding(serial)) => self.drop_attempts_from(core, serial),
-            Some(Stage::Waiting | Stage::Dormant) => {}
         }
         self.orders.update(key, |pending| {
             (pending.stage, pending.since) = (Stage::Doomed(failure), core.next_call);
@@ -102,26 +103,34 @@ impl Step<'_> {
     fn fail(&mut self, key: &Key) {
         let found = self.work.orders.get(key).map(|it| (it.stage, it.voiding));
         if let Some((Stage::Doomed(cause), voiding)) = found
-            && let Some(order) = self.work.orders.remove(key)
+            && let Some(ended) = self.work.orders.remove(key)
         {
             let failure = match voiding {
                 Voiding::Impossible => Failure::Unfunded,
                 _ => cause,
             };
-            self.save(Change::Failed(order, failure));
+            if !ended.is_bare {
+                self.save(Change::Failed(ended.order, failure));
+            }
             let key = key.clone();
             self.tell(Event::Failed { key, failure });
         }
     }
 
-    /// A committed transaction voids `key`. If this wallet built it, no attempt with the key is
-    /// left. Otherwise a later one, yet to be read, may have paid it on a new try.
-    pub fn voided(&mut self, key: &Key, own: bool) {
-        if own {
+    /// A committed transaction voids `key`. If this wallet built it, as the attempt `own`, no
+    /// attempt with the key is left. Otherwise a later one, yet to be read, may have paid it on a
+    /// new try.
+    pub fn voided(&mut self, key: &Key, own: Option<Serial>) {
+        let cancelled_after = self.work.orders.get(key).and_then(|it| it.cancelled_after);
+        if cancelled_after.is_some_and(|after| own.is_none_or(|serial| serial <= after)) {
+            return;
+        }
+        if own.is_some() {
             self.fail(key);
         }
+        (self.work.orders).update(key, |it| it.voiding = Voiding::Needless);
         // A restart would not read this transaction again.
-        (self.work.orders).stop(key, |it| it.voiding = Voiding::Needless);
+        self.work.orders.stop(key, Limit::Cancelled);
         self.doom(key, Failure::Voided);
     }
 
@@ -152,16 +161,7 @@ impl Step<'_> {
 
     /// The account has been opened after all.
     pub fn resume_voiding(&mut self) {
-        let orders = self
-            .work
-            .orders
-            .doomed()
-            .filter(|it| it.voiding == Voiding::Impossible);
-        for key in orders.map(|it| it.order.key.clone()).collect::<Vec<_>>() {
-            self.work
-                .orders
-                .update(&key, |it| it.voiding = Voiding::Owed);
-        }
+        (self.work.orders).owe_voids(|it| it.voiding == Voiding::Impossible);
     }
 
     /// Keeps orders that a later run loads from waiting for attempts that are dead.

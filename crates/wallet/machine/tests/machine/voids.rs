@@ -1,11 +1,13 @@
 //! What one device of an account does to the others: it voids keys, and leaves them room.
 
+use std::time::Duration;
+
 use tally_api::{Call, Cause, Refusal};
-use tally_wallet_machine::{Action, Event, Failure, MAX_KEY_BYTES, Order, Payment};
+use tally_wallet_machine::{Action, Event, Failure, MAX_KEY_BYTES, Payment};
 
 use crate::{
     chain::OPENING_BALANCE,
-    world::{BLOCK, Fate, SECOND, World, key},
+    world::{BLOCK, Device, Fate, SECOND, World, is_attempt, key},
 };
 
 #[test]
@@ -180,13 +182,9 @@ fn a_failure_that_is_being_voided_is_never_saved_as_unfinished() {
     for is_voided_elsewhere in [false, true] {
         let mut world = World::new();
         let (mut phone, mut tablet) = (world.device(0), world.device(0));
-        let rent = Order {
-            key: key("rent"),
-            action: Action::Pay(Payment::new(world.keys(1).address(), 5)),
-            give_up_at: world.now,
-        };
+        let rent = key("rent");
         if is_voided_elsewhere {
-            tablet.void(rent.clone(), Failure::Overdraft);
+            tablet.void(&rent, Failure::Overdraft);
             world.finish(&mut [&mut tablet]);
         }
         world.chain.pool_wait = Some(30 * SECOND);
@@ -199,9 +197,92 @@ fn a_failure_that_is_being_voided_is_never_saved_as_unfinished() {
                 _ => Fate::Swallow,
             }
         });
-        phone.void(rent, Failure::Overdraft);
+        phone.void(&rent, Failure::Overdraft);
         assert!(is_voided_elsewhere || phone.cancel(&key("rent")));
         world.run(4, &mut [&mut phone]);
         assert_eq!(phone.store.saved().orders, []);
+    }
+}
+
+/// The phone's `rent` has failed as an overdraft, and the account can now pay it.
+fn after_a_failure(world: &mut World, phone: &mut Device) -> Action {
+    let mut friend = world.device(1);
+    let rent = Action::Pay(Payment::new(friend.address(), OPENING_BALANCE + 1));
+    world.order(phone, "rent", rent.clone());
+    world.finish(&mut [phone]);
+    assert_eq!(phone.outcome("rent"), Some(Err(Failure::Overdraft)));
+    world.pay(&mut friend, "top-up", phone.address(), 9);
+    phone.events.clear();
+    rent
+}
+
+#[test]
+fn a_cancel_that_reads_an_old_void_still_stops_the_new_try_that_followed_it() {
+    for restarts in [false, true] {
+        let mut world = World::new();
+        let (mut phone, mut tablet) = (world.device(0), world.device(0));
+        let rent = after_a_failure(&mut world, &mut phone);
+        for device in [&mut phone, &mut tablet] {
+            device.network = Box::new(|_| Fate::Swallow);
+            world.order(device, "rent", rent.clone());
+            world.run(1, &mut [device]);
+        }
+        assert!(tablet.cancel(&key("rent")));
+        if restarts {
+            world.run(1, &mut [&mut tablet]);
+            tablet = tablet.restarted();
+            tablet.keep_local(&key("rent"));
+        }
+        for device in [&mut tablet, &mut phone] {
+            device.network = Box::new(|_| Fate::Deliver);
+            device.break_connection(world.now);
+            world.finish(&mut [device]);
+        }
+        assert_eq!(tablet.outcome("rent"), Some(Err(Failure::Cancelled)));
+        assert_eq!(phone.outcome("rent"), Some(Err(Failure::Voided)));
+    }
+}
+
+#[test]
+fn a_cancel_does_not_count_its_own_devices_earlier_void() {
+    let mut world = World::new();
+    let (mut phone, mut tablet) = (world.device(0), world.device(0));
+    let rent = Action::Pay(Payment::new(world.keys(1).address(), 5));
+    world.order_until(&mut tablet, "rent", rent.clone(), Duration::ZERO);
+    tablet.network = Box::new(|call| match is_attempt(call) {
+        true => Fate::Late(10 * SECOND),
+        false => Fate::Deliver,
+    });
+    world.run(4, &mut [&mut tablet]);
+    phone.sync();
+    world.finish(&mut [&mut phone]);
+    assert!(phone.store.voided.contains(&key("rent")));
+
+    world.order(&mut phone, "rent", rent);
+    assert!(tablet.cancel(&key("rent")), "its receipt is on its way");
+    world.finish(&mut [&mut tablet]);
+    world.finish(&mut [&mut phone]);
+    assert_eq!(phone.outcome("rent"), Some(Err(Failure::Voided)));
+}
+
+#[test]
+fn a_withdrawal_voids_nothing_after_a_restart_and_a_cancel_outranks_it() {
+    for (cancels, restarts) in [(false, true), (true, false), (true, true)] {
+        let mut world = World::new();
+        let mut phone = world.device(0);
+        phone.network = Box::new(|_| Fate::Swallow);
+        world.tap(&mut phone, "k", world.keys(1).address(), 5);
+        assert!(phone.withdraw(&key("k")));
+        assert!(!cancels || phone.cancel(&key("k")) && phone.withdraw(&key("k")));
+        world.run(1, &mut [&mut phone]);
+        if restarts {
+            phone = phone.restarted();
+        }
+        phone.network = Box::new(|_| Fate::Deliver);
+        phone.break_connection(world.now);
+        world.finish(&mut [&mut phone]);
+        let cause = [Failure::Withdrawn, Failure::Cancelled][usize::from(cancels)];
+        assert_eq!(phone.outcome("k"), Some(Err(cause)));
+        assert_eq!(phone.store.voided.len(), usize::from(cancels));
     }
 }

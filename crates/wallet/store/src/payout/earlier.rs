@@ -2,16 +2,58 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use super::{PayoutError, Row};
-use crate::{Action, Book, Error, Fate, Key, Payment, StoredOrder};
+use tally_protocol::Genesis;
+
+use super::{Objection, Row};
+use crate::{Action, Book, Commit, Error, Fate, Key, Payment, StoredOrder, shell::folded};
 
 /// Longer than a weekend, and shorter than a weekly payroll.
 const RECENT: Duration = Duration::from_secs(3 * 24 * 3600);
 
 /// The payout that a key of the form `NAME:n` belongs to.
 pub(crate) fn payout_of(key: &Key) -> Option<&str> {
-    let (name, index) = key.as_str().rsplit_once(':')?;
-    index.parse::<usize>().is_ok().then_some(name)
+    split_row_key(key.as_str()).map(|(name, _)| name)
+}
+
+pub(super) fn split_row_key(key: &str) -> Option<(&str, usize)> {
+    let (name, index) = key.rsplit_once(':')?;
+    Some((name, index.parse().ok()?))
+}
+
+/// Where the last three days begin. Any date can be wrong, and none can hurry the blocks, so a
+/// payment is older only if both the date and the count of blocks say so.
+#[derive(Clone, Copy)]
+pub(super) struct Recent {
+    height: u64,
+    time_ms: u64,
+}
+
+impl Recent {
+    pub fn before(genesis: &Genesis, height: u64, now_ms: u64) -> Self {
+        let fewest_blocks = RECENT.as_millis() / genesis.longest_interval().as_millis();
+        Self {
+            height: height.saturating_sub(fewest_blocks as u64),
+            time_ms: now_ms.saturating_sub(RECENT.as_millis() as u64),
+        }
+    }
+
+    fn holds(self, commit: &Commit) -> bool {
+        commit.height >= self.height || commit.time_ms >= self.time_ms
+    }
+}
+
+/// Another payout whose name differs from `name` only in capitals or outer spaces, however old.
+pub(super) fn find_other_spelling(book: &Book, name: &str) -> Result<Option<Objection>, Error> {
+    let (wanted, mut last, mut found) = (folded(name), String::new(), None);
+    book.committed_keys_under("", |key| {
+        if let Some((other, _)) = split_row_key(key).filter(|(it, _)| *it != last && *it != name) {
+            last = other.to_owned();
+            if folded(other) == wanted {
+                found = Some(Objection::Misspelt(last.clone()));
+            }
+        }
+    })?;
+    Ok(found)
 }
 
 /// The order as a row of another payout than `name`, if it is or may yet be paid.
@@ -29,9 +71,9 @@ pub(super) fn find_earlier_form(
     book: &Book,
     name: &str,
     rows: &[(Key, Row)],
-) -> Result<Option<PayoutError>, Error> {
+) -> Result<Option<Objection>, Error> {
     if let Some(other) = book.unfinished_payout()?.filter(|it| it != name) {
-        return Ok(Some(PayoutError::AnotherUnfinished(other)));
+        return Ok(Some(Objection::AnotherUnfinished(other)));
     }
     // By recipient alone: an edit may change any amount or memo, and may come at any time.
     let first_rows: HashMap<_, _> = (rows.iter().rev())
@@ -40,30 +82,28 @@ pub(super) fn find_earlier_form(
     book.find_newest_order(|order| {
         let (name, payment) = rival(order, name)?;
         let (row, name) = (*first_rows.get(&payment.to.account)?, name.to_owned());
-        Some(PayoutError::Repeats { row, name })
+        Some(Objection::Repeats { row, name })
     })
 }
 
 /// A name that is mistyped, or given only the second time, would pay every row again.
-/// `now_ms` is the newest block's time, so the device's clock plays no part.
 pub(super) fn find_recent_copy(
     book: &Book,
     name: &str,
     rows: &[(Key, Row)],
-    now_ms: u64,
-) -> Result<Option<PayoutError>, Error> {
-    let since_ms = now_ms.saturating_sub(RECENT.as_millis() as u64);
+    recent: Recent,
+) -> Result<Option<Objection>, Error> {
     let first_rows: HashMap<_, _> = (rows.iter().rev())
         .map(|(_, Row { number, payment })| ((payment.to.account, payment.amount), *number))
         .collect();
     let found = book.find_newest_order(|order| {
-        if matches!(&order.fate, Fate::Committed(commit) if commit.time_ms < since_ms) {
+        if matches!(&order.fate, Fate::Committed(commit) if !recent.holds(commit)) {
             return Some(None);
         }
         let (name, payment) = rival(order, name)?;
         let row = *first_rows.get(&(payment.to.account, payment.amount))?;
         let name = name.to_owned();
-        Some(Some(PayoutError::PaidRecently { row, name }))
+        Some(Some(Objection::PaidRecently { row, name }))
     });
     Ok(found?.flatten())
 }

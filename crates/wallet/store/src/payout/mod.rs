@@ -4,22 +4,30 @@ mod amount;
 mod cells;
 mod currency;
 mod earlier;
+mod error;
 mod sheet;
+mod standing;
 #[cfg(test)]
 mod tests;
 
 use std::{collections::VecDeque, sync::Arc};
 
 use tally_protocol::{MAX_NOTES, Namespace, encode};
+use tally_timing::unix_time;
 
 pub(crate) use self::earlier::payout_of;
-use self::earlier::{find_earlier_form, find_recent_copy};
 pub use self::{
     amount::{AmountError, parse_amount},
+    error::{Objection, PayoutError},
     sheet::{Problems, Row, SheetError, read_sheet},
 };
+use self::{
+    earlier::{Recent, find_earlier_form, find_other_spelling, find_recent_copy},
+    standing::Standing,
+};
 use crate::{
-    Action, Error, Failure, Fate, Key, OpenWallet, OrderError, Placed, shell::CheckedHistory,
+    Action, Error, Failure, Key, OpenWallet, OrderError, Placed, Terms,
+    shell::{CheckedHistory, Prepared},
 };
 
 /// Payments that are given to the wallet, and saved, together.
@@ -27,45 +35,7 @@ const BATCH: usize = 8 * MAX_NOTES;
 /// Payments in the wallet at once: as many as the longest chain of transactions holds.
 const WINDOW: usize = 64 * MAX_NOTES;
 
-#[derive(Debug, Clone, thiserror::Error)]
-pub enum PayoutError {
-    #[error(
-        "nothing was paid: payout {0} is unfinished. To finish it, give its name as the key. Any other key pays every row of this file"
-    )]
-    AnotherUnfinished(String),
-    #[error(
-        "nothing was paid: row {row} is for someone whom payout {name} has paid, so this file needs a key. To mend or extend that payout, give its name. A new name pays every row of this file"
-    )]
-    Repeats { row: usize, name: String },
-    #[error(
-        "nothing was paid, because these rows have moved or changed since they were paid:\n{0}"
-    )]
-    Changed(Problems),
-    #[error(
-        "nothing was paid: payout {name} paid the amount in row {row} to the same recipient in the last three days. To finish, mend or extend that payout, give its name as the key. To pay these rows once more, add --again"
-    )]
-    PaidRecently { row: usize, name: String },
-    #[error(
-        "nothing was paid now: payout {0} has paid every row of this file. To pay them once more, as for another month, give a new name as the key"
-    )]
-    AllPaidBefore(String),
-    #[error(
-        "stopped at row {row}, which has no receipt yet: {why}. Run the same payout again to finish it"
-    )]
-    Stopped { row: usize, why: String },
-    #[error(
-        "stopped after paying {paid} rows, because another device is paying another form of this payout. Of the rest, {why}"
-    )]
-    Rival { paid: usize, why: Box<Self> },
-    #[error(
-        "every other row is paid, and these were cancelled. To pay them after all, give the payout's name as the key and add --again:\n{0}"
-    )]
-    Cancelled(Problems),
-    #[error(transparent)]
-    Wallet(#[from] Error),
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, serde::Serialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, serde::Serialize)]
 pub struct Summary {
     /// Payment `n`, counted from 1, has the idempotency key `NAME:n`.
     pub name: String,
@@ -85,8 +55,8 @@ pub enum Name {
     /// A hash of the payments, so that the same ones are never paid again.
     Automatic,
     Given(String),
-    /// Its rows are meant to be paid even if they were cancelled, or another payout has just paid
-    /// the same.
+    /// Its rows are meant to be paid even if they were cancelled before this run, or another payout
+    /// has just paid the same.
     Again(String),
 }
 
@@ -98,6 +68,7 @@ pub struct Payout<'a> {
     unpaid: Arc<[(Key, Row)]>,
     cancelled: Problems,
     checked: CheckedHistory,
+    prepared: Prepared,
     pub summary: Summary,
 }
 
@@ -117,65 +88,91 @@ impl<'a> Payout<'a> {
             .collect::<Result<_, OrderError>>()
             .map_err(Error::from)?;
 
-        Self::check_rows(wallet, naming, name, rows).await
-    }
-
-    async fn check_rows(
-        wallet: &'a OpenWallet,
-        naming: Name,
-        name: String,
-        rows: Arc<[(Key, Row)]>,
-    ) -> Result<Self, PayoutError> {
-        let (unfinished, finished_now) = finish_what_is_left(wallet).await?;
-        wallet.sync().await?;
-        let checked = wallet.payout_history().await?;
-        let funds = wallet.balance().await?;
-        let again = matches!(naming, Name::Again(_));
-        let (unpaid, cancelled) = unpaid_of(wallet, rows.clone(), again).await?;
-        let unpaid: Arc<[_]> = unpaid.into();
-        let (own, left) = (name.clone(), unpaid.clone());
-        let refusal = match naming {
-            Name::Automatic if unpaid.is_empty() && cancelled.0.is_empty() => {
-                (unfinished.as_ref() != Some(&name)).then_some(PayoutError::AllPaidBefore(own))
+        let new_try = match naming {
+            Name::Again(_) => {
+                let keys = rows.iter().map(|(key, _)| key.clone());
+                Some(wallet.begin_try(keys.collect()).await?)
             }
-            Name::Automatic => {
-                wallet
-                    .read(move |it| find_earlier_form(it, &own, &left))
-                    .await?
-            }
-            Name::Given(_) => {
-                let now_ms = wallet.newest_date_ms().await?;
-                wallet
-                    .read(move |it| find_recent_copy(it, &own, &left, now_ms))
-                    .await?
-            }
-            Name::Again(_) => None,
+            _ => None,
         };
-        refusal.map_or(Ok(()), Err)?;
-        funds.check_covers(total(&unpaid))?;
-        let paid = rows.len() - unpaid.len() - cancelled.0.len();
-        let paid_now = match unfinished.as_ref() == Some(&name) {
-            true => finished_now.min(paid),
-            false => 0,
-        };
-        let summary = Summary {
-            name,
-            payments: rows.len(),
-            total: total(&rows),
-            paid_before: paid - paid_now,
-            paid_now,
-            cancelled: cancelled.0.len(),
-            repeat: unpaid.is_empty() && paid_now == 0,
-        };
-        Ok(Self {
+        let mut payout = Self {
+            summary: Summary {
+                name,
+                payments: rows.len(),
+                total: total(&rows),
+                ..Summary::default()
+            },
             wallet,
             naming,
             rows,
-            unpaid,
-            cancelled,
-            checked,
-            summary,
-        })
+            unpaid: Arc::default(),
+            cancelled: Problems::default(),
+            checked: CheckedHistory::default(),
+            prepared: Prepared::default(),
+        };
+        let (unfinished, finished_now) = finish_what_is_left(wallet).await?;
+        let is_own = unfinished.as_ref() == Some(&payout.summary.name);
+        payout.summary.paid_now = if is_own { finished_now } else { 0 };
+        let objection = async {
+            wallet.sync().await?;
+            // A row that only an earlier release called failed is tried again under any name.
+            payout.prepared = wallet.date_try(Terms::RETRY, new_try).await?;
+            payout.check_rows(is_own).await
+        };
+        match objection
+            .await
+            .map_err(|why| interrupted(finished_now, why))?
+        {
+            None => Ok(payout),
+            Some(why) => Err(PayoutError::Refused {
+                paid_now: finished_now,
+                paid_before: payout.summary.paid_before,
+                why,
+            }),
+        }
+    }
+
+    /// Counts what is left, on a wallet that has just caught up.
+    async fn check_rows(&mut self, is_under_way: bool) -> Result<Option<Objection>, Error> {
+        let (wallet, prepared) = (self.wallet, self.prepared);
+        let recipients = self.rows.iter().map(|(_, row)| row.payment.to.account);
+        let name = self.summary.name.clone();
+        self.checked = wallet.payout_history(&name, recipients.collect()).await?;
+        let (funds, (height, date_ms)) = (wallet.balance().await?, wallet.newest_block().await?);
+        let now_ms = date_ms.min(unix_time().as_millis() as u64);
+        let recent = Recent::before(wallet.genesis(), height, now_ms);
+        let (rows, naming) = (self.rows.clone(), self.naming.clone());
+        let standing = wallet.read(move |book| {
+            let mut it = Standing::of(book, &name, &rows, prepared)?;
+            it.objection = match naming {
+                _ if it.objection.is_some() => it.objection,
+                Name::Automatic if it.unpaid.is_empty() && it.cancelled.0.is_empty() => {
+                    (!is_under_way).then_some(Objection::AllPaidBefore(name))
+                }
+                Name::Automatic => find_earlier_form(book, &name, &it.unpaid)?,
+                Name::Given(_) => match find_recent_copy(book, &name, &it.unpaid, recent)? {
+                    None if it.paid == 0 => find_other_spelling(book, &name)?,
+                    copy => copy,
+                },
+                Name::Again(_) => None,
+            };
+            Ok(it)
+        });
+        let standing = standing.await?;
+        let (needed, available) = (total(&standing.unpaid), funds.available());
+        let short = (needed > available.into()).then_some(Objection::Short { needed, available });
+        let summary = &mut self.summary;
+        let paid = match standing.objection {
+            Some(_) => standing.paid,
+            None => summary.payments - standing.unpaid.len() - standing.cancelled.0.len(),
+        };
+        // The network may have lost some that this run paid.
+        summary.paid_now = summary.paid_now.min(paid);
+        summary.paid_before = paid - summary.paid_now;
+        summary.cancelled = standing.cancelled.0.len();
+        summary.repeat = standing.unpaid.is_empty() && summary.paid_now == 0;
+        (self.unpaid, self.cancelled) = (standing.unpaid.into(), standing.cancelled);
+        Ok(standing.objection.or(short))
     }
 
     /// `progress` is called with the number of payments that have a receipt.
@@ -187,22 +184,31 @@ impl<'a> Payout<'a> {
         }
         wallet.set_unfinished_payout(Some(name.clone())).await?;
         while !self.pay_checked_rows(&mut progress).await? {
-            let paid = self.summary.paid_now;
-            self = match Self::check_rows(wallet, self.naming, name.clone(), self.rows).await {
-                Ok(checked) => checked,
-                Err(unknown @ PayoutError::Wallet(Error::Unknown(..))) => return Err(unknown),
-                Err(why) => {
-                    if paid == 0 && unfinished.as_ref() != Some(&name) {
-                        wallet.set_unfinished_payout(unfinished).await?;
-                    }
-                    return Err(PayoutError::Rival {
-                        paid,
-                        why: why.into(),
-                    });
-                }
+            let rivals = self.checked.rivals;
+            let objection = async {
+                self.summary.paid_now += finish_what_is_left(wallet).await?.1;
+                wallet.sync().await?;
+                self.check_rows(true).await
             };
-            self.summary.paid_before = self.summary.paid_before.saturating_sub(paid);
-            self.summary.paid_now += paid;
+            let objection = objection.await;
+            let (paid_now, paid_before) = (self.summary.paid_now, self.summary.paid_before);
+            let Some(why) = objection.map_err(|why| interrupted(paid_now, why))? else {
+                continue;
+            };
+            if paid_now == 0 && unfinished.as_ref() != Some(&name) {
+                wallet.set_unfinished_payout(unfinished).await?;
+            }
+            return Err(match self.checked.rivals > rivals {
+                true => PayoutError::Rival {
+                    paid: paid_now,
+                    why,
+                },
+                false => PayoutError::Refused {
+                    paid_now,
+                    paid_before,
+                    why,
+                },
+            });
         }
         // Every row has its receipt, even if the disk is full. The next run would only look again.
         _ = wallet.set_unfinished_payout(None).await;
@@ -217,7 +223,7 @@ impl<'a> Payout<'a> {
         }
     }
 
-    /// False if another device has paid rows meanwhile, so that the rest must be checked again.
+    /// False if what the rows were checked against has changed, so that they must be checked again.
     async fn pay_checked_rows(
         &mut self,
         mut progress: impl FnMut(usize),
@@ -229,7 +235,9 @@ impl<'a> Payout<'a> {
                 && placed.len() + BATCH <= WINDOW
                 && let Some(batch) = batches.next()
             {
-                let taken = wallet.place_rows(orders(batch), self.checked).await;
+                let taken = wallet
+                    .place_rows(orders(batch), self.checked, self.prepared)
+                    .await;
                 let taken =
                     taken.map_err(|why| match placed.is_empty() && summary.paid_now == 0 {
                         true => why.into(),
@@ -250,11 +258,29 @@ impl<'a> Payout<'a> {
                 ) => {
                     is_whole = false;
                 }
+                // The file has kept the cause for which a row had failed before it was cancelled.
+                Err(Error::Failed(key, _)) if is_void(wallet, &key, self.prepared).await? => {
+                    is_whole = false;
+                }
                 Err(error) => return Err(stopped(row, error)),
             }
             progress(summary.paid_before + summary.paid_now);
         }
-        Ok(is_whole)
+        Ok(is_whole && !wallet.has_lost_blocks_since(self.checked).await)
+    }
+}
+
+async fn is_void(wallet: &OpenWallet, key: &Key, prepared: Prepared) -> Result<bool, Error> {
+    let key = key.clone();
+    wallet
+        .read(move |book| Ok(!prepared.passes(book.voided_at(&key)?)))
+        .await
+}
+
+fn interrupted(paid: usize, why: Error) -> PayoutError {
+    match paid {
+        0 => why.into(),
+        _ => PayoutError::Interrupted { paid, why },
     }
 }
 
@@ -290,37 +316,6 @@ async fn finish_what_is_left(wallet: &OpenWallet) -> Result<(Option<String>, usi
         }
     }
     Ok((name, paid_now))
-}
-
-/// The rows that are still to pay, and those that were cancelled.
-async fn unpaid_of(
-    wallet: &OpenWallet,
-    rows: Arc<[(Key, Row)]>,
-    again: bool,
-) -> Result<(Vec<(Key, Row)>, Problems), PayoutError> {
-    let read = wallet.read(move |book| {
-        let (mut selected, mut changed) = (Vec::new(), Problems::default());
-        let mut cancelled = Problems::default();
-        for (key, row) in rows.iter() {
-            let stored = book.order(key)?.filter(|it| !it.fate.has_failed());
-            if stored
-                .as_ref()
-                .is_some_and(|it| it.action != Action::Pay(row.payment.clone()))
-            {
-                let why = OrderError::KeyReused(key.clone());
-                changed.0.push((row.number, why.to_string()));
-            } else if stored.is_none() && !again && book.is_voided(key)? {
-                cancelled.0.push((row.number, format!("key {key:?}")));
-            } else if !stored.is_some_and(|it| matches!(it.fate, Fate::Committed(_))) {
-                selected.push((key.clone(), row.clone()));
-            }
-        }
-        Ok(((selected, cancelled), changed))
-    });
-    match read.await? {
-        (selected, changed) if changed.0.is_empty() => Ok(selected),
-        (_, changed) => Err(PayoutError::Changed(changed)),
-    }
 }
 
 fn orders(rows: &[(Key, Row)]) -> Vec<(Key, Action)> {

@@ -1,7 +1,7 @@
 use tally_protocol::IntentId;
 
 use super::*;
-use crate::{Commit, Failure, Keys, Payment, Seed, Store};
+use crate::{Commit, Failure, Fate, Keys, Payment, Seed, Store};
 
 #[test]
 fn an_unnamed_file_is_refused_if_any_payout_has_ever_paid_one_of_its_recipients() {
@@ -43,7 +43,7 @@ fn an_unnamed_file_is_refused_if_any_payout_has_ever_paid_one_of_its_recipients(
         let row = |number, payment| (Key::from(number as u64), Row { number, payment });
         let rows = [row(2, payment(9, 10)), row(3, payment(person, amount))];
         match find_earlier_form(store.book(), "edited", &rows).unwrap()? {
-            PayoutError::Repeats { row, name } => Some((row, name)),
+            Objection::Repeats { row, name } => Some((row, name)),
             other => panic!("{other}"),
         }
     };
@@ -54,16 +54,24 @@ fn an_unnamed_file_is_refused_if_any_payout_has_ever_paid_one_of_its_recipients(
     assert_eq!(repeat(2, 10), None, "it was never paid");
     assert_eq!(repeat(4, 10), None, "it was in no payout");
 
-    let copies = |name, amount, hours: u64| {
+    let hours_of_blocks =
+        |hours: u128| hours * 3_600_000 / network.genesis.longest_interval().as_millis();
+    let copies = |amount, hours_by_date: u64, hours_by_blocks| {
         let (number, payment) = (2, payment(1, amount));
         let rows = [(Key::from(1), Row { number, payment })];
-        let found = find_recent_copy(store.book(), name, &rows, hours * 3_600_000);
+        let height = hours_of_blocks(hours_by_blocks) as u64;
+        let recent = Recent::before(&network.genesis, height, hours_by_date * 3_600_000);
+        let found = find_recent_copy(store.book(), "mya", &rows, recent);
         found.unwrap().is_some()
     };
-    assert!(copies("May", 10, 71));
-    assert!(
-        !copies("May", 10, 73),
-        "a named one is new after three days"
+    assert!(copies(10, 71, 71));
+    assert!(!copies(10, 73, 73), "a named one is new after three days");
+    assert!(!copies(11, 71, 71), "or with other amounts");
+    assert!(copies(10, 73, 0) && copies(10, 0, 73), "a date may jump");
+
+    let is_misspelt = |name| find_other_spelling(store.book(), name).unwrap().is_some();
+    assert_eq!(
+        ["May ", "APRIL", "may", "mya"].map(is_misspelt),
+        [true, true, false, false]
     );
-    assert!(!copies("May", 11, 71), "or with other amounts");
 }

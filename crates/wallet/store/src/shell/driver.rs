@@ -67,7 +67,6 @@ pub(super) struct Driver {
     pub last_cross_check: Option<(Time, AbortHandle)>,
     pub give_up_after: Duration,
     pub patience: Duration,
-    is_alone: bool,
     prover: Option<Arc<Prover>>,
     pub outputs: Outputs,
     inputs: Receiver<Input>,
@@ -86,12 +85,8 @@ impl Driver {
         if !store.resume_clock(SystemClocks::now()) {
             run_out_of_time(&mut store)?;
         }
-        let saved = store.load()?;
-        let guards = Guards::resume(store.book().unfinished_payout()?, &saved.orders);
-        let mut wallet = Wallet::load(handles.headers.genesis(), saved);
-        for key in &guards.payouts.rows {
-            wallet.keep_local(key);
-        }
+        let mut wallet = Wallet::load(handles.headers.genesis(), store.load()?);
+        let guards = Guards::resume(store.book().unfinished_payout()?, &mut wallet);
         if options.alone {
             wallet.set_alone();
         }
@@ -100,7 +95,6 @@ impl Driver {
         let (prover, proving) = device.transpose()?.unzip();
         wallet.set_proving(proving.unwrap_or_default());
         let mut driver = Self {
-            is_alone: options.alone,
             wallet,
             store,
             handles,
@@ -115,20 +109,8 @@ impl Driver {
             inputs,
             queue: VecDeque::new(),
         };
-        driver.void_failures()?;
+        driver.make_owed_voids()?;
         Ok(driver)
-    }
-
-    /// Those that the ledger does not know of: an earlier release's, or a lost block's.
-    fn void_failures(&mut self) -> Result<(), Error> {
-        let progress = self.wallet.progress();
-        let is_open = progress.state.is_some_and(|it| !it.is_unopened());
-        if is_open && !progress.rereading && !self.is_alone {
-            for (order, failure) in self.store.book().failures_to_void()? {
-                self.wallet.void(order, failure);
-            }
-        }
-        Ok(())
     }
 
     pub fn now(&mut self) -> Time {
@@ -144,7 +126,9 @@ impl Driver {
     pub fn balance(&self) -> Result<Balance, Error> {
         let (book, wallet) = (self.store.book(), &self.wallet);
         let _snapshot = book.snapshot()?;
-        Balance::of(book, wallet.account(), wallet.progress(), wallet.notes())
+        let (account, progress) = (wallet.account(), wallet.progress());
+        // The file does not have the orders of the jobs just before this one yet.
+        Balance::of(book, account, progress, wallet.notes(), wallet.unfinished())
     }
 
     pub fn parts(

@@ -56,14 +56,19 @@ impl Exchange<'_> {
             false => self.wallet.poll_output(now, &self.handles.headers, rng),
         } {
             match output {
-                Output::Save(change) => self.outputs.unsaved.push(change),
+                Output::Save(change) => {
+                    if matches!(change, Change::StartOver) {
+                        self.guards.blocks_were_lost(self.wallet);
+                    }
+                    self.outputs.unsaved.push(change);
+                }
                 Output::Send { call, request }
                     if !is_submission(&request) || self.holds_no_order(call) =>
                 {
                     self.send(call, request)
                 }
                 Output::Event(Event::Settled(settled)) => {
-                    self.guards.inspect(genesis, &settled, self.wallet);
+                    self.guards.inspect(&settled, self.wallet);
                     // A new address is shown only once the file has it.
                     if settled.own && settled.orders.iter().all(|it| it.action != Action::Rotate) {
                         self.waiters

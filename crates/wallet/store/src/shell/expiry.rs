@@ -16,7 +16,7 @@ impl OpenWallet {
             && lag_behind(self.with(|it| Ok(it.guess_date())).await?).is_some()
         {
             self.catch_up().await?;
-            let lag = lag_behind(Duration::from_millis(self.newest_date_ms().await?));
+            let lag = lag_behind(Duration::from_millis(self.newest_block().await?.1));
             *expires = expires.saturating_sub(lag.unwrap_or_default().as_secs());
         }
         Ok(terms)

@@ -1,5 +1,6 @@
 //! A wallet file, opened and connected to its network.
 
+mod answers;
 mod claims;
 mod clock;
 mod cores;
@@ -9,6 +10,7 @@ mod exchange;
 mod expiry;
 mod guards;
 mod listening;
+mod lists;
 mod live;
 mod options;
 mod orders;
@@ -16,6 +18,7 @@ mod payouts;
 mod refunds;
 mod requests;
 mod saving;
+mod spelling;
 mod unnamed;
 mod waiters;
 
@@ -31,7 +34,7 @@ use std::{
 use tally_client::{CheckedReader, Client, Gateways, Learned};
 use tally_config::ClientFile;
 use tally_kernel::Address;
-use tally_protocol::{Genesis, HeaderChecker};
+use tally_protocol::{CheckedHeader, Genesis, HeaderChecker};
 use tokio::sync::{broadcast, oneshot};
 
 use self::driver::{Driver, Input};
@@ -46,8 +49,10 @@ pub(crate) use self::{
     clock::{Clock, SystemClocks},
     cores::Cores,
     cross_check::Listed,
+    orders::Prepared,
     payouts::CheckedHistory,
     requests::request_of,
+    spelling::folded,
     unnamed::CutOff,
 };
 use crate::{Balance, Book, Entry, Error, Event, Incoming, Keys, Seed, Store, store::Unpublished};
@@ -235,10 +240,11 @@ impl OpenWallet {
         self.with(|driver| driver.store.book().check_whole()).await
     }
 
-    /// With no network, the file's word stands.
-    async fn catch_up(&self) -> Result<(), Error> {
+    /// Gives the cause if the network does not answer. The file may then be out of date.
+    async fn catch_up(&self) -> Result<Option<String>, Error> {
         match self.sync_with(None).await {
-            Ok(()) | Err(Error::Unreachable(_)) => Ok(()),
+            Ok(()) => Ok(None),
+            Err(Error::Unreachable(why)) => Ok(Some(why)),
             Err(error) => Err(error),
         }
     }
@@ -248,9 +254,10 @@ impl OpenWallet {
         self.with(|driver| driver.balance()).await
     }
 
-    /// The date of the newest block that the wallet has seen since it was opened.
-    pub(crate) async fn newest_date_ms(&self) -> Result<u64, Error> {
-        self.with(|it| Ok(it.wallet.tip().map_or(0, |tip| tip.time_ms)))
+    /// The height and the date of the newest block that the wallet has seen since it was opened.
+    pub(crate) async fn newest_block(&self) -> Result<(u64, u64), Error> {
+        let newest = |tip: &CheckedHeader| (tip.height, tip.time_ms);
+        self.with(move |it| Ok(it.wallet.tip().map(newest).unwrap_or_default()))
             .await
     }
 

@@ -1,6 +1,6 @@
 //! Payments and other orders, each under its idempotency key.
 
-use std::{collections::HashMap, time::Duration};
+use std::{collections::HashMap, mem, slice, time::Duration};
 
 use tokio::sync::{broadcast::error::RecvError, oneshot};
 
@@ -46,6 +46,35 @@ pub struct Terms {
     pub expires: Option<u64>,
     /// Pay it even if another key has paid the same one-time request.
     pub again: bool,
+    /// A person typed the key. Unless `again`, it gives [`Error::Repeat`] if a key that differs only
+    /// in capitals or outer spaces has just carried out the same order.
+    pub is_typed: bool,
+}
+
+/// Terms on the wallet's own clock, once it has read what they need.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Prepared {
+    pub terms: Terms,
+    /// The chain clock when a new try began. A later void ends it, as any void ends a first try.
+    pub began_ms: Option<u64>,
+    /// When the order was first placed, if it has been withdrawn since.
+    pub given_at: Option<Time>,
+}
+
+impl From<Terms> for Prepared {
+    fn from(terms: Terms) -> Self {
+        Self {
+            terms,
+            ..Self::default()
+        }
+    }
+}
+
+impl Prepared {
+    /// Whether it tries a key that has failed, and whose last void, if any, came at that time.
+    pub fn passes(&self, voided_at: Option<u64>) -> bool {
+        self.terms.retry_failed && voided_at <= self.began_ms
+    }
 }
 
 impl Terms {
@@ -53,12 +82,19 @@ impl Terms {
         retry_failed: true,
         expires: None,
         again: false,
+        is_typed: false,
     };
 
-    fn time_left(&self) -> Duration {
+    pub(super) fn time_left(&self) -> Duration {
         let end = self.expires.map_or(Duration::MAX, Duration::from_secs);
         end.saturating_sub(tally_timing::unix_time())
     }
+}
+
+enum Step {
+    Placed(Vec<Placed>, Prepared),
+    /// The same order stands under this key, which is spelt a little differently.
+    NearMiss(Key),
 }
 
 impl OpenWallet {
@@ -72,66 +108,76 @@ impl OpenWallet {
     }
 
     pub async fn order_on(&self, terms: Terms, key: Key, action: Action) -> Result<Commit, Error> {
-        only_outcome(self.place(vec![(key, action)], terms).await?).await
+        self.carry_out(terms, key, action, |_, _| {}).await
     }
 
-    /// Takes all of the orders or, if one is not valid, none.
+    /// Sees one order to its end. `note` runs in the job that places it.
+    pub(super) async fn carry_out(
+        &self,
+        terms: Terms,
+        key: Key,
+        action: Action,
+        note: fn(&mut Driver, &Key),
+    ) -> Result<Commit, Error> {
+        let order = (key, action);
+        let mut prepared = self.prepare(slice::from_ref(&order), terms).await?;
+        let (checks_spelling, mut has_caught_up) = (terms.is_typed && !terms.again, false);
+        loop {
+            let (key, action) = order.clone();
+            let step = self.with(move |driver| {
+                if checks_spelling {
+                    if let Some(earlier) = driver.store.book().near_miss(&key, &action)? {
+                        return Ok(Step::NearMiss(earlier));
+                    }
+                    driver.guards.spelling.note(&key);
+                }
+                prepared.given_at.get_or_insert(driver.now());
+                let placed = driver.place(vec![(key.clone(), action)], prepared)?;
+                note(driver, &key);
+                Ok(Step::Placed(placed, prepared))
+            });
+            match step.await? {
+                Step::Placed(placed, given) => match only_outcome(placed).await {
+                    Err(Error::Failed(_, Failure::Withdrawn)) => prepared = given,
+                    outcome => return outcome,
+                },
+                // The network may have lost that payment.
+                Step::NearMiss(_) if !mem::replace(&mut has_caught_up, true) => {
+                    self.catch_up().await?;
+                }
+                Step::NearMiss(earlier) => {
+                    let plain = Terms {
+                        is_typed: false,
+                        ..terms
+                    };
+                    match Box::pin(self.order_on(plain, earlier.clone(), order.1.clone())).await {
+                        Ok(commit) => return Err(Error::Repeat(earlier, commit.into())),
+                        Err(Error::Failed(..) | Error::TakenBack(_)) => {}
+                        Err(unknown) => return Err(unknown),
+                    }
+                }
+            }
+        }
+    }
+
+    /// Takes all of the orders or, if one is not valid, none. One that ends as
+    /// [`Failure::Withdrawn`] has no answer yet, and is to be given again.
     pub async fn place(
         &self,
         orders: Vec<(Key, Action)>,
         terms: Terms,
     ) -> Result<Vec<Placed>, Error> {
-        let terms = self.prepare(&orders, terms).await?;
-        self.with(move |it| it.place(orders, terms)).await
+        let prepared = self.prepare(&orders, terms).await?;
+        self.with(move |it| it.place(orders, prepared)).await
     }
 
-    /// Reads what the wallet must know before it takes `orders`. Gives the terms on its own clock.
-    pub(super) async fn prepare(
-        &self,
-        orders: &[(Key, Action)],
-        terms: Terms,
-    ) -> Result<Terms, Error> {
-        let keys = orders.iter().map(|(key, _)| key.clone());
+    /// Reads what the wallet must know before it takes `orders`.
+    async fn prepare(&self, orders: &[(Key, Action)], terms: Terms) -> Result<Prepared, Error> {
+        let keys = orders.iter().map(|(key, _)| key.clone()).collect();
         let requests = orders.iter().filter_map(|(_, action)| request_of(action));
-        let keys = keys.chain(requests).collect();
+        let requests = requests.collect();
         let terms = self.on_own_clock(terms).await?;
-        self.catch_up_on_repeats(terms, keys).await.map(|()| terms)
-    }
-
-    /// Carries out all of the orders, or none if one is not valid or has failed, or the money is
-    /// short. Only a race, such as with another device, can still end in [`Error::Partly`].
-    pub async fn order_all(&self, orders: Vec<(Key, Action)>) -> Result<Vec<Commit>, Error> {
-        let keys: Vec<_> = orders.iter().map(|(key, _)| key.clone()).collect();
-        self.sync().await?;
-        let placed = self.with(|driver| {
-            driver.check_whole(&orders)?;
-            driver.place(orders, Terms::default())
-        });
-        let (mut commits, mut unpaid, mut cause) = (Vec::new(), Vec::new(), None);
-        for (placed, key) in placed.await?.into_iter().zip(keys) {
-            match placed.outcome().await {
-                Ok(commit) => commits.push(commit),
-                Err(
-                    error @ (Error::Failed(..)
-                    | Error::TakenBack(_)
-                    | Error::Refused(_)
-                    | Error::Repeat(..)),
-                ) => {
-                    unpaid.push(key);
-                    cause.get_or_insert(error);
-                }
-                Err(unknown) => return Err(unknown),
-            }
-        }
-        match cause {
-            None => Ok(commits),
-            Some(cause) if commits.is_empty() => Err(cause),
-            Some(cause) => Err(Error::Partly {
-                paid: commits.len(),
-                unpaid,
-                cause: cause.into(),
-            }),
-        }
+        self.catch_up_on_repeats(terms, keys, requests).await
     }
 
     /// Shuts out every other device of the account. The address changes, and old ones still work.
@@ -142,7 +188,7 @@ impl OpenWallet {
         let placed = self.with(move |driver| {
             driver.wallet.lend_seed(&seed)?;
             let key = Key::random();
-            let placed = driver.place(vec![(key.clone(), Action::Rotate)], Terms::default());
+            let placed = driver.place(vec![(key.clone(), Action::Rotate)], Prepared::default());
             driver.wallet.keep_local(&key);
             placed
         });
@@ -173,69 +219,6 @@ impl OpenWallet {
             }
         }
     }
-
-    /// Returns once no device can commit the order under `key`, or gives [`Error::TooLate`].
-    pub async fn cancel(&self, key: Key) -> Result<(), Error> {
-        let wanted = key.clone();
-        let is_pending = move |it: &mut Driver| Ok(it.wallet.pending(&wanted).is_some());
-        if !self.with(is_pending).await? {
-            self.catch_up().await?;
-        }
-        let wanted = key.clone();
-        let placed = self.with(move |driver| {
-            if driver.wallet.cancel(&wanted) {
-                let now = driver.now();
-                return Ok(driver.wait_for(now, wanted));
-            }
-            let ending = driver.ending(&wanted, driver.store.book().fate(&wanted)?);
-            ending.map(Placed::ended).ok_or(Error::NoSuchOrder(wanted))
-        });
-        match placed.await?.outcome().await {
-            Ok(commit) => Err(Error::TooLate(key, commit.into())),
-            Err(Error::Failed(..) | Error::Repeat(..)) => Ok(()),
-            Err(error) => Err(error),
-        }
-    }
-
-    /// What the file says of a key that has ended may be out of date: another device may have paid
-    /// under it or taken the payment back, or the network lost its block.
-    /// And a new try would be ended by a void that the wallet has yet to read. An expired request is
-    /// refused with no attempt, which would have shown that another device paid it in time.
-    pub(super) async fn catch_up_on_repeats(
-        &self,
-        terms: Terms,
-        keys: Vec<Key>,
-    ) -> Result<(), Error> {
-        let must_look = terms.retry_failed || terms.time_left().is_zero();
-        if terms.retry_failed {
-            self.wait_for_voids(keys.clone()).await?;
-        }
-        if must_look || self.read(move |book| book.has_ended_any(&keys)).await? {
-            self.catch_up().await?;
-        }
-        Ok(())
-    }
-
-    /// A void that follows its failure would end a new try.
-    async fn wait_for_voids(&self, keys: Vec<Key>) -> Result<(), Error> {
-        let voids = self.with(|driver| {
-            let (mut voids, now) = (Vec::new(), driver.now());
-            for key in keys {
-                if driver.wallet.pending(&key).is_some()
-                    && (driver.store.book().fate(&key)?).is_some_and(|it| it.has_failed())
-                {
-                    voids.push(driver.wait_for(now, key));
-                }
-            }
-            Ok(voids)
-        });
-        for void in voids.await? {
-            if let Err(unknown @ Error::Unknown(..)) = void.outcome().await {
-                return Err(unknown);
-            }
-        }
-        Ok(())
-    }
 }
 
 impl Driver {
@@ -243,12 +226,13 @@ impl Driver {
     pub(super) fn place(
         &mut self,
         mut orders: Vec<(Key, Action)>,
-        terms: Terms,
+        prepared: Prepared,
     ) -> Result<Vec<Placed>, Error> {
+        let terms = prepared.terms;
         for (key, action) in &mut orders {
             self.match_earlier_form(key, action)?;
         }
-        let fates = self.fates(&orders, terms)?;
+        let fates = self.fates(&orders, prepared)?;
         if !terms.again {
             let is_new = |((key, _), fate): &(&(Key, Action), &Option<Fate>)| {
                 fate.as_ref().is_none_or(Fate::has_failed) && self.wallet.pending(key).is_none()
@@ -260,9 +244,9 @@ impl Driver {
             return Err(Error::Expired);
         }
         self.note_other_orders(&orders);
-        let allowed = self.give_up_after.min(terms.time_left());
         let now = self.now();
-        let give_up_at = now.saturating_add(allowed);
+        let give_up_at = (prepared.given_at.unwrap_or(now)).saturating_add(self.give_up_after);
+        let give_up_at = give_up_at.min(now.saturating_add(terms.time_left()));
         self.outputs.holds_building |= orders.len() >= LONG_WRITE;
         let mut outcomes = Vec::with_capacity(orders.len());
         for ((key, action), fate) in orders.into_iter().zip(fates) {
@@ -290,7 +274,7 @@ impl Driver {
     }
 
     /// Answers when the unfinished order under `key` ends, or when that is overdue.
-    fn wait_for(&mut self, now: Time, key: Key) -> Placed {
+    pub(super) fn wait_for(&mut self, now: Time, key: Key) -> Placed {
         let give_up_at = self.wallet.pending(&key).map_or(now, |it| it.give_up_at);
         let until = give_up_at.max(now).saturating_add(self.patience);
         let (answer, answered) = oneshot::channel();
@@ -299,7 +283,7 @@ impl Driver {
     }
 
     /// The answer for a key that had ended before this call.
-    fn ending(&self, key: &Key, fate: Option<Fate>) -> Option<Result<Commit, Error>> {
+    pub(super) fn ending(&self, key: &Key, fate: Option<Fate>) -> Option<Result<Commit, Error>> {
         match fate? {
             Fate::Committed(commit) => Some(self.store.book().repeat(key, *commit)),
             Fate::Failed(why) => Some(Err(Error::Failed(key.clone(), why))),
@@ -307,41 +291,35 @@ impl Driver {
         }
     }
 
-    /// What the file knows of each order.
-    fn fates(&self, orders: &[(Key, Action)], terms: Terms) -> Result<Vec<Option<Fate>>, Error> {
-        let _snapshot = self.store.book().snapshot()?;
+    /// What the file knows of each order, leaving out the failures that are to be tried again.
+    pub(super) fn fates(
+        &self,
+        orders: &[(Key, Action)],
+        prepared: Prepared,
+    ) -> Result<Vec<Option<Fate>>, Error> {
+        let book = self.store.book();
+        let _snapshot = book.snapshot()?;
         let (mut fates, mut seen) = (Vec::new(), HashMap::with_capacity(orders.len()));
-        let forgotten = |fate: &Fate| terms.retry_failed && fate.has_failed();
         for (key, action) in orders {
             action.check(self.handles.headers.genesis(), &self.wallet.account())?;
-            let stored = self.store.book().order(key)?;
-            let stored = stored.filter(|it| !forgotten(&it.fate));
+            let voided_at = book.voided_at(key)?;
+            let is_tried = prepared.passes(voided_at);
+            let stored = book.order(key)?;
+            // A new try may have other details, also one that a later void ends.
+            let stored = stored.filter(|it| match it.fate.has_failed() {
+                true => !is_tried && (it.action == *action || !prepared.terms.retry_failed),
+                false => true,
+            });
             let known = self.wallet.pending(key).map(|order| &order.action);
             let known = known.or(stored.as_ref().map(|order| &order.action));
             if known.is_some_and(|it| it != action) || *seen.entry(key).or_insert(action) != action
             {
                 return Err(OrderError::KeyReused(key.clone()).into());
             }
-            let is_void =
-                known.is_none() && !terms.retry_failed && self.store.book().is_voided(key)?;
+            let is_void = known.is_none() && voided_at.is_some() && !is_tried;
             let void = is_void.then_some(Fate::Failed(Failure::Voided));
             fates.push(stored.map(|order| order.fate).or(void));
         }
         Ok(fates)
-    }
-
-    /// Refuses new orders if it is known already that not all of the list can be carried out.
-    fn check_whole(&self, orders: &[(Key, Action)]) -> Result<(), Error> {
-        let (mut new, mut dead) = (HashMap::new(), None);
-        for ((key, action), fate) in orders.iter().zip(self.fates(orders, Terms::default())?) {
-            if fate.is_none() && self.wallet.pending(key).is_none() {
-                new.insert(key, u128::from(action.cost()));
-            }
-            dead = dead.or_else(|| self.ending(key, fate)?.err());
-        }
-        match dead.filter(|_| !new.is_empty()) {
-            Some(why) => Err(Error::Setup(format!("nothing was paid now: {why}"))),
-            None => self.balance()?.check_covers(new.values().sum()),
-        }
     }
 }

@@ -1,9 +1,9 @@
 //! Giving a claimed payment back, whole or in parts, and never more than it was.
 //!
 //! As with [payouts](super::payouts), a device that loses a race reads the winner, and counts again
-//! what is left before it builds.
+//! what is left before it builds. So does one that finds that the network has lost blocks.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use tally_protocol::Hash;
 
@@ -51,27 +51,36 @@ impl RefundGuard {
             _ => wallet.pending(key).is_some(),
         });
     }
+
+    /// The payment that it gives back may be gone.
+    pub fn blocks_were_lost(&mut self, wallet: &mut Wallet) {
+        self.0.retain(|key| wallet.withdraw(key));
+    }
 }
 
 impl OpenWallet {
     /// Pays a claimed payment back to its return address.
     pub async fn refund(&self, refund: Refund) -> Result<(Key, Action, Commit), Error> {
         let (key, mut has_synced) = (refund.key(refund.part), false);
-        self.catch_up_on_repeats(refund.terms(), vec![key.clone()])
-            .await?;
+        let prepared = self.catch_up_on_repeats(refund.terms(), vec![key.clone()], Vec::new());
+        let mut prepared = prepared.await?;
         loop {
             let placed = self.with(move |driver| {
                 let action = driver.plan_refund(refund)?;
                 let order = (refund.key(refund.part), action.clone());
-                Ok((action, driver.place(vec![order], refund.terms())?))
+                prepared.given_at.get_or_insert(driver.now());
+                Ok((action, driver.place(vec![order], prepared)?, prepared))
             });
             let outcome = match placed.await {
-                Ok((action, placed)) => only_outcome(placed).await.map(|it| (action, it)),
+                Ok((action, placed, given)) => {
+                    prepared = given;
+                    only_outcome(placed).await.map(|it| (action, it))
+                }
                 Err(error) => Err(error),
             };
             match outcome {
                 Ok((action, commit)) => return Ok((key, action, commit)),
-                Err(Error::Failed(_, Failure::Withdrawn)) => {}
+                Err(Error::Failed(_, Failure::Withdrawn)) => has_synced = false,
                 // Another device may have claimed it, or made this part or those before.
                 Err(
                     Error::NoRefund(_)
@@ -85,9 +94,12 @@ impl OpenWallet {
 }
 
 impl Refund {
+    fn prefix(&self) -> String {
+        format!("{PREFIX}{:.STEM_DIGITS$}-", self.note)
+    }
+
     fn key(&self, part: u32) -> Key {
-        Key::new(&format!("{PREFIX}{:.STEM_DIGITS$}-{part}", self.note))
-            .expect("it is short and plain")
+        Key::new(&format!("{}{part}", self.prefix())).expect("it is short and plain")
     }
 
     fn terms(&self) -> Terms {
@@ -99,6 +111,23 @@ impl Refund {
 }
 
 impl Driver {
+    /// The amounts of the parts that are made or may yet be. A loss of blocks can leave a gap.
+    fn parts_of(&self, refund: Refund) -> Result<HashMap<Key, u64>, Error> {
+        let prefix = refund.prefix();
+        let mut parts = HashMap::new();
+        for order in self.store.book().orders_under(&prefix)? {
+            if matches!(order.fate, Fate::Committed(_)) {
+                let made: &mut u64 = parts.entry(order.key).or_default();
+                *made = made.saturating_add(order.action.cost());
+            }
+        }
+        let keys = self.guards.refunds.0.iter();
+        let keys = keys.filter(|key| key.as_str().starts_with(&prefix));
+        let unfinished = keys.filter_map(|key| self.wallet.pending(key));
+        parts.extend(unfinished.map(|it| (it.key.clone(), it.action.cost())));
+        Ok(parts)
+    }
+
     fn plan_refund(&self, refund: Refund) -> Result<Action, Error> {
         let book = self.store.book();
         let _snapshot = book.whole_snapshot()?;
@@ -108,30 +137,21 @@ impl Driver {
             || refuse("this account has claimed no payment with that id and a return address");
         let paid = book.refundable(&refund.note)?.ok_or_else(unknown)?.note;
         let to = paid.return_address.ok_or_else(unknown)?;
-        let (mut left, mut made) = (paid.amount, None);
-        for part in 1.. {
-            let key = refund.key(part);
-            let (pending, fate) = (self.wallet.pending(&key), book.fate(&key)?);
-            let amount = match (pending, &fate) {
-                (Some(_), _) | (_, None) if part < refund.part => {
-                    return Err(refuse(&format!(
-                        "part {part} must end before part {}",
-                        refund.part
-                    )));
+        let (key, mut parts) = (refund.key(refund.part), self.parts_of(refund)?);
+        let made = parts.remove(&key);
+        if made.is_none() {
+            if let Some(Fate::Failed(why)) = book.fate(&key)?.filter(|_| !refund.again) {
+                return Err(Error::Failed(key, why));
+            }
+            for part in 1..refund.part {
+                let earlier = refund.key(part);
+                if self.wallet.pending(&earlier).is_some() || book.fate(&earlier)?.is_none() {
+                    let why = format!("part {part} must end before part {}", refund.part);
+                    return Err(refuse(&why));
                 }
-                (None, Some(Fate::Failed(why))) if part == refund.part && !refund.again => {
-                    return Err(Error::Failed(key, *why));
-                }
-                (Some(order), _) => Some(order.action.cost()),
-                (_, Some(Fate::Committed(commit))) => commit.note.as_ref().map(|it| it.amount),
-                (_, Some(_)) => None,
-                (_, None) => break,
-            };
-            match part == refund.part {
-                true => made = amount,
-                false => left = left.saturating_sub(amount.unwrap_or(0)),
             }
         }
+        let left = parts.into_values().fold(paid.amount, u64::saturating_sub);
         match refund.amount.or(made).unwrap_or(left) {
             _ if refund.part == 0 => Err(refuse("parts are numbered from 1")),
             amount if made.is_none() && (amount > left || left == 0) => {

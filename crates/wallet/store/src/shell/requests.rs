@@ -6,17 +6,14 @@
 use std::collections::HashMap;
 
 use tally_kernel::MAX_MEMO_BYTES;
-use tally_protocol::Genesis;
 
 use super::{OpenWallet, driver::Driver};
-use crate::{Action, Commit, Error, Fate, Key, PaymentRequest, Settled, Wallet};
+use crate::{Action, Error, Fate, Key, PaymentRequest, Settled, Wallet};
 
 #[derive(Default)]
 pub(super) struct RequestGuard {
     /// For each request, the key of the unfinished order that pays it.
     under_way: HashMap<Key, Key>,
-    /// Orders that were stopped because another device paid their request, and what to answer.
-    outrun: HashMap<Key, Error>,
 }
 
 /// The key of the one-time request that `action` pays.
@@ -33,22 +30,13 @@ impl RequestGuard {
         self.under_way.extend(entry);
     }
 
-    pub fn inspect(&mut self, genesis: &Genesis, settled: &Settled, wallet: &mut Wallet) {
+    pub fn inspect(&mut self, settled: &Settled, wallet: &mut Wallet) {
         for done in &settled.orders {
             let own = request_of(&done.action).and_then(|it| self.under_way.remove(&it));
-            if let Some(own) = own.filter(|own| *own != done.key && !settled.own)
-                && wallet.withdraw(&own)
-            {
-                let commit = Commit::new(genesis, settled, done);
-                let repeat = Error::Repeat(done.key.clone(), commit.into());
-                self.outrun.insert(own, repeat);
+            if let Some(own) = own.filter(|own| *own != done.key && !settled.own) {
+                wallet.withdraw(&own);
             }
         }
-    }
-
-    /// The order under `key` has failed. Gives the answer for it, if it was stopped as a repeat.
-    pub fn take_failed(&mut self, key: &Key) -> Option<Error> {
-        self.outrun.remove(key)
     }
 }
 

@@ -4,11 +4,11 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tokio::sync::oneshot;
 
 use super::{
-    OpenWallet,
-    driver::Driver,
-    orders::{Terms, only_outcome},
+    OpenWallet, Terms,
+    driver::{Driver, Input},
 };
 use crate::{Action, Commit, Error, Key};
 
@@ -26,7 +26,8 @@ pub(crate) struct CutOff {
 }
 
 impl OpenWallet {
-    /// An order with no key. Call [`answered`](Self::answered) once the user has seen the result.
+    /// An order with no key. Call [`telling`](Self::telling) before the user is shown the result,
+    /// and [`answered`](Self::answered) afterwards.
     ///
     /// Until then the same order finishes this one, if it comes at once. If it comes later, or
     /// after other orders, it gives [`Error::Repeat`] unless `terms` say to make it again.
@@ -44,7 +45,7 @@ impl OpenWallet {
             earlier = self.sync().await.and(find().await);
         }
         if let Ok(Some((key, _))) = earlier {
-            self.catch_up_on_repeats(Terms::default(), vec![key])
+            self.catch_up_on_repeats(Terms::default(), vec![key], Vec::new())
                 .await?;
             earlier = find().await;
         }
@@ -78,7 +79,10 @@ impl OpenWallet {
         action: Action,
     ) -> Result<(Key, Commit), Error> {
         let wanted = key.clone();
-        let is_listed = move |it: &mut Driver| Ok(it.cut_off().iter().any(|it| it.key == wanted));
+        let is_listed = move |it: &mut Driver| {
+            let is_told = it.store.told.as_ref() == Some(&wanted);
+            Ok(!is_told && it.cut_off().iter().any(|it| it.key == wanted))
+        };
         let was_cut_off = self.with(is_listed).await?;
         if terms.again && !was_cut_off {
             self.catch_up().await?;
@@ -106,6 +110,16 @@ impl OpenWallet {
         }
     }
 
+    /// The receipt under `key` is about to be shown, or with `None` could not be after all. If the
+    /// process ends now, the same order gives [`Error::Repeat`], since it may be meant as a second.
+    pub async fn telling(&self, key: Option<Key>) -> Result<(), Error> {
+        let (answer, noted) = oneshot::channel();
+        // Also if the wallet has stopped, as on a full disk.
+        let note = move |it: &mut Driver| _ = answer.send(it.store.set_told(key));
+        _ = self.inputs.send(Input::Run(Box::new(note)));
+        Ok(noted.await.map_err(|_| Error::Closed)??)
+    }
+
     /// The user has been told how the order under `key` ended.
     pub async fn answered(&self, key: Key) -> Result<(), Error> {
         self.with(move |driver| {
@@ -121,29 +135,23 @@ impl OpenWallet {
         action: &Action,
         terms: Terms,
     ) -> Result<Commit, Error> {
-        let (key, orders) = (key.clone(), vec![(key.clone(), action.clone())]);
-        let terms = self.prepare(&orders, terms).await?;
-        let placed = self.with(move |driver| {
-            let placed = driver.place(orders, terms)?;
-            let until = driver.now() + REPEATED_WITHIN;
-            let cut_off = driver.cut_off();
-            cut_off.retain(|it| it.key != key);
-            cut_off.truncate(MOST_REMEMBERED - 1);
-            let repeat_until_ms = until.as_millis() as u64;
-            cut_off.insert(
-                0,
-                CutOff {
-                    key,
-                    repeat_until_ms,
-                },
-            );
-            Ok(placed)
-        });
-        only_outcome(placed.await?).await
+        self.carry_out(terms, key.clone(), action.clone(), Driver::note_cut_off)
+            .await
     }
 }
 
 impl Driver {
+    fn note_cut_off(&mut self, key: &Key) {
+        let newest = CutOff {
+            key: key.clone(),
+            repeat_until_ms: (self.now() + REPEATED_WITHIN).as_millis() as u64,
+        };
+        let cut_off = self.cut_off();
+        cut_off.retain(|it| it.key != *key);
+        cut_off.truncate(MOST_REMEMBERED - 1);
+        cut_off.insert(0, newest);
+    }
+
     /// Newest first. It is saved with the next turn, before the order goes out.
     fn cut_off(&mut self) -> &mut Vec<CutOff> {
         &mut self.store.memory.cut_off

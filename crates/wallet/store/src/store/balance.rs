@@ -6,7 +6,7 @@ use serde::Serialize;
 use tally_protocol::AccountId;
 
 use super::Book;
-use crate::{Error, HeldNote, Progress};
+use crate::{Error, HeldNote, Order, Progress};
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
 pub struct Balance {
@@ -32,15 +32,13 @@ impl Balance {
         account: AccountId,
         progress: &Progress,
         open_notes: impl Iterator<Item = &'a Arc<HeldNote>>,
+        unfinished: impl Iterator<Item = &'a Order>,
     ) -> Result<Self, Error> {
         book.check_whole()?;
-        let pending = book.pending_orders()?;
-        let costs = pending.iter().map(|it| it.order.action.cost());
+        let costs = unfinished.map(|it| it.action.cost());
         let mut sums = Self {
             balance: progress.state.map_or(0, |state| state.balance),
-
             set_aside: costs.fold(0, u64::saturating_add),
-
             height: progress.seen.height,
             lost_payments: book.count_lost()?,
             ..Self::default()
@@ -77,7 +75,9 @@ impl Book {
     pub fn balance(&self) -> Result<Balance, Error> {
         let _snapshot = self.snapshot()?;
         let (account, notes) = (self.address()?.account, self.open_notes()?);
-        Balance::of(self, account, &self.progress()?, notes.iter())
+        let pending = self.pending_orders()?;
+        let unfinished = pending.iter().map(|it| &it.order);
+        Balance::of(self, account, &self.progress()?, notes.iter(), unfinished)
     }
 
     pub(super) fn open_notes(&self) -> Result<Vec<Arc<HeldNote>>, Error> {

@@ -4,7 +4,7 @@ use std::{fs::File, ops::Range, path::Path, time::Duration};
 
 use borsh::BorshDeserialize;
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
-use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Transaction, params, types::FromSql};
+use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Transaction, types::FromSql};
 use tally_client::Learned;
 use tally_config::{
     ClientFile,
@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     Action, Error, Failure, HeldNote, Key, OpenOrder, Order, PaymentProof, Progress, Time,
-    payout::payout_of,
+    shell::folded,
 };
 
 /// Few enough to search by a part of their keys before each payment.
@@ -150,9 +150,26 @@ impl Book {
         self.body("SELECT body FROM orders WHERE key = ?", [key.as_str()])
     }
 
-    /// Whether the ledger says that `key` was cancelled or has failed. A new try may have followed.
-    pub(crate) fn is_voided(&self, key: &Key) -> Result<bool, Error> {
-        self.exists("SELECT 1 FROM voided WHERE key = ?", [key.as_str()])
+    /// Those whose keys start with `prefix`.
+    pub(crate) fn orders_under(&self, prefix: &str) -> Result<Vec<StoredOrder>, Error> {
+        let sql = "SELECT body FROM orders WHERE key BETWEEN ?1 AND ?1 || char(0x10ffff)";
+        self.bodies(sql, [prefix])
+    }
+
+    /// Shows `take` each committed key that starts with `prefix`, without reading its order.
+    pub(crate) fn committed_keys_under(
+        &self,
+        prefix: &str,
+        mut take: impl FnMut(&str),
+    ) -> Result<(), Error> {
+        let sql = "SELECT key FROM orders WHERE key BETWEEN ?1 AND ?1 || char(0x10ffff)
+            AND place NOT IN (SELECT place FROM orders WHERE NOT committed)";
+        let mut query = self.connection.prepare_cached(sql)?;
+        let mut rows = query.query([prefix])?;
+        while let Some(row) = rows.next()? {
+            take(row.get_ref(0)?.as_str().or(Err(Error::Damaged))?);
+        }
+        Ok(())
     }
 
     /// What has become of `key`, also where only another device was given its order.
@@ -209,6 +226,13 @@ impl Book {
         Ok(self.optional_setting("payout")?.flatten())
     }
 
+    pub(crate) fn failures(&self) -> Result<Vec<StoredOrder>, Error> {
+        let mut orders: Vec<StoredOrder> =
+            self.bodies("SELECT body FROM orders WHERE NOT committed", [])?;
+        orders.retain(|it| it.fate.has_failed());
+        Ok(orders)
+    }
+
     /// Oldest first.
     pub(crate) fn pending_orders(&self) -> Result<Vec<OpenOrder>, Error> {
         let open = "SELECT body FROM orders WHERE NOT committed ORDER BY place";
@@ -228,29 +252,6 @@ impl Book {
             .into_iter()
             .filter_map(order)
             .collect())
-    }
-
-    /// Nobody else knows a rotation's key, and a payout's rows go on unless they were cancelled.
-    pub(crate) fn failures_to_void(&self) -> Result<Vec<(Order, Failure)>, Error> {
-        let sql = "SELECT body FROM orders WHERE NOT committed AND key NOT IN voided";
-        let owed = |StoredOrder { key, action, fate }| match fate {
-            Fate::Failed(why)
-                if action != Action::Rotate
-                    && (why == Failure::Cancelled || payout_of(&key).is_none()) =>
-            {
-                let give_up_at = Time::ZERO;
-                Some((
-                    Order {
-                        key,
-                        action,
-                        give_up_at,
-                    },
-                    why,
-                ))
-            }
-            _ => None,
-        };
-        Ok(self.bodies(sql, [])?.into_iter().filter_map(owed).collect())
     }
 
     /// Whether one of `keys` has committed or failed, or is a request's that any key has paid.
@@ -273,14 +274,31 @@ impl Book {
     }
 
     /// A recent order for `action` whose key differs from the unused `key` only in its capitals or
-    /// in spaces around it, unless that order has failed.
-    pub fn near_miss(&self, key: &Key, action: &Action) -> Result<Option<Key>, Error> {
-        let sql = "SELECT body FROM orders WHERE place > (SELECT max(place) FROM orders) - ?
-            AND trim(key) = trim(?) COLLATE NOCASE";
-        let mut alike: Vec<StoredOrder> = self.bodies(sql, params![RECENT_ORDERS, key.as_str()])?;
-        alike.retain(|it| it.action == *action && !it.fate.has_failed());
-        let is_unused = self.order(key)?.is_none();
-        Ok(alike.pop().map(|it| it.key).filter(|_| is_unused))
+    /// in spaces around it, unless that order has failed or was taken back.
+    pub(crate) fn near_miss(&self, key: &Key, action: &Action) -> Result<Option<Key>, Error> {
+        if self.order(key)?.is_some() {
+            return Ok(None);
+        }
+        let sql = "SELECT key, body FROM orders ORDER BY place DESC LIMIT ?";
+        let mut query = self.connection.prepare_cached(sql)?;
+        let (mut rows, wanted) = (query.query([RECENT_ORDERS])?, folded(key.as_str()));
+        while let Some(row) = rows.next()? {
+            if folded(row.get_ref(0)?.as_str().or(Err(Error::Damaged))?) != wanted {
+                continue;
+            }
+            let order: StoredOrder = column(row, 1)?;
+            let stands = match &order.fate {
+                Fate::Committed(commit) => match &commit.note {
+                    Some(note) => !self.was_taken_back(note)?,
+                    None => true,
+                },
+                fate => !fate.has_failed(),
+            };
+            if stands && order.action == *action {
+                return Ok(Some(order.key));
+            }
+        }
+        Ok(None)
     }
 
     /// The answer for an order that something other than this call carried out.

@@ -16,7 +16,7 @@ use tempfile::{TempDir, TempPath};
 
 use super::{
     APPLICATION_ID, SCHEMA, VERSION,
-    migrate::{ADDED_IN_4, ADDED_IN_5},
+    migrate::{ADDED_IN_4, ADDED_IN_5, ADDED_IN_6},
     rows::{Mark, Memory},
     vault::Cipher,
     write::{SAFE_WRITES, put, put_keys, put_network},
@@ -54,6 +54,7 @@ impl Unpublished {
         changes.execute_batch(SCHEMA)?;
         changes.execute_batch(&ADDED_IN_4.concat())?;
         changes.execute_batch(ADDED_IN_5)?;
+        changes.execute_batch(ADDED_IN_6)?;
         put_network(&changes, network)?;
         put_keys(&changes, keys, passphrase.map(Cipher::new).as_ref())?;
         put(&changes, "address", &keys.address())?;

@@ -8,6 +8,7 @@ use rusqlite::params;
 use super::{
     Book, Entry, Status,
     history::{ordered, received},
+    voids::doubt_voids,
     write::{put_note, run},
 };
 use crate::{Error, HeldNote};
@@ -26,9 +27,10 @@ pub(super) fn set_aside(book: &Book) -> Result<(), Error> {
             run(db, sql, params![held.commitment.0, held.position])?;
         }
     }
+    doubt_voids(db)?;
     Ok(db.execute_batch(
         "REPLACE INTO lost_orders SELECT key, body FROM orders WHERE committed;
-        DELETE FROM orders WHERE committed; DELETE FROM voided WHERE key IN (SELECT key FROM orders);
+        DELETE FROM orders WHERE committed;
         DELETE FROM transactions; DELETE FROM notes; DELETE FROM open_notes;
         DELETE FROM consumed; DELETE FROM note_ids; DELETE FROM requests;
         DELETE FROM paid_requests; DELETE FROM statement;",

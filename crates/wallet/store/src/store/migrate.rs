@@ -1,4 +1,4 @@
-//! Brings a wallet file of version 3 or 4 up to date, in one transaction. It needs no passphrase.
+//! Brings a wallet file of version 3, 4 or 5 up to date, in one transaction. It needs no passphrase.
 
 use std::path::Path;
 
@@ -8,9 +8,11 @@ use tally_kernel::Note;
 use tally_protocol::{Genesis, Hash, IntentId};
 
 use super::{
-    Book, Commit, Fate, StoredOrder, VERSION,
+    Book, Commit, Fate, VERSION,
     lock::{LONGEST_WAIT, Lock},
-    lost, outbox,
+    lost,
+    mend::UNCHECKED,
+    outbox,
     rows::{Mark, Memory, pack},
     vault::Vault,
     write::{SAFE_WRITES, index_note, put, run},
@@ -33,6 +35,12 @@ pub(super) const ADDED_IN_5: &str = "
     CREATE TABLE voided (key TEXT PRIMARY KEY) STRICT, WITHOUT ROWID;
     CREATE TABLE made_requests (id TEXT PRIMARY KEY, body BLOB NOT NULL) STRICT;
     CREATE TABLE statement (nonce INTEGER PRIMARY KEY, time_ms INTEGER NOT NULL, body BLOB NOT NULL) STRICT;
+";
+
+/// Version 6 also brought `Limit::Withdrawn`.
+pub(super) const ADDED_IN_6: &str = "
+    ALTER TABLE voided ADD COLUMN clock_ms INTEGER NOT NULL DEFAULT 0;
+    ALTER TABLE voided ADD COLUMN owed INTEGER NOT NULL DEFAULT 0;
 ";
 
 #[derive(BorshDeserialize)]
@@ -66,33 +74,16 @@ pub(super) fn migrate(book: &Book, path: &Path) -> Result<(), Error> {
     if version == 3 {
         migrate_to_4(book)?;
     }
-    db.execute_batch(ADDED_IN_5)?;
+    if version < 5 {
+        db.execute_batch(ADDED_IN_5)?;
+    }
+    db.execute_batch(ADDED_IN_6)?;
+    put(db, UNCHECKED, &())?;
     db.pragma_update(None, "user_version", VERSION)?;
     changes.commit()?;
     match book.setting("keys")? {
-        Vault::Plain(keys) => book.add_summaries(&keys),
+        Vault::Plain(keys) => book.mend(&keys),
         Vault::Sealed { .. } => Ok(()),
-    }
-}
-
-impl Book {
-    /// A version 4 program took another device's voided keys for rotations. `places` are those of
-    /// the orders of a transaction that rotated nothing.
-    pub(super) fn mend_voids(&self, places: Option<(i64, i64)>) -> Result<(), Error> {
-        let (db, sql) = (
-            &self.connection,
-            "SELECT body FROM orders WHERE committed AND place BETWEEN ? AND ?",
-        );
-        for StoredOrder { key, action, .. } in self.bodies(sql, places.unwrap_or((1, 0)))? {
-            if action == Action::Rotate {
-                run(db, "DELETE FROM orders WHERE key = ?", [key.as_str()])?;
-                run(db, "REPLACE INTO voided VALUES (?)", [key.as_str()])?;
-                let mut mark: Mark = self.setting("mark")?;
-                mark.committed_keys -= 1;
-                put(db, "mark", &mark)?;
-            }
-        }
-        Ok(())
     }
 }
 

@@ -7,11 +7,14 @@ mod history;
 mod incoming;
 mod lock;
 mod lost;
+mod mend;
 mod migrate;
 mod outbox;
 mod rows;
 mod statement;
+mod told;
 mod vault;
+mod voids;
 mod write;
 
 use std::{path::Path, time::Duration};
@@ -39,12 +42,12 @@ use self::{
     },
 };
 use crate::{
-    Change, Error, Failure, Keys, PaymentRequest, Saved,
+    Change, Error, Failure, Key, Keys, PaymentRequest, Saved,
     payout::payout_of,
     shell::{CutOff, Listed, SystemClocks},
 };
 
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
 /// "TLYW", which marks the database as a wallet.
 const APPLICATION_ID: u32 = 0x544c_5957;
 
@@ -71,6 +74,8 @@ pub struct Store {
     /// Saved with the next changes.
     pub(crate) memory: Memory,
     saved_cut_off: Vec<CutOff>,
+    /// The last keyless order whose receipt may have been shown.
+    pub(crate) told: Option<Key>,
     /// Also saved with the next changes.
     pub(crate) new_requests: Vec<PaymentRequest>,
     pub(crate) listed: Listed,
@@ -99,16 +104,22 @@ impl Store {
         book.connection.execute_batch(SAFE_WRITES)?;
         outbox::recover(&book, &lock)?;
         let (keys, cipher) = book.setting::<Vault>("keys")?.open(passphrase)?;
-        book.add_summaries(&keys)?;
+        book.mend(&keys)?;
         let mark: Mark = book.setting("mark")?;
         if mark.committed_keys != book.count_committed_keys()? {
             return Err(Error::Damaged);
         }
         lock.set_writes(mark.writes)?;
-        let memory: Memory = book.setting("memory")?;
+        let mut memory: Memory = book.setting("memory")?;
+        let (saved_cut_off, told) = (memory.cut_off.clone(), told::read(&lock)?);
+        let is_told = |it: &&mut CutOff| Some(&it.key) == told.as_ref();
+        for cut_off in memory.cut_off.iter_mut().filter(is_told) {
+            cut_off.repeat_until_ms = 0;
+        }
         Ok(Self {
             genesis: book.network()?.genesis,
-            saved_cut_off: memory.cut_off.clone(),
+            saved_cut_off,
+            told,
             new_requests: Vec::new(),
             listed: book.optional_setting("listed")?.unwrap_or_default(),
             has_new_listing: false,
@@ -168,10 +179,10 @@ impl Store {
 
     /// Stands in for a transaction and its receipt.
     #[cfg(test)]
-    pub(crate) fn put_ended(&self, key: &crate::Key, action: &crate::Action, fate: Fate) {
+    pub(crate) fn put_ended(&self, key: &Key, action: &crate::Action, fate: Fate) {
         let db = &self.book.connection;
         match fate {
-            Fate::Committed(commit) => write::put_committed(db, key, action, *commit).map(drop),
+            Fate::Committed(commit) => write::put_committed(db, key, action, *commit),
             _ => put_open_order(db, key, action, fate),
         }
         .unwrap();
@@ -213,7 +224,9 @@ impl Store {
                 Change::Failed(order, Failure::Withdrawn | Failure::Unfunded) => {
                     forget_order(&db, &order.key)?
                 }
-                Change::Failed(order, _) if self.is_unfinished_row(&order.key)? => {
+                Change::Failed(order, why)
+                    if *why != Failure::Cancelled && self.is_unfinished_row(&order.key)? =>
+                {
                     forget_order(&db, &order.key)?;
                 }
                 Change::Failed(order, why) => {
@@ -255,7 +268,7 @@ impl Store {
     }
 
     /// A payout that stops says "run it again", and never that a row has failed.
-    fn is_unfinished_row(&self, key: &crate::Key) -> Result<bool, Error> {
+    fn is_unfinished_row(&self, key: &Key) -> Result<bool, Error> {
         Ok(match payout_of(key) {
             Some(name) => {
                 self.book.unfinished_payout()?.as_deref() == Some(name)

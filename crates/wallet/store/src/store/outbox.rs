@@ -4,7 +4,13 @@
 //! After a crash in between, the next process adds them, but only to the very file that they were
 //! written for. Any other is a backup, and is left as it is.
 
-use std::{fs::File, io::ErrorKind, os::unix::fs::FileExt, path::Path, time::Duration};
+use std::{
+    fs::File,
+    io::{self, ErrorKind},
+    os::unix::fs::FileExt,
+    path::Path,
+    time::Duration,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Transaction, TransactionBehavior};
@@ -134,9 +140,9 @@ fn read(file: &File) -> Result<Vec<u8>, Error> {
 }
 
 /// What lies past the file's end stays zero.
-fn fill(file: &File, bytes: &mut [u8], at: u64) -> Result<(), Error> {
+pub(super) fn fill(file: &File, bytes: &mut [u8], at: u64) -> io::Result<()> {
     match file.read_exact_at(bytes, at) {
-        Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(error.into()),
+        Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(error),
         _ => Ok(()),
     }
 }

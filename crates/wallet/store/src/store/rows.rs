@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_config::files;
 use tally_kernel::Note;
-use tally_protocol::{Genesis, IntentId, Receipt, encode};
+use tally_protocol::{Genesis, Header, Intent, IntentId, Receipt, encode};
 
 use crate::{
     Action, Done, Error, Failure, Key, Limit, OpenOrder, Progress, Settled,
@@ -74,18 +74,44 @@ pub struct Commit {
     pub repeat: bool,
 }
 
-impl Commit {
-    pub(crate) fn new(genesis: &Genesis, settled: &Settled, done: &Done) -> Self {
-        let header = settled.receipt.header();
+/// What one of the account's transactions did with keys, as its record says.
+pub(super) struct Transacted<'a> {
+    pub intent: &'a Intent,
+    pub block: &'a Header,
+    pub orders: &'a [Done],
+    pub voided: &'a [Key],
+    pub balance: u64,
+    pub own: bool,
+}
+
+impl<'a> Transacted<'a> {
+    pub fn of(settled: &'a Settled) -> Self {
         Self {
-            transaction: settled.intent.id(),
-            nonce: settled.intent.nonce(),
-            height: header.height,
-            time_ms: header.time_ms,
+            intent: &settled.intent,
+            block: settled.receipt.header(),
+            orders: &settled.orders,
+            voided: &settled.voided,
+            balance: settled.balance,
+            own: settled.own,
+        }
+    }
+
+    pub fn commit(&self, genesis: &Genesis, done: &Done) -> Commit {
+        Commit {
+            transaction: self.intent.id(),
+            nonce: self.intent.nonce(),
+            height: self.block.height,
+            time_ms: self.block.time_ms,
             note: done.note.clone(),
-            clock_ms: genesis.clock_at(header),
+            clock_ms: genesis.clock_at(self.block),
             repeat: false,
         }
+    }
+}
+
+impl Commit {
+    pub(crate) fn new(genesis: &Genesis, settled: &Settled, done: &Done) -> Self {
+        Transacted::of(settled).commit(genesis, done)
     }
 
     pub(crate) fn repeated(self) -> Self {

@@ -1,22 +1,22 @@
 //! The account's statement. Its rows come from the account's own transactions alone, so it only
 //! grows, and every device shows the same one. A received payment enters it when it is claimed.
 
-use std::{collections::HashMap, ops::RangeInclusive};
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, params};
 use serde::Serialize;
 use tally_kernel::{Address, Note};
-use tally_protocol::{EMPTY_COMMITMENT, Genesis, Hash, Header, Intent, IntentId};
+use tally_protocol::{EMPTY_COMMITMENT, Genesis, Hash, IntentId};
 
 use super::{
     Book, Fate, StoredOrder,
     history::split,
-    rows::{StoredTransaction, column, pack},
+    rows::{Transacted, column, pack},
     unpack,
     write::{first_cursor, run},
 };
-use crate::{Action, Error, HeldNote, Keys, state_after};
+use crate::{Action, Error, HeldNote};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -91,10 +91,10 @@ struct StatementRow {
 pub(super) fn put_summary(
     db: &Connection,
     genesis: &Genesis,
-    (intent, block): (&Intent, &Header),
-    balance: u64,
+    transacted: &Transacted,
     places: (i64, i64),
 ) -> Result<(), Error> {
+    let (intent, block) = (transacted.intent, transacted.block);
     let is_funded = intent.nonce() == 1 && intent.old_commitment() != EMPTY_COMMITMENT;
     let first = first_cursor(intent.nonce(), block);
     let summary = StatementRow {
@@ -103,7 +103,7 @@ pub(super) fn put_summary(
         height: block.height,
         time_ms: block.time_ms,
         opening: u64::from(is_funded) * genesis.funding().opening_balance,
-        balance,
+        balance: transacted.balance,
         cursors: (first, first + intent.nullifiers().len() as u64),
         places,
     };
@@ -246,49 +246,9 @@ impl Book {
     }
 
     /// Files before version 5 did not keep each transaction's balance, and only the keys show it.
-    fn lacks_summaries(&self) -> Result<bool, Error> {
+    pub(super) fn lacks_summaries(&self) -> Result<bool, Error> {
         let sql = "SELECT (SELECT min(nonce) FROM transactions) IS NOT (SELECT min(nonce) FROM statement)";
         self.value(sql, [])
-    }
-
-    pub(super) fn add_summaries(&self, keys: &Keys) -> Result<(), Error> {
-        if !self.lacks_summaries()? {
-            return Ok(());
-        }
-        let (db, genesis) = (
-            self.connection.unchecked_transaction()?,
-            self.network()?.genesis,
-        );
-        let mut places = HashMap::new();
-        let mut orders =
-            db.prepare("SELECT place, body FROM orders WHERE committed ORDER BY place")?;
-        for order in orders.query_map([], |row| Ok((row.get(0)?, row.get::<_, Vec<u8>>(1)?)))? {
-            let (place, body): (i64, _) = order?;
-            if let Fate::Committed(commit) = unpack::<StoredOrder>(&body)?.fate {
-                places.entry(commit.nonce).or_insert((place, place)).1 = place;
-            }
-        }
-        let mut transactions = db.prepare("SELECT body FROM transactions ORDER BY nonce")?;
-        let mut last_generation = 0;
-        for body in transactions.query_map([], |row| row.get::<_, Vec<u8>>(0))? {
-            let StoredTransaction { intent, receipt } = unpack(&body?)?;
-            let intent =
-                Intent::decode(&genesis.network(), intent.into()).or(Err(Error::Damaged))?;
-            let (generation, balance) = state_after(keys, &intent).ok_or(Error::Damaged)?;
-            if std::mem::replace(&mut last_generation, generation) == generation {
-                self.mend_voids(places.get(&intent.nonce()).copied())?;
-            }
-            let places = places.get(&intent.nonce()).copied().unwrap_or((1, 0));
-            put_summary(
-                &db,
-                &genesis,
-                (&intent, &receipt.block.header),
-                balance,
-                places,
-            )?;
-        }
-        drop((orders, transactions));
-        Ok(db.commit()?)
     }
 }
 

@@ -6,9 +6,10 @@ use tally_protocol::{AccountId, Genesis, Header, MAX_NOTES};
 
 use super::{
     Commit, Fate,
-    rows::{StoredTransaction, pack},
+    rows::{StoredTransaction, Transacted, pack},
     statement::put_summary,
     vault::{Cipher, Vault},
+    voids::put_void,
 };
 use crate::{Action, Error, HeldNote, Key, Keys, PaymentRequest, Settled, shell::request_of};
 
@@ -66,24 +67,30 @@ pub(super) fn forget_order(db: &Connection, key: &Key) -> Result<(), Error> {
     )
 }
 
-/// Whether the key had not committed before. Committed orders stand in the ledger's order.
+/// Committed orders stand in the ledger's order. An earlier release could pay a key twice. The
+/// second payment then stands under a name that no key can have, so that the books add up.
 pub(super) fn put_committed(
     db: &Connection,
     key: &Key,
     action: &Action,
     commit: Commit,
-) -> Result<bool, Error> {
+) -> Result<(), Error> {
     if let Some(request) = request_of(action).filter(|it| it != key) {
         let sql = "REPLACE INTO paid_requests VALUES (?, ?)";
         run(db, sql, [request.as_str(), key.as_str()])?;
     }
+    let nonce = commit.nonce;
     let body = pack(&(key, action, Fate::Committed(commit.into())));
     let sql = "INSERT INTO orders (key, committed, body) VALUES (?, 1, ?)
         ON CONFLICT (key) DO UPDATE
         SET place = (SELECT max(place) + 1 FROM orders), committed = 1, body = excluded.body
         WHERE NOT committed";
     run(db, sql, params![key.as_str(), body])?;
-    Ok(db.changes() > 0)
+    if db.changes() == 0 {
+        let sql = "INSERT INTO orders (key, committed, body) VALUES (?, 1, ?)";
+        run(db, sql, params![format!("{key}\n{nonce}"), body])?;
+    }
+    Ok(())
 }
 
 /// The cursor of the first note that a transaction consumes. A restore that lost blocks moves all
@@ -105,26 +112,8 @@ pub(super) fn put_settled(
     };
     let sql = "REPLACE INTO transactions VALUES (?, ?)";
     run(db, sql, params![nonce, pack(&transaction)])?;
-    let mut keys = 0;
-    for done in &settled.orders {
-        let commit = Commit::new(genesis, settled, done);
-        keys += u64::from(put_committed(db, &done.key, &done.action, commit)?);
-    }
-    let block = settled.receipt.header();
-    let mut last = db.prepare_cached("SELECT coalesce(max(place), 0) FROM orders")?;
-    let last: i64 = last.query_one([], |row| row.get(0))?;
-    let places = (last + 1 - keys as i64, last);
-    put_summary(
-        db,
-        genesis,
-        (&settled.intent, block),
-        settled.balance,
-        places,
-    )?;
-    for key in &settled.voided {
-        run(db, "REPLACE INTO voided VALUES (?)", [key.as_str()])?;
-    }
-    let first = first_cursor(nonce, block);
+    let keys = put_transacted(db, genesis, &Transacted::of(settled))?;
+    let first = first_cursor(nonce, settled.receipt.header());
     for (&position, cursor) in settled.consumed.iter().zip(first..) {
         run(
             db,
@@ -134,6 +123,26 @@ pub(super) fn put_settled(
         close_note(db, position)?;
     }
     Ok(keys)
+}
+
+/// Its orders, its voids and its row of the statement. Returns the number of those orders.
+pub(super) fn put_transacted(
+    db: &Connection,
+    genesis: &Genesis,
+    transacted: &Transacted,
+) -> Result<u64, Error> {
+    for done in transacted.orders {
+        let commit = transacted.commit(genesis, done);
+        put_committed(db, &done.key, &done.action, commit)?;
+    }
+    let mut last = db.prepare_cached("SELECT coalesce(max(place), 0) FROM orders")?;
+    let last: i64 = last.query_one([], |row| row.get(0))?;
+    let keys = transacted.orders.len();
+    put_summary(db, genesis, transacted, (last + 1 - keys as i64, last))?;
+    for key in transacted.voided {
+        put_void(db, key, genesis.clock_at(transacted.block), transacted.own)?;
+    }
+    Ok(keys as u64)
 }
 
 pub(super) fn put_note(db: &Connection, account: &AccountId, held: &HeldNote) -> Result<(), Error> {

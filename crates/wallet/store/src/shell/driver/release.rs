@@ -35,10 +35,9 @@ impl Driver {
                 }
             }),
             Event::Failed { key, failure } => {
-                let error = match (self.guards.requests.take_failed(&key), failure) {
-                    (Some(repeat), _) => repeat,
-                    (_, Failure::KeyReused) => OrderError::KeyReused(key.clone()).into(),
-                    (_, Failure::Unfunded) => Error::Unfunded,
+                let error = match failure {
+                    Failure::KeyReused => OrderError::KeyReused(key.clone()).into(),
+                    Failure::Unfunded => Error::Unfunded,
                     _ => Error::Failed(key.clone(), failure),
                 };
                 self.waiters.end(&key, Err(error));
@@ -63,7 +62,7 @@ impl Driver {
             Event::Reread => {
                 self.waiters.progress();
                 // As a job, so that the wallet is polled after it.
-                let void = |it: &mut Self| _ = it.void_failures();
+                let void = |it: &mut Self| _ = it.make_owed_voids();
                 _ = self.handles.inputs.send(Input::Run(Box::new(void)));
             }
             Event::NoteFound(held) => self.expecting.note_found(&held),

@@ -1,0 +1,90 @@
+//! A void ends a try and not its key, so the file's word on a failed key may be out of date.
+
+use rustix::process::{Pid, Signal, kill_process};
+use tally_timing::SLOWEST_ANSWER;
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+use super::{Person, Town, finality::again};
+
+/// Two devices and a landlord. The key `rent` has failed, and the account can now pay it.
+async fn after_a_failure(town: &Town, issuer: &Person) -> [Person; 3] {
+    let (phone, landlord) = (
+        town.funded(issuer, "phone", 10).await,
+        town.person("landlord").await,
+    );
+    let tablet = town.restore("tablet", &phone).await;
+    assert_eq!(phone.refusal(&rent(&landlord)).await.0, 4);
+    issuer.pay(&phone, 1000, &[]).await;
+    [phone, tablet, landlord]
+}
+
+fn rent(landlord: &Person) -> [&str; 5] {
+    ["pay", &landlord.address, "500", "--key", "rent"]
+}
+
+#[tokio::test]
+async fn a_cancel_stops_another_devices_new_try_also_if_it_was_saved_in_an_outage() {
+    let (town, issuer) = Town::start().await;
+    let [phone, tablet, landlord] = after_a_failure(&town, &issuer).await;
+    let rent = rent(&landlord);
+    for cancels_offline in [false, true] {
+        town.go_offline();
+        assert_eq!(phone.hurried(&again(&rent)).await, 3);
+        if cancels_offline {
+            assert_eq!(tablet.hurried(&["cancel", "rent"]).await, 3);
+            town.go_online();
+            assert_eq!(tablet.refusal(&rent).await.0, 4);
+        } else {
+            town.go_online();
+            tablet.json(&["cancel", "rent"]).await;
+        }
+        assert_eq!(phone.refusal(&rent).await.0, 4);
+    }
+    assert_eq!(landlord.money().await, [0, 0, 0]);
+    assert_eq!(phone.json(&again(&rent)).await["repeat"], false);
+    assert_eq!(tablet.refusal(&["cancel", "rent"]).await.0, 6);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_new_try_that_is_still_catching_up_is_stopped_by_a_later_cancel() {
+    let (town, issuer) = Town::start().await;
+    let [phone, tablet, landlord] = after_a_failure(&town, &issuer).await;
+    town.go_offline();
+    let mut trying = phone.spawn(&[&rent(&landlord)[..], &["--again", "--timeout", "90"]].concat());
+    let mut said = BufReader::new(trying.stderr.take().unwrap()).lines();
+    assert!(said.next_line().await.unwrap().unwrap().contains("trying"));
+    let pid = Pid::from_raw(trying.id().unwrap() as i32).unwrap();
+    kill_process(pid, Signal::STOP).unwrap();
+    town.go_online();
+    // Any sooner, the two count as made at once.
+    tokio::time::sleep(2 * SLOWEST_ANSWER).await;
+    tablet.json(&["cancel", "rent"]).await;
+    kill_process(pid, Signal::CONT).unwrap();
+    assert_eq!(trying.wait().await.unwrap().code(), Some(4));
+    assert_eq!(landlord.money().await, [0, 0, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn with_no_network_only_an_answer_that_no_device_can_undo_is_repeated() {
+    let (town, issuer) = Town::start().await;
+    let [phone, tablet, landlord] = after_a_failure(&town, &issuer).await;
+    let rent = rent(&landlord);
+    let tea = ["pay", &landlord.address, "1", "--key", "tea"];
+    let loan = [&tea[..4], &["loan", "--reclaim-after", "0"]].concat();
+    phone.json(&tea).await;
+    phone.json(&loan).await;
+    tablet.json(&again(&rent)).await;
+    tablet.json(&["reclaim", "loan"]).await;
+
+    town.go_offline();
+    assert_eq!(phone.hurried(&rent).await, 3);
+    assert_eq!(phone.hurried(&["cancel", "rent"]).await, 3);
+    assert_eq!(phone.hurried(&loan).await, 3);
+    assert_eq!(phone.hurried(&tea).await, 0);
+    town.go_online();
+    assert_eq!(phone.json(&rent).await["repeat"], true);
+    assert_eq!(phone.refusal(&loan).await.1["status"], "reclaimed");
+    town.network.finish().await;
+}

@@ -1,0 +1,108 @@
+//! `pay_many` pays all or none.
+
+use std::{sync::mpsc, time::Duration};
+
+use futures::{future::join_all, poll};
+use tally_kernel::Address;
+use tally_protocol::SealingKey;
+use tally_wallet::{Action, Error, Key, OpenWallet, Options, Payment, Status};
+
+use super::{Person, Town};
+use crate::harness::eventually;
+
+fn order(key: &str, to: &Person, amount: u64) -> (Key, Action) {
+    let payment = Payment::new(to.address.parse().unwrap(), amount);
+    (key.parse().unwrap(), Action::Pay(payment))
+}
+
+#[tokio::test]
+async fn lists_that_overlap_do_not_count_the_same_money() {
+    let (town, issuer) = Town::start().await;
+    let wallet = town.funded(&issuer, "ann", 100).await.open().await;
+    let list = |n| Vec::from_iter(["a", "b"].map(|it| order(&format!("{it}{n}"), &issuer, 30)));
+    let mut lists = Box::pin(join_all((0..8).map(|n| wallet.order_all(list(n)))));
+    // The wallet is held while the callers move, so it gets all their jobs in one round.
+    let answers = loop {
+        let ((release, held), (holds, is_held)) = (mpsc::channel::<()>(), mpsc::channel());
+        let mut hold = Box::pin(wallet.read(move |_| Ok((holds.send(()), held.recv()))));
+        assert!(poll!(&mut hold).is_pending());
+        is_held.recv().unwrap();
+        let polled = poll!(&mut lists);
+        drop(release);
+        match polled {
+            std::task::Poll::Ready(answers) => break answers,
+            _ => tokio::time::sleep(Duration::from_millis(100)).await,
+        }
+    };
+    let refusals = Vec::from_iter(answers.into_iter().filter_map(Result::err));
+    let is_short = |it: &Error| matches!(it, Error::Short { .. });
+    assert!(
+        refusals.len() == 7 && refusals.iter().all(is_short),
+        "{refusals:?}"
+    );
+    assert_eq!(wallet.sync().await.unwrap().balance, 40);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn no_list_is_begun_while_one_of_its_payments_may_fail_alone() {
+    let (town, issuer) = Town::start().await;
+    let (ann, shop) = (
+        town.funded(&issuer, "ann", 100).await,
+        town.person("shop").await,
+    );
+    let [goods, delivery] = [("goods", 30), ("delivery", 7)].map(|it| order(it.0, &shop, it.1));
+    town.stop_proving();
+    let hasty = Options {
+        give_up_after: Duration::ZERO,
+        patience: Duration::from_secs(1),
+        ..Options::default()
+    };
+    let wallet = OpenWallet::open(&ann.file, hasty).await.unwrap();
+    let paid = wallet.order(goods.0.clone(), goods.1.clone()).await;
+    assert_eq!(paid.unwrap_err().code(), "unknown");
+    wallet.close().await;
+    town.drop_jobs().await;
+
+    let wallet = ann.open().await;
+    let list = wallet.order_all(vec![goods, delivery.clone()]);
+    let (refused, ()) = tokio::join!(list, town.start_proving());
+    assert_eq!(refused.unwrap_err().code(), "invalid");
+
+    let weak = Address {
+        sealing_key: SealingKey([0; 32]),
+        ..shop.address.parse().unwrap()
+    };
+    let unsealable = ("weak".parse().unwrap(), Action::Pay(Payment::new(weak, 1)));
+    let refused = wallet.order_all(vec![delivery, unsealable]).await;
+    assert_eq!(refused.unwrap_err().code(), "invalid");
+    assert_eq!(shop.money().await, [0, 0, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_list_is_checked_again_when_the_network_has_lost_its_money() {
+    let (town, issuer) = Town::start().await;
+    let (ann, shop) = (
+        town.funded(&issuer, "ann", 40).await,
+        town.person("shop").await,
+    );
+    town.back_up().await;
+    issuer.pay(&ann, 60, &[]).await;
+    ann.json(&["claim"]).await;
+    town.stop_proving();
+    let patient = Options {
+        patience: Duration::from_secs(120),
+        ..Options::default()
+    };
+    let wallet = OpenWallet::open(&ann.file, patient).await.unwrap();
+    let loss = async {
+        let is_saved = async || (ann.count_sent(Status::Pending) > 0).then_some(());
+        eventually("the list is saved", is_saved).await;
+        town.lose_every_disk().await;
+    };
+    let list = wallet.order_all(vec![order("a", &shop, 30), order("b", &shop, 30)]);
+    let (refused, ()) = tokio::join!(list, loss);
+    assert!(matches!(refused, Err(Error::Short { .. })), "{refused:?}");
+    assert_eq!(shop.money().await, [0, 0, 0]);
+}

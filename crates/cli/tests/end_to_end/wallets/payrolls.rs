@@ -1,0 +1,131 @@
+//! A payroll's rows that were cancelled or have moved.
+
+use tally_wallet::{
+    Event, OpenWallet, Payment,
+    payout::{Name, Payout, PayoutError, Row},
+};
+
+use super::{Person, Town};
+
+impl Town {
+    fn payroll(&self, to: &Person, amounts: &[u64]) -> String {
+        let rows = amounts.iter().map(|it| format!("{},{it}\n", to.address));
+        self.write(
+            "may.csv",
+            format!("address,amount\n{}", String::from_iter(rows)),
+        )
+    }
+
+    /// Leaves the payout in the wallet, with no attempt of it anywhere.
+    async fn cut_off(&self, firm: &Person, payout: &[&str]) {
+        self.stop_proving();
+        firm.pay_and_close(firm.spawn(payout)).await;
+        self.drop_jobs().await;
+        self.start_proving().await;
+    }
+}
+
+async fn check<'a>(wallet: &'a OpenWallet, to: &Person, name: Name) -> Payout<'a> {
+    let row = |amount| Row {
+        number: amount as usize,
+        payment: Payment::new(to.address.parse().unwrap(), amount),
+    };
+    let payout = Payout::check(wallet, vec![row(1), row(20)], name);
+    payout.await.unwrap()
+}
+
+#[tokio::test]
+async fn a_row_that_is_cancelled_in_an_outage_stays_cancelled_wherever_it_moves() {
+    let (town, issuer) = Town::start().await;
+    let (firm, ann) = (
+        town.funded(&issuer, "firm", 1000).await,
+        town.person("ann").await,
+    );
+    let payout = ["payout", &town.payroll(&ann, &[1, 20]), "--key", "may"];
+    town.cut_off(&firm, &payout).await;
+    town.go_offline();
+    assert_eq!(firm.hurried(&["cancel", "may:2"]).await, 3);
+    town.go_online();
+    assert_eq!(firm.refusal(&payout).await.1["code"], "cancelled");
+    town.payroll(&ann, &[1, 300, 20]);
+    assert_eq!(firm.refusal(&payout).await.1["code"], "cancelled");
+    assert_eq!(ann.money().await, [0, 1, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_row_that_is_cancelled_after_the_check_is_not_paid() {
+    let (town, issuer) = Town::start().await;
+    let (office, ann) = (
+        town.funded(&issuer, "office", 1000).await,
+        town.person("ann").await,
+    );
+    let laptop = town.restore("laptop", &office).await.open().await;
+    let row = ["pay", &ann.address, "20", "--key", "may:2"];
+    town.cut_off(&office, &row).await;
+    for name in [Name::Given, Name::Again] {
+        let payout = check(&laptop, &ann, name("may".into())).await;
+        office.json(&["cancel", "may:2"]).await;
+        laptop.sync().await.unwrap();
+        let paid = payout.pay(|_| {}).await;
+        assert!(matches!(paid, Err(PayoutError::Cancelled(_))), "{paid:?}");
+    }
+    assert_eq!(ann.money().await, [0, 1, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_paid_row_that_moves_into_an_unpaid_rows_place_is_refused() {
+    let (town, issuer) = Town::start().await;
+    let (office, ann) = (
+        town.funded(&issuer, "office", 300).await,
+        town.person("ann").await,
+    );
+    let till = town.restore("till", &office).await;
+    let payout = [
+        "payout",
+        &town.payroll(&ann, &[10, 200, 30]),
+        "--key",
+        "may",
+    ];
+    town.cut_off(&office, &payout).await;
+    till.pay(&issuer, 150, &[]).await;
+    let (_, short) = office.refusal(&payout).await;
+    assert_eq!(ann.money().await, [0, 40, 0]);
+    town.payroll(&ann, &[10, 30]);
+    for device in [&office, &till] {
+        device.run(&payout).await.fails_with("rows have moved");
+    }
+    let said = short["error"].as_str().unwrap();
+    assert!(
+        said.contains("2 rows") && short["code"] == "overdraft",
+        "{short}"
+    );
+    town.payroll(&ann, &[10, 5, 30]);
+    assert_eq!(office.json(&payout).await["paid_now"], 1);
+
+    // However the amounts differ.
+    town.payroll(&ann, &[11, 6, 31]);
+    let misspelt = [&payout[..3], &["May"]].concat();
+    assert_eq!(office.refusal(&misspelt).await.0, 5);
+    assert_eq!(ann.money().await, [0, 45, 0]);
+    town.network.finish().await;
+}
+
+#[tokio::test]
+async fn a_tills_keys_that_look_like_rows_do_not_send_a_payout_back_to_its_check() {
+    let (town, issuer) = Town::start().await;
+    let (till, ann) = (
+        town.funded(&issuer, "till", 1000).await,
+        town.person("ann").await,
+    );
+    let office = town.restore("office", &till).await.open().await;
+    let payout = check(&office, &ann, Name::Given("may".into())).await;
+    till.pay(&issuer, 1, &["--key", "order:17"]).await;
+    let mut events = office.events();
+    assert_eq!(payout.pay(|_| {}).await.unwrap().paid_now, 2);
+    while let Ok(event) = events.try_recv() {
+        assert!(!matches!(event, Event::Synced));
+    }
+    town.network.finish().await;
+}

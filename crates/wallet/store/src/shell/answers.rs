@@ -1,0 +1,195 @@
+//! When the file's word on a key is still true.
+//!
+//! A void ends the tries that came before it, and not the key: a new try on another device may be
+//! under way, or have paid. So a failure is repeated only after catching up, each cancel makes a void
+//! of its own, and a new try passes over only the voids that are older than it.
+
+use tally_timing::SLOWEST_ANSWER;
+
+use super::{OpenWallet, Placed, Prepared, Terms, driver::Driver};
+use crate::{Error, Failure, Fate, Key, Time};
+
+/// When a user asked for a new try, and the chain clock that the wallet had seen by then.
+#[derive(Clone, Copy)]
+pub(crate) struct NewTry {
+    at: Time,
+    seen_ms: u64,
+}
+
+impl NewTry {
+    /// The chain clock up to which a void is older than the try, from the newest clock that the
+    /// wallet has seen by `now`. That header may be as old as the slowest answer.
+    fn began_ms(self, now: Time, seen_ms: u64) -> u64 {
+        let since = now.saturating_sub(self.at + SLOWEST_ANSWER);
+        (seen_ms.saturating_sub(since.as_millis() as u64)).max(self.seen_ms)
+    }
+}
+
+impl OpenWallet {
+    /// Returns once no try under `key` that was begun before can commit, on any device, or gives
+    /// [`Error::TooLate`]. After [`Error::Unknown`] the wallet goes on cancelling what it knew of.
+    pub async fn cancel(&self, key: Key) -> Result<(), Error> {
+        let stop = async || {
+            let key = key.clone();
+            self.with(move |driver| driver.cancel(key)).await
+        };
+        let (mut stopped, mut unreached) = (stop().await?, None);
+        if stopped.is_none() {
+            unreached = self.catch_up().await?;
+            stopped = stop().await?;
+        }
+        let wanted = key.clone();
+        let from_the_file = self.with(move |driver| {
+            if let Some(why) = unreached.filter(|_| !driver.wallet.is_alone())
+                && driver.may_have_changed(&wanted, Terms::default())? != Some(false)
+            {
+                return Err(Error::Unknown(wanted, why));
+            }
+            let ending = driver.ending(&wanted, driver.store.book().fate(&wanted)?);
+            ending.ok_or(Error::NoSuchOrder(wanted))?
+        });
+        let outcome = match stopped {
+            Some(stopped) => stopped.outcome().await,
+            None => from_the_file.await,
+        };
+        match outcome {
+            Ok(commit) => Err(Error::TooLate(key, commit.into())),
+            Err(Error::Failed(..)) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Catches up if one of `keys`, or a payment of one of `requests`, has ended: another device
+    /// may have paid under it or taken the payment back, or the network lost its block. A new try
+    /// would be ended by an old void that the wallet has yet to read. And an expired request is
+    /// refused with no attempt, which would have shown that another device paid it in time.
+    pub(super) async fn catch_up_on_repeats(
+        &self,
+        terms: Terms,
+        keys: Vec<Key>,
+        requests: Vec<Key>,
+    ) -> Result<Prepared, Error> {
+        let must_look = terms.retry_failed || terms.time_left().is_zero();
+        let all = [&keys[..], &requests].concat();
+        if !must_look && !self.read(move |book| book.has_ended_any(&all)).await? {
+            return Ok(terms.into());
+        }
+        let new_try = match terms.retry_failed {
+            true => Some(self.begin_try(keys.clone()).await?),
+            false => None,
+        };
+        let unreached = self.catch_up().await?;
+        let prepared = self.date_try(terms, new_try).await?;
+        let voids = self.with(move |driver| {
+            for key in &keys {
+                if let Some(why) = unreached.as_ref().filter(|_| !driver.wallet.is_alone())
+                    && driver.may_have_changed(key, terms)? == Some(true)
+                {
+                    return Err(Error::Unknown(key.clone(), why.clone()));
+                }
+                let unvoided = driver.store.book().unvoided_failure(key)?;
+                if let Some(why) = unvoided.filter(|_| !terms.retry_failed && driver.can_void()) {
+                    driver.wallet.void(key, why);
+                }
+            }
+            Ok(driver.wait_for_stopped(keys))
+        });
+        wait_for_all(voids.await?).await.map(|()| prepared)
+    }
+
+    /// Call it before catching up. It waits for the voids that this device owes `keys`.
+    pub(crate) async fn begin_try(&self, keys: Vec<Key>) -> Result<NewTry, Error> {
+        wait_for_all(self.with(|it| Ok(it.wait_for_stopped(keys))).await?).await?;
+        self.with(|driver| {
+            let (at, seen_ms) = (driver.now(), driver.wallet.progress().seen_clock_ms);
+            Ok(NewTry { at, seen_ms })
+        })
+        .await
+    }
+
+    /// Call it just after catching up.
+    pub(crate) async fn date_try(
+        &self,
+        terms: Terms,
+        new_try: Option<NewTry>,
+    ) -> Result<Prepared, Error> {
+        self.with(move |driver| {
+            let (now, seen_ms) = (driver.now(), driver.wallet.progress().seen_clock_ms);
+            Ok(Prepared {
+                began_ms: new_try.map(|it| it.began_ms(now, seen_ms)),
+                ..terms.into()
+            })
+        })
+        .await
+    }
+}
+
+async fn wait_for_all(stopped: Vec<Placed>) -> Result<(), Error> {
+    for one in stopped {
+        if let Err(unknown @ Error::Unknown(..)) = one.outcome().await {
+            return Err(unknown);
+        }
+    }
+    Ok(())
+}
+
+impl Driver {
+    /// `None` if nothing is to be stopped, as far as the file knows.
+    fn cancel(&mut self, key: Key) -> Result<Option<Placed>, Error> {
+        if self.wallet.pending(&key).is_none() {
+            let fate = self.store.book().fate(&key)?;
+            if self.wallet.is_alone() || !fate.is_some_and(|it| it.has_failed()) {
+                return Ok(None);
+            }
+            self.store.put_cancel(&key)?;
+            self.wallet.void(&key, Failure::Cancelled);
+        }
+        self.wallet.cancel(&key);
+        let now = self.now();
+        Ok(Some(self.wait_for(now, key)))
+    }
+
+    /// Whether another device may have undone the answer that the file has for `key`, if it has one.
+    fn may_have_changed(&self, key: &Key, terms: Terms) -> Result<Option<bool>, Error> {
+        let book = self.store.book();
+        Ok(match book.fate(key)? {
+            None | Some(Fate::Pending { .. }) => None,
+            Some(Fate::Failed(_)) => Some(!terms.retry_failed),
+            Some(Fate::Committed(commit)) => Some(match &commit.note {
+                Some(note) if note.reclaim.is_some() => {
+                    let (id, progress) = (note.commitment(), self.wallet.progress());
+                    let is_open = self.wallet.notes().any(|it| it.commitment == id);
+                    is_open || progress.unlocated.iter().any(|it| it.1 == commit.nonce)
+                }
+                _ => false,
+            }),
+        })
+    }
+
+    fn wait_for_stopped(&mut self, mut keys: Vec<Key>) -> Vec<Placed> {
+        keys.retain(|key| self.wallet.stopped_by(key).is_some());
+        let now = self.now();
+        Vec::from_iter(keys.into_iter().map(|key| self.wait_for(now, key)))
+    }
+
+    fn can_void(&self) -> bool {
+        let progress = self.wallet.progress();
+        let is_open = progress.state.is_some_and(|it| !it.is_unopened());
+        is_open && !progress.rereading && !self.wallet.is_alone()
+    }
+
+    /// Those that the ledger lacks: an earlier release's, a lost block's, or a cancel's.
+    pub(super) fn make_owed_voids(&mut self) -> Result<(), Error> {
+        if self.can_void() {
+            for owed in self.store.book().owed_voids()? {
+                if self.wallet.pending(&owed.key).is_none() {
+                    self.wallet.void(&owed.key, owed.failure);
+                    if owed.is_cancel {
+                        self.wallet.cancel(&owed.key);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,119 @@
+//! Lists of orders that are carried out whole or not at all.
+
+use std::collections::{HashMap, HashSet};
+
+use super::{OpenWallet, Placed, Prepared, driver::Driver};
+use crate::{Action, Commit, Error, Failure, Key, MAX_ORDERS, OrderError, Wallet};
+
+/// The keys of the lists that may be unfinished.
+#[derive(Default)]
+pub(super) struct ListGuard(HashSet<Key>);
+
+impl ListGuard {
+    /// The money that a list was checked against may be gone.
+    pub fn blocks_were_lost(&mut self, wallet: &mut Wallet) {
+        self.0.drain().for_each(|key| _ = wallet.withdraw(&key));
+    }
+}
+
+impl OpenWallet {
+    /// Carries out all of the orders, or none if one is not valid or has failed, or the money is
+    /// short. Only a race, such as with another device, can still end in [`Error::Partly`].
+    pub async fn order_all(&self, orders: Vec<(Key, Action)>) -> Result<Vec<Commit>, Error> {
+        let mut paid = HashMap::<Key, Commit>::new();
+        let cause = loop {
+            let placed = async {
+                let orders = orders.clone();
+                self.sync().await?;
+                self.with(|driver| driver.place_list(orders)).await
+            };
+            let placed = match placed.await {
+                Ok(placed) => placed,
+                Err(refusal) => break Some(refusal),
+            };
+            let (mut is_over, mut cause) = (placed.len() == orders.len(), None);
+            for (key, placed) in placed {
+                match placed.outcome().await {
+                    // An earlier round of this call may have paid it.
+                    Ok(commit) if commit.repeat => _ = paid.entry(key).or_insert(commit),
+                    Ok(commit) => _ = paid.insert(key, commit),
+                    Err(Error::Failed(_, Failure::Withdrawn)) => is_over = false,
+                    Err(error @ (Error::Failed(..) | Error::TakenBack(_) | Error::Refused(_))) => {
+                        cause.get_or_insert(error);
+                    }
+                    Err(unknown) => return Err(unknown),
+                }
+            }
+            if is_over {
+                break cause;
+            }
+        };
+        let keys = orders.into_iter().map(|(key, _)| key);
+        let Some(cause) = cause else {
+            // Only the first of two equal orders made the payment.
+            let take = |key| {
+                let commit: &mut Commit = paid.get_mut(&key).expect("each has ended well");
+                std::mem::replace(commit, commit.clone().repeated())
+            };
+            return Ok(keys.map(take).collect());
+        };
+        let unpaid = Vec::from_iter(keys.filter(|key| !paid.contains_key(key)));
+        Err(match (cause, unpaid.first()) {
+            (cause, _) if paid.is_empty() => cause,
+            (Error::Unreachable(why), Some(key)) => Error::Unknown(key.clone(), why),
+            (cause, _) => Error::Partly {
+                paid: paid.len(),
+                unpaid,
+                cause: cause.into(),
+            },
+        })
+    }
+}
+
+impl Driver {
+    /// Refuses new orders if it is known already that not all of the list can be carried out. One
+    /// that an earlier call left unfinished may yet fail alone, so such orders go first.
+    fn place_list(&mut self, mut orders: Vec<(Key, Action)>) -> Result<Vec<(Key, Placed)>, Error> {
+        let (mut new, mut dead) = (HashMap::new(), None);
+        for ((key, action), fate) in orders.iter().zip(self.fates(&orders, Prepared::default())?) {
+            if fate.is_none() && self.wallet.pending(key).is_none() {
+                new.insert(key, u128::from(action.cost()));
+            }
+            dead = dead
+                .or_else(|| self.ending(key, fate)?.err())
+                .or_else(|| self.why_dead(key, action));
+        }
+        if !new.is_empty() {
+            if let Some(why) = dead {
+                return Err(Error::Setup(format!("nothing was paid now: {why}")));
+            }
+            if self.wallet.unfinished().count() + new.len() > MAX_ORDERS {
+                return Err(OrderError::TooManyOrders.into());
+            }
+            self.balance()?.check_covers(new.values().sum())?;
+            let is_unfinished = |(key, _): &(Key, Action)| self.wallet.pending(key).is_some();
+            if orders.iter().any(is_unfinished) {
+                orders.retain(is_unfinished);
+            }
+        }
+        let keys = Vec::from_iter(orders.iter().map(|(key, _)| key.clone()));
+        let placed = self.place(orders, Prepared::default())?;
+        let guarded = &mut self.guards.lists.0;
+        guarded.extend(keys.iter().cloned());
+        guarded.retain(|key| self.wallet.pending(key).is_some());
+        Ok(keys.into_iter().zip(placed).collect())
+    }
+
+    /// Why the order gets no attempt, though the file does not call it failed.
+    fn why_dead(&self, key: &Key, action: &Action) -> Option<Error> {
+        let unusable = match action {
+            Action::Pay(payment) => payment.check_sealable().err(),
+            _ => None,
+        };
+        let stopped = self.wallet.stopped_by(key);
+        let why = unusable.or(stopped.filter(|it| *it != Failure::Withdrawn))?;
+        Some(Error::Setup(format!(
+            "the order under key {key:?} is not sent: {why}"
+        )))
+    }
+}
