@@ -20,11 +20,11 @@ mod up;
 mod upgrade;
 mod wallet;
 
-use std::{io::Write, process::ExitCode};
+use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-use tally_node::Role;
+use tally_node::{Role, logs};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -168,12 +168,13 @@ async fn run(command: Command) -> Result<()> {
 fn main() -> ExitCode {
     let command = Cli::parse().command;
     process::raise_open_file_limit();
-    match process::block_on(command.most_threads(), run(command)) {
+    let code = match process::block_on(command.most_threads(), run(command)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            // The disk that failed may hold standard error too.
-            _ = writeln!(std::io::stderr(), "error: {error:#}");
+            logs::say(format_args!("error: {error:#}"));
             ExitCode::FAILURE
         }
-    }
+    };
+    logs::flush();
+    code
 }
