@@ -166,7 +166,7 @@ impl Trust {
     fn date(&self, now: UnixTime) -> UnixTime {
         match self.genesis().filter(|_| !self.0.has_clock) {
             Some(it) => UnixTime::since_unix_epoch(Duration::from_millis(it.keys().time_ms)),
-            None => now,
+            None => now.max(UnixTime::since_unix_epoch(CERTIFICATES_BEGIN)),
         }
     }
 
@@ -180,6 +180,9 @@ impl Trust {
         }
     }
 }
+
+/// 1 January 1975, from when every certificate holds. A machine with a flat battery starts before.
+const CERTIFICATES_BEGIN: Duration = Duration::from_secs(157_766_400);
 
 /// The DNS name by which a certificate says that it was issued under this charter.
 pub fn serial_name(serial: u32) -> String {
