@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use raft_log::RaftWalTypes;
-use raft_log::chunked_wal::{ChunkedWal, Config};
+use raft_log::chunked_wal::{ChunkId, ChunkedWal, Config, WalLock};
 use raft_log::codeq::Span;
 use tally_timing::unix_time;
 
@@ -18,23 +18,19 @@ type Wal = ChunkedWal<RaftWalTypes<Records>>;
 
 /// A blackout can leave a hole in the newest records of every replica at once, and raft-log refuses
 /// to open such a chunk. Keeps a copy in `evidence`, cuts the chunk at its last good record, and
-/// returns the alarms.
+/// returns the alarms. It cuts only where a second reading finds a bad record too.
 ///
 /// The newest records need not be in the newest file. A full chunk's successor is created before
 /// the chunk's last sync, and first written after it.
 pub fn cut_torn_tail(config: &Config, evidence: &Path) -> anyhow::Result<Vec<String>> {
     let lock = Wal::acquire_lock(config).context("another process has it open")?;
-    let (mut good_bytes, mut last_written, mut damage) = (0, None, BTreeMap::new());
-    Wal::dump_records(config, &lock, |chunk, number, record| {
-        if number == 0 {
-            good_bytes = 0;
-        }
-        match record {
-            Ok((span, _)) => (good_bytes, last_written) = (span.end().0, Some(chunk)),
-            Err(error) => drop(damage.entry(chunk).or_insert((good_bytes, error))),
-        }
-        Ok(())
-    })?;
+    let Scan {
+        last_written,
+        damage,
+    } = match scan(config, &lock)? {
+        sound if sound.damage.is_empty() => sound,
+        _ => scan(config, &lock)?,
+    };
 
     let cut = |(chunk, (good_bytes, error))| {
         let path = config.chunk_path(chunk);
@@ -60,6 +56,39 @@ pub fn cut_torn_tail(config: &Config, evidence: &Path) -> anyhow::Result<Vec<Str
         ))
     };
     damage.into_iter().map(cut).collect()
+}
+
+struct Scan {
+    last_written: Option<ChunkId>,
+    /// For each chunk with a bad record, the bytes before that, and what is wrong with it.
+    damage: BTreeMap<ChunkId, (u64, io::Error)>,
+}
+
+/// Fails at a read that says nothing of the bytes.
+fn scan(config: &Config, lock: &WalLock) -> anyhow::Result<Scan> {
+    let (mut good_bytes, mut last_written, mut damage) = (0, None, BTreeMap::new());
+    Wal::dump_records(config, lock, |chunk, number, record| {
+        if number == 0 {
+            good_bytes = 0;
+        }
+        match record {
+            Ok((span, _)) => (good_bytes, last_written) = (span.end().0, Some(chunk)),
+            Err(error) if files::is_damage(&error) => {
+                damage.entry(chunk).or_insert((good_bytes, error));
+            }
+            // raft-log keeps only an error's kind, and an unreadable sector has none of its own.
+            Err(error) => {
+                let path = config.chunk_path(chunk);
+                let cause = files::confirming_damage(|| fs::read(&path)).err();
+                return Err(files::naming(path.as_ref(), cause.unwrap_or(error)));
+            }
+        }
+        Ok(())
+    })?;
+    Ok(Scan {
+        last_written,
+        damage,
+    })
 }
 
 /// Purges past damaged payloads that the checkpoint covers, and truncates at the first that it
