@@ -4,6 +4,7 @@
 mod backfill;
 mod copies;
 mod disks;
+mod faults;
 mod history;
 mod limping;
 mod links;

@@ -1,5 +1,7 @@
 //! What the keeper of the object store asks of the replica, and what is noted beside its data.
 
+mod clock_note;
+
 use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
@@ -8,6 +10,7 @@ use tally_history::HighWater;
 use tally_node::NodeFolder;
 use tokio::task::spawn_blocking;
 
+use self::clock_note::{note_clock, recall_clock};
 use crate::driver::Driver;
 
 pub struct Host {
@@ -35,8 +38,18 @@ impl tally_history::Host for Host {
     }
 }
 
-/// Notes each block that the replica serves. It never ends by itself.
-pub async fn note_high_water(folder: NodeFolder, driver: Arc<Driver>) -> Result<()> {
+/// Call it before the machine hears from the log. What it returns never ends by itself.
+pub fn note_high_water(
+    folder: NodeFolder,
+    driver: Arc<Driver>,
+) -> impl Future<Output = Result<()>> {
+    recall_clock(&folder, &driver);
+    let clock = note_clock(folder.clone(), driver.clone());
+    async { tokio::try_join!(note_blocks(folder, driver), clock).map(drop) }
+}
+
+/// Notes each block that the replica serves.
+async fn note_blocks(folder: NodeFolder, driver: Arc<Driver>) -> Result<()> {
     let (folder, mut tips) = (Arc::new(folder), driver.tip.subscribe());
     loop {
         tips.changed().await?;

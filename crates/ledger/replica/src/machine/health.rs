@@ -9,9 +9,10 @@ use tally_timing::{HICCUP, SLOWEST_ANSWER};
 use super::{Output, Permit, Replica};
 use crate::{
     rules::{
-        Behind, Clocks, Delays, Freshness, LOOK_EVERY, PeerReport, STALLED_AFTER, Slowness, Stall,
+        Behind, Clocks, Delays, Freshness, LOOK_EVERY, PeerReport, Reading, STALLED_AFTER,
+        Slowness, Stall,
     },
-    wire::ProgressResponse,
+    wire::{ProgressResponse, Reckoning},
 };
 
 const PROBE_EVERY: Duration = HICCUP;
@@ -110,9 +111,20 @@ impl Replica {
             attested: self.attested(),
             signed: self.highest_signed(),
             clock_ms: date_ms,
+            chain_clock: (self.timeline.reckoning(now)).or(self.health.clocks.recalled(now)),
             delays_us: own.delays.0.map(|delay| delay.as_micros() as u64).into(),
             resting: own.is_resting,
         }
+    }
+
+    /// What the chain clock reads now, by this replica's note from before its start.
+    pub fn handle_reckoning(&mut self, now: Duration, reckoning: Reckoning) {
+        self.health.clocks.handle_reckoning(now, reckoning);
+    }
+
+    /// What to note for the next start, once this process has followed the chain clock.
+    pub fn chain_clock(&self, now: Duration) -> Option<Reckoning> {
+        self.timeline.reckoning(now)
     }
 
     /// `None` if the probe failed.
@@ -132,7 +144,11 @@ impl Replica {
             is_resting: answer.resting,
         };
         health.slowness.handle_answer(now, peer, report);
-        (health.clocks).handle_reading(peer, asked_at, answer.clock_ms);
+        let reading = Reading {
+            date_ms: answer.clock_ms,
+            reckoning: answer.chain_clock,
+        };
+        (health.clocks).handle_reading(now, peer, asked_at, reading);
         (health.freshness).handle_answer(now, peer, asked_at, [own, answer.signed]);
         health.confirm();
         self.handle_proved(now, answer.attested);

@@ -13,6 +13,7 @@ use crate::rules::{Closer, LOOK_EVERY, NoCredit, Sequencer, StreamId};
 #[derive(Default)]
 pub struct Lead {
     term: u64,
+    elected_at: Duration,
     pub sequencer: Option<Sequencer>,
     /// The entries that the sequencer has taken and the log has not delivered, in the log's order.
     checked: VecDeque<Entry>,
@@ -82,6 +83,7 @@ impl Replica {
             let heights = Vec::from_iter(self.timeline.unknown_promises());
             self.lead = Lead {
                 term,
+                elected_at: now,
                 is_recalling: !heights.is_empty(),
                 ..Lead::default()
             };
@@ -95,8 +97,9 @@ impl Replica {
         if lead.is_recalling || !knows_its_closes || now < lead.resume_at {
             return;
         }
-        let majority_ms = self.health.clocks.majority_ms(now, date_ms);
-        self.lead.sequencer = Closer::new(now, &self.timeline, majority_ms)
+        let last = self.timeline.last_block();
+        let age_ms = (self.health.clocks).age_ms(now, date_ms, last, lead.elected_at);
+        self.lead.sequencer = Closer::new(now, &self.timeline, age_ms)
             .map(|closer| Sequencer::new(self.index, &self.timeline, closer));
     }
 

@@ -7,42 +7,73 @@ use tally_consensus::ReplicaSet;
 use tally_protocol::CLOCK_TOLERANCE_MS;
 use tally_timing::READING_LIFE;
 
+use super::{LastBlock, Reading};
+use crate::wire::Reckoning;
+
 /// An older reading may be of a clock that has been put right since.
 const READING_LASTS: Duration = READING_LIFE.saturating_mul(2);
 
 #[derive(Debug, Default)]
 pub struct Clocks {
+    members: usize,
     majority: usize,
-    /// What each peer's clock last said, and when it was asked.
-    readings: BTreeMap<u32, (u64, Duration)>,
+    /// What each peer last said, when it was asked, and when its answer came.
+    readings: BTreeMap<u32, (Reading, [Duration; 2])>,
+    /// From this replica's note, as of some time after its start.
+    recalled: Option<(Reckoning, Duration)>,
 }
 
 impl Clocks {
     /// Call it before anything else.
     pub fn handle_members(&mut self, members: ReplicaSet) {
-        self.majority = members.majority();
+        (self.members, self.majority) = (members.len(), members.majority());
         self.readings.retain(|peer, _| members.contains(*peer));
     }
 
-    pub fn handle_reading(&mut self, peer: u32, asked_at: Duration, clock_ms: u64) {
-        self.readings.insert(peer, (clock_ms, asked_at));
+    pub fn handle_reckoning(&mut self, now: Duration, reckoning: Reckoning) {
+        self.recalled = Some((reckoning, now));
+    }
+
+    pub fn handle_reading(&mut self, now: Duration, peer: u32, asked_at: Duration, said: Reading) {
+        self.readings.insert(peer, (said, [asked_at, now]));
+    }
+
+    /// By the note from before the start.
+    pub fn recalled(&self, now: Duration) -> Option<Reckoning> {
+        (self.recalled).map(|(reckoning, at)| reckoning.after(now - at))
     }
 
     /// The date for the block after one dated `tip_ms`.
     pub fn agreed_ms(&self, now: Duration, own_ms: u64, tip_ms: u64) -> u64 {
-        agree(own_ms, self.recent(now).collect(), self.majority, tip_ms)
+        let dates = self.recent(now).map(|(reading, _)| reading.date_ms);
+        agree(own_ms, dates.collect(), self.majority, tip_ms)
     }
 
-    /// The latest date that a majority of the clocks has reached. `None` while fewer are heard.
-    pub fn majority_ms(&self, now: Duration, own_ms: u64) -> Option<u64> {
-        let mut clocks: Vec<_> = self.recent(now).chain([own_ms]).collect();
-        clocks.sort_unstable();
-        clocks.into_iter().nth_back(self.majority - 1)
+    /// The time since `last` was closed, or `None` while too few clocks are heard. Any one right
+    /// date can overrule the others, so all get some time from `elected_at` to answer.
+    pub fn age_ms(
+        &self,
+        now: Duration,
+        own_ms: u64,
+        last: LastBlock,
+        elected_at: Duration,
+    ) -> Option<u64> {
+        let own = Reading {
+            date_ms: own_ms,
+            reckoning: self.recalled(now),
+        };
+        let peers = (self.recent(now)).map(|(reading, came_at)| reading.after(now - came_at));
+        let quorum = match now < elected_at + READING_LIFE {
+            true => self.members,
+            false => self.majority,
+        };
+        last.age_ms(&Vec::from_iter(peers.chain([own])), self.majority, quorum)
     }
 
-    fn recent(&self, now: Duration) -> impl Iterator<Item = u64> {
-        let is_recent = move |(_, asked_at): &&(u64, Duration)| now < *asked_at + READING_LASTS;
-        self.readings.values().filter(is_recent).map(|(ms, _)| *ms)
+    fn recent(&self, now: Duration) -> impl Iterator<Item = (Reading, Duration)> {
+        (self.readings.values())
+            .filter(move |(_, [asked_at, _])| now < *asked_at + READING_LASTS)
+            .map(|(reading, [_, came_at])| (*reading, *came_at))
     }
 }
 

@@ -5,6 +5,9 @@ use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use tally_protocol::{FIRST_VERSION, Genesis, Header, LIFETIME_BLOCKS};
 
+use super::LastBlock;
+use crate::wire::Reckoning;
+
 /// Taken off the reckoned chain clock with each block, so that a fast crystal does not add up.
 const DRIFT_MS_PER_BLOCK: u64 = 1;
 
@@ -84,13 +87,29 @@ impl Timeline {
         self.promises.insert(header.height, interval);
     }
 
-    /// The time since the last block was closed. Only across a restart does that take the date,
-    /// `majority_ms`, which a majority of the clocks has reached. `None` if it is needed and absent.
-    pub(super) fn elapsed_ms(&self, now: Duration, majority_ms: Option<u64>) -> Option<u64> {
+    pub fn last_block(&self) -> LastBlock {
+        LastBlock {
+            date_ms: self.last.time_ms,
+            chain_ms: self.genesis.clock_at(&self.last),
+        }
+    }
+
+    /// `None` until this process has followed a chain clock that keeps time.
+    pub fn reckoning(&self, now: Duration) -> Option<Reckoning> {
+        (self.is_live && self.last.version != FIRST_VERSION).then(|| Reckoning {
+            since_ms: self.reckoned_ms,
+            now_ms: self.reckon(now),
+            is_by_date: false,
+        })
+    }
+
+    /// The time since the last block was closed. Only across a restart does that take `age_ms`,
+    /// which is what the replicas' other clocks say. `None` if it is needed and absent.
+    pub(super) fn elapsed_ms(&self, now: Duration, age_ms: Option<u64>) -> Option<u64> {
         let monotonic = self.reckon(now) - self.genesis.clock_at(&self.last);
         match self.is_live {
             true => Some(monotonic),
-            false => Some(monotonic.max(majority_ms?.saturating_sub(self.last.time_ms))),
+            false => Some(monotonic.max(age_ms?)),
         }
     }
 

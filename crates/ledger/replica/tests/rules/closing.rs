@@ -44,7 +44,7 @@ impl Chain {
         let (now, date_ms) = (ms(0), tip.time_ms.strict_add_signed(later_ms));
         let timeline = Timeline::new(now, genesis.clone(), tip.clone(), paced_from);
         Self {
-            closer: Closer::new(now, &timeline, Some(date_ms)).unwrap(),
+            closer: Closer::new(now, &timeline, Some(later_ms.max(0) as u64)).unwrap(),
             genesis,
             tip,
             timeline,
@@ -115,7 +115,7 @@ fn every_promise_is_kept_and_the_clock_keeps_time_across_stalls_and_leaders() {
     let offsets = [ms(0), Duration::from_micros(77_777_777), ms(123)];
     let mut tip = genesis.header();
     let mut timelines = offsets.map(|at| Timeline::new(at, genesis.clone(), tip.clone(), Some(0)));
-    let mut closer = Closer::new(ms(0), &timelines[0], Some(tip.time_ms)).unwrap();
+    let mut closer = Closer::new(ms(0), &timelines[0], Some(0)).unwrap();
     let (mut leader, mut now, mut closed_at, mut elections) = (0, ms(0), ms(0), 0);
     let mut promises = vec![ms(125)];
     for _ in 0..10_000 {

@@ -3,6 +3,7 @@
 mod closing;
 mod credits;
 mod leading;
+mod outages;
 mod quorum;
 mod slowness;
 

@@ -1,0 +1,40 @@
+/* Faults of one process's machine, for LD_PRELOAD.
+ *
+ * DATE_OFF_BY   Seconds to add to the date. Monotonic clocks are left alone.
+ * FAIL_READS    Reads of files whose path contains this fail with errno FAIL_WITH, for as long as
+ *               the file FAIL_WHILE exists.
+ * FAIL_ONCE     If set, the first such failure removes that file.
+ */
+#define _GNU_SOURCE
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    int result = syscall(SYS_clock_gettime, clock, now);
+    const char *off_by = getenv("DATE_OFF_BY");
+    if (!result && off_by && clock == CLOCK_REALTIME) now->tv_sec += atoll(off_by);
+    return result;
+}
+
+static int fails(int file) {
+    char link[40], path[4096] = "";
+    if (!getenv("FAIL_READS")) return 0;
+    sprintf(link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, getenv("FAIL_READS"))) return 0;
+    if (getenv("FAIL_ONCE") ? unlink(getenv("FAIL_WHILE")) : access(getenv("FAIL_WHILE"), F_OK)) return 0;
+    errno = atoi(getenv("FAIL_WITH"));
+    return 1;
+}
+
+ssize_t read(int file, void *to, size_t length) {
+    return fails(file) ? -1 : syscall(SYS_read, file, to, length);
+}
+
+ssize_t pread64(int file, void *to, size_t length, off64_t at) {
+    return fails(file) ? -1 : syscall(SYS_pread64, file, to, length, at);
+}

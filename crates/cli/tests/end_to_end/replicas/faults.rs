@@ -1,0 +1,154 @@
+//! Replicas on machines that misbehave: failing reads, wrong dates and a log that nobody takes.
+
+use std::{
+    fs,
+    io::Write,
+    os::unix::net::UnixStream,
+    path::PathBuf,
+    process::Stdio,
+    time::{Duration, Instant},
+};
+
+use rustix::io::Errno;
+use tally_node::Peer;
+use tempfile::TempDir;
+use tokio::{
+    process::{Child, Command},
+    time::{sleep, timeout},
+};
+
+use super::{ALL, Replicas};
+use crate::harness::{PATIENCE, Ran, TALLY, eventually};
+
+/// Starts replicas with `faults.c` preloaded.
+struct Faults(TempDir);
+
+impl Faults {
+    async fn new() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join("faults.c"), include_str!("faults.c")).unwrap();
+        let mut gcc = Command::new("gcc");
+        gcc.args(["-shared", "-fPIC", "faults.c", "-o", "faults.so"]);
+        Ran(gcc.current_dir(&dir).output().await.unwrap()).success();
+        Self(dir)
+    }
+
+    fn command(&self, replicas: &Replicas, replica: Peer) -> Command {
+        let mut tally = Command::new(TALLY);
+        (tally
+            .args(["replica", "--dir"])
+            .arg(replicas.folder_path(replica)))
+        .env("LD_PRELOAD", self.0.path().join("faults.so"))
+        .stderr(Stdio::null())
+        .kill_on_drop(true);
+        tally
+    }
+
+    fn with_date(&self, replicas: &Replicas, replica: Peer, off_by_s: i64) -> Child {
+        let mut tally = self.command(replicas, replica);
+        tally.env("DATE_OFF_BY", off_by_s.to_string());
+        tally.spawn().unwrap()
+    }
+
+    /// Reads fail while this file exists.
+    fn switch(&self, replica: Peer) -> PathBuf {
+        self.0.path().join(replica.to_string())
+    }
+
+    fn failing_reads(&self, replicas: &Replicas, replica: Peer, of: &str, with: Errno) -> Command {
+        fs::write(self.switch(replica), "").unwrap();
+        let mut tally = self.command(replicas, replica);
+        (tally.env("FAIL_READS", of))
+            .env("FAIL_WITH", with.raw_os_error().to_string())
+            .env("FAIL_WHILE", self.switch(replica));
+        tally
+    }
+}
+
+async fn wait_until_serving(replicas: &Replicas, replica: Peer) {
+    let serves = async || replicas.status(replica).await.ok().filter(|it| it.ready);
+    eventually("it serves", serves).await;
+}
+
+#[tokio::test]
+async fn a_passing_error_on_every_replicas_log_cuts_nothing() {
+    let (replicas, faults) = (Replicas::start().await, Faults::new().await);
+    let paid = [replicas.pay(1).await];
+    replicas.kill_all();
+    for replica in ALL {
+        let mut tally = faults.failing_reads(&replicas, replica, ".wal", Errno::NOMEM);
+        let mut running = tally.env("FAIL_ONCE", "1").spawn().unwrap();
+        let evidence = replicas.data(replica).join("log/damaged");
+        let has_ended = async || {
+            running.try_wait().unwrap().or_else(|| {
+                assert!(!evidence.exists(), "{replica} cut its log");
+                None
+            })
+        };
+        assert_eq!(eventually("it exits", has_ended).await.code(), Some(1));
+    }
+    ALL.iter().for_each(|it| replicas.start(*it).unwrap());
+    for replica in ALL {
+        replicas.assert_keeps(replica, &paid).await;
+        assert_eq!(replicas.status(replica).await.unwrap().alarm, None);
+    }
+}
+
+#[tokio::test]
+async fn a_restart_while_most_dates_are_wrong_moves_the_chain_clock_by_the_outage() {
+    const OUTAGE: Duration = Duration::from_secs(3);
+    let (replicas, faults) = (Replicas::start().await, Faults::new().await);
+    replicas.pass_blocks(60).await;
+    let began = Instant::now();
+    let first = replicas.tip().await;
+    replicas.kill_all();
+    for off_by_s in [-3600, 3 * 86_400] {
+        let before = began.elapsed();
+        sleep(OUTAGE).await;
+        let mut running = ALL.map(|it| faults.with_date(&replicas, it, off_by_s));
+        replicas.pass_blocks(40).await;
+        let counted = Duration::from_millis(replicas.tip().await.clock_ms - first.clock_ms);
+        // The first tip may have been as old as a fresh one can be.
+        let longest = began.elapsed() + tally_timing::STALL * 2;
+        assert!(
+            (before + OUTAGE..longest).contains(&counted),
+            "{counted:?} of {longest:?}"
+        );
+        for replica in &mut running {
+            replica.kill().await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_replica_whose_date_is_1970_rejoins() {
+    let (replicas, faults) = (Replicas::start().await, Faults::new().await);
+    replicas.kill(ALL[0]);
+    let off_by_s = 600 - tally_timing::unix_time().as_secs() as i64;
+    let _running = faults.with_date(&replicas, ALL[0], off_by_s);
+    wait_until_serving(&replicas, ALL[0]).await;
+}
+
+#[tokio::test]
+async fn a_replica_whose_log_nobody_reads_serves_and_stops() {
+    let (replicas, faults) = (Replicas::start().await, Faults::new().await);
+    replicas.kill(ALL[0]);
+    let (_unread, mut full) = UnixStream::pair().unwrap();
+    full.set_nonblocking(true).unwrap();
+    while full.write(&[b'\n'; 64]).is_ok() {}
+    full.set_nonblocking(false).unwrap();
+
+    let mut tally = faults.command(&replicas, ALL[0]);
+    tally.stderr(std::os::fd::OwnedFd::from(full));
+    let mut running = tally.spawn().unwrap();
+    wait_until_serving(&replicas, ALL[0]).await;
+    let pid = rustix::process::Pid::from_raw(running.id().unwrap() as i32).unwrap();
+    rustix::process::kill_process(pid, rustix::process::Signal::TERM).unwrap();
+    assert!(
+        timeout(PATIENCE, running.wait())
+            .await
+            .unwrap()
+            .unwrap()
+            .success()
+    );
+}

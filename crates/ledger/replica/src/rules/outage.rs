@@ -1,0 +1,115 @@
+//! How long ago the last block was closed, for a leader that has seen none since its start.
+//!
+//! A header's date will not do as the starting point: it may be off by one leader's error. So each
+//! replica notes what its own clocks read at some value of the chain clock, and goes by how far those
+//! have moved since. An error that a date had both then and now cancels out.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tally_protocol::CLOCK_TOLERANCE_MS;
+
+use crate::wire::Reckoning;
+
+/// A note that is older than the last block by more than this may have drifted, or missed a jump.
+/// It outlasts the time for which the system may keep a note from the disk.
+const NOTE_LASTS_MS: u64 = Duration::from_secs(300).as_millis() as u64;
+
+/// A machine's clocks at one moment.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SystemClocks {
+    pub date_ms: u64,
+    /// Tells this boot from every other, or is 0 if the system does not say.
+    pub boot: u128,
+    pub uptime_ms: u64,
+}
+
+/// What a replica's machine read when the chain clock read `chain_ms`.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ClockNote {
+    /// What the chain clock read at the last block that the replica had seen.
+    pub since_ms: u64,
+    pub chain_ms: u64,
+    pub system: SystemClocks,
+}
+
+impl ClockNote {
+    pub fn reckon(&self, now: SystemClocks) -> Reckoning {
+        let then = self.system;
+        let is_by_date = then.boot == 0 || then.boot != now.boot;
+        let (then_ms, now_ms) = match is_by_date {
+            true => (then.date_ms, now.date_ms),
+            false => (then.uptime_ms, now.uptime_ms),
+        };
+        Reckoning {
+            since_ms: self.since_ms,
+            now_ms: self.chain_ms.saturating_add(now_ms).saturating_sub(then_ms),
+            is_by_date,
+        }
+    }
+}
+
+/// One replica's word on the time.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    pub date_ms: u64,
+    /// A replica with no note has none, and nor has an earlier release.
+    pub reckoning: Option<Reckoning>,
+}
+
+impl Reading {
+    pub(super) fn after(self, passed: Duration) -> Self {
+        Self {
+            date_ms: self.date_ms.saturating_add(passed.as_millis() as u64),
+            reckoning: self.reckoning.map(|it| it.after(passed)),
+        }
+    }
+}
+
+impl Reckoning {
+    pub(super) fn after(self, passed: Duration) -> Self {
+        let now_ms = self.now_ms.saturating_add(passed.as_millis() as u64);
+        Self { now_ms, ..self }
+    }
+}
+
+/// The date and the chain clock of the last block.
+#[derive(Clone, Copy, Debug)]
+pub struct LastBlock {
+    pub date_ms: u64,
+    pub chain_ms: u64,
+}
+
+impl LastBlock {
+    /// The time since, by the `readings` of at least `quorum` replicas, or of one that needs no
+    /// date. Where dates leave it in doubt, it errs short: that ends no reclaim window early.
+    pub fn age_ms(self, readings: &[Reading], majority: usize, quorum: usize) -> Option<u64> {
+        let reckoning = |reading: &Reading| {
+            let is_recent =
+                |it: &Reckoning| self.chain_ms.saturating_sub(it.since_ms) <= NOTE_LASTS_MS;
+            reading.reckoning.filter(is_recent)
+        };
+        let reckonings = || readings.iter().filter_map(reckoning);
+        let monotonic = reckonings().filter(|it| !it.is_by_date);
+        if let Some(now_ms) = monotonic.map(|it| it.now_ms).max() {
+            return Some(now_ms.saturating_sub(self.chain_ms));
+        }
+        if readings.len() < quorum {
+            return None;
+        }
+        let notes_suffice = reckonings().count() >= majority;
+        let span = |reading: &Reading| match reckoning(reading) {
+            Some(reckoning) => Some((self.chain_ms, reckoning.now_ms)),
+            None => (!notes_suffice).then_some((self.date_ms, reading.date_ms)),
+        };
+        let mut ages: Vec<u64> = (readings.iter().filter_map(span))
+            // A date from before the block has been set back, and says nothing.
+            .filter(|(then, now)| then.saturating_sub(*now) <= CLOCK_TOLERANCE_MS)
+            .map(|(then, now)| now.saturating_sub(then))
+            .collect();
+        ages.sort_unstable();
+        let shortest = ages.first().copied().unwrap_or(0);
+        let reached = ages.into_iter().nth_back(majority - 1);
+        Some((reached.filter(|age| age - shortest <= CLOCK_TOLERANCE_MS)).unwrap_or(shortest))
+    }
+}

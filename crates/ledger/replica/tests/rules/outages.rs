@@ -1,0 +1,101 @@
+//! How long an outage is taken to have lasted, under every kind of wrong date.
+
+use tally_replica::rules::{ClockNote, LastBlock, Reading, SystemClocks};
+
+const DATE_MS: i64 = 1_800_000_000_000;
+const CHAIN_MS: u64 = 9_000_000;
+const OUTAGE_MS: u64 = 30_000;
+const DAY_MS: i64 = 86_400_000;
+const ERRORS_MS: [i64; 6] = [-DATE_MS, -DAY_MS, -30_000, 0, 50_000, 3 * DAY_MS];
+
+/// Of a replica whose date was off by `before` at the last block, and is off by `after`.
+fn reading(before: i64, after: i64, has_rebooted: bool) -> Reading {
+    let system = SystemClocks {
+        date_ms: (DATE_MS + before) as u64,
+        boot: 1,
+        uptime_ms: 777_000,
+    };
+    let now = SystemClocks {
+        date_ms: (DATE_MS + after) as u64 + OUTAGE_MS,
+        boot: 1 + u128::from(has_rebooted),
+        uptime_ms: if has_rebooted { 5 } else { 777_000 + OUTAGE_MS },
+    };
+    let (since_ms, chain_ms) = (CHAIN_MS, CHAIN_MS);
+    Reading {
+        date_ms: now.date_ms,
+        reckoning: Some(
+            ClockNote {
+                since_ms,
+                chain_ms,
+                system,
+            }
+            .reckon(now),
+        ),
+    }
+}
+
+/// Among three replicas, after a block whose date is off by `misdated_ms`.
+fn age_ms(misdated_ms: i64, readings: &[Reading]) -> Option<u64> {
+    let last = LastBlock {
+        date_ms: (DATE_MS + misdated_ms) as u64,
+        chain_ms: CHAIN_MS,
+    };
+    last.age_ms(readings, 2, 3)
+}
+
+fn pairs() -> impl Iterator<Item = (i64, i64)> {
+    (ERRORS_MS.into_iter()).flat_map(|one| ERRORS_MS.map(|other| (one, other)))
+}
+
+#[test]
+fn dates_that_stay_wrong_by_any_amount_leave_an_outage_as_long_as_it_was() {
+    for (one, other) in pairs() {
+        let readings = [one, other, 0].map(|error| reading(error, error, true));
+        assert_eq!(age_ms(one, &readings), Some(OUTAGE_MS));
+    }
+}
+
+#[test]
+fn no_date_counts_while_one_machine_has_stayed_up() {
+    for (before, after) in pairs() {
+        let readings = [true, false].map(|has_rebooted| reading(before, after, has_rebooted));
+        assert_eq!(age_ms(before, &readings), Some(OUTAGE_MS));
+    }
+}
+
+#[test]
+fn after_every_machine_has_restarted_one_date_that_jumps_changes_nothing() {
+    for (before, after) in pairs() {
+        let [jumps, right] = [reading(before, after, true), reading(0, 0, true)];
+        assert_eq!(age_ms(before, &[jumps, right, right]), Some(OUTAGE_MS));
+    }
+}
+
+#[test]
+fn one_right_date_outweighs_two_that_jump_far_and_is_waited_for() {
+    for after in [-DAY_MS, 3 * DAY_MS] {
+        let [jumps, right] = [reading(0, after, true), reading(0, 0, true)];
+        assert_eq!(age_ms(0, &[jumps, jumps]), None);
+        assert_eq!(age_ms(0, &[jumps, jumps, right]), Some(OUTAGE_MS));
+    }
+}
+
+#[test]
+fn a_note_from_long_before_the_last_block_is_not_used() {
+    let mut stale = reading(0, 0, false);
+    let reckoning = stale.reckoning.as_mut().unwrap();
+    (reckoning.since_ms, reckoning.now_ms) = (0, CHAIN_MS + DAY_MS as u64);
+    let right = reading(0, 0, true);
+    assert_eq!(age_ms(0, &[stale, right, right]), Some(OUTAGE_MS));
+}
+
+#[test]
+fn replicas_with_no_note_go_by_the_last_blocks_date() {
+    let bare = |error| Reading {
+        reckoning: None,
+        ..reading(error, error, true)
+    };
+    for error in ERRORS_MS {
+        assert_eq!(age_ms(0, &[bare(error), bare(0), bare(0)]), Some(OUTAGE_MS));
+    }
+}
