@@ -161,16 +161,13 @@ fn open_or_create(args: &Args) -> Result<LocalCluster> {
 
 /// Done at every start, so that leaving out `--public-host` closes the gateways again.
 fn expose_gateways(cluster: &LocalCluster, public_host: Option<&str>) -> Result<()> {
-    let mut client_file = cluster.client_file();
-    client_file.gateways.clear();
     for place in cluster.operator().layout().of(Role::Gateway) {
         let place = public_host.map_or(Ok(place.clone()), |host| place.on_host(host))?;
         let mut folder = cluster.folder(place.node)?;
         folder.config.listen = place.port.map(|port| place.listen_on(port));
         folder.save_config()?;
-        client_file.gateways.extend(place.address());
     }
-    client_file.write(&cluster.dir().join(ClientFile::FILE_NAME))
+    cluster.operator().set_public_host(public_host)
 }
 
 async fn start_pool(args: &Args, cluster: &LocalCluster) -> Result<LocalPool> {

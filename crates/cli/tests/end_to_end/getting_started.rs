@@ -55,10 +55,15 @@ pub struct Up {
 
 impl Up {
     pub async fn start(dir: &Path) -> Self {
+        Self::start_with(dir, &[]).await
+    }
+
+    pub async fn start_with(dir: &Path, options: &[&str]) -> Self {
         let mut command = Command::new(TALLY);
         command
             .args(["up", "--work-rounds", "1000", "--dir"])
-            .arg(dir);
+            .arg(dir)
+            .args(options);
         let mut child = command
             .stdout(Stdio::piped())
             .process_group(0)

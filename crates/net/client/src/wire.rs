@@ -233,8 +233,13 @@ impl Wire {
         self.tls.get_ref().0.received
     }
 
+    /// `None` if it runs over something else.
+    pub fn tcp(&self) -> Option<&TcpStream> {
+        (&*self.tls.get_ref().0.stream as &dyn Any).downcast_ref()
+    }
+
     pub(crate) fn segments(&self) -> Option<Segments> {
-        Segments::of((&*self.tls.get_ref().0.stream as &dyn Any).downcast_ref()?)
+        Segments::of(self.tcp()?)
     }
 
     fn fill(&mut self, context: &mut Context<'_>) -> io::Result<()> {

@@ -12,9 +12,12 @@ use tally_api::{
 use tally_node::{ClientFile, NodeFolder, Peer, Role};
 use tally_protocol::{AccountId, Charter, Directive, Grant, ListedGateway, SignedCharter, decode};
 
-use crate::{NodeReport, Operator, controls::ControlRecord, directives::ORDER_TIMEOUT};
+use crate::{
+    Issued, NodeReport, Operator, Place, controls::ControlRecord, directives::ORDER_TIMEOUT,
+};
 
 const RECORD: &str = "keys.json";
+const PUBLIC_HOST: &str = "public-host.json";
 /// Older ones are left to the expiry of their certificates.
 const FORMER_GATEWAYS: usize = 200;
 
@@ -157,21 +160,27 @@ impl Operator {
     /// Adds what this folder's register knows. Another copy of it may have listed more.
     fn list_gateways(&self, charter: &mut Charter) -> Result<()> {
         let revoked: BTreeSet<_> = self.recorded_as_revoked()?;
-        for line in self.issued()? {
-            let (Grant::Gateway, Some(address)) = (line.grant, line.address) else {
-                continue;
-            };
+        let issued = self.issued()?;
+        let is_gateway = |line: &&Issued| line.grant == Grant::Gateway;
+        // `tally init` registers its gateways in a row, and then a prover.
+        let in_genesis = issued.iter().take_while(is_gateway).count();
+        for (place, line) in issued.iter().filter(is_gateway).enumerate() {
+            // Release 447d41e registered no address, and forgot that of a revoked gateway.
+            let in_layout = || self.layout().place(line.name.parse().ok()?).ok()?.address();
             let listed = ListedGateway {
-                address,
+                address: line.address.clone().or_else(in_layout).unwrap_or_default(),
                 datagram_key: line.datagram_key,
             };
-            if !revoked.contains(&line.key) {
-                if !charter.added_gateways.contains(&listed) {
-                    charter.added_gateways.push(listed);
+            if revoked.contains(&line.key) {
+                if !charter.has_retired(&line.name, 0) {
+                    charter.retire(line.name.clone());
+                    charter.former_gateways.push(listed);
                 }
-            } else if !charter.has_retired(&line.name, 0) {
-                charter.retire(line.name);
-                charter.former_gateways.push(listed);
+            } else if (line.address.is_some() || place >= in_genesis)
+                && !listed.address.is_empty()
+                && !charter.added_gateways.contains(&listed)
+            {
+                charter.added_gateways.push(listed);
             }
         }
         let former = &mut charter.former_gateways;
@@ -189,7 +198,19 @@ impl Operator {
 
     /// For wallets that are yet to be made.
     pub fn write_client_file(&self) -> Result<()> {
-        (self.client_file()).write(&self.network_dir().join(ClientFile::FILE_NAME))
+        let mut file = self.client_file();
+        if let Some(host) = self.read_file::<Option<String>>(PUBLIC_HOST)? {
+            let gateways = self.layout().of(Role::Gateway).map(|it| it.on_host(&host));
+            let gateways: Vec<_> = gateways.collect::<Result<_>>()?;
+            file.gateways = gateways.iter().filter_map(Place::address).collect();
+        }
+        file.write(&self.network_dir().join(ClientFile::FILE_NAME))
+    }
+
+    /// Has `client.json` name `host`, if there is one, in place of the gateways' own hosts.
+    pub fn set_public_host(&self, host: Option<&str>) -> Result<()> {
+        self.amend_file(PUBLIC_HOST, |it| *it = host.map(str::to_owned))?;
+        self.write_client_file()
     }
 
     /// Gives the newest charter to every node's folder beside the operator's. A node that is rebuilt

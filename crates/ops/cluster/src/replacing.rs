@@ -1,9 +1,10 @@
 //! Renewing certificates, and replacing keys. New files go into the nodes' folders beside the
 //! operator's, which need hold nothing else. A running node takes up what is copied over its own.
 
-use std::{path::PathBuf, time::Duration};
+use std::{io, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
 use tally_node::{NodeFolder, Peer, Role, Secret, SecretName};
 use tally_protocol::{Charter, Grant, PublicKey, SealingKey};
 
@@ -204,15 +205,21 @@ impl Operator {
         Ok(())
     }
 
-    /// Waits a little for every node that answers to run on its new files.
+    /// Waits a little for every node that runs to be on its new files.
     pub(crate) async fn check_taken_up(&self, has: impl Fn(&NodeReport) -> bool) -> Result<()> {
+        let behind = async |node| {
+            let answer = self.status(node).await;
+            // It runs, and one side does not trust the other's certificate.
+            let is_estranged = answer.as_ref().is_err_and(is_tls_failure);
+            let report = NodeReport::new(node, answer);
+            (is_estranged || report.has_answered() && !has(&report)).then_some(node)
+        };
         let check = async || {
-            let reports = self.reports().await;
-
-            match reports.iter().find(|it| it.has_answered() && !has(it)) {
-                Some(NodeReport { node, .. }) => bail!(
+            let nodes = join_all(self.layout().nodes().map(behind)).await;
+            match nodes.into_iter().flatten().next() {
+                Some(node) => bail!(
                     "{node} still runs on its old keys: copy {} over its folder first",
-                    self.folder_of(*node).display()
+                    self.folder_of(node).display()
                 ),
                 None => Ok(()),
             }
@@ -220,4 +227,11 @@ impl Operator {
         self.keep_trying(3 * tally_node::reload::PERIOD, check)
             .await
     }
+}
+
+fn is_tls_failure(error: &anyhow::Error) -> bool {
+    let mut causes = error
+        .chain()
+        .filter_map(|it| it.downcast_ref::<io::Error>());
+    causes.any(|it| it.kind() == io::ErrorKind::InvalidData)
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use parking_lot::Mutex;
+use tally_api::adopt_charter;
 use tally_node::{NodeFolder, Peer, Role, Tls};
 use tally_timing::SLOWEST_ANSWER;
 use tokio::time::timeout;
@@ -63,7 +64,11 @@ impl PoolAdmin {
                 FIGURES_TIMEOUT,
                 dispatcher.get_figures(pb::GetFiguresRequest {}),
             );
-            Some(Report::from(call.await.ok()?.ok()?.into_inner()))
+            let figures = call.await.ok()?.ok()?.into_inner();
+            if let Some(genesis) = self.tls.trust().genesis() {
+                adopt_charter(genesis, &figures.charter).ok()?;
+            }
+            Some(Report::from(figures))
         };
         let mut reports = join_all(self.clients().into_iter().map(ask)).await;
         let mut known = self.dispatchers.lock();
@@ -137,6 +142,7 @@ impl From<Report> for pb::Figures {
             provers: report.provers,
             dispatchers: report.dispatchers,
             out_of_time: counters.out_of_time,
+            charter: Vec::new(),
         }
     }
 }

@@ -5,13 +5,17 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use smart_default::SmartDefault;
+use tally_client::{
+    Trust,
+    wire::{Socket, Wire},
+};
 use tally_node::{NodeConfig, Peer, Tls};
 use tally_pool_link::wire::{Address, MAX_DISPATCHERS};
 use tally_timing::{HICCUP, RETRY_PAUSE, backoff};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep, timeout};
-use tokio_rustls::{TlsConnector, client::TlsStream};
+use tokio_rustls::TlsConnector;
 
 use crate::frames::SILENCE;
 
@@ -82,21 +86,26 @@ impl Discovery {
 
 /// Opens links to dispatchers as one node.
 #[derive(Clone)]
-pub struct Dialer(TlsConnector);
+pub struct Dialer(TlsConnector, Trust);
 
 impl Dialer {
     pub fn new(tls: &Tls) -> Result<Self> {
-        Ok(Self(Arc::new(tls.client_config()?).into()))
+        Ok(Self(
+            Arc::new(tls.client_config()?).into(),
+            tls.trust().clone(),
+        ))
     }
 
-    pub async fn dial(&self, dispatcher: u32, address: &str) -> Result<TlsStream<TcpStream>> {
+    /// The link ends once a charter retires the dispatcher's certificate.
+    pub async fn dial(&self, dispatcher: u32, address: &str) -> Result<Wire> {
         let name = Peer::dispatcher(dispatcher).server_name().try_into()?;
         let dialing = async {
             let socket = TcpStream::connect(address).await?;
             socket.set_nodelay(true)?;
-            self.0.connect(name, socket).await
+            self.0.connect(name, Socket::new(Box::new(socket))).await
         };
-        Ok(timeout(SILENCE, dialing).await??)
+        // Its frames have their own beat, and need no filler.
+        Ok(Wire::new(timeout(SILENCE, dialing).await??, &[]).while_trusted_by(&self.1))
     }
 }
 

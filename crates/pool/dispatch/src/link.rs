@@ -159,9 +159,9 @@ async fn connect(shared: &Shared, dialer: &Dialer, to: &Address) -> Result<()> {
     let dispatcher = to.dispatcher;
     let dial = || dialer.dial(dispatcher, &to.address);
     let (main, bulk) = tokio::try_join!(dial(), dial())?;
-    for stream in [&main, &bulk] {
+    for socket in [main.tcp(), bulk.tcp()].into_iter().flatten() {
         // What a link still holds when it is left has gone elsewhere, and would only clog it.
-        stream.get_ref().0.set_zero_linger()?;
+        socket.set_zero_linger()?;
     }
     let [(to_main, mut for_main), (to_bulk, mut for_bulk)] =
         [Lane::Main, Lane::Bulk].map(|_| unbounded_channel());

@@ -156,7 +156,7 @@ impl Node {
         {
             let ended = match dialled {
                 Ok(stream) => {
-                    let local = stream.get_ref().0.local_addr().ok();
+                    let local = stream.tcp().and_then(|it| it.local_addr().ok());
                     if let Some((watcher, local)) = self.setup.link_watcher.get().zip(local) {
                         _ = watcher.send((self.name.clone(), to.dispatcher, local.port()));
                     }

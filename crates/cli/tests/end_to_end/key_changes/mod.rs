@@ -1,5 +1,7 @@
 //! The operator's commands when they are cut off, run side by side, or told something old.
 
+mod reach;
+
 use std::{
     fs::{self, File},
     os::unix::process::ExitStatusExt,

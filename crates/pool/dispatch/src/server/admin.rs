@@ -15,10 +15,12 @@ impl Admin for Shared {
         _: Request<pb::GetFiguresRequest>,
     ) -> Result<Response<pb::Figures>, Status> {
         let started_at = self.0.lock().started.1;
-        Ok(Response::new(
-            self.with(|machine, now| machine.report(now, started_at))
-                .into(),
-        ))
+        let report = self.with(|machine, now| machine.report(now, started_at));
+        let charter = self.0.lock().charter.to_vec();
+        Ok(Response::new(pb::Figures {
+            charter,
+            ..report.into()
+        }))
     }
 
     async fn drain(

@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tally_api::pb::{FollowRequest, replica_client::ReplicaClient};
-use tally_api::{BlockPathAnswer, BlockSummary, Call, adopt_charter, charter_bytes};
+use tally_api::{BlockPathAnswer, BlockSummary, Call, adopt_charter};
 use tally_client::Client;
 use tally_node::{Role, Tls};
 use tally_protocol::{BlockPath, CheckedHeader, Genesis, HeaderChecker};
@@ -57,6 +57,8 @@ impl Follower<'_> {
             if let Err(error) = self.follow(replica.clone()).await {
                 tracing::debug!(error = format!("{error:#}"), "lost a replica's headers");
             }
+            // A replica that refuses this node has shown the charter that says why.
+            self.shared.pass_on_charter(self.headers.genesis());
             redial.pause().await;
         }
     }
@@ -75,7 +77,7 @@ impl Follower<'_> {
             if !summary.charter.is_empty() {
                 let genesis = self.headers.genesis();
                 adopt_charter(genesis, &summary.charter)?;
-                self.shared.pass_on_charter(charter_bytes(genesis));
+                self.shared.pass_on_charter(genesis);
             }
             let BlockSummary {
                 header, revoked, ..

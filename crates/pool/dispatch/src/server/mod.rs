@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tally_node::metrics::Stage;
 use tally_node::{InternalServer, NodeFolder, Role, Tls, threads};
 use tally_pool_link::wire;
+use tally_pool_link::wire::to_prover::Message;
 use tally_protocol::Genesis;
 use tally_timing::SLOWEST_ANSWER;
 use tokio::net::TcpListener;
@@ -69,23 +70,29 @@ struct State {
     gateways: HashMap<LinkId, UnboundedSender<wire::ToGateway>>,
     provers: HashMap<LinkId, UnboundedSender<wire::ToProver>>,
     wanted_paths: UnboundedSender<u64>,
-    /// What every prover has been sent, since provers do not follow the replicas.
-    charter: Option<wire::ToProver>,
+    /// The newest, if there is one, for provers and the scaler, which do not follow the replicas.
+    charter: Bytes,
 }
 
 impl Shared {
-    fn pass_on_charter(&self, charter: Bytes) {
-        let message = wire::ToProver::from(wire::to_prover::Message::Charter(charter));
+    fn pass_on_charter(&self, genesis: &Genesis) {
         let mut state = self.0.lock();
+        let charter = tally_api::charter_bytes(genesis);
+        if charter == state.charter {
+            return;
+        }
+        let message = wire::ToProver::from(Message::Charter(charter.clone()));
         for prover in state.provers.values() {
             _ = prover.send(message.clone());
         }
-        state.charter = Some(message);
+        state.charter = charter;
     }
 
     fn add_prover(&self, link: LinkId, prover: UnboundedSender<wire::ToProver>) {
         let mut state = self.0.lock();
-        _ = state.charter.clone().map(|it| prover.send(it).ok());
+        if !state.charter.is_empty() {
+            _ = prover.send(Message::Charter(state.charter.clone()).into());
+        }
         state.provers.insert(link, prover);
     }
 
@@ -128,7 +135,7 @@ impl Server {
             gateways: HashMap::default(),
             provers: HashMap::default(),
             wanted_paths: wanted,
-            charter: None,
+            charter: Bytes::new(),
         };
         Self {
             tls: tls.clone(),

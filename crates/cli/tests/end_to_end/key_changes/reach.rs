@@ -1,0 +1,131 @@
+//! A change of keys reaches every role, and the connections that are already open.
+
+use std::path::Path;
+
+use serde_json::Value;
+use tally_cluster::Operator;
+use tally_dispatch::{PoolAdmin, dial::Dialer, frames::exchange};
+use tally_node::{ClientFile, InternalServer, NodeFolder, Peer, Role, files};
+use tally_pool_link::wire::{FromProver, ToProver};
+use tokio::{sync::mpsc::unbounded_channel, time::timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    getting_started::Up,
+    harness::{Network, PATIENCE, eventually, run, text, turn},
+};
+
+/// A copy of the node's folder that no command writes to.
+fn on_its_machine(from: &Path) -> (NodeFolder, tempfile::TempDir) {
+    let to = tempfile::tempdir().unwrap();
+    let mut copy = std::process::Command::new("cp");
+    assert!(
+        copy.arg("-rT")
+            .arg(from)
+            .arg(to.path())
+            .status()
+            .unwrap()
+            .success()
+    );
+    (NodeFolder::inspect(&to).unwrap(), to)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_to_a_dispatcher_ends_when_its_key_is_replaced() {
+    let (network, dispatcher) = (Network::start().await, Peer::dispatcher(0));
+    let (stolen, _dir) = on_its_machine(&network.folder_path(dispatcher));
+    let prover = network.folder(Peer::prover(0)).unwrap();
+    // The thief's program keeps every link open.
+    let mut server = InternalServer::new(&stolen.tls);
+    let mut callers = server.divert(&[Role::Prover]);
+    let listener = tally_node::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let _server = AbortOnDropHandle::new(tokio::spawn(server.serve(listener, Default::default())));
+    let _thief = AbortOnDropHandle::new(tokio::spawn(async move {
+        let (_open, mut outbox) = unbounded_channel::<ToProver>();
+        let caller = callers.recv().await.unwrap();
+        exchange(caller, &mut outbox, |_: &mut Vec<FromProver>| Ok(())).await
+    }));
+    let link = Dialer::new(&prover.tls).unwrap().dial(0, &address).await;
+    let (_open, mut outbox) = unbounded_channel::<FromProver>();
+    let link = exchange(link.unwrap(), &mut outbox, |_: &mut Vec<ToProver>| Ok(()));
+
+    let replace = async {
+        let replace = ["credential", "replace", "dispatcher-0"];
+        network.tally(&replace).await.success();
+        let newest = Operator::open(network.dir()).unwrap().genesis().charter();
+        prover.genesis().adopt(&newest.unwrap()).unwrap();
+    };
+    let (ended, ()) = tokio::join!(timeout(PATIENCE, link), replace);
+    let why = format!("{:#}", ended.expect("the link stays open").unwrap_err());
+    assert!(why.contains("no longer trusted"), "{why}");
+    network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn whoever_reads_the_pools_figures_learns_each_charter() {
+    let network = Network::start().await;
+    let (folder, _dir) = on_its_machine(network.operator().folder().path());
+    let admin = PoolAdmin::connect(&folder).unwrap();
+    assert_eq!(admin.figures().await.iter().flatten().count(), 2);
+    let replace = ["credential", "replace", "monitor"];
+    network.tally(&replace).await.success();
+    eventually("it learns the charter on its open links", async || {
+        admin.figures().await;
+        folder
+            .genesis()
+            .keys()
+            .has_retired("monitor-0", 0)
+            .then_some(())
+    })
+    .await;
+    network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gateways_that_447d41e_issued_or_revoked_are_published() {
+    let network = Network::start().await;
+    let (mut operator, revoked) = (network.operator().clone(), Peer::gateway(0));
+    let added = operator.issue_node(Role::Gateway, "127.0.0.1", 7000, None, None);
+    let added = operator
+        .layout()
+        .place(added.unwrap().peer())
+        .unwrap()
+        .address();
+    let line = operator.issued().unwrap().remove(0);
+    operator.revoke(line.key).await.unwrap();
+    operator.forget(revoked).unwrap();
+    network.kill(revoked);
+    // That release registered no address.
+    let register = operator.folder().path().join("issued.json");
+    let mut lines: Vec<Value> = files::read_json(&register).unwrap();
+    lines.iter_mut().for_each(|it| it["address"] = Value::Null);
+    files::write_json(&register, &lines).unwrap();
+
+    network.tally(&["credential", "publish"]).await.success();
+    let charter = Operator::open(network.dir()).unwrap().genesis().keys();
+    let addresses = charter.added_gateways.iter().map(|it| it.address.clone());
+    assert_eq!(Vec::from_iter(addresses), [added.unwrap()]);
+    assert!(charter.has_retired("gateway-0", 0));
+    assert_eq!(charter.former_gateways[0].datagram_key, line.datagram_key);
+    network.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_of_keys_leaves_the_public_host_in_the_client_file() {
+    let (_turn, dir) = (turn().await, tempfile::tempdir().unwrap());
+    let up = Up::start_with(dir.path(), &["--public-host", "localhost"]).await;
+    let gateways = || ClientFile::read(dir.path()).unwrap().gateways;
+    let before = gateways();
+    assert!(before[0].starts_with("localhost:"), "{before:?}");
+    let replace = [
+        "credential",
+        "replace",
+        "monitor",
+        "--dir",
+        text(dir.path()),
+    ];
+    run(replace).await.success();
+    assert_eq!(gateways(), before);
+    up.ctrl_c().await;
+}
