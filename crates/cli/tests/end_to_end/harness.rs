@@ -379,6 +379,13 @@ pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<
     }
 }
 
+/// In the place of whatever is at `to`.
+pub fn copy_folder(from: &Path, to: &Path) {
+    _ = std::fs::remove_dir_all(to);
+    let mut copy = std::process::Command::new("cp");
+    assert!(copy.arg("-a").args([from, to]).status().unwrap().success());
+}
+
 pub fn text(path: &Path) -> &str {
     path.to_str().unwrap()
 }

@@ -12,7 +12,7 @@ use tally_archive::{Archive, Limits};
 use tally_consensus::{Bodies, Position};
 pub use tally_files::{ARCHIVE, BODIES, LEDGER};
 use tally_history::Store;
-use tally_ledger::{ApplyError, Checkpoint, Checkpoints, Ledger, StorageError};
+use tally_ledger::{ApplyError, Checkpoint, Checkpoints, Ledger, StorageError, View};
 use tally_node::NodeFolder;
 use tally_protocol::{Attestation, CheckedHeader, Genesis, SignedHeader, decode};
 
@@ -39,6 +39,26 @@ pub struct Restored {
 
 impl Restored {
     pub fn from_checkpoint(genesis: &Genesis, checkpoint: &Checkpoint) -> Result<Self> {
+        Self::load(genesis, checkpoint, |signed, _| Ok(signed.check(genesis)?))
+    }
+
+    /// A replica that was rolled back to before a change of keys has proved blocks with the old
+    /// ones. It must start whatever charter it has heard of since, or no resume could reach it.
+    fn from_own_checkpoint(genesis: &Genesis, checkpoint: &Checkpoint) -> Result<Self> {
+        Self::load(genesis, checkpoint, |signed, view| {
+            signed.clone().check(genesis).or_else(|_| {
+                let as_then = genesis.afresh();
+                view.charter().map(|it| as_then.adopt(it)).transpose()?;
+                Ok(signed.check(&as_then)?)
+            })
+        })
+    }
+
+    fn load(
+        genesis: &Genesis,
+        checkpoint: &Checkpoint,
+        check: impl FnOnce(SignedHeader, &View) -> Result<CheckedHeader>,
+    ) -> Result<Self> {
         let bookmark: Bookmark = decode("checkpoint's bookmark", checkpoint.position())?;
         let ledger = Ledger::from_checkpoint(genesis.clone(), checkpoint)?;
         let signed = SignedHeader {
@@ -46,8 +66,8 @@ impl Restored {
             attestations: bookmark.block_proof,
         };
         Ok(Self {
+            header: check(signed, ledger.view())?,
             ledger,
-            header: signed.check(genesis)?,
             checkpoint: Some(tally_consensus::Checkpoint {
                 position: bookmark.position,
                 files: checkpoint.files(),
@@ -111,7 +131,7 @@ fn open_ledger(folder: &NodeFolder, settings: &Settings) -> Result<(Checkpoints,
     let mut checkpoints = Checkpoints::open(folder.data_dir().join(LEDGER))?
         .with_resident_eras(settings.resident_eras);
     let restored = match checkpoints.latest() {
-        Some(checkpoint) => Restored::from_checkpoint(genesis, checkpoint)?,
+        Some(checkpoint) => Restored::from_own_checkpoint(genesis, checkpoint)?,
         None => Restored {
             ledger: Ledger::from_genesis(genesis.clone(), folder.funded_accounts()?)?,
             header: CheckedHeader::genesis(genesis),

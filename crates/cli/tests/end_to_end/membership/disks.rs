@@ -1,14 +1,18 @@
 //! Disks are lost after the replicas have changed, and spare folders and backups are from before.
 
-use std::{fs, path::Path, time::Duration};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
-use tally_cluster::{NetworkSpec, Shape};
+use tally_cluster::{NetworkSpec, Operator, Shape};
 use tally_node::{NodeFolder, Peer, Role};
 use tally_protocol::Hash;
 use tokio::time::sleep;
 
 use super::{run_with_ports, settles_on};
-use crate::harness::{Network, eventually, run, text};
+use crate::harness::{Network, PATIENCE, copy_folder, eventually, run, text};
 
 fn each(replicas: &[u32]) -> impl Iterator<Item = Peer> {
     replicas.iter().copied().map(Peer::replica)
@@ -147,6 +151,39 @@ async fn half_of_four_disks_are_lost_and_the_resume_goes_on_from_the_others() {
     assert_eq!(block_one(&network).await, first);
 }
 
+async fn save(network: &Network, store: &Path) {
+    network.stop(Peer::replica(0)).await.unwrap();
+    backup(network, "save", Peer::replica(0), store).await;
+    start(network, &[0]);
+    (network.wait_ready(&network.nodes_of(Role::Replica)).await).unwrap();
+}
+
+async fn restore_and_resume(network: &Network, members: &[u32], store: &Path) {
+    each(members).for_each(|it| network.kill(it));
+    for replica in each(members) {
+        network.wipe(replica).unwrap();
+        backup(network, "restore", replica, store).await;
+    }
+    start(network, members);
+    let resume = tokio::time::timeout(PATIENCE, network.tally(&["backup", "resume"]));
+    resume.await.expect("the resume ends").success();
+    settles_on(network, members).await;
+}
+
+/// The gateways may still be on the lost chain at first.
+async fn assert_audits(network: &Network) {
+    eventually("it audits", async || {
+        network
+            .tally(&["audit"])
+            .await
+            .0
+            .status
+            .success()
+            .then_some(())
+    })
+    .await;
+}
+
 /// Saves a backup, has `change` leave the network with `members`, and resumes them from that backup.
 async fn assert_resumes_from_before(
     adjust: impl FnOnce(&mut Shape, &mut NetworkSpec),
@@ -160,38 +197,15 @@ async fn assert_resumes_from_before(
     let (mut payer, payee) = (network.account(), network.account());
     let paid = network.pay(&mut payer, &payee, 1).await;
     network.wait_for_height(paid.receipt.height() + 10).await;
-    network.stop(Peer::replica(0)).await.unwrap();
-    backup(&network, "save", Peer::replica(0), store.path()).await;
-    start(&network, &[0]);
-    (network.wait_ready(&network.nodes_of(Role::Replica)).await).unwrap();
+    save(&network, store.path()).await;
     change(&network).await;
 
-    each(members).for_each(|it| network.kill(it));
-    for replica in each(members) {
-        network.wipe(replica).unwrap();
-        backup(&network, "restore", replica, store.path()).await;
-    }
-    start(&network, members);
-    let resume = tokio::time::timeout(
-        crate::harness::PATIENCE,
-        network.tally(&["backup", "resume"]),
-    );
-    resume.await.expect("the resume ends").success();
-    settles_on(&network, members).await;
+    restore_and_resume(&network, members, store.path()).await;
     let height = paid.receipt.height();
     let read = async || network.operator().reader().ok()?.block(height).await.ok();
     let kept = eventually("it is served", read).await.signed.header;
     assert_eq!(kept, paid.receipt.block.header);
-    eventually("it audits", async || {
-        network
-            .tally(&["audit"])
-            .await
-            .0
-            .status
-            .success()
-            .then_some(())
-    })
-    .await;
+    assert_audits(&network).await;
 
     // The log's own list of members is the new one too.
     each(members).for_each(|it| network.kill(it));
@@ -222,4 +236,85 @@ async fn a_folder_that_is_written_after_the_network_has_shrunk_starts() {
     network.kill(Peer::replica(2));
     start(&network, &[2]);
     settles_on(&network, &[0, 1, 2]).await;
+}
+
+fn copy_data(network: &Network, replica: Peer, way: impl Fn([PathBuf; 2]) -> [PathBuf; 2]) {
+    let folder = network.folder_path(replica);
+    let [from, to] = way([folder.join("data"), folder.join("snapshot")]);
+    copy_folder(&from, &to);
+}
+
+/// Of the keys that the network began with.
+fn last_height_of_the_first_keys(network: &Network) -> u64 {
+    let operator = Operator::open(network.dir()).unwrap();
+    operator.genesis().keys().key_sets[0].last_height.unwrap()
+}
+
+#[tokio::test]
+async fn blocks_that_rolled_back_replicas_proved_with_replaced_keys_stay_proved() {
+    let settings = toml::toml! { checkpoint_blocks = 5 };
+    let network =
+        Network::start_with(|_, spec| spec.settings.push((Role::Replica, settings))).await;
+    let (all, rekeyed) = ([0, 1, 2], network.folder_path(Peer::replica(1)));
+    each(&all).for_each(|it| network.kill(it));
+    each(&all).for_each(|it| copy_data(&network, it, |way| way));
+    let [old_folder, new_folder] = ["old", "new"].map(|name| network.dir().join(name));
+    copy_folder(&rekeyed, &old_folder);
+    start(&network, &all);
+    settles_on(&network, &all).await;
+    (network.tally(&["credential", "replace", "replica-1"]).await).success();
+    settles_on(&network, &all).await;
+    let ended_at = last_height_of_the_first_keys(&network);
+    network.wait_for_height(ended_at + 10).await;
+
+    // Only the witnesses are left of what came after the snapshots.
+    network.kill_all();
+    copy_folder(&rekeyed, &new_folder);
+    copy_folder(&old_folder, &rekeyed);
+    fs::copy(new_folder.join("high-water"), rekeyed.join("high-water")).unwrap();
+    for replica in each(&all) {
+        copy_data(&network, replica, |[data, snapshot]| [snapshot, data]);
+        _ = fs::remove_file(network.folder_path(replica).join("charter.json"));
+    }
+    start(&network, &all);
+    let height = async || network.status(Peer::replica(0)).await.ok()?.height;
+    eventually("they have passed the change", async || {
+        height().await.filter(|it| *it > ended_at + 20)
+    })
+    .await;
+
+    // They restart with the newest charter, before any resume.
+    network.kill_all();
+    for name in ["cert.pem", "secrets/tls.key", "secrets/signing.key"] {
+        fs::copy(new_folder.join(name), rekeyed.join(name)).unwrap();
+    }
+    for replica in each(&all) {
+        let charter = network.folder_path(replica).join("charter.json");
+        fs::copy(new_folder.join("charter.json"), charter).unwrap();
+    }
+    start(&network, &all);
+    network.tally(&["backup", "resume"]).await.success();
+    network.start_all().await.unwrap();
+    network.tally(&["audit"]).await.success();
+}
+
+#[tokio::test]
+async fn keys_that_were_replaced_in_lost_blocks_prove_nothing_above_the_resumed_tip() {
+    let (network, store) = (Network::start().await, tempfile::tempdir().unwrap());
+    save(&network, store.path()).await;
+    network
+        .wait_for_height(network.tip().await.height + 80)
+        .await;
+    (network.tally(&["credential", "replace", "replica-1"]).await).success();
+    settles_on(&network, &[0, 1, 2]).await;
+    let ended_at = last_height_of_the_first_keys(&network);
+    restore_and_resume(&network, &[0, 1, 2], store.path()).await;
+    let tip = Operator::open(network.dir())
+        .unwrap()
+        .rules(&[])
+        .await
+        .unwrap()
+        .height;
+    assert!(last_height_of_the_first_keys(&network) <= tip.min(ended_at - 1));
+    assert_audits(&network).await;
 }

@@ -4,8 +4,8 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use tally_api::pb::{BlockId, HeldBlocks};
-use tally_archive::Archive;
-use tally_protocol::Header;
+use tally_archive::{Archive, StoredBlock};
+use tally_protocol::{Genesis, Header};
 
 use crate::storage::Storage;
 
@@ -38,10 +38,15 @@ impl Blocks {
     }
 
     /// `None` if the newest block cannot be read.
-    pub fn held(&self, heights: &[u64]) -> Option<HeldBlocks> {
+    pub fn held(&self, genesis: &Genesis, heights: &[u64]) -> Option<HeldBlocks> {
         let newest = self.newest()?;
         let found = heights.iter().filter_map(|height| self.header(*height));
+        let is_unproved = |height: &u64| {
+            let signed = self.read(*height, |it| it.signed().clone());
+            signed.is_some_and(|it| it.check(genesis).is_err())
+        };
         Some(HeldBlocks {
+            unproved: heights.iter().copied().filter(is_unproved).collect(),
             found: found.map(|it| id_of(&it)).collect(),
             newest: Some(id_of(&newest)),
             last_paid: Some(id_of(&self.last_paid(newest))),
@@ -77,8 +82,11 @@ impl Blocks {
         if height == self.checkpoint.height {
             return Some(self.checkpoint.clone());
         }
-        let archive = self.archive.upgrade()?;
-        archive.read(height, |it| Ok(it.header().clone())).ok()
+        self.read(height, |it| it.header().clone())
+    }
+
+    fn read<T>(&self, height: u64, read: impl Fn(&StoredBlock) -> T) -> Option<T> {
+        self.archive.upgrade()?.read(height, |it| Ok(read(it))).ok()
     }
 }
 

@@ -96,7 +96,11 @@ impl restore_server::Restore for Service {
 
     async fn get_blocks(&self, request: Request<GetBlocksRequest>) -> Served<HeldBlocks> {
         let read = |restore: &Restore, asked: GetBlocksRequest| {
-            let held = with_remote_reads(|| restore.blocks.held(&asked.heights));
+            let held = with_remote_reads(|| {
+                restore
+                    .blocks
+                    .held(restore.folder.genesis(), &asked.heights)
+            });
             held.context("its newest block cannot be read")
         };
         self.for_operator(request, read).await

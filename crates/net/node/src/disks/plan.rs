@@ -50,7 +50,7 @@ pub fn disks_to_replace(disks: &[Holdings]) -> Result<u32, Misfit> {
 }
 
 impl Holdings {
-    fn height(&self) -> u64 {
+    pub fn height(&self) -> u64 {
         height_of(&self.blocks.newest)
     }
 

@@ -83,8 +83,8 @@ fn silence_of(replica: u32) -> anyhow::Error {
     )
 }
 
-/// Of each disk that has history.
-pub async fn holdings(folder: &NodeFolder, disks: &Disks) -> Result<Vec<Holdings>> {
+/// Of each disk that has history, with its blocks at the `also` heights too.
+pub async fn holdings(folder: &NodeFolder, disks: &Disks, also: Vec<u64>) -> Result<Vec<Holdings>> {
     let used = || disks.answers().filter(|(_, disk)| disk.has_history);
     let blocks_at = async |heights: Vec<u64>| {
         let request = GetBlocksRequest { heights };
@@ -94,10 +94,11 @@ pub async fn holdings(folder: &NodeFolder, disks: &Disks) -> Result<Vec<Holdings
     };
     let ends = blocks_at(Vec::new()).await?;
     let marks = ends.iter().flat_map(|it| [&it.newest, &it.last_paid]);
-    let found = blocks_at(marks.flatten().map(|it| it.height).collect()).await?;
+    let found = blocks_at(marks.flatten().map(|it| it.height).chain(also).collect()).await?;
     // A held replica goes on making empty blocks, so its ends are those that were asked about.
     let blocks = (ends.into_iter().zip(found)).map(|(ends, it)| HeldBlocks {
         found: it.found,
+        unproved: it.unproved,
         ..ends
     });
     let holdings = |((replica, disk), blocks): ((_, &_), _)| Holdings {

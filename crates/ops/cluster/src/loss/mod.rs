@@ -2,10 +2,11 @@
 
 mod beginning;
 mod disks;
+mod key_sets;
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tally_api::{
@@ -63,8 +64,10 @@ impl Operator {
             "no replica is waiting after a loss of blocks, so nothing was done. If blocks are \
              lost all the same, give --unnoticed"
         );
-        let replaced = disks_to_replace(&disks::holdings(folder, &disks).await?)?;
+        let holdings = disks::holdings(folder, &disks, self.heights_past_old_keys()).await?;
+        let replaced = disks_to_replace(&holdings)?;
 
+        self.keep_blocks_proved(&holdings)?;
         self.spend_first_start()?;
         let Record {
             revoked,
@@ -106,6 +109,10 @@ impl Operator {
             Ok(all.chain([Directive::Restored { time_ms }]).collect())
         };
         self.order("loss", START_TIMEOUT, needed).await?;
+        self.share_charter()?;
+        self.write_client_file()?;
+        (self.end_old_keys_at_the_tip().await)
+            .context("the replicas serve, but replaced keys may prove blocks: run this again with --unnoticed")?;
         let replaced = named_by(replaced).map(Peer::replica).collect();
         Ok(Resumed { revoked, replaced })
     }

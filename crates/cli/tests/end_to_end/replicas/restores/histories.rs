@@ -1,19 +1,13 @@
 //! A network begins once, and disks of different histories never mix.
 
-use std::{fs, path::Path, process::Command, time::Duration};
+use std::{fs, time::Duration};
 
 use tally_cluster::{LocalCluster, NetworkSpec, Operator, Shape};
 use tally_node::{NodeFolder, Peer};
 use tokio::time::sleep;
 
 use super::{ALL, Replicas, assert_waiting, backup, resume};
-use crate::harness::{TALLY, eventually, run, text, turn};
-
-fn copy(from: &Path, to: &Path) {
-    _ = fs::remove_dir_all(to);
-    let copied = Command::new("cp").arg("-a").args([from, to]).status();
-    assert!(copied.unwrap().success());
-}
+use crate::harness::{PATIENCE, TALLY, copy_folder, eventually, run, text, turn};
 
 fn start_all(cluster: &LocalCluster) {
     ALL.iter().for_each(|node| cluster.start(*node).unwrap());
@@ -120,13 +114,13 @@ async fn a_disk_from_before_a_loss_stays_out_whatever_its_term_and_both_sides_sa
     replicas.pay(1).await;
     replicas.kill_all();
     let old_disk = replicas.dir().join("old-disk");
-    copy(&replicas.data(old), &old_disk);
+    copy_folder(&replicas.data(old), &old_disk);
     restore(&replicas, &ALL).await;
     resume_and_serve(&mut replicas).await;
     let mut paid = vec![replicas.pay(1).await];
 
     replicas.kill(old);
-    copy(&old_disk, &replicas.data(old));
+    copy_folder(&old_disk, &replicas.data(old));
     replicas.start(old).unwrap();
     alarm_with(&replicas, old, "this replica is on chain 0").await;
     alarm_with(&replicas, second, "replica-0 on chain 0").await;
@@ -170,10 +164,10 @@ async fn a_second_resume_refuses_a_backup_that_holds_payments_lost_in_the_first(
 
     // The survivor is down, so the restore cannot ask it for the network's chain.
     replicas.stop(survivor).await.unwrap();
-    copy(&later, &store);
+    copy_folder(&later, &store);
     restore(&replicas, &[first, second]).await;
     replicas.start(survivor).unwrap();
-    let refused = tokio::time::timeout(crate::harness::PATIENCE, resume(&replicas)).await;
+    let refused = tokio::time::timeout(PATIENCE, resume(&replicas)).await;
     refused
         .unwrap()
         .fails_with("replica-0 has chain 0 up to block");
@@ -194,7 +188,7 @@ async fn a_newer_backup_on_one_replica_wins_over_the_empty_blocks_of_rolled_back
     let [restored, second, third] = ALL;
     let snapshot_of = |replica: Peer| replicas.dir().join(format!("snapshot-{replica}"));
     replicas.kill_all();
-    (ALL.iter()).for_each(|it| copy(&replicas.data(*it), &snapshot_of(*it)));
+    (ALL.iter()).for_each(|it| copy_folder(&replicas.data(*it), &snapshot_of(*it)));
     start_all(&replicas);
     replicas.wait_ready(&ALL).await.unwrap();
     replicas.pass_blocks(20).await;
@@ -203,7 +197,7 @@ async fn a_newer_backup_on_one_replica_wins_over_the_empty_blocks_of_rolled_back
     let saved_below = replicas.tip().await.height;
 
     replicas.kill_all();
-    (ALL.iter()).for_each(|it| copy(&snapshot_of(*it), &replicas.data(*it)));
+    (ALL.iter()).for_each(|it| copy_folder(&snapshot_of(*it), &replicas.data(*it)));
     start_all(&replicas);
     replicas.forget_heights();
     for replica in ALL {
