@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use tally_consensus::Checkpoint;
 use tally_ledger::Ledger;
-use tally_node::{NodeFolder, Reloaded, metrics};
+use tally_node::{NodeFolder, Reloaded, metrics, reload};
 use tally_protocol::SigningKey;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
@@ -41,6 +41,16 @@ pub fn read_signer(folder: &NodeFolder) -> Result<Signer> {
     let path = folder.path().display();
     let unknown = || format!("the signing key in {path} is not that of a replica of this network");
     Ok((number.with_context(unknown)?, key))
+}
+
+/// Has the blocks that await their proofs signed again once the key is replaced. It never ends by
+/// itself.
+pub async fn follow_signer(signer: Reloaded<Signer>, driver: Arc<Driver>) -> Result<()> {
+    loop {
+        tokio::time::sleep(reload::PERIOD).await;
+        let (number, key) = &*signer.get();
+        driver.tell(|machine, now| machine.handle_signer(now, *number, key));
+    }
 }
 
 pub struct Applier {

@@ -103,9 +103,9 @@ impl Chores {
                 });
             }
             Output::Probe(peer) => {
-                let links = self.links.clone();
+                let (links, request) = (self.links.clone(), driver.ask(|it| it.probe(peer)));
                 self.running.push(Box::pin(async move {
-                    let answer = links.progress(peer).await;
+                    let answer = links.progress(peer, request).await;
                     driver.tell(|machine, now| machine.handle_progress(now, peer, answer));
                 }));
             }

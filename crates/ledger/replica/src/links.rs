@@ -58,15 +58,20 @@ impl Links {
     /// For connections that are first needed when a leader has gone, and have no time for a handshake.
     pub async fn keep_open(self) -> Result<()> {
         loop {
-            join_all(self.peers().iter().map(|peer| self.progress(peer))).await;
+            join_all(
+                self.peers()
+                    .iter()
+                    .map(|peer| self.progress(peer, ProgressRequest::default())),
+            )
+            .await;
             sleep(RETRY_PAUSE).await;
         }
     }
 
     /// `None` if the peer does not answer soon.
-    pub async fn progress(&self, peer: u32) -> Option<ProgressResponse> {
+    pub async fn progress(&self, peer: u32, request: ProgressRequest) -> Option<ProgressResponse> {
         let mut client = BlocksClient::new(self.to(peer).ok()?);
-        let progress = timeout(PROBE_TIMEOUT, client.progress(ProgressRequest {})).await;
+        let progress = timeout(PROBE_TIMEOUT, client.progress(request)).await;
         Some(progress.ok()?.ok()?.into_inner())
     }
 

@@ -76,21 +76,27 @@ async fn read_attestations(
     peer: u32,
     from_height: u64,
 ) -> Result<()> {
-    let genesis = driver.tip.borrow().view.genesis().clone();
     let mut client = BlocksClient::new(links.to(peer)?);
     let mut stream = (client.attest(AttestRequest { from_height }).await?).into_inner();
     while let Some(message) = stream.message().await? {
-        let is_needed = driver.tell(|machine, now| {
-            machine.handle_proved(now, message.tip);
-            message.height > machine.attested()
-        });
-        if is_needed {
-            let checked = Attestations::check(&genesis, &message)?;
+        if let Some(checked) = check_if_needed(driver, &message)? {
             (driver.wait_until(|it| message.height <= it.signed() + EARLY_BLOCKS)).await;
             driver.tell(|machine, now| machine.handle_attestations(now, checked));
         }
     }
     Ok(())
+}
+
+fn check_if_needed(driver: &Driver, message: &Attested) -> Result<Option<Attestations>> {
+    let is_needed = driver.tell(|machine, now| {
+        machine.handle_proved(now, message.tip);
+        message.height > machine.attested()
+    });
+    let check = || {
+        let genesis = driver.tip.borrow().view.genesis().clone();
+        Attestations::check(&genesis, message)
+    };
+    is_needed.then(check).transpose()
 }
 
 impl Service {
@@ -137,8 +143,13 @@ impl Blocks for Service {
 
     async fn progress(
         &self,
-        _: Request<ProgressRequest>,
+        request: Request<ProgressRequest>,
     ) -> Result<Response<ProgressResponse>, Status> {
+        for message in &request.get_ref().missed {
+            if let Ok(Some(checked)) = check_if_needed(&self.driver, message) {
+                (self.driver).tell(|machine, now| machine.handle_attestations(now, checked));
+            }
+        }
         Ok(self
             .driver
             .tell(|machine, now| machine.progress(now, unix_ms()))

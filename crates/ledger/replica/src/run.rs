@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Settings,
-    apply::{Applier, Step},
+    apply::{self, Applier, Step},
     authority,
     backfill::Backfill,
     checkpoint::{CheckpointStore, Schedule},
@@ -123,7 +123,7 @@ async fn start(
     let (height, after) = (storage.restored.header.height, began.elapsed());
     tracing::info!(height, ?after, "loaded the ledger");
     let (genesis, index) = (folder.genesis(), folder.config.index);
-    let signer = folder.keep_reading(crate::apply::read_signer)?;
+    let signer = folder.keep_reading(apply::read_signer)?;
     let joining = Restore::wait_to_join(folder, &storage, lacks_checkpoint);
     let Some((restore, listener)) = shutdown.run_until_cancelled(joining).await.transpose()? else {
         return Ok(None);
@@ -169,6 +169,7 @@ async fn start(
     stages.task(chores.run(work.chores));
 
     let checkpoints = Arc::new(CheckpointStore::new(storage.checkpoints));
+    stages.task(apply::follow_signer(signer.clone(), driver.clone()));
     let applier = Applier {
         ledger: restored.ledger,
         checkpoints: checkpoints.clone(),

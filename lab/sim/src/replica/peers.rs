@@ -23,7 +23,12 @@ impl World {
             }
         };
         let link = self.net.open(node, peer_node, PROBE_TIMEOUT, hear(None));
+        let request = self.replicas[index].machine.probe(peer);
         self.net.send(link, node, "", move |world| {
+            for message in &request.missed {
+                let checked = Attestations::check(world.setting.genesis(), message)?;
+                (world.replicas[peer as usize].machine).handle_attestations(world.net.now, checked);
+            }
             let date_ms = world.date_ms(peer as usize);
             let answer = (world.replicas[peer as usize].machine).progress(world.net.now, date_ms);
             world.net.reply(link, peer_node, "", hear(Some(answer)));

@@ -108,6 +108,25 @@ async fn a_follower_cut_from_the_leader_disturbs_nobody_and_stops_answering() {
     replicas.finish().await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn blocks_go_on_while_the_leaders_only_follower_cannot_dial_it() {
+    let replicas = Replicas::start().await;
+    let links = Links::install(&replicas).await;
+    let [leader, follower, unreached] = replicas.roles().await;
+    let height = async || replicas.status(follower).await.unwrap().height.unwrap();
+    links.set(Trouble::CannotDial([
+        [leader, unreached],
+        [follower, leader],
+    ]));
+    let goal = height().await + 60;
+    eventually("blocks go on", async || {
+        (height().await > goal).then_some(())
+    })
+    .await;
+    links.set(Trouble::None);
+    replicas.finish().await;
+}
+
 async fn wiped_behind_a_thin_link(replicas: Replicas) {
     let links = Links::install(&replicas).await;
     // About 3 MB of blocks, which take 12 s to cross the link.

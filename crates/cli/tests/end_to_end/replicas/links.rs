@@ -26,6 +26,8 @@ pub enum Trouble {
     },
     /// Nothing passes between these two.
     Cut([Peer; 2]),
+    /// Nothing passes on the connections that the first of each pair makes to the second.
+    CannotDial([[Peer; 2]; 2]),
 }
 
 #[derive(Default)]
@@ -62,7 +64,8 @@ impl Links {
         let (address, links) = (listener.local_addr().unwrap().to_string(), self.clone());
         tokio::spawn(async move {
             while let Ok((caller, _)) = listener.accept().await {
-                let ways = [[from, to], [to, from]].map(|ends| Wire(links.clone(), ends));
+                let ways =
+                    [[from, to], [to, from]].map(|ends| Wire(links.clone(), ends, [from, to]));
                 let target = target.clone();
                 tokio::spawn(async move { relay(caller, &target, ways).await });
             }
@@ -71,16 +74,20 @@ impl Links {
     }
 }
 
-/// From one replica to another.
-struct Wire(Arc<Links>, [Peer; 2]);
+/// From one replica to another, on the connection from a caller to a callee.
+struct Wire(Arc<Links>, [Peer; 2], [Peer; 2]);
 
 impl Way for Wire {
     const PIECE_BYTES: usize = 16 << 10;
     const PIECES: usize = 64;
 
     async fn take(&mut self, bytes: usize) -> Option<Instant> {
-        let (Self(links, ends), mut trouble) = (&*self, self.0.trouble.subscribe());
-        let is_cut = |it: &Trouble| matches!(it, Trouble::Cut(cut) if ends.iter().all(|end| cut.contains(end)));
+        let (Self(links, ends, dialed), mut trouble) = (&*self, self.0.trouble.subscribe());
+        let is_cut = |it: &Trouble| match it {
+            Trouble::Cut(cut) => ends.iter().all(|end| cut.contains(end)),
+            Trouble::CannotDial(pairs) => pairs.contains(dialed),
+            _ => false,
+        };
         let Trouble::Slow {
             replica,
             bytes_per_second,

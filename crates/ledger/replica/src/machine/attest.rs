@@ -1,20 +1,22 @@
 //! Trades signatures of each applied block, and releases the block with its proof.
 //!
-//! Each replica asks every other for attestations from its own first unproved block. Nothing is
-//! pushed, so nothing is lost in a crash: a block that is replayed is signed and asked for again.
+//! Each replica asks every other for attestations from its own first unproved block, so
+//! nothing is lost in a crash: a block that is replayed is signed and asked for again. A replica that
+//! gets stuck all the same is sent what it lacks by those that probe it. The leader reaches every
+//! replica that has a block, so it can gather the proof and pass it on.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use anyhow::{Result, ensure};
 use tally_api::pb::BlockSummary;
 use tally_archive::Archive;
-use tally_protocol::{Attestation, Genesis, Hash, SignedHeader, decode, encode};
+use tally_protocol::{Attestation, Genesis, Hash, SignedHeader, SigningKey, decode, encode};
 use tally_timing::HICCUP;
 
 use super::{AppliedBlock, AttestedBlock, Output, Replica, paced_from};
 use crate::{
     rules::{Dissent, Quorum},
-    wire::Attested,
+    wire::{Attested, ProgressRequest, ProgressResponse},
 };
 
 /// Bounds what is read from disk for a peer that then installs a checkpoint instead.
@@ -66,12 +68,21 @@ impl Attestations {
 
 pub struct Attesting {
     /// Of the blocks that were applied last.
-    own: BTreeMap<u64, (Hash, Attestation)>,
+    own: BTreeMap<u64, Signed>,
     /// The last of them, or an installed checkpoint's height.
     signed: u64,
     /// Peers' attestations that `quorum` has yet to be given, by height and signer.
     early: BTreeMap<(u64, u8), (Hash, Attestation)>,
     quorum: Quorum<(AppliedBlock, BlockSummary)>,
+    /// Each peer's unproved blocks by its last answer, and whether the one before began there too.
+    unproved: BTreeMap<u32, (Range<u64>, bool)>,
+}
+
+struct Signed {
+    hash: Hash,
+    own: Attestation,
+    /// Empty until the block has one.
+    proof: Vec<Attestation>,
 }
 
 impl Attesting {
@@ -81,6 +92,7 @@ impl Attesting {
             signed: height,
             early: BTreeMap::new(),
             quorum: Quorum::new(majority, height),
+            unproved: BTreeMap::new(),
         }
     }
 
@@ -94,7 +106,8 @@ impl Replica {
     pub fn handle_signed(&mut self, block: &AppliedBlock, own: Attestation) {
         let attesting = &mut self.attesting;
         attesting.signed = block.view.height();
-        (attesting.own).insert(attesting.signed, (block.view.header_hash(), own));
+        let (hash, proof) = (block.view.header_hash(), Vec::new());
+        (attesting.own).insert(attesting.signed, Signed { hash, own, proof });
         if attesting.own.len() > REMEMBERED {
             attesting.own.pop_first();
         }
@@ -103,7 +116,7 @@ impl Replica {
     pub fn handle_applied(&mut self, now: Duration, block: AppliedBlock, summary: BlockSummary) {
         self.follow_members(now, &block.view);
         let (header, from) = (block.view.header().clone(), paced_from(&block.view));
-        let (hash, own) = self.attesting.own[&header.height];
+        let Signed { hash, own, .. } = self.attesting.own[&header.height];
         let is_prompt = now < self.health.permit.fresh_until;
         (self.timeline).handle_block(block.closed.seen_at, header, from, is_prompt);
         if let Some(sequencer) = &mut self.lead.sequencer {
@@ -116,7 +129,7 @@ impl Replica {
     /// Those of a block more than [`EARLY_BLOCKS`] past [`Self::signed`] are dropped.
     pub fn handle_attestations(&mut self, now: Duration, peers: Attestations) {
         if peers.all.len() > 1 {
-            // It comes from an archive, so some replica has shown the block.
+            // It is a whole proof, so some replica has shown the block.
             self.handle_proved(now, peers.height);
         }
         if peers.height <= self.signed() + EARLY_BLOCKS {
@@ -128,9 +141,58 @@ impl Replica {
 
     /// This replica's attestation of a recent block.
     pub fn own_attestation(&self, height: u64) -> Option<Attestations> {
-        let (hash, own) = *self.attesting.own.get(&height)?;
+        let Signed { hash, own, .. } = *self.attesting.own.get(&height)?;
         let all = vec![own];
         Some(Attestations { height, hash, all })
+    }
+
+    /// The replica's key is now this one. Blocks that await their proofs may have ended the last.
+    pub fn handle_signer(&mut self, now: Duration, number: u8, key: &SigningKey) {
+        let (unproved, attesting) = (self.attested() + 1.., &mut self.attesting);
+        for (height, signed) in attesting.own.range_mut(unproved) {
+            if signed.own.replica != number {
+                signed.own = Attestation::new(number, key, &signed.hash);
+                (attesting.early).insert((*height, number), (signed.hash, signed.own));
+            }
+        }
+        self.release_blocks(now);
+    }
+
+    /// What to send for an [`Output::Probe`]. The peer takes each part as it does a stream's.
+    pub fn probe(&self, peer: u32) -> ProgressRequest {
+        let stuck = self.attesting.unproved.get(&peer).filter(|it| it.1);
+        let blocks = stuck
+            .into_iter()
+            .flat_map(|it| self.attesting.own.range(it.0.clone()));
+        let message = |(&height, signed): (&u64, &Signed)| {
+            let own = Some(signed.own).filter(|own| !signed.proof.contains(own));
+            let (hash, all) = (
+                signed.hash,
+                signed.proof.iter().copied().chain(own).collect(),
+            );
+            Attestations { height, hash, all }.to_message(self.attested())
+        };
+        ProgressRequest {
+            missed: blocks.map(message).collect(),
+        }
+    }
+
+    pub(super) fn handle_peers_blocks(
+        &mut self,
+        now: Duration,
+        peer: u32,
+        answer: &ProgressResponse,
+    ) {
+        let (first, known) = (answer.attested + 1, &mut self.attesting.unproved);
+        let count = answer
+            .applied
+            .saturating_sub(answer.attested)
+            .min(EARLY_BLOCKS);
+        let was_waiting = |(last, _): &(Range<u64>, _)| last.start == first && !last.is_empty();
+        let is_stuck = known.get(&peer).is_some_and(was_waiting);
+        known.insert(peer, (first..first + count, is_stuck));
+        self.handle_proved(now, answer.attested);
+        self.release_blocks(now);
     }
 
     /// The last block that this process has signed or installed.
@@ -143,7 +205,7 @@ impl Replica {
         self.attesting.quorum.attested()
     }
 
-    fn release_blocks(&mut self, now: Duration) {
+    pub(super) fn release_blocks(&mut self, now: Duration) {
         self.attesting.quorum.majority = self.genesis.majority();
         while let Some(first) = self.attesting.early.first_entry()
             && first.key().0 <= self.timeline.height()
@@ -169,6 +231,9 @@ impl Replica {
             self.attesting.quorum.poll_attested(prove)
         {
             self.handle_proved(now, block.view.height());
+            if let Some(signed) = self.attesting.own.get_mut(&block.view.height()) {
+                signed.proof.clone_from(&attestations);
+            }
             let (header, leader) = (block.applied.header.clone(), self.log.leader);
             let signed = SignedHeader {
                 header,

@@ -63,12 +63,14 @@ impl Health {
         }
     }
 
-    pub fn handle_members(&mut self, now: Duration, me: u32, members: ReplicaSet) {
+    /// The second of `sets` includes the first.
+    pub fn handle_members(&mut self, now: Duration, me: u32, sets: [ReplicaSet; 2]) {
+        let [_, members] = sets;
         let probe = |peer| (peer, *self.probes.get(&peer).unwrap_or(&Probe::DueAt(now)));
         self.probes = members.without(me).iter().map(probe).collect();
         self.clocks.handle_members(members);
         self.slowness.handle_members(members);
-        self.freshness.handle_members(me, members);
+        self.freshness.handle_members(me, &sets);
         self.confirm();
     }
 
@@ -110,6 +112,8 @@ impl Replica {
             serving_tip: self.serves(now).then_some(self.height()),
             attested: self.attested(),
             signed: self.highest_signed(),
+            applied: self.signed(),
+            possible_voters: self.log.possible_voters.bits(),
             clock_ms: date_ms,
             chain_clock: (self.timeline.reckoning(now)).or(self.health.clocks.recalled(now)),
             delays_us: own.delays.0.map(|delay| delay.as_micros() as u64).into(),
@@ -149,9 +153,12 @@ impl Replica {
             reckoning: answer.chain_clock,
         };
         (health.clocks).handle_reading(now, peer, asked_at, reading);
-        (health.freshness).handle_answer(now, peer, asked_at, [own, answer.signed]);
+        // With voters that this replica has not heard of, others may be a majority without the two.
+        let unheard_of = ReplicaSet::from_bits(answer.possible_voters) - self.log.possible_voters;
+        let theirs = answer.signed.filter(|_| unheard_of.is_empty());
+        (health.freshness).handle_answer(now, peer, asked_at, [own, theirs]);
         health.confirm();
-        self.handle_proved(now, answer.attested);
+        self.handle_peers_blocks(now, peer, &answer);
     }
 
     /// This replica or a peer holds a proof of block `height`.
@@ -240,9 +247,10 @@ impl Replica {
         self.health.permit.check(now).is_ok()
     }
 
-    /// `None` until the replay has passed all that this replica may have signed before its start.
+    /// `None` until the replay has passed all that this replica may have signed before its start, and
+    /// while it is held: it may have signed blocks that are lost.
     fn highest_signed(&self) -> Option<u64> {
-        self.is_caught_up.then(|| self.signed())
+        (self.is_caught_up && self.health.permit.hold.is_none()).then(|| self.signed())
     }
 
     fn look(&mut self, now: Duration, disk_delay: Duration) {

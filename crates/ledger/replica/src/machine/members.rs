@@ -38,8 +38,10 @@ impl Replica {
         } else {
             voting
         };
-        if std::mem::replace(&mut self.counted, counted) != counted {
-            self.health.handle_members(now, self.index, counted);
+        let sets = [counted, counted | self.members & self.log.possible_voters];
+        if [self.counted, self.soon_counted] != sets {
+            [self.counted, self.soon_counted] = sets;
+            self.health.handle_members(now, self.index, sets);
         }
     }
 

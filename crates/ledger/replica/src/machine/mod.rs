@@ -58,7 +58,8 @@ pub enum Output {
     Apply(ClosedBlock),
     /// Send it to the feed, archive it, and answer with [`Replica::handle_published`], in order.
     Attested(Box<AttestedBlock>),
-    /// Ask a peer for its [`Replica::progress`], and answer with [`Replica::handle_progress`].
+    /// Send a peer its [`Replica::probe`], which asks for its [`Replica::progress`], and answer
+    /// with [`Replica::handle_progress`].
     Probe(u32),
     /// Until the next one, this says whether clients may be answered.
     Permit(Permit),
@@ -81,6 +82,9 @@ pub struct Replica {
     wanted: Option<ReplicaSet>,
     /// The members of which a majority is needed to show a block or to serve.
     counted: ReplicaSet,
+    /// Those, and a newcomer whose vote the log holds but may not have committed. Serving needs a
+    /// majority of these too.
+    soon_counted: ReplicaSet,
     /// What the log last said of itself.
     log: Status,
     /// The ledger has passed all that this replica may have signed before its start.
@@ -107,6 +111,7 @@ impl Replica {
             members: ReplicaSet::default(),
             wanted: None,
             counted: ReplicaSet::default(),
+            soon_counted: ReplicaSet::default(),
             log: Status::default(),
             is_caught_up: false,
             high_water: None,
@@ -144,6 +149,7 @@ impl Replica {
             self.stop_leading(now);
         }
         self.count_members(now);
+        self.release_blocks(now);
     }
 
     /// The ledger has jumped to a peer's checkpoint, after [`Self::handle_installing`]. Blocks that

@@ -19,8 +19,9 @@ const MAX_CLAIMS: usize = 64;
 
 #[derive(Debug, Default)]
 pub struct Freshness {
-    /// How many peers make a majority with this replica. `None` unless it is a member.
-    needed: Option<usize>,
+    me: u32,
+    /// It needs a majority of each.
+    sets: Vec<ReplicaSet>,
     peers: BTreeMap<u32, Peer>,
 }
 
@@ -42,9 +43,9 @@ struct Claim {
 impl Freshness {
     /// A peer that has signed a block with a later list claims that block, so a replica is never
     /// fresh by an old one.
-    pub fn handle_members(&mut self, me: u32, members: ReplicaSet) {
-        self.needed = members.contains(me).then_some(members.majority() - 1);
-        self.peers.retain(|peer, _| members.contains(*peer));
+    pub fn handle_members(&mut self, me: u32, sets: &[ReplicaSet]) {
+        (self.me, self.sets) = (me, sets.into());
+        (self.peers).retain(|peer, _| sets.iter().any(|set| set.contains(*peer)));
     }
 
     /// `signed` is the highest block that this replica had ever signed when it asked, and then the
@@ -76,10 +77,14 @@ impl Freshness {
                 peer.confirmed = Some(claim.asked_at);
             }
         }
-        let mut confirmed: Vec<_> = self.peers.values().filter_map(|it| it.confirmed).collect();
-        confirmed.sort_unstable();
-        let by_majority = confirmed.into_iter().nth_back(self.needed? - 1)?;
-        Some(by_majority + FRESH_FOR)
+        let by_majority = |set: &ReplicaSet| {
+            let confirmed = set.iter().filter_map(|it| self.peers.get(&it)?.confirmed);
+            let mut confirmed: Vec<_> = confirmed.collect();
+            confirmed.sort_unstable();
+            let needed = set.contains(self.me).then_some(set.majority() - 1)?;
+            confirmed.into_iter().nth_back(needed - 1)
+        };
+        Some(self.sets.iter().map(by_majority).min()?? + FRESH_FOR)
     }
 
     /// For how long this replica has known of a signed block that it does not hold.
@@ -99,7 +104,7 @@ mod tests {
 
     fn among(replicas: u32) -> Freshness {
         let mut freshness = Freshness::default();
-        freshness.handle_members(0, ReplicaSet::first(replicas));
+        freshness.handle_members(0, &[ReplicaSet::first(replicas)]);
         freshness
     }
 
@@ -107,9 +112,9 @@ mod tests {
     fn a_removed_replica_confirms_nothing_and_is_never_fresh() {
         let mut freshness = among(3);
         freshness.handle_answer(ASKED, 1, ASKED, [Some(5), Some(5)]);
-        freshness.handle_members(0, [1, 2, 3].into_iter().collect());
+        freshness.handle_members(0, &[[1, 2, 3].into_iter().collect()]);
         assert_eq!(freshness.handle_tip(5), None);
-        freshness.handle_members(0, [0, 2, 3].into_iter().collect());
+        freshness.handle_members(0, &[[0, 2, 3].into_iter().collect()]);
         assert_eq!(freshness.handle_tip(5), None);
     }
 

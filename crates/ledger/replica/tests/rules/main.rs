@@ -4,6 +4,7 @@ mod closing;
 mod credits;
 mod leading;
 mod outages;
+mod proving;
 mod quorum;
 mod slowness;
 
