@@ -1,7 +1,7 @@
 //! A network's first start, which empty disks cannot tell from a loss of every disk.
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use futures::future::join_all;
 use tally_api::pb::BeginRequest;
 use tally_node::{FirstStart, Peer};
 use tally_timing::{HICCUP, RESTART};
@@ -34,7 +34,10 @@ impl Operator {
             ensure!(!begin.await?.is_lost, "replica-{replica} has not begun");
             Ok(())
         };
-        let tell_all = || try_join_all(disks.0.keys().copied().map(&tell));
+        let tell_all = || async {
+            let told = join_all(disks.0.keys().copied().map(&tell)).await;
+            told.into_iter().collect::<Result<()>>()
+        };
         let told = retry(RESTART, HICCUP, tell_all).await;
         told.context(
             "the chain has not begun: start every replica, and run `tally backup resume`",
