@@ -24,7 +24,7 @@ pub struct Args {
     json: bool,
 }
 
-/// Fails unless payments work, every node is ready and none has an alarm.
+/// Fails unless payments work, every node is ready, none has an alarm, and any one may be stopped.
 pub async fn run(args: Args) -> Result<()> {
     let operator = Operator::open(&args.dir)?;
     let deadline = Instant::now() + Duration::from_secs(args.wait.into());
@@ -52,7 +52,8 @@ fn check(survey: &Survey) -> Result<()> {
         unwell == 0,
         "{unwell} of {nodes} nodes are not ready or have an alarm. {verdict}"
     );
-    ensure!(verdict.payments_work, "{verdict}");
+    let is_settled = survey.unsettled_gateway().is_none();
+    ensure!(verdict.payments_work && is_settled, "{verdict}");
     Ok(())
 }
 

@@ -11,8 +11,12 @@ use tally_health::Health;
 use tally_pool_link::Outlook;
 use tally_timing::STALL;
 
-use crate::limits::{
-    BLOCKS_AHEAD, GATEWAY_MARGIN, GATEWAY_POLICY, LONGEST_BLOCK, LONGEST_PROBATION, SILENCE, TICK,
+use crate::{
+    limits::{
+        BLOCKS_AHEAD, GATEWAY_MARGIN, GATEWAY_POLICY, LONGEST_BLOCK, LONGEST_PROBATION,
+        PROVERS_COME_WITHIN, SILENCE, TICK,
+    },
+    peers::Standing,
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -78,7 +82,7 @@ pub(crate) struct Signs {
 pub(crate) struct Fitness {
     #[default(Some(Unfit::Starting))]
     unfit: Option<Unfit>,
-    is_draining: bool,
+    draining_since: Option<Instant>,
     health: Health<Instant>,
     /// The best other gateway's delay, and when it was heard.
     others: Option<(Duration, Instant)>,
@@ -86,6 +90,8 @@ pub(crate) struct Fitness {
     /// Since when no prover, and no dispatcher, has been within reach.
     no_provers_since: Option<Instant>,
     no_pool_since: Option<Instant>,
+    /// Since when another gateway has reached a prover, and this one none.
+    proverless_alone_since: Option<Instant>,
     /// The tip's height, and since when the pool has known a later block.
     behind_pool: Option<(u64, Instant)>,
     /// Since when payments have come that this gateway could not take or have proved.
@@ -100,18 +106,23 @@ impl Fitness {
     }
 
     /// As other gateways are told it.
-    pub fn state(&self, now: Instant) -> State {
-        match self.unfit {
+    pub fn standing(&self, now: Instant) -> Standing {
+        let state = match self.unfit {
             _ if !self.has_pool(now) => State::Stuck,
             None => State::Well,
             Some(Unfit::Slow) => State::Slow,
             Some(Unfit::Draining) => State::Stopping,
             Some(_) => State::Stuck,
+        };
+        Standing {
+            state,
+            leaving: self.draining_since,
+            reaches_prover: self.pool.wait.is_some(),
         }
     }
 
-    pub fn drain(&mut self) {
-        self.is_draining = true;
+    pub fn drain(&mut self, now: Instant) {
+        self.draining_since.get_or_insert(now);
     }
 
     /// `None` means that no other gateway takes wallets, so this one must. Only fresh word shows that
@@ -133,9 +144,16 @@ impl Fitness {
         self.pool = outlook;
     }
 
+    /// A pool with no prover at all is no gateway's fault.
+    pub fn compare_pools(&mut self, now: Instant, another_reaches_prover: bool) {
+        let is_alone = another_reaches_prover && self.no_provers_since.is_some();
+        self.proverless_alone_since = is_alone.then(|| self.proverless_alone_since.unwrap_or(now));
+    }
+
     /// A start or a failover is over before this turns false.
     pub fn has_pool(&self, now: Instant) -> bool {
         self.no_pool_since.is_none_or(|since| now < since + SILENCE)
+            && (self.proverless_alone_since).is_none_or(|since| now < since + PROVERS_COME_WITHIN)
     }
 
     pub fn payment_came(&mut self, now: Instant, needs_pool: bool) {
@@ -194,7 +212,7 @@ impl Fitness {
         let is_passed_over =
             (self.passed_over).is_some_and(|[first, last]| last >= first + SILENCE);
         let reasons = [
-            (self.is_draining, Unfit::Draining),
+            (self.draining_since.is_some(), Unfit::Draining),
             (signs.tip.is_none(), Unfit::Starting),
             (is_cut_off, Unfit::CutOff),
             (self.health.is_resting(now), Unfit::Slow),

@@ -215,6 +215,8 @@ pub const PROBATION: Duration = RETRY_PAUSE;
 pub const LONGEST_PROBATION: Duration = part(PROBATION, 8, 1);
 /// No block for the interval and this long is an outage, or this gateway's own trouble.
 pub const SILENCE: Duration = part(STALL, 1, 2);
+/// Provers that a dispatcher has called over are there by then, even if they take turns at two.
+pub const PROVERS_COME_WITHIN: Duration = part(STALL, 5, 4);
 /// The longest that a busy gateway takes to receive a block that holds an outage's backlog.
 pub const LONGEST_BLOCK: Duration = part(SILENCE, 3, 1);
 /// An outage this long may after all be a partition that left this gateway no replica.

@@ -158,6 +158,8 @@ pub struct Figures {
     pub dormant_jobs: usize,
     /// Nobody is told "accepted", since no other gateway takes copies.
     pub lacks_standby: bool,
+    /// Accepted jobs would be lost if it stopped now.
+    pub holds_last_copies: bool,
     /// The other gateways that it knows of.
     pub peers: usize,
     pub listeners: usize,

@@ -31,7 +31,7 @@ use tonic_health::{
 use crate::{door::Door, driver::Driver, metrics::Metrics};
 
 const SERVING: &str = "serving";
-/// A stopping gateway gives its jobs this many stalls' time. Their wallets resend the rest.
+/// A stopping gateway gives its jobs this many stalls' time. Their wallets or standbys see to the rest.
 const DRAIN_ANSWERS: u32 = 5;
 /// The most that a stranger may send to the health and reflection services.
 const SIDE_MESSAGE_BYTES: usize = 4096;
@@ -91,8 +91,14 @@ async fn drain(
     drained: CancellationToken,
 ) {
     shutdown.cancelled().await;
-    let is_done = |it: &Figures| it.unfit == Some(Unfit::Draining) && it.jobs + it.reads == 0;
-    _ = timeout(DRAIN_ANSWERS * SLOWEST_ANSWER, figures.wait_for(is_done)).await;
+    let may_stop = |it: &Figures| it.unfit == Some(Unfit::Draining) && !it.holds_last_copies;
+    let is_done = |it: &Figures| may_stop(it) && it.jobs + it.reads == 0;
+    let period = DRAIN_ANSWERS * SLOWEST_ANSWER;
+    if timeout(period, figures.wait_for(is_done)).await.is_err() {
+        while timeout(period, figures.wait_for(may_stop)).await.is_err() {
+            tracing::warn!("not stopping yet: no other gateway holds some accepted payments");
+        }
+    }
     // The last replies must leave before the server stops.
     sleep(TICK).await;
     drained.cancel();
@@ -125,6 +131,7 @@ fn node_status(figures: &Figures) -> NodeStatus {
             "peers": figures.peers,
             "dormant_jobs": figures.dormant_jobs,
             "lacks_standby": figures.lacks_standby,
+            "holds_last_copies": figures.holds_last_copies,
             "shedding": figures.overload.is_some(),
             "listeners": figures.listeners,
             "reads": figures.reads,

@@ -107,6 +107,11 @@ pub(crate) fn show_figures(it: &Figures) {
         it.lacks_standby,
     );
     show(
+        "gateway_holds_last_copies",
+        "1 while accepted jobs would be lost with this gateway",
+        it.holds_last_copies,
+    );
+    show(
         "stuck_seconds",
         "How long payments have waited or been turned away with none completing",
         it.stuck_for.as_secs(),

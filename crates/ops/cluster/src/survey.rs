@@ -103,6 +103,20 @@ impl Survey {
         })
     }
 
+    /// A gateway that has yet to pass accepted payments on to another, so that no gateway should be
+    /// stopped. A network's only gateway finishes them before it stops.
+    pub fn unsettled_gateway(&self) -> Option<Reason> {
+        let gateway = self.of(Role::Gateway).find(|it| {
+            let details = &it.status.details;
+            details["holds_last_copies"] == true && details["peers"] != 0
+        })?;
+        let what = format!(
+            "{} holds the last copies of accepted payments",
+            gateway.node
+        );
+        Some(Reason::new(what, ""))
+    }
+
     fn risks(&self) -> Vec<Reason> {
         let majority = self.of(Role::Replica).count() / 2 + 1;
         let no_spare = self.ready(Role::Replica).count() == majority;
@@ -130,6 +144,7 @@ impl Survey {
         });
         no_spare
             .into_iter()
+            .chain(self.unsettled_gateway())
             .chain(queue)
             .chain(slow)
             .chain(alarms)

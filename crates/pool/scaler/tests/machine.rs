@@ -144,6 +144,26 @@ fn nodes_behind_a_silent_dispatcher_are_not_given_up_and_the_pool_can_still_grow
 }
 
 #[test]
+fn nodes_that_died_with_a_dispatcher_are_replaced_while_it_is_down() {
+    for max_nodes in [1000, 100] {
+        let policy = Policy {
+            max_nodes,
+            ..Policy::default()
+        };
+        let mut rig = Rig::with(100, policy, History::default());
+        rig.run(400, 1600);
+        // The first dispatcher now has all the load, and only the even nodes ever reach it.
+        rig.answering[1] = false;
+        rig.run(15, 3200);
+        assert!(rig.ordered() >= 50 || max_nodes == 100);
+        rig.run(3000, 3200);
+        let serving = rig.scaler.status().counts.serving;
+        assert!(serving >= 98, "{:?}", rig.scaler.status());
+        rig.assert_size(100..=250);
+    }
+}
+
+#[test]
 fn without_a_list_of_nodes_nothing_is_ordered() {
     let mut rig = Rig::new(100);
     rig.listing = false;

@@ -5,6 +5,8 @@ metadata:
 spec:
   automountServiceAccountToken: false
   enableServiceLinks: false
+  # As under systemd. A gateway may need it to pass on a surge's accepted payments.
+  terminationGracePeriodSeconds: 90
   securityContext:
     runAsNonRoot: true
     runAsUser: 7400

@@ -38,7 +38,8 @@ impl<C: Caller> Gateway<C> {
             Cause::Unavailable,
             "the ledger has been restored from a backup",
         );
-        self.jobs.send_away(out, &refusal, true);
+        // What it has taken up before its first block was not judged by the old history.
+        self.jobs.send_away(out, &refusal, self.chain.is_some());
         self.listeners.refuse_all(out, &refusal);
         out.relayed = Default::default();
         self.chain = None;

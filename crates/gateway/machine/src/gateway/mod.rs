@@ -32,7 +32,7 @@ pub struct Gateway<C> {
     genesis_reply: ReplyBody,
     key: PublicKey,
     batcher: Batcher,
-    /// Absent until the first block. Without it there are no jobs and no listeners.
+    /// Absent until the first block. Without it there are no listeners, and no job moves.
     chain: Option<Chain>,
     restored_ms: u64,
     is_asking_for_paths: bool,
@@ -166,10 +166,10 @@ impl<C: Caller> Gateway<C> {
         self.steer();
     }
 
-    /// Sends new calls elsewhere. Jobs go on, and [`Figures::jobs`] says when none is left.
+    /// Sends new calls elsewhere. Jobs go on, and [`Figures::holds_last_copies`] says when to stay.
     pub fn drain(&mut self, now: Instant) {
         self.out.now = now;
-        self.fitness.drain();
+        self.fitness.drain(now);
         self.judge();
     }
 
@@ -203,10 +203,7 @@ impl<C: Caller> Gateway<C> {
             self.tick(now);
         }
         if is_tick || self.next_take_up.is_some_and(|at| at <= now) {
-            self.next_take_up = self
-                .chain
-                .as_ref()
-                .and_then(|_| self.jobs.stand_in(&mut self.out));
+            self.next_take_up = self.jobs.stand_in(&mut self.out);
             self.advance();
         }
     }
@@ -225,7 +222,8 @@ impl<C: Caller> Gateway<C> {
         self.steer();
         self.out.tick();
         let accounts = self.chain.as_ref().map(|chain| &chain.accounts);
-        (self.jobs.peers).tick(now, self.fitness.state(now), accounts);
+        (self.fitness).compare_pools(now, self.jobs.peers.any_reaches_prover());
+        (self.jobs.peers).tick(now, self.fitness.standing(now), accounts);
         let unfit =
             (self.fitness.unfit()).filter(|it| it.affects_reads() && *it != Unfit::Draining);
         for (purpose, refusal) in
@@ -270,9 +268,7 @@ impl<C: Caller> Gateway<C> {
         if let Some(offered) = self.offers.poll(now, self.fitness.pool_wait(), delay) {
             return Some(Output::Offer(offered));
         }
-        if let Some(chain) = &self.chain {
-            self.jobs.send_copies(chain, now);
-        }
+        self.jobs.send_copies(self.chain.as_ref(), now);
         if let Some((peer, bulletin)) = self.jobs.peers.poll(now) {
             return Some(Output::Bulletin(peer, bulletin));
         }

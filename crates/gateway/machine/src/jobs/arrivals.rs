@@ -76,7 +76,7 @@ impl<C: Caller> Jobs<C> {
             // Its copy would be dropped too soon.
             if job.patience_ends > held.patience_ends + ACCEPT_AFTER && held.is_promised() {
                 held.promise = Promise::Uncopied;
-                self.to_copy.push_back(id);
+                self.owed_copies.push_back(id);
             }
             held.patience_ends = held.patience_ends.max(job.patience_ends);
             self.join(out, id, waiter);
@@ -108,7 +108,7 @@ impl<C: Caller> Jobs<C> {
     pub(super) fn insert(&mut self, now: Instant, job: Job<C>) -> JobId {
         let is_uncopied = job.promise == Promise::Uncopied;
         let id = self.table.insert(job);
-        self.to_copy.extend(is_uncopied.then_some(id));
+        self.owed_copies.extend(is_uncopied.then_some(id));
         self.reviews.push_back((now + REVIEW_PERIOD, id));
         self.marked.push_back(id);
         id

@@ -13,6 +13,7 @@ mod margin;
 mod promises;
 mod reviews;
 mod rules;
+mod standby;
 mod suspects;
 mod table;
 mod to_send;
@@ -70,8 +71,10 @@ pub(crate) struct Jobs<C> {
     verifying: Verifying,
     to_send: ToSend,
     pub peers: Peers,
-    /// Promised jobs that no peer has a copy of.
+    /// Promised jobs that no peer has a copy of: those whose callers wait for that, and those whose
+    /// callers may have left.
     to_copy: VecDeque<JobId>,
+    owed_copies: VecDeque<JobId>,
     blocks: Blocks,
     pub admission: Admission,
     /// The jobs that [`Job::is_being_proved`].
@@ -109,6 +112,7 @@ impl<C: Caller> Jobs<C> {
             key: config.credential.key,
             peers: Peers::new(config.run),
             to_copy: VecDeque::new(),
+            owed_copies: VecDeque::new(),
             blocks: Blocks::Coming,
             table: Table::default(),
             marked: VecDeque::new(),
@@ -136,6 +140,7 @@ impl<C: Caller> Jobs<C> {
             overload: self.overload(),
             dormant_jobs: self.peers.dormant_jobs(),
             lacks_standby: !self.peers.is_alone() && !self.peers.any_takes_copies(),
+            holds_last_copies: !self.owed_copies.is_empty() || self.peers.hold_last_copies(),
             peers: self.peers.count(),
             ..self.totals
         }
@@ -284,7 +289,7 @@ impl<C: Caller> Jobs<C> {
 
 /// A phone that can prove for itself is told to, and any other to try another gateway.
 fn no_pool(own_proof_ms: u32) -> Refusal {
-    let why = "this gateway reaches no dispatcher";
+    let why = "this gateway cannot reach the pool";
     match own_proof_ms {
         0 => Refusal::new(Cause::Unavailable, why),
         _ => Refusal {

@@ -1,33 +1,28 @@
 //! "Accepted" is a promise that a job goes on without its phone, and without any one gateway. So it
 //! is said only once a peer keeps a copy, and the peer takes the job up if this gateway fails.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use bytes::Bytes;
 use tally_api::{
     ReplyBody,
-    pb::{self, Bulletin, JobCopy, Promised, outcome_response::Outcome},
+    pb::{self, Bulletin, Promised, outcome_response::Outcome},
 };
-use tally_protocol::{Hash, Intent, Reference};
+use tally_protocol::Intent;
 use tally_timing::PROOF;
 
 use super::{
     Blocks, Ending, JobId, Jobs,
-    job::{Account, Job, Lineage, Order, Promise, Source, Stage, Waiter, Witness},
+    job::{Account, Job, Lineage, Order, Promise, Waiter},
     look_up,
     table::Rivals,
 };
 use crate::{
-    Caller, Client,
+    Caller,
     chain::Chain,
-    limits::{ACCEPT_AFTER, LONGEST_JOB, TAKE_UP_PERIOD, TAKEN_UP_AT_ONCE, TICK},
+    limits::{ACCEPT_AFTER, LONGEST_JOB, TICK},
     offers::millis,
     outbox::{Asker, Outbox},
-    peers::{Peers, Sleeper},
 };
-
-/// The client of jobs that were taken up from other gateways.
-const PEERS: Client = Client::Connection(u64::MAX - 1);
 
 impl<C: Caller> Jobs<C> {
     /// Answers the callers who are not to wait for the receipt, as far as they can be.
@@ -59,11 +54,10 @@ impl<C: Caller> Jobs<C> {
         let is_open = matches!(job.account, Account::Extended | Account::Unopened)
             || chain.is_undecided(&job.intent);
         let is_checked = job.footing.lineage >= Lineage::Owners && !is_outrun && is_open;
-        let job = &mut self.table[id];
-        if is_checked && job.promise == Promise::None {
-            job.promise = Promise::Uncopied;
-            self.to_copy.push_back(id);
+        if is_checked {
+            self.promise(id);
         }
+        let job = &mut self.table[id];
         let (is_safe, will_be) = match job.promise {
             _ if !is_checked => (false, false),
             Promise::Copied(copy) if self.peers.will_do(copy) => {
@@ -79,6 +73,19 @@ impl<C: Caller> Jobs<C> {
             } else {
                 job.waiters.push(waiter);
             }
+        }
+    }
+
+    /// It cannot commit without its ancestors, so they are promised with it.
+    fn promise(&mut self, id: JobId) {
+        let mut next = Some(id);
+        while let Some(id) = next.filter(|it| !self.table[*it].is_promised()) {
+            self.table[id].promise = Promise::Uncopied;
+            match self.peers.is_alone() {
+                true => self.owed_copies.push_back(id),
+                false => self.to_copy.push_back(id),
+            }
+            next = self.best_parent(id);
         }
     }
 
@@ -128,171 +135,6 @@ impl<C: Caller> Jobs<C> {
             self.advance(chain, out);
         }
     }
-
-    /// Gives peers the copies that they have room for, each after those of its ancestors.
-    pub fn send_copies(&mut self, chain: &Chain, now: Instant) {
-        if self.peers.take_voided() {
-            for id in self.table.ids() {
-                let promise = &mut self.table[id].promise;
-                if matches!(*promise, Promise::Copied(copy) if !self.peers.counts(copy)) {
-                    *promise = Promise::Uncopied;
-                    self.to_copy.push_back(id);
-                }
-            }
-        }
-        while let Some(&id) = self.to_copy.front() {
-            if (self.table.get(id)).is_some_and(|job| job.promise == Promise::Uncopied) {
-                let parents = (self.best_parent(id)).and_then(|it| self.kept_at(it));
-                let Some(peer) = self.peers.choose(&self.table[id].slot().0, parents) else {
-                    return;
-                };
-                let line = std::iter::successors(Some(id), |id| self.best_parent(*id));
-                let missing: Vec<_> = line
-                    .take_while(|it| self.kept_at(*it) != Some(peer))
-                    .collect();
-                for id in missing.into_iter().rev() {
-                    let job = &mut self.table[id];
-                    let copy = copy_of(chain, now, job);
-                    if !job.intent.is_claim() {
-                        let payment = Promised {
-                            account: job.slot().0.to_vec().into(),
-                            nonce: job.slot().1,
-                            waited_ms: copy.waited_ms,
-                        };
-                        self.peers.announce(now, &payment);
-                    }
-                    job.promise = Promise::Copied(self.peers.send(peer, id, copy));
-                }
-            }
-            self.to_copy.pop_front();
-        }
-    }
-
-    fn best_parent(&self, id: JobId) -> Option<JobId> {
-        let parents = self.table.parents(&self.table[id].intent);
-        // A witness outlives a proof.
-        let best = parents.max_by_key(|(_, it)| (it.is_owners, it.witness().is_some()));
-        best.map(|(id, _)| id)
-    }
-
-    fn kept_at(&self, id: JobId) -> Option<u32> {
-        match self.table[id].promise {
-            Promise::Copied(copy) => Some(copy.peer),
-            _ => None,
-        }
-    }
-
-    /// Takes up some of the jobs of peers that have failed, and leaves those of any that is back.
-    /// Returns when to go on, if there may be more.
-    pub fn stand_in(&mut self, out: &mut Outbox<C>) -> Option<Instant> {
-        let (mut peers, mut left) = (
-            std::mem::replace(&mut self.peers, Peers::new(0)),
-            TAKEN_UP_AT_ONCE,
-        );
-        let can_take_up = peers.can_take_up();
-        for (dormant, is_absent) in peers.dormant() {
-            while left > 0
-                && !is_absent
-                && let Some(sleeper) = dormant.put_back()
-            {
-                left -= 1;
-                sleeper.job.take().inspect(|id| self.put_back(out, *id));
-            }
-            while left > 0
-                && can_take_up
-                && let Some(sleeper) = dormant.wake(is_absent)
-            {
-                left -= 1;
-                sleeper.job = self.take_up(out, sleeper);
-            }
-        }
-        self.peers = peers;
-        (left == 0).then_some(out.now + TAKE_UP_PERIOD)
-    }
-
-    fn take_up(&mut self, out: &mut Outbox<C>, sleeper: &Sleeper) -> Option<JobId> {
-        let copy = &sleeper.copy;
-        let intent = Intent::decode(&self.genesis.network(), copy.intent.clone()).ok()?;
-        let (source, unverified) = if copy.proof.is_empty() {
-            let witness = Witness {
-                sealed: copy.sealed_witness.clone(),
-                anchor_height: copy.anchor_height,
-                ticket: Bytes::new(),
-                own_proof_ms: 0,
-            };
-            (Source::Witness(Box::new(witness)), None)
-        } else {
-            let reference = Reference {
-                height: copy.reference_height,
-                hash: Hash(copy.reference_hash[..].try_into().ok()?),
-            };
-            let unverified = super::unverified(intent.clone(), reference, copy.proof.clone());
-            (
-                Source::Proof(reference, copy.proof.clone()),
-                Some(unverified),
-            )
-        };
-        let job = Job {
-            stage: Stage::waiting(unverified, None),
-            promise: Promise::Uncopied,
-            is_owners: true,
-            queued_since: sleeper.queued_since,
-            ..Job::new(intent.into(), source, PEERS, [out.now, sleeper.ends])
-        };
-        let known = self.table.at(&job.slot()).find(|(_, it)| it.covers(&job));
-        let Some((id, _)) = known else {
-            self.totals.taken += 1;
-            self.totals.taken_up += 1;
-            return Some(self.insert(out.now, job));
-        };
-        // Its phone has sent it again, to the back of the queue.
-        let known = &mut self.table[id];
-        known.patience_ends = known.patience_ends.max(job.patience_ends);
-        if known.promise == Promise::None {
-            known.promise = Promise::Uncopied;
-            self.to_copy.push_back(id);
-        }
-        if known.ready_at() > Some(out.now + ACCEPT_AFTER)
-            && job.queued_since + ACCEPT_AFTER < known.queued_since
-        {
-            known.queued_since = job.queued_since;
-            self.start_again(out, id, None);
-        }
-        None
-    }
-
-    /// Spares a second proof, unless somebody here has come to rely on the job.
-    fn put_back(&mut self, out: &mut Outbox<C>, id: JobId) {
-        let is_spare = |job: &Job<C>| {
-            job.proof().is_none()
-                && job.waiters.is_empty()
-                && self.table.children(&job.intent).next().is_none()
-        };
-        if self.table.get(id).is_some_and(is_spare) {
-            self.remove(out, id);
-        }
-    }
-}
-
-fn copy_of<C>(chain: &Chain, now: Instant, job: &Job<C>) -> JobCopy {
-    // The chain clock is known only roughly.
-    let to_deadline = (chain.time_until(now, job.intent.deadline)).saturating_add(ACCEPT_AFTER);
-    let mut copy = JobCopy {
-        intent: job.intent.bytes().clone(),
-        waited_ms: millis(now - job.queued_since),
-        time_left_ms: millis(to_deadline.min(job.patience_ends - now)),
-        ..JobCopy::default()
-    };
-    match &job.source {
-        Source::Witness(it) => {
-            (copy.sealed_witness, copy.anchor_height) = (it.sealed.clone(), it.anchor_height);
-        }
-        Source::Proof(reference, proof) => {
-            (copy.proof, copy.reference_height) = (proof.clone(), reference.height);
-            copy.reference_hash = reference.hash.0.to_vec().into();
-        }
-    }
-    copy
 }
 
 fn tell_accepted<C: Caller>(chain: &Chain, out: &mut Outbox<C>, job: &Job<C>, asker: Asker<C>) {

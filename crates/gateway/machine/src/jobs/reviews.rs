@@ -41,8 +41,10 @@ impl<C: Caller> Jobs<C> {
         if self.to_send.len() > 2 * self.table.len() {
             self.to_send.retain(|id| self.table.get(id).is_some());
         }
-        if self.to_copy.len() > 2 * self.table.len() {
-            self.to_copy.retain(|id| self.table.get(*id).is_some());
+        for queue in [&mut self.to_copy, &mut self.owed_copies] {
+            if queue.len() > 2 * self.table.len() {
+                queue.retain(|id| self.table.get(*id).is_some());
+            }
         }
         self.fruitless_since = (self.table.owned > 0).then(|| self.fruitless_since.unwrap_or(now));
         while let Some(&Reverse((at, id))) = self.short_waits.peek()

@@ -98,13 +98,20 @@ impl Dormant {
         self.orphans_below = self.next;
     }
 
-    /// The next to be taken up: any if their gateway `is_absent`, and else only an orphan.
-    pub fn wake(&mut self, is_absent: bool) -> Option<&mut Sleeper> {
-        let (number, sleeper) = self.sleepers.range_mut(self.awake_below..).next()?;
-        (is_absent || *number < self.orphans_below).then(|| {
-            self.awake_below = number + 1;
-            sleeper
-        })
+    /// The next to be taken up: any if `all` are to be, and else only an orphan.
+    fn next_to_wake(&self, all: bool) -> Option<u64> {
+        let (number, _) = self.sleepers.range(self.awake_below..).next()?;
+        (all || *number < self.orphans_below).then_some(*number)
+    }
+
+    pub(super) fn would_wake(&self, all: bool) -> bool {
+        self.next_to_wake(all).is_some()
+    }
+
+    pub fn wake(&mut self, all: bool) -> Option<&mut Sleeper> {
+        let number = self.next_to_wake(all)?;
+        self.awake_below = number + 1;
+        self.sleepers.get_mut(&number)
     }
 
     /// Their gateway is back. Gives the last that woke and is no orphan, so children come first.

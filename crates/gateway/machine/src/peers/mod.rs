@@ -51,6 +51,8 @@ struct Outgoing {
     /// Copies up to this one no longer count.
     void: u64,
     received: u64,
+    /// The last copy of a job whose phone may have left already.
+    owed: u64,
     unsent: VecDeque<JobCopy>,
     unconfirmed: VecDeque<(u64, JobId, usize)>,
     unconfirmed_bytes: usize,
@@ -66,20 +68,37 @@ struct Incoming {
 }
 
 impl Peer {
-    /// Whether it would take up the copies that it has.
-    fn stands_by(&self, run: u64) -> bool {
-        (self.word.as_ref())
-            .is_some_and(|it| it.your_run == run && matches!(it.state(), State::Well | State::Slow))
+    fn is_leaving(&self) -> bool {
+        (self.word.as_ref()).is_some_and(|it| it.is_leaving || it.state() == State::Stopping)
+    }
+
+    fn is_stuck(&self) -> bool {
+        (self.word.as_ref()).is_none_or(|it| it.state() == State::Stuck)
+    }
+
+    /// Whether the copies that it has are safe there.
+    fn keeps_copies(&self, run: u64) -> bool {
+        self.word.as_ref().is_some_and(|it| it.your_run == run) && !self.is_leaving()
+    }
+
+    /// How far its copies fall short of a promise. They move when a peer with less takes some.
+    fn shortfall(&self) -> (bool, bool) {
+        (self.is_stuck(), self.shares_zone)
     }
 
     /// For new copies, lower is better. `None` if it takes none.
-    fn rank(&self, run: u64) -> Option<(bool, bool)> {
-        let word = (self.word.as_ref()).filter(|it| self.stands_by(run) && !it.is_full)?;
-        Some((self.shares_zone, word.state() == State::Slow))
+    fn rank(&self, run: u64) -> Option<((bool, bool), bool)> {
+        let word = (self.word.as_ref()).filter(|it| self.keeps_copies(run) && !it.is_full)?;
+        Some((self.shortfall(), word.state() == State::Slow))
     }
 
     fn is_absent(&self) -> bool {
         self.absence.length() >= PEER_SILENCE
+    }
+
+    /// Its jobs may soon have no copy but the one here.
+    fn may_be_gone(&self) -> bool {
+        self.word.is_none() || self.is_leaving()
     }
 }
 
@@ -96,9 +115,34 @@ impl Outgoing {
     }
 }
 
+/// What a gateway tells the others of itself.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Standing {
+    pub state: State,
+    /// Since when it has been stopping.
+    pub leaving: Option<Instant>,
+    pub reaches_prover: bool,
+}
+
+impl Standing {
+    fn can_finish_jobs(self) -> bool {
+        matches!(self.state, State::Well | State::Slow)
+    }
+}
+
+/// What to do with the copies of a peer's present run.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Duty {
+    /// It works on them itself.
+    PutBack,
+    /// It does not, but they would be no better off here.
+    Keep,
+    TakeUp,
+}
+
 pub(crate) struct Peers {
     run: u64,
-    state: State,
+    own: Standing,
     all: BTreeMap<u32, Peer>,
     /// Copies have been voided since [`Self::take_voided`].
     has_voided: bool,
@@ -108,7 +152,7 @@ impl Peers {
     pub fn new(run: u64) -> Self {
         Self {
             run: run.max(1),
-            state: State::Stuck,
+            own: Standing::default(),
             all: BTreeMap::new(),
             has_voided: false,
         }
@@ -162,7 +206,7 @@ impl Peers {
         let (received, lost) = (word.received, word.lost);
         peer.word = Some(word);
         // A later copy may rest on a lost ancestor, so none counts.
-        if !peer.stands_by(self.run) || lost > peer.outgoing.void {
+        if !peer.keeps_copies(self.run) || lost > peer.outgoing.void {
             self.has_voided |= peer.outgoing.void_all();
             return Vec::new();
         }
@@ -176,21 +220,19 @@ impl Peers {
         confirmed
     }
 
-    /// Once in each `TICK`. `state` is this gateway's own.
-    pub fn tick(&mut self, now: Instant, state: State, accounts: Option<&Accounts>) {
-        let has_changed = std::mem::replace(&mut self.state, state) != state;
-        let can_take_up = self.can_take_up();
-        let reaches_other_zone =
-            (self.all.values()).any(|it| !it.shares_zone && it.rank(self.run).is_some());
+    /// Once in each `TICK`.
+    pub fn tick(&mut self, now: Instant, own: Standing, accounts: Option<&Accounts>) {
+        let has_changed = std::mem::replace(&mut self.own, own) != own;
+        let best = self.best_rank();
         for peer in self.all.values_mut() {
-            if reaches_other_zone && peer.shares_zone {
+            if best.is_some_and(|(least, _)| least < peer.shortfall()) {
                 self.has_voided |= peer.outgoing.void_all();
             }
             if peer.silence.check(TICK) >= PEER_SILENCE && peer.word.take().is_some() {
                 self.has_voided |= peer.outgoing.void_all();
             }
             // When a fault has stopped every gateway, the first to recover blames no other.
-            if !can_take_up && !peer.is_absent() {
+            if !own.can_finish_jobs() && !peer.is_absent() {
                 peer.absence.end();
             }
             peer.absence.check(TICK);
@@ -201,8 +243,13 @@ impl Peers {
         }
     }
 
-    pub fn can_take_up(&self) -> bool {
-        matches!(self.state, State::Well | State::Slow)
+    fn best_rank(&self) -> Option<((bool, bool), bool)> {
+        self.all.values().filter_map(|it| it.rank(self.run)).min()
+    }
+
+    pub fn any_reaches_prover(&self) -> bool {
+        let mut words = self.all.values().filter_map(|it| it.word.as_ref());
+        words.any(|it| it.reaches_prover)
     }
 
     pub fn count(&self) -> usize {
@@ -223,9 +270,9 @@ impl Peers {
     }
 
     /// Whether a copy at this peer is enough to say "accepted". One in this zone would be lost with
-    /// it, so it is only a stopgap unless the network has no other zone.
+    /// it, so it is only a stopgap unless the network has no other zone. So is one that is stuck.
     fn is_enough(&self, peer: &Peer) -> bool {
-        !peer.shares_zone || self.all.values().all(|it| it.shares_zone)
+        !peer.is_stuck() && (!peer.shares_zone || self.all.values().all(|it| it.shares_zone))
     }
 
     /// Not counting stopgaps.
@@ -252,7 +299,7 @@ impl Peers {
 
     /// Where a copy should go now, if anywhere. `parents` is where its parent's went.
     pub fn choose(&self, account: &AccountKey, parents: Option<u32>) -> Option<u32> {
-        let best = self.all.values().filter_map(|it| it.rank(self.run)).min()?;
+        let best = self.best_rank()?;
         let good = (self.all.iter()).filter(|(_, it)| it.rank(self.run) == Some(best));
         let parents = parents.filter(|at| good.clone().any(|(peer, _)| peer == at));
         let open = good.filter(|(peer, it)| {
@@ -270,6 +317,23 @@ impl Peers {
         outgoing.unconfirmed.push_back((number, job, bytes));
         outgoing.unconfirmed_bytes += bytes;
         CopyId { peer, number }
+    }
+
+    /// The last copy that went to this peer is of a job whose phone may have left already.
+    pub fn owe(&mut self, peer: u32) {
+        (self.all.entry(peer)).and_modify(|it| it.outgoing.owed = it.outgoing.sent);
+    }
+
+    /// Whether an owed copy is not confirmed yet, or a dormant one may be its job's last.
+    pub fn hold_last_copies(&self) -> bool {
+        // One that has not been heard since this gateway began to stop may have died just before.
+        let is_unheard = |it: &Peer| it.heard_at < self.own.leaving;
+        self.has_voided
+            || self.all.values().any(|it| {
+                it.outgoing.owed > it.outgoing.received
+                    || (is_unheard(it) && it.outgoing.sent > it.outgoing.void)
+                    || (it.incoming.dormant).would_wake(it.may_be_gone() || is_unheard(it))
+            })
     }
 
     /// Tells every peer soon, since any may hold a claim that this payment replaces.
@@ -295,7 +359,9 @@ impl Peers {
         peer.next_bulletin = now + BULLETIN_PERIOD;
         let bulletin = Bulletin {
             run: self.run,
-            state: self.state.into(),
+            state: self.own.state.into(),
+            is_leaving: self.own.leaving.is_some(),
+            reaches_prover: self.own.reaches_prover,
             copies,
             sent: peer.outgoing.sent - peer.outgoing.unsent.len() as u64,
             your_run: peer.word.as_ref().map_or(0, |it| it.run),
@@ -307,11 +373,17 @@ impl Peers {
         Some((to, bulletin))
     }
 
-    /// Each peer's dormant jobs, and whether it has stopped working on them.
-    pub fn dormant(&mut self) -> impl Iterator<Item = (&mut Dormant, bool)> {
-        self.all.values_mut().map(|peer| {
-            let is_absent = peer.is_absent();
-            (&mut peer.incoming.dormant, is_absent)
+    /// Each peer's dormant jobs. A gateway that is stopping takes them up to pass them on.
+    pub fn dormant(&mut self) -> impl Iterator<Item = (&mut Dormant, Duty)> {
+        let own = self.own;
+        self.all.values_mut().map(move |peer| {
+            let duty = match peer.is_absent() {
+                _ if own.leaving.is_some() && peer.may_be_gone() => Duty::TakeUp,
+                true if own.can_finish_jobs() => Duty::TakeUp,
+                true => Duty::Keep,
+                false => Duty::PutBack,
+            };
+            (&mut peer.incoming.dormant, duty)
         })
     }
 

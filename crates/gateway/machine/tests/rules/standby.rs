@@ -1,82 +1,14 @@
-//! Gateways that stand by for each other. Each has a ledger of its own here, so a commit shows which
-//! gateway did the work.
+//! What becomes of accepted jobs when their gateway or its standby fails.
 
 use std::time::Duration;
 
 use tally_api::{Call, Cause};
 use tally_protocol::{Hash, Intent, Nullifier};
 
-use crate::world::{GOOD_WITNESS, World};
-
-const QUEUE: Duration = Duration::from_secs(10);
-
-struct Network {
-    worlds: Vec<World>,
-    zones: Vec<u8>,
-    /// They neither run nor hear.
-    stopped: Vec<usize>,
-    /// Bulletins from the first to the second are lost.
-    cuts: Vec<(usize, usize)>,
-}
-
-impl Network {
-    fn new(zones: &[u8]) -> Self {
-        let mut network = Self {
-            worlds: zones.iter().map(|_| World::new()).collect(),
-            zones: zones.to_vec(),
-            stopped: Vec::new(),
-            cuts: Vec::new(),
-        };
-        for index in 0..zones.len() {
-            network.worlds[index].pool.wait = QUEUE;
-            network.meet(index);
-        }
-        network.run(300);
-        network
-    }
-
-    fn meet(&mut self, index: usize) {
-        let world = &mut self.worlds[index];
-        for (peer, zone) in (0..).zip(&self.zones).filter(|it| it.0 != index as u32) {
-            (world.gateway).meet(world.now, peer, *zone == self.zones[index]);
-        }
-    }
-
-    fn run(&mut self, ms: u64) {
-        for from in (0..ms.div_ceil(5)).flat_map(|_| 0..self.zones.len()) {
-            match self.stopped.contains(&from) {
-                true => self.worlds[from].freeze(5),
-                false => self.worlds[from].run(5),
-            }
-            for (to, bulletin) in std::mem::take(&mut self.worlds[from].bulletins) {
-                let (to, world) = (to as usize, &mut self.worlds[to as usize]);
-                if !self.stopped.contains(&to) && !self.cuts.contains(&(from, to)) {
-                    (world.gateway).handle_bulletin(world.now, from as u32, bulletin);
-                }
-            }
-        }
-    }
-
-    /// Through gateway 0, by phones that leave at "accepted".
-    fn accept(&mut self, intents: &[Intent]) {
-        let phones: Vec<_> = intents.iter().map(|it| self.worlds[0].prove(it)).collect();
-        self.run(100);
-        assert!(phones.iter().all(|phone| phone.is_accepted()));
-    }
-
-    fn payments(&self, count: u32) -> Vec<Intent> {
-        (0..count).map(|it| self.worlds[0].first(it)).collect()
-    }
-
-    fn committed(&self, gateway: usize, intents: &[Intent]) -> usize {
-        let ledger = &self.worlds[gateway].ledger;
-        intents.iter().filter_map(|it| ledger.height_of(it)).count()
-    }
-
-    fn dormant(&self) -> Vec<usize> {
-        (self.worlds.iter().map(|it| it.figures().dormant_jobs)).collect()
-    }
-}
+use crate::{
+    network::{Network, QUEUE},
+    world::{GOOD_WITNESS, World},
+};
 
 #[test]
 fn accepted_payments_outlive_their_gateway_and_its_zone_with_their_places() {
@@ -388,4 +320,24 @@ fn a_payment_is_not_accepted_while_a_claim_for_its_nonce_is_on_its_way_into_a_bl
     let phone = world.prove(&payment);
     network.run(500);
     assert!(phone.is_never());
+}
+
+#[test]
+fn a_gateway_that_alone_reaches_no_prover_leaves_its_jobs_and_callers_to_another() {
+    for is_alone in [true, false] {
+        let mut network = Network::new(&[0, 1]);
+        let payments = network.payments(6);
+        network.accept(&payments[1..]);
+        network.worlds[0].pool.is_empty = true;
+        network.worlds[1].pool.is_empty = !is_alone;
+        network.run(4000);
+        let phone = network.worlds[0].prove(&payments[0]);
+        network.run(10_500);
+        if is_alone {
+            assert_eq!(network.committed(1, &payments), 5);
+            assert_eq!(phone.cause(), Cause::Unavailable);
+        } else {
+            assert!(phone.is_accepted() && network.worlds[1].figures().jobs == 0);
+        }
+    }
 }

@@ -52,6 +52,25 @@ struct Node {
     listed: bool,
 }
 
+impl Node {
+    /// It should have joined, come back, drained or gone by now, counting from `since`.
+    fn is_overdue(&self, now: Time, since: Time, policy: &Policy) -> bool {
+        let limit = match self.stage {
+            Stage::Ordering | Stage::Serving => return false,
+            Stage::Joining => policy.join_time * 2 + JOIN_GRACE,
+            Stage::Missing => DEAD_AFTER,
+            Stage::Draining => DRAIN_TIMEOUT,
+            Stage::Stopping => STOP_RETRY,
+        };
+        since + limit <= now
+    }
+
+    /// It should be serving, and no dispatcher that answers has it.
+    fn is_absent(&self) -> bool {
+        self.stage == Stage::Missing || (self.stage == Stage::Joining && self.listed)
+    }
+}
+
 /// What a restarted scaler must know so as not to order the same capacity again.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Roster {
@@ -80,6 +99,8 @@ pub struct Fleet {
     next_id: u32,
     /// The nodes that may be drained now. It builds up while the pool is too large.
     shrink_allowance: f64,
+    /// When a dispatcher last failed to answer.
+    doubted: Time,
     actions: VecDeque<Action>,
 }
 
@@ -105,6 +126,7 @@ impl Fleet {
             nodes: roster.nodes.iter().map(restore).collect(),
             next_id: roster.next_id,
             shrink_allowance: 0.0,
+            doubted: Time::ZERO,
             actions: VecDeque::new(),
         };
         fleet.order(
@@ -207,42 +229,37 @@ impl Fleet {
         self.order(now, Stage::Stopping, ids);
     }
 
-    /// Missing nodes may be serving where we cannot see: restarts the wait for giving up on any.
+    /// Absent nodes may be serving where we cannot see: restarts the wait for stopping any.
     pub(super) fn doubt_absences(&mut self, now: Time) {
-        let absent = |node: &&mut Node| {
-            node.stage == Stage::Missing || (node.stage == Stage::Joining && node.listed)
-        };
-        self.nodes
-            .values_mut()
-            .filter(absent)
-            .for_each(|node| node.since = now);
+        self.doubted = now;
     }
 
-    /// Call once a [`TICK`](super::TICK).
-    pub fn resize(&mut self, now: Time, policy: &Policy, wanted: u32) {
-        let overdue = self.select(|node| {
-            let limit = match node.stage {
-                Stage::Ordering | Stage::Serving => return false,
-                Stage::Joining => policy.join_time * 2 + JOIN_GRACE,
-                Stage::Missing => DEAD_AFTER,
-                Stage::Draining => DRAIN_TIMEOUT,
-                Stage::Stopping => STOP_RETRY,
-            };
-            node.since + limit <= now
+    /// Call once a [`TICK`](super::TICK). Of the `wanted` nodes, so many must be `in_sight`: at a
+    /// dispatcher that answers, or soon to be.
+    pub fn resize(&mut self, now: Time, policy: &Policy, wanted: u32, in_sight: u32) {
+        let overdue = self.select(|node| match node.is_absent() {
+            true => node.is_overdue(now, node.since.max(self.doubted), policy),
+            false => node.is_overdue(now, node.since, policy),
         });
         self.order(now, Stage::Stopping, overdue);
 
-        let Counts {
-            serving, joining, ..
-        } = self.counts();
+        let counts = self.counts();
+        // These are kept only for the doubt.
+        let mut lost = self.select(|it| it.is_absent() && it.is_overdue(now, it.since, policy));
+        let never_joined = (lost.iter()).filter(|id| self.nodes[id].stage == Stage::Joining);
+        let at_hand = counts.serving + counts.joining - never_joined.count() as u32;
         let away = self.select(|n| n.stage == Stage::Missing && now < n.since + REPLACE_AFTER);
-        let size = serving + joining + away.len() as u32;
+        let lacking = (in_sight.saturating_sub(at_hand + away.len() as u32))
+            .max(wanted.saturating_sub(counts.staying()));
         let room = policy.max_nodes.saturating_sub(self.nodes.len() as u32);
-        self.grow(now, wanted.saturating_sub(size).min(room));
+        self.grow(now, lacking.min(room));
+        // With no room for their replacements, the doubt would keep the pool short for good.
+        lost.truncate(lacking.saturating_sub(room + counts.leaving) as usize);
+        self.order(now, Stage::Stopping, lost);
 
         let kept = (f64::from(wanted) * (1.0 + TOLERATED_EXCESS)) as u32;
-        let excess = (serving + joining).saturating_sub(kept.min(policy.max_nodes));
-        self.shrink(now, serving, excess);
+        let excess = at_hand.saturating_sub(kept.min(policy.max_nodes));
+        self.shrink(now, counts.serving, excess);
     }
 
     fn grow(&mut self, now: Time, count: u32) {

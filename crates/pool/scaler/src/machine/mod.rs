@@ -178,9 +178,16 @@ impl Scaler {
             return;
         };
         let floor = if complete { 0 } else { size };
-        let wanted = needed.saturating_sub(others).max(floor);
-        let wanted = wanted.max(self.policy.min_nodes).min(self.policy.max_nodes);
+        let within_limits =
+            |nodes: u32| nodes.max(self.policy.min_nodes).min(self.policy.max_nodes);
+        let wanted = within_limits(needed.saturating_sub(others).max(floor));
+        // The dispatchers that answer must have the nodes for their load, which is all of it if the
+        // others have died.
+        let in_sight = match complete {
+            true => wanted,
+            false => within_limits(self.sizer.reasons.present().saturating_sub(others)),
+        };
         (self.wanted, self.last_decision) = (Some(wanted), Some(now));
-        self.fleet.resize(now, &self.policy, wanted);
+        self.fleet.resize(now, &self.policy, wanted, in_sight);
     }
 }

@@ -33,6 +33,13 @@ pub struct Reasons {
     pub held: u32,
 }
 
+impl Reasons {
+    /// What the present figures ask for, whatever was needed lately.
+    pub(super) fn present(&self) -> u32 {
+        (self.load.max(self.trend)).max(self.forecast.max(self.backlog))
+    }
+}
+
 /// The highest of some values, each of which counts until its own time.
 #[derive(Default)]
 struct Held(VecDeque<(Time, u32)>);
@@ -145,25 +152,14 @@ impl Sizer {
             .surprises
             .highest(now)
             .min(usual.saturating_add(self.excesses.highest(now)));
-        let Reasons {
-            load,
-            trend,
-            forecast,
-            backlog,
-            busy,
-            ..
-        } = reasons;
-        self.wishes.add(
-            now + policy::HOLD,
-            load.max(trend).max(forecast).max(backlog),
-        );
+        self.wishes.add(now + policy::HOLD, reasons.present());
         reasons.held = self
             .wishes
             .highest(now)
             .max(self.blind.highest(now))
             .max(surprise);
         self.reasons = reasons;
-        Some(reasons.held.max(busy))
+        Some(reasons.held.max(reasons.busy))
     }
 
     /// The slot-seconds that will pile up until the nodes ordered when the shortage began have joined.

@@ -11,7 +11,7 @@ use super::{
     Event, Exposure,
     build::FIRST_ATTEMPT,
     calls::{Lane, Question, millis},
-    chain::{Attempt, Device, Goal, Serial},
+    chain::{Attempt, Chain, Device, EARLIER_RUN, Goal, Serial},
     clock::to_ms,
     verdicts::DEADLINE_SLACK,
     work::{Step, unsound},
@@ -158,6 +158,22 @@ impl Step<'_> {
         self.work.chain.get_mut(serial)
     }
 
+    /// Whether an accepted attempt can do without its user. The gateway keeps one that may miss its
+    /// deadline or an ancestor's, since the pool may grow. Nor need it know of an earlier run's
+    /// attempt, which is this one's rival. The user must stay to hear how those end.
+    fn is_sure_by(&self, serial: Serial, done_by_ms: u64, tip: &CheckedHeader) -> bool {
+        let Chain {
+            attempts,
+            earlier_run,
+            ..
+        } = &self.work.chain;
+        let has_rival =
+            self.is_at_large(*earlier_run, EARLIER_RUN) && earlier_run.deadline_ms > tip.clock_ms;
+        let mut line = attempts.iter().take_while(|it| it.serial <= serial);
+        !has_rival
+            && line.all(|it| it.receipt.is_some() || done_by_ms < it.signed.intent.deadline())
+    }
+
     /// Waiting is no submission, and keeps the attempt's place.
     fn accepted(
         &mut self,
@@ -169,6 +185,7 @@ impl Step<'_> {
         let (own_time, now) = (self.own_proof_time(), self.now);
         let doubt = CLAIM_SHOWS_WITHIN * u32::from(self.work.chain.raced_nonce > self.core.nonce());
         let done_by_ms = (tip.clock_ms).saturating_add(to_ms(expected + expected / 4));
+        let is_sure = self.is_sure_by(serial, done_by_ms, tip);
         let Some(attempt) = self.fit_to_wait(serial, expected) else {
             return;
         };
@@ -178,10 +195,7 @@ impl Step<'_> {
         if first {
             attempt.promise_at = Some(tip.height + u64::from(doubt));
         }
-        // The gateway keeps a job that may miss its deadline, since the pool may grow. Its user
-        // must stay to hear how that ends.
-        let is_in_time = done_by_ms < attempt.signed.intent.deadline();
-        let promised = (attempt.promise_at).take_if(|at| is_in_time && tip.height >= *at);
+        let promised = (attempt.promise_at).take_if(|at| is_sure && tip.height >= *at);
         // A device that could prove comes back in time to hear that the pool has slowed down.
         let longest = own_time.unwrap_or(Duration::MAX);
         let wait = match attempt.promise_at.filter(|at| tip.height < *at) {

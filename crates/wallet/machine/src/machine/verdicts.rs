@@ -69,7 +69,7 @@ impl Step<'_> {
     /// A commit of one of its own attempts ends all earlier ones: each is its ancestor, or lies on
     /// a branch that has lost. A commit of another's ends only those up to its nonce, as it may be
     /// an attempt from before a restart, whose children live on.
-    fn is_at_large(&self, exposure: Exposure, sent_in: Serial) -> bool {
+    pub fn is_at_large(&self, exposure: Exposure, sent_in: Serial) -> bool {
         exposure.nonce > self.core.nonce() && sent_in > self.work.chain.dead_through
     }
 

@@ -247,6 +247,43 @@ fn a_payment_is_called_accepted_only_if_its_wait_ends_well_before_its_deadline()
 }
 
 #[test]
+fn a_payment_is_not_called_accepted_while_an_earlier_runs_attempt_may_take_its_nonce() {
+    let mut world = World::new();
+    let (mut payer, payee) = (world.device(0), world.keys(1).address());
+    let may_leave =
+        |it: &Event| matches!(it, Event::Accepted { keys, .. } if keys.contains(&key("second")));
+    world.chain.pool_wait = Some(5 * SECOND);
+    world.tap(&mut payer, "first", payee, 5);
+    world.run(2, &mut [&mut payer]);
+    let mut payer = payer.restarted();
+    world.tap(&mut payer, "second", payee, 5);
+    world.run(8, &mut [&mut payer]);
+    assert_eq!((world.chain.held.len(), payer.count(may_leave)), (2, 0));
+
+    world.chain.held.truncate(1);
+    world.chain.pool_wait = None;
+    world.run(1, &mut []);
+    world.chain.pool_wait = Some(5 * SECOND);
+    world.run(8, &mut [&mut payer]);
+    assert_eq!(payer.count(may_leave), 1);
+    assert_eq!(world.chain.held.last().map(|it| it.nonce()), Some(2));
+}
+
+#[test]
+fn a_payment_is_not_called_accepted_if_the_one_below_it_may_miss_its_deadline() {
+    let mut world = World::new();
+    let (mut payer, payee) = (world.device(0), world.keys(1).address());
+    world.chain.pool_wait = Some(2 * GIVE_UP);
+    world.tap(&mut payer, "first", payee, 5);
+    world.run(2, &mut [&mut payer]);
+    let action = payer.saved().orders[0].order.action.clone();
+    world.order_until(&mut payer, "second", action, 10 * GIVE_UP);
+    world.run(8, &mut [&mut payer]);
+    assert_eq!(world.chain.held.len(), 2);
+    assert_eq!(payer.count(|it| matches!(it, Event::Accepted { .. })), 0);
+}
+
+#[test]
 fn a_phone_proves_for_itself_only_when_that_is_sooner_and_in_time() {
     let cases = [
         (Proving::Either(6 * SECOND), 30, "PD"),

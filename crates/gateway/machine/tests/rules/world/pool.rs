@@ -20,6 +20,8 @@ pub struct Pool {
     pub wait: Duration,
     pub is_unreachable: bool,
     pub is_full: bool,
+    /// A dispatcher answers, and has no prover.
+    pub is_empty: bool,
     /// Jobs with this nonce get no slot.
     pub starved_nonce: Option<u64>,
     /// It drops a job whose time runs out while it queues.
@@ -73,7 +75,7 @@ impl World {
     pub(super) fn outlook(&mut self) {
         let is_up = !self.pool.is_unreachable;
         self.tell(Event::Outlook(Outlook {
-            wait: is_up.then_some(self.pool.wait),
+            wait: (is_up && !self.pool.is_empty).then_some(self.pool.wait),
             slots: 8,
             height: is_up.then(|| self.ledger.height()),
             delay: self.pool.round_trip
@@ -133,7 +135,10 @@ impl World {
             let Some(intent) = it.pool.jobs.get(&job).map(|job| job.intent.clone()) else {
                 return;
             };
-            if it.pool.starved_nonce == Some(intent.nonce()) {
+            if it.pool.starved_nonce == Some(intent.nonce())
+                || it.pool.is_empty
+                || it.pool.is_unreachable
+            {
                 return it.start_after(PROOF, job);
             }
             let mut reference = Reference::of(it.ledger.tip());

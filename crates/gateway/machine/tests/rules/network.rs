@@ -1,0 +1,83 @@
+//! Gateways that stand by for each other. Each has a ledger of its own here, so a commit shows which
+//! gateway did the work.
+
+use std::time::Duration;
+
+use tally_protocol::Intent;
+
+use crate::world::World;
+
+pub const QUEUE: Duration = Duration::from_secs(10);
+
+pub struct Network {
+    pub worlds: Vec<World>,
+    zones: Vec<u8>,
+    /// They neither run nor hear.
+    pub stopped: Vec<usize>,
+    /// Bulletins from the first to the second are lost.
+    pub cuts: Vec<(usize, usize)>,
+}
+
+impl Network {
+    pub fn new(zones: &[u8]) -> Self {
+        let mut network = Self {
+            worlds: zones.iter().map(|_| World::new()).collect(),
+            zones: zones.to_vec(),
+            stopped: Vec::new(),
+            cuts: Vec::new(),
+        };
+        for index in 0..zones.len() {
+            network.worlds[index].pool.wait = QUEUE;
+            network.meet(index);
+        }
+        network.run(300);
+        network
+    }
+
+    pub fn meet(&mut self, index: usize) {
+        let world = &mut self.worlds[index];
+        for (peer, zone) in (0..).zip(&self.zones).filter(|it| it.0 != index as u32) {
+            (world.gateway).meet(world.now, peer, *zone == self.zones[index]);
+        }
+    }
+
+    pub fn run(&mut self, ms: u64) {
+        for from in (0..ms.div_ceil(5)).flat_map(|_| 0..self.zones.len()) {
+            match self.stopped.contains(&from) {
+                true => self.worlds[from].freeze(5),
+                false => self.worlds[from].run(5),
+            }
+            for (to, bulletin) in std::mem::take(&mut self.worlds[from].bulletins) {
+                let (to, world) = (to as usize, &mut self.worlds[to as usize]);
+                if !self.stopped.contains(&to) && !self.cuts.contains(&(from, to)) {
+                    (world.gateway).handle_bulletin(world.now, from as u32, bulletin);
+                }
+            }
+        }
+    }
+
+    pub fn restart(&mut self, gateway: usize) {
+        self.worlds[gateway].restart();
+        self.meet(gateway);
+    }
+
+    /// Through gateway 0, by phones that leave at "accepted".
+    pub fn accept(&mut self, intents: &[Intent]) {
+        let phones: Vec<_> = intents.iter().map(|it| self.worlds[0].prove(it)).collect();
+        self.run(100);
+        assert!(phones.iter().all(|phone| phone.is_accepted()));
+    }
+
+    pub fn payments(&self, count: u32) -> Vec<Intent> {
+        (0..count).map(|it| self.worlds[0].first(it)).collect()
+    }
+
+    pub fn committed(&self, gateway: usize, intents: &[Intent]) -> usize {
+        let ledger = &self.worlds[gateway].ledger;
+        intents.iter().filter_map(|it| ledger.height_of(it)).count()
+    }
+
+    pub fn dormant(&self) -> Vec<usize> {
+        (self.worlds.iter().map(|it| it.figures().dormant_jobs)).collect()
+    }
+}

@@ -1,0 +1,100 @@
+//! No planned stop discards the last copy of an accepted job.
+
+use crate::network::Network;
+
+impl Network {
+    fn holds_last_copies(&self, gateway: usize) -> bool {
+        self.worlds[gateway].figures().holds_last_copies
+    }
+
+    /// As on SIGTERM, but with no time to finish any job. False if it has not stopped in 3 s.
+    fn stop(&mut self, gateway: usize) -> bool {
+        let world = &mut self.worlds[gateway];
+        world.gateway.drain(world.now);
+        self.run(100);
+        (0..600).any(|_| {
+            self.run(5);
+            !self.holds_last_copies(gateway)
+        })
+    }
+}
+
+#[test]
+fn a_standby_that_is_stopped_while_it_takes_jobs_up_passes_them_on_first() {
+    let mut network = Network::new(&[0, 1]);
+    let payments = network.payments(2500);
+    for some in payments.chunks(500) {
+        network.accept(some);
+    }
+    for gateway in [0, 1, 0] {
+        assert!(network.stop(gateway));
+        network.restart(gateway);
+        network.run(5);
+        assert!(network.holds_last_copies(1 - gateway));
+    }
+    network.run(11_500);
+    assert_eq!(network.committed(1, &payments), 2500);
+    assert!(!network.holds_last_copies(0) && !network.holds_last_copies(1));
+}
+
+#[test]
+fn accepted_jobs_outlast_rolling_restarts_in_an_outage_of_the_pool_or_the_ledger() {
+    for is_the_ledger in [false, true] {
+        let mut network = Network::new(&[0, 1]);
+        let chain = network.worlds[0].chain(1, 30);
+        network.accept(&chain);
+        let set_down = |network: &mut Network, is_down: bool| {
+            for world in &mut network.worlds {
+                world.pool.is_unreachable = is_down && !is_the_ledger;
+                (world.replicas.iter_mut()).for_each(|it| it.is_cut = is_down && is_the_ledger);
+            }
+        };
+        set_down(&mut network, true);
+        network.run(2000);
+        for gateway in [0, 1, 0, 1] {
+            assert!(network.stop(gateway));
+            network.restart(gateway);
+            network.run(2000);
+        }
+        // This model's pool keeps nothing that it was sent while it was down.
+        set_down(&mut network, false);
+        network.run(500);
+        network.restart(0);
+        network.run(14_000);
+        assert_eq!(network.committed(1, &chain), 30, "{is_the_ledger}");
+    }
+}
+
+#[test]
+fn a_gateway_with_nobody_to_pass_its_jobs_to_finishes_them_before_it_stops() {
+    // It is the only one, or the other has just died, or that is the jobs' own gateway.
+    for (zones, died, last) in [
+        (&[0][..], None, 0),
+        (&[0, 1], Some(1), 0),
+        (&[0, 1], Some(0), 1),
+    ] {
+        let mut network = Network::new(zones);
+        let payments = network.payments(5);
+        network.accept(&payments);
+        network.stopped.extend(died);
+        assert!(!network.stop(last), "{died:?}");
+        network.run(9000);
+        assert_eq!(network.committed(last, &payments), 5);
+        assert!(!network.holds_last_copies(last));
+    }
+}
+
+#[test]
+fn two_gateways_that_stop_together_leave_their_jobs_with_a_third() {
+    let mut network = Network::new(&[0, 1, 0]);
+    let payments = network.payments(5);
+    network.accept(&payments);
+    let world = &mut network.worlds[1];
+    world.gateway.drain(world.now);
+    for gateway in [0, 1] {
+        assert!(network.stop(gateway));
+        network.stopped.push(gateway);
+    }
+    network.run(12_000);
+    assert_eq!(network.committed(2, &payments), 5);
+}
