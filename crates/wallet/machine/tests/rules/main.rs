@@ -1,13 +1,15 @@
 //! Searches every run of a small model of the wallet's rules, and shows that each rule is needed.
 
 mod model;
+mod tries;
 
 use std::{
     collections::HashSet,
-    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    fmt::Debug,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash},
 };
 
-use model::{ELSEWHERE, State};
+use model::{ELSEWHERE, State, Verdict};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Break {
@@ -112,25 +114,35 @@ const VOIDED_LATE: Scenario = Scenario {
 };
 
 /// The number of states, or the first promise that is broken.
-fn search(scenario: Scenario, planted: Break) -> Result<usize, &'static str> {
-    let fingerprint = |state: &State| BuildHasherDefault::<DefaultHasher>::new().hash_one(state);
-    let mut stack = State::first(&scenario);
+fn search_from<S: Clone + Debug + Hash, M: Copy + Debug>(
+    mut stack: Vec<S>,
+    moves: impl Fn(&S) -> Result<Vec<M>, &'static str>,
+    apply: impl Fn(&mut S, M) -> Verdict,
+) -> Result<usize, &'static str> {
+    let fingerprint = |state: &S| BuildHasherDefault::<DefaultHasher>::new().hash_one(state);
     let mut seen: HashSet<_> = stack.iter().map(fingerprint).collect();
     while let Some(state) = stack.pop() {
-        if planted == Break::None {
-            state.check_that_all_ends(&scenario)?;
-        }
-        for step in state.moves(&scenario, planted) {
+        for step in moves(&state)? {
             let mut next = state.clone();
-            next.apply(step, &scenario, planted).inspect_err(|why| {
-                println!("{why}: {step:?} in {state:?}");
-            })?;
+            apply(&mut next, step).inspect_err(|why| println!("{why}: {step:?} in {state:?}"))?;
             if seen.insert(fingerprint(&next)) {
                 stack.push(next);
             }
         }
     }
     Ok(seen.len())
+}
+
+fn search(scenario: Scenario, planted: Break) -> Result<usize, &'static str> {
+    let moves = |state: &State| {
+        if planted == Break::None {
+            state.check_that_all_ends(&scenario)?;
+        }
+        Ok(state.moves(&scenario, planted))
+    };
+    search_from(State::first(&scenario), moves, |state, step| {
+        state.apply(step, &scenario, planted)
+    })
 }
 
 fn holds(scenario: Scenario) {

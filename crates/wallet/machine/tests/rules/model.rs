@@ -122,7 +122,7 @@ pub enum Move {
 
 pub type Verdict = Result<(), &'static str>;
 
-fn ensure(holds: bool, otherwise: &'static str) -> Verdict {
+pub fn ensure(holds: bool, otherwise: &'static str) -> Verdict {
     holds.then_some(()).ok_or(otherwise)
 }
 
