@@ -4,13 +4,13 @@ use std::{
     fmt::Display,
     io::IsTerminal,
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tally_node::{CertifiedKey, files};
-use tally_wallet::{Book, DeviceProver, Error, Event, OpenWallet, Options};
+use tally_wallet::{Book, DeviceProver, Error, Event, Key, Loss, OpenWallet, Options};
 use tokio::sync::broadcast::{Receiver, error::RecvError};
 use zeroize::Zeroizing;
 
@@ -43,7 +43,8 @@ pub struct WalletArgs {
     /// A key from `tally credential`, which lets this device prove when the pool would be slower.
     #[arg(long, global = true, env = "TALLY_DEVICE_KEY", value_name = "FILE")]
     device_key: Option<PathBuf>,
-    /// Prove on this device even when the pool is as quick.
+    /// Prove on this device even when the pool is as quick. If it is too slow, is refused, or loses to
+    /// another device for 15 s, it says so and the pool proves.
     #[arg(long, global = true, requires = "device_key")]
     on_device: bool,
     /// An order that has not committed this many seconds after it was first given never does.
@@ -65,9 +66,15 @@ impl WalletArgs {
 
     /// Opens the wallet for `work`, and leaves its file whole and free afterwards.
     pub async fn with<T>(&self, work: impl AsyncFnOnce(&OpenWallet) -> Result<T>) -> Result<T> {
-        let open = self.open(self.options(self.passphrase()?)?).await?;
+        let (options, given_at) = (self.options(self.passphrase()?)?, Instant::now());
+        let open = self.open(options).await?;
+        open.backdate(given_at.elapsed()).await?;
         let result = work(&open).await;
-        report_loss(&open).await;
+        if let Some(loss) = report_loss(&open).await
+            && let Err(why) = open.make_good(loss).await
+        {
+            eprintln!("The wallet goes on with that when it is next online: {why}");
+        }
         open.close().await;
         result
     }
@@ -150,11 +157,10 @@ fn read_passphrase(file: &Path) -> Result<Zeroizing<String>> {
 }
 
 /// Says once that the network has lost blocks, and names what went with them.
-pub async fn report_loss(open: &OpenWallet) {
+pub async fn report_loss(open: &OpenWallet) -> Option<Loss> {
     const NAMED: usize = 20;
-    let Ok(Some(lost)) = open.take_news_of_loss().await else {
-        return;
-    };
+    let loss = open.take_news_of_loss().await.ok()??;
+    let lost = &loss.payments;
     eprintln!(
         "The network was restored from a backup, and has lost blocks that this wallet had seen."
     );
@@ -166,6 +172,29 @@ pub async fn report_loss(open: &OpenWallet) {
         _ = write_table(std::io::stderr(), &lost[..lost.len().min(NAMED)]);
         eprintln!("They are in the history as \"lost\". None is paid again unless you repeat it.");
     }
+    if lost
+        .iter()
+        .any(|it| it.reclaimable.reclaim_time_ms.is_some())
+    {
+        eprintln!(
+            "If only a claim or a reclaim was lost, the other party can take that money. The wallet claims it again. A reclaim is yours to repeat."
+        );
+    }
+    let name = |what: &str, keys: &[Key]| {
+        if !keys.is_empty() {
+            let first = &keys[..keys.len().min(NAMED)];
+            eprintln!(
+                "Keys that had failed or were cancelled, {what}: {} {first:?}",
+                keys.len()
+            );
+        }
+    };
+    name(
+        "and that another device has since paid",
+        &loss.paid_after_all,
+    );
+    name("and that the wallet now voids again", &loss.unvoided);
+    Some(loss)
 }
 
 async fn report_delays(mut events: Receiver<Event>) {
@@ -187,6 +216,13 @@ async fn report_delays(mut events: Receiver<Event>) {
                 needs.as_secs(),
                 window.as_secs()
             ),
+            Ok(Event::Outrun) => {
+                "another device of this account keeps paying first, so the pool makes the proof"
+                    .to_owned()
+            }
+            Ok(Event::ProofRefused(cause)) => {
+                format!("this device's proof was refused ({cause:?}), so the pool makes it")
+            }
             Ok(Event::Setback(refusal)) => {
                 format!("trying again: {}", refusal.message.escape_debug())
             }

@@ -290,7 +290,7 @@ impl fmt::Display for PaymentRequest {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut query = form_urlencoded::Serializer::new(String::new());
         // First, so that a link that is cut short still has it.
-        query.extend_pairs(self.id.is_some().then(|| ("check", self.check())));
+        query.extend_pairs((*self != Self::new(self.to)).then(|| ("check", self.check())));
         query.extend_pairs(self.expires.map(|it| ("req-expires", it.to_string())));
         query.extend_pairs(self.refundable.then_some(("refundable", "1")));
         query.extend_pairs(self.amount.map(|amount| ("amount", amount.to_string())));

@@ -10,7 +10,7 @@ mod store;
 
 pub use error::Error;
 pub use shell::{
-    Claimed, DeviceProver, NoteStatus, OpenWallet, Options, Placed, Refund, Submitted, Terms,
+    Claimed, DeviceProver, Loss, NoteStatus, OpenWallet, Options, Placed, Refund, Submitted, Terms,
     look_up,
 };
 pub use store::{

@@ -154,6 +154,7 @@ fn a_bad_payroll_names_the_row_and_the_cause() {
         ),
         ("@1,1,250", "row 2: 1,250 may be one number or two"),
         ("@1,7,\n@2,1250,50", "row 3: 1250,50 may be one number"),
+        ("@1,1250,75\n@2,2000,5", "row 2: 1250,75 may be one number"),
         ("@1,1,250\n@2,2,500.00", "row 2: 1,250 may be one number"),
         ("@1,\"12\"5,", "row 2: a quotation mark is not closed, or"),
         (
@@ -186,6 +187,8 @@ fn a_bad_payroll_names_the_row_and_the_cause() {
     assert!(message("@1,5\naddress,amount\n@2,5").starts_with("row 1: an address stands above"));
     let dittos = "team,address,amount\nsales,@1,5\n\",@2,6\n\",@1,7\n";
     assert!(message(dittos).starts_with("row 3: a quotation mark is not closed"));
+    let open_header = "address,amount,\"memo\n@1,1,May\n@2,2,\"May, late\"\n@1,3,May";
+    assert!(message(open_header).starts_with("row 1: a quotation mark is not closed"));
     let shifted = "address,gross,amount,memo\n@1,1,500,1200";
     assert!(message(shifted).starts_with("row 2: 1,500 may be one number"));
     assert!(message("address,amount,Amount\n@1,5,6").starts_with("row 1: two columns"));
@@ -330,7 +333,10 @@ fn a_payroll_in_two_currencies_is_refused() {
         ("unit", "EUR", "JPY", true),
         ("in", "€", "$", true),
         ("currency", "EUR", "eur", false),
-        ("currency", "EUR", "", false),
+        ("currency", "EUR", "", true),
+        ("currency", "", "USD", true),
+        ("currency", "", "", false),
+        ("unit", "EUR", "usd", true),
         ("country", "DEU", "JPN", false),
         ("team", "ALL", "OPS", false),
     ] {
@@ -343,5 +349,19 @@ fn a_payroll_in_two_currencies_is_refused() {
             is_mixed,
             "{column}"
         );
+    }
+}
+
+#[test]
+fn a_reusable_link_that_is_cut_short_is_refused() {
+    let request = PaymentRequest {
+        amount: Some(250),
+        memo: "Coffee".into(),
+        ..PaymentRequest::new(address(1))
+    };
+    let link = request.to_string();
+    assert_eq!(link.parse(), Ok(request));
+    for end in link.find("amount=").unwrap()..link.len() {
+        assert!(link[..end].parse::<PaymentRequest>().is_err(), "{end}");
     }
 }

@@ -21,10 +21,10 @@ use super::{ALL, Replicas};
 use crate::harness::{PATIENCE, Ran, TALLY, eventually};
 
 /// Starts replicas with `faults.c` preloaded.
-struct Faults(TempDir);
+pub struct Faults(TempDir);
 
 impl Faults {
-    async fn new() -> Self {
+    pub async fn new() -> Self {
         let dir = tempfile::tempdir().unwrap();
         fs::write(dir.path().join("faults.c"), include_str!("faults.c")).unwrap();
         let mut gcc = Command::new("gcc");
@@ -33,12 +33,16 @@ impl Faults {
         Self(dir)
     }
 
+    pub fn library(&self) -> PathBuf {
+        self.0.path().join("faults.so")
+    }
+
     fn command(&self, replicas: &Replicas, replica: Peer) -> Command {
         let mut tally = Command::new(TALLY);
         (tally
             .args(["replica", "--dir"])
             .arg(replicas.folder_path(replica)))
-        .env("LD_PRELOAD", self.0.path().join("faults.so"))
+        .env("LD_PRELOAD", self.library())
         .stderr(Stdio::null())
         .kill_on_drop(true);
         tally

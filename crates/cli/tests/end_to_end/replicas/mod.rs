@@ -4,7 +4,7 @@
 mod backfill;
 mod copies;
 mod disks;
-mod faults;
+pub mod faults;
 mod history;
 mod limping;
 mod links;

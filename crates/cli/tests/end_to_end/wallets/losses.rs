@@ -8,7 +8,7 @@ use tally_wallet::{OpenWallet, Options};
 use tokio::{net::TcpListener, sync::mpsc, time::timeout};
 
 use super::{Town, merchants::Watch, serving::Server};
-use crate::harness::{PATIENCE, run, text};
+use crate::harness::{PATIENCE, eventually, run, text};
 
 impl Town {
     async fn on_backup(&self, command: &str, replica: tally_node::Peer) {
@@ -156,4 +156,67 @@ async fn a_key_whose_void_was_lost_is_voided_again() {
     phone.pay(&issuer, 1, &[]).await;
     let tablet = town.restore("tablet", &phone).await;
     assert_eq!(tablet.refusal(&rent).await.1["code"], "voided");
+}
+
+#[tokio::test]
+async fn a_lost_claim_reclaim_or_void_is_named_and_what_pays_nobody_is_made_again() {
+    let (town, issuer) = Town::start().await;
+    let (ann, shop) = (
+        town.funded(&issuer, "ann", 1000).await,
+        town.funded(&issuer, "shop", 50).await,
+    );
+    let tablet = town.restore("tablet", &ann).await;
+    let revocable = |key| ["--key", key, "--memo", key, "--reclaim-after", "0"];
+    ann.pay(&shop, 400, &revocable("sofa")).await;
+    ann.pay(&issuer, 30, &revocable("mistake")).await;
+    town.back_up().await;
+    shop.json(&["claim"]).await;
+    ann.json(&["reclaim", "mistake"]).await;
+    let [rent, gas] = ["rent", "gas"].map(|key| ["pay", &issuer.address, "5000", "--key", key]);
+    for failing in [&rent, &gas] {
+        assert_eq!(ann.refusal(failing).await.0, 4);
+    }
+    town.lose_every_disk().await;
+    issuer.pay(&ann, 20_000, &[]).await;
+    // Only Ann's file knows of the failure.
+    tablet.json(&rent).await;
+
+    let said = async |person: &super::Person| {
+        let ran = person.run(&["balance"]).await;
+        String::from_utf8(ran.0.stderr).unwrap()
+    };
+    assert!(said(&shop).await.contains("sofa"));
+    tablet.refusal(&["reclaim", "sofa"]).await;
+    let balance = shop.json(&["balance"]).await;
+    assert!(balance["balance"] == 450 && balance["lost_payments"] == 0);
+
+    let told = said(&ann).await;
+    for part in [
+        "mistake",
+        "since paid: 1 [\"rent\"]",
+        "voids again: 1 [\"gas\"]",
+    ] {
+        assert!(told.contains(part), "{told}");
+    }
+    assert_eq!(tablet.refusal(&gas).await.1["code"], "voided");
+    assert_eq!(ann.json(&["balance"]).await["lost_payments"], 1);
+    ann.json(&["reclaim", "mistake"]).await;
+    assert_eq!(ann.json(&["balance"]).await["lost_payments"], 0);
+}
+
+#[tokio::test]
+async fn money_sent_to_a_lost_rotations_address_is_found_by_the_next_rotation() {
+    let (town, issuer) = Town::start().await;
+    let old = town.funded(&issuer, "old", 1000).await;
+    town.back_up().await;
+    let rotated = old.typing(&old.phrase, &["rotate", "--json"]).await.json();
+    town.lose_every_disk().await;
+    let new = town.restore("new", &old).await;
+    issuer
+        .json(&["pay", rotated["address"].as_str().unwrap(), "50"])
+        .await;
+    new.json(&["balance"]).await;
+    new.typing(&new.phrase, &["rotate"]).await.success();
+    let is_found = async || (new.money().await.iter().sum::<u64>() == 1050).then_some(());
+    eventually("the note is found", is_found).await;
 }

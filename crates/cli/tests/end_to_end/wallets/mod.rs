@@ -4,6 +4,7 @@ mod answers;
 mod books;
 mod cancels;
 mod controls;
+mod dates;
 mod devices;
 mod finality;
 mod liars;

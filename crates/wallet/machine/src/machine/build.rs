@@ -30,7 +30,8 @@ pub(super) const FIRST_ATTEMPT: Duration = SLOWEST_ANSWER.saturating_add(SLOWEST
 /// the pool, and the quoted wait several times over.
 const LATER_ATTEMPT: Duration = RESTART.saturating_mul(3);
 const QUOTES_OUTLIVED: u32 = 4;
-/// A window that is so many times the order's patience is hardly longer for all of that patience.
+/// A window that is so many times the order's patience is hardly longer for all of that patience, so
+/// only its first attempt is hurried.
 const LONG_WINDOW: u64 = 20;
 
 pub(super) struct Plan {
@@ -101,19 +102,18 @@ impl Step<'_> {
 
     fn hurry(&self, plan: &mut Plan) {
         let patience_ms = plan.deadline_ms.saturating_sub(self.chain_now());
-        let is_short = |order: &Order| match &order.action {
-            Action::Pay(payment) => payment.reclaim_after.is_some_and(|blocks| {
-                (1..patience_ms.saturating_mul(LONG_WINDOW)).contains(&self.reclaim_ms(blocks))
-            }),
-            _ => false,
+        let window_ms = |order: &Order| match &order.action {
+            Action::Pay(payment) => payment.reclaim_after.map(|it| self.reclaim_ms(it)),
+            _ => None,
+        };
+        let windows = plan.orders.iter().filter_map(window_ms);
+        let Some(shortest_ms) = windows.filter(|it| *it > 0).min() else {
+            return;
         };
         let is_first = |order: &Order| {
             let pending = self.work.orders.get(&order.key);
             pending.is_some_and(|it| it.sent_in == 0)
         };
-        if !plan.orders.iter().any(is_short) {
-            return;
-        }
         let wait = self
             .work
             .chain
@@ -122,6 +122,7 @@ impl Step<'_> {
         let life_ms = to_ms(
             match plan.orders.iter().all(is_first) && !self.prefers_device() {
                 true => FIRST_ATTEMPT,
+                false if shortest_ms >= patience_ms.saturating_mul(LONG_WINDOW) => return,
                 false => LATER_ATTEMPT.max(wait.saturating_mul(QUOTES_OUTLIVED)),
             },
         );
@@ -249,7 +250,7 @@ impl Step<'_> {
             receipt: None,
         });
         if !on_device {
-            self.send_to_pool(serial);
+            self.leave_to_pool(serial);
         }
     }
 }

@@ -146,8 +146,9 @@ pub(super) struct Chain {
     pub order_is_next: bool,
     /// The nonce of the last claim that did, which it may yet take.
     pub raced_nonce: u64,
-    /// Races for a nonce that another device has won since this one last did.
+    /// Races for a nonce that another device has won since this one last did, and when the first was.
     pub outrun: u32,
+    pub outrun_at: Time,
     pub device_refused: bool,
     pub pool_refused: bool,
     /// Rivals may have pushed an attempt out of a gateway, so each now shows whose it is.
@@ -262,6 +263,9 @@ impl Step<'_> {
         };
         let chain = &mut self.work.chain;
         chain.dead_through = chain.dead_through.max(serial.unwrap_or(0));
+        if chain.outrun == 0 {
+            chain.outrun_at = self.now;
+        }
         chain.outrun = serial.map_or(chain.outrun.saturating_add(lost_a_race.into()), |_| 0);
         (chain.setbacks, chain.needs_pause, chain.not_before) = Default::default();
         (chain.device_refused, chain.pool_refused) = (false, false);

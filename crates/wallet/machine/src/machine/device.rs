@@ -19,6 +19,8 @@ const USABLE_BLOCKS: u32 = LIFETIME_BLOCKS as u32 - 3;
 /// A busy device of the same account wins every nonce if it proves sooner. So after this many, a
 /// device that would rather prove for itself asks the pool.
 const RACES_LOST: u32 = 2;
+/// That shows the pool its witness, so it first goes on racing for longer than a peer wins by luck.
+const RACES_FOR: Duration = Duration::from_secs(15);
 
 impl Chain {
     pub fn proved(&mut self, id: IntentId, proof: Option<Bytes>) {
@@ -53,8 +55,21 @@ impl Step<'_> {
     }
 
     pub fn prefers_device(&self) -> bool {
-        let by_choice = self.core.always_proves && self.work.chain.outrun < RACES_LOST;
+        let by_choice = self.core.always_proves && !self.is_outrun();
         (by_choice || self.work.chain.pool_refused) && self.proof_time().is_some()
+    }
+
+    fn is_outrun(&self) -> bool {
+        let chain = &self.work.chain;
+        chain.outrun >= RACES_LOST && self.now >= chain.outrun_at + RACES_FOR
+    }
+
+    /// The pool gets a new attempt. A user who chose to prove alone is told why.
+    pub fn leave_to_pool(&mut self, serial: Serial) {
+        if self.core.always_proves && self.is_outrun() {
+            self.tell(Event::Outrun);
+        }
+        self.send_to_pool(serial);
     }
 
     /// The device takes over if it is quicker than what the pool `expects`, or than what the pool
@@ -213,6 +228,7 @@ impl Step<'_> {
             }
             _ => chain.device_refused = true,
         }
+        self.tell(Event::ProofRefused(cause));
         self.send_to_pool(serial);
     }
 }

@@ -16,10 +16,12 @@ use super::{
     paths::{Paths, block_of, positions},
     work::{Step, unsound},
 };
-use crate::Time;
+use crate::{Generation, Time};
 
 /// About 2 ms of unsealing. Less is not worth waking a thread for.
 const NOTES_A_THREAD: usize = 64;
+/// How many rotations in a row the network may have lost. Each adds a try to a note that none opens.
+const LOST_ROTATIONS: Generation = 8;
 /// The longest wait that a version 1 gateway takes. After the upgrade no note would end a longer one.
 const OLD_WAIT_MS: u32 = 10_000;
 
@@ -232,11 +234,11 @@ impl Step<'_> {
             return Vec::new();
         }
         let keys = &self.core.keys;
-        // Its own rotation may have committed unseen.
-        let newest = keys
-            .newest()
-            .min(self.core.kept_generation().saturating_add(1));
-        let secrets: Vec<_> = (0..=newest).rev().map(|it| keys.sealing(it)).collect();
+        // Its own rotation may have committed unseen, and a lent seed opens those of lost ones.
+        let kept = self.core.kept_generation();
+        let later = kept..keys.newest().min(kept.saturating_add(LOST_ROTATIONS));
+        let generations = (0..=kept).rev().chain(later.map(|it| it + 1));
+        let secrets: Vec<_> = generations.map(|it| keys.sealing(it)).collect();
         let account = keys.account();
         map_on_cores(notes, NOTES_A_THREAD, move |listed| {
             let open = |secret| Note::open(secret, &account, &listed.commitment, &listed.sealed);

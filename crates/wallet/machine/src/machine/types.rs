@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_api::{Refusal, Request};
+use tally_api::{Cause, Refusal, Request};
 use tally_kernel::{Executed, KernelError, Note, SignedIntent, execute};
 use tally_protocol::{CheckedHeader, CheckedReceipt, Genesis, Hash, Intent, IntentId};
 
@@ -20,7 +20,7 @@ pub enum Proving {
     Pool,
     /// The pool, unless it quotes a longer wait.
     Either(Duration),
-    /// The device, unless its proof would come too late, is refused, or keeps losing to another device's.
+    /// The device, unless its proof would come too late, is refused, or loses to another device's for 15 s.
     Device(Duration),
 }
 
@@ -83,6 +83,10 @@ pub enum Event {
         needs: Duration,
         window: Duration,
     },
+    /// Another device of the account keeps winning the nonce, so the pool gets the attempt.
+    Outrun,
+    /// The device's proof was refused, so the pool gets the attempt.
+    ProofRefused(Cause),
     /// A call went wrong. The wallet keeps trying: this is never an outcome.
     Setback(Refusal),
     Committed {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tally_api::Call;
 use tally_wallet_machine::{Action, Event, Failure, OrderError, Payment, Proving};
 
 use crate::{
@@ -166,6 +167,12 @@ fn a_device_that_proves_slowly_is_not_starved_by_a_busy_one_that_proves_sooner()
     for second in 0..30 {
         world.tap(&mut till, &second.to_string(), to, 1);
         world.run(8, &mut [&mut till, &mut phone]);
+        let has_asked = phone
+            .calls()
+            .iter()
+            .any(|it| matches!(it, Call::Prove { .. }));
+        assert!(second >= 15 || !has_asked, "the pool saw its witness");
+        assert_eq!(has_asked, phone.count(|it| matches!(it, Event::Outrun)) > 0);
     }
     assert!(matches!(phone.outcome("rent"), Some(Ok(_))));
 }

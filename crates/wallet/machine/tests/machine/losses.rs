@@ -194,6 +194,21 @@ fn the_address_of_a_lost_rotation_still_delivers() {
 }
 
 #[test]
+fn a_restore_finds_what_was_sent_to_the_second_of_two_lost_rotations() {
+    let mut world = World::new();
+    let mut owner = world.device(0);
+    world.close(10);
+    for name in ["first", "second"] {
+        owner.lend_seed(&seed(0)).unwrap();
+        world.order(&mut owner, name, Action::Rotate);
+        world.finish(&mut [&mut owner]);
+    }
+    world.lose_blocks(5, (true, 50));
+    world.pay(&mut world.device(1), "k", owner.address(), 5);
+    assert_eq!(world.restore(0).notes().count(), 1);
+}
+
+#[test]
 fn a_note_in_the_restored_chain_pays_for_an_order_whose_own_note_was_lost() {
     for (case, amount) in RESTORES.into_iter().flat_map(|it| [(it, 700), (it, 800)]) {
         let mut world = World::new();

@@ -286,3 +286,18 @@ fn a_withdrawal_voids_nothing_after_a_restart_and_a_cancel_outranks_it() {
         assert_eq!(phone.store.voided.len(), usize::from(cancels));
     }
 }
+
+#[test]
+fn a_long_reclaim_window_ends_within_five_seconds_of_what_was_asked() {
+    let (mut world, blocks) = (World::new(), 4 * 3 * 86_400);
+    let mut payer = world.device(0);
+    world.tap_reclaimable(&mut payer, "k", world.keys(1).address(), blocks);
+    world.finish(&mut [&mut payer]);
+    let held = payer.notes().next().unwrap();
+    let from = held.note.reclaim.unwrap().from;
+    let window_ms = from.clock_ms(world.chain.genesis()) - held.clock_ms;
+    assert!(
+        (0..=5000).contains(&(window_ms - blocks * 250)),
+        "{window_ms}"
+    );
+}

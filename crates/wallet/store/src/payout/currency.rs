@@ -16,14 +16,19 @@ pub(super) fn find_second_currency(header: &Cells, rows: &[Cells]) -> Option<(us
         let name = header.get(column).to_lowercase();
         let is_named = HEADERS.iter().any(|it| name.contains(it)) || SHORT_HEADERS.contains(&&*name);
         let cells = rows.iter().map(|row| (row.number, row.get(column)));
-        let mut cells = cells.filter(|(_, cell)| !cell.is_empty());
+        // Where only the foreign rows are marked, an empty cell is a currency too.
+        let mut cells = cells.filter(|(_, cell)| is_named || !cell.is_empty());
         if !is_named && !cells.clone().all(|(_, cell)| is_currency(cell)) {
             return None;
         }
         let (first_row, first) = cells.next()?;
         let (row, other) = cells.find(|(_, cell)| !cell.eq_ignore_ascii_case(first))?;
+        let [first, other] = [first, other].map(|cell| match cell {
+            "" => "a currency that it does not name".to_owned(),
+            named => format!("{named:?}"),
+        });
         let why = format!(
-            "it is in {other:?} and row {first_row} is in {first:?}, but all amounts are paid in the ledger's one currency"
+            "it is in {other} and row {first_row} is in {first}, but all amounts are paid in the ledger's one currency"
         );
         Some((row, why))
     })
@@ -31,5 +36,5 @@ pub(super) fn find_second_currency(header: &Cells, rows: &[Cells]) -> Option<(us
 
 fn is_currency(cell: &str) -> bool {
     let is_sign = cell.chars().count() == 1 && SIGNS.contains(cell);
-    is_sign || iso_currency::Currency::from_code(cell).is_some()
+    is_sign || iso_currency::Currency::from_code(&cell.to_ascii_uppercase()).is_some()
 }

@@ -93,8 +93,7 @@ pub fn read_sheet(
     let header = DELIMITERS.into_iter().find_map(find_header);
     let (delimiter, mut columns) = header.ok_or(SheetError::NoHeader)?;
     let header_row = columns.header.number;
-    if let Some(name) = columns.repeated() {
-        let why = format!("two columns are named {name:?}");
+    if let Err(why) = columns.check_header() {
         return Err(SheetError::Rows(Problems(vec![(header_row, why)])));
     }
 
@@ -147,19 +146,20 @@ pub fn read_sheet(
 }
 
 /// A `column` that plainly holds numbers of its own is no end of an amount. One that counts the rows
-/// from the start does. Any other may still hide a 1,250 in a row whose last cell was left out, and two or three
+/// from the start does. Any other may still hide a 1,250 in a row whose last cell was left out, and up to three
 /// digits show nothing at all.
 fn splits_before(rows: &[Cells], column: usize) -> Splits {
     let cells = || rows.iter().map(|row| row.get(column));
     let numbers: Option<Vec<u128>> = cells().map(|it| it.parse().ok()).collect();
-    match numbers.filter(|it| it.len() > 1 && cells().any(|it| !matches!(it.len(), 2 | 3))) {
+    match numbers.filter(|it| it.len() > 1) {
         Some(numbers)
-            if numbers[0] <= 1 && numbers.is_sorted_by(|a, b| b.checked_sub(*a) == Some(1)) =>
+            if matches!(rows[0].get(column), "0" | "1")
+                && numbers.is_sorted_by(|a, b| b.checked_sub(*a) == Some(1)) =>
         {
             Splits::None
         }
-        Some(_) => Splits::Thousands,
-        None => Splits::Any,
+        Some(_) if cells().any(|it| it.len() > 3) => Splits::Thousands,
+        _ => Splits::Any,
     }
 }
 
@@ -182,6 +182,16 @@ fn has_address(cell: &str) -> bool {
     cell.to_ascii_lowercase().contains("tally1")
 }
 
+fn check_quoting(cells: &Cells) -> Result<(), String> {
+    if cells.of_several_lines().any(has_address) {
+        Err("a quotation mark is not closed, and has swallowed the rows after it".into())
+    } else if cells.broken {
+        Err("a quotation mark is not closed, or its cell goes on after it".into())
+    } else {
+        Ok(())
+    }
+}
+
 impl Columns {
     fn named_by(header: Cells) -> Option<Self> {
         let find = |name| header.iter().position(|it| it.eq_ignore_ascii_case(name));
@@ -194,27 +204,24 @@ impl Columns {
         })
     }
 
-    fn repeated(&self) -> Option<&'static str> {
+    fn check_header(&self) -> Result<(), String> {
+        check_quoting(&self.header)?;
         let count = |name| {
             self.header
                 .iter()
                 .filter(|it| it.eq_ignore_ascii_case(name))
                 .count()
         };
-        ["address", "amount", "memo"]
-            .into_iter()
-            .find(|name| count(*name) > 1)
+        let mut names = ["address", "amount", "memo"].into_iter();
+        let repeated = names.find(|name| count(*name) > 1);
+        repeated.map_or(Ok(()), |name| {
+            Err(format!("two columns are named {name:?}"))
+        })
     }
 
     /// Refuses a row whose cells may not be the ones that its writer meant.
     fn check_shape(&self, cells: &Cells) -> Result<(), String> {
-        if cells.of_several_lines().any(has_address) {
-            let why = "a quotation mark is not closed, and has swallowed the rows after it";
-            return Err(why.into());
-        }
-        if cells.broken {
-            return Err("a quotation mark is not closed, or its cell goes on after it".into());
-        }
+        check_quoting(cells)?;
         // An unquoted 1,000 or a comma in a memo shifts every cell after it.
         let (amount, next) = (self.amount, cells.get(self.amount + 1));
         let stray = |index| self.header.get(index).is_empty() && !cells.get(index).is_empty();

@@ -71,15 +71,25 @@ impl OpenWallet {
     ) -> Result<Prepared, Error> {
         let must_look = terms.retry_failed || terms.time_left().is_zero();
         let all = [&keys[..], &requests].concat();
-        if !must_look && !self.read(move |book| book.has_ended_any(&all)).await? {
-            return Ok(terms.into());
+        let first_look =
+            move |it: &mut Driver| Ok((it.now(), it.store.book().has_ended_any(&all)?));
+        let (given_at, has_ended) = self.with(first_look).await?;
+        let given_at = Some(given_at);
+        if !must_look && !has_ended {
+            return Ok(Prepared {
+                given_at,
+                ..terms.into()
+            });
         }
         let new_try = match terms.retry_failed {
             true => Some(self.begin_try(keys.clone()).await?),
             false => None,
         };
         let unreached = self.catch_up().await?;
-        let prepared = self.date_try(terms, new_try).await?;
+        let prepared = Prepared {
+            given_at,
+            ..self.date_try(terms, new_try).await?
+        };
         let voids = self.with(move |driver| {
             for key in &keys {
                 if let Some(why) = unreached.as_ref().filter(|_| !driver.wallet.is_alone())
@@ -124,7 +134,7 @@ impl OpenWallet {
     }
 }
 
-async fn wait_for_all(stopped: Vec<Placed>) -> Result<(), Error> {
+pub(super) async fn wait_for_all(stopped: Vec<Placed>) -> Result<(), Error> {
     for one in stopped {
         if let Err(unknown @ Error::Unknown(..)) = one.outcome().await {
             return Err(unknown);
@@ -166,7 +176,7 @@ impl Driver {
         })
     }
 
-    fn wait_for_stopped(&mut self, mut keys: Vec<Key>) -> Vec<Placed> {
+    pub(super) fn wait_for_stopped(&mut self, mut keys: Vec<Key>) -> Vec<Placed> {
         keys.retain(|key| self.wallet.stopped_by(key).is_some());
         let now = self.now();
         Vec::from_iter(keys.into_iter().map(|key| self.wait_for(now, key)))

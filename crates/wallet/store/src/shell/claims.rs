@@ -103,7 +103,7 @@ impl OpenWallet {
         }
     }
 
-    async fn consume(
+    pub(super) async fn consume(
         &self,
         start: impl FnOnce(&mut Driver) -> Result<Wanted, Error> + Send + 'static,
     ) -> Result<Claimed, Error> {

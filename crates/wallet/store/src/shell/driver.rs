@@ -109,7 +109,7 @@ impl Driver {
             inputs,
             queue: VecDeque::new(),
         };
-        driver.make_owed_voids()?;
+        driver.make_good()?;
         Ok(driver)
     }
 

@@ -2,34 +2,57 @@
 
 use std::time::Duration;
 
-use tally_timing::{SLOWEST_ROUND_TRIP, unix_time};
+use tally_timing::{RETRY_PAUSE, SLOWEST_ROUND_TRIP, unix_time};
+use tokio::time::{sleep, timeout};
 
 use super::{OpenWallet, Terms, driver::Driver};
-use crate::Error;
+use crate::{Action, Error, Fate, Key};
 
 impl OpenWallet {
-    /// The terms, with their expiry on the device's clock. It uses the network only if that clock
-    /// seems slow, and then goes by the date of the newest block.
-    pub(super) async fn on_own_clock(&self, mut terms: Terms) -> Result<Terms, Error> {
-        let lag_behind = |date| lag(unix_time(), date);
-        if let Some(expires) = &mut terms.expires
-            && lag_behind(self.with(|it| Ok(it.guess_date())).await?).is_some()
-        {
-            self.catch_up().await?;
-            let lag = lag_behind(Duration::from_millis(self.newest_block().await?.1));
-            *expires = expires.saturating_sub(lag.unwrap_or_default().as_secs());
-        }
+    /// The terms, with their expiry on the device's clock. Only a block's date shows that this is
+    /// slow, so a wallet that has seen none since it was opened asks for one.
+    pub(super) async fn on_own_clock(
+        &self,
+        mut terms: Terms,
+        orders: &[(Key, Action)],
+    ) -> Result<Terms, Error> {
+        let (Some(expires), Some((key, _))) = (&mut terms.expires, orders.first()) else {
+            return Ok(terms);
+        };
+        let key = key.clone();
+        let (date, patience) = self.with(|it| Ok((it.ledger_date(), it.patience))).await?;
+        let ask = async {
+            loop {
+                match self.ledger().tip().await {
+                    Ok(tip) => break Duration::from_millis(tip.time_ms),
+                    Err(_) => sleep(RETRY_PAUSE / 8).await,
+                }
+            }
+        };
+        let date = match date {
+            None => timeout(patience, ask).await.ok(),
+            known => known,
+        };
+        let Some(date) = date else {
+            // A repeat of a payment that is made does not depend on the date.
+            return self.read(move |book| match book.fate(&key)? {
+                Some(Fate::Committed(_)) => Ok(terms),
+                _ => Err(Error::Unknown(key, "the network does not answer, and only it can tell whether the request has expired".to_owned())),
+            }).await;
+        };
+        *expires = expires.saturating_sub(lag(unix_time(), date).unwrap_or_default().as_secs());
         Ok(terms)
     }
 }
 
 impl Driver {
-    /// The chain clock starts at the genesis's date, and runs at the rate of real time.
-    fn guess_date(&mut self) -> Duration {
+    /// That of the newest block that it has seen, and the time that has surely passed since.
+    fn ledger_date(&mut self) -> Option<Duration> {
         let (now_ms, progress) = (self.now().as_millis() as u64, self.wallet.progress());
-        let guess_ms = (progress.clock_offset_ms).map_or(0, |it| now_ms.saturating_add_signed(it));
-        let start_ms = self.handles.headers.genesis().header().time_ms;
-        Duration::from_millis(start_ms.saturating_add(guess_ms.max(progress.seen_clock_ms)))
+        let clock_ms = now_ms.saturating_add_signed(progress.clock_offset_ms?);
+        let since_ms = clock_ms.saturating_sub(progress.seen_clock_ms);
+        let date_ms = self.wallet.tip()?.time_ms.saturating_add(since_ms);
+        Some(Duration::from_millis(date_ms))
     }
 }
 

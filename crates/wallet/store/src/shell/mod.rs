@@ -12,6 +12,7 @@ mod guards;
 mod listening;
 mod lists;
 mod live;
+mod losses;
 mod options;
 mod orders;
 mod payouts;
@@ -29,6 +30,7 @@ use std::{
         atomic::{AtomicBool, Ordering},
         mpsc,
     },
+    time::Duration,
 };
 
 use tally_client::{CheckedReader, Client, Gateways, Learned};
@@ -41,6 +43,7 @@ use self::driver::{Driver, Input};
 pub use self::{
     claims::Claimed,
     live::{NoteStatus, look_up},
+    losses::Loss,
     options::{DeviceProver, Options},
     orders::{Placed, Submitted, Terms},
     refunds::Refund,
@@ -55,7 +58,7 @@ pub(crate) use self::{
     spelling::folded,
     unnamed::CutOff,
 };
-use crate::{Balance, Book, Entry, Error, Event, Incoming, Keys, Seed, Store, store::Unpublished};
+use crate::{Balance, Book, Error, Event, Incoming, Keys, Seed, Store, store::Unpublished};
 
 /// A subscriber that falls further behind misses events. No outcome depends on them.
 const EVENT_BACKLOG: usize = 4096;
@@ -176,6 +179,16 @@ impl OpenWallet {
         Ok(())
     }
 
+    /// Counts the orders that follow as given that much earlier, as by a command that had to wait
+    /// for the file.
+    pub async fn backdate(&self, by: Duration) -> Result<(), Error> {
+        self.with(move |driver| {
+            driver.give_up_after = driver.give_up_after.saturating_sub(by);
+            Ok(())
+        })
+        .await
+    }
+
     /// Returns once another process can open the file. Unfinished orders stay in it.
     pub async fn close(&self) {
         let (closer, closed) = oneshot::channel();
@@ -274,19 +287,6 @@ impl OpenWallet {
             }
             page => page,
         }
-    }
-
-    /// [`Book::lost`], once for each time that the wallet finds the network to have lost blocks.
-    pub async fn take_news_of_loss(&self) -> Result<Option<Vec<Entry>>, Error> {
-        self.with(|Driver { store, wallet, .. }| {
-            if !store.memory.has_news_of_loss || wallet.progress().rereading {
-                return Ok(None);
-            }
-            store.memory.has_news_of_loss = false;
-            store.apply(&[])?;
-            store.book().lost().map(Some)
-        })
-        .await
     }
 
     /// Runs `job` on the wallet's thread.

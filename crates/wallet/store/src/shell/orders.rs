@@ -57,7 +57,7 @@ pub(crate) struct Prepared {
     pub terms: Terms,
     /// The chain clock when a new try began. A later void ends it, as any void ends a first try.
     pub began_ms: Option<u64>,
-    /// When the order was first placed, if it has been withdrawn since.
+    /// When the call began. Its give-up time counts from then, and otherwise from its placing.
     pub given_at: Option<Time>,
 }
 
@@ -92,7 +92,7 @@ impl Terms {
 }
 
 enum Step {
-    Placed(Vec<Placed>, Prepared),
+    Placed(Vec<Placed>),
     /// The same order stands under this key, which is spelt a little differently.
     NearMiss(Key),
 }
@@ -120,7 +120,7 @@ impl OpenWallet {
         note: fn(&mut Driver, &Key),
     ) -> Result<Commit, Error> {
         let order = (key, action);
-        let mut prepared = self.prepare(slice::from_ref(&order), terms).await?;
+        let prepared = self.prepare(slice::from_ref(&order), terms).await?;
         let (checks_spelling, mut has_caught_up) = (terms.is_typed && !terms.again, false);
         loop {
             let (key, action) = order.clone();
@@ -131,14 +131,13 @@ impl OpenWallet {
                     }
                     driver.guards.spelling.note(&key);
                 }
-                prepared.given_at.get_or_insert(driver.now());
                 let placed = driver.place(vec![(key.clone(), action)], prepared)?;
                 note(driver, &key);
-                Ok(Step::Placed(placed, prepared))
+                Ok(Step::Placed(placed))
             });
             match step.await? {
-                Step::Placed(placed, given) => match only_outcome(placed).await {
-                    Err(Error::Failed(_, Failure::Withdrawn)) => prepared = given,
+                Step::Placed(placed) => match only_outcome(placed).await {
+                    Err(Error::Failed(_, Failure::Withdrawn)) => {}
                     outcome => return outcome,
                 },
                 // The network may have lost that payment.
@@ -176,7 +175,7 @@ impl OpenWallet {
         let keys = orders.iter().map(|(key, _)| key.clone()).collect();
         let requests = orders.iter().filter_map(|(_, action)| request_of(action));
         let requests = requests.collect();
-        let terms = self.on_own_clock(terms).await?;
+        let terms = self.on_own_clock(terms, orders).await?;
         self.catch_up_on_repeats(terms, keys, requests).await
     }
 
@@ -230,7 +229,7 @@ impl Driver {
     ) -> Result<Vec<Placed>, Error> {
         let terms = prepared.terms;
         for (key, action) in &mut orders {
-            self.match_earlier_form(key, action)?;
+            self.match_earlier_form(key, action, terms)?;
         }
         let fates = self.fates(&orders, prepared)?;
         if !terms.again {

@@ -63,19 +63,15 @@ impl OpenWallet {
     pub async fn refund(&self, refund: Refund) -> Result<(Key, Action, Commit), Error> {
         let (key, mut has_synced) = (refund.key(refund.part), false);
         let prepared = self.catch_up_on_repeats(refund.terms(), vec![key.clone()], Vec::new());
-        let mut prepared = prepared.await?;
+        let prepared = prepared.await?;
         loop {
             let placed = self.with(move |driver| {
                 let action = driver.plan_refund(refund)?;
                 let order = (refund.key(refund.part), action.clone());
-                prepared.given_at.get_or_insert(driver.now());
-                Ok((action, driver.place(vec![order], prepared)?, prepared))
+                Ok((action, driver.place(vec![order], prepared)?))
             });
             let outcome = match placed.await {
-                Ok((action, placed, given)) => {
-                    prepared = given;
-                    only_outcome(placed).await.map(|it| (action, it))
-                }
+                Ok((action, placed)) => only_outcome(placed).await.map(|it| (action, it)),
                 Err(error) => Err(error),
             };
             match outcome {

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use tally_kernel::MAX_MEMO_BYTES;
 
-use super::{OpenWallet, driver::Driver};
+use super::{OpenWallet, Terms, driver::Driver};
 use crate::{Action, Error, Fate, Key, PaymentRequest, Settled, Wallet};
 
 #[derive(Default)]
@@ -111,11 +111,18 @@ impl Driver {
 
     /// Release 0.1.0 paid a request without naming it in the memo, as does an app that builds the
     /// payment from the request's fields. The next release did where the memo left no room. That is
-    /// still the same order.
-    pub(super) fn match_earlier_form(&self, key: &Key, action: &mut Action) -> Result<(), Error> {
+    /// still the same order, unless it has failed and this is a new try.
+    pub(super) fn match_earlier_form(
+        &self,
+        key: &Key,
+        action: &mut Action,
+        terms: Terms,
+    ) -> Result<(), Error> {
         if let Action::Pay(payment) = action
             && let (memo, Some(_)) = PaymentRequest::split_memo(&payment.memo)
-            && let Some(Action::Pay(earlier)) = self.store.book().order(key)?.map(|it| it.action)
+            && let Some(stored) = self.store.book().order(key)?
+            && !(terms.retry_failed && stored.fate.has_failed())
+            && let Action::Pay(earlier) = stored.action
             && (earlier.memo == memo || is_cut_from(&earlier.memo, &payment.memo))
         {
             (payment.memo, payment.return_address) = (earlier.memo, earlier.return_address);

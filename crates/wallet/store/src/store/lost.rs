@@ -1,9 +1,11 @@
 //! What the wallet had read from blocks that the chain no longer holds.
 //!
 //! When the wallet starts over, all that it has read is set aside. Whatever has not come back once
-//! it has read the chain again was lost, and stays in the history as that.
+//! it has read the chain again was lost, and stays in the history as that. So does the claim or the
+//! reclaim of a revocable note that is still there, until it is made again: the other party can take it.
 
 use rusqlite::params;
+use tally_protocol::Hash;
 
 use super::{
     Book, Entry, Status,
@@ -21,9 +23,10 @@ pub(super) const TABLES: &str = "
 pub(super) fn set_aside(book: &Book) -> Result<(), Error> {
     let (db, account) = (&book.connection, book.address()?.account);
     for held in book.bodies::<HeldNote>("SELECT body FROM notes", [])? {
-        if held.note.recipient == account {
-            let sql = "REPLACE INTO lost_notes SELECT ?, cursor, body
-                FROM notes LEFT JOIN consumed USING (position) WHERE position = ?";
+        if held.note.recipient == account || book.has_consumed(held.position)? {
+            let sql = "INSERT INTO lost_notes SELECT ?, cursor, body
+                FROM notes LEFT JOIN consumed USING (position) WHERE position = ?
+                ON CONFLICT DO UPDATE SET cursor = coalesce(excluded.cursor, cursor)";
             run(db, sql, params![held.commitment.0, held.position])?;
         }
     }
@@ -46,8 +49,17 @@ pub(super) fn take_back_survivors(book: &Book) -> Result<(), Error> {
         put_note(db, &account, &held)?;
     }
     for held in book.bodies::<HeldNote>("SELECT body FROM notes", [])? {
-        let sql = "DELETE FROM lost_notes WHERE commitment = ?";
-        run(db, sql, [held.commitment.0])?;
+        let is_safe = held.note.reclaim.is_none() || book.has_consumed(held.position)?;
+        let sql = "DELETE FROM lost_notes WHERE commitment = ? AND (? OR cursor IS NULL)";
+        run(db, sql, params![held.commitment.0, is_safe])?;
+    }
+    // A reclaim of a payment that was itself lost is no loss.
+    for held in book.bodies::<HeldNote>("SELECT body FROM lost_notes", [])? {
+        if held.note.recipient != account {
+            let sql = "DELETE FROM lost_notes WHERE commitment = ?
+                AND commitment NOT IN (SELECT commitment FROM note_ids)";
+            run(db, sql, [held.commitment.0])?;
+        }
     }
     run(
         db,
@@ -56,11 +68,29 @@ pub(super) fn take_back_survivors(book: &Book) -> Result<(), Error> {
     )
 }
 
+/// The account has consumed the notes at `positions`, so a lost claim of one is made good.
+pub(super) fn consumed_again(book: &Book, positions: &[u64]) -> Result<(), Error> {
+    if positions.is_empty()
+        || !book.value::<bool>("SELECT EXISTS (SELECT 1 FROM lost_notes)", [])?
+    {
+        return Ok(());
+    }
+    for position in positions {
+        let sql = "SELECT body FROM notes WHERE position = ?";
+        if let Some(held) = book.body::<HeldNote>(sql, [position])? {
+            let sql = "DELETE FROM lost_notes WHERE commitment = ?";
+            run(&book.connection, sql, [held.commitment.0])?;
+        }
+    }
+    Ok(())
+}
+
 const PAID_SINCE: &str =
     "EXISTS (SELECT 1 FROM orders WHERE orders.key = lost_orders.key AND committed)";
 
 impl Book {
-    /// The payments, sent and received, that were committed and then lost with their blocks.
+    /// The payments, sent and received, that were committed and then lost with their blocks. A
+    /// reclaim counts as received.
     pub fn lost(&self) -> Result<Vec<Entry>, Error> {
         let _snapshot = self.whole_snapshot()?;
         let genesis = self.network()?.genesis;
@@ -68,10 +98,24 @@ impl Book {
         let orders = self.bodies(&orders, [])?.into_iter();
         let orders = orders.map(|order| ordered(&genesis, order, Some(Status::Lost)));
         let notes = self.bodies("SELECT body FROM lost_notes", [])?.into_iter();
-        let notes = notes.map(|held| received(&genesis, held, Status::Lost));
+        let account = self.address()?.account;
+        let notes = notes.map(|held: HeldNote| {
+            let is_reclaim = held.note.recipient != account;
+            let mut entry = received(&genesis, held, Status::Lost);
+            if is_reclaim {
+                (entry.address, entry.request) = (None, None);
+            }
+            entry
+        });
         let mut entries: Vec<_> = orders.chain(notes).collect();
         entries.sort_by_key(|entry| entry.height);
         Ok(entries)
+    }
+
+    /// Whether the note with that id, or its claim, was lost.
+    pub(crate) fn has_lost_note(&self, id: &Hash) -> Result<bool, Error> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM lost_notes WHERE commitment = ?)";
+        self.value(sql, [id.0])
     }
 
     pub(crate) fn count_lost(&self) -> Result<u64, Error> {

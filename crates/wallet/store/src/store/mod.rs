@@ -234,6 +234,7 @@ impl Store {
                 }
                 Change::Settled(settled) => {
                     mark.committed_keys += put_settled(&db, &self.genesis, settled)?;
+                    lost::consumed_again(&self.book, &settled.consumed)?;
                 }
                 Change::StartOver => {
                     lost::set_aside(&self.book)?;
@@ -248,6 +249,10 @@ impl Store {
         }
         for request in &self.new_requests {
             self.book.put_request(request)?;
+        }
+        if mark.progress.generation > self.mark.progress.generation {
+            // The new keys may open notes that were passed over, if this rotation was once lost.
+            (self.listed, self.has_new_listing) = (Listed::default(), true);
         }
         if self.has_new_listing {
             put(&db, "listed", &self.listed)?;

@@ -61,6 +61,13 @@ impl Book {
         }
     }
 
+    /// The keys whose void went with lost blocks, and that another device has paid since.
+    pub(crate) fn paid_after_lost_voids(&self) -> Result<Vec<Key>, Error> {
+        let sql = "SELECT body FROM voided JOIN orders USING (key) WHERE owed = ? AND committed";
+        let orders = self.bodies::<StoredOrder>(sql, [LOST])?;
+        Ok(orders.into_iter().map(|it| it.key).collect())
+    }
+
     /// A payout's rows that an earlier release left as failed go on, unless they were cancelled.
     pub(crate) fn owed_voids(&self) -> Result<Vec<OwedVoid>, Error> {
         let sql = "SELECT body FROM orders WHERE NOT committed

@@ -62,13 +62,15 @@ impl Driver {
             Event::Reread => {
                 self.waiters.progress();
                 // As a job, so that the wallet is polled after it.
-                let void = |it: &mut Self| _ = it.make_owed_voids();
-                _ = self.handles.inputs.send(Input::Run(Box::new(void)));
+                let make_good = |it: &mut Self| _ = it.make_good();
+                _ = self.handles.inputs.send(Input::Run(Box::new(make_good)));
             }
             Event::NoteFound(held) => self.expecting.note_found(&held),
             Event::LockedOut => return Err(Error::LockedOut),
             Event::Submitted { .. }
             | Event::TooSlow { .. }
+            | Event::Outrun
+            | Event::ProofRefused(_)
             | Event::Committed { .. }
             | Event::BlocksLost { .. } => {}
         }

@@ -1,0 +1,80 @@
+//! What a loss of blocks has taken back, and the part of it that the wallet makes good by itself.
+
+use tally_protocol::Hash;
+
+use super::{OpenWallet, answers::wait_for_all, claims::Wanted, driver::Driver};
+use crate::{Entry, Error, Key};
+
+/// What went with the blocks that the network has lost.
+#[derive(Debug, Clone)]
+pub struct Loss {
+    /// See [`Book::lost`](crate::Book::lost).
+    pub payments: Vec<Entry>,
+    /// Keys that had failed or were cancelled, and that any device can pay until they are voided again.
+    pub unvoided: Vec<Key>,
+    /// Such keys that another device has paid meanwhile.
+    pub paid_after_all: Vec<Key>,
+}
+
+impl OpenWallet {
+    /// Once for each time that the wallet finds the network to have lost blocks.
+    pub async fn take_news_of_loss(&self) -> Result<Option<Loss>, Error> {
+        self.with(|Driver { store, wallet, .. }| {
+            if !store.memory.has_news_of_loss || wallet.progress().rereading {
+                return Ok(None);
+            }
+            store.memory.has_news_of_loss = false;
+            store.apply(&[])?;
+            let book = store.book();
+            Ok(Some(Loss {
+                payments: book.lost()?,
+                unvoided: book.owed_voids()?.into_iter().map(|it| it.key).collect(),
+                paid_after_all: book.paid_after_lost_voids()?,
+            }))
+        })
+        .await
+    }
+
+    /// Returns once the lost voids, and the lost claims of revocable notes, are made again. An open
+    /// wallet makes them unasked, so this is for one that is about to close.
+    pub async fn make_good(&self, loss: Loss) -> Result<(), Error> {
+        let voids = self.with(|it| Ok(it.wait_for_stopped(loss.unvoided)));
+        wait_for_all(voids.await?).await?;
+        if !self.with(|it| it.lost_claims()).await?.is_empty() {
+            let claim = |it: &mut Driver| it.claim_again().map(|()| Wanted::Received);
+            self.consume(claim).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Driver {
+    /// Neither a void nor a claim pays anybody.
+    pub(super) fn make_good(&mut self) -> Result<(), Error> {
+        self.make_owed_voids()?;
+        self.claim_again()
+    }
+
+    fn claim_again(&mut self) -> Result<(), Error> {
+        for id in self.lost_claims()? {
+            self.wallet.claim_note(id);
+        }
+        Ok(())
+    }
+
+    fn lost_claims(&self) -> Result<Vec<Hash>, Error> {
+        let (account, mut ids) = (self.wallet.account(), Vec::new());
+        if self.wallet.progress().rereading {
+            return Ok(ids);
+        }
+        for held in self.wallet.notes() {
+            if held.note.recipient == account
+                && held.note.reclaim.is_some()
+                && self.store.book().has_lost_note(&held.commitment)?
+            {
+                ids.push(held.commitment);
+            }
+        }
+        Ok(ids)
+    }
+}
