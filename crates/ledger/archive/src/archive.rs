@@ -199,6 +199,18 @@ impl Archive {
         self.shared.store.read(height, read)
     }
 
+    /// Reads all of a block's stored copy, past every cache. If that meets damage, it becomes a gap.
+    pub fn verify(&self, height: u64) -> Result<(), ReadError> {
+        self.shared.store.verify(height)
+    }
+
+    /// Fills the top of a gap with the blocks that are whole in their own slots after all, because
+    /// the fault of the disk or the store has passed. Returns how many they are.
+    pub fn take_back(&self, gap: Range<u64>) -> usize {
+        let is_back = |height: &u64| self.shared.store.take_back(*height).is_ok();
+        gap.rev().take_while(is_back).count()
+    }
+
     /// The height of the block that holds the note at `position`, which must be in the chain.
     pub fn height_of(&self, position: u64) -> Result<u64, ReadError> {
         self.shared.store.height_of(position)

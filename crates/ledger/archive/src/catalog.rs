@@ -9,7 +9,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rangemap::RangeSet;
-use tally_files::Location;
+use tally_files::{Location, confirming_damage};
 
 use crate::{
     files,
@@ -60,7 +60,7 @@ impl Catalog {
     /// The heights that were on disk at the last [`Self::save_held`]. The saved list only spares a
     /// start from reading every slot, which is what happens if the list is lost.
     pub fn load_held(&self) -> io::Result<RangeSet<u64>> {
-        match self.read_held().map_err(files::naming(&self.held_path)) {
+        match confirming_damage(|| self.read_held()).map_err(files::naming(&self.held_path)) {
             Err(error) if files::is_damage(&error) => self.scan(),
             read => read,
         }

@@ -11,15 +11,24 @@ use tally_files::Bodies;
 
 use crate::{
     Archive, StoredBlock,
-    catalog::{self, Catalog},
+    catalog::{self, Catalog, Listing},
     chain::{self, ChainTree},
     mailbox,
+    slots::Slots,
     store::INDEXES,
 };
 
 /// The files that are written in place. Away from their ends they change only with
 /// [`Archive::fills`], or by gaining what can be worked out again.
 pub const IN_PLACE_FILES: [&str; 2] = [catalog::FILE, chain::FILE];
+
+/// The blocks that are lost with these bytes of one of the [`IN_PLACE_FILES`].
+pub fn blocks_lost_with(file: &str, bytes: Range<u64>) -> Range<u64> {
+    match file {
+        catalog::FILE => Slots::<Listing>::within(bytes),
+        _ => 0..0,
+    }
+}
 
 /// The files other than segments that never change. A copy that lacks one is still whole.
 pub fn finished_files(dir: &Path) -> io::Result<Vec<PathBuf>> {

@@ -4,12 +4,13 @@ use std::{
     fs::File,
     io,
     marker::PhantomData,
+    ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_files::confirming_damage;
+use tally_files::unless_damaged;
 
 use crate::files::{self, CHECKSUM_BYTES};
 
@@ -77,6 +78,12 @@ impl<T: Slot> Slots<T> {
         Ok(length.saturating_sub(PREAMBLE_BYTES as u64) / Self::STRIDE as u64)
     }
 
+    /// The slots that lie in these bytes of the file, wholly or in part.
+    pub fn within(bytes: Range<u64>) -> Range<u64> {
+        let [start, end] = [bytes.start, bytes.end].map(|at| at.saturating_sub(Self::offset(0)));
+        start / Self::STRIDE as u64..end.div_ceil(Self::STRIDE as u64)
+    }
+
     fn offset(number: u64) -> u64 {
         PREAMBLE_BYTES as u64 + number * Self::STRIDE as u64
     }
@@ -90,15 +97,11 @@ fn read_checked(
     length: usize,
 ) -> io::Result<Option<Vec<u8>>> {
     let mut bytes = vec![0; length];
-    let read = confirming_damage(|| {
+    unless_damaged(|| {
         file.read_exact_at(&mut bytes, offset)?;
         let content = files::checked(place, &bytes).ok_or(io::ErrorKind::InvalidData)?;
         Ok(content.to_vec())
-    });
-    match read {
-        Err(error) if files::is_damage(&error) => Ok(None),
-        read => read.map(Some),
-    }
+    })
 }
 
 fn open_versioned(path: &Path) -> io::Result<File> {

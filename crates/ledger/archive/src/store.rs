@@ -1,18 +1,9 @@
 //! Finds a block in memory or on disk, and keeps count of which blocks there are.
 
-use std::{
-    collections::VecDeque,
-    io,
-    ops::Range,
-    path::Path,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
-};
+use std::{collections::VecDeque, io, ops::Range, path::Path, sync::Arc};
 
 use bytes::Bytes;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 use rangemap::RangeSet;
 use tally_files::{Bodies, BodyWriter};
@@ -22,6 +13,7 @@ use crate::{
     StoredBlock,
     catalog::Catalog,
     chain::{self, ChainTree},
+    damage::DamageLog,
     files,
 };
 
@@ -36,29 +28,6 @@ pub enum ReadError {
     NotHereYet { height: u64 },
     #[error(transparent)]
     Io(#[from] io::Error),
-}
-
-/// What has been found damaged since the start.
-#[derive(Default)]
-pub struct DamageLog {
-    count: AtomicU64,
-    latest: Mutex<Option<String>>,
-}
-
-impl DamageLog {
-    pub fn report(&self, what: String) {
-        tracing::error!("{what}");
-        self.count.fetch_add(1, Ordering::Relaxed);
-        *self.latest.lock() = Some(what);
-    }
-
-    pub fn count(&self) -> u64 {
-        self.count.load(Ordering::Relaxed)
-    }
-
-    pub fn latest(&self) -> Option<String> {
-        self.latest.lock().clone()
-    }
 }
 
 #[derive(Default)]
@@ -234,20 +203,45 @@ impl Store {
                 return Err(ReadError::NotHereYet { height });
             }
         }
-        let load = || {
-            let listing = self.catalog.listing(height)?;
-            StoredBlock::load(&listing, &self.indexes, &self.bodies).map(Arc::new)
-        };
         // No reader waits for another's load, which may be waiting for the object store.
         if let Some(block) = self.old.get(&height) {
             return Ok(block);
         }
-        let block = load().map_err(|error| self.judge(height, error))?;
+        let block = Arc::new(self.load(height).map_err(|it| self.judge(height, it))?);
         self.old.insert(height, block.clone());
         Ok(block)
     }
 
-    /// Damage makes the block count as missing.
+    /// From its slot in the catalog, past every cache.
+    fn load(&self, height: u64) -> io::Result<StoredBlock> {
+        StoredBlock::load(&self.catalog.listing(height)?, &self.indexes, &self.bodies)
+    }
+
+    /// Reads every byte of a block as a restart would find it. One that is still on its way to the
+    /// disk is read from memory.
+    pub fn verify(&self, height: u64) -> Result<(), ReadError> {
+        if !self.is_on_disk(height) {
+            return self.read(height, StoredBlock::verify);
+        }
+        let verified = self.load(height).and_then(|block| block.verify());
+        verified.map_err(|error| self.judge(height, error))
+    }
+
+    /// Holds a missing block again, if its slot leads to a whole one that is the parent of the block
+    /// above. A slot alone proves nothing: it may be left from a chain that was lost.
+    pub fn take_back(&self, height: u64) -> Result<(), ReadError> {
+        let block = self.load(height)?;
+        let parent = self.read(height + 1, |above| Ok(above.header().parent))?;
+        if block.header().hash() != parent {
+            return Err(ReadError::NotHereYet { height });
+        }
+        block.verify()?;
+        self.inventory.write().on_disk.insert(height..height + 1);
+        self.damage.withdraw_block(height);
+        Ok(())
+    }
+
+    /// Damage makes the block count as missing, until a peer supplies it or it is taken back.
     pub fn judge(&self, height: u64, error: io::Error) -> ReadError {
         if !files::is_damage(&error) {
             return error.into();
@@ -259,9 +253,7 @@ impl Store {
         }
         drop(inventory);
         self.old.remove(&height);
-        self.damage.report(format!(
-            "block {height} was damaged, and is fetched again from a peer: {error}"
-        ));
+        self.damage.report_block(height, &error);
         ReadError::NotHereYet { height }
     }
 }

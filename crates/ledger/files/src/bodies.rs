@@ -19,7 +19,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tally_timing::unix_time;
 
-use crate::{Remote, confirming_damage, damaged, folders, naming, remote};
+use crate::{Remote, confirming_damage, damaged, folders, is_damage, naming, remote};
 
 /// Names the format and its version.
 const SEGMENT_HEADER: &[u8] = b"tally bodies v1\n";
@@ -84,6 +84,14 @@ impl Location {
         let mut hasher = crc32fast::Hasher::new_with_initial(address);
         hasher.update(bytes);
         hasher.finalize().to_le_bytes()
+    }
+
+    /// Whether these pages of the body, from the `first` on, have these checksums.
+    fn passes(&self, first: usize, pages: &[u8], checksums: &[u8]) -> bool {
+        let contents = pages.chunks(PAGE_BYTES).zip(checksums.chunks(WORD_BYTES));
+        (first..)
+            .zip(contents)
+            .all(|(page, (content, checksum))| self.checksum(page, content) == checksum)
     }
 }
 
@@ -182,27 +190,6 @@ impl Bodies {
         Ok(segments)
     }
 
-    /// How much of a segment's start is whole records that pass their checksums.
-    pub fn sound_bytes(&self, segment: &Segment) -> u64 {
-        let Ok(file) = self.segment(segment.id) else {
-            return 0;
-        };
-        let (mut offset, mut length) = (SEGMENT_HEADER.len() as u64, [0; WORD_BYTES]);
-        while file.read_exact_at(&mut length, offset).is_ok() {
-            let location = Location {
-                segment: segment.id,
-                offset: offset as u32,
-                length: u32::from_le_bytes(length),
-            };
-            let end = location.end();
-            if end > segment.bytes || self.read(location).is_err() {
-                break;
-            }
-            offset = end;
-        }
-        offset
-    }
-
     /// Deletes a closed segment from this disk.
     pub fn remove(&self, segment: &Segment) -> io::Result<()> {
         fs::remove_file(&segment.path).map_err(|error| naming(&segment.path, error))?;
@@ -227,8 +214,19 @@ impl Bodies {
 
     /// Reads and checks only the pages that hold `range` of a body. Damage has been met twice.
     pub fn read_range(&self, location: Location, range: Range<usize>) -> io::Result<Bytes> {
-        confirming_damage(|| self.read_pages(location, range.clone()))
-            .map_err(|error| naming(&self.path(location.segment), error))
+        let read = || {
+            (self.read_pages(location, range.clone()))
+                .inspect_err(|error| self.forget_if_damaged(location.segment, error))
+        };
+        confirming_damage(read).map_err(|error| naming(&self.path(location.segment), error))
+    }
+
+    /// The next read then finds the segment anew, and may find it mended.
+    fn forget_if_damaged(&self, segment: u64, error: &io::Error) {
+        if is_damage(error) {
+            let _file = self.folder.open.write().remove(&segment);
+            self.remote.iter().for_each(|remote| remote.forget(segment));
+        }
     }
 
     /// Makes a segment durable that an earlier process may have left unsynced.
@@ -266,13 +264,10 @@ impl Bodies {
             }
         };
 
-        let contents = bytes.chunks(PAGE_BYTES).zip(checksums.chunks(WORD_BYTES));
-        for (page, (content, checksum)) in pages.zip(contents) {
-            if location.checksum(page, content) != checksum {
-                let offset = location.offset;
-                let message = format!("the body at offset {offset} fails its checksum{whence}");
-                return Err(damaged(message));
-            }
+        if !location.passes(pages.start, &bytes, &checksums) {
+            let offset = location.offset;
+            let message = format!("the body at offset {offset} fails its checksum{whence}");
+            return Err(damaged(message));
         }
         Ok(Bytes::from(bytes).slice(range.start - start..range.end - start))
     }
@@ -300,6 +295,39 @@ impl Bodies {
     fn path(&self, segment: u64) -> PathBuf {
         self.folder.path.join(format!("{segment:016x}{EXTENSION}"))
     }
+}
+
+/// The parts of a segment that are as they were written: its header, and each record that passes
+/// its checksums. Neighbours are joined. Nothing is found behind a record whose length is damaged.
+pub fn sound_parts(segment: u64, bytes: &[u8]) -> Vec<Range<usize>> {
+    let mut parts = Vec::new();
+    parts.extend(
+        bytes
+            .starts_with(SEGMENT_HEADER)
+            .then_some(0..SEGMENT_HEADER.len()),
+    );
+    let mut offset = SEGMENT_HEADER.len();
+    while let Some(length) = bytes.get(offset..).and_then(<[u8]>::first_chunk) {
+        let location = Location {
+            segment,
+            offset: offset as u32,
+            length: u32::from_le_bytes(*length),
+        };
+        let (start, end) = (location.body_offset() as usize, location.end() as usize);
+        // An empty record has no checksum, so a run of zeros would pass for many.
+        let Some(body) = bytes.get(start..end).filter(|body| !body.is_empty()) else {
+            break;
+        };
+        let checksums = &bytes[location.checksum_offset(0) as usize..start];
+        if location.passes(0, body, checksums) {
+            match parts.last_mut() {
+                Some(last) if last.end == offset => last.end = end,
+                _ => parts.push(offset..end),
+            }
+        }
+        offset = end;
+    }
+    parts
 }
 
 /// Appends bodies. It never reopens a segment, so a tail torn by a crash is just unused space.

@@ -52,6 +52,14 @@ pub fn confirming_damage<T>(read: impl FnMut() -> io::Result<T>) -> io::Result<T
     read_twice_if(is_damage, read)
 }
 
+/// [`confirming_damage`] for a caller that can do without what is damaged, which reads as `None`.
+pub fn unless_damaged<T>(read: impl FnMut() -> io::Result<T>) -> io::Result<Option<T>> {
+    match confirming_damage(read) {
+        Err(error) if is_damage(&error) => Ok(None),
+        read => read.map(Some),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use rustix::io::Errno;

@@ -15,6 +15,9 @@ pub trait Remote: Send + Sync {
         offset: u64,
         nearby: &Range<u64>,
     ) -> io::Result<()>;
+
+    /// Drops what it has cached of a segment, part of which has failed its checksum.
+    fn forget(&self, segment: u64);
 }
 
 thread_local! {

@@ -40,6 +40,16 @@ impl Store {
         *failure = Some((Instant::now(), alarm));
     }
 
+    /// One segment's failure is an alarm and stops no other work, unless the store itself is down.
+    pub(crate) fn pass_over<T>(&self, result: anyhow::Result<T>) -> anyhow::Result<Option<T>> {
+        let error = match result {
+            Ok(done) => return Ok(Some(done)),
+            Err(error) => error,
+        };
+        self.report_failure(format!("{error:#}"));
+        self.check_mark().map(|()| None)
+    }
+
     pub(crate) fn report_damage(&self, what: String) {
         self.keep_alarm(format!("the store {} is damaged: {what}", self.name()));
     }

@@ -1,11 +1,12 @@
-//! The backups in a store: their names, their manifests, and deleting old ones.
+//! The backups in a store: their names and their manifests.
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::BTreeMap,
+    io,
     path::{Component, Path},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use sha2::{Digest, Sha256};
@@ -17,7 +18,7 @@ const TAG: &[u8] = b"tally stored backup v2\n";
 const FIRST_TAG: &[u8] = b"tally stored backup v1\n";
 const MANIFESTS: &str = "backups";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Backup {
     /// The time of the last loss of blocks, or 0. Each `tally backup resume` starts another chain,
     /// and a greater one may be a drill's.
@@ -66,10 +67,21 @@ pub fn digest(bytes: &[u8]) -> Hash {
     Hash(Sha256::digest(bytes).into())
 }
 
-/// Decodes a tag, a Borsh value and the value's SHA-256.
+/// A tag, a Borsh value and the value's SHA-256.
+pub fn seal(tag: &[u8], value: &impl BorshSerialize) -> Bytes {
+    let body = encode(value);
+    [tag, &body, &digest(&body).0].concat().into()
+}
+
+/// Undoes [`seal`].
 pub fn open_sealed<T: BorshDeserialize>(tag: &[u8], bytes: &[u8]) -> Option<T> {
     let (body, checksum) = bytes.strip_prefix(tag)?.split_last_chunk()?;
     (digest(body).0 == *checksum).then(|| borsh::from_slice(body).ok())?
+}
+
+/// An object that has this hash, or `None`.
+pub fn read_hashed(store: &Store, name: &str, hash: &Hash) -> io::Result<Option<Bytes>> {
+    store.get_sound(name, |piece| (digest(&piece) == *hash).then_some(piece))
 }
 
 impl Backup {
@@ -83,7 +95,7 @@ impl Backup {
                 replica: numbers.next()?.parse().ok()?,
             })
         };
-        let names = store.list(MANIFESTS)?.into_keys();
+        let names = store.list(MANIFESTS)?.objects.into_keys();
         let mut all: Vec<_> = names.filter_map(parse).collect();
         all.sort_unstable();
         Ok(all)
@@ -109,34 +121,8 @@ impl Backup {
                 ..Manifest::default()
             })
         };
-        let bytes = store.get(&self.name())?;
-        Ok(bytes.and_then(|bytes| Manifest::decode(&bytes).or_else(|| first_format(&bytes))))
-    }
-
-    /// Of the `own` backups, which one writer made, deletes all but the last `keep` on this one's
-    /// chain, and the pieces that only those used. Returns the damaged ones that it kept.
-    pub fn prune(&self, store: &Store, own: Vec<Self>, keep: usize) -> Result<Vec<Self>> {
-        let (mut folders, mut used, mut damaged) = (HashSet::new(), HashSet::new(), Vec::new());
-        let mut room = keep - 1;
-        for backup in own.into_iter().rev() {
-            let (manifest, is_rival) = (backup.read(store)?, backup.chain == self.chain);
-            // The one just saved stays, even if higher ones are there.
-            let is_kept = !is_rival || backup == *self || room > 0;
-            room = room.saturating_sub(usize::from(is_rival && backup != *self));
-            folders
-                .extend((manifest.iter().filter(|_| is_rival)).map(|it| it.pieces_folder.clone()));
-            match manifest {
-                _ if !is_kept => store.delete(&backup.name())?,
-                Some(manifest) => used.extend(manifest.pieces().map(|it| manifest.piece_name(it))),
-                None => damaged.push(backup),
-            }
-        }
-        for folder in folders {
-            let names = store.list(&folder)?.into_keys();
-            let names = names.map(|name| format!("{folder}/{name}"));
-            (names.filter(|name| !used.contains(name))).try_for_each(|name| store.delete(&name))?;
-        }
-        Ok(damaged)
+        let decode = |bytes: Bytes| Manifest::decode(&bytes).or_else(|| first_format(&bytes));
+        Ok(store.get_sound(&self.name(), decode)?)
     }
 }
 
@@ -146,8 +132,7 @@ impl Manifest {
     }
 
     pub fn write(&self, store: &Store, name: &str) -> Result<()> {
-        let body = encode(self);
-        store.put(name, [TAG, &body, &digest(&body).0].concat().into())
+        store.put(name, seal(TAG, self))
     }
 
     pub fn bytes(&self) -> u64 {
@@ -164,20 +149,16 @@ impl Manifest {
         Ok(())
     }
 
-    /// Checked against its hash.
-    pub fn piece(&self, store: &Store, hash: &Hash) -> Result<Bytes> {
-        let name = self.piece_name(hash);
-        let piece = store.get(&name)?.filter(|piece| digest(piece) == *hash);
-        piece.with_context(|| {
-            format!("{name} is damaged or gone: delete it, so that the next backup saves it again")
-        })
+    /// `None` if it is damaged or gone.
+    pub fn piece(&self, store: &Store, hash: &Hash) -> io::Result<Option<Bytes>> {
+        read_hashed(store, &self.piece_name(hash), hash)
     }
 
     pub(crate) fn pieces(&self) -> impl Iterator<Item = &Hash> {
         self.files.values().flat_map(|file| &file.pieces)
     }
 
-    pub(crate) fn piece_name(&self, hash: &Hash) -> String {
+    pub fn piece_name(&self, hash: &Hash) -> String {
         format!("{}/{hash}", self.pieces_folder)
     }
 }

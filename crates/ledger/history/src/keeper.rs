@@ -16,7 +16,7 @@ use tally_node::{
 };
 use tally_timing::READING_LIFE;
 
-use crate::{Settings, Store, marks, save::Saver, scrub::Scrub, store::pieces};
+use crate::{Settings, Store, marks, pieces::pieces, save::Saver, scrub::Scrub};
 
 const LOOK_EVERY: Duration = READING_LIFE;
 
@@ -43,7 +43,7 @@ pub struct Keeper<H> {
     copied: HashMap<u64, u64>,
     /// The data folder's list of the segments in the store, once it has been read.
     listed: Option<Option<HashSet<u64>>>,
-    /// Those that differ from the store's copy, and so stay.
+    /// Those that could not be matched with the store's copy since the last backup, and so stay.
     disputed: HashSet<u64>,
     /// When the last look was, and the segments that were then closed and out of the log.
     spare: Option<(Instant, HashSet<u64>)>,
@@ -51,9 +51,9 @@ pub struct Keeper<H> {
     shares_disk: Gauge,
 }
 
-pub struct Found {
-    pub bodies: Bodies,
-    pub segment: Segment,
+struct Found {
+    bodies: Bodies,
+    segment: Segment,
     is_index: bool,
 }
 
@@ -68,7 +68,7 @@ impl<H: Host> Keeper<H> {
         _ = store.beside.set(folder.data_dir());
         Self {
             saver: Saver::new(folder),
-            scrub: Scrub::new(),
+            scrub: Scrub::new(host.height()),
             data: folder.data_dir(),
             listed: None,
             shares_disk: metrics::gauge(
@@ -104,18 +104,20 @@ impl<H: Host> Keeper<H> {
         let mut bytes: u64 = found.iter().map(|found| found.segment.bytes).sum();
         self.on_disk.set(bytes as i64);
         let store = self.store.clone();
-        self.shares_disk.set(store.shared_disk().is_some().into());
+        let shares_disk = store.room_on_shared_disk()?.is_some();
+        self.shares_disk.set(shares_disk.into());
         store.recognize(&self.data)?;
         let droppable = self.droppable(&found);
         for Found {
             bodies, segment, ..
         } in found.iter().filter(|it| it.segment.is_closed)
         {
-            self.copy(segment)?;
-            if bytes <= self.local_bytes || !droppable.contains(&segment.id) {
+            let is_copied = store.pass_over(self.copy(segment))?.is_some();
+            if !is_copied || bytes <= self.local_bytes || !droppable.contains(&segment.id) {
                 continue;
             }
-            if store.confirm_pieces(bodies, segment, pieces(segment.bytes))? {
+            let confirmed = store.confirm_pieces(segment, pieces(segment.bytes));
+            if store.pass_over(confirmed)? == Some(true) {
                 // The store may have been unmounted meanwhile, and the copy made on the bare folder.
                 store.check_mark()?;
                 bodies.remove(segment)?;
@@ -135,11 +137,18 @@ impl<H: Host> Keeper<H> {
         let Some(start) = self.saver.begin(&archive, self.host.last_loss_ms())? else {
             return Ok(());
         };
-        let mut copied = self.segments()?;
-        copied.retain_mut(|Found { segment, .. }| {
-            segment.bytes = self.copied.get(&segment.id).copied().unwrap_or(0);
-            segment.bytes > 0 && !self.disputed.contains(&segment.id)
-        });
+        // The fault may have passed.
+        for id in self.disputed.drain() {
+            self.copied.remove(&id);
+        }
+        let copied = self
+            .segments()?
+            .into_iter()
+            .filter_map(|Found { segment, .. }| {
+                let bytes = *self.copied.get(&segment.id)?;
+                Some(Segment { bytes, ..segment })
+            });
+        let copied: Vec<_> = copied.collect();
         if !self.scrub.segments(&store, &copied)? {
             self.copied.clear();
         }
@@ -151,6 +160,7 @@ impl<H: Host> Keeper<H> {
         for Found { segment, .. } in self.segments()? {
             self.copy(&segment)?;
         }
+        self.scrub.new_blocks(&archive, start.end())?;
         self.saver.finish(&store, &archive, start)
     }
 
@@ -178,7 +188,9 @@ impl<H: Host> Keeper<H> {
         if self.copied.get(&segment.id) == Some(&segment.bytes) {
             return Ok(());
         }
-        self.store.copy_segment(segment)?;
+        if self.store.copy_segment(segment)?.is_disputed {
+            self.disputed.insert(segment.id);
+        }
         if self.listed.is_none() {
             self.listed = Some(marks::stored_segments(&self.data)?);
         }

@@ -17,6 +17,7 @@ use crate::Store;
 pub const MARK: &str = "store-mark";
 /// The ids of the folder's segments that its store holds, one a line.
 pub const SEGMENT_LIST: &str = "store-segments";
+const CONTENTS: &[u8] = b"tally store v1\n";
 
 /// `None` if the folder began to use its store before such a list was kept.
 pub fn stored_segments(data: &Path) -> Result<Option<HashSet<u64>>> {
@@ -51,18 +52,28 @@ impl Store {
     /// Makes this the store of a data folder, all of whose missing segments it must hold.
     pub fn mark_anew(&self, data: &Path) -> Result<String> {
         let mark = format!("{:032x}", rand::random::<u128>());
-        self.put(&name_of(&mark), Bytes::from_static(b"tally store v1\n"))?;
+        self.put(&name_of(&mark), Bytes::from_static(CONTENTS))?;
         files::write_public(&data.join(MARK), &mark)?;
         Ok(mark)
     }
 
-    /// An empty mount point or a wrong bucket must not pass for a store that has lost everything.
-    pub(crate) fn check_mark(&self) -> Result<()> {
+    /// An empty mount point, a wrong bucket or a balancer's page of apology must not pass for a store
+    /// that has lost everything.
+    pub fn check_mark(&self) -> Result<()> {
         let Some(mark) = self.mark.get() else {
             return Ok(());
         };
+        let name = name_of(mark);
+        if (self.get_sound(&name, |it| (it == CONTENTS).then_some(()))?).is_some() {
+            return Ok(());
+        }
+        // Only the mark is damaged, if the store tells it from a name that was never written.
         ensure!(
-            self.size(&name_of(mark))?.is_some(),
+            !self.has(&name_of("none"))?,
+            "it answers for objects that nobody wrote, so something else answers in its place"
+        );
+        ensure!(
+            self.has(&name)?,
             "it is not the one that holds this replica's old blocks: mount that one, correct \
              [settings.store], or copy that one's objects here"
         );

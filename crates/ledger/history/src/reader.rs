@@ -1,13 +1,18 @@
 //! Reads segments from the store, through a cache.
 
-use std::{collections::HashMap, io, ops::Range, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    io,
+    ops::Range,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use quick_cache::sync::Cache;
-use tally_files::{Remote, Segment};
+use tally_files::{Remote, Segment, is_damage};
 use tally_node::metrics::{self, Counter};
 
-use crate::{Manifest, PIECE_BYTES, Store, segments::name_of};
+use crate::{Manifest, PIECE_BYTES, SEGMENT_LIST, Store, segments::name_of};
 
 /// The least that is fetched, and the unit of the cache.
 const WINDOW_BYTES: u64 = 16 << 10;
@@ -38,6 +43,10 @@ impl Cached {
     pub fn clear(&self) {
         self.windows.clear();
     }
+
+    fn forget(&self, segment: u64) {
+        self.windows.retain(|(id, _), _| *id != segment);
+    }
 }
 
 /// Reads a backup's segments, whether it holds them as its own files or leaves them to the store.
@@ -46,10 +55,12 @@ pub struct Reader {
     piece_bytes: u64,
     /// The names of each one's pieces.
     own: HashMap<u64, Vec<String>>,
+    listed: Option<HashSet<u64>>,
 }
 
 impl Reader {
-    pub fn new(store: Arc<Store>, manifest: &Manifest) -> Self {
+    /// If some segments are `listed`, no other is read from the store.
+    pub fn new(store: Arc<Store>, manifest: &Manifest, listed: Option<HashSet<u64>>) -> Self {
         store.cached.clear();
         let own = manifest.files.iter().filter_map(|(name, file)| {
             let names = file.pieces.iter().map(|hash| manifest.piece_name(hash));
@@ -59,6 +70,7 @@ impl Reader {
             store,
             piece_bytes: manifest.piece_bytes,
             own: own.collect(),
+            listed,
         }
     }
 }
@@ -66,6 +78,11 @@ impl Reader {
 impl Remote for Reader {
     fn read_exact_at(&self, id: u64, to: &mut [u8], at: u64, near: &Range<u64>) -> io::Result<()> {
         let Some(names) = self.own.get(&id) else {
+            if self.listed.as_ref().is_some_and(|it| !it.contains(&id)) {
+                return Err(tally_files::damaged(format!(
+                    "{SEGMENT_LIST} does not name it"
+                )));
+            }
             return self.store.read_exact_at(id, to, at, near);
         };
         let fetch = |piece, range, _| match names.get(piece as usize) {
@@ -74,25 +91,44 @@ impl Remote for Reader {
         };
         (self.store.cached).read(id, to, at, near, self.piece_bytes, fetch)
     }
+
+    fn forget(&self, segment: u64) {
+        self.store.cached.forget(segment);
+    }
 }
 
 impl Remote for Store {
     fn read_exact_at(&self, id: u64, to: &mut [u8], at: u64, near: &Range<u64>) -> io::Result<()> {
         let fetch = |piece, range, needed| {
             self.cached.fetches.inc();
-            self.fetch(id, piece, range, needed).map_err(|error| {
-                let why = format!("cannot read segment {id:016x}: {error:#}");
-                self.report_failure(why.clone());
-                io::Error::other(why)
-            })
+            let fetched = self.fetch(id, piece, range, needed);
+            let is_lacking = match &fetched {
+                Ok(bytes) => (bytes.len() as u64) < needed,
+                Err(error) => is_damage(error),
+            };
+            let failure = match fetched {
+                Err(error) if !is_lacking => error.into(),
+                fetched if !is_lacking => return fetched,
+                lacking => match self.check_mark() {
+                    Ok(()) => return lacking,
+                    Err(error) => error,
+                },
+            };
+            let why = format!("cannot read segment {id:016x}: {failure:#}");
+            self.report_failure(why.clone());
+            Err(io::Error::other(why))
         };
         self.cached.read(id, to, at, near, PIECE_BYTES, fetch)
+    }
+
+    fn forget(&self, segment: u64) {
+        self.cached.forget(segment);
     }
 }
 
 impl Store {
-    /// As much of `range` of a piece as there is. Less than `needed` bytes means damage.
-    fn fetch(&self, id: u64, piece: u64, range: Range<u64>, needed: u64) -> anyhow::Result<Bytes> {
+    /// As much of `range` of a piece as there is. It looks further only for `needed` bytes.
+    fn fetch(&self, id: u64, piece: u64, range: Range<u64>, needed: u64) -> io::Result<Bytes> {
         let name = self.cached.names.get(&(id, piece));
         let name = name.unwrap_or_else(|| name_of(id, piece, PIECE_BYTES));
         let mut bytes = self.get_range(&name, range.clone())?;
@@ -105,7 +141,7 @@ impl Store {
                 bytes = self.get_range(name, range.clone())?;
             }
         }
-        self.check_mark().map(|()| bytes)
+        Ok(bytes)
     }
 }
 
@@ -120,6 +156,7 @@ impl Cached {
         piece_bytes: u64,
         fetch: impl Fn(u64, Range<u64>, u64) -> io::Result<Bytes>,
     ) -> io::Result<()> {
+        let mut nearby = nearby.clone();
         let floor = |offset: u64, unit: u64| offset - offset % unit;
         while !buffer.is_empty() {
             let (mut start, end) = (floor(at, WINDOW_BYTES), at + buffer.len() as u64);
@@ -136,7 +173,14 @@ impl Cached {
                     let last = wanted.end.next_multiple_of(WINDOW_BYTES) - base;
                     let needed = end.min(base + piece_bytes) - start;
                     let range = start - base..last.min(piece_bytes);
-                    let bytes = fetch(base / piece_bytes, range, needed)?;
+                    let bytes = match fetch(base / piece_bytes, range, needed) {
+                        // The unreadable sector may be a neighbour's.
+                        Err(error) if is_damage(&error) && !nearby.is_empty() => {
+                            nearby = 0..0;
+                            continue;
+                        }
+                        fetched => fetched?,
+                    };
                     if (bytes.len() as u64) < needed {
                         return Err(tally_files::damaged("the store's copy is short or missing"));
                     }

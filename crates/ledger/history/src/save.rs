@@ -6,8 +6,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
-use tally_archive::{Archive, IN_PLACE_FILES};
+use anyhow::{Context, Result, bail, ensure};
+use tally_archive::{Archive, IN_PLACE_FILES, blocks_lost_with};
 use tally_files::{ARCHIVE, LEDGER};
 use tally_ledger::Checkpoints;
 use tally_node::{
@@ -16,12 +16,16 @@ use tally_node::{
 };
 use tally_protocol::FIRST_VERSION;
 
-use crate::{Backup, Manifest, PIECE_BYTES, Store, Upload, marks::SEGMENT_LIST};
+use crate::{
+    Backup, Listed, Manifest, PIECE_BYTES, SavedFile, Store, Upload, Writer, marks::SEGMENT_LIST,
+    scrub::find_lost,
+};
 
 /// Links to the files being saved, which the replica may delete meanwhile.
 pub const OUTGOING: &str = "outgoing";
 /// Of each replica, on each chain.
 const KEPT_BACKUPS: usize = 7;
+const REMEDY: &str = "so this replica makes no backups: restart it, which rebuilds its checkpoint";
 
 pub struct Saver {
     data: PathBuf,
@@ -89,12 +93,18 @@ impl Saver {
         }
         fs::create_dir(&outgoing)?;
         let mut files = checkpoint.files();
+        let (count, manifest) = (files.len(), files.last().cloned().unwrap_or_default());
         files.extend(tally_archive::finished_files(&self.data.join(ARCHIVE))?);
         let mut linked = Vec::new();
         for (number, path) in files.iter().enumerate() {
             let link = outgoing.join(number.to_string());
             match fs::hard_link(path, &link) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                    // An old checkpoint's manifest is deleted before its other files.
+                    let is_lost = number < count && manifest.try_exists()?;
+                    ensure!(!is_lost, "{} is missing, {REMEDY}", path.display());
+                    return Ok(None);
+                }
                 made => made.with_context(|| format!("cannot link to {}", path.display()))?,
             }
             linked.push((self.name_of(path)?, link));
@@ -109,26 +119,49 @@ impl Saver {
     /// The store must hold every segment as it was after [`Self::begin`].
     pub fn finish(&mut self, store: &Store, archive: &Archive, start: Start) -> Result<()> {
         let Backup { chain, replica, .. } = start.backup;
-        let upload = Upload::begin(store, &format!("{chain}-{replica}"))?;
-        let mut files = BTreeMap::new();
-        // `margin` is how far from the end of the last copy a piece must be, if it has not changed.
-        let mut save = |name: String, path: &Path, margin: Option<u64>| {
-            let earlier = self.last_manifest().and_then(|last| last.files.get(&name));
-            let earlier = (earlier.zip(margin)).map(|(it, by)| (it, it.bytes.saturating_sub(by)));
-            files.insert(name, upload.file(path, fs::metadata(path)?.len(), earlier)?);
-            anyhow::Ok(())
+        let writer = Writer::Replica {
+            chain,
+            index: replica,
         };
+        let upload = Upload::begin(store, writer, Listed::Trust)?;
+        let mut files = BTreeMap::new();
         let is_unfilled = (self.last.as_ref()).is_some_and(|(_, fills, _)| *fills == start.fills);
-        for name in IN_PLACE_FILES {
-            let path = self.data.join(ARCHIVE).join(name);
-            let margin = is_unfilled.then_some(PIECE_BYTES);
-            save(self.name_of(&path)?, &path, margin)?;
+        for file in IN_PLACE_FILES {
+            let name = format!("{ARCHIVE}/{file}");
+            let earlier = self.earlier(&name).filter(|_| is_unfilled);
+            let earlier = earlier.map(|it| (it, it.bytes.saturating_sub(PIECE_BYTES)));
+            let uploaded = upload.whole_file(&self.data.join(&name), earlier, |_| {})?;
+            let lost = uploaded
+                .holes
+                .into_iter()
+                .map(|it| blocks_lost_with(file, it));
+            let lost: Vec<_> = lost.filter(|it| !it.is_empty()).collect();
+            if !lost.is_empty() {
+                // A peer's copies of them are then listed afresh.
+                lost.into_iter()
+                    .try_for_each(|it| find_lost(archive, it).map(drop))?;
+                bail!("{name} has an unreadable sector");
+            }
+            files.insert(name, uploaded.file);
         }
         if self.data.join(SEGMENT_LIST).try_exists()? {
-            save(SEGMENT_LIST.to_owned(), &self.data.join(SEGMENT_LIST), None)?;
+            let list = upload.whole_file(&self.data.join(SEGMENT_LIST), None, |_| {})?;
+            ensure!(
+                list.holes.is_empty(),
+                "{SEGMENT_LIST} has an unreadable sector"
+            );
+            files.insert(SEGMENT_LIST.to_owned(), list.file);
         }
         for (name, link) in &start.linked {
-            save(name.clone(), link, Some(0))?;
+            // A peer's checkpoint, which gaps follow, can put other bytes under an old name.
+            let earlier = self
+                .earlier(name)
+                .filter(|_| is_unfilled || !name.starts_with(LEDGER));
+            let saved = match earlier.filter(|it| upload.holds(it)) {
+                Some(earlier) => earlier.clone(),
+                None => save_finished(&upload, name, link)?,
+            };
+            files.insert(name.clone(), saved);
         }
         // The catalog may lead to a segment that is newer than those saved, or to one that is lost.
         if archive.fills() != start.fills || !archive.gaps(start.end()).is_empty() {
@@ -139,18 +172,27 @@ impl Saver {
             mark: store.mark.get().cloned(),
             ..upload.manifest(files)
         };
-        manifest.write(store, &start.backup.name())?;
+        // What `tally backup save` made of this very block has the same name, and holds more.
+        let is_taken = (start.backup.read(store)?).is_some_and(|it| !writer.owns(&it));
+        if !is_taken {
+            manifest.write(store, &start.backup.name())?;
+        }
         self.height.set(start.backup.height as i64);
         self.time.set(manifest.saved_ms as i64 / 1000);
         self.last = Some((start.backup, start.fills, manifest));
         fs::remove_dir_all(self.data.join(OUTGOING))?;
-
-        let mut own = Backup::all(store)?;
-        own.retain(|it| it.replica == replica);
-        for damaged in start.backup.prune(store, own, KEPT_BACKUPS)? {
-            store.report_damage(format!("{} fails its checksum", damaged.name()));
+        if is_taken {
+            return Ok(());
+        }
+        for unread in writer.prune(store, start.backup, KEPT_BACKUPS)? {
+            store.check_mark()?;
+            store.report_failure(format!("{} is damaged or gone", unread.name()));
         }
         Ok(())
+    }
+
+    fn earlier(&self, name: &str) -> Option<&SavedFile> {
+        self.last_manifest()?.files.get(name)
     }
 
     pub fn last_manifest(&self) -> Option<&Manifest> {
@@ -161,4 +203,17 @@ impl Saver {
         let name = path.strip_prefix(&self.data)?.to_str();
         Ok(name.context("a path is not UTF-8")?.to_owned())
     }
+}
+
+/// Saves a file that never changes. Each of a checkpoint's has the CRC-32 of its bytes at the end of
+/// its name. A damaged run of the mailbox index does a backup no harm.
+fn save_finished(upload: &Upload, name: &str, link: &Path) -> Result<SavedFile> {
+    let mut checksum = crc32fast::Hasher::new();
+    let uploaded = upload.whole_file(link, None, |piece| checksum.update(piece))?;
+    let ending = format!("-{:08x}.", checksum.finalize());
+    ensure!(
+        !name.starts_with(LEDGER) || name.contains(&ending),
+        "this replica's file {name} fails its checksum, {REMEDY}"
+    );
+    Ok(uploaded.file)
 }

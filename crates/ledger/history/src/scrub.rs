@@ -1,11 +1,13 @@
 //! Reads a little of the store again before each backup, so that what it has lost is put back
 //! while the replicas still have it. In time it reads everything.
 
-use anyhow::Result;
-use tally_archive::{Archive, ReadError, StoredBlock};
-use tally_files::with_remote_reads;
+use std::ops::Range;
 
-use crate::{Manifest, Store, backups::digest, keeper::Found, store::pieces};
+use anyhow::Result;
+use tally_archive::{Archive, ReadError};
+use tally_files::{Segment, with_remote_reads};
+
+use crate::{Manifest, Store, pieces::pieces};
 
 /// A backup comes about once a minute, and a replica keeps up to 800 segments.
 const LISTED_SEGMENTS: usize = 64;
@@ -15,6 +17,8 @@ const READ_BLOCKS: u64 = 32;
 /// The search around a damaged block ends after this many sound ones in a row. Empty blocks lie
 /// between the blocks of one segment.
 const SOUND_BLOCKS: u32 = 4096;
+/// The most new blocks that are read for one backup: those of several checkpoints.
+const NEW_BLOCKS: u64 = 4096;
 /// Steps of 2^64 divided by the golden ratio leave no large stretch unvisited.
 const GOLDEN_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -22,21 +26,26 @@ pub struct Scrub {
     /// Starts anywhere, so that restarts do not keep it to one part.
     round: usize,
     place: u64,
+    /// The first block that no backup since the start has read.
+    unread: u64,
 }
 
 impl Scrub {
-    pub fn new() -> Self {
+    /// `height` is the replica's at its start.
+    pub fn new(height: u64) -> Self {
         Self {
             round: rand::random::<u16>().into(),
             place: rand::random(),
+            unread: height + 1,
         }
     }
 
     /// `copied` are segments on this disk that the store held whole. Returns whether it still does.
-    pub fn segments(&mut self, store: &Store, copied: &[Found]) -> Result<bool> {
+    pub fn segments(&mut self, store: &Store, copied: &[Segment]) -> Result<bool> {
         self.round += 1;
-        for Found { segment, .. } in self.turn(copied.iter(), LISTED_SEGMENTS) {
-            if store.copy_segment(segment)? < segment.bytes {
+        for segment in self.turn(copied.iter(), LISTED_SEGMENTS) {
+            let again = store.pass_over(store.copy_segment(segment))?;
+            if again.is_some_and(|it| it.written_bytes > 0) {
                 let path = segment.path.display();
                 store.report_damage(format!(
                     "it had lost part of {path}, which is written again"
@@ -44,22 +53,34 @@ impl Scrub {
                 return Ok(false);
             }
         }
-        let all = (copied.iter()).flat_map(|it| pieces(it.segment.bytes).map(move |p| (it, p)));
-        for (found, piece) in self.turn(all, COMPARED_PIECES) {
-            store.confirm_pieces(&found.bodies, &found.segment, [piece].into_iter())?;
+        let all = (copied.iter()).flat_map(|it| pieces(it.bytes).map(move |piece| (it, piece)));
+        for (segment, piece) in self.turn(all, COMPARED_PIECES) {
+            store.pass_over(store.confirm_pieces(segment, [piece]))?;
         }
         Ok(true)
     }
 
-    /// Deletes damaged pieces, which the next backup then writes again.
+    /// Doubts damaged pieces, which the next backup then writes again.
     pub fn files(&self, store: &Store, last: &Manifest) -> Result<()> {
         for hash in self.turn(last.pieces(), COMPARED_PIECES) {
-            let name = last.piece_name(hash);
-            if store.get(&name)?.is_none_or(|it| digest(&it) != *hash) {
+            if last.piece(store, hash)?.is_none() {
+                store.check_mark()?;
+                let name = last.piece_name(hash);
                 store.report_damage(format!("{name} was wrong or missing, and is written again"));
-                store.delete(&name)?;
+                store.doubt(&name);
             }
         }
+        Ok(())
+    }
+
+    /// Reads the blocks below `end` that are new since the last backup. One that was damaged before
+    /// it could be copied becomes a gap, so that no backup holds it.
+    pub fn new_blocks(&mut self, archive: &Archive, end: u64) -> Result<()> {
+        find_lost(
+            archive,
+            self.unread.max(end.saturating_sub(NEW_BLOCKS))..end,
+        )?;
+        self.unread = self.unread.max(end);
         Ok(())
     }
 
@@ -67,12 +88,7 @@ impl Scrub {
     /// fills, and so does each damaged one near it.
     pub fn blocks(&mut self, store: &Store, archive: &Archive, end: u64) -> Result<()> {
         store.cached.clear();
-        let is_lost = |height| match with_remote_reads(|| archive.read(height, StoredBlock::verify))
-        {
-            Ok(()) => Ok(false),
-            Err(ReadError::NotHereYet { .. }) => Ok(true),
-            Err(error) => Err(error),
-        };
+        let is_lost = |height| find_lost(archive, height..height + 1);
         let spread = |heights: &mut dyn Iterator<Item = u64>| {
             let mut sound = 0;
             while let Some(height) = heights.next().filter(|_| sound < SOUND_BLOCKS) {
@@ -80,9 +96,12 @@ impl Scrub {
             }
             Ok::<_, ReadError>(())
         };
-        for _ in 0..READ_BLOCKS {
+        let anywhere = (0..READ_BLOCKS).map(|_| {
             self.place = self.place.wrapping_add(GOLDEN_STEP);
-            let height = ((u128::from(self.place) * u128::from(end)) >> 64) as u64;
+            ((u128::from(self.place) * u128::from(end)) >> 64) as u64
+        });
+        // The replica answers for block 0 from memory, so no client would come upon its loss.
+        for height in anywhere.chain([0]) {
             if is_lost(height)? {
                 spread(&mut (height + 1..end))?;
                 return Ok(spread(&mut (0..height).rev())?);
@@ -99,4 +118,16 @@ impl Scrub {
         all.truncate(count);
         all
     }
+}
+
+/// Reads these blocks' stored copies, and makes gaps of the damaged. Returns whether any is missing.
+pub fn find_lost(archive: &Archive, heights: Range<u64>) -> Result<bool, ReadError> {
+    let mut is_any_lost = false;
+    for height in heights {
+        match with_remote_reads(|| archive.verify(height)) {
+            Err(ReadError::NotHereYet { .. }) => is_any_lost = true,
+            read => read?,
+        }
+    }
+    Ok(is_any_lost)
 }

@@ -1,12 +1,11 @@
 //! The `[settings.store]` table of a replica's `node.toml`, and the client that it describes.
 
-use std::{fs, path::PathBuf, sync::Arc};
+use std::{fs, io, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use object_store::{
     ObjectStore, RetryConfig,
     aws::{AmazonS3Builder, Checksum},
-    local::LocalFileSystem,
     path::Path,
 };
 use serde::Deserialize;
@@ -15,6 +14,9 @@ use tally_files::SEGMENT_BYTES;
 use tally_node::{NodeFolder, files};
 use tally_timing::SLOWEST_ANSWER;
 
+use crate::{folder::Folder, marks::read_mark};
+
+const DATA: &str = "data";
 const NO_STORE: &str = "none";
 pub const KEYS: &str = "secrets/store.toml";
 /// The disk's use moves by a segment at a time, so the limit is cut into at least this many.
@@ -38,9 +40,18 @@ pub struct Settings {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Keys {
+pub struct Keys {
     access_key_id: String,
     secret_access_key: String,
+}
+
+impl Keys {
+    fn parse(text: &str) -> Result<Self> {
+        // The parser's own message would quote the secret.
+        toml::from_str(text).map_err(|_| {
+            anyhow!("{KEYS} must set access_key_id and secret_access_key, each in quotes")
+        })
+    }
 }
 
 impl Settings {
@@ -59,15 +70,27 @@ impl Settings {
 
     /// `tally init` makes the default folder. A network that is older has none until its operator
     /// makes one, since its replicas' folders may be on disks that were never meant to hold blocks.
-    pub(crate) fn is_on(&self, node: &std::path::Path) -> bool {
-        match self.location.as_deref() {
-            Some(location) => location != NO_STORE,
-            None => fs::symlink_metadata(node.join(NodeFolder::DEFAULT_STORE)).is_ok(),
+    pub(crate) fn is_on(&self, node: &std::path::Path) -> io::Result<bool> {
+        if let Some(location) = &self.location {
+            return Ok(location != NO_STORE);
         }
+        // By its name alone, since it may be a mount point that hangs.
+        let names = fs::read_dir(node)?.map(|entry| Ok(entry?.file_name()));
+        let names: Vec<_> = names.collect::<io::Result<_>>()?;
+        Ok(names.iter().any(|name| name == NodeFolder::DEFAULT_STORE))
     }
 
-    /// It calls nobody.
-    pub(crate) fn place(&self, node: &std::path::Path) -> Result<Place> {
+    /// Whether a replica could start with these settings, and with `keys` or else its own.
+    pub fn check(&self, node: &std::path::Path, keys: Option<&str>) -> Result<()> {
+        let keys = keys.map(Keys::parse).transpose()?;
+        if self.is_on(node)? || read_mark(&node.join(DATA))?.is_some() {
+            self.place(node, keys)?;
+        }
+        Ok(())
+    }
+
+    /// It calls nobody, and touches no folder that is a store.
+    pub(crate) fn place(&self, node: &std::path::Path, keys: Option<Keys>) -> Result<Place> {
         let location = self
             .location
             .as_deref()
@@ -83,17 +106,14 @@ impl Settings {
             );
             let folder = node.join(location);
             ensure!(
-                !folder.starts_with(node.join("data")),
+                !folder.starts_with(node.join(DATA)),
                 "the store's folder cannot be inside the data folder"
             );
-            return folder_place(folder);
+            return Ok(Place::in_folder(folder));
         };
         let (bucket, prefix) = address.split_once('/').unwrap_or((address, ""));
         ensure!(!bucket.is_empty(), "{location} names no bucket");
-        // The parser's own message would quote the secret.
-        let keys: Keys = toml::from_str(&files::read_text(&node.join(KEYS))?).map_err(|_| {
-            anyhow!("{KEYS} must set access_key_id and secret_access_key, each in quotes")
-        })?;
+        let keys = keys.map_or_else(|| Keys::parse(&files::read_text(&node.join(KEYS))?), Ok)?;
         // With both keys given, the client looks for credentials nowhere else.
         let mut builder = AmazonS3Builder::new()
             .with_bucket_name(bucket)
@@ -119,66 +139,33 @@ impl Settings {
         }
         let client = builder.build().context("cannot use the store's settings")?;
         Ok(Place {
-            client: Arc::new(client),
+            kind: Kind::Bucket(Arc::new(client)),
             root: Path::parse(prefix)?,
             name: location.to_owned(),
-            folder: None,
         })
     }
 }
 
 pub struct Place {
-    pub client: Arc<dyn ObjectStore>,
+    pub kind: Kind,
     /// The path that all objects are under.
     pub root: Path,
     /// For messages.
     pub name: String,
-    /// Unless it is a bucket.
-    pub folder: Option<PathBuf>,
 }
 
-pub fn folder_place(folder: PathBuf) -> Result<Place> {
-    let name = folder.display().to_string();
-    // An object's name cannot hold all that a path can, such as `..`. The folder itself need not exist.
-    let above = folder.ancestors().skip(1).find(|it| it.is_dir());
-    let above = above.unwrap_or(&folder);
-    let place = || {
-        let client = LocalFileSystem::new_with_prefix(above)?.with_fsync(true);
-        let below = folder.strip_prefix(above)?.to_str();
-        anyhow::Ok((client, Path::parse(below.context("it is not UTF-8")?)?))
-    };
-    let (client, root) = place().with_context(|| format!("cannot keep a store in {name}"))?;
-    Ok(Place {
-        client: Arc::new(client),
-        root,
-        name,
-        folder: Some(folder),
-    })
+#[derive(Clone)]
+pub enum Kind {
+    Bucket(Arc<dyn ObjectStore>),
+    Folder(Arc<Folder>),
 }
 
-#[cfg(test)]
-mod tests {
-    use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
-
-    use object_store::ObjectStoreExt;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_replicas_folder_may_have_any_path() {
-        let dir = tempfile::tempdir().unwrap();
-        for name in [&b"a/../b"[..], b"50% off #1/?", b"tab\there", b"\xff"] {
-            let node = dir.path().join(OsStr::from_bytes(name));
-            fs::create_dir_all(dir.path().join("a")).unwrap();
-            fs::create_dir_all(&node).unwrap();
-            let Place { client, root, .. } = Settings::default().place(&node).unwrap();
-            client
-                .put(&root.clone().join("x"), "y".into())
-                .await
-                .unwrap();
-            assert_eq!(fs::read(node.join("object-store/x")).unwrap(), b"y");
-            let listed = client.list_with_delimiter(Some(&root)).await.unwrap();
-            assert_eq!(listed.objects.len(), 1);
+impl Place {
+    pub fn in_folder(folder: PathBuf) -> Self {
+        Self {
+            name: folder.display().to_string(),
+            kind: Kind::Folder(Folder::at(folder)),
+            root: Path::default(),
         }
     }
 }

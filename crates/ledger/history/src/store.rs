@@ -1,35 +1,32 @@
 //! Blocking calls to the object store, each with a time limit.
 
 use std::{
-    collections::HashMap,
-    error::Error,
+    collections::{HashMap, HashSet},
     fs, io,
     ops::Range,
-    os::unix::fs::{FileExt, MetadataExt},
     path::PathBuf,
     sync::{Arc, OnceLock, mpsc},
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
-use object_store::{ListResult, ObjectStore, ObjectStoreExt, path::Path};
+use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use parking_lot::Mutex;
+use tally_files::{damaged, is_damage, unless_damaged};
 use tally_node::NodeFolder;
 use tally_timing::SLOWEST_ANSWER;
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Settings,
+    PIECE_BYTES, Settings,
     alarm::Trouble,
     marks::read_mark,
     reader::Cached,
-    settings::{Place, folder_place},
+    settings::{Kind, Place},
 };
 
-/// Every file is stored in pieces of this size.
-pub const PIECE_BYTES: u64 = 8 << 20;
 /// A store that takes longer over a piece could not keep up with the peak either.
 pub const CALL_TIMEOUT: Duration = SLOWEST_ANSWER.saturating_mul(5);
 /// A list comes in many pages.
@@ -38,6 +35,16 @@ const LIST_TIMEOUT: Duration = CALL_TIMEOUT.saturating_mul(12);
 const REST_PER_WRITE: u32 = 3;
 /// On the replica's own disk, the store leaves this much room to the log.
 const SPARE_DISK_BYTES: u64 = 1 << 30;
+/// Of an object that does not read back.
+const WRITES: usize = 2;
+
+/// What is directly in a folder, by the last part of each name.
+#[derive(Default)]
+pub struct Listing {
+    /// With their sizes.
+    pub objects: HashMap<String, u64>,
+    pub folders: Vec<String>,
+}
 
 pub struct Store {
     place: Place,
@@ -49,6 +56,8 @@ pub struct Store {
     closed: CancellationToken,
     pub(crate) trouble: Mutex<Trouble>,
     pub(crate) cached: Cached,
+    /// Objects whose name and size must not pass for their contents.
+    doubted: Mutex<HashSet<String>>,
 }
 
 impl Drop for Store {
@@ -63,17 +72,17 @@ impl Store {
     /// `None` for a replica that has no store, and has never had one. It calls nobody.
     pub fn of(folder: &NodeFolder, settings: &Settings) -> Result<Option<Arc<Self>>> {
         let mark = read_mark(&folder.data_dir())?;
-        if mark.is_none() && !settings.is_on(folder.path()) {
+        if mark.is_none() && !settings.is_on(folder.path())? {
             return Ok(None);
         }
-        let mut place = settings.place(folder.path())?;
+        let mut place = settings.place(folder.path(), None)?;
         place.root = place.root.join(folder.genesis().network().to_string());
         Self::new(place, mark).map(Some)
     }
 
     /// The objects directly in this folder, which belong to no replica.
     pub fn in_folder(folder: &std::path::Path) -> Result<Arc<Self>> {
-        Self::new(folder_place(fs::canonicalize(folder)?)?, None)
+        Self::new(Place::in_folder(fs::canonicalize(folder)?), None)
     }
 
     fn new(place: Place, mark: Option<String>) -> Result<Arc<Self>> {
@@ -90,6 +99,7 @@ impl Store {
             closed: CancellationToken::new(),
             trouble: Mutex::default(),
             cached: Cached::default(),
+            doubted: Mutex::default(),
         }))
     }
 
@@ -108,57 +118,77 @@ impl Store {
 
     /// Ends early if the store is closed.
     pub(crate) fn pause(&self, length: Duration) {
-        _ = self.call(length, |_| {
-            std::future::pending::<object_store::Result<()>>()
-        });
+        _ = self.call(length, std::future::pending::<Result<()>>());
     }
 
-    /// The store's folder, if a running replica's log is on the same file system.
-    pub(crate) fn shared_disk(&self) -> Option<&PathBuf> {
-        let device = |path| fs::metadata(path).ok().map(|it| it.dev());
-        let data = device(self.beside.get()?)?;
-        self.place
-            .folder
-            .as_ref()
-            .filter(|it| device(it) == Some(data))
+    /// The free bytes on the store's file system, if a running replica's log is on the same one.
+    pub(crate) fn room_on_shared_disk(&self) -> io::Result<Option<u64>> {
+        let (Kind::Folder(folder), Some(data)) = (self.place.kind.clone(), self.beside.get())
+        else {
+            return Ok(None);
+        };
+        let data = data.clone();
+        self.call(
+            CALL_TIMEOUT,
+            async move { Ok(folder.room_beside(data).await?) },
+        )
     }
 
-    /// Writes an object, and reads it back.
+    /// Writes an object, and reads it back. One that does not read back is doubted, and not deleted:
+    /// it may be the reading that fails, and the object may be the only copy.
     pub(crate) fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
-        let (path, payload) = (self.path(name), bytes.clone().into());
-        let (shared_disk, began) = (self.shared_disk(), Instant::now());
-        if let Some(disk) = shared_disk.map(rustix::fs::statvfs).transpose()? {
-            let has_room = disk.f_bavail * disk.f_frsize >= SPARE_DISK_BYTES;
-            ensure!(
-                has_room,
-                "it shares the replica's disk, which is nearly full"
-            );
+        let room = self.room_on_shared_disk()?;
+        ensure!(
+            room.is_none_or(|room| room >= SPARE_DISK_BYTES),
+            "it shares the replica's disk, which is nearly full"
+        );
+        self.doubt(name);
+        for _ in 0..WRITES {
+            let (payload, began) = (bytes.clone().into(), Instant::now());
+            self.call_on(name, async |client, path| client.put(&path, payload).await)?;
+            if room.is_some() {
+                let share = bytes.len() as f64 / PIECE_BYTES as f64;
+                self.pause((began.elapsed() * REST_PER_WRITE).mul_f64(share));
+            }
+            if (self.get_sound(name, |it| (it == bytes).then_some(()))?).is_some() {
+                self.trust(name);
+                return Ok(());
+            }
         }
-        self.call(CALL_TIMEOUT, async move |client| {
-            client.put(&path, payload).await
-        })?;
-        if shared_disk.is_some() {
-            let share = bytes.len() as f64 / PIECE_BYTES as f64;
-            self.pause((began.elapsed() * REST_PER_WRITE).mul_f64(share));
-        }
-        if self.get(name)? != Some(bytes) {
-            _ = self.delete(name);
-            bail!("{name} did not read back as it was written");
-        }
-        Ok(())
+        bail!("{name} did not read back as it was written")
     }
 
-    pub fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
-        let path = self.path(name);
-        self.call(CALL_TIMEOUT, async move |client| {
-            found(async { client.get(&path).await?.bytes().await }.await)
+    pub(crate) fn doubt(&self, name: &str) {
+        self.doubted.lock().insert(name.to_owned());
+    }
+
+    pub(crate) fn trust(&self, name: &str) {
+        self.doubted.lock().remove(name);
+    }
+
+    pub(crate) fn doubts(&self, name: &str) -> bool {
+        self.doubted.lock().contains(name)
+    }
+
+    /// What `decode` makes of an object. `None` if two reads in a row find it missing, unreadable or
+    /// refused by `decode`.
+    pub fn get_sound<T>(
+        &self,
+        name: &str,
+        decode: impl Fn(Bytes) -> Option<T>,
+    ) -> io::Result<Option<T>> {
+        unless_damaged(|| {
+            let bytes = self.call_on(name, async |client, path| {
+                found(async { client.get(&path).await?.bytes().await }.await)
+            })?;
+            bytes.and_then(&decode).ok_or_else(|| damaged(name))
         })
     }
 
     /// As much of `range` as there is, which is nothing if there is no such object.
     pub(crate) fn get_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
-        let (path, start) = (self.path(name), range.start);
-        self.call(CALL_TIMEOUT, async move |client| {
+        let start = range.start;
+        self.call_on(name, async move |client, path| {
             match found(client.get_range(&path, range).await) {
                 // A range that starts past the end has no error of its own.
                 Err(_) if client.head(&path).await?.size <= start => Ok(Bytes::new()),
@@ -167,61 +197,77 @@ impl Store {
         })
     }
 
-    pub(crate) fn size(&self, name: &str) -> io::Result<Option<u64>> {
-        let path = self.path(name);
-        self.call(CALL_TIMEOUT, async move |client| {
-            found(client.head(&path).await.map(|object| object.size))
-        })
+    pub(crate) fn has(&self, name: &str) -> io::Result<bool> {
+        let head = self.call_on(name, async |client, path| found(client.head(&path).await))?;
+        Ok(head.is_some())
     }
 
     pub fn delete(&self, name: &str) -> io::Result<()> {
-        let path = self.path(name);
-        self.call(CALL_TIMEOUT, async move |client| {
-            found(client.delete(&path).await).map(drop)
-        })
+        self.call_on(name, async |client, path| found(client.delete(&path).await))?;
+        self.trust(name);
+        Ok(())
     }
 
-    /// The size of each object directly under `folder`, by the last part of its name.
-    pub(crate) fn list(&self, folder: &str) -> io::Result<HashMap<String, u64>> {
-        let sizes = self.listing(folder)?.objects.into_iter();
-        let sizes = sizes.filter_map(|it| Some((it.location.filename()?.to_owned(), it.size)));
-        Ok(sizes.collect())
-    }
-
-    /// The names of the folders directly under `folder`.
-    pub(crate) fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
-        let folders = self.listing(folder)?.common_prefixes;
-        Ok((folders.iter().flat_map(Path::filename).map(str::to_owned)).collect())
-    }
-
-    fn listing(&self, folder: &str) -> io::Result<ListResult> {
-        let path = self.path(folder);
-        self.call(LIST_TIMEOUT, async move |client| {
-            client.list_with_delimiter(Some(&path)).await
-        })
+    pub(crate) fn list(&self, folder: &str) -> io::Result<Listing> {
+        let (kind, path) = (self.place.kind.clone(), self.path(folder));
+        let listing = self.call(LIST_TIMEOUT, async move {
+            let listed = match kind {
+                Kind::Folder(folder) => return Ok(folder.list(path.as_ref()).await?),
+                Kind::Bucket(client) => client.list_with_delimiter(Some(&path)).await?,
+            };
+            let name = |path: &Path| path.filename().map(str::to_owned);
+            let objects = listed.objects.iter();
+            Ok(Listing {
+                objects: (objects.filter_map(|it| Some((name(&it.location)?, it.size)))).collect(),
+                folders: listed.common_prefixes.iter().filter_map(name).collect(),
+            })
+        });
+        // No object is lost with it.
+        listing.map_err(|error| io::Error::other(error.to_string()))
     }
 
     fn path(&self, name: &str) -> Path {
         name.split('/').fold(self.place.root.clone(), Path::join)
     }
 
-    /// None of its errors counts as damage.
-    fn call<T: Send + 'static, F>(
+    fn call_on<T: Send + 'static, F>(
         &self,
-        limit: Duration,
-        call: impl FnOnce(Arc<dyn ObjectStore>) -> F,
+        name: &str,
+        call: impl FnOnce(Arc<dyn ObjectStore>, Path) -> F + Send + 'static,
     ) -> io::Result<T>
     where
-        F: Future<Output = object_store::Result<T>> + Send + 'static,
+        F: Future<Output = object_store::Result<T>> + Send,
     {
-        let (call, closed) = (call(self.place.client.clone()), self.closed.clone());
+        let (kind, path) = (self.place.kind.clone(), self.path(name));
+        self.call(CALL_TIMEOUT, async move {
+            let client = match kind {
+                Kind::Bucket(client) => client,
+                Kind::Folder(folder) => folder.client().await?,
+            };
+            Ok(call(client, path).await?)
+        })
+    }
+
+    /// Of its errors, only a folder's unreadable sector counts as damage.
+    fn call<T: Send + 'static>(
+        &self,
+        limit: Duration,
+        call: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> io::Result<T> {
         let (done, result) = mpsc::sync_channel(1);
         let runtime = self.runtime.as_ref().expect("it is taken only in drop");
-        runtime.spawn(closed.run_until_cancelled_owned(async move {
+        runtime.spawn(self.closed.clone().run_until_cancelled_owned(async move {
             _ = done.send(tokio::time::timeout(limit, call).await);
         }));
         match result.recv() {
-            Ok(Ok(result)) => result.map_err(|error| io::Error::other(with_causes(&error))),
+            Ok(Ok(result)) => result.map_err(|error| {
+                let cause = error.root_cause().downcast_ref::<io::Error>();
+                let cause = cause.filter(|it| it.kind() != io::ErrorKind::NotFound);
+                match self.place.kind {
+                    Kind::Folder(_) if cause.is_some_and(is_damage) => damaged(with_causes(&error)),
+                    _ => io::Error::other(with_causes(&error)),
+                }
+            }),
             Ok(Err(_)) => Err(io::Error::other(format!("no answer in {limit:?}"))),
             Err(_) => Err(io::Error::other("the replica is stopping")),
         }
@@ -229,9 +275,8 @@ impl Store {
 }
 
 /// The client's own message stops short of the cause, such as a refused connection or certificate.
-fn with_causes(error: &(dyn Error + 'static)) -> String {
-    let causes = std::iter::successors(Some(error), |&error| error.source());
-    causes.fold(String::new(), |text, cause| match cause.to_string() {
+fn with_causes(error: &anyhow::Error) -> String {
+    (error.chain()).fold(String::new(), |text, cause| match cause.to_string() {
         cause if text.is_empty() => cause,
         cause if text.contains(&cause) => text,
         cause => format!("{text}: {cause}"),
@@ -243,18 +288,4 @@ fn found<T>(result: object_store::Result<T>) -> object_store::Result<Option<T>> 
         Err(object_store::Error::NotFound { .. }) => Ok(None),
         other => other.map(Some),
     }
-}
-
-/// The ranges of the pieces of a file of this length, each with its number.
-pub fn pieces(bytes: u64) -> impl Iterator<Item = (u64, Range<u64>)> {
-    let range = move |number| number * PIECE_BYTES..bytes.min((number + 1) * PIECE_BYTES);
-    (0..bytes.div_ceil(PIECE_BYTES)).map(move |number| (number, range(number)))
-}
-
-pub fn read_piece(path: &std::path::Path, range: Range<u64>) -> Result<Bytes> {
-    let mut bytes = vec![0; (range.end - range.start) as usize];
-    fs::File::open(path)
-        .and_then(|file| file.read_exact_at(&mut bytes, range.start))
-        .with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(bytes.into())
 }

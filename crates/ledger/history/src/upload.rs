@@ -9,12 +9,13 @@ use std::{
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use tally_protocol::Hash;
 use tally_timing::unix_ms;
 
 use crate::{
-    Manifest, PIECE_BYTES, SavedFile, Store,
-    backups::digest,
-    store::{pieces, read_piece},
+    Listed, Manifest, PIECE_BYTES, SavedFile, Store, Writer,
+    backups::{digest, read_hashed},
+    pieces::{Piece, pieces, read_piece},
 };
 
 pub struct Upload<'a> {
@@ -22,47 +23,87 @@ pub struct Upload<'a> {
     folder: String,
     /// The size of each piece that is there.
     stored: Mutex<HashMap<String, u64>>,
+    listed: Listed,
     pub new_bytes: AtomicU64,
 }
 
+pub struct Uploaded {
+    pub file: SavedFile,
+    /// The parts that could not be read, for which zeros were saved.
+    pub holes: Vec<Range<u64>>,
+}
+
 impl<'a> Upload<'a> {
-    /// Nobody else may be writing pieces under this `writer`'s name.
-    pub fn begin(store: &'a Store, writer: &str) -> Result<Self> {
-        let folder = format!("pieces/{writer}");
+    /// Nobody else may be writing pieces as this `writer`.
+    pub fn begin(store: &'a Store, writer: Writer, listed: Listed) -> Result<Self> {
+        let folder = writer.folder();
+        let mut stored = store.list(&folder)?.objects;
+        stored.retain(|name, _| !store.doubts(&format!("{folder}/{name}")));
         Ok(Self {
-            stored: store.list(&folder)?.into(),
+            stored: stored.into(),
             store,
             folder,
+            listed,
             new_bytes: 0.into(),
         })
     }
 
-    /// Saves the first `bytes` of a file. `earlier` is its last copy, and how much of that is unchanged.
+    /// Whether all of a file's last copy is still there.
+    pub(crate) fn holds(&self, file: &SavedFile) -> bool {
+        let mut hashes = pieces(file.bytes).zip(&file.pieces);
+        hashes.all(|((_, range), hash)| self.is_listed(hash, &range))
+    }
+
+    /// Saves the first `bytes` of a file. `earlier` is its last copy, and how much of that is
+    /// unchanged. `inspect` is given each piece that is read, in order.
     pub fn file(
         &self,
         path: &Path,
         bytes: u64,
         earlier: Option<(&SavedFile, u64)>,
-    ) -> Result<SavedFile> {
+        mut inspect: impl FnMut(&[u8]),
+    ) -> Result<Uploaded> {
+        let (earlier, mut all_holes) =
+            (earlier.filter(|_| self.listed == Listed::Trust), Vec::new());
         let save = |(number, range): (u64, Range<u64>)| {
-            let length = range.end - range.start;
             let same = earlier.filter(|(_, unchanged)| range.end <= *unchanged);
             let same = same.and_then(|(earlier, _)| earlier.pieces.get(number as usize));
-            if let Some(hash) = same
-                && self.stored.lock().get(&hash.to_string()) == Some(&length)
-            {
+            if let Some(hash) = same.filter(|hash| self.is_listed(hash, &range)) {
                 return Ok(*hash);
             }
-            let piece = read_piece(path, range)?;
-            let hash = digest(&piece);
-            if self.stored.lock().insert(hash.to_string(), length) != Some(length) {
-                self.store.put(&format!("{}/{hash}", self.folder), piece)?;
+            let Piece { bytes, holes } = read_piece(path, range.clone())?;
+            all_holes.extend(holes);
+            inspect(&bytes);
+            let (hash, length) = (digest(&bytes), bytes.len() as u64);
+            let name = format!("{}/{hash}", self.folder);
+            let is_there = self.is_listed(&hash, &range)
+                && (self.listed == Listed::Trust
+                    || read_hashed(self.store, &name, &hash)?.is_some());
+            if !is_there {
+                self.store.put(&name, bytes)?;
+                self.stored.lock().insert(hash.to_string(), length);
                 self.new_bytes.fetch_add(length, Relaxed);
             }
             Ok(hash)
         };
         let pieces = pieces(bytes).map(save).collect::<Result<_>>()?;
-        Ok(SavedFile::new(bytes, pieces))
+        Ok(Uploaded {
+            file: SavedFile::new(bytes, pieces),
+            holes: all_holes,
+        })
+    }
+
+    pub(crate) fn whole_file(
+        &self,
+        path: &Path,
+        earlier: Option<(&SavedFile, u64)>,
+        inspect: impl FnMut(&[u8]),
+    ) -> Result<Uploaded> {
+        self.file(path, std::fs::metadata(path)?.len(), earlier, inspect)
+    }
+
+    fn is_listed(&self, hash: &Hash, range: &Range<u64>) -> bool {
+        self.stored.lock().get(&hash.to_string()) == Some(&(range.end - range.start))
     }
 
     pub fn manifest(&self, files: BTreeMap<String, SavedFile>) -> Manifest {

@@ -1,5 +1,5 @@
 //! Fetches the blocks that the archive lacks, newest first: those from before an installed
-//! checkpoint, and those found damaged.
+//! checkpoint, and those found damaged. Where no peer has them, it tries its own copies again.
 
 use std::{
     mem,
@@ -37,6 +37,8 @@ const PART_TIMEOUT: Duration =
     Duration::from_secs(MAX_BATCH_BYTES as u64 / SLOWEST_BYTES_PER_SECOND);
 /// On a slow link, whole blocks are stored as soon as they come to this much.
 const STORED_BYTES: usize = 1 << 20;
+/// A stop waits for this many blocks to be read again.
+const TAKEN_BACK_BLOCKS: u64 = 256;
 
 type Fetched = (Vec<Entry>, BlockEnd);
 
@@ -94,9 +96,30 @@ impl Backfill {
                 Err(error) => {
                     tracing::debug!(peer, ?gap, "cannot fetch blocks: {error:#}");
                     failures += 1;
+                    if failures % peers.len() == 0 && self.take_back(gap).await? {
+                        failures -= peers.len();
+                    }
                 }
             }
         }
+    }
+
+    /// One fault of a store that they share can make every replica miss the same blocks. Returns
+    /// whether any at the top of `gap` reads again.
+    async fn take_back(&self, gap: &Range<u64>) -> Result<bool> {
+        let top = gap.start.max(gap.end.saturating_sub(TAKEN_BACK_BLOCKS))..gap.end;
+        let (archive, end, start) = (self.archive.clone(), top.end, Instant::now());
+        let take = move || tally_files::with_remote_reads(|| archive.take_back(top));
+        let count = spawn_blocking(take).await?;
+        if count > 0 {
+            tracing::info!(
+                count,
+                below = end,
+                "blocks that were missing read whole again"
+            );
+        }
+        sleep(start.elapsed()).await;
+        Ok(count > 0)
     }
 
     /// Fills the top of `gap`. Whatever arrived is kept, even if the stream then breaks.

@@ -8,16 +8,18 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use tally_cluster::Operator;
+use tally_history::Backup;
 use tally_node::{NodeFolder, Role};
 use tally_protocol::PublicKey;
 
 use crate::save::megabytes;
 use crate::{
-    check::{Coverage, in_parallel},
+    fetch::in_parallel,
     restore::restore,
     save::{save, warm_up},
     set_store,
     source::{BackupSource, ago},
+    verify::{Coverage, Verdict},
 };
 
 #[derive(clap::Args)]
@@ -28,7 +30,8 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Add a backup of a stopped replica to a store. It copies only what the store lacks.
+    /// Add a backup of a stopped replica to a store. It copies only what the store lacks,
+    /// and reads all of the backup back before it deletes an older one.
     Save {
         /// The replica's folder. Its secrets are not copied.
         #[arg(long)]
@@ -41,6 +44,9 @@ enum Command {
         /// How many backups the store keeps, this one included.
         #[arg(long, default_value = "7")]
         keep: NonZeroUsize,
+        /// Save it even if it is damaged or lacks blocks. It then replaces no other backup.
+        #[arg(long, conflicts_with = "warm_up")]
+        allow_damage: bool,
     },
     /// Read backups, and every block that they lead to, against their checksums. It writes
     /// nothing to the store.
@@ -66,7 +72,7 @@ enum Command {
         /// The backup's number, which is the height of its last block [default: the newest]
         #[arg(long)]
         backup: Option<u64>,
-        /// Which chain, if there are several [default: the one that the other replicas are on]
+        /// Which chain's backup [default: the one that the other replicas are on]
         #[arg(long)]
         chain: Option<u64>,
         /// Restore it even if some of its blocks are damaged or gone.
@@ -94,6 +100,7 @@ pub async fn run(args: Args) -> Result<()> {
             store,
             warm_up: is_warm_up,
             keep,
+            allow_damage,
         } => {
             let folder = replica(&dir)?;
             let source = BackupSource::create(&store, folder.genesis().network())?;
@@ -102,9 +109,7 @@ pub async fn run(args: Args) -> Result<()> {
                 println!("Warmed up: {saved}. This is not a backup yet.");
                 return Ok(());
             }
-            let folder = NodeFolder::open(&dir)
-                .context("stop the replica first; `--warm-up` beforehand keeps that stop short")?;
-            let (number, saved) = in_parallel(|| save(&folder, &source, keep.get()))?;
+            let (number, saved) = in_parallel(|| save(&dir, &source, keep.get(), allow_damage))?;
             println!("Saved backup {number}: {saved}.");
         }
         Command::Check { store, dir, sample } => {
@@ -128,25 +133,34 @@ pub async fn run(args: Args) -> Result<()> {
                 Some(store) => BackupSource::open(store, Some(folder.genesis().network()))?,
                 None => BackupSource::of_replica(&folder)?,
             };
-            let backups = source.backups()?;
-            let chain = match chain {
-                None if !backups.is_sorted_by(|a, b| a.chain == b.chain) => {
-                    tally_cluster::running_chain(&folder).await?
-                }
-                named => named,
+            let running = match chain {
+                None => tally_cluster::running_chain(&folder).await?,
+                Some(_) => None,
             };
-            let found = source.choose(chain, backup)?;
-            let read = in_parallel(|| restore(&found, &folder, store.is_some(), allow_damage))?;
+            let is_several = !source.backups()?.is_sorted_by(|a, b| a.chain == b.chain);
+            let mut found = source.choose(chain.or(running.filter(|_| is_several)), backup)?;
+            if let Some((Backup { chain, .. }, running)) = found.backup.zip(running) {
+                ensure!(
+                    chain == running,
+                    "backup {found} cannot join the running replicas, which are on chain {running}: \
+                     start this one empty, or insist with --chain {chain}"
+                );
+            }
+            let Verdict { coverage, cut } =
+                in_parallel(|| restore(&mut found, &folder, store.is_some(), allow_damage))?;
             let (size, saved) = (
                 megabytes(found.manifest.bytes()),
                 ago(found.manifest.saved_ms),
             );
             println!("Restored backup {found}: {size}, saved {saved}.");
-            match read {
+            match coverage {
                 Ok(Coverage { read, blocks }) => println!("Read {read} of its {blocks} blocks."),
                 Err(lack) => {
                     println!("It needs a store or a replica that has what it lacks: {lack:#}.")
                 }
+            }
+            if let Some(reach) = cut {
+                println!("The blocks after {} are left out.", reach.height);
             }
             println!(
                 "The replica gets later blocks from the others. If most have lost their disks, \
@@ -179,7 +193,7 @@ fn replica(dir: &Path) -> Result<NodeFolder> {
 fn check(source: &BackupSource, limit: Option<Duration>) -> Result<()> {
     let mut failures = Vec::new();
     for found in source.worth_checking()? {
-        let checked = found.and_then(|found| {
+        let checked = found.and_then(|mut found| {
             let checked = in_parallel(|| found.check(limit));
             let Coverage { read, blocks } = checked.with_context(|| format!("backup {found}"))?;
             let verdict = match read == blocks {

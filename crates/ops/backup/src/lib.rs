@@ -5,12 +5,15 @@
 #[macro_use]
 extern crate anstream;
 
-mod check;
 mod command;
+mod fetch;
 mod first_format;
+mod log;
 mod restore;
 mod save;
 mod set_store;
 mod source;
+mod stored_segments;
+mod verify;
 
 pub use command::{Args, run};

@@ -3,17 +3,17 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
-use rayon::prelude::*;
 use tally_files::{ANNOUNCED_LOSS, ARCHIVE, LEDGER, RESTORED_MARK};
-use tally_history::{MARK, Settings, Store};
+use tally_history::{Listed, MARK, Reader, Settings, Store};
 use tally_ledger::Checkpoints;
 use tally_node::{NodeFolder, files};
 
-use crate::{check::Coverage, save::copy_stored_segments, source::OpenBackup};
+use crate::{log, source::OpenBackup, stored_segments::StoredSegments, verify::Verdict};
 
 /// A file system makes it at the top of a mounted disk.
 pub const LOST_AND_FOUND: &str = "lost+found";
@@ -21,14 +21,14 @@ pub const LOST_AND_FOUND: &str = "lost+found";
 const READING_TIME: Duration = Duration::from_secs(10);
 
 /// The folder is marked, so that a majority of such cannot go on as if nothing were lost.
-/// `is_foreign` says that the backup is not in the replica's own store. Returns how many of its
-/// blocks were read, or their damage if that is allowed.
+/// `is_foreign` says that the backup is not in the replica's own store. The verdict shows
+/// damage only if that is allowed.
 pub fn restore(
-    found: &OpenBackup,
+    found: &mut OpenBackup,
     folder: &NodeFolder,
     is_foreign: bool,
     allows_damage: bool,
-) -> Result<Result<Coverage>> {
+) -> Result<Verdict> {
     let (data, unfinished) = (folder.data_dir(), folder.unfinished_restore());
     let contents = || {
         let paths = fs::read_dir(&data)?.map(|entry| Ok(entry?.path()));
@@ -49,23 +49,7 @@ pub fn restore(
     );
     files::write_public(&unfinished, [])?;
     empty()?;
-    let filled =
-        fill(found, &data).and_then(|()| match found.read_blocks(&data, Some(READING_TIME)) {
-            // Such a backup lacks the blocks that had moved to the replica's store.
-            Err(damage) if allows_damage || found.backup.is_none() && data.join(MARK).exists() => {
-                Ok(Err(damage))
-            }
-            read => read.map(Ok).context(
-                "choose another with --backup, which `tally backup check` helps with, or give \
-             --allow-damage if the other replicas can supply the blocks",
-            ),
-        });
-    let filled = filled.and_then(|read| {
-        if is_foreign && found.manifest.mark.is_some() {
-            move_to_own_store(found, folder)?;
-        }
-        files::write_public(&data.join(RESTORED_MARK), []).map(|()| read)
-    });
+    let filled = fill(found, folder, is_foreign, allows_damage);
     if filled.is_err() {
         empty()?;
     }
@@ -75,40 +59,70 @@ pub fn restore(
     filled.with_context(|| format!("cannot restore backup {found}"))
 }
 
-fn fill(found: &OpenBackup, data: &Path) -> Result<()> {
+fn fill(
+    found: &mut OpenBackup,
+    folder: &NodeFolder,
+    is_foreign: bool,
+    allows_damage: bool,
+) -> Result<Verdict> {
+    let data = folder.data_dir();
+    found.fetch(&data, |name| name != Path::new(ANNOUNCED_LOSS))?;
     let manifest = &found.manifest;
-    manifest.check_paths()?;
     for name in &manifest.folders {
         files::create_private_dir(&data.join(name))?;
     }
-    let files = manifest.files.par_iter();
-    (files.filter(|(name, _)| *name != ANNOUNCED_LOSS))
-        .try_for_each(|(name, file)| found.fetch_file(name, file, Some(&data.join(name))))?;
     if let Some(mark) = &manifest.mark {
         files::write_public(&data.join(MARK), mark)?;
     }
-    if !manifest.has_log {
+    // The blocks are read from where the replica will read them.
+    let store = match manifest.mark {
+        Some(_) if is_foreign => move_to_own_store(found, folder)?,
+        Some(_) => Store::of(folder, &Settings::of(folder)?)?.filter(|it| it.check_mark().is_ok()),
+        None => None,
+    };
+    let segments = Reader::new(store.unwrap_or_else(|| found.store.clone()), manifest, None);
+    let verdict = found.verify(&data, Arc::new(segments), Some(READING_TIME))?;
+    // Such a backup lacks the blocks that had moved to the replica's store.
+    let is_excused = found.backup.is_none() && data.join(MARK).exists() && verdict.cut.is_none();
+    let verdict = match verdict.coverage {
+        Err(damage) if !allows_damage && !is_excused => {
+            return Err(damage.context(
+                "choose another with --backup, which `tally backup check` helps with, or give \
+                 --allow-damage if the other replicas can supply the blocks",
+            ));
+        }
+        _ => verdict,
+    };
+
+    if let Some(reach) = &verdict.cut {
+        if !reach.opens {
+            fs::remove_dir_all(data.join(log::FOLDER))?;
+        }
+        tally_archive::cut_back(&data.join(ARCHIVE), reach.height)?;
+    } else if !manifest.has_log {
         let checkpoints = Checkpoints::open(data.join(LEDGER))?;
         let checkpoint = checkpoints.latest().context("it has no checkpoint")?;
         tally_archive::cut_back(&data.join(ARCHIVE), checkpoint.height())?;
     }
-    Ok(())
+    files::write_public(&data.join(RESTORED_MARK), [])?;
+    Ok(verdict)
 }
 
 /// The segments that were not on the disk go to this replica's store, which it needs only if there
-/// are any.
-fn move_to_own_store(found: &OpenBackup, folder: &NodeFolder) -> Result<()> {
+/// are any. What is there under their names may have rotted.
+fn move_to_own_store(found: &OpenBackup, folder: &NodeFolder) -> Result<Option<Arc<Store>>> {
     let (data, settings) = (folder.data_dir(), Settings::of(folder)?);
-    let own_store = || {
-        if settings.location.is_none() {
-            files::create_private_dir(&folder.path().join(NodeFolder::DEFAULT_STORE))?;
-        }
-        Store::of(folder, &settings)?.context("the replica has no store")
+    let segments = StoredSegments::of(&data, &found.manifest)?;
+    fs::remove_file(data.join(MARK))?;
+    let Some(segments) = segments else {
+        return Ok(None);
     };
-    match copy_stored_segments(&data, &found.manifest, || {
-        Ok((found.store.clone(), own_store()?))
-    })? {
-        Some(_) => own_store()?.mark_anew(&data).map(drop),
-        None => Ok(fs::remove_file(data.join(MARK))?),
+    if settings.location.is_none() {
+        files::create_private_dir(&folder.path().join(NodeFolder::DEFAULT_STORE))?;
     }
+    let own_store = || Store::of(folder, &settings)?.context("the replica has no store");
+    own_store()?.mark_anew(&data)?;
+    let marked = own_store()?;
+    segments.copy(&found.store, &marked, Listed::Compare)?;
+    Ok(Some(marked))
 }

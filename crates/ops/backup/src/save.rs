@@ -1,7 +1,6 @@
 //! Copies a stopped replica's data into a folder of backups.
 
 use std::{
-    collections::HashSet,
     fs, io,
     os::unix::fs::MetadataExt,
     path::Path,
@@ -11,16 +10,27 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use tally_archive::Blocks;
-use tally_files::{ARCHIVE, BODIES, Bodies, Segment, with_remote_reads};
-use tally_history::{Backup, MARK, Manifest, OUTGOING, SavedFile, Settings, Store, Upload};
+use tally_files::{ARCHIVE, BODIES, Bodies, with_remote_reads};
+use tally_history::{
+    Backup, Listed, MARK, Manifest, OUTGOING, SavedFile, Settings, Store, Upload, Uploaded, Writer,
+};
 use tally_node::{NodeFolder, files};
 use tally_timing::unix_time;
 use walkdir::WalkDir;
 
-use crate::{restore::LOST_AND_FOUND, source::BackupSource};
+use crate::{
+    restore::LOST_AND_FOUND,
+    source::{BackupSource, OpenBackup},
+    stored_segments::StoredSegments,
+    verify::shows_damage,
+};
 
 /// The manifest of a copy made while the replica ran. It saves the next backup work, and no more.
 const WARM_UP: &str = "warm-up";
+/// What a resume has set aside.
+const REPLACED: &str = "replaced";
+/// The extension of a file that a stop cut off, and that the next start deletes.
+const UNFINISHED: &str = "unfinished";
 /// File times are coarse, so a file that changed this close to a copy may change again without a
 /// new stamp.
 const STAMP_MARGIN_SECONDS: i64 = 2;
@@ -37,27 +47,68 @@ pub fn megabytes(bytes: u64) -> String {
     format!("{:.1} MB", bytes as f64 / 1e6)
 }
 
-/// `folder` must be locked, so that its replica cannot start. Returns the backup's height.
-pub fn save(folder: &NodeFolder, source: &BackupSource, keep: usize) -> Result<(u64, Saved)> {
+/// Lists the new backup, and deletes older ones, only once it has read all of it back. Returns its
+/// height.
+pub fn save(
+    dir: &Path,
+    source: &BackupSource,
+    keep: usize,
+    allows_damage: bool,
+) -> Result<(u64, Saved)> {
     let store = source.store.as_ref().context("the folder is gone")?;
-    let backup = last_block(folder)?;
-    let (manifest, saved) = copy(folder, store, false)?;
-    manifest.write(store, &backup.name())?;
-    store.delete(WARM_UP)?;
-    let mut own = Vec::new();
-    for other in Backup::all(store)? {
-        // Running replicas may be saving theirs to this folder too.
-        let is_saved = other.read(store)?.is_none_or(|it| it.has_log);
-        own.extend(is_saved.then_some(other));
+    let copy_stopped = |listed, advice: &'static str| {
+        let folder = NodeFolder::open(dir).context(advice)?;
+        let backup = last_block(&folder, allows_damage)?;
+        let (manifest, saved) = copy(&folder, store, false, listed, allows_damage)?;
+        anyhow::Ok((
+            backup,
+            OpenBackup::new(store.clone(), backup, manifest),
+            saved,
+        ))
+    };
+    let advice = "stop the replica first; `--warm-up` beforehand keeps that stop short";
+    let (mut backup, mut copied, mut saved) = copy_stopped(Listed::Trust, advice)?;
+    eprintln!("Copied. The replica may start while the backup is read back.");
+    let mut checked = copied.check(None);
+    if checked.as_ref().is_err_and(shows_damage) {
+        // It may be in what the folder held already, and the replica's own copy sound.
+        let advice =
+            "the copy is damaged: stop the replica, save again, and leave it stopped meanwhile";
+        (backup, copied, saved) = copy_stopped(Listed::Compare, advice)?;
+        checked = copied.check(None);
     }
-    backup.prune(store, own, keep)?;
+    let keep = match checked {
+        Ok(_) => keep,
+        Err(error) if !shows_damage(&error) => return Err(error.context("nothing was saved")),
+        Err(damage) if allows_damage && backup.read(store)?.is_none() => {
+            eprintln!("It is not whole, so no older backup is deleted: {damage:#}.");
+            usize::MAX
+        }
+        Err(damage) if allows_damage => {
+            return Err(
+                damage.context("it is damaged, and would replace a backup of the same block")
+            );
+        }
+        Err(damage) => {
+            return Err(damage.context(
+                "nothing was saved: let the replica run until it is mended, save another, or give \
+                 --allow-damage",
+            ));
+        }
+    };
+    copied.manifest.write(store, &backup.name())?;
+    store.delete(WARM_UP)?;
+    for unread in Writer::Operator.prune(store, backup, keep)? {
+        let name = unread.name();
+        eprintln!("{name} is damaged or gone, so no room was freed.");
+    }
     Ok((backup.height, saved))
 }
 
 /// Copies from a running replica, so that the next [`save`] has little left to do.
 pub fn warm_up(folder: &NodeFolder, source: &BackupSource) -> Result<Saved> {
     let store = source.store.as_ref().context("the folder is gone")?;
-    let (manifest, saved) = copy(folder, store, true)?;
+    let (manifest, saved) = copy(folder, store, true, Listed::Trust, false)?;
     manifest.write(store, WARM_UP).map(|()| saved)
 }
 
@@ -65,7 +116,7 @@ fn own_store(folder: &NodeFolder) -> Result<Option<Arc<Store>>> {
     Store::of(folder, &Settings::of(folder)?)
 }
 
-fn last_block(folder: &NodeFolder) -> Result<Backup> {
+fn last_block(folder: &NodeFolder, allows_damage: bool) -> Result<Backup> {
     let (data, peer) = (folder.data_dir(), folder.peer());
     ensure!(data.join(ARCHIVE).exists(), "{peer} holds no data to save");
     let bodies = Bodies::open(&data.join(BODIES))?;
@@ -73,10 +124,10 @@ fn last_block(folder: &NodeFolder) -> Result<Backup> {
     let blocks = Blocks::open(&data.join(ARCHIVE), bodies)?;
     let held = blocks.held()?;
     ensure!(
-        held.iter().all(|held| held.start == 0),
+        allows_damage || held.iter().all(|held| held.start == 0),
         "{peer} has yet to fetch some old blocks: let it run until it has, or save another replica"
     );
-    let last = held.first().map(|held| held.end - 1);
+    let last = held.last().map(|held| held.end - 1);
     let last = last.map(|height| with_remote_reads(|| blocks.get(height)));
     let last = last.transpose()?.map(|block| block.header().clone());
     Ok(Backup {
@@ -86,9 +137,18 @@ fn last_block(folder: &NodeFolder) -> Result<Backup> {
     })
 }
 
-fn copy(folder: &NodeFolder, store: &Arc<Store>, is_running: bool) -> Result<(Manifest, Saved)> {
-    let (data, upload) = (folder.data_dir(), Upload::begin(store, "saved")?);
-    let earlier = match store.get(WARM_UP)?.and_then(|it| Manifest::decode(&it)) {
+fn copy(
+    folder: &NodeFolder,
+    store: &Store,
+    is_running: bool,
+    listed: Listed,
+    allows_damage: bool,
+) -> Result<(Manifest, Saved)> {
+    let (data, upload) = (
+        folder.data_dir(),
+        Upload::begin(store, Writer::Operator, listed)?,
+    );
+    let earlier = match store.get_sound(WARM_UP, |it| Manifest::decode(&it))? {
         None => {
             let mut backups = Backup::all(store)?.into_iter();
             let last = backups.rfind(|it| it.replica == folder.config.index);
@@ -97,16 +157,16 @@ fn copy(folder: &NodeFolder, store: &Arc<Store>, is_running: bool) -> Result<(Ma
         warmed => warmed,
     };
     let has_vanished = |error: &anyhow::Error| {
-        let cause = error.root_cause().downcast_ref::<io::Error>();
+        let cause = error.chain().find_map(|it| it.downcast_ref::<io::Error>());
         let kinds = [io::ErrorKind::NotFound, io::ErrorKind::UnexpectedEof];
         is_running && cause.is_some_and(|it| kinds.contains(&it.kind()))
     };
     let (mut folders, mut names) = (Vec::new(), Vec::new());
     let entries = WalkDir::new(&data).min_depth(1).follow_links(true);
     let is_data = |it: &walkdir::DirEntry| {
-        ![LOST_AND_FOUND, OUTGOING]
-            .iter()
-            .any(|n| it.file_name() == *n)
+        let is_named = |name: &&str| it.file_name() == *name;
+        ![LOST_AND_FOUND, OUTGOING, REPLACED].iter().any(is_named)
+            && it.path().extension().is_none_or(|it| it != UNFINISHED)
     };
     for entry in entries.into_iter().filter_entry(is_data) {
         let entry = match entry.map_err(anyhow::Error::from) {
@@ -122,7 +182,7 @@ fn copy(folder: &NodeFolder, store: &Arc<Store>, is_running: bool) -> Result<(Ma
     }
     let copy = |name: String| {
         let earlier = earlier.as_ref().and_then(|it| it.files.get(&name));
-        match copy_file(&upload, &data.join(&name), earlier) {
+        match copy_file(&upload, &data, &name, earlier) {
             Err(error) if has_vanished(&error) => None,
             Err(error) => Some(Err(error.context(format!("cannot save {name}")))),
             Ok(file) => Some(Ok((name, file))),
@@ -136,13 +196,14 @@ fn copy(folder: &NodeFolder, store: &Arc<Store>, is_running: bool) -> Result<(Ma
         folders,
         ..upload.manifest(files.collect::<Result<_>>()?)
     };
-    let stores = || {
-        Ok((
-            own_store(folder)?.context("it has no store")?,
-            store.clone(),
-        ))
-    };
-    let stored = copy_stored_segments(&data, &manifest, stores)?.unwrap_or(0);
+    let mut stored = 0;
+    if let Some(segments) = StoredSegments::of(&data, &manifest)? {
+        let own = own_store(folder)?.context("it has no store")?;
+        // Its store may be lost for good, and the rest worth having.
+        if !allows_damage || own.check_mark().is_ok() {
+            stored = segments.copy(&own, store, listed)?;
+        }
+    }
     let saved = Saved {
         bytes: manifest.bytes() + stored,
         new_bytes: upload.new_bytes.load(Relaxed) + stored,
@@ -150,36 +211,26 @@ fn copy(folder: &NodeFolder, store: &Arc<Store>, is_running: bool) -> Result<(Ma
     Ok((manifest, saved))
 }
 
-fn copy_file(upload: &Upload, path: &Path, earlier: Option<&SavedFile>) -> Result<SavedFile> {
-    let now = unix_time().as_secs() as i64;
-    let file = fs::metadata(path)?;
-    let stamp = (file.ino(), file.ctime(), file.ctime_nsec());
-    let earlier = earlier.filter(|it| it.stamp == Some(stamp) && it.bytes == file.len());
-    Ok(SavedFile {
-        stamp: (file.ctime() + STAMP_MARGIN_SECONDS < now).then_some(stamp),
-        ..upload.file(path, file.len(), earlier.map(|it| (it, it.bytes)))?
-    })
-}
-
-/// Copies the segments that `data` leaves to a store from the first of `stores` to the second.
-/// Returns how many bytes were new there, or `None` if `manifest` has every segment as a file.
-pub fn copy_stored_segments(
+fn copy_file(
+    upload: &Upload,
     data: &Path,
-    manifest: &Manifest,
-    stores: impl FnOnce() -> Result<(Arc<Store>, Arc<Store>)>,
-) -> Result<Option<u64>> {
-    let names = manifest.files.keys();
-    let own: HashSet<_> = names.filter_map(|it| Segment::id_of(it.as_ref())).collect();
-    let listed = tally_history::stored_segments(data)?;
-    if listed.as_ref().is_some_and(|listed| listed.is_subset(&own)) {
-        return Ok(None);
-    }
-    let (from, to) = stores()?;
-    let all = || from.segments().map(HashSet::from_iter);
-    let ids = &listed.map_or_else(all, Ok)? - &own;
-    let copied = ids
-        .into_par_iter()
-        .map(|id| to.copy_segment_from(&from, id));
-    let copied = copied.sum::<Result<u64>>().map(Some);
-    copied.with_context(|| format!("cannot copy the old blocks in {}", from.name()))
+    name: &str,
+    earlier: Option<&SavedFile>,
+) -> Result<SavedFile> {
+    let (now, path) = (unix_time().as_secs() as i64, data.join(name));
+    let found = fs::metadata(&path)?;
+    let stamp = (found.ino(), found.ctime(), found.ctime_nsec());
+    let earlier = earlier.filter(|it| it.stamp == Some(stamp) && it.bytes == found.len());
+    let earlier = earlier.map(|it| (it, it.bytes));
+    let Uploaded { file, holes } = upload.file(&path, found.len(), earlier, |_| {})?;
+    // The files in its folders have checksums, by which the verifier judges what is lost.
+    ensure!(
+        holes.is_empty() || name.contains('/'),
+        "it has an unreadable sector"
+    );
+    let is_settled = holes.is_empty() && found.ctime() + STAMP_MARGIN_SECONDS < now;
+    Ok(SavedFile {
+        stamp: is_settled.then_some(stamp),
+        ..file
+    })
 }

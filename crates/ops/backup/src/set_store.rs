@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use tally_cluster::Operator;
-use tally_history::{KEYS, Settings, Store};
+use tally_history::{KEYS, Settings};
 use tally_node::{NodeFolder, Role, files};
 
 #[derive(clap::Args)]
@@ -32,11 +32,10 @@ pub fn run(args: Args) -> Result<()> {
         ("region", args.region),
         ("endpoint", args.endpoint),
     ];
+    let keys = args.keys.as_deref().map(files::read_text).transpose()?;
+    let mut folders = Vec::new();
     for place in operator.layout().of(Role::Replica) {
         let mut folder = NodeFolder::inspect(args.dir.join(place.node.to_string()))?;
-        if let Some(keys) = &args.keys {
-            files::write_secret(&folder.path().join(KEYS), files::read_text(keys)?)?;
-        }
         let table = folder.config.settings.entry("store");
         let table = table.or_insert(toml::Table::new().into()).as_table_mut();
         let table = table.context("`store` in node.toml is not a table")?;
@@ -44,7 +43,14 @@ pub fn run(args: Args) -> Result<()> {
             table.remove(*key);
             table.extend(value.clone().map(|value| (key.to_string(), value.into())));
         }
-        Store::of(&folder, &Settings::of(&folder)?)?;
+        Settings::of(&folder)?.check(folder.path(), keys.as_deref())?;
+        folders.push(folder);
+    }
+    // Only now, so that a refusal changes nothing.
+    for folder in folders {
+        if let Some(keys) = &keys {
+            files::write_secret(&folder.path().join(KEYS), keys)?;
+        }
         folder.save_config()?;
     }
     println!(

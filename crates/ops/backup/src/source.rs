@@ -31,6 +31,28 @@ pub struct OpenBackup {
     /// `None` in the first format, which only numbers them.
     pub backup: Option<Backup>,
     number: u64,
+    /// It was asked for by its number, so no later one will do.
+    pub is_pinned: bool,
+}
+
+impl OpenBackup {
+    pub fn new(store: Arc<Store>, backup: Backup, manifest: Manifest) -> Self {
+        Self {
+            store,
+            manifest,
+            backup: Some(backup),
+            number: backup.height,
+            is_pinned: false,
+        }
+    }
+
+    pub fn read(store: Arc<Store>, backup: Backup) -> Result<Self> {
+        let Some(manifest) = backup.read(&store)? else {
+            store.check_mark()?;
+            bail!("{} is damaged or gone", backup.name());
+        };
+        Ok(Self::new(store, backup, manifest))
+    }
 }
 
 impl BackupSource {
@@ -79,18 +101,35 @@ impl BackupSource {
     }
 
     /// Every saved backup. Of those that replicas make each minute, each one's last on each chain.
-    pub fn worth_checking(&self) -> Result<Vec<Result<OpenBackup>>> {
-        let mut backups = self.backups()?;
+    /// Each is chosen only when it is asked for, since a running replica's last for minutes.
+    pub fn worth_checking(&self) -> Result<impl Iterator<Item = Result<OpenBackup>>> {
+        let (mut backups, numbers) = (self.backups()?, self.numbers()?);
+        ensure!(
+            !backups.is_empty() || !numbers.is_empty(),
+            "{self} holds no backups of this network"
+        );
+        let maker = |it: &Backup| (it.chain, it.replica);
         if self.saved.is_none() {
-            let newest = backups.iter().map(|it| ((it.chain, it.replica), *it));
+            let newest = backups.iter().map(|it| (maker(it), *it));
             backups = newest.collect::<BTreeMap<_, _>>().into_values().collect();
         }
-        let first = self.numbers()?.into_iter().map(|it| self.read_first(it));
-        let all: Vec<_> = first
-            .chain(backups.iter().map(|it| self.read(*it)))
-            .collect();
-        ensure!(!all.is_empty(), "{self} holds no backups of this network");
-        Ok(all)
+        let current = move |backup: Backup| {
+            let mut listed = self.backups()?.into_iter();
+            let current = match self.saved {
+                None => listed
+                    .rfind(|it| maker(it) == maker(&backup))
+                    .or(Some(backup)),
+                // The folder may be the store of running replicas too.
+                Some(_) => listed.find(|it| *it == backup),
+            };
+            current.map(|it| self.read(it)).transpose()
+        };
+        let first = numbers.into_iter().map(|it| self.read_first(it));
+        Ok(first.chain(
+            backups
+                .into_iter()
+                .filter_map(move |it| current(it).transpose()),
+        ))
     }
 
     /// The newest on `chain`, or the one with this number. It never picks one of several chains.
@@ -112,7 +151,10 @@ impl BackupSource {
         }
         let first = numbers.iter().rfind(|it| number.is_none_or(|n| n == **it));
         match (fitting.last(), first) {
-            (Some(backup), _) => self.read(**backup),
+            (Some(backup), _) => Ok(OpenBackup {
+                is_pinned: number.is_some(),
+                ..self.read(**backup)?
+            }),
             (None, Some(first)) if all.is_empty() || number.is_some() => self.read_first(*first),
             _ if all.is_empty() && numbers.is_empty() => {
                 bail!("{self} holds no backups of this network")
@@ -153,13 +195,7 @@ impl BackupSource {
 
     fn read(&self, backup: Backup) -> Result<OpenBackup> {
         let store = self.store.clone().context("there is no such backup")?;
-        let manifest = backup.read(&store)?;
-        Ok(OpenBackup {
-            manifest: manifest.with_context(|| format!("{} is damaged or gone", backup.name()))?,
-            store,
-            backup: Some(backup),
-            number: backup.height,
-        })
+        OpenBackup::read(store, backup)
     }
 
     fn read_first(&self, number: u64) -> Result<OpenBackup> {
@@ -174,6 +210,7 @@ impl BackupSource {
             manifest,
             backup: None,
             number,
+            is_pinned: true,
         })
     }
 }

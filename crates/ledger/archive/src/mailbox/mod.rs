@@ -27,7 +27,7 @@ use run_file::RunFile;
 use sieve::Sieve;
 use tally_protocol::{AccountId, Tag};
 
-use crate::{ReadError, files, store::DamageLog};
+use crate::{ReadError, damage::DamageLog, files};
 
 pub const FOLDER: &str = "mailbox";
 /// Files that are merged at once.

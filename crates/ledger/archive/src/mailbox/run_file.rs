@@ -131,13 +131,13 @@ impl RunFile {
         decode: impl FnOnce(&[u8]) -> io::Result<T>,
     ) -> io::Result<T> {
         let mut bytes = [0; PAGE_BYTES];
-        let opened = self.file.open();
-        let read = opened.and_then(|file| file.read_exact_at(&mut bytes, page * PAGE_BYTES as u64));
-        read.and_then(|()| match files::checked(self.salt ^ page, &bytes) {
-            Some(content) => decode(content),
-            None => Err(files::damaged(format!("page {page} fails its checksum"))),
-        })
-        .map_err(files::naming(self.file.path()))
+        let content = tally_files::confirming_damage(|| {
+            (self.file.open()?).read_exact_at(&mut bytes, page * PAGE_BYTES as u64)?;
+            let content = files::checked(self.salt ^ page, &bytes).map(<[u8]>::len);
+            content.ok_or_else(|| files::damaged(format!("page {page} fails its checksum")))
+        });
+        (content.and_then(|length| decode(&bytes[..length])))
+            .map_err(files::naming(self.file.path()))
     }
 }
 

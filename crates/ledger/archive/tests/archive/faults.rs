@@ -76,6 +76,43 @@ fn a_damaged_file_is_never_served_and_is_repaired() {
     assert!(noticed > 0);
 }
 
+#[test]
+fn blocks_that_were_out_of_reach_are_taken_back_after_a_restart() {
+    let (dir, chain) = (tempdir().unwrap(), Chain::new(16, [10; 8]));
+    store(&chain, dir.path(), 1..5);
+    let (bodies, away) = (dir.path().join("bodies"), dir.path().join("away"));
+    fs::rename(&bodies, &away).unwrap();
+    let archive = chain.open(dir.path(), ON_DISK);
+    chain.append(dir.path(), &archive, 5..chain.end());
+    (1..5).for_each(|height| assert!(archive.verify(height).is_err()));
+    assert_eq!(archive.take_back(1..5), 0);
+    archive.sync().unwrap();
+    drop(archive);
+
+    for file in files(&away) {
+        fs::rename(away.join(&file), bodies.join(&file)).unwrap();
+    }
+    let archive = chain.open(dir.path(), ON_DISK);
+    assert!(archive.gaps(chain.end()).into_iter().eq(Some(1..5)));
+    assert_eq!(archive.take_back(1..5), 4);
+    crate::model::eventually(|| chain.compare(&archive).is_ok());
+}
+
+#[test]
+fn a_slot_that_a_lost_chain_has_left_is_not_taken_back() {
+    let (dir, lost) = (tempdir().unwrap(), Chain::new(5, [25; 8]));
+    store(&lost, dir.path(), 1..4);
+    let held = fs::read(dir.path().join("archive/held")).unwrap();
+    store(&lost, dir.path(), 4..6);
+    put(dir.path(), "archive/held".as_ref(), &held);
+
+    let fork = Chain::new(5, [25, 25, 25, 9, 9, 9]);
+    let archive = fork.open(dir.path(), ON_DISK);
+    fork.restore(&archive, 6..7);
+    assert!(archive.gaps(7).into_iter().eq(Some(4..6)));
+    assert_eq!(archive.take_back(4..6), 0);
+}
+
 /// Between two syncs any file may be missing, old or new, and any sector of one old or new.
 #[test]
 fn a_loss_of_power_keeps_every_synced_block_and_a_replay_restores_the_rest() {

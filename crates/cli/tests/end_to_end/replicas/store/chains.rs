@@ -7,7 +7,7 @@ use tally_node::NodeFolder;
 use super::{ALL, Replicas, objects, settings};
 use crate::harness::{run, text};
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     _ = fs::remove_dir_all(to);
     let copied = Command::new("cp").arg("-a").args([from, to]).status();
     assert!(copied.unwrap().success());

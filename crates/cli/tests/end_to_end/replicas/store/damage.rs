@@ -1,9 +1,9 @@
 //! Objects and files that are damaged while another copy still has their contents.
 
-use std::{fs, os::unix::fs::FileExt};
+use std::fs;
 
-use super::{ALL, Replicas, flip_bits, objects, settings};
-use crate::harness::eventually;
+use super::{ALL, Replicas, files_under, flip_a_bit, flip_bits, objects, settings};
+use crate::harness::{eventually, text};
 
 impl Replicas {
     /// No client reads a block meanwhile.
@@ -46,14 +46,11 @@ async fn a_flipped_byte_on_a_replicas_own_disk_is_not_blamed_on_the_store() {
     settings["store"]["local_bytes"] = (1 << 30).into();
     let replicas = Replicas::start_with(settings).await;
     let paid = [replicas.pay_and_back_up().await];
-    let indexes = super::files_under(&replicas.data(ALL[0]).join("archive/indexes"));
+    let indexes = files_under(&replicas.data(ALL[0]).join("archive/indexes"));
     // That closes the segment, and the next backup has all of it.
     replicas.restart_all().await;
     replicas.pay_and_back_up().await;
-    let mut bytes = fs::read(&indexes[0]).unwrap();
-    bytes[100] ^= 1;
-    let file = fs::File::options().write(true).open(&indexes[0]).unwrap();
-    file.write_all_at(&bytes[100..101], 100).unwrap();
+    flip_a_bit(&indexes[0], 100);
 
     replicas.alarm_with(ALL[0], "check its disk").await;
     let alarm = replicas.status(ALL[0]).await.unwrap().alarm.unwrap();
@@ -83,16 +80,74 @@ async fn lost_segments_that_have_left_the_disk_stop_a_restore_and_come_back_from
 }
 
 #[tokio::test]
-async fn a_checkpoint_that_was_damaged_before_it_was_saved_is_not_whole() {
-    let replicas = Replicas::start_with(settings(None)).await;
-    replicas.pay_and_back_up().await;
+async fn rot_in_a_growing_segment_never_replaces_the_stores_good_copy() {
+    let mut settings = settings(None);
+    settings["store"]["local_bytes"] = (1 << 30).into();
+    let replicas = Replicas::start_with(settings).await;
+    let paid = [replicas.pay_and_back_up().await];
+    let segment = files_under(&replicas.data(ALL[0]).join("bodies")).remove(0);
+    let (whole, note) = (
+        fs::read(&segment).unwrap(),
+        paid[0].0.outputs().next().unwrap(),
+    );
+    let at = whole
+        .windows(32)
+        .position(|it| it == note.commitment.0)
+        .unwrap();
+    flip_a_bit(&segment, at as u64);
+
+    // The backups go on, with the blocks that follow in that segment.
+    for _ in 0..2 {
+        replicas.pay_and_back_up().await;
+    }
     replicas.stop(ALL[0]).await.unwrap();
-    let files = super::files_under(&replicas.data(ALL[0]).join("ledger"));
-    let runs = files.iter().filter(|it| it.extension().unwrap() == "run");
-    runs.for_each(|run| flip_bits(run));
-    let saved = replicas.dir().join("saved");
-    let store = ["--store", crate::harness::text(&saved)];
-    replicas.backup("save", ALL[0], &store).await.success();
-    let checked = crate::harness::run([&["backup", "check"], &store[..]].concat()).await;
-    checked.fails_with("damaged before it was saved");
+    let store = replicas.folder_path(ALL[0]).join("object-store");
+    let copies = objects(
+        &store,
+        &format!("segments/{}", text(segment.file_stem().unwrap().as_ref())),
+    );
+    let longest = copies
+        .iter()
+        .map(|it| fs::read(it).unwrap())
+        .max_by_key(Vec::len);
+    assert!(longest.unwrap().starts_with(&whole));
+    replicas.backup("check", ALL[0], &[]).await.success();
+}
+
+#[tokio::test]
+async fn block_0_is_mended_though_the_replica_answers_for_it_from_memory() {
+    let mut settings = settings(None);
+    settings["recent_block_bytes"] = (1 << 30).into();
+    let replicas = Replicas::start_with(settings).await;
+    replicas.pay_and_age().await;
+    replicas.pay_and_back_up().await;
+    replicas.kill(ALL[0]);
+    // A slot of the catalog starts with its index's segment.
+    let catalog = fs::read(replicas.data(ALL[0]).join("archive/catalog")).unwrap();
+    let segment = u64::from_le_bytes(catalog[8..16].try_into().unwrap());
+    let store = replicas.folder_path(ALL[0]).join("object-store");
+    let copies = objects(&store, &format!("segments/{segment:016x}"));
+    copies.iter().for_each(|it| fs::remove_file(it).unwrap());
+    let refused = replicas.backup("check", ALL[0], &[]).await;
+    refused.fails_with("is damaged or gone");
+
+    replicas.start_node(ALL[0]);
+    replicas.wait_until_whole().await;
+    replicas.finish().await;
+}
+
+#[tokio::test]
+async fn a_replica_that_has_lost_a_file_of_its_checkpoint_says_that_it_makes_no_backups() {
+    let replicas = Replicas::start_with(settings(None)).await;
+    // So many that later checkpoints keep this run as it is.
+    replicas
+        .commit((0..50).map(|_| replicas.draft(0)).collect())
+        .await;
+    replicas.pay_and_back_up().await;
+    replicas.pass_blocks(25).await;
+    let files = files_under(&replicas.data(ALL[0]).join("ledger")).into_iter();
+    let runs = files.filter(|it| text(it).contains("/accounts-"));
+    let largest = runs.max_by_key(|it| it.metadata().map_or(0, |it| it.len()));
+    fs::remove_file(largest.unwrap()).unwrap();
+    replicas.alarm_with(ALL[0], "accounts-").await;
 }

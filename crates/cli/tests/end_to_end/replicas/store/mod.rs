@@ -1,18 +1,24 @@
 //! Old blocks and backups in an object store.
 
+mod bucket;
 mod chains;
 mod damage;
+mod disk;
+mod outages;
 mod s3;
 mod saved;
+mod search;
+mod verified;
 
 use std::{
     fs,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
 use tally_api::{Call, Cause};
 use tally_cluster::Reading;
-use tally_node::{Peer, Role};
+use tally_node::{NodeFolder, Peer, Role};
 use tally_protocol::Outcome;
 
 use super::{ALL, Paid, Replicas, mailbox};
@@ -56,7 +62,29 @@ fn flip_bits(path: &Path) {
     fs::write(path, bytes).unwrap();
 }
 
+/// In place, as a disk would.
+fn flip_a_bit(path: &Path, at: u64) {
+    let flipped = fs::read(path).unwrap()[at as usize] ^ 1;
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(&[flipped], at).unwrap();
+}
+
 impl Replicas {
+    /// A copy of a replica's folder without its data, which reaches a bucket by this access key.
+    fn spare_folder(&self, name: &str) -> PathBuf {
+        let (own, spare) = (self.folder(ALL[0]).unwrap(), self.dir().join(name));
+        NodeFolder::create(
+            &spare,
+            own.config.clone(),
+            own.tls.clone(),
+            own.genesis().clone(),
+        )
+        .unwrap();
+        let keys = format!("access_key_id = '{name}'\nsecret_access_key = 'any'");
+        fs::write(spare.join("secrets/store.toml"), keys).unwrap();
+        spare
+    }
+
     fn segments(&self) -> Vec<PathBuf> {
         segments(ALL.map(|replica| self.data(replica)))
     }

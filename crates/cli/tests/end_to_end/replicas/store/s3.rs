@@ -96,7 +96,7 @@ async fn be_strict(listener: tokio::net::TcpListener, server: SocketAddr) {
     }
 }
 
-async fn replicas_with_store_at(address: SocketAddr) -> Replicas {
+pub async fn replicas_with_store_at(address: SocketAddr) -> Replicas {
     let replicas = Replicas::start_with(settings(Some("none"))).await;
     let (keys, endpoint) = (replicas.dir().join("keys"), format!("http://{address}"));
     fs::write(&keys, keys_with(PASSWORD)).unwrap();

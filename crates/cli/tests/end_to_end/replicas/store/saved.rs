@@ -6,7 +6,7 @@ use super::{ALL, Replicas, files_under, flip_bits, objects, settings};
 use crate::harness::{run, text};
 
 /// The number in "Saved backup N: ...".
-fn number(saved: &str) -> String {
+pub fn number(saved: &str) -> String {
     saved.split([' ', ':']).nth(2).unwrap().to_owned()
 }
 

@@ -1,0 +1,100 @@
+//! Reads a backup's files against their hashes, while its replica may be deleting it.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::Write,
+    path::Path,
+};
+
+use anyhow::{Context, Result, bail};
+use rayon::prelude::*;
+use tally_history::{Backup, SavedFile};
+use tally_protocol::Hash;
+
+use crate::source::OpenBackup;
+
+/// They mostly wait for the store.
+const THREADS: usize = 32;
+
+pub fn in_parallel<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(THREADS);
+    threads.build()?.install(work)
+}
+
+impl OpenBackup {
+    /// Reads every file, and writes the `wanted` ones durably under `data`. A running replica keeps
+    /// a backup only for minutes. If it deletes this one, which was not asked for by its number,
+    /// this becomes its newest, and only what differs is read.
+    pub fn fetch(&mut self, data: &Path, wanted: impl Fn(&Path) -> bool + Sync) -> Result<()> {
+        let mut fetched: BTreeMap<String, Option<Vec<Hash>>> = BTreeMap::new();
+        loop {
+            self.manifest.check_paths()?;
+            let place = |name: &str| wanted(name.as_ref()).then(|| data.join(name));
+            let files = &self.manifest.files;
+            let is_current = |name: &String, pieces: &Option<_>| {
+                (files.get(name)).is_some_and(|file| pieces.as_ref() == Some(&file.pieces))
+            };
+            for (name, _) in fetched.extract_if(.., |name, pieces| !is_current(name, pieces)) {
+                place(&name)
+                    .iter()
+                    .filter(|it| it.exists())
+                    .try_for_each(fs::remove_file)?;
+            }
+            let results: Vec<_> = (files.par_iter())
+                .filter(|(name, _)| !fetched.contains_key(*name))
+                .map(|(name, file)| (name, file, self.fetch_file(file, place(name).as_deref())))
+                .collect();
+            let mut failure = None;
+            for (name, file, result) in results {
+                fetched.insert(name.clone(), result.is_ok().then(|| file.pieces.clone()));
+                failure = failure.or(result.with_context(|| format!("cannot read {name}")).err());
+            }
+            match failure {
+                None => return Ok(()),
+                Some(failure) => self.follow_if_deleted(failure)?,
+            }
+        }
+    }
+
+    fn fetch_file(&self, saved: &SavedFile, to: Option<&Path>) -> Result<()> {
+        let create = |path: &Path| {
+            tally_files::create_folder(path.parent().unwrap_or(path))?;
+            File::create_new(path)
+        };
+        let mut file = to.map(create).transpose()?;
+        for hash in &saved.pieces {
+            let piece = self.manifest.piece(&self.store, hash)?;
+            let piece = piece.ok_or_else(|| {
+                tally_files::damaged(format!(
+                    "{} is damaged or gone",
+                    self.manifest.piece_name(hash)
+                ))
+            })?;
+            file.iter_mut().try_for_each(|it| it.write_all(&piece))?;
+        }
+        if let Some((file, folder)) = file.zip(to.and_then(Path::parent)) {
+            file.sync_all()?;
+            tally_files::sync_folder(folder)?;
+        }
+        Ok(())
+    }
+
+    /// Returns `failure`, unless that came of the backup's deletion.
+    fn follow_if_deleted(&mut self, failure: anyhow::Error) -> Result<()> {
+        let Some(backup) = self.backup.filter(|_| !self.manifest.has_log) else {
+            return Err(failure);
+        };
+        if !matches!(backup.read(&self.store), Ok(None)) {
+            return Err(failure);
+        }
+        let is_later =
+            |it: &Backup| (it.chain, it.replica) == (backup.chain, backup.replica) && *it > backup;
+        match Backup::all(&self.store)?.into_iter().rfind(is_later) {
+            None => bail!("the store has stopped showing it: try again"),
+            Some(_) if self.is_pinned => bail!("its replica has deleted it, and keeps newer ones"),
+            Some(newest) => *self = Self::read(self.store.clone(), newest)?,
+        }
+        Ok(())
+    }
+}

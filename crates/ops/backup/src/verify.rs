@@ -1,0 +1,174 @@
+//! The one verifier of `save`, `check` and `restore`. It reads a backup as a restored replica would:
+//! its checkpoint, its log, and every block.
+
+use std::{
+    io,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, anyhow};
+use rayon::prelude::*;
+use tally_archive::Blocks;
+use tally_files::{ARCHIVE, BODIES, Bodies, LEDGER, Remote, damaged, is_damage, with_remote_reads};
+use tally_history::{MARK, Reader, SEGMENT_LIST, stored_segments};
+use tally_ledger::{Checkpoint, Checkpoints, StorageError};
+use tally_protocol::Header;
+
+use crate::{
+    log::{self, Reach},
+    source::OpenBackup,
+};
+
+/// Each thread reads this many neighbours at a time.
+const STRETCH_BLOCKS: u64 = 256;
+
+/// How many blocks were read, of how many.
+pub struct Coverage {
+    pub read: u64,
+    pub blocks: u64,
+}
+
+/// Of a backup from which a replica can start, once it is cut back as this says.
+pub struct Verdict {
+    /// Or the first damage that was found.
+    pub coverage: Result<Coverage>,
+    /// If the log does not lead to the archive's last block, how far it does.
+    pub cut: Option<Reach>,
+}
+
+/// Whether a failure shows damage, as opposed to a store or a disk that is out of reach for now.
+pub fn shows_damage(error: &anyhow::Error) -> bool {
+    error.chain().any(|cause| {
+        cause.downcast_ref().is_some_and(is_damage)
+            || cause.downcast_ref().is_some_and(StorageError::is_damage)
+    })
+}
+
+impl OpenBackup {
+    /// Verifies it in a temporary folder. With a `limit`, it reads as many blocks as there is time
+    /// for, spread over the chain.
+    pub fn check(&mut self, limit: Option<Duration>) -> Result<Coverage> {
+        let scratch = tempfile::tempdir()?;
+        self.fetch(scratch.path(), |name| {
+            (Blocks::FILES.iter()).any(|file| name == Path::new(ARCHIVE).join(file))
+                || [LEDGER, log::INDEX, MARK, SEGMENT_LIST]
+                    .iter()
+                    .any(|it| name.starts_with(it))
+        })?;
+        // A restore takes no other segments from a folder of saved backups.
+        let listed = stored_segments(scratch.path())?.filter(|_| self.manifest.has_log);
+        let segments = Arc::new(Reader::new(self.store.clone(), &self.manifest, listed));
+        self.verify(scratch.path(), segments, limit)?.coverage
+    }
+
+    /// `data` holds at least the files that [`Self::check`] fetches, and the segments that it lacks
+    /// are read from `segments`.
+    pub fn verify(
+        &self,
+        data: &Path,
+        segments: Arc<dyn Remote>,
+        limit: Option<Duration>,
+    ) -> Result<Verdict> {
+        let bodies = Bodies::open(&data.join(BODIES))?.backed_by(segments);
+        let blocks = Blocks::open(&data.join(ARCHIVE), bodies.clone())?;
+        let hide_folder = |error: anyhow::Error| {
+            let why = format!("{error:#}").replace(&format!("{}/", data.display()), "");
+            match shows_damage(&error) {
+                true => damaged(why).into(),
+                false => anyhow!(why),
+            }
+        };
+        let (checkpoint, mut damage) = match sound_checkpoint(data).map_err(hide_folder) {
+            Ok(checkpoint) => (checkpoint, None),
+            // A replica then starts only if its log goes back to genesis.
+            Err(error) if self.manifest.has_log && shows_damage(&error) => (None, Some(error)),
+            Err(error) => return Err(error),
+        };
+        let header = checkpoint.as_ref().map(Checkpoint::header);
+        let (mut end, mut cut) = (header.map_or(0, |it| it.height) + 1, None);
+        if self.manifest.has_log {
+            let reach = with_remote_reads(|| log::reach(data, &bodies, checkpoint.as_ref()));
+            let reach = match (reach.map_err(hide_folder), damage.take()) {
+                (Err(_), Some(cause)) => return Err(cause),
+                (reach, cause) => reach.inspect(|_| damage = cause)?,
+            };
+            let last = blocks.held()?.last().map_or(0, |held| held.end - 1);
+            end = end.max(last.min(reach.height) + 1);
+            if reach.height < last || !reach.opens {
+                let height = reach.height;
+                let why = format!("its log is damaged after block {height} of {last}");
+                (damage, cut) = (damage.or(Some(damaged(why).into())), Some(reach));
+            }
+        } else if checkpoint.is_none() {
+            return Err(damaged("it has no checkpoint").into());
+        }
+        let read = match damage {
+            Some(damage) => Err(damage),
+            None => read_blocks(&blocks, end, header, limit).map_err(hide_folder),
+        };
+        match read {
+            Err(error) if !shows_damage(&error) => Err(error),
+            coverage => Ok(Verdict { coverage, cut }),
+        }
+    }
+}
+
+/// `None` if none had been made yet.
+fn sound_checkpoint(data: &Path) -> Result<Option<Checkpoint>> {
+    let read = || {
+        let latest = Checkpoints::open(data.join(LEDGER))?.latest().cloned();
+        latest.iter().try_for_each(Checkpoint::verify)?;
+        Ok(latest)
+    };
+    tally_files::read_twice_if(StorageError::is_damage, read).map_err(|error| {
+        let what = match error.is_damage() {
+            true => "its checkpoint was damaged before it was saved",
+            false => "cannot read its checkpoint",
+        };
+        anyhow::Error::from(error).context(what)
+    })
+}
+
+fn read_blocks(
+    blocks: &Blocks,
+    end: u64,
+    checkpoint: Option<&Header>,
+    limit: Option<Duration>,
+) -> Result<Coverage> {
+    let read_block = |height: u64, parent| -> io::Result<_> {
+        let block = blocks.get(height)?;
+        block.verify()?;
+        let header = block.header();
+        let is_linked = Option::is_none_or(parent, |hash| hash == header.parent);
+        match is_linked && checkpoint.is_none_or(|it| it.height != height || it == header) {
+            true => Ok(header.hash()),
+            false => Err(damaged("it is of another chain")),
+        }
+    };
+    let began = Instant::now();
+    let read_stretch = |start: u64| {
+        let (stop, mut parent) = (end.min(start + STRETCH_BLOCKS), None);
+        if start >= end || limit.is_some_and(|limit| began.elapsed() > limit) {
+            return Ok(0);
+        }
+        for height in start.saturating_sub(1)..stop {
+            let read = with_remote_reads(|| read_block(height, parent));
+            let is_lost = read.as_ref().is_err_and(is_damage);
+            parent = Some(read.with_context(|| match is_lost {
+                true => format!("block {height} is damaged or gone"),
+                false => format!("cannot read block {height} for now"),
+            })?);
+        }
+        anyhow::Ok(stop - start)
+    };
+    // With their numbers' bits reversed, any first few are spread evenly.
+    let stretches = end.div_ceil(STRETCH_BLOCKS).next_power_of_two().max(2);
+    let start = |number: u64| (number.reverse_bits() >> (64 - stretches.ilog2())) * STRETCH_BLOCKS;
+    let read = (0..stretches).par_bridge().map(start).map(read_stretch);
+    Ok(Coverage {
+        read: read.sum::<Result<u64>>()?,
+        blocks: end,
+    })
+}

@@ -1,0 +1,32 @@
+# Rot in a growing segment was uploaded over the store's good copy
+
+## Found by
+
+A model that tested backups and restores on real processes.
+
+## How it showed
+
+One flipped bit in a replica's open segment spoilt the backups that it had already made, while the alarm said that both copies were kept.
+
+## Cause
+
+The last piece of a growing segment was uploaded whole each time, unchecked, and the shorter copy deleted.
+
+## Fix
+
+Copying, comparing and mending are now [one routine](../../crates/ledger/history/src/segments.rs), with one rule: a byte that the store holds is replaced only by one that passes its checksum. Where the two differ it reads [the whole segment](../../crates/ledger/history/src/original.rs),
+lays its sound records over the copy, and appends what is new. Before each backup the replica also reads the blocks that are new in it, so one that rotted before it was ever copied is fetched from a peer first.
+
+## Tried and wrong guesses
+
+- Marking the segment as disputed and copying no more of it keeps the old backups, but leaves all later blocks of that segment out of the new ones. Closing it would mean reaching into the log's writer. Appending to the store's bytes needs neither.
+- The old check gave the length of the sound *start* of a segment, and read the file afresh to find it. One bad record then hid all later ones, and the bytes that were checked were not those that were uploaded.
+- A run of zeros parses as many empty records, which have no checksum to fail. They do not count as sound.
+
+## Test
+
+`rot_in_a_growing_segment_never_replaces_the_stores_good_copy` in [damage.rs](../../crates/cli/tests/end_to_end/replicas/store/damage.rs) fails on 71001ba.
+
+## Cost
+
+For each piece that is written, the store is also asked for its mark and for the piece's old copy. Each block is read once more before its first backup. Both are on the keeper's thread. A difference holds one segment in memory, up to 256 MiB.
