@@ -2,6 +2,7 @@
 
 mod first;
 mod second;
+mod third;
 
 use std::{fs, path::Path};
 

@@ -1,0 +1,44 @@
+//! The data of commit 71001ba, whose chain has charters and controls.
+
+use tally_cluster::Operator;
+
+use super::Release;
+use crate::{
+    getting_started::Up,
+    harness::{run, turn},
+};
+
+impl Release {
+    async fn assert_all_of_the_third_carries_over(&self) {
+        let (network, ann) = (self.path("net"), self.path("ann.wallet"));
+        let up = Up::start(network.as_ref()).await;
+        let shown = run(["control", "show", "--json", "--dir", &network])
+            .await
+            .json();
+        assert_eq!(shown["ceiling"], 10_000);
+        assert_eq!(shown["frozen"].as_array().unwrap().len(), 1);
+        let charter = Operator::open(network.as_ref()).unwrap().genesis().keys();
+        assert!(charter.has_retired("replica-1", 0));
+
+        let bo = self.made("bo", "address");
+        let failed = run([
+            "wallet", "-w", &ann, "pay", &bo, "9999", "--key", "too-much",
+        ]);
+        assert_eq!(failed.await.0.status.code(), Some(4));
+        self.assert_all_carries_over().await;
+        up.ctrl_c().await;
+    }
+}
+
+#[tokio::test]
+async fn a_network_of_the_third_release_opens_pays_and_audits() {
+    let (_turn, release) = (turn().await, Release::unpack(3).await);
+    release.assert_all_of_the_third_carries_over().await;
+}
+
+#[tokio::test]
+async fn both_kinds_of_backup_of_the_third_release_bring_its_network_back() {
+    let (_turn, release) = (turn().await, Release::unpack(3).await);
+    release.lose_every_disk().await;
+    release.assert_all_of_the_third_carries_over().await;
+}
