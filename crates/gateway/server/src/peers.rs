@@ -51,8 +51,13 @@ impl Peers {
             address: address.clone(),
             zone: config.zone_of(address).to_owned(),
         };
-        let listed: Vec<_> = (0..).zip(&config.gateways).map(entry).collect();
+        let mut listed: Vec<_> = (0..).zip(&config.gateways).map(entry).collect();
+        listed.retain(|it| !it.address.is_empty());
         _ = inbox.send(Input::Roster(listed.clone()));
+        // A list that ends before this gateway's own place has closed up over a revoked one.
+        if config.gateways.len() <= config.index as usize {
+            listed.clear();
+        }
         let own = RosterEntry {
             gateway: config.index,
             address: (config.gateways.get(config.index as usize).cloned())
@@ -78,7 +83,8 @@ impl Peers {
 
     /// Dials a gateway that is new or has moved, and then says whether it shares this one's zone.
     pub fn meet(&mut self, found: &RosterEntry) -> Option<bool> {
-        let entry = self.listed.get(found.gateway as usize).unwrap_or(found);
+        let listed = self.listed.iter().find(|it| it.gateway == found.gateway);
+        let entry = listed.unwrap_or(found);
         let peer = Peer::gateway(entry.gateway);
         let is_known = (self.links.get(&peer.index)).is_some_and(|it| it.address == entry.address);
         if is_known || peer == self.tls.peer() {

@@ -70,7 +70,8 @@ impl NodeConfig {
             address: address.clone(),
             zone: self.zone_of(address).to_owned(),
         };
-        let gateways = self.gateways.iter().filter(|_| !self.zones.is_empty());
+        let is_told = |address: &&String| !self.zones.is_empty() && !address.is_empty();
+        let gateways = self.gateways.iter().filter(is_told);
         gateways.map(gateway).collect()
     }
 }

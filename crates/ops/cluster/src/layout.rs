@@ -202,21 +202,18 @@ impl Layout {
         place.with_context(|| format!("the network has no {node}"))
     }
 
-    /// Replicas are known by their places in this list, so a removed one leaves an empty string.
+    /// Nodes are known by their places in this list, so a removed one leaves an empty string.
     pub fn addresses(&self, role: Role) -> Vec<String> {
         self.spaced(role, self.of(role).filter_map(Place::address).collect())
     }
 
     /// `addresses` has one for each node of `role`.
     pub(crate) fn spaced(&self, role: Role, addresses: Vec<String>) -> Vec<String> {
-        if role == Role::Replica && !addresses.is_empty() {
-            let mut spaced = Vec::new();
-            for (place, address) in self.of(role).zip(addresses) {
-                spaced.resize(place.node.index as usize, String::new());
-                spaced.push(address);
-            }
-            return spaced;
+        let mut spaced = Vec::new();
+        for (place, address) in self.of(role).zip(addresses) {
+            spaced.resize(place.node.index as usize, String::new());
+            spaced.push(address);
         }
-        addresses
+        spaced
     }
 }

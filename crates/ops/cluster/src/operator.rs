@@ -14,7 +14,7 @@ use tally_protocol::{
 };
 use zeroize::Zeroizing;
 
-use crate::{Layout, NodeReport, tls_authority::take_up_ordered_authority};
+use crate::{Layout, NodeReport, Place, tls_authority::take_up_ordered_authority};
 
 pub(crate) const CA_KEY: &str = "ca.key";
 const NODES: &str = "nodes.json";
@@ -79,13 +79,13 @@ impl Operator {
                 .find(|it| it.name == node.to_string())?
                 .datagram_key
         };
-        let gateways = self.layout.of(Role::Gateway);
+        let gateways = || self.layout.of(Role::Gateway);
         ClientFile {
             version: ClientFile::VERSION,
             genesis: self.genesis().clone(),
             authority_pem: self.folder.tls.authority_pem().to_owned(),
-            gateways: self.layout.addresses(Role::Gateway),
-            gateway_keys: gateways.map_while(|place| key_of(place.node)).collect(),
+            gateways: gateways().filter_map(Place::address).collect(),
+            gateway_keys: gateways().map_while(|place| key_of(place.node)).collect(),
         }
     }
 

@@ -68,10 +68,21 @@ impl Survey {
         }
     }
 
+    /// And how many there are in all. An added replica votes only once it has caught up.
+    fn ready_voters(&self) -> (usize, usize) {
+        let leader = self.ready(Role::Replica).find(|it| it.status.leader);
+        let voters = leader.and_then(|it| it.status.details["voters"].as_array());
+        let votes = |it: &&NodeReport| voters.is_none_or(|all| all.contains(&it.node.index.into()));
+        let ready = self.ready(Role::Replica).filter(votes).count();
+        (
+            ready,
+            voters.map_or(self.of(Role::Replica).count(), Vec::len),
+        )
+    }
+
     /// The first cause on a payment's way back from the ledger, since each also brings on the later ones.
     fn outage(&self) -> Option<Reason> {
-        let replicas = self.of(Role::Replica).count();
-        let ready = self.ready(Role::Replica).count();
+        let (ready, replicas) = self.ready_voters();
         let leads = self.ready(Role::Replica).any(|it| it.status.leader);
         if ready <= replicas / 2 || !leads {
             let detail = format!(", with {ready} of {replicas} replicas ready");
@@ -118,8 +129,8 @@ impl Survey {
     }
 
     fn risks(&self) -> Vec<Reason> {
-        let majority = self.of(Role::Replica).count() / 2 + 1;
-        let no_spare = self.ready(Role::Replica).count() == majority;
+        let (ready, voters) = self.ready_voters();
+        let no_spare = ready == voters / 2 + 1;
         let no_spare = no_spare.then(|| Reason::new("there is no spare replica", ""));
         let quoted = |it| self.metric(it, r#"pool_expected_wait_ms{class="payment"}"#) / 1000.0;
         // Gateways send nothing to one that has no provers, whose quote grows for ever.
@@ -236,6 +247,16 @@ mod tests {
                 .into(),
             readings: nodes.map(|node| (node, Reading::parse(&metrics))).into(),
         }
+    }
+
+    #[test]
+    fn added_replicas_that_do_not_vote_yet_are_not_missed() {
+        let mut survey = survey(&[Peer::replica(1)], "tally_pool_slots 4");
+        survey.reports[0].status.details = serde_json::json!({ "voters": [0, 1, 2] });
+        let unstarted = |it| NodeReport::new(Peer::replica(it), Err(anyhow::anyhow!("refused")));
+        survey.reports.extend([3, 4].map(unstarted));
+        let said = survey.verdict().to_string();
+        assert_eq!(said, "Payments work, but there is no spare replica");
     }
 
     #[test]

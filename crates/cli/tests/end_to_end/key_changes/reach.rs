@@ -129,3 +129,35 @@ async fn a_change_of_keys_leaves_the_public_host_in_the_client_file() {
     assert_eq!(gateways(), before);
     up.ctrl_c().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_is_issued_after_a_revocation_gets_a_standby() {
+    let (network, revoked) = (Network::start().await, Peer::gateway(0));
+    let place = network.operator().layout().place(revoked).unwrap();
+    let revoke = ["credential", "revoke", "gateway-0"];
+    network.tally(&revoke).await.success();
+    network.stop(revoked).await.unwrap();
+    let issue = ["credential", "issue", "gateway", "--host", "127.0.0.1"];
+    network.tally(&issue).await.success();
+    let added = Peer::gateway(2);
+    let mut folder = network.folder(added).unwrap();
+    assert_eq!(folder.config.gateways[0], "");
+
+    // It takes the revoked one's ports. The second list is as 71001ba wrote it.
+    let (own, other) = (place.address().unwrap(), folder.config.gateways[1].clone());
+    folder.config.listen = Some(own.parse().unwrap());
+    folder.config.metrics = Some(place.metrics_address().parse().unwrap());
+    let list = [String::new(), other, own];
+    for list in [&list[..], &list[1..]] {
+        folder.config.gateways = list.to_vec();
+        folder.save_config().unwrap();
+        network.start(added).unwrap();
+        eventually("it has a standby", async || {
+            let status = network.status(revoked).await.ok()?;
+            (status.ready && status.details["lacks_standby"] == false).then_some(())
+        })
+        .await;
+        network.kill(added);
+    }
+    network.finish().await;
+}
