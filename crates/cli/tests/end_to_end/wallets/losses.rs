@@ -7,7 +7,7 @@ use tally_node::Role;
 use tally_wallet::{OpenWallet, Options};
 use tokio::{net::TcpListener, sync::mpsc, time::timeout};
 
-use super::{Town, merchants::Watch, serving::Server};
+use super::{Person, Town, merchants::Watch, serving::Server};
 use crate::harness::{PATIENCE, eventually, run, text};
 
 impl Town {
@@ -83,7 +83,7 @@ async fn every_command_answers_by_the_restored_chain_and_names_what_was_lost() {
     // The ledger does not hold the key, so the repeat pays, and says that it did.
     assert_eq!(issuer.pay(&shop, 700, &order).await["repeat"], false);
     assert_eq!(issuer.json(&["balance"]).await["lost_payments"], 0);
-    let watch_from = async |device: &super::Person, line: &Value| {
+    let watch_from = async |device: &Person, line: &Value| {
         let cursor = line["cursor"].to_string();
         device.run(&["watch", "--once", "--cursor", &cursor]).await
     };
@@ -181,7 +181,7 @@ async fn a_lost_claim_reclaim_or_void_is_named_and_what_pays_nobody_is_made_agai
     // Only Ann's file knows of the failure.
     tablet.json(&rent).await;
 
-    let said = async |person: &super::Person| {
+    let said = async |person: &Person| {
         let ran = person.run(&["balance"]).await;
         String::from_utf8(ran.0.stderr).unwrap()
     };
@@ -204,10 +204,9 @@ async fn a_lost_claim_reclaim_or_void_is_named_and_what_pays_nobody_is_made_agai
     assert_eq!(ann.json(&["balance"]).await["lost_payments"], 0);
 }
 
-#[tokio::test]
-async fn money_sent_to_a_lost_rotations_address_is_found_by_the_next_rotation() {
-    let (town, issuer) = Town::start().await;
-    let old = town.funded(&issuer, "old", 1000).await;
+/// A wallet with 1,000, restored after its rotation was lost. Then 50 is sent to that rotation's address.
+async fn restored_after_a_lost_rotation(town: &Town, issuer: &Person) -> Person {
+    let old = town.funded(issuer, "old", 1000).await;
     town.back_up().await;
     let rotated = old.typing(&old.phrase, &["rotate", "--json"]).await.json();
     town.lose_every_disk().await;
@@ -215,8 +214,40 @@ async fn money_sent_to_a_lost_rotations_address_is_found_by_the_next_rotation() 
     issuer
         .json(&["pay", rotated["address"].as_str().unwrap(), "50"])
         .await;
+    new
+}
+
+#[tokio::test]
+async fn money_sent_to_a_lost_rotations_address_is_found_by_the_next_rotation() {
+    let (town, issuer) = Town::start().await;
+    let new = restored_after_a_lost_rotation(&town, &issuer).await;
     new.json(&["balance"]).await;
     new.typing(&new.phrase, &["rotate"]).await.success();
     let is_found = async || (new.money().await.iter().sum::<u64>() == 1050).then_some(());
     eventually("the note is found", is_found).await;
+}
+
+/// A known issue: a device holds no key of a generation that is still to come.
+#[tokio::test]
+#[should_panic(expected = "the note is not seen")]
+async fn money_sent_to_a_lost_rotations_address_shows_at_once_on_a_restored_wallet() {
+    let (town, issuer) = Town::start().await;
+    let new = restored_after_a_lost_rotation(&town, &issuer).await;
+    assert_eq!(new.money().await, [1000, 50, 0], "the note is not seen");
+}
+
+/// A known issue: only the phone's file knows of the failure.
+#[tokio::test]
+#[should_panic(expected = "the failed key is paid")]
+async fn a_key_whose_void_was_lost_is_paid_by_no_device() {
+    let (town, issuer) = Town::start().await;
+    let phone = town.funded(&issuer, "phone", 10).await;
+    let tablet = town.restore("tablet", &phone).await;
+    town.back_up().await;
+    let rent = ["pay", &issuer.address, "500", "--key", "rent"];
+    assert_eq!(phone.refusal(&rent).await.0, 4);
+    town.lose_every_disk().await;
+    issuer.pay(&phone, 1000, &[]).await;
+    let status = tablet.run(&rent).await.0.status;
+    assert!(!status.success(), "the failed key is paid");
 }

@@ -18,6 +18,7 @@ mod payouts;
 mod payrolls;
 mod phones;
 mod phrases;
+mod random;
 mod refunds;
 mod serving;
 mod slow_links;
