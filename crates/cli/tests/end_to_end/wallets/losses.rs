@@ -5,7 +5,12 @@ use std::fs;
 use serde_json::{Value, json};
 use tally_node::Role;
 use tally_wallet::{OpenWallet, Options};
-use tokio::{net::TcpListener, sync::mpsc, time::timeout};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncReadExt, BufReader},
+    net::TcpListener,
+    sync::mpsc,
+    time::timeout,
+};
 
 use super::{Person, Town, merchants::Watch, serving::Server};
 use crate::harness::{PATIENCE, eventually, run, text};
@@ -181,9 +186,21 @@ async fn a_lost_claim_reclaim_or_void_is_named_and_what_pays_nobody_is_made_agai
     // Only Ann's file knows of the failure.
     tablet.json(&rent).await;
 
+    // With no prover, nothing is made good before it is named.
     let said = async |person: &Person| {
-        let ran = person.run(&["balance"]).await;
-        String::from_utf8(ran.0.stderr).unwrap()
+        town.stop_proving();
+        let mut balance = person.spawn(&["balance"]);
+        let (mut stderr, mut text) = (
+            BufReader::new(balance.stderr.take().unwrap()),
+            String::new(),
+        );
+        while !text.contains("were lost with them") {
+            assert!(stderr.read_line(&mut text).await.unwrap() > 0, "{text}");
+        }
+        town.start_proving().await;
+        stderr.read_to_string(&mut text).await.unwrap();
+        assert!(balance.wait().await.unwrap().success());
+        text
     };
     assert!(said(&shop).await.contains("sofa"));
     tablet.refusal(&["reclaim", "sofa"]).await;

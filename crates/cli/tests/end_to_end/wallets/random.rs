@@ -12,8 +12,8 @@ use tokio::time::timeout;
 
 use super::{Person, Town};
 
-const KEYS: usize = 16;
-const STEPS_A_KEY: usize = 8;
+const KEYS: usize = 20;
+const STEPS_A_KEY: usize = 5;
 
 /// What the user has been told of one key.
 #[derive(Debug, Default)]
@@ -46,11 +46,24 @@ async fn no_answer_of_either_of_two_devices_is_taken_back() {
     let (mut rng, mut answers) = (StdRng::seed_from_u64(1), Vec::new());
     for number in 0..KEYS {
         let (key, mut told) = (Key::from(number as u64), Told::default());
+        // Most keys begin with a failure, of which both devices know.
+        if number % 4 > 0 {
+            let hasty = Options {
+                give_up_after: Duration::ZERO,
+                ..Options::default()
+            };
+            for device in &devices {
+                let wallet = open(device, town.network.client_file(), hasty.clone()).await;
+                let failed = wallet.order(key.clone(), action.clone()).await;
+                assert!(matches!(failed, Err(Error::Failed(..))), "{failed:?}");
+                wallet.close().await;
+            }
+        }
         for _ in 0..STEPS_A_KEY {
             let (device, step) = (&devices[rng.random_range(0..2)], rng.random_range(0..5));
             let cancels = step >= 3;
             // Most payments are given with no signal, so that there is something to cancel.
-            let is_offline = rng.random_bool(if cancels { 0.1 } else { 0.85 });
+            let is_offline = rng.random_bool(if cancels { 0.2 } else { 0.75 });
             let (mut network, mut options) = (town.network.client_file(), Options::default());
             if is_offline {
                 network
@@ -76,7 +89,10 @@ async fn no_answer_of_either_of_two_devices_is_taken_back() {
                     false => (wallet.order_on(terms, key.clone(), action.clone()).await).map(Some),
                 }
             };
-            match timeout(limit, call).await {
+            let answer = timeout(limit, call).await;
+            let is_denied = matches!(answer, Ok(Ok(None) | Err(Error::Failed(..))));
+            assert!(!is_denied || told.paid_in.is_empty(), "{key}: {told:?}");
+            match answer {
                 Ok(Ok(Some(commit))) => told.paid_in.push(commit.transaction),
                 Ok(Err(Error::TooLate(_, commit))) => told.paid_in.push(commit.transaction),
                 Ok(Ok(None)) => (told.is_tried_again, told.is_dead) = (false, true),
